@@ -152,7 +152,6 @@ class Authority {
                     ApplyResult& result);
   void undo_movement();
   void commit_transactions(const StoreEditor& editor, Tick tick, ApplyResult& result);
-  void commit_messages(const StoreEditor& editor, ApplyResult& result);
 
   // authority_definition.cpp
   void change_definition(const proto::ChangeDefinition& change, ApplyResult& result);
@@ -174,12 +173,16 @@ class Authority {
   [[nodiscard]] const Partition* find_destination(PartitionId requested, ObjectId member) const;
   void assign_root(ObjectId id, SessionId session, PartitionId partition, ApplyResult& result);
 
-  // authority_transfers.cpp
-  void seal_group(std::span<const ObjectId> members, ShardId destination, PartitionId partition,
-                  std::uint64_t covered_slot, ApplyResult& result);
+  // authority_messages.cpp
+  void insert_message(const proto::Message& message);
+  void commit_messages(const StoreEditor& editor, ApplyResult& result);
   void forward_messages_of_departures(ApplyResult& result);
   // Announces, forwards or returns a message of the store.
   void route_message(MessageId id, ApplyResult& result);
+
+  // authority_transfers.cpp
+  void seal_group(std::span<const ObjectId> members, ShardId destination, PartitionId partition,
+                  std::uint64_t covered_slot, ApplyResult& result);
   void append_to_outbox(ShardId destination, proto::ForwardedMessage forwarded,
                         ApplyResult& result);
   void record_deletion(ObjectId id, const std::optional<Object>& before, bool is_claiming_key,

@@ -1,6 +1,5 @@
 // Batches: fencing, then all of the changes or none.
 #include <algorithm>
-#include <set>
 
 #include "authority/authority.h"
 #include "authority/fencing.h"
@@ -176,26 +175,6 @@ void Authority::commit_transactions(const StoreEditor& editor, Tick tick, ApplyR
     if (touched.before) result.changes.back().before = get_placement(*touched.before);
     ++result.state_change_count;
   }
-}
-
-// Routes the sent and refused messages, and those whose target is gone.
-void Authority::commit_messages(const StoreEditor& editor, ApplyResult& result) {
-  const auto is_reachable = [&](const proto::Message& message) {
-    const Object* target = store_.find(ObjectId{message.target()});
-    return target != nullptr && target->is_root();
-  };
-  std::set<MessageId> candidate_ids;
-  for (const StoreEditor::TouchedMessage& touched : editor.get_touched_messages()) {
-    if (store_.get_messages().contains(touched.id)) candidate_ids.insert(touched.id);
-  }
-  if (std::ranges::any_of(editor.get_touched_objects(), [&](const auto& touched) {
-        return touched.before && touched.before->is_root() && store_.find(touched.id) == nullptr;
-      })) {
-    for (const auto& [id, message] : store_.get_messages()) {
-      if (!is_reachable(*message)) candidate_ids.insert(id);
-    }
-  }
-  for (const MessageId id : candidate_ids) route_message(id, result);
 }
 
 }  // namespace nimbara

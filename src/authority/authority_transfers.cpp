@@ -64,39 +64,6 @@ void Authority::seal_group(std::span<const ObjectId> members, ShardId destinatio
   result.sealed_groups.push_back(key);
 }
 
-void Authority::forward_messages_of_departures(ApplyResult& result) {
-  if (result.departures.empty() || store_.get_messages().empty()) return;
-  HashSet<std::uint64_t> departed_ids;
-  for (const proto::Tombstone& departure : result.departures) {
-    departed_ids.insert(departure.object());
-  }
-  std::vector<MessageId> message_ids;
-  for (const auto& [id, message] : store_.get_messages()) {
-    if (departed_ids.contains(message->target())) message_ids.push_back(id);
-  }
-  for (const MessageId id : message_ids) route_message(id, result);
-}
-
-// A returned message whose sender is gone as well stays in the log, so that its contents are never
-// destroyed.
-void Authority::route_message(MessageId id, ApplyResult& result) {
-  const std::shared_ptr<const proto::Message> message = store_.get_messages().at(id);
-  const ObjectId target_id{message->target()};
-  const Object* target = store_.find(target_id);
-  if (target != nullptr && target->is_root()) {
-    result.deliverable_messages.push_back(id);
-  } else if (const auto shard = locate_object(target_id).shard; target == nullptr && shard) {
-    proto::ForwardedMessage forwarded;
-    *forwarded.mutable_message() = *message;
-    for (const proto::Object& item : message->items()) export_key(ObjectId{item.id()});
-    store_.erase_message(id);
-    append_to_outbox(*shard, std::move(forwarded), result);
-  } else if (!message->is_returned()) {
-    store_.put_message(make_returned_message(*message));
-    route_message(id, result);
-  }
-}
-
 void Authority::append_to_outbox(ShardId destination, proto::ForwardedMessage forwarded,
                                  ApplyResult& result) {
   proto::ShardSequences& sequences = metadata_.transfers.edit_sequences(destination);
@@ -214,10 +181,7 @@ void Authority::import_message(ShardId source, const proto::ForwardedMessage& fo
     metadata_.transfers.tombstones.put(id, {std::max(locate_object(id).epoch, Epoch{1})});
     return release_key(id);
   }
-  store_.put_message(std::make_shared<const proto::Message>(forwarded.message()));
-  for (const proto::Object& item : forwarded.message().items()) {
-    index_key(item.data().unique_key(), ObjectId{item.id()});
-  }
+  insert_message(forwarded.message());
   route_message(MessageId{forwarded.message().id()}, result);
 }
 

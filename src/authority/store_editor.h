@@ -92,6 +92,12 @@ class StoreEditor {
 // Throws Rejection if the object, taken alone, may not enter a store.
 void check_new_object(const proto::Object& message);
 
+// Throws Rejection if `amount` is negative.
+void check_not_negative(std::int64_t amount);
+
+// Throws Rejection unless `expected_holder` holds `item` directly.
+void check_holder(const Object& item, std::uint64_t expected_holder);
+
 // Throws Rejection if two members are more than max_group_width apart along x or y.
 void check_group_width(const ObjectStore& store, std::span<const ObjectId> members);
 

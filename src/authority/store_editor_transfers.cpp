@@ -1,4 +1,4 @@
-// The operations between two objects: amounts, items, links and messages.
+// The operations between two objects: amounts, items and links.
 #include <algorithm>
 
 #include "authority/store_editor.h"
@@ -21,6 +21,16 @@ std::int64_t add_checked(ObjectId id, const char* field, std::int64_t value, std
   return sum;
 }
 
+std::size_t count_holders(const ObjectStore& store, ObjectId id) {
+  std::size_t count = 0;
+  for (const Object* object = &store.get(id); !object->is_root(); ++count) {
+    object = &store.get(object->holder);
+  }
+  return count;
+}
+
+}  // namespace
+
 void check_not_negative(std::int64_t amount) {
   if (amount < 0) {
     throw_rejection(proto::VERDICT_INVALID_OPERATION, "amount {} is negative", amount);
@@ -33,16 +43,6 @@ void check_holder(const Object& item, std::uint64_t expected_holder) {
                     expected_holder, to_number(item.id));
   }
 }
-
-std::size_t count_holders(const ObjectStore& store, ObjectId id) {
-  std::size_t count = 0;
-  for (const Object* object = &store.get(id); !object->is_root(); ++count) {
-    object = &store.get(object->holder);
-  }
-  return count;
-}
-
-}  // namespace
 
 void check_group_width(const ObjectStore& store, std::span<const ObjectId> members) {
   std::vector<Vector3> positions;
@@ -131,78 +131,6 @@ void StoreEditor::unlink_objects(ObjectId first, ObjectId second) {
     }
     links.erase(link);
   }
-}
-
-void StoreEditor::send_message(const Operation::SendMessage& send) {
-  const ObjectId sender{send.sender()};
-  if (!touch_object(sender).is_root()) {
-    throw_rejection(proto::VERDICT_INVALID_OPERATION, "sender {} is not a root", send.sender());
-  }
-  if (send.payload().size() > max_state_section_byte_count) {
-    throw_rejection(proto::VERDICT_LIMIT_EXCEEDED, "a payload has {} bytes; the limit is {}",
-                    send.payload().size(), max_state_section_byte_count);
-  }
-  check_not_negative(send.amount());
-  claim_id(send.id());
-  add_amounts(sender, -send.amount(), 0);
-
-  auto message = std::make_shared<proto::Message>();
-  message->set_id(send.id());
-  message->set_sender(send.sender());
-  message->set_target(send.target());
-  message->set_amount(send.amount());
-  message->set_payload(send.payload());
-  for (const std::uint64_t item : send.items()) {
-    check_holder(touch_object(ObjectId{item}), send.sender());
-    std::vector<ObjectId> ids = store_.collect_contents(ObjectId{item});
-    ids.insert(ids.begin(), ObjectId{item});
-    for (const ObjectId id : ids) {
-      remember_object(id);
-      proto::Object& in_transit = *message->add_items() = to_proto(store_.get(id));
-      if (id == ObjectId{item}) in_transit.set_holder(0);
-      store_.erase(id);
-    }
-  }
-  remember_message(MessageId{send.id()});
-  store_.put_message(std::move(message));
-}
-
-void StoreEditor::consume_message(const Operation::ConsumeMessage& consume) {
-  const MessageId id{consume.id()};
-  const auto entry = store_.get_messages().find(id);
-  if (entry == store_.get_messages().end()) {
-    throw_rejection(proto::VERDICT_INVALID_OPERATION, "message {} is not pending", consume.id());
-  }
-  const std::shared_ptr<const proto::Message> message = entry->second;
-  const ObjectId target{message->target()};
-  if (!touch_object(target).is_root() || (consume.is_refused() && message->is_returned())) {
-    throw_rejection(proto::VERDICT_INVALID_OPERATION,
-                    "message {} has a held target, or is refused after its return", consume.id());
-  }
-  remember_message(id);
-  if (consume.is_refused()) {
-    store_.put_message(make_returned_message(*message));
-    return;
-  }
-  store_.erase_message(id);
-  add_amounts(target, message->amount(), 0);
-  for (const proto::Object& in_transit : message->items()) {
-    Object item = from_proto(in_transit);
-    if (item.is_root()) item.holder = target;
-    highest_tick_ = std::max(highest_tick_, item.tick);
-    remember_object(item.id);
-    store_.put(std::move(item));
-    // A return ignores the limit on held objects, since the items have nowhere else to go.
-    if (!message->is_returned()) check_containment(ObjectId{in_transit.id()});
-  }
-}
-
-std::shared_ptr<const proto::Message> make_returned_message(const proto::Message& message) {
-  auto returned = std::make_shared<proto::Message>(message);
-  returned->set_sender(message.target());
-  returned->set_target(message.sender());
-  returned->set_is_returned(true);
-  return returned;
 }
 
 }  // namespace nimbara
