@@ -39,17 +39,12 @@ std::optional<ClientHistory> make_identity(const Workload& workload, const Cohor
                                            std::size_t player_index, const BotOptions& options) {
   if (!options.records_history) return std::nullopt;
   const NetworkProfile* profile = find_profile(workload, cohort);
-  const bool is_impaired =
-      profile != nullptr &&
-      (profile->limits_downlink() ||
-       std::max({profile->round_trip_ms, profile->jitter_ms, profile->loss_percent,
-                 profile->reorder_percent, profile->outage_duration_s,
-                 profile->send_batch_interval_ms}) > 0);
-  return ClientHistory{.character = workload.get_world().players[player_index].character,
-                       .cohort = cohort.name,
-                       .network_profile = cohort.network_profile,
-                       .is_impaired = is_impaired,
-                       .is_sampled = options.is_sampled};
+  return ClientHistory{
+      .character = workload.get_world().players[player_index].character,
+      .cohort = cohort.name,
+      .network_profile = cohort.network_profile,
+      .impairment = profile == nullptr ? Impairment{} : compute_impairment(*profile),
+      .is_sampled = options.is_sampled};
 }
 
 }  // namespace

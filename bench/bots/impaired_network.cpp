@@ -7,7 +7,25 @@ namespace {
 constexpr double loss_detection_delay_ms = 50;
 constexpr double reorder_delay_ms = 10;
 
+double get_retransmission_delay_ms(const NetworkProfile& profile) {
+  return profile.round_trip_ms + loss_detection_delay_ms * profile.loss_burst_length;
+}
+
 }  // namespace
+
+Impairment compute_impairment(const NetworkProfile& profile) {
+  double delay_ms = (profile.round_trip_ms + profile.jitter_ms) / 2;
+  if (profile.loss_percent > 0) delay_ms += get_retransmission_delay_ms(profile);
+  if (profile.reorder_percent > 0) delay_ms += reorder_delay_ms;
+  const double delay_s = delay_ms / 1'000 + profile.outage_duration_s;
+  Impairment impairment{from_seconds(delay_s + profile.send_batch_interval_ms / 1'000),
+                        from_seconds(delay_s + profile.read_pause_duration_s)};
+  const auto [lower_limit, higher_limit] =
+      std::minmax(profile.downlink_limit_bytes_per_s, profile.read_limit_bytes_per_s);
+  impairment.downlink_limit_bytes_per_s = std::ceil(lower_limit > 0 ? lower_limit : higher_limit);
+  if (profile.impairment_end_s) impairment.duration = from_seconds(*profile.impairment_end_s);
+  return impairment;
+}
 
 ImpairedNetwork::ImpairedNetwork(Environment& environment, const Workload& workload,
                                  const NetworkProfile& profile, const RandomStream& random)
@@ -83,7 +101,7 @@ Instant ImpairedNetwork::draw_due_time(double batch_interval_s) {
   }
   double delay_ms = (profile_.round_trip_ms + random_.draw_uniform({0, profile_.jitter_ms})) / 2;
   if (random_.draw_boolean(profile_.loss_percent / 100 / profile_.loss_burst_length)) {
-    delay_ms += profile_.round_trip_ms + loss_detection_delay_ms * profile_.loss_burst_length;
+    delay_ms += get_retransmission_delay_ms(profile_);
   }
   if (random_.draw_boolean(profile_.reorder_percent / 100)) delay_ms += reorder_delay_ms;
   return workload_.to_instant(time_s + delay_ms / 1'000);

@@ -8,6 +8,9 @@
 
 namespace nimbara::bench {
 
+// Returns the upper bounds of the delays of ImpairedNetwork and of the harness's DownlinkLimiter.
+[[nodiscard]] Impairment compute_impairment(const NetworkProfile& profile);
+
 // An Environment that delays what its client sends, and a queue for what the client receives.
 // Messages keep their order, so loss and reordering appear as head-of-line delay.
 class ImpairedNetwork final : public Environment {

@@ -33,6 +33,14 @@ class Player::Session final : public ClientObserver {
     if (SessionRecorder* recorder = find_recorder()) recorder->record_private_state(state);
   }
 
+  void handle_game_event(const GameEvent& event) override {
+    if (SessionRecorder* recorder = find_recorder()) recorder->record_game_event(event);
+  }
+
+  void handle_event_gap() override {
+    if (SessionRecorder* recorder = find_recorder()) recorder->record_event_gap();
+  }
+
   void handle_connection_event(const nimbara::ConnectionEvent& event) override {
     SessionRecorder* recorder = find_recorder();
     if (recorder != nullptr && !is_closing) recorder->record_client_event(event, client);

@@ -88,6 +88,13 @@ void SessionRecorder::record_frame(const ViewFrame& frame, const Client& client)
   }
 }
 
+void SessionRecorder::record_game_event(const GameEvent& event) {
+  recorder_.record_game_event(
+      {environment_.get_time(), event.shard, to_number(event.index), event.position,
+       hash_event_content(event.actor, event.name, event.payload.SerializeAsString(),
+                          event.channel)});
+}
+
 void SessionRecorder::record_received_bytes(std::size_t byte_count) {
   recorder_.record_received_bytes(environment_.get_time(), byte_count);
 }

@@ -22,6 +22,8 @@ class SessionRecorder {
   void record_result(const proto::ActionResult& result);
   void record_private_state(const PrivateState& state);
   void record_frame(const ViewFrame& frame, const Client& client);
+  void record_game_event(const GameEvent& event);
+  void record_event_gap() { recorder_.record_event_gap(environment_.get_time()); }
   void record_received_bytes(std::size_t byte_count);
 
   [[nodiscard]] ClientHistory take_history() && { return std::move(recorder_).take_history(); }

@@ -62,7 +62,7 @@ void check_throughput(const RunContext& context, const Metrics& metrics) {
 void check_view_completeness(const RunContext& context, const Metrics& metrics) {
   std::set<std::string> cohorts;
   for (const ClientHistory& client : context.history.clients) {
-    if (!client.is_impaired) cohorts.insert(client.cohort);
+    if (!client.impairment.has_effect()) cohorts.insert(client.cohort);
   }
   if (cohorts.empty()) return;
   const std::optional<double> completeness =

@@ -111,7 +111,7 @@ class InputAuditor {
 
   void check_delay(const TimedInput& input, const Sample& sample) {
     const Period period{input.scheduled_time, input.scheduled_time + max_failover_delay};
-    if (history_.is_impaired || input.result_time <= period.end) return;
+    if (history_.impairment.has_effect() || input.result_time <= period.end) return;
     // check_client reports an input that has no result.
     if (input.result_time == Instant::max()) return;
     // An action may wait for any shard: for its own target, or for that of an earlier action.
@@ -299,8 +299,8 @@ class InputAuditor {
         ++pending_login_count;
       } else if (event.type == ConnectionEventType::logged_in && pending_login_count-- <= 0) {
         problem = "logged in without a request";
-      } else if (event.type == ConnectionEventType::connection_lost && !history_.is_impaired &&
-                 !is_gateway_faulted(event)) {
+      } else if (event.type == ConnectionEventType::connection_lost &&
+                 !history_.impairment.has_effect() && !is_gateway_faulted(event)) {
         problem = "lost its connection to a healthy gateway";
       } else if (event.type == ConnectionEventType::session_ended) {
         problem = "lost its session";

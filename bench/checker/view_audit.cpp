@@ -259,7 +259,9 @@ class ViewAuditor {
       object.is_absence_reported = false;
     }
     if (!is_steady) object.absence_start_time = time_;
-    if (observer_.history->is_impaired || object.is_absence_reported || !object.entry_time) return;
+    if (observer_.history->impairment.has_effect() || object.is_absence_reported ||
+        !object.entry_time)
+      return;
     // An outage may delay the removal that ends an earlier stay; that one has an earlier tick.
     const bool has_flickered = latest != nullptr && latest->tick >= object.entry_tick &&
                                latest->time > *object.entry_time + max_delivery_delay;
@@ -312,8 +314,8 @@ class ViewAuditor {
   // Returns whether the client got the latest change in a state from before the next step.
   [[nodiscard]] bool is_delivered(TrackedObject& object, VersionCursor version) const {
     const Receipt* receipt = object.receipts.seek_update(object.change_tick);
-    if (receipt == nullptr ||
-        (!observer_.history->is_impaired && receipt->time > time_ + max_delivery_delay)) {
+    if (receipt == nullptr || (!observer_.history->impairment.has_effect() &&
+                               receipt->time > time_ + max_delivery_delay)) {
       return false;
     }
     while (version.get_batch().tick < receipt->tick) {

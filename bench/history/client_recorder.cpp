@@ -27,6 +27,18 @@ std::uint32_t hash_public_state(std::string_view bytes) {
   return crc.checksum();
 }
 
+std::uint32_t hash_event_content(ObjectId actor, std::string_view name, std::string_view payload,
+                                 std::string_view channel) {
+  boost::crc_32_type crc;
+  crc.process_bytes(&actor, sizeof actor);
+  for (const std::string_view field : {name, payload, channel}) {
+    const std::uint64_t size = field.size();
+    crc.process_bytes(&size, sizeof size);
+    crc.process_bytes(field.data(), field.size());
+  }
+  return crc.checksum();
+}
+
 void ClientRecorder::record_connection_event(ConnectionEvent event) {
   history_.connection_events.push_back(std::move(event));
 }

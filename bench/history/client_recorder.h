@@ -9,7 +9,7 @@ namespace nimbara::bench {
 
 class ClientRecorder {
  public:
-  // `identity` has character, cohort, network_profile, is_impaired and is_sampled.
+  // `identity` has character, cohort, network_profile, impairment and is_sampled.
   explicit ClientRecorder(ClientHistory identity) : history_(std::move(identity)) {}
 
   // For a character that the first login creates. Call it before the first frame.
@@ -22,6 +22,8 @@ class ClientRecorder {
   void record_result(const ReceivedResult& result) { history_.results.push_back(result); }
   void record_connection_event(ConnectionEvent event);
   void record_private_update(PrivateUpdate update);
+  void record_game_event(const ReceivedEvent& event) { history_.game_events.push_back(event); }
+  void record_event_gap(Instant time) { history_.event_gap_times.push_back(time); }
   void record_received_bytes(Instant time, std::size_t byte_count);
 
   // Report each frame of the active connection, in wire order and before any filtering. When

@@ -96,12 +96,37 @@ struct TickOrderViolation {
   Tick tick{};
 };
 
+// An event of docs/events.md, such as a chat message.
+struct ReceivedEvent {
+  Instant time;
+  ShardId shard{};  // With index and position, the event's id.
+  std::uint64_t index = 0;
+  std::uint32_t position = 0;
+  std::uint32_t content_hash = 0;  // See hash_event_content.
+};
+
+// `payload` is a parsed and reserialized proto::Value, and `channel` is empty for other audiences.
+[[nodiscard]] std::uint32_t hash_event_content(ObjectId actor, std::string_view name,
+                                               std::string_view payload, std::string_view channel);
+
+// The upper bounds of what a network profile does to one message.
+struct Impairment {
+  Duration max_uplink_delay{};
+  Duration max_downlink_delay{};                 // Without the wait for the rate limit.
+  std::uint64_t downlink_limit_bytes_per_s = 0;  // 0 is unlimited.
+  std::optional<Duration> duration;              // From the start of the load.
+
+  [[nodiscard]] bool has_effect() const {
+    return max_uplink_delay + max_downlink_delay > Duration{} || downlink_limit_bytes_per_s > 0;
+  }
+};
+
 struct ClientHistory {
   ObjectId character{};
   std::string cohort;
   std::string network_profile;  // Empty for none.
-  bool is_impaired = false;     // The profile delays, drops or limits traffic.
-  bool is_sampled = false;      // view_chunks holds every view update.
+  Impairment impairment;
+  bool is_sampled = false;  // view_chunks holds every view update.
 
   std::deque<MoveInput> moves;      // In ascending sequence order.
   std::deque<ActionInput> actions;  // In ascending sequence order.
@@ -110,6 +135,8 @@ struct ClientHistory {
   std::vector<ConnectionEvent> connection_events;
   std::deque<OwnUpdate> own_updates;
   std::deque<PrivateUpdate> private_updates;
+  std::deque<ReceivedEvent> game_events;  // In wire order.
+  std::vector<Instant> event_gap_times;   // Of the frames with has_event_gap.
 
   // Element i counts the bytes received in second i after downlink_start_time.
   Instant downlink_start_time;

@@ -11,7 +11,7 @@
 namespace nimbara::bench {
 namespace {
 
-constexpr std::string_view file_header = "nimbara history 2\n";
+constexpr std::string_view file_header = "nimbara history 3\n";
 
 template <typename Value, typename Type>
 concept Is = std::same_as<std::remove_const_t<Value>, Type>;
@@ -39,12 +39,18 @@ void visit_fields(Value& value, Visitor visit) {
     visit(value.time, value.balance, value.items, value.tick);
   } else if constexpr (Is<Value, TickOrderViolation>) {
     visit(value.time, value.id, value.previous_tick, value.tick);
+  } else if constexpr (Is<Value, ReceivedEvent>) {
+    visit(value.time, value.shard, value.index, value.position, value.content_hash);
+  } else if constexpr (Is<Value, Impairment>) {
+    visit(value.max_uplink_delay, value.max_downlink_delay, value.downlink_limit_bytes_per_s,
+          value.duration);
   } else if constexpr (Is<Value, ClientHistory>) {
-    visit(value.character, value.cohort, value.network_profile, value.is_impaired, value.is_sampled,
+    visit(value.character, value.cohort, value.network_profile, value.impairment, value.is_sampled,
           value.moves, value.actions, value.results, value.skipped_action_count,
-          value.connection_events, value.own_updates, value.private_updates,
-          value.downlink_start_time, value.downlink_bytes_per_second, value.view_update_count,
-          value.tick_order_violation_count, value.tick_order_violations, value.view_chunks);
+          value.connection_events, value.own_updates, value.private_updates, value.game_events,
+          value.event_gap_times, value.downlink_start_time, value.downlink_bytes_per_second,
+          value.view_update_count, value.tick_order_violation_count, value.tick_order_violations,
+          value.view_chunks);
   } else if constexpr (Is<Value, ProcessIdentity>) {
     visit(value.role, value.index, value.name);
   } else if constexpr (Is<Value, InjectedFault>) {
@@ -195,7 +201,7 @@ History load_history(const std::filesystem::path& path) {
   try {
     std::string header(file_header.size(), '\0');
     if (!file.read(header.data(), std::ssize(header)) || header != file_header) {
-      throw std::invalid_argument("it is not a history of format version 2");
+      throw std::invalid_argument("it is not a history of format version 3");
     }
     return FieldReader(file).read_value<History>();
   } catch (const std::invalid_argument& error) {

@@ -52,6 +52,8 @@ void shift_times(ClientHistory& client, Duration offset) {
   shift_events(client.connection_events);
   shift_events(client.own_updates);
   shift_events(client.private_updates);
+  shift_events(client.game_events);
+  for (Instant& time : client.event_gap_times) time += offset;
   shift_events(client.tick_order_violations);
   client.downlink_start_time += offset;
   client.view_chunks = shift_view_log(client.view_chunks, offset);

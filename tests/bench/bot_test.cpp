@@ -255,7 +255,8 @@ actions = [{ cohorts = ["players"], window_s = [0, 30], rate_per_player_hz = 1, 
   EXPECT_EQ(count_events(ConnectionEventType::session_ended), 0);
   EXPECT_GT(count_successes(proto::Action::kRemotePay), 60);
   for (const ClientHistory& history : histories_) {
-    EXPECT_TRUE(history.is_impaired);
+    EXPECT_EQ(history.impairment.max_uplink_delay, 60ms);
+    EXPECT_EQ(history.impairment.max_downlink_delay, 60ms);
     EXPECT_GE(workload_->to_scenario_time(history.connection_events.front().time), 1);
     EXPECT_GE(history.results.at(0).time - history.actions.at(0).send_time, 120ms);
   }
