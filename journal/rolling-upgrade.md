@@ -58,3 +58,20 @@ messages compare by field, and a removed field then shows as an unknown one. The
 1.6 MB, most of it the write-ahead log of a killed console; stopping it first gives 0.6 MB.
 The second shard's outbox was empty in the first recordings: 3 s with one shard paused saw no
 crossing. With 60 vehicles and 10 s it has sealed groups, but still no forwarded message.
+
+## Rules version 3: stop and start
+
+Version 3 changes what nodes and gateways must do with existing messages: grants and snapshots come in
+chunks, saved fields keep their visibility, and distant objects stay in their shard. An old node beside a
+new one would give wrong answers, and a new node under a log with rules 2 would send records that the
+log rejects.
+
+| Option | Cost |
+|---|---|
+| Keep the negotiation, and give nodes, gateways and the leader both behaviours until activation | Every replaced mechanism stays, with its defects, only to run beside old processes for a minute |
+| Keep the negotiation, but open no session before activation | The city stops during the upgrade anyway, and the negotiation decides nothing |
+| Raise the peer protocol, and let the first leader activate the rules at once | One restart of everything; sessions survive it, as they survive `SIGKILL` of every process |
+
+Chosen: the last. It deleted the per-peer rules versions, the wait for every replica and session, and the
+retry in `apply`. A new city also no longer runs its first records under rules 1 while it waits for the
+third replica. Releases with equal protocols can still be upgraded one process at a time.

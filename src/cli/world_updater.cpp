@@ -3,15 +3,11 @@
 #include <fmt/format.h>
 
 #include <iostream>
-#include <thread>
 
-#include "log/administration.h"
 #include "protocol/districts.h"
 
 namespace nimbara::cli {
 namespace {
-
-constexpr Duration retry_interval = 50ms;
 
 void print_change(const world::PlannedChange& plan) {
   for (const std::string& key : plan.edited_keys) {
@@ -88,20 +84,13 @@ proto::WorldDefinition WorldUpdater::fetch_definition(ShardId shard, Duration ti
 
 bool WorldUpdater::propose_change(const proto::ChangeDefinition& change, Duration timeout) {
   const ShardId shard{change.definition().shard()};
-  const Instant deadline = Instant::clock::now() + timeout;
   proto::Record record;
   *record.mutable_change_definition() = change;
-  while (true) {
-    const auto reply = clients_.get_client(shard).propose(record, timeout);
-    if (!reply) throw_missing_leader(shard, timeout);
-    if (reply->verdict() == proto::VERDICT_ACCEPTED) return true;
-    if (reply->verdict() == proto::VERDICT_STALE_DEFINITION) return false;
-    if (!reply->rejection_detail().starts_with(shard::inactive_rules_error_prefix)) {
-      throw std::runtime_error("the log refused the world files: " + reply->rejection_detail());
-    }
-    if (Instant::clock::now() > deadline) throw LogUnavailable(reply->rejection_detail());
-    std::this_thread::sleep_for(retry_interval);
-  }
+  const auto reply = clients_.get_client(shard).propose(record, timeout);
+  if (!reply) throw_missing_leader(shard, timeout);
+  if (reply->verdict() == proto::VERDICT_ACCEPTED) return true;
+  if (reply->verdict() == proto::VERDICT_STALE_DEFINITION) return false;
+  throw std::runtime_error("the log refused the world files: " + reply->rejection_detail());
 }
 
 }  // namespace nimbara::cli

@@ -6,6 +6,7 @@
 
 #include "protocol/log_link.h"
 #include "protocol/log_stream.pb.h"
+#include "protocol/rules_version.h"
 
 namespace nimbara::history {
 namespace {

@@ -1,13 +1,7 @@
 #include "log/administration.h"
 
-#include <fmt/core.h>
-
-#include <algorithm>
-
 namespace nimbara::shard {
 namespace {
-
-constexpr std::uint32_t first_proposal_rules_version = 2;
 
 bool is_administrative(const proto::Record& record) {
   return record.has_change_definition() || record.has_move_cursor() ||
@@ -22,16 +16,9 @@ std::string serialize_without_times(proto::Record record) {
 
 }  // namespace
 
-std::uint32_t get_required_rules_version(const ShardMetadata& metadata) {
-  const bool needs_version_2 = metadata.definition && (!metadata.definition->content().empty() ||
-                                                       metadata.definition->districts_size() > 1);
-  return std::max(metadata.rules_version, needs_version_2 ? 2U : 1U);
-}
-
 void Administration::handle_proposal(ConnectionId connection, const proto::Proposal& proposal) {
   const Peer* peer = peers_.find_peer(connection);
   if (peer == nullptr) return;
-  activate_rules();
   PendingProposal pending{connection, proposal.request()};
   if (const std::string error = find_proposal_error(proposal.record(), *peer); !error.empty()) {
     return send_reply(pending, proto::VERDICT_INVALID_OPERATION, error);
@@ -64,42 +51,9 @@ void Administration::handle_applied(const proto::Record& record, const ApplyResu
   pending_proposals_.pop_front();
 }
 
-void Administration::activate_rules() {
-  if (get_rules_version() == newest_rules_version) return;
-  const std::uint32_t version = log_.get_common_rules_version();
-  if (version <= get_rules_version() || may_have_older_peers(version)) return;
-  proposed_rules_version_ = version;
-  proto::Record record;
-  record.mutable_activate_rules()->set_version(version);
-  proposer_.propose(std::move(record));
-}
-
-// Activation would refuse those. The version of a session's node is unknown until it attaches.
-bool Administration::may_have_older_peers(std::uint32_t version) const {
-  if (get_required_rules_version(authority_.get_metadata()) >= version) return false;
-  for (const auto& [id, session] : authority_.get_metadata().sessions) {
-    if (authority_.find_open_session(id) != nullptr && !sessions_.is_attached(id)) return true;
-  }
-  return std::ranges::any_of(peers_.collect_connections(), [&](ConnectionId connection) {
-    return peers_.find_peer(connection)->is_older_than(version);
-  });
-}
-
-// The version under which a record that is proposed now will be applied.
-std::uint32_t Administration::get_rules_version() const {
-  return std::max(authority_.get_metadata().rules_version, proposed_rules_version_);
-}
-
 std::string Administration::find_proposal_error(const proto::Record& record,
                                                 const Peer& peer) const {
   if (!is_administrative(record)) return "an administrator may not propose this type of record";
-  if (get_rules_version() < first_proposal_rules_version) {
-    return fmt::format(
-        "{} {}; this request needs version {}, which is activated once "
-        "every replica is upgraded and has connected to the leader, and no older node or gateway "
-        "is connected",
-        inactive_rules_error_prefix, get_rules_version(), first_proposal_rules_version);
-  }
   if (record.has_revoke_credential() &&
       record.revoke_credential().name() == peer.identity.credential_name) {
     return "a credential can't revoke itself";

@@ -21,7 +21,7 @@ LeaderService::LeaderService(Environment& environment, const Authority& authorit
       max_unapplied_byte_count_(options.max_unapplied_byte_count),
       proposer_(environment, log, clock),
       sessions_(authority, peers, proposer_),
-      administration_(authority, log, peers, proposer_, sessions_),
+      administration_(authority, peers, proposer_, sessions_),
       waker_(authority, proposer_),
       router_(authority, sessions_, waker_),
       accounts_(authority, peers, proposer_),
@@ -29,6 +29,11 @@ LeaderService::LeaderService(Environment& environment, const Authority& authorit
       coordinator_(authority, options.coordinator, environment.get_time()),
       districts_(environment, authority, log, peers, clock, proposer_, sessions_, waker_, events,
                  coordinator_) {
+  if (authority.get_metadata().rules_version < newest_rules_version) {
+    proto::Record activation;
+    activation.mutable_activate_rules()->set_version(newest_rules_version);
+    proposer_.propose(std::move(activation));
+  }
   // This replica may have been cut off from the gateways before it was elected.
   for (const ConnectionId connection : peers.collect_connections()) {
     if (peers.find_peer(connection)->identity.role != Role::gateway) continue;
@@ -100,7 +105,6 @@ void LeaderService::handle_applied(const proto::Record& record, const ApplyResul
 }
 
 Instant LeaderService::poll() {
-  administration_.activate_rules();
   const Instant now = environment_.get_time();
   const Duration step = coordinator::get_step_duration(authority_.get_metadata());
   const Instant step_time =

@@ -13,13 +13,6 @@ namespace nimbara::shard {
 struct Peer {
   PeerIdentity identity;
   bool has_sent_hello = false;
-  std::uint32_t rules_version = 1;  // The newest that it implements.
-
-  // An administrator's tool enforces no rule, so its version doesn't matter.
-  [[nodiscard]] bool is_older_than(std::uint32_t version) const {
-    return has_sent_hello && rules_version < version &&
-           (identity.role == Role::simulation || identity.role == Role::gateway);
-  }
 };
 
 class PeerTable {

@@ -23,8 +23,6 @@ class RecordLog {
   // Appends a serialized proto::Record. While Leadership is unchanged, records are applied in the
   // order proposed and none is lost. Ignored unless Leadership::is_leader.
   virtual void propose(std::string record) = 0;
-  // Returns the newest rules version that every member is known to support.
-  [[nodiscard]] virtual std::uint32_t get_common_rules_version() const = 0;
   // Sets `replicas` and `is_checkpoint_in_progress`.
   virtual void describe_replication(proto::Status& status) const = 0;
   // Starts or continues the removal of a member; answers proto::RemoveReplica on any replica.

@@ -58,10 +58,9 @@ std::optional<PeerIdentity> ReplicaPeers::release_shard_link(ConnectionId connec
 
 void ReplicaPeers::send_hello(ConnectionId connection) {
   proto::ReplicaHello hello;
-  hello.set_protocol_version(replica_protocol_version);
+  hello.set_protocol_version(peer_protocol_version);
   hello.set_cluster_id(cluster_id_);
   hello.set_address(address_);
-  hello.set_newest_rules_version(newest_rules_version);
   environment_.send(connection, hello.SerializeAsString());
 }
 
@@ -122,17 +121,11 @@ Instant ReplicaPeers::poll() {
   return next_poll_time_;
 }
 
-std::uint32_t ReplicaPeers::get_rules_version(const std::string& address) const {
-  const auto entry = peers_.find(address);
-  return entry == peers_.end() || entry->second.connections.empty() ? 0
-                                                                    : entry->second.rules_version;
-}
-
 std::string ReplicaPeers::find_hello_error(const proto::ReplicaHello& hello,
                                            const Connection& connection) const {
-  if (hello.protocol_version() != replica_protocol_version) {
+  if (hello.protocol_version() != peer_protocol_version) {
     return fmt::format("it has protocol version {}, not {}", hello.protocol_version(),
-                       replica_protocol_version);
+                       peer_protocol_version);
   }
   if (hello.cluster_id() == 0 && cluster_id_ == 0) return "neither end has joined a cluster";
   if (hello.cluster_id() != 0 && cluster_id_ != 0 && hello.cluster_id() != cluster_id_) {
@@ -168,7 +161,6 @@ void ReplicaPeers::handle_hello(ConnectionId connection, std::string_view bytes)
   Peer& peer = peers_[hello.address()];
   if (peer.dialled_connection == connection) peer.dialled_connection = {};
   peer.silence_deadline.reset();
-  peer.rules_version = hello.newest_rules_version();
   peer.connections.push_back(connection);
   if (peer.connections.size() > max_connections_per_peer) close_connection(peer.connections[0]);
   node_.handle_connection_established(hello.address());

@@ -11,8 +11,6 @@
 
 namespace nimbara {
 
-inline constexpr std::uint32_t replica_protocol_version = 1;
-
 // Dials, checks the handshake, and passes messages and connection changes to the Raft core. Either
 // end may dial; each sends on its newest connection to the other.
 class ReplicaPeers {
@@ -33,8 +31,6 @@ class ReplicaPeers {
   // Drops the message if its address has no connection.
   void send(raft::OutgoingMessage message);
   [[nodiscard]] Instant poll();
-  // Returns the newest rules version that the replica supports; 0 unless it is connected.
-  [[nodiscard]] std::uint32_t get_rules_version(const std::string& address) const;
 
  private:
   struct Connection {
@@ -47,7 +43,6 @@ class ReplicaPeers {
     ConnectionId dialled_connection{};      // Until its handshake ends.
     Instant next_dial_time;
     std::optional<Instant> silence_deadline;  // Set by a send, and cleared by any message.
-    std::uint32_t rules_version = 0;          // From its latest hello.
   };
 
   [[nodiscard]] std::string find_hello_error(const proto::ReplicaHello& hello,

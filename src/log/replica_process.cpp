@@ -91,15 +91,6 @@ class ReplicaProcess::Implementation final : public RecordLog {
     has_new_proposal_ = true;
   }
 
-  [[nodiscard]] std::uint32_t get_common_rules_version() const override {
-    std::uint32_t version = newest_rules_version;
-    for (const raft::Member& member : node_.get_membership()) {
-      if (member.address == options_.address) continue;
-      version = std::min(version, peers_.get_rules_version(member.address));
-    }
-    return version;
-  }
-
   void describe_replication(proto::Status& status) const override {
     for (const raft::MemberStatus& member : node_.describe_members()) {
       proto::ReplicaStatus& replica = *status.add_replicas();

@@ -98,7 +98,7 @@ class ShardService::Implementation {
       return leader_->get_districts().get_links().handle_connect(connection, peer);
     }
     peers_.add_peer(connection, peer);
-    admit_peer(connection);
+    refuse_if_revoked(connection);
   }
 
   void handle_message(ConnectionId connection, std::string_view bytes) {
@@ -113,8 +113,7 @@ class ShardService::Implementation {
       peers_.refuse(connection, *error);
     } else if (message.has_hello()) {
       peer->has_sent_hello = true;
-      peer->rules_version = std::max(1U, message.hello().newest_rules_version());
-      if (admit_peer(connection)) send_leader_status(connection);
+      send_leader_status(connection);
     } else if (message.has_status_request()) {
       proto::FromReplica reply;
       *reply.mutable_status() = describe_status(message.status_request());
@@ -139,10 +138,7 @@ class ShardService::Implementation {
   void handle_applied(LogIndex index, const proto::Record& record, const ApplyResult& result) {
     events_.handle_applied(index, record, result, /*is_logged=*/leader_.has_value());
     recent_events_.handle_applied(record, result);
-    if (record.has_revoke_credential() || record.has_activate_rules() ||
-        record.has_create_world()) {
-      review_peers();
-    }
+    if (record.has_revoke_credential()) refuse_revoked_peers();
     if (leader_) return leader_->handle_applied(record, result);
     clock_.observe_record(environment_.get_time(), record.world_time_us());
     if (record.has_create_world() && leadership_.is_leader) restart_leader_service();
@@ -151,7 +147,7 @@ class ShardService::Implementation {
   void handle_state_replaced() {
     events_.handle_state_replaced();
     recent_events_.handle_state_replaced();
-    review_peers();
+    refuse_revoked_peers();
     if (leadership_.is_leader) restart_leader_service();
   }
 
@@ -196,32 +192,17 @@ class ShardService::Implementation {
     broadcast_leader_status();
   }
 
-  // Applies a change of the revocations or of the required rules version to the connected peers.
-  void review_peers() {
-    const std::uint32_t version = shard::get_required_rules_version(authority_.get_metadata());
-    const bool has_version_changed = std::exchange(reviewed_rules_version_, version) != version;
-    for (const ConnectionId connection : peers_.collect_connections()) {
-      if (!admit_peer(connection) || !has_version_changed) continue;
-      const shard::Peer& peer = *peers_.find_peer(connection);
-      if (peer.has_sent_hello && peer.identity.role == Role::simulation) {
-        send_leader_status(connection);
-      }
-    }
+  void refuse_revoked_peers() {
+    for (const ConnectionId connection : peers_.collect_connections())
+      refuse_if_revoked(connection);
   }
 
-  // Returns false after a refusal. The coordinator then takes over the connection's session.
-  bool admit_peer(ConnectionId connection) {
-    const shard::Peer& peer = *peers_.find_peer(connection);
-    const std::string& name = peer.identity.credential_name;
-    const std::uint32_t version = shard::get_required_rules_version(authority_.get_metadata());
+  // After a refusal the coordinator takes over the connection's session.
+  void refuse_if_revoked(ConnectionId connection) {
+    const std::string& name = peers_.find_peer(connection)->identity.credential_name;
     if (authority_.get_metadata().revoked_credentials.contains(name)) {
       peers_.refuse(connection, fmt::format("credential '{}' is revoked", name));
-    } else if (peer.is_older_than(version)) {
-      peers_.refuse(connection, fmt::format("the city needs rules version {}, and this release of "
-                                            "the node or gateway implements {}; upgrade it",
-                                            version, peer.rules_version));
     }
-    return peers_.find_peer(connection) != nullptr;
   }
 
   void broadcast_leader_status() {
@@ -236,7 +217,6 @@ class ShardService::Implementation {
     proto::LeaderStatus& status = *message.mutable_leader_status();
     status.set_term(to_number(leadership_.term));
     status.set_is_leader(leader_.has_value());
-    status.set_rules_version(shard::get_required_rules_version(authority_.get_metadata()));
     for (const std::string& address : leadership_.replica_addresses) {
       status.add_replica_addresses(address);
     }
@@ -265,7 +245,6 @@ class ShardService::Implementation {
   RecordLog& log_;
   ShardServiceOptions options_;
   Leadership leadership_;
-  std::uint32_t reviewed_rules_version_ = 1;
   shard::PeerTable peers_;
   shard::LeaderClock clock_;
   shard::EventHistory events_;

@@ -35,7 +35,6 @@ void LogLink::handle_connect(ConnectionId connection, const PeerIdentity& peer) 
   }
   proto::ToReplica message;
   message.mutable_hello()->set_protocol_version(peer_protocol_version);
-  message.mutable_hello()->set_newest_rules_version(newest_rules_version);
   environment_.send(connection, message.SerializeAsString());
 }
 
@@ -111,7 +110,6 @@ void LogLink::close() {
 
 void LogLink::handle_leader_status(ConnectionId connection, const proto::LeaderStatus& status) {
   const Term term{status.term()};
-  rules_version_ = std::max({rules_version_, status.rules_version(), 1U});
   if (status.is_leader() && term >= leader_term_) {
     has_leader_changed_ |= connection != leader_connection_ || term != leader_term_;
     leader_connection_ = connection;

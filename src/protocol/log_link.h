@@ -11,8 +11,6 @@
 
 namespace nimbara {
 
-inline constexpr std::uint32_t peer_protocol_version = 1;
-
 // Dials and redials all replicas, learns new addresses, and tracks the leader. The owning Process
 // forwards the events of connections for which owns_connection is true.
 class LogLink {
@@ -28,8 +26,6 @@ class LogLink {
   [[nodiscard]] Instant poll();
 
   [[nodiscard]] bool has_leader() const;
-  // Returns the highest LeaderStatus.rules_version, or 0 before the first status.
-  [[nodiscard]] std::uint32_t get_rules_version() const { return rules_version_; }
   // Returns true once for each new leader or new connection to it. Whatever was sent before may be
   // lost, so the caller attaches, subscribes and resends. Call it after each handle_message.
   [[nodiscard]] bool take_leader_change();
@@ -63,7 +59,6 @@ class LogLink {
   ConnectionId leader_connection_{};
   Term leader_term_{};
   bool has_leader_changed_ = false;
-  std::uint32_t rules_version_ = 0;
 };
 
 }  // namespace nimbara

@@ -88,11 +88,6 @@ void InputProcessor::run_actions(ObjectId id, Controller& controller,
     const Object& character = writer_.get_store().get(id);
     if (action.sequence() != character.data->input().last_action_sequence() + 1) return;
     game::ParsedAction parsed = game::parse_action(id, action.action(), action.is_privileged());
-    // During an upgrade the next owner may be a node that ignores the effects of these actions.
-    if (context_.outbox.get_rules_version() == 1 &&
-        parsed.action.type_case() >= proto::Action::kScript) {
-      parsed.refusal = proto::RESULT_UNKNOWN_ACTION;
-    }
     const bool is_scripted = scripts_.prepare_action(id, action.is_privileged(), parsed);
     if (!resolve_parties(id, controller, parsed, reply)) return;
     const Pose previous_pose = character.pose;

@@ -22,7 +22,6 @@ class Outbox {
   void resume(Sequence saved_sequence);
   void handle_saved(Sequence sequence);
   [[nodiscard]] bool is_attached() const { return is_attached_; }
-  [[nodiscard]] std::uint32_t get_rules_version() const { return link_.get_rules_version(); }
   [[nodiscard]] Sequence get_saved_sequence() const { return saved_sequence_; }
 
   // Assigns the session and the next sequence. `consumed_messages` were marked as consumed.

@@ -7,6 +7,7 @@
 
 #include "authority/authority.h"
 #include "core/check.h"
+#include "tests/support/empty_authority.h"
 
 namespace nimbara {
 
@@ -47,6 +48,12 @@ class AuthorityTest : public testing::Test {
   }
   ApplyResult apply_text(const std::string& text) {
     return apply_record(parse_text<proto::Record>(text));
+  }
+
+  void reload_with_rules_version(std::uint32_t version) {
+    proto::ShardState state = authority.take_snapshot().to_proto();
+    state.set_rules_version(version);
+    authority = Authority(state);
   }
 
   proto::Record make_session_record(std::uint32_t session, const std::string& body) {
@@ -114,7 +121,7 @@ class AuthorityTest : public testing::Test {
   }
 
   static constexpr const char* all_y = "min_y: -2147483648 max_y: 2147483647";
-  Authority authority;
+  Authority authority = make_empty_authority();
   std::uint64_t tick = 100;
 };
 

@@ -60,6 +60,7 @@ TEST_F(DormantTest, KeyClaimChangesAPackedItemAndAWriteDoesNot) {
 }
 
 TEST_F(DormantTest, CheckpointIsPackedOnlyOnceEveryReplicaCanReadIt) {
+  reload_with_rules_version(1);
   apply_text("claim_key { key: 'phone:1' object: 12 }");
   const proto::ShardState plain_state = authority.take_snapshot().to_packed_proto();
   apply_text("activate_rules { version: 2 }");

@@ -5,6 +5,7 @@
 
 #include "protocol/districts.h"
 #include "tests/authority/authority_fixture.h"
+#include "tests/support/empty_authority.h"
 
 namespace nimbara {
 
@@ -98,7 +99,7 @@ class TestShard {
     return get_store().find(ObjectId{id});
   }
 
-  Authority authority;
+  Authority authority = make_empty_authority();
 
  private:
   static constexpr const char* all_y = "min_y: -2147483648 max_y: 2147483647";

@@ -79,7 +79,6 @@ class TestNode {
   TestNode(const TestCity& city, ObjectId door) : connection_(city, Role::simulation) {
     proto::ToReplica request;
     request.mutable_hello()->set_protocol_version(peer_protocol_version);
-    request.mutable_hello()->set_newest_rules_version(newest_rules_version);
     connection_.send_request(request);
     request.mutable_attach()->set_node_name("test-node");
     request.mutable_attach()->set_nonce(1);
@@ -255,7 +254,7 @@ constexpr std::uint64_t foreign_term = 1'000;
 std::vector<std::string> encode_leader_messages(raft::wire::Envelope envelope,
                                                 std::string_view payload = {}) {
   proto::ReplicaHello hello;
-  hello.set_protocol_version(replica_protocol_version);
+  hello.set_protocol_version(peer_protocol_version);
   hello.set_address(make_loopback_address(Role::replica));
   envelope.set_sender_address(hello.address());
   envelope.set_sender_id(1);

@@ -12,12 +12,6 @@ class AdministrationTest : public ShardTest {
  protected:
   AdministrationTest() { take_replies(administrator); }
 
-  void upgrade_replicas() {
-    log.common_rules_version = newest_rules_version;
-    advance_time(1ms);
-    commit_proposals();
-  }
-
   void request_revocation(const std::string& name) {
     send_text(administrator,
               "proposal { request: 7 record { revoke_credential { name: '" + name + "' } } }");
@@ -31,19 +25,7 @@ class AdministrationTest : public ShardTest {
   ConnectionId administrator = connect_peer(Role::administrator, "operator");
 };
 
-TEST_F(AdministrationTest, ActivatesRulesOnceEveryReplicaSupportsThem) {
-  request_revocation("worker");
-  commit_proposals();
-  EXPECT_EQ(authority.get_metadata().rules_version, 1);
-  EXPECT_THAT(take_rejection_detail(), HasSubstr("every replica is upgraded"));
-
-  upgrade_replicas();
-
-  EXPECT_EQ(authority.get_metadata().rules_version, newest_rules_version);
-}
-
 TEST_F(AdministrationTest, AnswersProposalOnlyAfterItIsApplied) {
-  upgrade_replicas();
   request_revocation("worker");
   EXPECT_THAT(take_replies(administrator), IsEmpty());
 
@@ -55,8 +37,6 @@ TEST_F(AdministrationTest, AnswersProposalOnlyAfterItIsApplied) {
 }
 
 TEST_F(AdministrationTest, RefusesRecordsOfOtherRoles) {
-  upgrade_replicas();
-
   send_text(administrator, "proposal { record { takeover { session: 2 } } }");
 
   EXPECT_THAT(take_rejection_detail(), HasSubstr("may not propose"));
@@ -64,15 +44,12 @@ TEST_F(AdministrationTest, RefusesRecordsOfOtherRoles) {
 }
 
 TEST_F(AdministrationTest, RefusesRevocationOfOwnCredential) {
-  upgrade_replicas();
-
   request_revocation("operator");
 
   EXPECT_THAT(take_rejection_detail(), HasSubstr("can't revoke itself"));
 }
 
 TEST_F(AdministrationTest, RevocationEndsConnectionsAndRefusesNewOnes) {
-  upgrade_replicas();
   const ConnectionId worker = connect_peer(Role::simulation, "worker");
   take_replies(worker);
 
@@ -87,7 +64,6 @@ TEST_F(AdministrationTest, RevocationEndsConnectionsAndRefusesNewOnes) {
 }
 
 TEST_F(AdministrationTest, RevocationSurvivesCheckpoint) {
-  upgrade_replicas();
   request_revocation("worker");
   commit_proposals();
 

@@ -7,8 +7,6 @@ using testing::ElementsAre;
 
 class EventsTest : public ShardTest {
  protected:
-  EventsTest() { commit_record(parse_text<proto::Record>("activate_rules { version: 2 }")); }
-
   // The first event has no audience.
   proto::Verdict commit_events(std::size_t payload_byte_count) {
     proto::Record record = make_batch(2, {});

@@ -27,7 +27,7 @@ ShardTest::ShardTest() {
 ConnectionId ShardTest::connect_peer(Role role, const std::string& credential_name) {
   const ConnectionId connection = environment.add_connection();
   service.handle_connect(connection, {role, credential_name});
-  send_text(connection, "hello { protocol_version: 1 newest_rules_version: 2 }");
+  send_text(connection, fmt::format("hello {{ protocol_version: {} }}", peer_protocol_version));
   EXPECT_THAT(take_replies(connection), testing::ElementsAre(has_fields("leader_status {}")));
   return connection;
 }

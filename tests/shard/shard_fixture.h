@@ -46,14 +46,12 @@ class RecordingEnvironment final : public Environment {
 class RecordingLog final : public RecordLog {
  public:
   void propose(std::string record) override { proposals.emplace_back().ParseFromString(record); }
-  std::uint32_t get_common_rules_version() const override { return common_rules_version; }
   void describe_replication(proto::Status& status) const override { status.add_replicas(); }
   proto::RemoveReplicaReply remove_replica(const std::string& address) override {
     removed_addresses.push_back(address);
     return {};
   }
 
-  std::uint32_t common_rules_version = 1;
   std::deque<proto::Record> proposals;
   std::vector<std::string> removed_addresses;
 };

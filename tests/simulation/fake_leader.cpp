@@ -80,7 +80,6 @@ void FakeLeader::send_leader_status(ConnectionId connection) {
   proto::FromReplica message;
   message.mutable_leader_status()->set_term(term_);
   message.mutable_leader_status()->set_is_leader(true);
-  message.mutable_leader_status()->set_rules_version(rules_version);
   environment_.send(connection, message.SerializeAsString());
 }
 

@@ -7,6 +7,7 @@
 #include "authority/authority.h"
 #include "core/process.h"
 #include "protocol/peer.pb.h"
+#include "tests/support/empty_authority.h"
 
 namespace nimbara::simulation {
 
@@ -40,7 +41,6 @@ class FakeLeader final : public Process {
   [[nodiscard]] Duration get_max_heartbeat_gap() const { return max_heartbeat_gap_; }
 
   Duration commit_delay = 2ms;
-  std::uint32_t rules_version = newest_rules_version;
 
  private:
   struct Peer {
@@ -67,7 +67,7 @@ class FakeLeader final : public Process {
   bool ensure_awake(const Object& root);
 
   Environment& environment_;
-  Authority authority_;
+  Authority authority_ = make_empty_authority();
   Instant world_origin_;
   std::uint64_t term_ = 1;
   std::map<ConnectionId, Peer> peers_;

@@ -27,7 +27,6 @@ void NodeFixture::start_cluster() {
   *world_.mutable_definition() = definition_;
   leader_host_.start([this](Environment& environment) {
     auto leader = std::make_unique<FakeLeader>(environment, world_);
-    leader->rules_version = rules_version_;
     return leader;
   });
   for (SimulatedHost* host : {&west_host_, &east_host_}) {

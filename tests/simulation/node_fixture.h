@@ -60,7 +60,6 @@ class NodeFixture : public testing::Test {
   SimulatedHost& leader_host_ = cluster_.add_host("leader:1", Role::replica);
   SimulatedHost& west_host_ = cluster_.add_host("west", Role::simulation);
   SimulatedHost& east_host_ = cluster_.add_host("east", Role::simulation);
-  std::uint32_t rules_version_ = newest_rules_version;  // That the leader announces.
 
  private:
   proto::CreateWorld world_;

@@ -33,16 +33,6 @@ TEST_F(RoleplayTest, DamageCrossesOwnersWithoutAHandoffAndStopsItsVictim) {
   EXPECT_EQ(get_object(attacker).partition, west_partition);
 }
 
-TEST_F(RoleplayTest, RefusesStaffCommandsWhileOlderNodesAreAdmitted) {
-  rules_version_ = 1;
-  const ObjectId staff = add_character(100, 100);
-  const ObjectId player = add_character(900, 100);
-  start_cluster();
-  EXPECT_EQ(
-      run_action(staff, make_action(player, "staff { staff_name: 'sam' reason: 'why' kick {} }")),
-      proto::RESULT_UNKNOWN_ACTION);
-}
-
 TEST_F(RoleplayTest, FreezeHoldsAcrossAHandoff) {
   const ObjectId staff = add_character(100, 100);
   const ObjectId player = add_character(900, 100);

@@ -248,9 +248,6 @@ class LeaderHarness final : private RecordLog {
  private:
   void propose(std::string record) override { proposals_.push_back(parse_record(record)); }
   void describe_replication(proto::Status& /*status*/) const override {}
-  [[nodiscard]] std::uint32_t get_common_rules_version() const override {
-    return newest_rules_version;
-  }
   proto::RemoveReplicaReply remove_replica(const std::string& /*address*/) override { return {}; }
 
   void start_term() {
@@ -290,7 +287,7 @@ Input make_example_requests() {
   const auto make_request = make_step<proto::ToReplica>;
   Input input;
   for (const auto peer : {west_node, east_node, gateway, administrator}) {
-    input.push_back(make_request(peer, "hello { protocol_version: 1 newest_rules_version: 2 }"));
+    input.push_back(make_request(peer, "hello { protocol_version: 2 }"));
   }
   input.insert(
       input.end(),
@@ -333,7 +330,7 @@ bool run_shard_messages(const Input& input) {
   LeaderHarness leader(authority, Role::replica);
   bool is_accepted = true;
   for (std::uint8_t peer = 0; peer < LeaderHarness::peer_count; ++peer) {
-    leader.run_step(make_step<proto::ToReplica>(peer, "hello { protocol_version: 1 }"));
+    leader.run_step(make_step<proto::ToReplica>(peer, "hello { protocol_version: 2 }"));
   }
   for (const Step& step : input) {
     proto::ToReplica envelope;

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "protocol/log_link.h"
-#include "protocol/rules_version.h"
 
 namespace nimbara::simulation {
 
@@ -30,7 +29,6 @@ class OfflineEnvironment final : public Environment {
 inline void connect_link(LogLink& link) {
   proto::FromReplica status;
   status.mutable_leader_status()->set_is_leader(true);
-  status.mutable_leader_status()->set_rules_version(newest_rules_version);
   std::ignore = link.poll();
   std::ignore = link.handle_message(ConnectionId{1}, status.SerializeAsString());
 }
