@@ -60,7 +60,8 @@ proto::ShardState AuthoritySnapshot::to_packed_proto() const {
   }
   std::ranges::sort(sorted_objects, {}, &Object::id);
   for (const Object* object : sorted_objects) *state.add_objects() = nimbara::to_proto(*object);
-  for (const auto& [id, message] : messages) *state.add_messages() = *message;
+  for (const auto& message : messages) *state.add_messages() = *message;
+  for (const ObjectId id : metadata.recovery_accounts) state.add_recovery_accounts(to_number(id));
   add_dormant_groups(state);
   return state;
 }
@@ -99,11 +100,9 @@ Authority::Authority(const proto::ShardState& state)
     store_.put(from_proto(object));
     index_key(object.data().unique_key(), ObjectId{object.id()});
   }
-  for (const proto::Message& message : state.messages()) {
-    store_.put_message(std::make_shared<const proto::Message>(message));
-    for (const proto::Object& item : message.items()) {
-      index_key(item.data().unique_key(), ObjectId{item.id()});
-    }
+  for (const proto::Message& message : state.messages()) insert_message(message);
+  for (const std::uint64_t id : state.recovery_accounts()) {
+    metadata_.recovery_accounts.push_back(ObjectId{id});
   }
   for (const proto::ClaimKey& claim : state.remote_keys()) {
     index_key(claim.key(), ObjectId{claim.object()});
@@ -153,10 +152,11 @@ ObjectId Authority::find_key_owner(const std::string& key) const {
 
 AuthoritySnapshot Authority::take_snapshot() const {
   const std::span<const Object> objects = store_.get_elements();
-  AuthoritySnapshot snapshot{metadata_,
-                             {objects.begin(), objects.end()},
-                             store_.get_messages(),
-                             store_.get_dormant_table().get_packed_groups()};
+  AuthoritySnapshot snapshot{.metadata = metadata_,
+                             .objects = {objects.begin(), objects.end()},
+                             .dormant_groups = store_.get_dormant_table().get_packed_groups()};
+  snapshot.messages.reserve(store_.get_messages().size());
+  for (const auto& [id, message] : store_.get_messages()) snapshot.messages.push_back(message);
   if (is_bug_planted("checkpoint_cuts_a_trade")) {
     // As a copy that races with the last batch would: the payment is in, the item has not moved.
     for (const ApplyResult::Change& change : planted_last_changes_) {
@@ -197,6 +197,8 @@ void Authority::dispatch(const proto::Record& record, ApplyResult& result) {
       return apply_import(record.import_entries(), result);
     case proto::Record::kReleaseEntries:
       return apply_release(record.release_entries());
+    case proto::Record::kRecoverMessages:
+      return recover_messages(record.recover_messages(), result);
     case proto::Record::kRevokeCredential:
       metadata_.revoked_credentials.insert(record.revoke_credential().name());
       return;

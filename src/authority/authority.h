@@ -44,8 +44,9 @@ struct ApplyResult {
   // Each changed object once, except those that only moved within one fine cell and have no layer
   // but LAYER_FINE. Empty for CreateWorld. A grant is not a change.
   std::vector<Change> changes;
-  std::vector<ObjectId> granted_roots;          // Whole groups; the store has their new grants.
-  std::vector<MessageId> deliverable_messages;  // Sent or returned by this record.
+  std::vector<ObjectId> granted_roots;            // Whole groups; the store has their new grants.
+  std::vector<MessageId> deliverable_messages;    // Sent or returned by this record.
+  std::vector<MessageId> undeliverable_messages;  // They wait for a RecoverMessages record.
   // The roots that this record sealed for another shard. `changes` lists them and their contents
   // like deleted objects, and lists imported objects like created ones.
   std::vector<proto::Tombstone> departures;
@@ -74,13 +75,14 @@ struct ShardMetadata {
   std::set<std::string> revoked_credentials;
   std::map<std::string, LogIndex> cursors;  // By reader; see proto::LogCursor.
   TransferState transfers;
+  std::vector<ObjectId> recovery_accounts;  // Oldest first; see proto::RecoverMessages.
 };
 
 // A copy of the state that another thread may read.
 struct AuthoritySnapshot {
   ShardMetadata metadata;
   std::vector<Object> objects;
-  ObjectStore::MessageTable messages;
+  std::vector<std::shared_ptr<const proto::Message>> messages;  // Ascending by id.
   PackedGroupList dormant_groups;
 
   // Lists every object in `objects`. Equal states give equal messages.
@@ -179,6 +181,8 @@ class Authority {
   void forward_messages_of_departures(ApplyResult& result);
   // Announces, forwards or returns a message of the store.
   void route_message(MessageId id, ApplyResult& result);
+  void recover_messages(const proto::RecoverMessages& recovery, ApplyResult& result);
+  void open_recovery_account(const proto::ObjectData& data, ApplyResult& result);
 
   // authority_transfers.cpp
   void seal_group(std::span<const ObjectId> members, ShardId destination, PartitionId partition,

@@ -70,9 +70,9 @@ HashSet<ObjectId> stamp_items_in_transit(ObjectStore& store, const StoreEditor& 
 void Authority::apply_batch(proto::Session& session, const proto::Batch& batch,
                             ApplyResult& result) {
   const Tick tick{batch.header().tick()};
-  const Writer writer{ShardId{metadata_.definition->shard()}, SessionId{session.id()},
-                      PartitionId{batch.header().partition()}, session.last_counter(),
-                      !metadata_.definition->districts().empty()};
+  const Writer writer{ShardId{metadata_.definition->shard()},     SessionId{session.id()},
+                      PartitionId{batch.header().partition()},    session.last_counter(),
+                      !metadata_.definition->districts().empty(), metadata_.rules_version};
   for (const proto::Fence& fence : batch.fences()) {
     check_write(get_fenced_object(store_, ObjectId{fence.object()}), Epoch{fence.epoch()}, writer,
                 tick);

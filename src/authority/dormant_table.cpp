@@ -5,6 +5,12 @@
 #include "authority/dormant_group.h"
 
 namespace nimbara {
+namespace {
+
+constexpr ObjectIndex held_object_flag = ObjectIndex{1} << 31U;
+static_assert((absent_object_index & held_object_flag) != 0);
+
+}  // namespace
 
 void PackedGroupList::set_group(ObjectIndex index, std::shared_ptr<const std::string> group) {
   const std::size_t page_index = index / page_group_count;
@@ -22,6 +28,14 @@ std::vector<std::string_view> PackedGroupList::collect_groups() const {
     }
   }
   return groups;
+}
+
+bool DormantTable::has_root(ObjectId id) const {
+  return (group_indexes_.find(id) & held_object_flag) == 0;
+}
+
+ObjectIndex DormantTable::get_group_index(ObjectId id) const {
+  return group_indexes_.find(id) & ~held_object_flag;
 }
 
 const Object* DormantTable::find(ObjectId id) const {
@@ -46,14 +60,16 @@ void DormantTable::insert_group(std::string packed_group, std::span<const Object
   if (unused_indexes_.empty()) unused_indexes_.push_back(next_index_++);
   const ObjectIndex index = unused_indexes_.back();
   unused_indexes_.pop_back();
-  for (const Object& object : objects) group_indexes_.insert(object.id, index);
+  for (const Object& object : objects) {
+    group_indexes_.insert(object.id, object.is_root() ? index : index | held_object_flag);
+  }
   object_count_ += objects.size();
   byte_count_ += packed_group.size();
   groups_.set_group(index, std::make_shared<const std::string>(std::move(packed_group)));
 }
 
 std::vector<Object> DormantTable::extract_group(ObjectId id) {
-  const ObjectIndex index = group_indexes_.find(id);
+  const ObjectIndex index = get_group_index(id);
   std::vector<Object> objects =
       extracted_groups_.emplace_back(std::move(get_unpacked_group(id))).objects;
   cache_.erase(index);
@@ -83,7 +99,7 @@ void DormantTable::clear_cache() {
 }
 
 DormantTable::UnpackedGroup& DormantTable::get_unpacked_group(ObjectId id) const {
-  const ObjectIndex index = group_indexes_.find(id);
+  const ObjectIndex index = get_group_index(id);
   const auto [entry, is_new] = cache_.try_emplace(index);
   UnpackedGroup& group = entry->second;
   if (!is_new) return group;

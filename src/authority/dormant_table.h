@@ -34,6 +34,7 @@ class DormantTable {
   [[nodiscard]] bool contains(ObjectId id) const {
     return object_count_ != 0 && group_indexes_.find(id) != absent_object_index;
   }
+  [[nodiscard]] bool has_root(ObjectId id) const;
   [[nodiscard]] const Object* find(ObjectId id) const;
   // The caller may change the result, so collect_writable_ids then names its group.
   [[nodiscard]] Object* find_writable(ObjectId id);
@@ -57,11 +58,12 @@ class DormantTable {
     bool is_writable = false;
   };
 
-  // The table contains `id`.
+  // For both, the table contains `id`.
+  [[nodiscard]] ObjectIndex get_group_index(ObjectId id) const;
   [[nodiscard]] UnpackedGroup& get_unpacked_group(ObjectId id) const;
 
   PackedGroupList groups_;
-  IdIndex group_indexes_;  // Of every packed object.
+  IdIndex group_indexes_;  // Of every packed object; a held object has held_object_flag.
   std::vector<ObjectIndex> unused_indexes_;
   ObjectIndex next_index_ = 0;
   std::size_t object_count_ = 0;

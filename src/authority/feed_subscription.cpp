@@ -39,14 +39,18 @@ proto::Topic to_proto(const Topic& topic) {
 }
 
 void FeedSubscription::add_topic(const Topic& topic) {
-  if (topics_[topic].reference_count++ == 0) changed_topics_.insert(topic);
+  if (topics_[topic].reference_count++ != 0) return;
+  changed_topics_.insert(topic);
+  ++topic_count_;
 }
 
 void FeedSubscription::remove_topic(const Topic& topic) {
   const auto entry = topics_.find(topic);
   NIMBARA_CHECK(entry != topics_.end() && entry->second.reference_count > 0,
                 "remove_topic without a matching add_topic");
-  if (--entry->second.reference_count == 0) changed_topics_.insert(topic);
+  if (--entry->second.reference_count != 0) return;
+  changed_topics_.insert(topic);
+  --topic_count_;
 }
 
 void FeedSubscription::flush_subscriptions() {

@@ -39,6 +39,8 @@ class FeedSubscription {
   void remove_topic(const Topic& topic);
   void flush_subscriptions();
   [[nodiscard]] bool has_topic(const Topic& topic) const { return topics_.contains(topic); }
+  // Returns the number of topics that have a reference.
+  [[nodiscard]] std::size_t get_topic_count() const { return topic_count_; }
   // Returns whether an accepted update had the objects of an added topic.
   [[nodiscard]] bool is_topic_ready(const Topic& topic) const;
 
@@ -61,6 +63,7 @@ class FeedSubscription {
   LogLink& link_;
   std::map<Topic, TopicState> topics_;
   std::set<Topic> changed_topics_;
+  std::size_t topic_count_ = 0;
   std::uint64_t last_request_ = 0;
   std::uint64_t reset_request_ = 0;
   std::uint64_t answered_request_ = 0;

@@ -34,6 +34,14 @@ struct Object {
                                 std::shared_ptr<const proto::ObjectData> data);
 [[nodiscard]] proto::Object to_proto(const Object& object);
 
+// Returns an object's size for the limits on groups and shards: its state sections, and an
+// allowance for its other fields.
+[[nodiscard]] inline std::size_t estimate_byte_count(const proto::ObjectData& data) {
+  constexpr std::size_t overhead_byte_count = 128;
+  return overhead_byte_count + data.public_state().size() + data.controller_state().size() +
+         data.server_state().size();
+}
+
 inline void apply_movement(const MovementRow& row, Tick tick, Object& object) {
   object.pose.velocity = object.pose.velocity + row.velocity_change;
   object.pose.position = object.pose.position + object.pose.velocity;

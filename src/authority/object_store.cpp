@@ -123,11 +123,4 @@ const Object& ObjectStore::get_anchor(const Object& root) const {
   return *anchor;
 }
 
-void ObjectStore::put_message(std::shared_ptr<const proto::Message> message) {
-  const MessageId id{message->id()};
-  messages_[id] = std::move(message);
-}
-
-void ObjectStore::erase_message(MessageId id) { messages_.erase(id); }
-
 }  // namespace nimbara

@@ -9,6 +9,7 @@
 
 #include "authority/dormant_table.h"
 #include "authority/id_index.h"
+#include "authority/message_table.h"
 #include "authority/object.h"
 #include "core/containers.h"
 
@@ -26,6 +27,11 @@ class ObjectStore {
   }
   [[nodiscard]] bool contains(ObjectId id) const {
     return indexes_.find(id) != absent_object_index || dormant_.contains(id);
+  }
+  // Like `contains`, it unpacks no dormant group.
+  [[nodiscard]] bool has_root(ObjectId id) const {
+    const ObjectIndex index = indexes_.find(id);
+    return index == absent_object_index ? dormant_.has_root(id) : objects_[index].is_root();
   }
   // Change `holder` only through put, which maintains the containment index.
   [[nodiscard]] Object* find(ObjectId id) {
@@ -80,10 +86,14 @@ class ObjectStore {
   }
   [[nodiscard]] const DormantTable& get_dormant_table() const { return dormant_; }
 
-  using MessageTable = std::map<MessageId, std::shared_ptr<const proto::Message>>;
-  [[nodiscard]] const MessageTable& get_messages() const { return messages_; }
-  void put_message(std::shared_ptr<const proto::Message> message);
-  void erase_message(MessageId id);
+  [[nodiscard]] const MessageTable& get_message_table() const { return messages_; }
+  [[nodiscard]] const MessageTable::MessageMap& get_messages() const {
+    return messages_.get_messages();
+  }
+  void put_message(std::shared_ptr<const proto::Message> message) {
+    messages_.put_message(std::move(message));
+  }
+  void erase_message(MessageId id) { messages_.erase_message(id); }
 
  private:
   static constexpr std::size_t prefetch_distance = 64;

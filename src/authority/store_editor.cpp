@@ -74,6 +74,7 @@ void StoreEditor::roll_back() {
   objects_.clear();
   touched_ids_.clear();
   messages_.clear();
+  touched_message_ids_.clear();
 }
 
 void StoreEditor::dispatch(const Operation& operation) {
@@ -218,7 +219,7 @@ void StoreEditor::remember_object(ObjectId id) {
 }
 
 void StoreEditor::remember_message(MessageId id) {
-  if (std::ranges::find(messages_, id, &TouchedMessage::id) != messages_.end()) return;
+  if (!touched_message_ids_.insert(id).second) return;
   const auto entry = store_.get_messages().find(id);
   messages_.push_back({id, entry == store_.get_messages().end() ? nullptr : entry->second});
 }

@@ -9,6 +9,7 @@
 #include "authority/object_store.h"
 #include "authority/rejection.h"
 #include "protocol/record.pb.h"
+#include "protocol/rules_version.h"
 
 namespace nimbara {
 
@@ -19,6 +20,7 @@ struct Writer {
   PartitionId partition{};
   std::uint32_t last_counter = 0;       // New object and message ids must have a higher counter.
   bool is_group_width_limited = false;  // To max_group_width, as in a city with districts.
+  std::uint32_t rules_version = newest_rules_version;
 };
 
 // Applies operations to a store and can undo all of them. Destruction keeps the changes. It never
@@ -86,6 +88,7 @@ class StoreEditor {
   std::vector<TouchedObject> objects_;
   HashSet<ObjectId> touched_ids_;
   std::vector<TouchedMessage> messages_;
+  HashSet<MessageId> touched_message_ids_;
   Tick highest_tick_{};
 };
 
@@ -101,7 +104,7 @@ void check_holder(const Object& item, std::uint64_t expected_holder);
 // Throws Rejection if two members are more than max_group_width apart along x or y.
 void check_group_width(const ObjectStore& store, std::span<const ObjectId> members);
 
-// Returns the message with sender and target swapped.
+// Returns the message with sender and target swapped, or with target 0 if it was returned before.
 [[nodiscard]] std::shared_ptr<const proto::Message> make_returned_message(
     const proto::Message& message);
 

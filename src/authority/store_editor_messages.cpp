@@ -48,7 +48,8 @@ void StoreEditor::consume_message(const Operation::ConsumeMessage& consume) {
   }
   const std::shared_ptr<const proto::Message> message = entry->second;
   const ObjectId target{message->target()};
-  if (!touch_object(target).is_root() || (consume.is_refused() && message->is_returned())) {
+  if (!touch_object(target).is_root() ||
+      (consume.is_refused() && message->is_returned() && writer_.rules_version < 3)) {
     throw_rejection(proto::VERDICT_INVALID_OPERATION,
                     "message {} has a held target, or is refused after its return", consume.id());
   }
@@ -65,7 +66,7 @@ void StoreEditor::consume_message(const Operation::ConsumeMessage& consume) {
     highest_tick_ = std::max(highest_tick_, item.tick);
     remember_object(item.id);
     store_.put(std::move(item));
-    // A return ignores the limit on held objects, since the items have nowhere else to go.
+    // A return ignores the limit on held objects, so that the sender keeps its own items.
     if (!message->is_returned()) check_containment(ObjectId{in_transit.id()});
   }
 }
@@ -73,7 +74,7 @@ void StoreEditor::consume_message(const Operation::ConsumeMessage& consume) {
 std::shared_ptr<const proto::Message> make_returned_message(const proto::Message& message) {
   auto returned = std::make_shared<proto::Message>(message);
   returned->set_sender(message.target());
-  returned->set_target(message.sender());
+  returned->set_target(message.is_returned() ? 0 : message.sender());
   returned->set_is_returned(true);
   return returned;
 }

@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 
+#include "core/limits.h"
 #include "log/feed_interest.h"
 #include "log/message_encoding.h"
 #include "log/peer_table.h"
@@ -12,7 +13,6 @@
 
 namespace nimbara::shard {
 
-inline constexpr std::size_t max_topic_count = 262'144;  // Per subscriber.
 inline constexpr std::size_t max_waiting_subscribe_count = 1'024;
 
 // It keeps no list of a subscriber's objects: their placements and its topics determine them.

@@ -50,6 +50,7 @@ std::optional<proto::FromReplica> LogLink::handle_message(ConnectionId connectio
   } else if (message.has_leader_status()) {
     handle_leader_status(connection, message.leader_status());
   } else if (connection == leader_connection_) {
+    if (message.has_feed_update()) join_feed_update(message);
     return message;
   }
   return std::nullopt;
@@ -111,13 +112,24 @@ void LogLink::close() {
 void LogLink::handle_leader_status(ConnectionId connection, const proto::LeaderStatus& status) {
   const Term term{status.term()};
   if (status.is_leader() && term >= leader_term_) {
-    has_leader_changed_ |= connection != leader_connection_ || term != leader_term_;
+    if (connection != leader_connection_ || term != leader_term_) {
+      has_leader_changed_ = true;
+      partial_upserts_ = {};
+    }
     leader_connection_ = connection;
     leader_term_ = term;
   } else if (connection == leader_connection_) {
     leader_connection_ = {};
   }
   adopt_addresses(status, connection == leader_connection_);
+}
+
+void LogLink::join_feed_update(proto::FromReplica& message) {
+  proto::FeedUpdate& update = *message.mutable_feed_update();
+  if (!update.is_partial() && partial_upserts_.empty()) return;
+  for (proto::Object& object : *update.mutable_upserts()) partial_upserts_.Add(std::move(object));
+  if (update.is_partial()) return message.Clear();
+  *update.mutable_upserts() = std::exchange(partial_upserts_, {});
 }
 
 // A follower's list may be outdated, so it only adds addresses; the leader's also removes them.

@@ -19,7 +19,8 @@ class LogLink {
 
   [[nodiscard]] bool owns_connection(ConnectionId connection) const;
   void handle_connect(ConnectionId connection, const PeerIdentity& peer);
-  // Returns the message if it comes from the current leader and is not for the link itself.
+  // Returns the message if it comes from the current leader and is not for the link itself. For a
+  // partial FeedUpdate it is empty, and the completing update gets the upserts.
   [[nodiscard]] std::optional<proto::FromReplica> handle_message(ConnectionId connection,
                                                                  std::string_view bytes);
   void handle_disconnect(ConnectionId connection);
@@ -49,6 +50,7 @@ class LogLink {
   };
 
   void handle_leader_status(ConnectionId connection, const proto::LeaderStatus& status);
+  void join_feed_update(proto::FromReplica& message);
   void adopt_addresses(const proto::LeaderStatus& status, bool is_from_leader);
   // `delay` is the time until the next dial.
   void close_connection(ConnectionId connection, Duration delay);
@@ -59,6 +61,7 @@ class LogLink {
   ConnectionId leader_connection_{};
   Term leader_term_{};
   bool has_leader_changed_ = false;
+  google::protobuf::RepeatedPtrField<proto::Object> partial_upserts_;
 };
 
 }  // namespace nimbara
