@@ -184,7 +184,10 @@ void Transaction::record_result(const proto::ActionResult& result,
 }
 
 void Transaction::apply_operation(proto::Operation operation) {
-  require(!editor_->apply(operation), proto::RESULT_LIMIT_EXCEEDED);
+  if (editor_->apply(operation)) {
+    roll_back(get_savepoint());  // The editor may have applied a part of the operation.
+    throw Refusal{proto::RESULT_LIMIT_EXCEEDED};
+  }
   *record_.add_operations() = std::move(operation);
 }
 

@@ -21,7 +21,7 @@ inline void require(bool condition, proto::ResultCode code) {
 }
 
 // Applies each change to the store at once and records it as a proto::Operation. A change that the
-// log would reject throws Refusal with RESULT_LIMIT_EXCEEDED.
+// log would reject throws Refusal with RESULT_LIMIT_EXCEEDED, and leaves the store as it was.
 class Transaction {
  public:
   Transaction(ObjectStore& store, const Writer& writer, const proto::WorldDefinition& definition,

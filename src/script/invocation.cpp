@@ -56,6 +56,9 @@ int Invocation::call_guarded(const std::function<int()>& function) {
   } catch (const game::Refusal& refusal) {
     result.set_code(refusal.code);
   }
+  // The transaction has applied its operations again, to undo the refused one.
+  if (result.code() == proto::RESULT_LIMIT_EXCEEDED)
+    sandbox_.charge(operation_cost * transaction_.get_savepoint().operation_count);
   raise_refusal(state_, result);
 }
 
