@@ -48,10 +48,11 @@ std::string check_name(const game::Content& content, HandlerType type, const std
 }
 
 ActionOptions read_action_options(lua_State* state) {
-  const int first =
-      push_options(state, 3, {"is_privileged", "allows_remote_target", "allows_restrained_actor"});
+  const int first = push_options(
+      state, 3,
+      {"is_privileged", "allows_remote_target", "allows_restrained_actor", "allows_locked_target"});
   return {lua_toboolean(state, first) != 0, lua_toboolean(state, first + 1) != 0,
-          lua_toboolean(state, first + 2) != 0};
+          lua_toboolean(state, first + 2) != 0, lua_toboolean(state, first + 3) != 0};
 }
 
 }  // namespace

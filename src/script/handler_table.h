@@ -32,6 +32,7 @@ struct ActionOptions {
   bool is_privileged = false;
   bool allows_remote_target = false;
   bool allows_restrained_actor = false;
+  bool allows_locked_target = false;
 };
 
 struct Handler {

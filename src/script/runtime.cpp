@@ -3,6 +3,7 @@
 
 #include <fmt/core.h>
 
+#include "game/doors.h"
 #include "game/health.h"
 #include "game/objects.h"
 #include "script/api.h"
@@ -179,6 +180,8 @@ Outcome Runtime::run_script_action(game::Transaction& transaction, Host& host,
                   }
                   for (const ObjectId target : parsed.parties) {
                     require_nearby(transaction, target);
+                    if (!handler.options.allows_locked_target)
+                      game::require_unlocked(transaction.get_object(target));
                     invocation.get_parties().push_back(target);
                   }
                   lua_rawgeti(state, LUA_REGISTRYINDEX, handler.reference);
