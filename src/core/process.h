@@ -22,7 +22,7 @@ struct PeerIdentity {
 };
 
 // Each queue has one thread and runs its jobs in submission order.
-enum class WorkQueue : std::uint8_t { log_writes, checkpoints };
+enum class WorkQueue : std::uint8_t { log_writes, checkpoints, script_loads };
 
 using ParallelTask = std::function<void(std::size_t task_index, std::size_t worker_index)>;
 
@@ -52,6 +52,8 @@ class Environment {
                                  std::function<void()> completion) = 0;
   // Occupies the process's thread for `duration`; the stand-in for script cost in benchmarks.
   virtual void consume_cpu(Duration duration) = 0;
+  // Reports the work of a script, by which a simulator may advance its clock.
+  virtual void record_script_instructions(std::int64_t /*instruction_count*/) {}
 
   // Returns the number of workers of run_parallel: at least 1, and constant.
   [[nodiscard]] virtual std::size_t get_worker_count() const;

@@ -102,7 +102,7 @@ class SocketHost final : public Host, private ConnectionObserver {
   Instant timer_expiry_ = Instant::max();
   Timer timer_;
   std::mt19937_64 random_generator_;
-  std::array<std::unique_ptr<asio::thread_pool>, 2> work_queues_;  // By WorkQueue.
+  std::array<std::unique_ptr<asio::thread_pool>, 3> work_queues_;  // By WorkQueue.
 };
 
 }  // namespace nimbara::net
