@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "gateway/merged_store.h"
+#include "authority/merged_store.h"
 #include "gateway/shard_links.h"
 
 namespace nimbara::gateway {

@@ -1,5 +1,5 @@
 // An item is sent from a holder in shard 0 to one in shard 1, whose feed is ahead.
-#include "gateway/merged_store.h"
+#include "authority/merged_store.h"
 
 #include <gmock/gmock.h>
 

@@ -1,6 +1,6 @@
-#include "gateway/merged_store.h"
+#include "authority/merged_store.h"
 
-namespace nimbara::gateway {
+namespace nimbara {
 
 bool MergedStore::apply_update(ShardId shard, FeedSubscription& subscription,
                                const proto::FeedUpdate& update) {
@@ -171,4 +171,4 @@ void MergedStore::remove_contents(ObjectId holder, std::optional<ShardId> kept_s
   }
 }
 
-}  // namespace nimbara::gateway
+}  // namespace nimbara

@@ -11,7 +11,7 @@
 
 #include "authority/feed_mirror.h"
 
-namespace nimbara::gateway {
+namespace nimbara {
 
 // The const methods are thread-safe.
 class MergedStore {
@@ -86,4 +86,4 @@ class MergedStore {
   std::vector<ObjectIndex> row_indexes_;
 };
 
-}  // namespace nimbara::gateway
+}  // namespace nimbara
