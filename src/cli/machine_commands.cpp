@@ -70,10 +70,12 @@ void drain_node(const MachineArguments& arguments) {
   std::string failures;
   for (const auto& addresses : find_shard_addresses(arguments.cluster, arguments.timeout_s)) {
     StatusClient client(addresses, load_credentials(arguments.cluster));
-    const auto has_node = client.drain_node(arguments.name, from_seconds(arguments.timeout_s));
-    if (!has_node) {
+    const auto reply = client.drain_node(arguments.name, from_seconds(arguments.timeout_s));
+    if (!reply) {
       failures += "; " + describe_missing_leader(addresses, arguments.timeout_s);
-    } else if (*has_node) {
+    } else if (!reply->refusal().empty()) {
+      throw std::runtime_error(reply->refusal());
+    } else if (!reply->node_name().empty()) {
       std::cout << "Draining " << arguments.name << '\n';
       return;
     }

@@ -112,10 +112,13 @@ HttpResponse report_status(Backend& backend, const ApiRequest& /*request*/) {
 HttpResponse drain_node(Backend& backend, const ApiRequest& request) {
   std::ignore = backend.city.get_definition();  // Throws while the shards are unknown.
   const std::int64_t id = backend.operations.insert_operation(request.make_operation());
-  const std::optional<bool> has_node = backend.administrator.drain_node(request.arguments["node"]);
-  if (!has_node) {
+  const auto reply = backend.administrator.drain_node(request.arguments["node"]);
+  if (!reply) {
     backend.operations.finish_operation(id, unknown_result, R"("a log leader did not answer")");
-  } else if (*has_node) {
+  } else if (!reply->refusal().empty()) {
+    backend.operations.finish_operation(id, get_result_name(proto::RESULT_REFUSED),
+                                        history::format_json(reply->refusal()));
+  } else if (!reply->node_name().empty()) {
     backend.operations.finish_operation(id, success_result);
   } else {
     backend.operations.finish_operation(id, get_result_name(proto::RESULT_UNKNOWN_TARGET),

@@ -66,15 +66,14 @@ HttpResponse LogAdministrator::fetch_map_snapshot() {
   return response;
 }
 
-std::optional<bool> LogAdministrator::drain_node(const std::string& node_name) const {
+std::optional<proto::DrainNode> LogAdministrator::drain_node(const std::string& node_name) const {
   bool has_every_answer = true;
   for (const auto& addresses : list_shard_addresses()) {
-    const std::optional<bool> has_node =
-        StatusClient(addresses, credentials_).drain_node(node_name, request_timeout);
-    if (has_node.value_or(false)) return true;
-    has_every_answer = has_every_answer && has_node.has_value();
+    auto reply = StatusClient(addresses, credentials_).drain_node(node_name, request_timeout);
+    if (reply && !reply->node_name().empty()) return reply;
+    has_every_answer = has_every_answer && reply.has_value();
   }
-  return has_every_answer ? std::optional(false) : std::nullopt;
+  return has_every_answer ? std::optional(proto::DrainNode()) : std::nullopt;
 }
 
 // A rejection means that a login has registered the account meanwhile.

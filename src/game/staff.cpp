@@ -121,8 +121,9 @@ ObjectId extract_units(Transaction& transaction, const Command::Restore& restore
   require(item != nullptr && !item->is_root() && store.get_root(*item).id == holder,
           proto::RESULT_ITEM_NOT_HELD);
   const ObjectId bag = item->holder;
-  const ObjectId stack = isolate_units(
-      transaction, id, restore.quantity() == 0 ? get_unit_count(*item) : restore.quantity(), bag);
+  require(restore.quantity() != 0 || get_unit_count(*item) == 1, proto::RESULT_MALFORMED);
+  const ObjectId stack =
+      isolate_units(transaction, id, std::max<std::int64_t>(restore.quantity(), 1), bag);
   if (bag != holder) transaction.move_item(stack, bag, holder);
   return stack;
 }

@@ -119,12 +119,13 @@ std::optional<proto::ProposalReply> StatusClient::propose(proto::Record record, 
   return answer->proposal_reply();
 }
 
-std::optional<bool> StatusClient::drain_node(const std::string& node_name, Duration timeout) {
+std::optional<proto::DrainNode> StatusClient::drain_node(const std::string& node_name,
+                                                         Duration timeout) {
   proto::ToReplica message;
   message.mutable_drain_node()->set_node_name(node_name);
   const auto answer = send_request(std::move(message), timeout);
   if (!answer) return std::nullopt;
-  return !answer->drain_node().node_name().empty();
+  return answer->drain_node();
 }
 
 std::optional<proto::Status> fetch_status(const std::vector<std::string>& replica_addresses,

@@ -26,8 +26,8 @@ class StatusClient {
                                                                         Duration timeout);
   // After a leader change the record is proposed again. Without an answer it may still be applied.
   [[nodiscard]] std::optional<proto::ProposalReply> propose(proto::Record record, Duration timeout);
-  // The answer is false if no attached node has that name.
-  [[nodiscard]] std::optional<bool> drain_node(const std::string& node_name, Duration timeout);
+  [[nodiscard]] std::optional<proto::DrainNode> drain_node(const std::string& node_name,
+                                                           Duration timeout);
   // For any request that has exactly one reply.
   [[nodiscard]] std::optional<proto::FromReplica> send_request(proto::ToReplica request,
                                                                Duration timeout);

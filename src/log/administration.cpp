@@ -1,5 +1,7 @@
 #include "log/administration.h"
 
+#include <fmt/core.h>
+
 namespace nimbara::shard {
 namespace {
 
@@ -28,18 +30,33 @@ void Administration::handle_proposal(ConnectionId connection, const proto::Propo
   proposer_.propose(proposal.record());
 }
 
-void Administration::handle_drain_request(ConnectionId connection,
-                                          const proto::DrainNode& request) {
-  proto::FromReplica order;
-  *order.mutable_drain_node() = request;
-  proto::FromReplica reply;
-  reply.mutable_drain_node();
+void Administration::handle_drain_request(ConnectionId connection, const proto::DrainNode& request,
+                                          const coordinator::Coordinator& coordinator) {
+  std::erase_if(drained_sessions_,
+                [&](SessionId id) { return authority_.find_open_session(id) == nullptr; });
+  std::vector<SessionId> named_sessions;
+  bool has_successor = false;
   for (const auto& [id, session] : authority_.get_metadata().sessions) {
-    if (session.node_name() != request.node_name() || !sessions_.is_attached(id)) continue;
-    sessions_.send(id, order);
-    reply = order;
+    if (!sessions_.is_attached(id)) continue;
+    const coordinator::SessionHealth* health = coordinator.find_health(id);
+    if (session.node_name() == request.node_name()) {
+      named_sessions.push_back(id);
+    } else if (health != nullptr && !health->failure && !health->is_draining()) {
+      has_successor = has_successor || !drained_sessions_.contains(id);
+    }
   }
-  peers_.send(connection, reply);
+  proto::FromReplica message;
+  proto::DrainNode& reply = *message.mutable_drain_node();
+  if (!named_sessions.empty()) reply.set_node_name(request.node_name());
+  if (has_successor) {
+    drained_sessions_.insert(named_sessions.begin(), named_sessions.end());
+    for (const SessionId id : named_sessions) sessions_.send(id, message);
+  } else if (!named_sessions.empty()) {
+    reply.set_refusal(
+        fmt::format("node '{}' is the last serving node of shard {}; start another node first",
+                    request.node_name(), authority_.get_metadata().definition->shard()));
+  }
+  peers_.send(connection, message);
 }
 
 void Administration::handle_applied(const proto::Record& record, const ApplyResult& result) {

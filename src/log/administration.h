@@ -2,7 +2,9 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
+#include "coordinator/coordinator.h"
 #include "log/session_table.h"
 
 namespace nimbara::shard {
@@ -15,7 +17,9 @@ class Administration {
       : authority_(authority), peers_(peers), proposer_(proposer), sessions_(sessions) {}
 
   void handle_proposal(ConnectionId connection, const proto::Proposal& proposal);
-  void handle_drain_request(ConnectionId connection, const proto::DrainNode& request);
+  // Refuses unless a node of another name is live and is not draining.
+  void handle_drain_request(ConnectionId connection, const proto::DrainNode& request,
+                            const coordinator::Coordinator& coordinator);
   void handle_applied(const proto::Record& record, const ApplyResult& result);
 
  private:
@@ -35,6 +39,8 @@ class Administration {
   RecordProposer& proposer_;
   SessionTable& sessions_;
   std::deque<PendingProposal> pending_proposals_;
+  // Those that were told to drain. Their heartbeats show it only a round trip later.
+  std::set<SessionId> drained_sessions_;
 };
 
 }  // namespace nimbara::shard

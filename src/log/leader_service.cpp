@@ -72,7 +72,7 @@ void LeaderService::handle_message(ConnectionId connection, Role role, proto::To
         administration_.handle_proposal(connection, message.proposal());
       return;
     case proto::ToReplica::kDrainNode:
-      return administration_.handle_drain_request(connection, message.drain_node());
+      return administration_.handle_drain_request(connection, message.drain_node(), coordinator_);
     case proto::ToReplica::kGatewayReport:
       return gateways_.handle_report(connection, message.gateway_report(), environment_.get_time());
     case proto::ToReplica::kStageReport:

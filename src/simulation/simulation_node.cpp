@@ -158,7 +158,10 @@ void SimulationNode::dispatch_message(proto::FromReplica& message) {
   } else if (message.has_assignment()) {
     handle_assignment(message.assignment());
   } else if (message.has_drain_node()) {
-    if (!is_draining_) request_shutdown();
+    // Unlike a signal, it sets no deadline: if the successor fails, this node serves on.
+    is_finished_ = is_finished_ || !session_;
+    is_draining_ = true;
+    next_heartbeat_time_ = {};
   } else if (message.has_heartbeat_reply()) {
     const proto::HeartbeatReply& reply = message.heartbeat_reply();
     last_reply_time_ = environment_.get_time();

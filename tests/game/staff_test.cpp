@@ -127,6 +127,12 @@ TEST_F(StaffTest, RestoresGoodsFromAnyHolder) {
   EXPECT_EQ(get_balance(bob), 70);
 }
 
+TEST_F(StaffTest, RestoreWithoutAQuantityTakesNoStack) {
+  const ObjectId bread = create_item(alice, "bread", 6);
+  EXPECT_EQ(restore_item(alice, bread, bob), proto::RESULT_MALFORMED);
+  EXPECT_THAT(get_stack_sizes(alice, "bread"), ElementsAre(6));
+}
+
 TEST_F(StaffTest, FailedRestoreLeavesTheGoodsWithTheirHolder) {
   EXPECT_EQ(restore_item(chest, alice_item, bob), proto::RESULT_ITEM_NOT_HELD);
   EXPECT_EQ(run_command(bob, "restore { recipient: 1 amount: 101 }"),

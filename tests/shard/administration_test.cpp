@@ -87,5 +87,20 @@ TEST_F(AdministrationTest, ForwardsDrainRequestToTheNamedNode) {
   EXPECT_EQ(replies[1].drain_node().node_name(), "");
 }
 
+// The fixture's two nodes have the empty name. No heartbeat reports their drain.
+TEST_F(AdministrationTest, RefusesToDrainTheLastServingNode) {
+  const ConnectionId worker = connect_peer(Role::simulation, "worker");
+  send_text(worker, "attach { node_name: 'last' nonce: 99 }");
+  commit_proposals();
+  send_text(administrator, "drain_node {}");
+  ASSERT_THAT(take_replies(west), Contains(has_fields("drain_node {}")));
+
+  send_text(administrator, "drain_node { node_name: 'last' }");
+
+  EXPECT_THAT(take_replies(worker), testing::Not(Contains(has_fields("drain_node {}"))));
+  EXPECT_THAT(take_replies(administrator).back().drain_node().refusal(),
+              testing::HasSubstr("'last' is the last serving node of shard 0"));
+}
+
 }  // namespace
 }  // namespace nimbara::shard

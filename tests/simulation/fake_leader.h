@@ -28,6 +28,7 @@ class FakeLeader final : public Process {
   [[nodiscard]] bool is_finished() const override { return false; }
 
   void propose(proto::Record record);
+  void send_to_session(SessionId session, const proto::FromReplica& message);
   void route_input(const proto::Input& input);
   // Starts a new term that has lost the uncommitted records, with the world clock set back.
   void change_term(Duration clock_regression);
@@ -52,7 +53,6 @@ class FakeLeader final : public Process {
 
   [[nodiscard]] std::int64_t get_world_time_us() const;
   void send_leader_status(ConnectionId connection);
-  void send_to_session(SessionId session, const proto::FromReplica& message);
   void handle_attach(Peer& peer, const proto::Attach& attach);
   void handle_heartbeat(Peer& peer, const proto::Heartbeat& heartbeat);
   void handle_target_request(SessionId session, const proto::TargetRequest& request);

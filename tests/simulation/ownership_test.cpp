@@ -118,6 +118,16 @@ TEST_F(OwnershipTest, DrainWithoutSuccessorEndsAtItsTimeoutOrASecondSignal) {
   EXPECT_FALSE(west_host_.is_running());
 }
 
+TEST_F(OwnershipTest, RequestedDrainWithoutSuccessorHasNoTimeout) {
+  start_cluster();
+  proto::FromReplica request;
+  request.mutable_drain_node();
+  get_leader().send_to_session(get_session("west"), request);
+  cluster_.run_for(101s);
+  EXPECT_TRUE(get_leader().get_heartbeats().at(get_session("west")).is_draining());
+  EXPECT_TRUE(west_host_.is_running());
+}
+
 TEST_F(OwnershipTest, DrainingNodeExitsWhenNoLeaderAnswers) {
   start_cluster();
   leader_host_.kill();
