@@ -151,15 +151,13 @@ class Gateway::Server {
 
   void handle_log_message(ShardFeed& feed, ConnectionId connection, std::string_view bytes,
                           Instant now) {
-    const std::optional<proto::FromReplica> message = feed.link.handle_message(connection, bytes);
-    if (feed.link.take_leader_change()) {
-      feed.message_time = now;
+    const auto [has_leader_changed, message] = feed.receive_message(connection, bytes, now);
+    if (has_leader_changed) {
       feed.monitor.record_leader_change();
       feed.subscription.resubscribe();
       expire_requests(feed.shard);
     }
     if (!message) return;
-    feed.message_time = now;
     if (message->has_feed_update()) apply_feed_update(feed, message->feed_update(), now);
     if (message->has_account_reply()) handle_account_reply(message->account_reply());
     if (message->has_gateway_directory())

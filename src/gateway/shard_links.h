@@ -1,29 +1,25 @@
-// A gateway's links to the shards that it needs, which are dialled on demand and dropped when idle.
+// A gateway's links to the shards that it needs, with their subscriptions and unsent inputs.
 #pragma once
 
 #include <map>
 #include <optional>
 
 #include "gateway/log_monitor.h"
+#include "protocol/shard_link_pool.h"
 
 namespace nimbara::gateway {
 
-struct ShardFeed {
+struct ShardFeed : ShardLink {
   ShardFeed(Environment& environment, ShardId shard_id, const std::vector<std::string>& addresses,
             LogIndex minimum_index)
-      : shard(shard_id),
-        link(environment, addresses),
+      : ShardLink(environment, shard_id, addresses),
         subscription(link, minimum_index),
         monitor(subscription, environment.get_time()) {}
 
-  ShardId shard;
-  LogLink link;
   FeedSubscription subscription;
   LogMonitor monitor;
   proto::ToReplica input_message;   // Collects inputs until ShardLinks::poll sends it.
   std::size_t reference_count = 0;  // Of the topics that were added through ShardLinks.
-  Instant use_time;
-  Instant message_time;  // Of the leader's latest message.
 };
 
 // Until the first definition the only shard is 0, which stands for the configured replicas. The
@@ -35,8 +31,8 @@ class ShardLinks {
   // Returns false if a definition with a higher version is installed.
   [[nodiscard]] bool install_definition(const proto::WorldDefinition& definition);
   // Has only the districts and the version.
-  [[nodiscard]] const proto::WorldDefinition& get_layout() const { return layout_; }
-  [[nodiscard]] bool has_districts() const { return layout_.districts_size() > 1; }
+  [[nodiscard]] const proto::WorldDefinition& get_layout() const { return pool_.get_layout(); }
+  [[nodiscard]] bool has_districts() const { return get_layout().districts_size() > 1; }
   [[nodiscard]] bool has_shard(ShardId shard) const;
 
   // Requires has_shard. Dials the shard if needed, and keeps the link for some seconds.
@@ -46,9 +42,11 @@ class ShardLinks {
   void remove_topic(ShardId shard, const Topic& topic);
 
   [[nodiscard]] const ShardFeed* find_feed(ShardId shard) const;
-  [[nodiscard]] ShardFeed* find_feed(ConnectionId connection);
-  [[nodiscard]] std::map<ShardId, ShardFeed>& get_feeds() { return feeds_; }
-  [[nodiscard]] const std::map<ShardId, ShardFeed>& get_feeds() const { return feeds_; }
+  [[nodiscard]] ShardFeed* find_feed(ConnectionId connection) {
+    return pool_.find_link(connection);
+  }
+  [[nodiscard]] std::map<ShardId, ShardFeed>& get_feeds() { return pool_.get_links(); }
+  [[nodiscard]] const std::map<ShardId, ShardFeed>& get_feeds() const { return pool_.get_links(); }
   // Returns the highest index that a link to `shard` has reached, also a dropped one.
   [[nodiscard]] LogIndex get_index(ShardId shard) const;
 
@@ -58,11 +56,9 @@ class ShardLinks {
   [[nodiscard]] Instant poll();
 
  private:
-  Environment& environment_;
-  proto::WorldDefinition layout_;
-  std::optional<ShardId> configured_shard_;  // Absent until the first definition.
-  std::map<ShardId, ShardFeed> feeds_;
-  std::map<ShardId, LogIndex> dropped_indexes_;
+  ShardLinkPool<ShardFeed> pool_;
+  bool has_definition_ = false;
+  std::map<ShardId, LogIndex> checked_indexes_;  // Of each link at its latest check_links.
 };
 
 }  // namespace nimbara::gateway

@@ -8,58 +8,46 @@ namespace nimbara::shard {
 namespace {
 
 constexpr Duration ping_interval = 100ms;
-// The replicas announce a new leader, so this only covers a connection that is silently broken.
-constexpr Duration silence_timeout = 3s;
-constexpr Duration idle_timeout = 60s;
+constexpr ShardLinkTimeouts timeouts{.idle_timeout = 60s, .silence_timeout = 3s};
 // Messages other than imports are repeated by their senders, and imports have their own window.
 constexpr std::size_t max_queued_byte_count = std::size_t{8} << 20U;
+
+bool is_congested(const LogLink& link) {
+  return link.get_queued_byte_count() > max_queued_byte_count;
+}
 
 }  // namespace
 
 ShardLinks::ShardLinks(Environment& environment, const Authority& authority, PeerTable& peers,
                        LeaderClock& clock)
-    : environment_(environment), authority_(authority), peers_(peers), clock_(clock) {
+    : environment_(environment),
+      authority_(authority),
+      peers_(peers),
+      clock_(clock),
+      pool_(environment, timeouts) {
+  handle_definition_change();
   const proto::WorldDefinition& definition = *authority.get_metadata().definition;
   neighbours_ = find_nearby_districts(definition, get_own_area(definition), district_margin);
   std::erase(neighbours_, ShardId{definition.shard()});
 }
 
-bool ShardLinks::owns_connection(ConnectionId connection) const {
-  return find_shard(connection).has_value();
-}
-
-void ShardLinks::handle_connect(ConnectionId connection, const PeerIdentity& peer) {
-  if (const auto shard = find_shard(connection)) {
-    links_.at(*shard).replicas.handle_connect(connection, peer);
-  }
-}
-
 std::optional<proto::ShardMessage> ShardLinks::handle_answer(ConnectionId connection,
                                                              std::string_view bytes) {
-  const std::optional<ShardId> shard = find_shard(connection);
-  if (!shard) return std::nullopt;
-  Link& link = links_.at(*shard);
-  const std::optional<proto::FromReplica> envelope =
-      link.replicas.handle_message(connection, bytes);
-  if (link.replicas.take_leader_change()) {
-    leader_changes_.insert(*shard);
-    link.last_answer_time = environment_.get_time();
-    send_ping(*shard, link);
+  ShardLink* source = pool_.find_link(connection);
+  if (source == nullptr) return std::nullopt;
+  const auto [has_leader_changed, envelope] =
+      source->receive_message(connection, bytes, environment_.get_time());
+  if (has_leader_changed) {
+    leader_changes_.insert(source->shard);
+    send_ping(*source);
   }
   if (!envelope || !envelope->has_shard_message()) return std::nullopt;
   proto::ShardMessage message;
   if (const std::string error = parse_message(envelope->shard_message(), message); !error.empty()) {
-    spdlog::error("ignoring a message from shard {}: {}", to_number(*shard), error);
+    spdlog::error("ignoring a message from shard {}: {}", to_number(source->shard), error);
     return std::nullopt;
   }
-  link.last_answer_time = environment_.get_time();
   return message;
-}
-
-void ShardLinks::handle_disconnect(ConnectionId connection) {
-  if (const auto shard = find_shard(connection)) {
-    links_.at(*shard).replicas.handle_disconnect(connection);
-  }
 }
 
 std::optional<proto::ShardMessage> ShardLinks::handle_request(ConnectionId connection,
@@ -76,18 +64,15 @@ std::optional<proto::ShardMessage> ShardLinks::handle_request(ConnectionId conne
   return std::nullopt;
 }
 
-bool ShardLinks::request_link(ShardId shard) {
-  auto entry = links_.find(shard);
-  if (entry == links_.end()) {
-    const std::vector<std::string> addresses = get_addresses(shard);
-    entry = links_.emplace(shard, Link{LogLink(environment_, addresses), addresses}).first;
-  }
-  entry->second.last_use_time = environment_.get_time();
-  return entry->second.replicas.has_leader();
+bool ShardLinks::request_link(ShardId shard) { return pool_.open_link(shard).link.has_leader(); }
+
+bool ShardLinks::can_send(ShardId shard) {
+  const LogLink& link = pool_.open_link(shard).link;
+  return link.has_leader() && !is_congested(link);
 }
 
 void ShardLinks::send(ShardId shard, proto::ShardMessage message) {
-  if (request_link(shard)) send_on_link(shard, links_.at(shard), std::move(message));
+  if (request_link(shard)) send_on_link(pool_.get_links().at(shard), std::move(message));
 }
 
 void ShardLinks::send_answer(ConnectionId connection, ShardId shard, proto::ShardMessage message) {
@@ -96,42 +81,19 @@ void ShardLinks::send_answer(ConnectionId connection, ShardId shard, proto::Shar
   peers_.send(connection, envelope);
 }
 
-void ShardLinks::handle_definition_change() {
-  for (auto entry = links_.begin(); entry != links_.end();) {
-    if (entry->second.configured_addresses == get_addresses(entry->first)) {
-      ++entry;
-      continue;
-    }
-    entry->second.replicas.close();
-    entry = links_.erase(entry);
+std::vector<ShardId> ShardLinks::collect_silent_shards(Duration duration) const {
+  const Instant now = environment_.get_time();
+  std::vector<ShardId> shards;
+  for (const auto& [shard, link] : pool_.get_links()) {
+    if (now - link.message_time >= duration) shards.push_back(shard);
   }
+  return shards;
 }
 
 Instant ShardLinks::poll() {
   const Instant now = environment_.get_time();
   if (now >= next_check_time_) check_links(now);
-  Instant deadline = next_check_time_;
-  for (auto& [shard, link] : links_) deadline = std::min(deadline, link.replicas.poll());
-  return deadline;
-}
-
-void ShardLinks::close_links() {
-  for (auto& [shard, link] : links_) link.replicas.close();
-  links_.clear();
-}
-
-std::vector<std::string> ShardLinks::get_addresses(ShardId shard) const {
-  const auto& addresses = authority_.get_metadata()
-                              .definition->districts(static_cast<int>(to_number(shard)))
-                              .replica_addresses();
-  return {addresses.begin(), addresses.end()};
-}
-
-std::optional<ShardId> ShardLinks::find_shard(ConnectionId connection) const {
-  for (const auto& [shard, link] : links_) {
-    if (link.replicas.owns_connection(connection)) return shard;
-  }
-  return std::nullopt;
+  return std::min(next_check_time_, pool_.poll());
 }
 
 std::string ShardLinks::parse_message(const std::string& bytes, proto::ShardMessage& message) {
@@ -161,36 +123,24 @@ std::string ShardLinks::serialize_message(ShardId destination, proto::ShardMessa
   return message.SerializeAsString();
 }
 
-void ShardLinks::send_on_link(ShardId shard, Link& link, proto::ShardMessage message) {
-  if (!message.has_import_entries() &&
-      link.replicas.get_queued_byte_count() > max_queued_byte_count) {
-    return;
-  }
+void ShardLinks::send_on_link(ShardLink& destination, proto::ShardMessage message) {
+  if (!message.has_import_entries() && is_congested(destination.link)) return;
   proto::ToReplica envelope;
-  envelope.set_shard_message(serialize_message(shard, std::move(message)));
-  link.replicas.send(envelope);
+  envelope.set_shard_message(serialize_message(destination.shard, std::move(message)));
+  destination.link.send(envelope);
 }
 
-void ShardLinks::send_ping(ShardId shard, Link& link) {
+void ShardLinks::send_ping(ShardLink& destination) {
   proto::ShardMessage message;
   message.mutable_ping();
-  send_on_link(shard, link, std::move(message));
+  send_on_link(destination, std::move(message));
 }
 
 void ShardLinks::check_links(Instant now) {
   next_check_time_ = now + ping_interval;
   for (const ShardId shard : neighbours_) request_link(shard);
-  for (auto entry = links_.begin(); entry != links_.end();) {
-    auto& [shard, link] = *entry;
-    if (now - link.last_use_time >= idle_timeout) {
-      link.replicas.close();
-      entry = links_.erase(entry);
-      continue;
-    }
-    if (now - link.last_answer_time >= silence_timeout) link.replicas.reset_leader_connection();
-    send_ping(shard, link);
-    ++entry;
-  }
+  pool_.check_links(now);
+  for (auto& [shard, link] : pool_.get_links()) send_ping(link);
 }
 
 }  // namespace nimbara::shard

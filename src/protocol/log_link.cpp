@@ -15,6 +15,12 @@ constexpr Duration refused_redial_delay = 2s;
 
 }  // namespace
 
+std::string make_peer_hello() {
+  proto::ToReplica message;
+  message.mutable_hello()->set_protocol_version(peer_protocol_version);
+  return message.SerializeAsString();
+}
+
 LogLink::LogLink(Environment& environment, const std::vector<std::string>& replica_addresses)
     : environment_(environment) {
   for (const std::string& address : replica_addresses) {
@@ -33,9 +39,7 @@ void LogLink::handle_connect(ConnectionId connection, const PeerIdentity& peer) 
     close_connection(connection, refused_redial_delay);
     return;
   }
-  proto::ToReplica message;
-  message.mutable_hello()->set_protocol_version(peer_protocol_version);
-  environment_.send(connection, message.SerializeAsString());
+  environment_.send(connection, make_peer_hello());
 }
 
 std::optional<proto::FromReplica> LogLink::handle_message(ConnectionId connection,
@@ -102,6 +106,16 @@ void LogLink::add_address(const std::string& address) {
   }
 }
 
+void LogLink::configure_addresses(const std::vector<std::string>& replica_addresses) {
+  const auto is_listed = [&](const Replica& replica) {
+    return std::ranges::count(replica_addresses, replica.address) > 0;
+  };
+  remove_replicas(
+      [&](const Replica& replica) { return replica.is_configured && !is_listed(replica); });
+  for (const std::string& address : replica_addresses) add_address(address);
+  for (Replica& replica : replicas_) replica.is_configured = is_listed(replica);
+}
+
 void LogLink::close() {
   for (const Replica& replica : std::exchange(replicas_, {})) {
     if (replica.connection != ConnectionId{}) environment_.close(replica.connection);
@@ -137,9 +151,14 @@ void LogLink::adopt_addresses(const proto::LeaderStatus& status, bool is_from_le
   const auto& addresses = status.replica_addresses();
   for (const std::string& address : addresses) add_address(address);
   if (!is_from_leader) return;
+  remove_replicas([&](const Replica& replica) {
+    return !replica.is_configured && std::ranges::count(addresses, replica.address) == 0;
+  });
+}
+
+void LogLink::remove_replicas(const std::function<bool(const Replica&)>& is_obsolete) {
   std::erase_if(replicas_, [&](const Replica& replica) {
-    if (replica.is_configured || replica.connection == leader_connection_ ||
-        std::find(addresses.begin(), addresses.end(), replica.address) != addresses.end()) {
+    if (!is_obsolete(replica) || (has_leader() && replica.connection == leader_connection_)) {
       return false;
     }
     if (replica.connection != ConnectionId{}) environment_.close(replica.connection);

@@ -1,6 +1,7 @@
 // The connections of a simulation node, gateway or tool to every replica of a shard.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -10,6 +11,9 @@
 #include "protocol/peer.pb.h"
 
 namespace nimbara {
+
+// Returns the serialized first message of a connection to a replica.
+[[nodiscard]] std::string make_peer_hello();
 
 // Dials and redials all replicas, learns new addresses, and tracks the leader. The owning Process
 // forwards the events of connections for which owns_connection is true.
@@ -38,6 +42,8 @@ class LogLink {
   void reset_leader_connection();
   // Dials `address` too, until a leader's list of members lacks it.
   void add_address(const std::string& address);
+  // Replaces the addresses that were given at start. The leader's connection stays.
+  void configure_addresses(const std::vector<std::string>& replica_addresses);
   // Closes every connection. Call it before the link is discarded in a process that continues.
   void close();
 
@@ -52,6 +58,7 @@ class LogLink {
   void handle_leader_status(ConnectionId connection, const proto::LeaderStatus& status);
   void join_feed_update(proto::FromReplica& message);
   void adopt_addresses(const proto::LeaderStatus& status, bool is_from_leader);
+  void remove_replicas(const std::function<bool(const Replica&)>& is_obsolete);
   // `delay` is the time until the next dial.
   void close_connection(ConnectionId connection, Duration delay);
   void forget_connection(ConnectionId connection, Duration delay);

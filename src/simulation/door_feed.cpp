@@ -1,7 +1,5 @@
 #include "simulation/door_feed.h"
 
-#include <google/protobuf/util/message_differencer.h>
-
 #include "protocol/districts.h"
 
 namespace nimbara::simulation {
@@ -10,19 +8,21 @@ namespace {
 constexpr std::int32_t request_radius = 64 * quanta_per_meter;  // One second of driving.
 // A shard that is down must not stall the scripts of its neighbours.
 constexpr Duration neighbour_timeout = 250ms;
+constexpr ShardLinkTimeouts link_timeouts{.idle_timeout = subscription_timeout,
+                                          .silence_timeout = 3s};
+// Longer than a deposed leader serves its feed.
+constexpr Duration removal_retention = 30s;
 
 }  // namespace
 
+DoorFeed::DoorFeed(Environment& environment, LogLink& link)
+    : environment_(environment), own_feed_(link), neighbours_(environment, link_timeouts) {}
+
 void DoorFeed::set_districts(const proto::WorldDefinition& definition) {
-  for (auto entry = neighbours_.begin(); entry != neighbours_.end();) {
-    const auto index = static_cast<int>(to_number(entry->first));
-    const bool is_current = index < definition.districts_size() &&
-                            google::protobuf::util::MessageDifferencer::Equals(
-                                definition.districts(index), city_.districts(index));
-    entry = is_current ? std::next(entry) : remove_neighbour(entry);
-  }
-  city_.set_shard(definition.shard());
-  *city_.mutable_districts() = definition.districts();
+  if (definition.districts().empty()) return;
+  own_shard_ = ShardId{definition.shard()};
+  neighbours_.install_layout(definition);
+  ghosts_.enable_merging();
 }
 
 void DoorFeed::request_doors(const Pose& pose, Instant now) {
@@ -50,95 +50,72 @@ bool DoorFeed::request_ghosts(const Cell& fine_cell, Instant now) {
 
 void DoorFeed::flush_subscriptions(Instant now) {
   own_feed_.flush_subscriptions(now);
-  for (auto entry = neighbours_.begin(); entry != neighbours_.end();) {
-    entry->second.feed.flush_subscriptions(now);
-    entry = entry->second.feed.has_topics() ? std::next(entry) : remove_neighbour(entry);
-  }
-}
-
-void DoorFeed::handle_connect(ConnectionId connection, const PeerIdentity& peer) {
-  if (Neighbour* neighbour = find_neighbour(connection)) {
-    neighbour->link.handle_connect(connection, peer);
-  }
+  for (const ShardId shard : neighbours_.check_links(now)) ghosts_.drop_shard(shard);
+  for (auto& [shard, neighbour] : neighbours_.get_links()) neighbour.feed.flush_subscriptions(now);
+  drop_departed_ghosts(now);
+  if (now < forget_time_) return;
+  forget_time_ = now + removal_retention;
+  ghosts_.forget_old_removals();
 }
 
 void DoorFeed::handle_message(ConnectionId connection, std::string_view bytes) {
-  Neighbour* neighbour = find_neighbour(connection);
+  Neighbour* neighbour = neighbours_.find_link(connection);
   if (neighbour == nullptr) return;
-  const std::optional<proto::FromReplica> message =
-      neighbour->link.handle_message(connection, bytes);
-  FeedMirror& mirror = neighbour->feed.get_mirror();
-  if (neighbour->link.take_leader_change()) mirror.resubscribe();
-  if (message && message->has_feed_update()) mirror.apply_update(message->feed_update());
-}
-
-void DoorFeed::handle_disconnect(ConnectionId connection) {
-  if (Neighbour* neighbour = find_neighbour(connection)) {
-    neighbour->link.handle_disconnect(connection);
+  const auto [has_leader_changed, message] =
+      neighbour->receive_message(connection, bytes, environment_.get_time());
+  if (has_leader_changed) neighbour->feed.get_subscription().resubscribe();
+  if (message && message->has_feed_update()) {
+    merge_update(neighbour->shard, neighbour->feed, message->feed_update());
   }
-}
-
-Instant DoorFeed::poll() {
-  Instant deadline = Instant::max();
-  for (auto& [shard, neighbour] : neighbours_) deadline = std::min(deadline, neighbour.link.poll());
-  return deadline;
-}
-
-void DoorFeed::close_links() {
-  while (!neighbours_.empty()) remove_neighbour(neighbours_.begin());
 }
 
 bool DoorFeed::request_topic(const Topic& topic, const Rectangle& area, Instant now) {
   own_feed_.request_topic(topic, now);
-  bool is_ready = own_feed_.get_mirror().is_topic_ready(topic);
-  if (city_.districts().empty()) return is_ready;
-  for (const ShardId shard : find_nearby_districts(city_, area, district_margin)) {
-    if (shard == ShardId{city_.shard()}) continue;
-    const proto::District& district = city_.districts(static_cast<int>(to_number(shard)));
-    ShardFeed::Observer& observer = *this;
-    ShardFeed& feed =
-        neighbours_.try_emplace(shard, environment_, district, observer).first->second.feed;
+  bool is_ready = own_feed_.get_subscription().is_topic_ready(topic);
+  if (neighbours_.get_layout().districts().empty()) return is_ready;
+  for (const ShardId shard :
+       find_nearby_districts(neighbours_.get_layout(), area, district_margin)) {
+    if (shard == own_shard_) continue;
+    ShardFeed& feed = neighbours_.open_link(shard).feed;
     const bool has_timed_out = now - feed.request_topic(topic, now) >= neighbour_timeout;
-    is_ready = is_ready && (has_timed_out || feed.get_mirror().is_topic_ready(topic));
+    is_ready = is_ready && (has_timed_out || feed.get_subscription().is_topic_ready(topic));
   }
   return is_ready;
 }
 
-DoorFeed::Neighbour* DoorFeed::find_neighbour(ConnectionId connection) {
-  for (auto& [shard, neighbour] : neighbours_) {
-    if (neighbour.link.owns_connection(connection)) return &neighbour;
-  }
-  return nullptr;
+void DoorFeed::merge_update(ShardId shard, ShardFeed& feed, const proto::FeedUpdate& update) {
+  ghosts_.apply_update(shard, feed.get_subscription(), update);
+  if (!arrival_deadlines_.empty()) drop_departed_ghosts(environment_.get_time());
 }
 
-DoorFeed::Neighbours::iterator DoorFeed::remove_neighbour(Neighbours::iterator entry) {
-  Neighbour& neighbour = entry->second;
-  neighbour.link.close();
-  for (const Object& object : neighbour.feed.get_mirror().get_store().get_elements()) {
-    if (object.id != ObjectId{}) handle_removal(neighbour.feed, object.id);
-  }
-  return neighbours_.erase(entry);
+void DoorFeed::drop_departed_ghosts(Instant now) {
+  std::erase_if(arrival_deadlines_, [&](const auto& entry) {
+    if (now < entry.second) return false;
+    ghosts_.drop_object(entry.first);
+    return true;
+  });
 }
 
-// Ticks continue across shards, so they order the states of an object that two feeds have.
-void DoorFeed::handle_change(const Object& object) {
-  const Object* ghost = ghosts_.find(object.id);
-  if (ghost != nullptr && ghost->tick > object.tick) return;
-  if (((object.layers | (ghost != nullptr ? ghost->layers : 0)) & proto::LAYER_OBSTACLE) != 0) {
+void DoorFeed::handle_movement(std::span<const ObjectIndex> indexes) {
+  for (const ObjectIndex index : indexes) handle_upsert(index, nullptr);
+}
+
+void DoorFeed::handle_upsert(ObjectIndex index, const Object* before) {
+  const Object& object = get_ghosts().get_elements()[index];
+  if (((object.layers | (before != nullptr ? before->layers : 0)) & proto::LAYER_OBSTACLE) != 0) {
     doors_.update_door(object);
   }
-  ghosts_.put(object);
 }
 
-void DoorFeed::handle_removal(const ShardFeed& feed, ObjectId id) {
-  ghosts_.erase(id);
-  doors_.erase(id);
-  const auto restore_from = [&](ShardFeed& other) {
-    const Object* object = other.get_mirror().get_store().find(id);
-    if (&other != &feed && object != nullptr) handle_change(*object);
-  };
-  restore_from(own_feed_);
-  for (auto& [shard, neighbour] : neighbours_) restore_from(neighbour.feed);
+void DoorFeed::handle_removal(ObjectIndex index) {
+  doors_.erase(get_ghosts().get_elements()[index].id);
+}
+
+// A ghost that crosses into a subscribed shard stays until that shard's feed has it.
+void DoorFeed::handle_departure(ObjectId id, ShardId shard, Epoch epoch) {
+  const bool is_expected =
+      epoch != Epoch{} && (shard == own_shard_ || neighbours_.get_links().contains(shard));
+  arrival_deadlines_[id] = environment_.get_time() + (is_expected ? neighbour_timeout : Duration{});
 }
 
 }  // namespace nimbara::simulation

@@ -3,18 +3,18 @@
 #pragma once
 
 #include <map>
-#include <memory>
 
+#include "authority/merged_store.h"
 #include "game/obstacles.h"
+#include "protocol/shard_link_pool.h"
 #include "simulation/shard_feed.h"
 
 namespace nimbara::simulation {
 
 // It dials a neighbouring shard only while it reads a cell near that shard's district.
-class DoorFeed final : private ShardFeed::Observer {
+class DoorFeed final : private MirrorObserver, private MergedStore::Listener {
  public:
-  DoorFeed(Environment& environment, LogLink& link)
-      : environment_(environment), own_feed_(link, *this) {}
+  DoorFeed(Environment& environment, LogLink& link);
 
   void set_districts(const proto::WorldDefinition& definition);
 
@@ -27,47 +27,51 @@ class DoorFeed final : private ShardFeed::Observer {
   void flush_subscriptions(Instant now);
 
   // For the link to the node's own shard.
-  void resubscribe() { own_feed_.get_mirror().resubscribe(); }
+  void resubscribe() { own_feed_.get_subscription().resubscribe(); }
   void apply_update(const proto::FeedUpdate& update) {
-    own_feed_.get_mirror().apply_update(update);
+    merge_update(own_shard_, own_feed_, update);
   }
 
   // For the links to the neighbouring shards. They ignore other connections.
-  void handle_connect(ConnectionId connection, const PeerIdentity& peer);
+  void handle_connect(ConnectionId connection, const PeerIdentity& peer) {
+    neighbours_.handle_connect(connection, peer);
+  }
   void handle_message(ConnectionId connection, std::string_view bytes);
-  void handle_disconnect(ConnectionId connection);
-  [[nodiscard]] Instant poll();
-  void close_links();
+  void handle_disconnect(ConnectionId connection) { neighbours_.handle_disconnect(connection); }
+  [[nodiscard]] Instant poll() { return neighbours_.poll(); }
+  void close_links() { neighbours_.close_links(); }
 
   [[nodiscard]] const game::ObstacleGrid& get_doors() const { return doors_; }
-  [[nodiscard]] const ObjectStore& get_ghosts() const { return ghosts_; }
+  [[nodiscard]] const ObjectStore& get_ghosts() const { return ghosts_.get_store(); }
 
  private:
-  struct Neighbour {
-    Neighbour(Environment& environment, const proto::District& district,
-              ShardFeed::Observer& observer)
-        : link(environment,
-               {district.replica_addresses().begin(), district.replica_addresses().end()}),
-          feed(link, observer) {}
-
-    LogLink link;
-    ShardFeed feed;
+  struct Neighbour : ShardLink {
+    using ShardLink::ShardLink;
+    ShardFeed feed{link};
   };
-  using Neighbours = std::map<ShardId, Neighbour>;
 
   // Requests `topic` from this shard and from those near `area`. Returns whether it is ready.
   bool request_topic(const Topic& topic, const Rectangle& area, Instant now);
-  [[nodiscard]] Neighbour* find_neighbour(ConnectionId connection);
-  Neighbours::iterator remove_neighbour(Neighbours::iterator entry);
+  void merge_update(ShardId shard, ShardFeed& feed, const proto::FeedUpdate& update);
+  void drop_departed_ghosts(Instant now);
 
-  void handle_change(const Object& object) override;
-  void handle_removal(const ShardFeed& feed, ObjectId id) override;
+  void handle_movement(std::span<const ObjectIndex> indexes) override;
+  void handle_upsert(ObjectIndex index, const Object* before) override;
+  void handle_removal(ObjectIndex index) override;
+  void handle_arrival(ObjectId id, ShardId /*shard*/) override { arrival_deadlines_.erase(id); }
+  void handle_departure(ObjectId id, ShardId shard, Epoch epoch) override;
+  void handle_removal(ObjectId /*id*/) override {}
+  [[nodiscard]] bool should_retain_root(const Object& /*root*/, ShardId /*shard*/) const override {
+    return false;
+  }
 
   Environment& environment_;
-  proto::WorldDefinition city_;  // Only `shard` and `districts`.
+  ShardId own_shard_{};
   ShardFeed own_feed_;
-  Neighbours neighbours_;
-  ObjectStore ghosts_;  // The newest state of each object that a feed has.
+  ShardLinkPool<Neighbour> neighbours_;
+  MergedStore ghosts_{*this, *this};
+  std::map<ObjectId, Instant> arrival_deadlines_;  // Of the ghosts that have no source.
+  Instant forget_time_;
   game::ObstacleGrid doors_;
 };
 
