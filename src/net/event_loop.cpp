@@ -29,7 +29,9 @@ void raise_file_descriptor_limit() {
 
 class EventLoop::Implementation {
  public:
-  explicit Implementation(const LoopOptions& options) : state_(options) {}
+  explicit Implementation(const LoopOptions& options) : state_(options) {
+    if (options.is_timing_player_links) state_.poller.enable_timing();
+  }
 
   Host& add_host(HostOptions options) {
     return *hosts_.emplace_back(std::make_unique<SocketHost>(state_, std::move(options)));
@@ -60,6 +62,8 @@ class EventLoop::Implementation {
     deliver_ready_events();
     poll_hosts();
   }
+
+  [[nodiscard]] MessageArrival get_arrival() const { return state_.poller.get_arrival(); }
 
   void post(std::function<void()> function) { asio::post(state_.context, std::move(function)); }
 
@@ -136,6 +140,8 @@ void EventLoop::handle_termination_signals() { implementation_->handle_terminati
 void EventLoop::run() { implementation_->run(); }
 
 void EventLoop::run_ready() { implementation_->run_ready(); }
+
+MessageArrival EventLoop::get_arrival() const { return implementation_->get_arrival(); }
 
 void EventLoop::post(std::function<void()> function) { implementation_->post(std::move(function)); }
 

@@ -15,6 +15,7 @@
 
 #include "core/process.h"
 #include "net/credentials.h"
+#include "net/message_arrival.h"
 
 namespace nimbara::net {
 
@@ -37,6 +38,10 @@ struct LoopOptions {
   // After the loop has read from player links, it leaves them unread for this long. One wake-up and
   // one poll then serve many messages, at the cost of that much delay.
   Duration player_read_interval{};
+  // For a load generator (journal/load-generator.md): a send to a player link is written before it
+  // returns, and get_arrival has the kernel's timestamps. Other programs leave it off, because it
+  // costs one system call per message and makes the kernel stamp every packet of the machine.
+  bool is_timing_player_links = false;
 };
 
 // The Environment of one Process. All methods belong to the loop's thread, except as run_parallel
@@ -74,6 +79,8 @@ class EventLoop {
   void run();
   // Instead of run: delivers the events that are ready and polls, without blocking.
   void run_ready();
+  // Describes the player link's message that is being delivered. Requires is_timing_player_links.
+  [[nodiscard]] MessageArrival get_arrival() const;
 
   // Any thread may call the following three.
   // Runs `function` on the loop's thread. It causes no poll: see Host::request_poll.

@@ -71,7 +71,7 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
   // A closing connection discards its input until the end of the stream, because closing a socket
   // with unread input sends a reset, which can destroy output that the peer has not read.
   void handle_readable(std::span<char> buffer) override {
-    const ssize_t byte_count = ::recv(descriptor_, buffer.data(), buffer.size(), 0);
+    const ssize_t byte_count = poller_.read_socket(descriptor_, buffer);
     if (byte_count == 0) return fail("end of stream");
     if (byte_count > 0 && tls_)
       return decrypt_input({buffer.data(), static_cast<std::size_t>(byte_count)});
@@ -95,7 +95,10 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
 
   void handle_writable() override { write_output(); }
 
-  void handle_message(std::string_view message) override { report_message(message); }
+  void handle_message(std::string_view message) override {
+    poller_.begin_message(decoder_->is_at_end_of_input());
+    report_message(message);
+  }
 
   // Section 5.5.3 allows a pong for only the latest ping, so pings can't make the queue grow.
   void handle_ping(std::string_view payload) override { ping_payload_ = payload; }

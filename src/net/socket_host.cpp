@@ -161,7 +161,9 @@ void SocketHost::send(ConnectionId id, std::string message) {
   Link* link = find_established_link(id);
   if (link == nullptr) return;
   link->connection->enqueue(std::move(message));
-  if (is_running_tasks_ && link->is_player) return link->connection->flush();
+  if (link->is_player && (is_running_tasks_ || loop_.poller.is_timing())) {
+    return link->connection->flush();
+  }
   if (!is_running_tasks_ && !link->is_player && link->send_count < max_immediate_send_count) {
     link->connection->flush();
   }

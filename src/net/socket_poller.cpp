@@ -1,6 +1,10 @@
 #include "net/socket_poller.h"
 
+#include <sys/socket.h>
 #include <unistd.h>
+
+#include <array>
+#include <cstring>
 
 #include "core/check.h"
 
@@ -41,6 +45,9 @@ ErrorCode SocketPoller::add_socket(int descriptor, std::shared_ptr<PolledSocket>
     ::close(descriptor);
     return error;
   }
+  // After a failure no read has a timestamp, which get_arrival reports.
+  constexpr int enabled = 1;
+  if (is_timing_) ::setsockopt(descriptor, SOL_SOCKET, SO_TIMESTAMPNS, &enabled, sizeof enabled);
   sockets_.resize(std::max<std::size_t>(sockets_.size(), descriptor + 1));
   sockets_[descriptor] = std::move(socket);
   events_.resize(std::max(events_.size(), ++socket_count_));
@@ -60,6 +67,30 @@ void SocketPoller::set_write_interest(int descriptor, bool is_enabled) const {
                     .data = {.fd = descriptor}};
   const int result = ::epoll_ctl(epoll_descriptor_, EPOLL_CTL_MOD, descriptor, &event);
   NIMBARA_CHECK(result == 0, "epoll_ctl failed for descriptor {} with errno {}", descriptor, errno);
+}
+
+ssize_t SocketPoller::read_socket(int descriptor, std::span<char> buffer) {
+  if (!is_timing_) return ::recv(descriptor, buffer.data(), buffer.size(), 0);
+  iovec vector{buffer.data(), buffer.size()};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control{};
+  msghdr message{.msg_iov = &vector,
+                 .msg_iovlen = 1,
+                 .msg_control = control.data(),
+                 .msg_controllen = control.size()};
+  const ssize_t byte_count = ::recvmsg(descriptor, &message, 0);
+  if (byte_count <= 0) return byte_count;
+  // In this order, a preemption between the two readings can only make the arrival later.
+  const WallTime wall_time = WallTime::clock::now();
+  read_arrival_ = {Instant::clock::now()};
+  if (const cmsghdr* header = CMSG_FIRSTHDR(&message);
+      header != nullptr && header->cmsg_type == SCM_TIMESTAMPNS) {
+    timespec timestamp{};
+    std::memcpy(&timestamp, CMSG_DATA(header), sizeof timestamp);
+    const Duration age = wall_time.time_since_epoch() - std::chrono::seconds(timestamp.tv_sec) -
+                         Duration(timestamp.tv_nsec);
+    if (age >= Duration::zero()) read_arrival_ = {read_arrival_.time - age, /*is_exact=*/true};
+  }
+  return byte_count;
 }
 
 // async_wait registers the descriptor again, so it completes at once if a socket is still ready.

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "net/asio_types.h"
+#include "net/message_arrival.h"
 
 namespace nimbara::net {
 
@@ -36,6 +37,17 @@ class SocketPoller {
   // Enables or disables handle_writable. Any thread may call it.
   void set_write_interest(int descriptor, bool is_enabled) const;
 
+  // See LoopOptions::is_timing_player_links.
+  void enable_timing() { is_timing_ = true; }
+  [[nodiscard]] bool is_timing() const { return is_timing_; }
+  // Like recv(2). With is_timing, it also sets the time of get_arrival.
+  [[nodiscard]] ssize_t read_socket(int descriptor, std::span<char> buffer);
+  // Call it before delivering each message of the latest read_socket.
+  void begin_message(bool is_end_of_read) { is_end_of_read_ = is_end_of_read; }
+  [[nodiscard]] MessageArrival get_arrival() const {
+    return {read_arrival_.time, read_arrival_.is_exact && is_end_of_read_};
+  }
+
  private:
   void wait_for_events();
   void handle_wakeup(const ErrorCode& error);
@@ -44,6 +56,9 @@ class SocketPoller {
 
   int epoll_descriptor_;
   Duration batch_interval_;
+  bool is_timing_ = false;
+  bool is_end_of_read_ = false;
+  MessageArrival read_arrival_;  // Of the last byte that read_socket returned.
   // Holds epoll_descriptor_ except while batch_timer_ runs.
   asio::posix::basic_stream_descriptor<Executor> watcher_;
   Timer batch_timer_;

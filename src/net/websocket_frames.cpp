@@ -124,8 +124,9 @@ std::size_t FrameDecoder::decode_frames(std::span<char> bytes) {
     if (bytes.size() - payload_offset < header->payload_byte_count) break;
     const std::span<char> payload = bytes.subspan(payload_offset, header->payload_byte_count);
     if (header->is_masked) apply_mask(payload, payload.data() - key_byte_count);
-    deliver_frame(*header, {payload.data(), payload.size()});
     offset = payload_offset + payload.size();
+    is_at_end_of_input_ = offset == bytes.size();
+    deliver_frame(*header, {payload.data(), payload.size()});
   }
   return offset;
 }

@@ -52,6 +52,8 @@ class FrameDecoder {
   // Consumes the next part of the stream, which it overwrites while unmasking. Ignores everything
   // after handle_close.
   void decode_bytes(std::span<char> bytes);
+  // Returns whether the frame that is being delivered ends the argument of decode_bytes.
+  [[nodiscard]] bool is_at_end_of_input() const { return is_at_end_of_input_; }
 
  private:
   struct Header;
@@ -70,6 +72,7 @@ class FrameDecoder {
   std::string fragments_;  // The payloads of a fragmented message so far.
   bool expects_continuation_ = false;
   bool is_closed_ = false;
+  bool is_at_end_of_input_ = false;
 };
 
 }  // namespace nimbara::net
