@@ -4,6 +4,7 @@ namespace nimbara {
 namespace {
 
 constexpr std::size_t message_overhead_byte_count = 256;
+constexpr std::uint64_t first_ordinary_position = std::uint64_t{1} << 63U;
 
 }  // namespace
 
@@ -32,8 +33,9 @@ std::size_t MessageUsage::get_byte_count(ObjectId sender) const {
 
 void MessageTable::put_message(std::shared_ptr<const proto::Message> message) {
   const QueuedMessage queued{MessageId{message->id()}, ++last_arrival_number_,
-                             get_message_charge(*message)};
-  const QueueKey key{ObjectId{message->target()}, queued.arrival_number};
+                             get_message_charge(*message), message->has_loan()};
+  const QueueKey key{ObjectId{message->target()},
+                     queued.arrival_number + (queued.is_urgent ? 0 : first_ordinary_position)};
   erase_message(queued.id);
   usage_.add_charge(queued.charge);
   queues_.emplace(key, queued);

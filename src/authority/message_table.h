@@ -53,9 +53,11 @@ class MessageTable {
     // Orders the queue of a target; the first is 1. It differs between replicas.
     std::uint64_t arrival_number = 0;
     MessageCharge charge;
+    // A loan precedes the other messages, since their handlers may wait for it.
+    bool is_urgent = false;
   };
 
-  // Inserts the message at the end of its target's queue, and replaces any with its id.
+  // Inserts the message into its target's queue, and replaces any with its id.
   void put_message(std::shared_ptr<const proto::Message> message);
   // Does nothing if the message is absent.
   void erase_message(MessageId id);
@@ -70,7 +72,7 @@ class MessageTable {
                                                          std::size_t max_count = SIZE_MAX) const;
 
  private:
-  using QueueKey = std::pair<ObjectId, std::uint64_t>;  // The target and the arrival number.
+  using QueueKey = std::pair<ObjectId, std::uint64_t>;  // The target and the position.
 
   MessageMap messages_;
   std::map<QueueKey, QueuedMessage> queues_;

@@ -90,6 +90,30 @@ std::string format_events(const proto::Status& status) {
   return format_rows(rows);
 }
 
+std::string format_messages(const proto::Status& status) {
+  const proto::GrowthRestrictions& restrictions = status.restrictions();
+  std::string text;
+  if (status.pending_message_count() != 0) {
+    text += fmt::format("Messages: {} pending, {} bytes\n", status.pending_message_count(),
+                        status.message_byte_count());
+  }
+  if (restrictions.is_message_backlog_full()) {
+    text += "Pending messages are at their limit: new ones are refused\n";
+  } else if (!restrictions.blocked_senders().empty()) {
+    text += fmt::format("Senders at their limit of pending messages: {}, such as object {}\n",
+                        restrictions.blocked_senders_size(), restrictions.blocked_senders(0));
+  }
+  if (restrictions.is_state_full()) {
+    text += fmt::format("The state is at its limit with {} bytes: new objects are refused\n",
+                        status.state_byte_count());
+  }
+  for (const proto::Status::RecoveryAccount& account : status.recovery_accounts()) {
+    text += fmt::format("Undeliverable goods: recovery account {} holds {} money and {} items\n",
+                        account.id(), account.balance(), account.item_count());
+  }
+  return text;
+}
+
 std::string format_outbox(const proto::Status& status) {
   if (status.outbox_entry_count() == 0) return "";
   return fmt::format("Outbox: {} entries for other shards, waiting for {} ms\n",
@@ -102,8 +126,9 @@ std::string format_status_table(const proto::Status& status) {
   return fmt::format("Term {}, applied index {}, {} objects, rules version {}\n", status.term(),
                      status.applied_index(), status.object_count(),
                      std::max(1U, status.rules_version())) +
-         format_outbox(status) + format_replicas(status) + format_nodes(status) +
-         format_partitions(status) + format_stages(status) + format_events(status);
+         format_outbox(status) + format_messages(status) + format_replicas(status) +
+         format_nodes(status) + format_partitions(status) + format_stages(status) +
+         format_events(status);
 }
 
 }  // namespace nimbara::cli

@@ -83,6 +83,8 @@ void DistrictService::handle_shard_request(ConnectionId connection, proto::Shard
     proposer_.propose(std::move(record));
   } else if (request.has_events()) {
     relay_.handle_batch(request.events());
+  } else if (request.has_restrictions()) {
+    restrictions_.handle_restrictions(source, request.restrictions(), environment_.get_time());
   } else if (request.has_target_query()) {
     targets_.handle_query(std::move(*request.mutable_target_query()));
   } else if (request.has_target_resolution()) {

@@ -8,6 +8,7 @@
 #include "log/key_directory.h"
 #include "log/outbox_sender.h"
 #include "log/pool_agent.h"
+#include "log/restriction_relay.h"
 #include "log/target_resolver.h"
 
 namespace nimbara::shard {
@@ -29,6 +30,7 @@ class DistrictService {
 
   [[nodiscard]] ShardLinks& get_links() { return links_; }
   [[nodiscard]] const OutboxSender& get_outbox() const { return outbox_; }
+  [[nodiscard]] RestrictionRelay& get_restriction_relay() { return restrictions_; }
 
  private:
   void handle_shard_request(ConnectionId connection, proto::ShardMessage request);
@@ -47,6 +49,7 @@ class DistrictService {
   KeyDirectory keys_;
   PoolAgent pool_;
   EventRelay relay_;
+  RestrictionRelay restrictions_{authority_, links_};
   std::deque<ConnectionId> import_connections_;  // The senders of the imports in flight, in order.
 };
 

@@ -1,11 +1,15 @@
 #include "log/dormant_waker.h"
 
-namespace nimbara::shard {
+#include "log/message_encoding.h"
 
-DormantWaker::DormantWaker(const Authority& authority, RecordProposer& proposer)
-    : authority_(authority), proposer_(proposer) {
-  wake_all_targets();
-}
+namespace nimbara::shard {
+namespace {
+
+// A target whose handler waits for something stops counting as woken after this time.
+constexpr Duration release_timeout = 1s;
+constexpr int max_examined_target_count = 512;  // Per poll.
+
+}  // namespace
 
 bool DormantWaker::wake_if_dormant(const Object& object) {
   if (!is_dormant(object) || (authority_.get_metadata().map.partitions().empty() &&
@@ -20,23 +24,28 @@ bool DormantWaker::wake_if_dormant(const Object& object) {
   return true;
 }
 
-void DormantWaker::handle_applied(const proto::Record& record, const ApplyResult& result) {
+void DormantWaker::handle_applied(const proto::Record& record) {
   if (record.has_wake()) waking_ids_.erase(ObjectId{record.wake().object()});
-  for (const MessageId id : result.deliverable_messages) {
-    wake_target(*authority_.get_store().get_messages().at(id));
-  }
-  // A handoff can make a target dormant, and a new map can be the first with a partition.
-  if (record.session_record().has_handoff() || result.has_map_changed) wake_all_targets();
 }
 
-void DormantWaker::wake_target(const proto::Message& message) {
-  if (const Object* target = authority_.get_store().find(ObjectId{message.target()})) {
-    wake_if_dormant(*target);
+Instant DormantWaker::poll(Instant now) {
+  for (; !release_times_.empty() && release_times_.front().first <= now;
+       release_times_.pop_front()) {
+    release_target(release_times_.front().second);
   }
-}
-
-void DormantWaker::wake_all_targets() {
-  for (const auto& [id, message] : authority_.get_store().get_messages()) wake_target(*message);
+  for (int count = 0; !queue_.is_empty() && waking_ids_.size() < max_unapplied_wake_count;
+       ++count) {
+    if (woken_targets_.size() >= max_woken_target_count) return release_times_.front().first;
+    if (count == max_examined_target_count) return now + chunk_interval;
+    const Object* target = authority_.get_store().find(queue_.pop_target());
+    if (target == nullptr || !authority_.get_store().get_message_table().has_target(target->id) ||
+        !wake_if_dormant(*target)) {
+      continue;
+    }
+    woken_targets_.insert(target->id);
+    release_times_.emplace_back(now + release_timeout, target->id);
+  }
+  return Instant::max();
 }
 
 }  // namespace nimbara::shard

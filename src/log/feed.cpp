@@ -184,16 +184,21 @@ void Feed::add_objects(Subscriber& subscriber, std::vector<const Object*> object
                        bool are_upserts_needed) {
   std::ranges::sort(objects, {}, &Object::id);
   objects.erase(std::unique(objects.begin(), objects.end()), objects.end());
-  std::string encoding;
+  FeedSnapshot snapshot;
   for (const Object* object : objects) {
     const Access access = get_access(subscriber.topics, *object);
     if (access == Access::none) {
       subscriber.update.add_number(Update::kRemovalsFieldNumber, to_number(object->id));
     } else if (are_upserts_needed) {
-      encoder_.encode_object(*object, access, encoding);
-      subscriber.update.add_bytes(Update::kUpsertsFieldNumber, encoding);
+      snapshot.add_object(*object, access);
     }
   }
+  subscriber.snapshot_byte_count =
+      std::max(subscriber.snapshot_byte_count, snapshot.get_byte_count());
+  if (snapshot.get_byte_count() <= chunk_byte_count) {
+    snapshot.write_upserts(encoder_, subscriber.update);
+  }
+  if (!snapshot.is_empty()) peers_.send_snapshot(subscriber.connection, std::move(snapshot));
 }
 
 void Feed::add_slices(const proto::Batch& batch) {
@@ -305,11 +310,12 @@ void Feed::send_update(Subscriber& subscriber, proto::FeedUpdate& header) {
   }
   std::string message =
       subscriber.update.take_envelope(proto::FromReplica::kFeedUpdateFieldNumber, header);
-  if (header.is_reset()) subscriber.reset_byte_count = message.size();
+  if (header.is_reset())
+    subscriber.snapshot_byte_count = std::max(subscriber.snapshot_byte_count, message.size());
   peers_.send_serialized(subscriber.connection, std::move(message));
   subscriber.has_update_in_slot = true;
   const std::size_t byte_count = peers_.get_queued_byte_count(subscriber.connection);
-  subscriber.is_synchronized = byte_count <= max_queue_byte_count_ + subscriber.reset_byte_count;
+  subscriber.is_synchronized = byte_count <= max_queue_byte_count_ + subscriber.snapshot_byte_count;
   if (!subscriber.is_synchronized) {
     spdlog::warn("a feed subscriber has {} unsent bytes; its updates stop until a reset",
                  byte_count);
@@ -321,6 +327,7 @@ void Feed::send_reset_if_drained(Subscriber& subscriber) {
       max_queue_byte_count_ / drained_queue_divisor) {
     return;
   }
+  subscriber.snapshot_byte_count = 0;
   std::vector<const Object*> objects;
   for (const Topic& topic : subscriber.topics) index_.append_members(topic, objects);
   add_objects(subscriber, std::move(objects), /*are_upserts_needed=*/true);

@@ -36,7 +36,8 @@ class Feed {
     std::deque<proto::Subscribe> waiting_requests;  // The first one's minimum_index is not applied.
     bool is_synchronized = false;                   // Otherwise its next update is a reset.
     bool has_update_in_slot = false;
-    std::size_t reset_byte_count = 0;  // The latest reset's size, which the queue limit excludes.
+    // The queue limit excludes it: the largest snapshot from the latest reset on.
+    std::size_t snapshot_byte_count = 0;
     std::optional<EventCursors> event_cursors;  // Of a gateway.
     MessageBuilder update;
   };

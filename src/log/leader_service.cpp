@@ -28,7 +28,8 @@ LeaderService::LeaderService(Environment& environment, const Authority& authorit
       feed_(authority, events, peers, options.max_feed_queue_byte_count),
       coordinator_(authority, options.coordinator, environment.get_time()),
       districts_(environment, authority, log, peers, clock, proposer_, sessions_, waker_, events,
-                 coordinator_) {
+                 coordinator_),
+      growth_(authority, sessions_, districts_.get_restriction_relay(), options.growth) {
   if (authority.get_metadata().rules_version < newest_rules_version) {
     proto::Record activation;
     activation.mutable_activate_rules()->set_version(newest_rules_version);
@@ -97,7 +98,9 @@ void LeaderService::handle_applied(const proto::Record& record, const ApplyResul
   if (result.verdict == proto::VERDICT_ACCEPTED) record_step_stages(record);
   sessions_.handle_applied(record, result);
   administration_.handle_applied(record, result);
-  waker_.handle_applied(record, result);
+  waker_.handle_applied(record);
+  dispatcher_.handle_applied(record, result);
+  growth_.handle_applied(record, result);
   router_.handle_applied(record, result);
   accounts_.handle_applied(record);
   districts_.handle_applied(record, result);
@@ -109,12 +112,15 @@ Instant LeaderService::poll() {
   const Duration step = coordinator::get_step_duration(authority_.get_metadata());
   const Instant step_time =
       now + step - std::chrono::microseconds(proposer_.get_world_time_us()) % step;
+  // In this order, a woken character gets its pending messages, such as a ban, before its login.
+  const Instant delivery_deadline =
+      std::min({growth_.poll(now), sessions_.poll(now), dispatcher_.poll(now)});
   const Instant input_deadline = router_.flush_inputs(now, step_time, coordinator_);
   if (std::optional<proto::Record> record = coordinator_.poll(now)) {
     proposer_.propose(std::move(*record));
   }
-  return std::min({input_deadline, coordinator_.get_next_poll_time(), districts_.poll(),
-                   feed_.poll(now), gateways_.poll(now)});
+  return std::min({delivery_deadline, input_deadline, coordinator_.get_next_poll_time(),
+                   districts_.poll(), feed_.poll(now), gateways_.poll(now)});
 }
 
 bool LeaderService::take_transfer_request() {

@@ -7,8 +7,10 @@
 #include "log/district_service.h"
 #include "log/feed.h"
 #include "log/gateway_registry.h"
+#include "log/growth_monitor.h"
 #include "log/input_router.h"
 #include "log/isolation_detector.h"
+#include "log/message_dispatcher.h"
 #include "log/shard_service.h"
 #include "protocol/stage_timers.h"
 
@@ -30,6 +32,7 @@ class LeaderService {
   [[nodiscard]] const coordinator::Coordinator& get_coordinator() const { return coordinator_; }
   [[nodiscard]] DistrictService& get_districts() { return districts_; }
   [[nodiscard]] const OutboxSender& get_outbox() const { return districts_.get_outbox(); }
+  [[nodiscard]] const GrowthMonitor& get_growth_monitor() const { return growth_; }
   [[nodiscard]] const StageTimers& get_stage_timers() const { return stage_timers_; }
 
  private:
@@ -47,11 +50,13 @@ class LeaderService {
   SessionTable sessions_;
   Administration administration_;
   DormantWaker waker_;
+  MessageDispatcher dispatcher_{authority_, sessions_, waker_, proposer_};
   InputRouter router_;
   AccountRegistry accounts_;
   Feed feed_;
   coordinator::Coordinator coordinator_;
   DistrictService districts_;
+  GrowthMonitor growth_;
   GatewayRegistry gateways_{authority_, peers_, environment_.get_time()};
   IsolationDetector node_isolation_;
   IsolationDetector gateway_isolation_;

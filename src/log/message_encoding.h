@@ -5,9 +5,15 @@
 #include <string_view>
 
 #include "authority/object.h"
+#include "core/time.h"
 #include "protocol/peer.pb.h"
 
 namespace nimbara::shard {
+
+// Grants and feed snapshots are sent in messages of this size, plus at most one object.
+inline constexpr std::size_t chunk_byte_count = std::size_t{256} << 10U;
+// Work that is done in chunks continues after this time, or after any earlier event.
+inline constexpr Duration chunk_interval = 1ms;
 
 // What a peer may see of an object; each value includes the previous one.
 enum class Access : std::uint8_t { none, public_sections, controller_sections, owner };

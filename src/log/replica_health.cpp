@@ -36,6 +36,17 @@ void add_city_load(const proto::Status& status, HealthReport& report) {
                     lowest_rate_permille / 1e3);
 }
 
+void add_growth(const proto::Status& status, HealthReport& report) {
+  const proto::GrowthRestrictions& restrictions = status.restrictions();
+  report.add_metric("log_state_bytes", "Size of the shard's state", status.state_byte_count());
+  report.add_metric("log_message_bytes", "Size of the pending messages",
+                    status.message_byte_count());
+  report.add_metric("log_growth_restricted", "1 while objects or messages are refused at a limit",
+                    restrictions.ByteSizeLong() != 0);
+  report.add_metric("log_recovery_accounts", "Accounts that hold undeliverable goods, up to 8",
+                    status.recovery_accounts_size());
+}
+
 }  // namespace
 
 HealthReport make_health_report(const proto::Status& status) {
@@ -60,6 +71,7 @@ HealthReport make_health_report(const proto::Status& status) {
                       static_cast<double>(status.outbox_wait_ms()) / 1e3);
     add_redundancy(status, report);
     add_city_load(status, report);
+    add_growth(status, report);
   }
   return report;
 }

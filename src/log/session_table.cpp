@@ -2,10 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <algorithm>
-
-#include "log/message_encoding.h"
-
 namespace nimbara::shard {
 namespace {
 
@@ -37,7 +33,7 @@ void SessionTable::handle_attach(ConnectionId connection, const proto::Attach& a
     peers_.refuse(connection,
                   fmt::format("session {} belongs to another credential", session->id()));
   } else {
-    attach_session(connection, id, LogIndex{attach.last_grant_index()});
+    attach_session(connection, attach);
   }
 }
 
@@ -54,21 +50,26 @@ void SessionTable::handle_applied(const proto::Record& record, const ApplyResult
     send(SessionId{record.session_record().session()}, message);
   }
   if (auto entry = connections_.extract(result.closed_session)) {
+    grant_queues_.erase(entry.key());
     send_session_closed(entry.mapped(), entry.key(), describe_closure(record, result));
   }
   if (result.has_map_changed) broadcast_map();
   if (result.has_definition_changed) broadcast_definition();
+  queue_grants(record, result);
+}
 
-  const ObjectStore::MessageTable& messages = authority_.get_store().get_messages();
-  for (const MessageId id : result.deliverable_messages) send_message(*messages.at(id));
-  if (result.granted_roots.empty()) return;
-  send_grants(result.granted_roots, get_covered_slot(record));
-  for (const auto& [id, message] : messages) {
-    const Object* target = find_target(*message);
-    if (target != nullptr && target->grant_index == authority_.get_metadata().index) {
-      send_message(*message);
-    }
+Instant SessionTable::poll(Instant now) {
+  for (auto entry = grant_queues_.begin(); entry != grant_queues_.end();) {
+    send_grants((entry++)->first);
   }
+  return grant_queues_.empty() ? Instant::max() : now + chunk_interval;
+}
+
+void SessionTable::set_restrictions(proto::GrowthRestrictions restrictions) {
+  if (restrictions.SerializeAsString() == restrictions_.SerializeAsString()) return;
+  proto::FromReplica message;
+  *message.mutable_restrictions() = restrictions_ = std::move(restrictions);
+  for (const auto& [session, connection] : connections_) peers_.send(connection, message);
 }
 
 SessionId SessionTable::get_session(ConnectionId connection) const {
@@ -114,8 +115,8 @@ void SessionTable::complete_openings(std::uint64_t nonce, const ApplyResult& res
   }
 }
 
-void SessionTable::attach_session(ConnectionId connection, SessionId session,
-                                  LogIndex last_grant_index) {
+void SessionTable::attach_session(ConnectionId connection, const proto::Attach& attach) {
+  const SessionId session{attach.session()};
   const auto previous = connections_.find(session);
   if (previous != connections_.end()) {
     // An Attach that crossed a leader change is followed by a second one. The first was answered,
@@ -135,24 +136,20 @@ void SessionTable::attach_session(ConnectionId connection, SessionId session,
   *attached.mutable_definition() = *metadata.definition;
   *attached.mutable_map() = metadata.map;
   attached.set_world_time_us(proposer_.get_world_time_us());
+  *attached.mutable_restrictions() = restrictions_;
   peers_.send(connection, reply);
 
-  std::vector<ObjectId> roots;
-  for (const Object& object : authority_.get_store().get_elements()) {
-    if (object.session == session && object.grant_index > last_grant_index) {
-      roots.push_back(object.id);
-    }
-  }
-  std::ranges::sort(roots);
-  send_grants(roots, /*covered_slot=*/0);
-  for (const auto& [id, message] : authority_.get_store().get_messages()) {
-    const Object* target = find_target(*message);
-    if (target != nullptr && target->session == session) send_message(*message);
-  }
+  new_attachments_.push_back(session);
+  grant_queues_.try_emplace(session, authority_.get_store())
+      .first->second.add_missing_roots(attach, metadata.index);
+  send_grants(session);
 }
 
 void SessionTable::detach_connection(ConnectionId connection) {
-  if (auto entry = sessions_.extract(connection)) connections_.erase(entry.mapped());
+  if (auto entry = sessions_.extract(connection)) {
+    connections_.erase(entry.mapped());
+    grant_queues_.erase(entry.mapped());
+  }
 }
 
 void SessionTable::send_session_closed(ConnectionId connection, SessionId session,
@@ -176,42 +173,35 @@ void SessionTable::broadcast_definition() {
   for (const auto& [session, connection] : connections_) peers_.send(connection, message);
 }
 
-void SessionTable::send_grants(std::span<const ObjectId> roots, std::uint64_t covered_slot) {
+void SessionTable::queue_grants(const proto::Record& record, const ApplyResult& result) {
   const ObjectStore& store = authority_.get_store();
-  std::map<ConnectionId, MessageBuilder> grants;
-  ObjectEncoder encoder;
-  std::string encoding;
-  const auto add_object = [&](const Object& object, MessageBuilder& grant) {
-    encoder.encode_object(object, Access::owner, encoding);
-    grant.add_bytes(proto::Grant::kObjectsFieldNumber, encoding);
-  };
-  for (const ObjectId id : roots) {
-    const Object& root = store.get(id);
-    const auto owner = connections_.find(root.session);
-    if (owner == connections_.end()) continue;
-    MessageBuilder& grant = grants[owner->second];
-    add_object(root, grant);
-    for (const ObjectId content : store.collect_contents(id)) add_object(store.get(content), grant);
+  std::map<SessionId, std::vector<ObjectId>> roots_by_session;
+  for (const ObjectId id : result.granted_roots) {
+    // A lookup would unpack a group that has just become dormant.
+    if (!store.get_dormant_table().contains(id)) {
+      roots_by_session[store.get(id).session].push_back(id);
+    }
   }
-  proto::Grant header;
-  header.set_index(to_number(authority_.get_metadata().index));
-  header.set_covered_slot(covered_slot);
-  for (auto& [connection, grant] : grants) {
-    peers_.send_serialized(connection,
-                           grant.take_envelope(proto::FromReplica::kGrantFieldNumber, header));
+  for (auto& [session, roots] : roots_by_session) {
+    if (!is_attached(session)) continue;
+    const auto [queue, is_first_grant] = grant_queues_.try_emplace(session, store);
+    queue->second.add_roots(std::move(roots), authority_.get_metadata().index,
+                            get_covered_slot(record));
+    if (is_first_grant) send_grants(session);
   }
 }
 
-void SessionTable::send_message(const proto::Message& message) {
-  const Object* target = find_target(message);
-  if (target == nullptr) return;
-  proto::FromReplica envelope;
-  *envelope.mutable_message() = message;
-  send(target->session, envelope);
-}
-
-const Object* SessionTable::find_target(const proto::Message& message) const {
-  return authority_.get_store().find(ObjectId{message.target()});
+// Verdicts and heartbeat replies share the connection, so its queue must stay short.
+void SessionTable::send_grants(SessionId session) {
+  const ConnectionId connection = connections_.at(session);
+  GrantQueue& queue = grant_queues_.at(session);
+  std::size_t queued_byte_count = peers_.get_queued_byte_count(connection);
+  while (!queue.is_empty() && queued_byte_count < chunk_byte_count) {
+    std::string chunk = queue.take_chunk();
+    queued_byte_count += chunk.size();
+    peers_.send_serialized(connection, std::move(chunk));
+  }
+  if (queue.is_empty()) grant_queues_.erase(session);
 }
 
 }  // namespace nimbara::shard

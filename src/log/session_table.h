@@ -2,9 +2,9 @@
 #pragma once
 
 #include <map>
-#include <span>
 
 #include "authority/authority.h"
+#include "log/grant_queue.h"
 #include "log/peer_table.h"
 #include "log/record_proposer.h"
 
@@ -20,24 +20,36 @@ class SessionTable {
   void handle_attach(ConnectionId connection, const proto::Attach& attach);
   void handle_disconnect(ConnectionId connection);
   void handle_applied(const proto::Record& record, const ApplyResult& result);
+  // Continues the grants that did not fit their connections' queues.
+  [[nodiscard]] Instant poll(Instant now);
 
   // Returns 0 if the connection is not attached.
   [[nodiscard]] SessionId get_session(ConnectionId connection) const;
   [[nodiscard]] bool is_attached(SessionId session) const { return connections_.contains(session); }
   // Drops the message unless the session is open and attached.
   void send(SessionId session, const proto::FromReplica& message);
+  [[nodiscard]] bool has_unsent_grants(SessionId session) const {
+    return grant_queues_.contains(session);
+  }
+  // Returns the sessions that have attached since the last call.
+  [[nodiscard]] std::vector<SessionId> take_new_attachments() {
+    return std::exchange(new_attachments_, {});
+  }
+
+  // Every node gets them, now if they have changed, and when it attaches.
+  void set_restrictions(proto::GrowthRestrictions restrictions);
+  [[nodiscard]] const proto::GrowthRestrictions& get_restrictions() const { return restrictions_; }
 
  private:
   void open_session(ConnectionId connection, const proto::Attach& attach, const Peer& peer);
   void complete_openings(std::uint64_t nonce, const ApplyResult& result);
-  void attach_session(ConnectionId connection, SessionId session, LogIndex last_grant_index);
+  void attach_session(ConnectionId connection, const proto::Attach& attach);
   void detach_connection(ConnectionId connection);
   void send_session_closed(ConnectionId connection, SessionId session, const std::string& reason);
   void broadcast_map();
   void broadcast_definition();
-  void send_grants(std::span<const ObjectId> roots, std::uint64_t covered_slot);
-  void send_message(const proto::Message& message);
-  [[nodiscard]] const Object* find_target(const proto::Message& message) const;
+  void queue_grants(const proto::Record& record, const ApplyResult& result);
+  void send_grants(SessionId session);
 
   const Authority& authority_;
   PeerTable& peers_;
@@ -45,6 +57,9 @@ class SessionTable {
   std::map<ConnectionId, SessionId> sessions_;
   std::map<SessionId, ConnectionId> connections_;  // Of open sessions only.
   std::map<ConnectionId, std::uint64_t> opening_nonces_;
+  std::map<SessionId, GrantQueue> grant_queues_;  // Of attached sessions; never empty.
+  std::vector<SessionId> new_attachments_;
+  proto::GrowthRestrictions restrictions_;
 };
 
 }  // namespace nimbara::shard

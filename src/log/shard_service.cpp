@@ -165,7 +165,7 @@ class ShardService::Implementation {
     for (const ConnectionId connection : peers_.take_ended_connections()) {
       if (leader_) leader_->handle_disconnect(connection);
     }
-    return leader_ ? leader_->poll() : Instant::max();
+    return std::min({leader_ ? leader_->poll() : Instant::max(), peers_.poll()});
   }
 
   bool take_transfer_request() { return leader_ && leader_->take_transfer_request(); }
@@ -233,6 +233,7 @@ class ShardService::Implementation {
                           request.includes_objects(), status);
     if (leader_) {
       leader_->get_stage_timers().describe_stages(status);
+      leader_->get_growth_monitor().describe_growth(status);
       status.set_outbox_wait_ms(leader_->get_outbox().get_longest_wait(environment_.get_time()) /
                                 1ms);
     }

@@ -8,12 +8,14 @@
 #include "coordinator/coordinator_options.h"
 #include "core/health_report.h"
 #include "core/process.h"
+#include "log/growth_limits.h"
 #include "log/record_log.h"
 
 namespace nimbara {
 
 struct ShardServiceOptions {
   CoordinatorOptions coordinator;
+  GrowthLimits growth;
   // A subscriber with more unsent bytes gets no updates until its queue drains, and then a reset.
   std::size_t max_feed_queue_byte_count = std::size_t{8} << 20U;
   // Any peer with more unsent bytes is disconnected.

@@ -1,5 +1,7 @@
 #include "log/shard_status.h"
 
+#include "log/message_recovery.h"
+
 namespace nimbara::shard {
 namespace {
 
@@ -76,6 +78,8 @@ void describe_shard(const Authority& authority, const coordinator::Coordinator* 
   status.set_object_count(authority.get_store().get_object_count());
   status.set_outbox_entry_count(metadata.transfers.sealed_groups.size() +
                                 metadata.transfers.forwarded_messages.size());
+  status.set_pending_message_count(authority.get_store().get_messages().size());
+  describe_recovery_accounts(authority, status);
   add_nodes(metadata, coordinator, status);
   add_partitions(metadata, coordinator, status);
   count_objects(authority.get_store(), status);

@@ -18,6 +18,8 @@ Session::Session(Environment& environment, LogLink& link, const WorldClock& cloc
 
 void Session::resume(const proto::Attached& attached) {
   context_.outbox.resume(Sequence{attached.last_sequence()});
+  context_.restrictions = attached.restrictions();
+  grants_.discard_partial_group();
   handle_definition(attached.definition());
   handle_map(attached.map());
   for (auto& [id, partition] : partitions_) partition.handle_resume();
@@ -33,6 +35,9 @@ void Session::handle_message(proto::FromReplica& message) {
       break;
     case proto::FromReplica::kGrant:
       handle_grant(message.grant());
+      break;
+    case proto::FromReplica::kRestrictions:
+      context_.restrictions = message.restrictions();
       break;
     case proto::FromReplica::kDefinition:
       handle_definition(message.definition());
@@ -107,13 +112,11 @@ void Session::handle_map(const proto::PartitionMap& map) {
 }
 
 void Session::handle_grant(const proto::Grant& grant) {
-  last_grant_index_ = std::max(last_grant_index_, LogIndex{grant.index()});
   const Instant now = context_.environment.get_time();
   std::map<PartitionId, std::vector<Object>> objects_by_partition;
   HashMap<ObjectId, PartitionId> partition_ids;
   partition_ids.reserve(grant.objects().size());
-  for (const proto::Object& message : grant.objects()) {
-    Object object = from_proto(message);
+  for (Object& object : grants_.receive_grant(grant)) {
     const PartitionId partition_id =
         object.is_root() ? object.partition : partition_ids[object.holder];
     partition_ids[object.id] = partition_id;

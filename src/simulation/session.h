@@ -4,6 +4,7 @@
 #include <map>
 
 #include "simulation/door_feed.h"
+#include "simulation/grant_receiver.h"
 #include "simulation/partition.h"
 
 namespace nimbara::simulation {
@@ -14,7 +15,7 @@ class Session {
           const proto::Attached& attached);
 
   [[nodiscard]] SessionId get_id() const { return context_.session; }
-  [[nodiscard]] LogIndex get_last_grant_index() const { return last_grant_index_; }
+  void write_grant_position(proto::Attach& attach) const { grants_.write_position(attach); }
   [[nodiscard]] bool is_attached() const { return context_.outbox.is_attached(); }
   // The partitions keep stepping, up to max_unsaved_step_count, until the next resume.
   void suspend() { context_.outbox.suspend(); }
@@ -42,7 +43,7 @@ class Session {
   SessionContext context_;
   DoorFeed& door_feed_;
   std::map<PartitionId, Partition> partitions_;
-  LogIndex last_grant_index_{};
+  GrantReceiver grants_;
   PartitionId last_script_partition_{};
 };
 

@@ -26,6 +26,7 @@ struct SessionContext {
   std::uint64_t script_request_count = 0;
   Duration step_duration = Duration{1s} / std::max(1U, definition.tick_hz());
   proto::PartitionMap map;
+  proto::GrowthRestrictions restrictions;
   std::uint32_t last_counter = 0;  // Of object and message ids.
   // The log accepts ids only in ascending order, so at most one partition has unsent new ids.
   PartitionWriter* writer_with_unsent_ids = nullptr;

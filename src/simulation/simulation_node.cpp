@@ -142,7 +142,7 @@ void SimulationNode::send_attach() {
   if (session_) {
     session_->suspend();
     attach.set_session(to_number(session_->get_id()));
-    attach.set_last_grant_index(to_number(session_->get_last_grant_index()));
+    session_->write_grant_position(attach);
   }
   shard_->link.send(message);
   last_reply_time_ = environment_.get_time();

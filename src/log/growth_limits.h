@@ -1,0 +1,17 @@
+// The sizes at which a shard's nodes refuse further growth. docs/limits.md lists them.
+#pragma once
+
+#include <cstddef>
+
+namespace nimbara {
+
+struct GrowthLimits {
+  // Leaves a quarter of a checkpoint's 2 GiB for growth that can't be refused, such as imports.
+  std::size_t max_state_byte_count = std::size_t{1'536} << 20U;
+  // Of all pending messages. From half of it on, a sender has only reserved_sender_byte_count.
+  std::size_t max_backlog_byte_count = std::size_t{256} << 20U;
+  // Of one sender's pending messages; at least twice reserved_sender_byte_count.
+  std::size_t max_sender_byte_count = std::size_t{64} << 20U;
+};
+
+}  // namespace nimbara

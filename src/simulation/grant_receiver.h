@@ -1,0 +1,24 @@
+// Joins the chunks of grants, and remembers from where a new leader must continue them.
+#pragma once
+
+#include <vector>
+
+#include "authority/object.h"
+#include "protocol/peer.pb.h"
+
+namespace nimbara::simulation {
+
+class GrantReceiver {
+ public:
+  // Returns whole groups with their contents, holders first; nothing for a partial grant.
+  [[nodiscard]] std::vector<Object> receive_grant(const proto::Grant& grant);
+  // Call it for each Attached. The leader repeats an incomplete group from its start.
+  void discard_partial_group() { objects_.clear(); }
+  void write_position(proto::Attach& attach) const { attach.MergeFrom(position_); }
+
+ private:
+  std::vector<Object> objects_;
+  proto::Attach position_;
+};
+
+}  // namespace nimbara::simulation
