@@ -41,6 +41,7 @@ struct ApplyResult {
 
   proto::Verdict verdict = proto::VERDICT_ACCEPTED;
   std::string rejection_detail;
+  std::optional<int> rejected_transaction_index;  // As Rejection::transaction_index.
   // Each changed object once, except those that only moved within one fine cell and have no layer
   // but LAYER_FINE. Empty for CreateWorld. A grant is not a change.
   std::vector<Change> changes;

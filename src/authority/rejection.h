@@ -13,6 +13,7 @@ namespace nimbara {
 struct Rejection {
   proto::Verdict verdict = proto::VERDICT_MALFORMED;
   std::string detail;
+  std::optional<int> transaction_index;  // In its batch, if one of its operations is the cause.
 };
 
 // Unwinds to Authority::apply or StoreEditor::apply, which return the Rejection as a value.

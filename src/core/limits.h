@@ -9,6 +9,8 @@ inline constexpr std::size_t max_peer_message_byte_count = std::size_t{256} << 2
 inline constexpr std::size_t max_client_message_byte_count = 65'535;
 inline constexpr std::size_t max_session_record_byte_count = std::size_t{16} << 20U;
 inline constexpr std::size_t max_state_section_byte_count = 16'384;
+// From rules version 3 the server section has room for the custom fields of all three sections.
+inline constexpr std::size_t max_server_section_byte_count = 65'536;
 inline constexpr std::size_t max_unique_key_byte_count = 128;
 inline constexpr std::size_t max_group_member_count = 2'048;
 inline constexpr std::size_t max_held_object_count = 4'096;  // Directly held, per holder.
