@@ -15,8 +15,6 @@ inline constexpr std::size_t max_unique_key_byte_count = 128;
 inline constexpr std::size_t max_group_member_count = 2'048;
 inline constexpr std::size_t max_held_object_count = 4'096;  // Directly held, per holder.
 inline constexpr std::size_t max_holder_depth = 8;
-// Of a group with its contents, as estimate_byte_count measures objects.
-inline constexpr std::size_t max_group_byte_count = std::size_t{16} << 20U;
 inline constexpr std::size_t max_topic_count = 262'144;  // Per feed subscriber.
 // Actions of one character that are sent and whose result is not acknowledged.
 inline constexpr std::size_t max_action_window = 64;

@@ -37,9 +37,8 @@ void receive_message(Transaction& transaction, MessageId id) {
   });
   transaction.get_record().set_result(code);
   if (code == proto::RESULT_OK) return;
-  const bool has_goods = message->amount() != 0 || !message->items().empty();
-  transaction.consume_message(id, /*is_refused=*/has_goods);
-  if (payload.has_staff() && !has_goods) emit_outcome(transaction, payload.staff(), code);
+  transaction.consume_message(id, /*is_refused=*/has_goods(*message));
+  if (payload.has_staff() && !has_goods(*message)) emit_outcome(transaction, payload.staff(), code);
 }
 
 }  // namespace nimbara::game

@@ -184,6 +184,7 @@ void Transaction::record_result(const proto::ActionResult& result,
 }
 
 void Transaction::apply_operation(proto::Operation operation) {
+  require(growth_guard_.admit_operation(operation), proto::RESULT_LIMIT_EXCEEDED);
   if (editor_->apply(operation)) {
     roll_back(get_savepoint());  // The editor may have applied a part of the operation.
     throw Refusal{proto::RESULT_LIMIT_EXCEEDED};
@@ -206,6 +207,7 @@ ObjectId Transaction::get_next_id() const {
 // The editor can only undo everything, so the kept operations are applied again.
 void Transaction::roll_back(Savepoint savepoint) {
   editor_->roll_back();
+  growth_guard_.discard_measurements();
   editor_ = std::make_unique<StoreEditor>(store_, writer_);
   record_.mutable_operations()->DeleteSubrange(
       savepoint.operation_count, record_.operations_size() - savepoint.operation_count);

@@ -5,6 +5,7 @@
 
 #include "authority/store_editor.h"
 #include "game/content.h"
+#include "game/growth_guard.h"
 
 namespace nimbara::game {
 
@@ -21,11 +22,16 @@ inline void require(bool condition, proto::ResultCode code) {
 }
 
 // Applies each change to the store at once and records it as a proto::Operation. A change that the
-// log would reject throws Refusal with RESULT_LIMIT_EXCEEDED, and leaves the store as it was.
+// log would reject, or that GrowthGuard does not admit, throws Refusal with RESULT_LIMIT_EXCEEDED,
+// and leaves the store as it was.
 class Transaction {
  public:
   Transaction(ObjectStore& store, const Writer& writer, const proto::WorldDefinition& definition,
               const Content& content, std::int64_t world_time_us, ObjectId actor);
+
+  void set_restrictions(const proto::GrowthRestrictions& restrictions) {
+    growth_guard_.set_restrictions(restrictions);
+  }
 
   struct Savepoint {
     int operation_count = 0;
@@ -99,6 +105,7 @@ class Transaction {
   const Content& content_;
   std::int64_t world_time_us_;
   std::unique_ptr<StoreEditor> editor_;
+  GrowthGuard growth_guard_{store_};
   proto::Transaction record_;
 };
 

@@ -13,6 +13,9 @@ namespace {
 constexpr int early_step_lead_percent = 30;
 
 constexpr Duration account_dormancy_delay = 2s;
+// Every replica packs the groups of a record at once, so the excess waits for the next step.
+constexpr std::size_t max_dormancy_root_count = 512;
+constexpr std::size_t max_dormancy_byte_count = std::size_t{2} << 20U;
 
 std::uint32_t saturate_microseconds(Duration duration) {
   return static_cast<std::uint32_t>(
@@ -295,8 +298,12 @@ void Partition::make_dormant(std::vector<ObjectId> idle_ids) {
     if (change_time <= idle_time) idle_ids.push_back(id);
   }
   std::vector<PlannedHandoff> groups;
+  std::size_t byte_count = 0;
   for (const ObjectId id : idle_ids) {
-    if (!scripts_.has_work(id)) groups.push_back({{id}, PartitionId{}});
+    if (groups.size() == max_dormancy_root_count || byte_count >= max_dormancy_byte_count) break;
+    if (scripts_.has_work(id)) continue;
+    groups.push_back({{id}, PartitionId{}});
+    byte_count += game::measure_with_contents(store_, id);
   }
   hand_off(groups);
 }

@@ -1,7 +1,5 @@
 #include "simulation/partition_writer.h"
 
-#include <spdlog/spdlog.h>
-
 #include "game/messages.h"
 
 namespace nimbara::simulation {
@@ -20,12 +18,17 @@ void PartitionWriter::adopt_object(Object object) {
 void PartitionWriter::receive_message(const proto::Message& message) {
   const MessageKey key{MessageId{message.id()}, message.is_returned()};
   if (context_.outbox.is_consumed(key)) return;
-  if (consume_message(message, [&](game::Transaction& transaction) {
-        game::receive_message(transaction, key.first);
-      }))
-    return;
-  spdlog::warn("object {} can't receive returned message {}; it stays in the log", message.target(),
-               message.id());
+  const auto rule = [&](game::Transaction& transaction) {
+    game::receive_message(transaction, key.first);
+  };
+  if (!consume_message(message, rule)) refuse_message(message);
+}
+
+void PartitionWriter::refuse_message(const proto::Message& message) {
+  consume_message(message, [&](game::Transaction& transaction) {
+    transaction.get_record().set_result(proto::RESULT_LIMIT_EXCEEDED);
+    transaction.consume_message(MessageId{message.id()}, /*is_refused=*/true);
+  });
 }
 
 bool PartitionWriter::consume_message(const proto::Message& message, const Rule& rule) {
@@ -96,6 +99,7 @@ game::Transaction PartitionWriter::begin_transaction(ObjectId actor, const char*
   game::Transaction transaction(store_, writer, context_.definition, context_.content,
                                 to_microseconds(context_.get_world_time()), actor);
   transaction.get_record().set_action(name);
+  transaction.set_restrictions(context_.restrictions);
   return transaction;
 }
 

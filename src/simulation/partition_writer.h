@@ -35,6 +35,8 @@ class PartitionWriter {
   }
   // Consumes or refuses a message to a root of this partition, unless it is a repetition.
   void receive_message(const proto::Message& message);
+  // For a message whose transaction exceeds a limit.
+  void refuse_message(const proto::Message& message);
   // Like run_transaction, for a rule that consumes or refuses `message`.
   bool consume_message(const proto::Message& message, const Rule& rule);
   // Returns the roots that transactions have changed since the last call.

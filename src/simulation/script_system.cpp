@@ -1,8 +1,6 @@
 // What is due. script_system_jobs.cpp runs it.
 #include "simulation/script_system.h"
 
-#include <spdlog/spdlog.h>
-
 #include "game/objects.h"
 
 namespace nimbara::simulation {
@@ -65,7 +63,7 @@ void ScriptSystem::save_timers(ObjectId id) {
 bool ScriptSystem::queue_message(const proto::Message& message) {
   const MessageKey key = get_key(message);
   if (message_keys_.contains(key)) return true;
-  if (!parse_payload(message).has_script()) return false;
+  if (message.is_recovered() || !parse_payload(message).has_script()) return false;
   if (context_.outbox.is_consumed(key)) return true;
   message_keys_.insert(key);
   messages_[ObjectId{message.target()}].push_back(message);
@@ -150,8 +148,7 @@ bool ScriptSystem::run_message(ObjectId id) {
     if (!run_job(other_jobs_, id, handler,
                  [&](const auto& rule) { return writer_.consume_message(message, rule); })) {
       if (other_jobs_.contains(id)) return false;
-      spdlog::warn("object {} can't receive message {}; it stays in the log", message.target(),
-                   message.id());
+      writer_.refuse_message(message);
     }
   } else {
     writer_.receive_message(message);

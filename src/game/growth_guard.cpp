@@ -1,0 +1,148 @@
+#include "game/growth_guard.h"
+
+#include <algorithm>
+
+#include "protocol/game.pb.h"
+#include "protocol/peer.pb.h"
+
+namespace nimbara::game {
+namespace {
+
+using Operation = proto::Operation;
+
+// In a full shard a root's own state may still grow by this much at once, as at a login or a ban.
+constexpr std::size_t max_routine_growth_byte_count = 1'024;
+
+std::size_t subtract_saturated(std::size_t minuend, std::size_t subtrahend) {
+  return minuend - std::min(minuend, subtrahend);
+}
+
+std::size_t get_growth(const proto::ObjectData& data, const Operation::Update& update) {
+  const std::size_t replaced_byte_count =
+      (update.has_public_state() ? data.public_state().size() : 0) +
+      (update.has_controller_state() ? data.controller_state().size() : 0) +
+      (update.has_server_state() ? data.server_state().size() : 0);
+  return subtract_saturated(update.public_state().size() + update.controller_state().size() +
+                                update.server_state().size(),
+                            replaced_byte_count);
+}
+
+}  // namespace
+
+std::size_t measure_with_contents(const ObjectStore& store, ObjectId id) {
+  std::size_t byte_count = estimate_byte_count(*store.get(id).data);
+  for (const ObjectId held_id : store.get_held_ids(id)) {
+    byte_count += measure_with_contents(store, held_id);
+  }
+  return byte_count;
+}
+
+bool GrowthGuard::admit_operation(const Operation& operation) {
+  switch (operation.type_case()) {
+    case Operation::kCreate: {
+      const proto::Object& object = operation.create().object();
+      return !is_state_full() &&
+             reserve_bytes(ObjectId{object.holder()}, estimate_byte_count(object.data()));
+    }
+    case Operation::kUpdate:
+      return admit_update(operation.update());
+    case Operation::kMoveItem:
+      return admit_move(operation.move_item());
+    case Operation::kLink:
+      return admit_link(operation.link());
+    case Operation::kSendMessage:
+      return admit_sending(operation.send_message());
+    case Operation::kConsumeMessage:
+      return admit_consumption(operation.consume_message());
+    default:
+      return true;
+  }
+}
+
+void GrowthGuard::discard_measurements() {
+  measured_roots_.clear();
+  free_byte_count_ = max_root_byte_count;
+}
+
+// The limit on state sections bounds a root's own state.
+bool GrowthGuard::admit_update(const Operation::Update& update) {
+  const Object* object = store_.find(ObjectId{update.object()});
+  const std::size_t growth = object == nullptr ? 0 : get_growth(*object->data, update);
+  if (growth == 0) return true;
+  if (object->is_root()) return growth <= max_routine_growth_byte_count || !is_state_full();
+  return !is_state_full() && reserve_bytes(object->holder, growth);
+}
+
+bool GrowthGuard::admit_move(const Operation::MoveItem& move) {
+  const Object* source = find_root(move.item());
+  return source == nullptr || source == find_root(move.destination()) ||
+         reserve_bytes(ObjectId{move.destination()},
+                       measure_with_contents(store_, ObjectId{move.item()}));
+}
+
+bool GrowthGuard::admit_link(const Operation::Link& link) {
+  discard_measurements();
+  const Object* first = find_root(link.first());
+  const Object* second = find_root(link.second());
+  return first == nullptr || second == nullptr ||
+         std::ranges::binary_search(store_.collect_group(*first), second->id) ||
+         measure_group(*first) + measure_group(*second) <= max_group_byte_count;
+}
+
+// Staff must be able to act on whatever has filled the backlog.
+bool GrowthGuard::admit_sending(const Operation::SendMessage& send) const {
+  if (restrictions_ == nullptr) return true;
+  const auto& blocked_senders = restrictions_->blocked_senders();
+  if (!restrictions_->is_message_backlog_full() &&
+      !std::binary_search(blocked_senders.begin(), blocked_senders.end(), send.sender())) {
+    return true;
+  }
+  proto::MessagePayload payload;
+  return payload.ParseFromString(send.payload()) && payload.has_staff();
+}
+
+bool GrowthGuard::admit_consumption(const Operation::ConsumeMessage& consume) {
+  const auto entry = store_.get_messages().find(MessageId{consume.id()});
+  if (consume.is_refused() || entry == store_.get_messages().end()) return true;
+  const proto::Message& message = *entry->second;
+  const ObjectId target{message.target()};
+  // A message of an earlier release may exceed the limit alone.
+  const bool is_first_recovery = message.is_recovered() && store_.get_held_ids(target).empty();
+  if (message.items().empty() || message.has_loan() || is_first_recovery) return true;
+  std::size_t byte_count = 0;
+  for (const proto::Object& item : message.items()) byte_count += estimate_byte_count(item.data());
+  return reserve_bytes(target, byte_count);
+}
+
+bool GrowthGuard::reserve_bytes(ObjectId holder, std::size_t byte_count) {
+  const Object* root = find_root(to_number(holder));
+  if (root == nullptr) return true;
+  if (byte_count > free_byte_count_) discard_measurements();
+  if (measured_roots_.insert(root->id).second) {
+    const std::size_t group_byte_count = root->data->links().empty() ? 0 : measure_group(*root);
+    free_byte_count_ = std::min(
+        {free_byte_count_, subtract_saturated(max_group_byte_count, group_byte_count),
+         subtract_saturated(max_root_byte_count, measure_with_contents(store_, root->id))});
+  }
+  if (byte_count > free_byte_count_) return false;
+  free_byte_count_ -= byte_count;
+  return true;
+}
+
+std::size_t GrowthGuard::measure_group(const Object& root) const {
+  std::size_t byte_count = 0;
+  for (const ObjectId id : store_.collect_group(root))
+    byte_count += measure_with_contents(store_, id);
+  return byte_count;
+}
+
+const Object* GrowthGuard::find_root(std::uint64_t id) const {
+  const Object* object = store_.find(ObjectId{id});
+  return object == nullptr ? nullptr : &store_.get_root(*object);
+}
+
+bool GrowthGuard::is_state_full() const {
+  return restrictions_ != nullptr && restrictions_->is_state_full();
+}
+
+}  // namespace nimbara::game
