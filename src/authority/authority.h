@@ -137,6 +137,7 @@ class Authority {
     std::uint16_t heading = 0;
   };
   using Partition = proto::PartitionMap::Partition;
+  using HandoffGroups = std::vector<std::vector<ObjectId>>;
 
   // These throw Rejection before they change anything; apply catches it.
   void dispatch(const proto::Record& record, ApplyResult& result);
@@ -150,6 +151,8 @@ class Authority {
 
   // authority_batch.cpp
   void apply_batch(proto::Session& session, const proto::Batch& batch, ApplyResult& result);
+  [[nodiscard]] std::vector<HandoffGroups> check_seals(SessionId session,
+                                                       const proto::Batch& batch) const;
   void decode_slices(const proto::Batch& batch);
   void move_objects(const proto::Batch& batch, const Writer& writer, const StoreEditor& editor,
                     ApplyResult& result);
@@ -166,6 +169,11 @@ class Authority {
   void pack_dormant_groups(const ApplyResult& result);
 
   // authority_grants.cpp
+  // Returns the members of each group. `named_ids` collects those of the whole record.
+  [[nodiscard]] HandoffGroups check_handoff(SessionId session, const proto::Handoff& handoff,
+                                            HashSet<ObjectId>& named_ids) const;
+  void move_groups(SessionId session, const proto::Handoff& handoff, const HandoffGroups& groups,
+                   ApplyResult& result);
   void apply_handoff(SessionId session, const proto::Handoff& handoff, ApplyResult& result);
   void apply_takeover(const proto::Takeover& takeover, ApplyResult& result);
   void wake_group(ObjectId id, ApplyResult& result);

@@ -33,13 +33,17 @@ void check_events(const proto::Batch& batch) {
 void apply_transactions(const proto::Batch& batch, StoreEditor& editor, const ObjectStore& store,
                         const OperationObserver& observer) {
   for (const proto::Transaction& transaction : batch.transactions()) {
+    const auto check = [&](const std::optional<Rejection>& rejection) {
+      if (!rejection) return;
+      throw_rejection(rejection->verdict, "action '{}' of object {}: {}", transaction.action(),
+                      transaction.actor(), rejection->detail);
+    };
+    check(editor.open_loans(transaction.loans()));
     for (const proto::Operation& operation : transaction.operations()) {
       if (observer) observer(transaction, operation, store);
-      if (const std::optional<Rejection> rejection = editor.apply(operation)) {
-        throw_rejection(rejection->verdict, "action '{}' of object {}: {}", transaction.action(),
-                        transaction.actor(), rejection->detail);
-      }
+      check(editor.apply(operation));
     }
+    check(editor.close_loans(transaction));
   }
   check_roots_are_fenced(batch, editor);
   if (editor.get_highest_tick() >= Tick{batch.header().tick()} && !batch.transactions().empty()) {
@@ -65,6 +69,12 @@ HashSet<ObjectId> stamp_items_in_transit(ObjectStore& store, const StoreEditor& 
   return ids;
 }
 
+// Keeps the first change of each object, which has its placement before the record.
+void erase_repeated_changes(ApplyResult& result) {
+  HashSet<ObjectId> ids;
+  std::erase_if(result.changes, [&](const auto& change) { return !ids.insert(change.id).second; });
+}
+
 }  // namespace
 
 void Authority::apply_batch(proto::Session& session, const proto::Batch& batch,
@@ -80,10 +90,12 @@ void Authority::apply_batch(proto::Session& session, const proto::Batch& batch,
   if (metadata_.rules_version >= 2) check_events(batch);
   StoreEditor editor(store_, writer);
   movement_undo_log_.clear();
+  std::vector<HandoffGroups> sealed_groups;
   try {
     apply_transactions(batch, editor, store_, observer_);
     decode_slices(batch);
     move_objects(batch, writer, editor, result);
+    sealed_groups = check_seals(writer.session, batch);
   } catch (const Rejection&) {
     undo_movement();
     editor.roll_back();
@@ -91,7 +103,25 @@ void Authority::apply_batch(proto::Session& session, const proto::Batch& batch,
   }
   session.set_last_counter(editor.get_last_counter());
   commit_transactions(editor, tick, result);
+  for (int index = 0; const HandoffGroups& groups : sealed_groups) {
+    move_groups(writer.session, batch.seals(index++), groups, result);
+  }
+  if (!sealed_groups.empty()) erase_repeated_changes(result);
   commit_messages(editor, result);
+  forward_messages_of_departures(result);
+}
+
+std::vector<Authority::HandoffGroups> Authority::check_seals(SessionId session,
+                                                             const proto::Batch& batch) const {
+  std::vector<HandoffGroups> groups;
+  HashSet<ObjectId> named_ids;
+  for (const proto::Handoff& seal : batch.seals()) {
+    if (!std::ranges::all_of(seal.groups(), &proto::Handoff::Group::has_destination_shard)) {
+      throw_rejection(proto::VERDICT_MALFORMED, "a seal of the batch has no destination_shard");
+    }
+    groups.push_back(check_handoff(session, seal, named_ids));
+  }
+  return groups;
 }
 
 void Authority::decode_slices(const proto::Batch& batch) {

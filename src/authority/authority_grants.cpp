@@ -10,8 +10,14 @@ namespace nimbara {
 
 void Authority::apply_handoff(SessionId session, const proto::Handoff& handoff,
                               ApplyResult& result) {
-  std::vector<std::vector<ObjectId>> groups;
   HashSet<ObjectId> named_ids;
+  move_groups(session, handoff, check_handoff(session, handoff, named_ids), result);
+  forward_messages_of_departures(result);
+}
+
+Authority::HandoffGroups Authority::check_handoff(SessionId session, const proto::Handoff& handoff,
+                                                  HashSet<ObjectId>& named_ids) const {
+  HandoffGroups groups;
   for (const proto::Handoff::Group& group : handoff.groups()) {
     if (group.has_destination_shard()) {
       check_other_shard(*metadata_.definition, group.destination_shard());
@@ -37,6 +43,11 @@ void Authority::apply_handoff(SessionId session, const proto::Handoff& handoff,
                       to_number(members.front()));
     }
   }
+  return groups;
+}
+
+void Authority::move_groups(SessionId session, const proto::Handoff& handoff,
+                            const HandoffGroups& groups, ApplyResult& result) {
   for (std::size_t index = 0; index < groups.size(); ++index) {
     const std::vector<ObjectId>& members = groups[index];
     const proto::Handoff::Group& group = handoff.groups(static_cast<int>(index));
@@ -58,7 +69,6 @@ void Authority::apply_handoff(SessionId session, const proto::Handoff& handoff,
                   result);
     }
   }
-  forward_messages_of_departures(result);
 }
 
 void Authority::apply_takeover(const proto::Takeover& takeover, ApplyResult& result) {

@@ -4,12 +4,24 @@
 #include <set>
 
 #include "authority/authority.h"
+#include "protocol/districts.h"
 
 namespace nimbara {
 namespace {
 
 void insert_queue(const ObjectStore& store, ObjectId target, std::set<MessageId>& ids) {
   for (const auto& queued : store.get_message_table().collect_queue(target)) ids.insert(queued.id);
+}
+
+// A loan locks its lender, so it avoids the detour through the shards that the target was once in.
+std::optional<ShardId> find_next_shard(const Authority& authority, const proto::Message& message) {
+  const proto::WorldDefinition& definition = *authority.get_metadata().definition;
+  const proto::Loan& loan = message.loan();
+  if (loan.has_next_shard() && loan.next_shard() != definition.shard() &&
+      loan.next_shard() < get_shard_count(definition)) {
+    return ShardId{loan.next_shard()};
+  }
+  return authority.locate_object(ObjectId{message.target()}).shard;
 }
 
 }  // namespace
@@ -48,9 +60,11 @@ void Authority::route_message(MessageId id, ApplyResult& result) {
   const ObjectId target{message->target()};
   if (store_.has_root(target)) {
     result.deliverable_messages.push_back(id);
-  } else if (const auto shard = locate_object(target).shard; shard && !store_.contains(target)) {
+  } else if (const auto shard = find_next_shard(*this, *message);
+             shard && !store_.contains(target)) {
     proto::ForwardedMessage forwarded;
     *forwarded.mutable_message() = *message;
+    if (message->has_loan()) forwarded.mutable_message()->mutable_loan()->clear_next_shard();
     for (const proto::Object& item : message->items()) export_key(ObjectId{item.id()});
     store_.erase_message(id);
     append_to_outbox(*shard, std::move(forwarded), result);

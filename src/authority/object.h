@@ -26,6 +26,7 @@ struct Object {
   std::shared_ptr<const proto::ObjectData> data;  // Never null.
 
   [[nodiscard]] bool is_root() const { return holder == ObjectId{}; }
+  [[nodiscard]] bool is_lent() const { return data->borrower() != 0; }
 };
 
 [[nodiscard]] Object from_proto(const proto::Object& message);

@@ -13,13 +13,13 @@ namespace {
 constexpr std::uint32_t all_layers =
     proto::LAYER_FINE | proto::LAYER_COARSE | proto::LAYER_OBSTACLE;
 
-void check_section_sizes(ObjectId id, const proto::ObjectData& data) {
-  const std::size_t byte_count = std::max(
-      {data.public_state().size(), data.controller_state().size(), data.server_state().size()});
-  if (byte_count > max_state_section_byte_count) {
-    throw_rejection(proto::VERDICT_LIMIT_EXCEEDED,
-                    "a state section of object {} has {} bytes; the limit is {}", to_number(id),
-                    byte_count, max_state_section_byte_count);
+template <typename Function>
+std::optional<Rejection> catch_rejection(const Function& function) {
+  try {
+    function();
+    return std::nullopt;
+  } catch (Rejection& rejection) {
+    return std::move(rejection);
   }
 }
 
@@ -32,6 +32,16 @@ void check_layers(const Object& object, std::uint32_t layers) {
 }
 
 }  // namespace
+
+void check_section_sizes(ObjectId id, const proto::ObjectData& data) {
+  const std::size_t byte_count = std::max(
+      {data.public_state().size(), data.controller_state().size(), data.server_state().size()});
+  if (byte_count > max_state_section_byte_count) {
+    throw_rejection(proto::VERDICT_LIMIT_EXCEEDED,
+                    "a state section of object {} has {} bytes; the limit is {}", to_number(id),
+                    byte_count, max_state_section_byte_count);
+  }
+}
 
 void check_new_object(const proto::Object& message) {
   const Object object = from_proto(message);
@@ -49,15 +59,20 @@ StoreEditor::StoreEditor(ObjectStore& store, const Writer& writer)
     : store_(store), writer_(writer) {}
 
 std::optional<Rejection> StoreEditor::apply(const proto::Operation& operation) {
-  try {
-    dispatch(operation);
-    return std::nullopt;
-  } catch (Rejection& rejection) {
-    return std::move(rejection);
-  }
+  return catch_rejection([&] { dispatch(operation); });
+}
+
+std::optional<Rejection> StoreEditor::open_loans(std::span<const std::uint64_t> message_ids) {
+  return catch_rejection([&] { insert_loans(message_ids); });
+}
+
+std::optional<Rejection> StoreEditor::close_loans(const proto::Transaction& transaction) {
+  if (open_loans_.empty()) return std::nullopt;
+  return catch_rejection([&] { extract_loans(transaction); });
 }
 
 void StoreEditor::roll_back() {
+  remove_borrowed_roots();
   for (TouchedObject& touched : objects_) {
     if (touched.before) store_.put(std::move(*touched.before));
   }
@@ -105,6 +120,8 @@ void StoreEditor::dispatch(const Operation& operation) {
       return change_login(operation.change_login());
     case Operation::kRecordResult:
       return record_result(operation.record_result());
+    case Operation::kLend:
+      return lend_group(operation.lend());
     case Operation::TYPE_NOT_SET:
       break;
   }
@@ -140,6 +157,10 @@ void StoreEditor::delete_object(const Operation::Delete& deletion) {
 }
 
 void StoreEditor::update_object(const Operation::Update& update) {
+  if (const Object* root = store_.find(ObjectId{update.object()});
+      root != nullptr && root->is_lent()) {
+    return update_lent_root(update);
+  }
   Object& object = touch_object(ObjectId{update.object()});
   if (update.has_pose()) {
     if (!object.has_pose) {
@@ -187,6 +208,12 @@ void StoreEditor::record_result(const Operation::RecordResult& record) {
 }
 
 Object& StoreEditor::touch_object(ObjectId id) {
+  Object& object = touch_possibly_lent_object(id);
+  check_not_lent(store_.get_root(object));
+  return object;
+}
+
+Object& StoreEditor::touch_possibly_lent_object(ObjectId id) {
   Object* object = store_.find(id);
   if (object == nullptr) {
     throw_rejection(proto::VERDICT_INVALID_OPERATION, "object {} does not exist", to_number(id));
@@ -210,7 +237,7 @@ proto::ObjectData& StoreEditor::edit_data(ObjectId id) {
 }
 
 void StoreEditor::remember_object(ObjectId id) {
-  if (!touched_ids_.insert(id).second) return;
+  if (replaced_roots_.contains(id) || !touched_ids_.insert(id).second) return;
   objects_.push_back({.id = id});
   if (const Object* object = store_.find(id)) {
     objects_.back().before = *object;

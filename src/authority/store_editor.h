@@ -2,6 +2,7 @@
 // that an operation is invalid before it can reach a batch.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -40,6 +41,10 @@ class StoreEditor {
 
   // After a rejection the store may be partly changed: call roll_back.
   [[nodiscard]] std::optional<Rejection> apply(const proto::Operation& operation);
+  // These two surround the operations of a transaction with loans, and reject like apply. In
+  // between the store has the borrowed roots, which never count as touched.
+  [[nodiscard]] std::optional<Rejection> open_loans(std::span<const std::uint64_t> message_ids);
+  [[nodiscard]] std::optional<Rejection> close_loans(const proto::Transaction& transaction);
   void roll_back();
 
   // Every changed object and its root. Each with a `before` that is a root needs a Fence.
@@ -75,7 +80,18 @@ class StoreEditor {
   void change_login(const Operation::ChangeLogin& change);
   void record_result(const Operation::RecordResult& record);
 
+  // store_editor_loans.cpp
+  void lend_group(const Operation::Lend& lend);
+  void insert_loans(std::span<const std::uint64_t> message_ids);
+  void extract_loans(const proto::Transaction& transaction);
+  void remove_borrowed_roots();
+  void consume_loan(const proto::Message& message, bool is_refused);
+  void update_lent_root(Operation::Update update);
+  void pack_contents(ObjectId holder, proto::Message& message);
+  void unpack_contents(const proto::Message& message);
+
   Object& touch_object(ObjectId id);
+  Object& touch_possibly_lent_object(ObjectId id);
   proto::ObjectData& edit_data(ObjectId id);
   void remember_object(ObjectId id);
   void remember_message(MessageId id);
@@ -90,10 +106,19 @@ class StoreEditor {
   std::vector<TouchedMessage> messages_;
   HashSet<MessageId> touched_message_ids_;
   Tick highest_tick_{};
+  std::vector<std::shared_ptr<const proto::Message>> open_loans_;
+  // By the id of each root of open_loans_: the lent root, if this store has that too.
+  std::map<ObjectId, std::optional<Object>> replaced_roots_;
 };
 
 // Throws Rejection if the object, taken alone, may not enter a store.
 void check_new_object(const proto::Object& message);
+
+// Throws Rejection if a section of `data` exceeds max_state_section_byte_count.
+void check_section_sizes(ObjectId id, const proto::ObjectData& data);
+
+// Throws Rejection if `root` has a borrower.
+void check_not_lent(const Object& root);
 
 // Throws Rejection if `amount` is negative.
 void check_not_negative(std::int64_t amount);

@@ -26,15 +26,11 @@ void StoreEditor::send_message(const Operation::SendMessage& send) {
   message->set_amount(send.amount());
   message->set_payload(send.payload());
   for (const std::uint64_t item : send.items()) {
-    check_holder(touch_object(ObjectId{item}), send.sender());
-    std::vector<ObjectId> ids = store_.collect_contents(ObjectId{item});
-    ids.insert(ids.begin(), ObjectId{item});
-    for (const ObjectId id : ids) {
-      remember_object(id);
-      proto::Object& in_transit = *message->add_items() = to_proto(store_.get(id));
-      if (id == ObjectId{item}) in_transit.set_holder(0);
-      store_.erase(id);
-    }
+    const ObjectId id{item};
+    check_holder(touch_object(id), send.sender());
+    (*message->add_items() = to_proto(store_.get(id))).set_holder(0);
+    pack_contents(id, *message);
+    store_.erase(id);
   }
   remember_message(MessageId{send.id()});
   store_.put_message(std::move(message));
@@ -47,6 +43,7 @@ void StoreEditor::consume_message(const Operation::ConsumeMessage& consume) {
     throw_rejection(proto::VERDICT_INVALID_OPERATION, "message {} is not pending", consume.id());
   }
   const std::shared_ptr<const proto::Message> message = entry->second;
+  if (message->has_loan()) return consume_loan(*message, consume.is_refused());
   const ObjectId target{message->target()};
   if (!touch_object(target).is_root() ||
       (consume.is_refused() && message->is_returned() && writer_.rules_version < 3)) {
@@ -76,6 +73,7 @@ std::shared_ptr<const proto::Message> make_returned_message(const proto::Message
   returned->set_sender(message.target());
   returned->set_target(message.is_returned() ? 0 : message.sender());
   returned->set_is_returned(true);
+  if (message.has_loan()) returned->mutable_loan()->set_next_shard(message.loan().lender_shard());
   return returned;
 }
 

@@ -9,9 +9,9 @@
 namespace nimbara {
 namespace {
 
-// Returns a store of `objects`, in which each holder must precede its contents.
-ObjectStore load_objects(const google::protobuf::RepeatedPtrField<proto::Object>& objects) {
-  ObjectStore store;
+// Returns `store` with `objects`, in which each holder must precede its contents.
+ObjectStore load_objects(const google::protobuf::RepeatedPtrField<proto::Object>& objects,
+                         ObjectStore store = {}) {
   for (const proto::Object& object : objects) {
     if (object.id() == 0 || store.find(ObjectId{object.id()}) != nullptr ||
         (object.holder() != 0 && store.find(ObjectId{object.holder()}) == nullptr)) {
@@ -100,7 +100,7 @@ void check_forwarded_message(const proto::ForwardedMessage& forwarded) {
                     "amount is not negative",
                     forwarded.sequence());
   }
-  load_objects(forwarded.message().items());
+  load_objects(forwarded.message().items(), load_objects(forwarded.message().loan().roots()));
 }
 
 TransferState load_transfer_state(const proto::ShardState& state) {

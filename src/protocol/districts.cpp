@@ -18,11 +18,15 @@ ShardId find_district(const proto::WorldDefinition& definition, const Vector3& p
   return ShardId{definition.shard()};
 }
 
-Rectangle get_own_area(const proto::WorldDefinition& definition) {
+Rectangle get_district_area(const proto::WorldDefinition& definition, ShardId shard) {
   for (const proto::District& district : definition.districts()) {
-    if (district.shard() == definition.shard()) return from_proto(district.area());
+    if (ShardId{district.shard()} == shard) return from_proto(district.area());
   }
   return whole_area;
+}
+
+Rectangle get_own_area(const proto::WorldDefinition& definition) {
+  return get_district_area(definition, ShardId{definition.shard()});
 }
 
 std::vector<ShardId> find_nearby_districts(const proto::WorldDefinition& definition,

@@ -10,10 +10,14 @@
 namespace nimbara {
 
 inline constexpr std::size_t max_shard_count = 256;
-// An object is at most this far outside the area of the shard that has it, except for a few slots
-// after a teleport or an action without a range. It covers max_group_width, the handoff hysteresis
-// and the distance that a vehicle travels while it visits a district for an action.
+// After every record, a visible root is at most this far outside the district of its shard.
 inline constexpr std::int32_t district_margin = 256 * quanta_per_meter;
+// A group with a visible member beyond this margin leaves at once. The rest of district_margin is
+// for the steps that it takes until then.
+inline constexpr std::int32_t eviction_margin = 224 * quanta_per_meter;
+// A group moves to another shard for an action only if every visible member is within this margin
+// of that district. It covers max_group_width, the handoff hysteresis and a few steps.
+inline constexpr std::int32_t visit_margin = 192 * quanta_per_meter;
 // The largest distance along x or y between two members of a group, with more than one shard.
 inline constexpr std::int32_t max_group_width = 160 * quanta_per_meter;
 // The shard with the directory of unique keys and the node pool.
@@ -30,6 +34,9 @@ inline constexpr ShardId directory_shard{0};
 
 [[nodiscard]] ShardId find_district(const proto::WorldDefinition& definition,
                                     const Vector3& position);
+
+// Returns whole_area unless the city has a district for `shard`.
+[[nodiscard]] Rectangle get_district_area(const proto::WorldDefinition& definition, ShardId shard);
 
 // Returns the area of definition.shard: whole_area in a city with one shard.
 [[nodiscard]] Rectangle get_own_area(const proto::WorldDefinition& definition);
