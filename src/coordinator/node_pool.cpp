@@ -13,6 +13,8 @@ constexpr double max_load = 1e6;
 
 constexpr Duration first_report_timeout = 1s;
 constexpr Duration arrival_timeout = 10s;
+// A district without nodes stands still, so it does not wait long for one that may have failed.
+constexpr Duration urgent_arrival_timeout = 1s;
 constexpr Duration max_report_age_for_placement = 10s;
 constexpr Duration max_report_age_for_move = 2s;
 constexpr Duration shortage_delay = 2s;
@@ -24,6 +26,10 @@ void update_start_time(std::optional<Instant>& start_time, bool condition, Insta
 
 bool has_lasted(const std::optional<Instant>& start_time, Duration delay, Instant now) {
   return start_time && now - *start_time >= delay;
+}
+
+bool is_recent(const std::optional<Instant>& report_time, Instant now) {
+  return report_time && now - *report_time < max_report_age_for_move;
 }
 
 }  // namespace
@@ -50,10 +56,22 @@ proto::NodeMoves NodePool::handle_report(ShardId shard, const proto::DistrictRep
   district.report = report;
   district.report_time = now;
   for (const std::uint64_t nonce : report.arrived_nonces()) district.arriving_nodes.erase(nonce);
+  const Duration timeout = report.node_count() == 0 ? urgent_arrival_timeout : arrival_timeout;
   std::erase_if(district.arriving_nodes,
-                [&](const auto& entry) { return now - entry.second >= arrival_timeout; });
+                [&](const auto& entry) { return now - entry.second >= timeout; });
   update_start_time(district.shortage_start_time, district.get_surplus() < 0, now);
   return plan_moves(district, now);
+}
+
+std::map<ShardId, proto::NodeMoves> NodePool::plan_urgent_moves(Instant now) {
+  std::map<ShardId, proto::NodeMoves> moves;
+  for (District& receiver : districts_) {
+    if (receiver.get_node_count() > 0 || !is_recent(receiver.report_time, now)) continue;
+    District* donor = find_donor(now);
+    if (donor == nullptr) break;
+    add_move(*donor, receiver, now, moves[get_shard(*donor)]);
+  }
+  return moves;
 }
 
 std::optional<ShardId> NodePool::place_node(std::uint64_t nonce, Instant now) {
@@ -86,7 +104,31 @@ NodePool::District* NodePool::find_receiver(Instant now, Duration max_age) {
 
 ShardId NodePool::add_arrival(District& district, std::uint64_t nonce, Instant now) {
   district.arriving_nodes[nonce] = now;
+  return get_shard(district);
+}
+
+ShardId NodePool::get_shard(const District& district) const {
   return ShardId{static_cast<std::uint32_t>(&district - districts_.data())};
+}
+
+NodePool::District* NodePool::find_donor(Instant now) {
+  District* donor = nullptr;
+  for (District& district : districts_) {
+    const bool can_give = is_recent(district.report_time, now) &&
+                          district.report.node_count() > 1 &&
+                          district.report.movable_node_count() > 0;
+    if (can_give && (donor == nullptr || district.get_surplus() > donor->get_surplus()))
+      donor = &district;
+  }
+  return donor;
+}
+
+void NodePool::add_move(District& donor, District& receiver, Instant now, proto::NodeMoves& moves) {
+  donor.report.set_node_count(donor.report.node_count() - 1);
+  donor.report.set_movable_node_count(donor.report.movable_node_count() - 1);
+  proto::Placement& placement = *moves.add_placements();
+  placement.set_nonce(++last_nonce_);
+  placement.set_shard(to_number(add_arrival(receiver, last_nonce_, now)));
 }
 
 proto::NodeMoves NodePool::plan_moves(District& donor, Instant now) {
@@ -102,15 +144,8 @@ proto::NodeMoves NodePool::plan_moves(District& donor, Instant now) {
     const bool is_short = receiver->get_surplus() < 0 &&
                           has_lasted(receiver->shortage_start_time, shortage_delay, now);
     const bool is_uneven = is_balancing && donor.get_surplus() - receiver->get_surplus() > 1;
-    // A district gives up its spare only to one that has no node at all.
-    const bool can_give =
-        donor.report.node_count() > (receiver->get_node_count() == 0 ? 1 : kept_count);
-    if (!can_give || (!is_short && !is_uneven)) break;
-    donor.report.set_node_count(donor.report.node_count() - 1);
-    donor.report.set_movable_node_count(donor.report.movable_node_count() - 1);
-    proto::Placement& placement = *moves.add_placements();
-    placement.set_nonce(++last_nonce_);
-    placement.set_shard(to_number(add_arrival(*receiver, last_nonce_, now)));
+    if (donor.report.node_count() <= kept_count || (!is_short && !is_uneven)) break;
+    add_move(donor, *receiver, now, moves);
     receiver = find_receiver(now, max_report_age_for_move);
   }
   return moves;

@@ -23,6 +23,9 @@ class NodePool {
   // Returns the moves that the reporting district should start.
   [[nodiscard]] proto::NodeMoves handle_report(ShardId shard, const proto::DistrictReport& report,
                                                Instant now);
+  // Gives a node to each district that has reported none. Call it after each report. Returns the
+  // moves by the district that should start them.
+  [[nodiscard]] std::map<ShardId, proto::NodeMoves> plan_urgent_moves(Instant now);
   // Returns nothing while the first reports are awaited. A repeated call gives the same shard.
   [[nodiscard]] std::optional<ShardId> place_node(std::uint64_t nonce, Instant now);
 
@@ -40,6 +43,10 @@ class NodePool {
 
   // Returns the district that needs a node most, of those that have reported within `max_age`.
   [[nodiscard]] District* find_receiver(Instant now, Duration max_age);
+  // Returns the district with the highest surplus, of those that can give up a node and keep one.
+  [[nodiscard]] District* find_donor(Instant now);
+  [[nodiscard]] ShardId get_shard(const District& district) const;
+  void add_move(District& donor, District& receiver, Instant now, proto::NodeMoves& moves);
   [[nodiscard]] ShardId add_arrival(District& district, std::uint64_t nonce, Instant now);
   [[nodiscard]] proto::NodeMoves plan_moves(District& donor, Instant now);
 

@@ -94,9 +94,7 @@ void DistrictService::handle_shard_request(ConnectionId connection, proto::Shard
   } else if (request.has_definition_report()) {
     definitions_.handle_report(connection, source, request.definition_report());
   } else if (request.has_district_report() || request.has_placement_request()) {
-    if (std::optional<proto::ShardMessage> answer = pool_.answer_request(request)) {
-      links_.send_answer(connection, source, std::move(*answer));
-    }
+    pool_.handle_request(connection, request);
   }
 }
 

@@ -10,6 +10,10 @@ namespace nimbara::shard {
 namespace {
 
 constexpr Duration report_interval = 500ms;
+// A changed node count is reported after at most this time.
+constexpr Duration check_interval = 50ms;
+// Nodes are connected to every replica, so they attach to a new leader within a round trip.
+constexpr Duration attach_delay = 300ms;
 constexpr Duration request_interval = 100ms;
 // Without an answer from shard 0, a new node serves the shard that it has dialled.
 constexpr Duration placement_timeout = 2s;
@@ -26,7 +30,8 @@ PoolAgent::PoolAgent(Environment& environment, const Authority& authority, PeerT
       sessions_(sessions),
       coordinator_(coordinator),
       own_shard_{authority.get_metadata().definition->shard()},
-      shard_count_(get_shard_count(*authority.get_metadata().definition)) {
+      shard_count_(get_shard_count(*authority.get_metadata().definition)),
+      attach_deadline_(environment.get_time() + attach_delay) {
   if (shard_count_ > 1 && own_shard_ == directory_shard) {
     pool_.emplace(shard_count_, environment.draw_random_number(), environment.get_time());
   }
@@ -64,22 +69,39 @@ void PoolAgent::handle_applied(const proto::Record& record, const ApplyResult& r
   }
 }
 
-std::optional<proto::ShardMessage> PoolAgent::answer_request(const proto::ShardMessage& request) {
-  if (!pool_) return std::nullopt;
+void PoolAgent::handle_request(ConnectionId connection, const proto::ShardMessage& request) {
+  if (!pool_) return;
+  leader_connections_[ShardId{request.source_shard()}] = connection;
+  answer_request(request);
+}
+
+void PoolAgent::answer_request(const proto::ShardMessage& request) {
   const Instant now = environment_.get_time();
-  proto::ShardMessage answer;
+  const ShardId source{request.source_shard()};
   if (request.has_district_report()) {
-    *answer.mutable_node_moves() =
-        pool_->handle_report(ShardId{request.source_shard()}, request.district_report(), now);
-    if (answer.node_moves().placements().empty()) return std::nullopt;
-    return answer;
+    send_moves(source, pool_->handle_report(source, request.district_report(), now));
+    for (auto& [donor, moves] : pool_->plan_urgent_moves(now)) send_moves(donor, std::move(moves));
+    return;
   }
   const std::uint64_t nonce = request.placement_request().nonce();
   const std::optional<ShardId> shard = pool_->place_node(nonce, now);
-  if (!shard) return std::nullopt;
+  if (!shard) return;
+  proto::ShardMessage answer;
   answer.mutable_placement()->set_nonce(nonce);
   answer.mutable_placement()->set_shard(to_number(*shard));
-  return answer;
+  send_answer(source, std::move(answer));
+}
+
+void PoolAgent::send_answer(ShardId shard, proto::ShardMessage answer) {
+  if (shard == own_shard_) return handle_answer(answer);
+  links_.send_answer(leader_connections_.at(shard), shard, std::move(answer));
+}
+
+void PoolAgent::send_moves(ShardId shard, proto::NodeMoves moves) {
+  if (moves.placements().empty()) return;
+  proto::ShardMessage answer;
+  *answer.mutable_node_moves() = std::move(moves);
+  send_answer(shard, std::move(answer));
 }
 
 void PoolAgent::handle_answer(const proto::ShardMessage& answer) {
@@ -90,20 +112,14 @@ void PoolAgent::handle_answer(const proto::ShardMessage& answer) {
 Instant PoolAgent::poll() {
   if (shard_count_ == 1) return Instant::max();
   const Instant now = environment_.get_time();
-  if (now >= next_report_time_) {
-    next_report_time_ = now + report_interval;
-    send_report();
-  }
+  if (now >= next_check_time_) send_report_if_due(now);
   if (!waiting_nodes_.empty() && now >= next_request_time_) repeat_placement_requests(now);
-  return waiting_nodes_.empty() ? next_report_time_
-                                : std::min(next_report_time_, next_request_time_);
+  return waiting_nodes_.empty() ? next_check_time_ : std::min(next_check_time_, next_request_time_);
 }
 
 void PoolAgent::send_to_pool(proto::ShardMessage request) {
   if (!pool_) return links_.send(directory_shard, std::move(request));
-  if (const std::optional<proto::ShardMessage> answer = answer_request(request)) {
-    handle_answer(*answer);
-  }
+  answer_request(request);
 }
 
 void PoolAgent::request_placement(std::uint64_t nonce) {
@@ -132,13 +148,18 @@ void PoolAgent::complete_placement(std::uint64_t nonce, ShardId shard) {
   send_assignment(node.connection, to_number(shard), nonce);
 }
 
-void PoolAgent::send_report() {
+void PoolAgent::send_report_if_due(Instant now) {
+  next_check_time_ = now + check_interval;
   proto::ShardMessage message;
   proto::DistrictReport& report = *message.mutable_district_report();
   for (const auto& [id, session] : authority_.get_metadata().sessions) {
+    if (now < attach_deadline_ && !session.is_closed() && !sessions_.is_attached(id)) return;
     if (is_serving(id)) report.set_node_count(report.node_count() + 1);
     report.set_load(report.load() + get_load(id));
   }
+  if (now < next_report_time_ && report.node_count() == reported_node_count_) return;
+  next_report_time_ = now + report_interval;
+  reported_node_count_ = report.node_count();
   report.set_movable_node_count(static_cast<std::uint32_t>(collect_movable_nodes().size()));
   for (const std::uint64_t nonce : std::exchange(arrived_nonces_, {})) {
     report.add_arrived_nonces(nonce);
@@ -159,7 +180,8 @@ double PoolAgent::get_load(SessionId session) const {
 
 bool PoolAgent::is_serving(SessionId session) const {
   const coordinator::SessionHealth* health = coordinator_.find_health(session);
-  return health != nullptr && !health->failure && !health->is_draining();
+  return health != nullptr && !health->failure && !health->is_draining() &&
+         sessions_.is_attached(session);
 }
 
 // Returns the least loaded first.

@@ -20,9 +20,8 @@ class PoolAgent {
   void handle_attach(ConnectionId connection, const proto::Attach& attach);
   void handle_disconnect(ConnectionId connection);
   void handle_applied(const proto::Record& record, const ApplyResult& result);
-  // Returns the pool's answer to a DistrictReport or a PlacementRequest, if it has one.
-  [[nodiscard]] std::optional<proto::ShardMessage> answer_request(
-      const proto::ShardMessage& request);
+  // For a DistrictReport or a PlacementRequest from another shard.
+  void handle_request(ConnectionId connection, const proto::ShardMessage& request);
   // For a Placement or NodeMoves.
   void handle_answer(const proto::ShardMessage& answer);
   // Call it when shard 0 has a new leader, whose pool knows nothing yet.
@@ -40,11 +39,14 @@ class PoolAgent {
     double load = 0;
   };
 
+  void answer_request(const proto::ShardMessage& request);
+  void send_answer(ShardId shard, proto::ShardMessage answer);
+  void send_moves(ShardId shard, proto::NodeMoves moves);
   void send_to_pool(proto::ShardMessage request);
   void request_placement(std::uint64_t nonce);
   void repeat_placement_requests(Instant now);
   void complete_placement(std::uint64_t nonce, ShardId shard);
-  void send_report();
+  void send_report_if_due(Instant now);
   [[nodiscard]] double get_load(SessionId session) const;
   [[nodiscard]] bool is_serving(SessionId session) const;
   [[nodiscard]] std::vector<MovableNode> collect_movable_nodes() const;
@@ -63,6 +65,10 @@ class PoolAgent {
   std::map<std::uint64_t, WaitingNode> waiting_nodes_;  // By nonce.
   std::set<ConnectionId> movable_connections_;
   std::vector<std::uint64_t> arrived_nonces_;
+  std::map<ShardId, ConnectionId> leader_connections_;  // Of each shard's latest request.
+  Instant attach_deadline_;                             // For the nodes of the previous leader.
+  std::uint32_t reported_node_count_ = 0;
+  Instant next_check_time_;
   Instant next_report_time_;
   Instant next_request_time_;
 };

@@ -20,13 +20,17 @@ class NodePoolTest : public testing::Test {
         for (const std::uint64_t nonce : std::exchange(arrivals[shard], {})) {
           report.add_arrived_nonces(nonce);
         }
-        const proto::NodeMoves moves = pool.handle_report(ShardId{shard}, report, now);
-        for (const proto::Placement& placement : moves.placements()) {
-          --node_counts[shard];
-          ++move_count;
-          add_arrival(placement.shard(), placement.nonce());
-        }
+        start_moves(shard, pool.handle_report(ShardId{shard}, report, now));
+        for (const auto& [donor, moves] : pool.plan_urgent_moves(now))
+          start_moves(to_number(donor), moves);
       }
+    }
+  }
+
+  void start_moves(std::uint32_t donor, const proto::NodeMoves& moves) {
+    for (const proto::Placement& placement : moves.placements()) {
+      --node_counts[donor];
+      if (++move_count > lost_move_count) add_arrival(placement.shard(), placement.nonce());
     }
   }
 
@@ -51,6 +55,7 @@ class NodePoolTest : public testing::Test {
   std::array<std::vector<std::uint64_t>, 4> arrivals;
   bool is_pinned = false;
   int move_count = 0;
+  int lost_move_count = 0;  // The nodes of the first moves never arrive.
   std::uint64_t last_nonce = 0;
 };
 
@@ -113,6 +118,25 @@ TEST_F(NodePoolTest, GivesASpareToADistrictWithoutANode) {
   run_for(4s);
 
   EXPECT_THAT(node_counts, ElementsAre(1, 1, 1, 0));
+}
+
+TEST_F(NodePoolTest, AnswersTheFirstReportOfNoNodesFromTheLargestSurplus) {
+  node_counts = {2, 4, 2, 2};
+  run_for(3s);
+
+  node_counts[3] = 0;
+  run_for(500ms);
+
+  EXPECT_THAT(node_counts, ElementsAre(2, 3, 2, 1));
+}
+
+TEST_F(NodePoolTest, SendsASecondNodeToADistrictWithoutNodesIfTheFirstIsLost) {
+  node_counts = {2, 2, 2, 0};
+  lost_move_count = 1;
+
+  run_for(1500ms);
+
+  EXPECT_THAT(node_counts, ElementsAre(1, 1, 2, 1));
 }
 
 TEST_F(NodePoolTest, SpreadsTheNodesThatJoinedOneDistrictUnlessTheyArePinned) {

@@ -94,5 +94,23 @@ TEST_F(PoolTest, ANodeDrainsAndMovesToTheDistrictWithTheLoad) {
   EXPECT_THAT(reasons, ElementsAre(proto::Takeover::REASON_DRAINED));
 }
 
+TEST_F(PoolTest, ADistrictRecoversWithinTwoSecondsFromAPauseOfItsNodesAndEveryLeader) {
+  const ObjectId character = add_character(3, make_pose(1500, 1500));
+  add_containers(10);
+  start_shards();
+  for (int index = 0; index < 8; ++index) add_node(0, std::nullopt);
+  get_driver().log_in(character);
+  cluster.run_for(5s);
+  const Instant pause_time = cluster.get_scheduler().get_time();
+
+  for (const auto& [id, session] : find_authority(3)->get_metadata().sessions) {
+    (*std::ranges::find(nodes, session.node_name(), &SimulatedHost::get_address))->pause();
+  }
+  for (std::uint32_t shard = 0; shard < shard_count; ++shard) find_leader(shard)->host->pause();
+
+  EXPECT_EQ(run_action(character, {}, "chat { text: 'back' }"), proto::RESULT_OK);
+  EXPECT_LT((cluster.get_scheduler().get_time() - pause_time) / 1ms, 2'000);
+}
+
 }  // namespace
 }  // namespace nimbara
