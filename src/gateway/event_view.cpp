@@ -11,8 +11,11 @@ namespace {
 // Of each stream in one frame, beyond which only the rest of a record's events follow.
 constexpr std::size_t max_frame_byte_count = 16'384;
 constexpr Duration position_report_delay = 1s;
-constexpr double teleport_distance = 128 * quanta_per_meter;
-constexpr Duration max_teleport_delay = 1s;            // From its save until a frame round sees it.
+// An area event that is older than this at a round is judged by the trail from the next round on.
+constexpr Duration max_recent_age = 200ms;
+constexpr Duration max_round_interval = 500ms;  // At the lowest clock rate.
+// From a character's arrival near a district until a round sees it, across a failover.
+constexpr Duration max_arrival_delay = 5s;
 constexpr std::int64_t max_clock_offset_us = 250'000;  // Between the world clocks of two nodes.
 
 void write_event(const proto::FeedEvent& saved, proto::Frame::Event& event) {
@@ -23,6 +26,11 @@ void write_event(const proto::FeedEvent& saved, proto::Frame::Event& event) {
   event.set_name(saved.event().name());
   event.set_payload(saved.event().payload());
   event.set_channel(saved.event().channel());
+}
+
+bool is_in_area(InstanceId instance, const Vector3& position, const proto::Event::Area& area) {
+  return instance == InstanceId{area.instance()} &&
+         get_distance(position, from_proto(area.center())) <= area.radius();
 }
 
 // Interleaves the streams of each shard.
@@ -43,31 +51,64 @@ void EventView::resume_after(const proto::ToGateway::Activate& activate) {
   }
 }
 
-void EventView::write_events(const Object& character, const Object& viewpoint, Instant now,
-                             proto::Frame& frame) {
-  follow_viewpoint(viewpoint.pose, now);
+void EventView::start_round(Instant now) {
+  recent_time_ =
+      std::clamp(std::exchange(round_time_, now), now - max_round_interval, now) - max_recent_age;
+}
+
+void EventView::write_events(const Object& character, const Object& viewpoint,
+                             std::span<const ShardId> shards, proto::Frame& frame) {
+  const Instant arrival_time = round_time_ - max_arrival_delay;
+  const Cursor new_cursor{.start_time =
+                              std::exchange(has_written_, true) ? arrival_time : Instant::min()};
+  for (const ShardId shard : shards) cursors_.try_emplace(get_area_stream(shard), new_cursor);
+  awaited_time_.reset();
   for (const auto& [stream, window] : store_.get_windows()) {
     Cursor& cursor = cursors_[stream];
-    if (cursor.index >= window.get_last_index()) continue;
-    if (cursor.index != LogIndex{} && cursor.index < window.get_dropped_index()) {
-      frame.set_has_event_gap(true);
+    const LogIndex earlier_index = cursor.index;
+    if (is_city_stream(stream) || std::ranges::count(shards, stream, get_area_stream) > 0) {
+      write_stream(window, cursor, character, viewpoint, frame);
+    } else {
+      cursor.index = std::max(cursor.index, window.get_last_index());
+      cursor.start_time = arrival_time;
     }
-    const EventWindow::Entries entries = window.get_events_after(cursor.index);
-    std::size_t byte_count = 0;
-    auto entry = entries.begin();
-    for (; entry != entries.end(); ++entry) {
-      const LogIndex index{entry->event.index()};
-      if (byte_count >= max_frame_byte_count && index != cursor.index) break;
-      cursor.index = index;
-      if (!is_entitled(*entry, character)) continue;
-      write_event(entry->event, *frame.add_events());
-      byte_count += entry->byte_count;
-    }
-    if (entry == entries.end()) cursor.index = window.get_last_index();
+    if (cursor.index == earlier_index) continue;
     cursor.is_reported = false;
-    position_deadline_ = std::min(position_deadline_, now + position_report_delay);
+    position_deadline_ = std::min(position_deadline_, round_time_ + position_report_delay);
   }
   sort_events(frame);
+}
+
+void EventView::write_stream(const EventWindow& window, Cursor& cursor, const Object& character,
+                             const Object& viewpoint, proto::Frame& frame) {
+  if (cursor.index >= window.get_last_index()) return;
+  if (cursor.index < window.get_dropped_index() &&
+      Instant{window.get_dropped_time()} >= std::max(start_time_, cursor.start_time)) {
+    frame.set_has_event_gap(true);
+  }
+  std::size_t byte_count = 0;
+  // A cursor can't point into a record, so a wait takes back that record's events.
+  LogIndex complete_index = cursor.index;
+  int complete_count = frame.events_size();
+  for (const EventWindow::Entry& entry : window.get_events_after(cursor.index)) {
+    const LogIndex index{entry.event.index()};
+    if (index != cursor.index) {
+      if (byte_count >= max_frame_byte_count) return;
+      complete_index = std::exchange(cursor.index, index);
+      complete_count = frame.events_size();
+    }
+    const Decision decision = judge_event(entry, character, viewpoint);
+    if (decision == Decision::wait) {
+      cursor.index = complete_index;
+      frame.mutable_events()->DeleteSubrange(complete_count, frame.events_size() - complete_count);
+      return;
+    }
+    if (decision == Decision::report_gap) frame.set_has_event_gap(true);
+    if (decision != Decision::send) continue;
+    write_event(entry.event, *frame.add_events());
+    byte_count += entry.byte_count;
+  }
+  cursor.index = window.get_last_index();
 }
 
 void EventView::write_positions(proto::Frame& frame) {
@@ -80,24 +121,38 @@ void EventView::write_positions(proto::Frame& frame) {
   }
 }
 
-// A teleport can open a link to another shard, which then repeats its recent events.
-void EventView::follow_viewpoint(const Pose& pose, Instant now) {
-  if (viewpoint_ && get_distance(viewpoint_->position, pose.position) > teleport_distance) {
-    arrival_time_ = now - max_teleport_delay;
-  }
-  viewpoint_ = pose;
+EventView::Decision EventView::judge_event(const EventWindow::Entry& entry, const Object& character,
+                                           const Object& viewpoint) {
+  const proto::Event& event = entry.event.event();
+  if (Instant{entry.time} < start_time_) return Decision::skip;
+  if (event.has_area()) return judge_area_event(entry, viewpoint);
+  const bool is_entitled = event.has_channel() ? was_member(character, event)
+                                               : ObjectId{event.character()} == character.id;
+  return is_entitled ? Decision::send : Decision::skip;
 }
 
-bool EventView::is_entitled(const EventWindow::Entry& entry, const Object& character) {
-  const proto::Event& event = entry.event.event();
-  const Instant time{entry.time};
-  if (time < start_time_) return false;
-  if (event.has_channel()) return was_member(character, event);
-  if (!event.has_area()) return ObjectId{event.character()} == character.id;
-  const proto::Event::Area& area = event.area();
-  return viewpoint_ && time >= arrival_time_ &&
-         viewpoint_->instance == InstanceId{area.instance()} &&
-         get_distance(viewpoint_->position, from_proto(area.center())) <= area.radius();
+// A client can delay an event, by not reading or by resuming from an old position, and move in the
+// meantime. The log has no trail of a hidden viewpoint, which only staff have.
+EventView::Decision EventView::judge_area_event(const EventWindow::Entry& entry,
+                                                const Object& viewpoint) {
+  const proto::Event::Area& area = entry.event.event().area();
+  const SaveTime time{Instant{entry.time}, entry.event.world_time_us()};
+  if (time.time >= recent_time_ || viewpoint.layers == 0) {
+    return is_in_area(viewpoint.pose.instance, viewpoint.pose.position, area) ? Decision::send
+                                                                              : Decision::skip;
+  }
+  if (!trails_.has_trail(viewpoint.id, time)) {
+    awaited_time_ = std::min(awaited_time_.value_or(time), time, [](SaveTime left, SaveTime right) {
+      return left.world_time_us < right.world_time_us;
+    });
+    return Decision::wait;
+  }
+  const TrailStore::Sample* sample = trails_.find_sample(viewpoint.id, time);
+  if (sample == nullptr) return Decision::report_gap;
+  return sample->has_position() &&
+                 is_in_area(InstanceId{sample->instance()}, from_proto(sample->position()), area)
+             ? Decision::send
+             : Decision::skip;
 }
 
 // A client chooses the positions that it resumes from, so the present membership is not enough.

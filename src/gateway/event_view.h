@@ -3,9 +3,11 @@
 
 #include <map>
 #include <optional>
+#include <span>
 
 #include "authority/object.h"
 #include "gateway/event_store.h"
+#include "gateway/trail_store.h"
 #include "protocol/client.pb.h"
 
 namespace nimbara::gateway {
@@ -15,13 +17,18 @@ namespace nimbara::gateway {
 class EventView {
  public:
   // Skips the events that were saved before `now`.
-  EventView(const EventStore& store, Instant now) : store_(store), start_time_(now) {}
+  EventView(const EventStore& store, const TrailStore& trails, Instant now)
+      : store_(store), trails_(trails), start_time_(now) {}
 
   // Continues a session after the positions that another connection has reported.
   void resume_after(const proto::ToGateway::Activate& activate);
-  // `viewpoint` is the character, or the one that it spectates.
-  void write_events(const Object& character, const Object& viewpoint, Instant now,
-                    proto::Frame& frame);
+  // Call it in every round, also if the client gets no frame.
+  void start_round(Instant now);
+  // `viewpoint` is the character, or the one that it spectates. `shards` are those near it.
+  void write_events(const Object& character, const Object& viewpoint,
+                    std::span<const ShardId> shards, proto::Frame& frame);
+  // Returns the time of an event that waits for the trail of the viewpoint.
+  [[nodiscard]] const std::optional<SaveTime>& get_awaited_time() const { return awaited_time_; }
   // Whether a frame is due even without other content, because its positions are old.
   [[nodiscard]] bool are_positions_due(Instant now) const { return now >= position_deadline_; }
   // Call it for each frame that is sent, after write_events.
@@ -31,16 +38,25 @@ class EventView {
   struct Cursor {
     LogIndex index{};  // The events up to it have been sent or skipped.
     bool is_reported = true;
+    Instant start_time = Instant::min();  // The viewpoint was too far away for earlier events.
   };
 
-  void follow_viewpoint(const Pose& pose, Instant now);
-  [[nodiscard]] bool is_entitled(const EventWindow::Entry& entry, const Object& character);
+  enum class Decision : std::uint8_t { send, skip, wait, report_gap };
+
+  void write_stream(const EventWindow& window, Cursor& cursor, const Object& character,
+                    const Object& viewpoint, proto::Frame& frame);
+  [[nodiscard]] Decision judge_event(const EventWindow::Entry& entry, const Object& character,
+                                     const Object& viewpoint);
+  [[nodiscard]] Decision judge_area_event(const EventWindow::Entry& entry, const Object& viewpoint);
   [[nodiscard]] bool was_member(const Object& character, const proto::Event& event);
 
   const EventStore& store_;
+  const TrailStore& trails_;
   Instant start_time_;
-  Instant arrival_time_ = Instant::min();  // Earlier area events preceded the latest teleport.
-  std::optional<Pose> viewpoint_;
+  Instant round_time_ = Instant::max();
+  Instant recent_time_;  // Area events from this time on are judged by the present position.
+  bool has_written_ = false;
+  std::optional<SaveTime> awaited_time_;
   std::map<EventStream, Cursor> cursors_;
   Instant position_deadline_ = Instant::max();
   std::shared_ptr<const proto::ObjectData> channel_source_;

@@ -162,6 +162,7 @@ class Gateway::Server {
     if (message->has_account_reply()) handle_account_reply(message->account_reply());
     if (message->has_gateway_directory())
       context_.advisor.install_directory(message->gateway_directory());
+    if (message->has_trail_reply()) context_.trails.handle_reply(message->trail_reply(), now);
     if (message->has_locate_reply()) {
       context_.world.get_mirror().handle_locate_reply(feed.shard, message->locate_reply());
     }
@@ -312,6 +313,7 @@ class Gateway::Server {
     visit_active_connections([&](PlayerConnection& connection) { connection.check_session(now); });
     if (now >= limit_check_time_) {
       check_limits(now);
+      context_.trails.expire_trails(now);
       report_stages();
       advise_sessions(now);
     }

@@ -10,6 +10,7 @@
 #include "gateway/gateway_advisor.h"
 #include "gateway/overload_monitor.h"
 #include "gateway/shard_links.h"
+#include "gateway/trail_store.h"
 #include "gateway/view_selector.h"
 
 namespace nimbara::gateway {
@@ -38,6 +39,7 @@ struct GatewayContext {
   ShardLinks links;
   MirroredWorld world;
   EventStore events;
+  TrailStore trails;
   RoundScheduler scheduler;
   OverloadMonitor overload;
   GatewayAdvisor advisor{links, options.advertised_address};

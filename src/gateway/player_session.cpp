@@ -40,7 +40,7 @@ PlayerSession::PlayerSession(GatewayContext& context, PlayerChannel& channel, To
       subscription_(context.world.get_mirror(), context.policy),
       view_(context.world),
       private_view_(context.world),
-      event_view_(context.events, context.environment.get_time()),
+      event_view_(context.events, context.trails, context.environment.get_time()),
       spectator_(context.world) {
   if (proof_) event_view_.resume_after(activation);
   if (activation.has_shard()) likely_shard_ = ShardId{activation.shard()};
@@ -118,6 +118,7 @@ void PlayerSession::prepare_round() {
   round_character_ = find_controlled_character();
   if (round_character_ == nullptr || !context_.definition) return;
   follow_character(*round_character_);
+  if (const auto& time = event_view_.get_awaited_time()) request_trail(*time);
   if (auto cells = subscription_.take_view_cells()) view_.replace_cells(std::move(*cells));
   private_view_.follow_inspection(*round_character_, context_.definition->interaction_radius_m());
 }
@@ -125,6 +126,7 @@ void PlayerSession::prepare_round() {
 void PlayerSession::publish_round(const std::optional<Round>& round, FrameWorker& worker,
                                   Instant now) {
   view_.read_changes(worker.workspace);
+  event_view_.start_round(now);
   if (round_character_ == nullptr) return;
   if (!is_established_) {
     if (!context_.world.has_private_state(*round_character_)) return;
@@ -276,6 +278,17 @@ void PlayerSession::follow_character(const Object& character) {
       number == GroupTable::no_group ? std::span<const ObjectId>() : groups.get_group(number).ids);
 }
 
+void PlayerSession::request_trail(SaveTime time) {
+  const MergedStore& store = context_.world.get_mirror().get_merged_store();
+  const std::optional<ShardId> shard = store.get_source(store.get_store().get_index(*viewpoint_));
+  if (!shard) return;
+  const auto request =
+      context_.trails.request_trail(viewpoint_->id, *shard, time, context_.environment.get_time());
+  if (request && context_.links.has_shard(request->shard)) {
+    context_.links.open_feed(request->shard).link.send(request->message);
+  }
+}
+
 std::optional<FramePlan> PlayerSession::plan_frame(const Round& round, const Object& character,
                                                    Instant now) {
   const bool is_congested = channel_.is_congested();
@@ -304,7 +317,7 @@ void PlayerSession::send_frame(const FramePlan& plan, const Object& character, F
   private_view_.write_character(character, frame);
   if (!plan.is_throttled) private_view_.write_inspection(frame);
   if (context_.world.has_private_state(character)) {
-    event_view_.write_events(character, *viewpoint_, now, frame);
+    event_view_.write_events(character, *viewpoint_, subscription_.get_shards(), frame);
   }
   const ShardId shard = get_shard();
   const std::uint32_t rate =

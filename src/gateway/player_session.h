@@ -69,6 +69,7 @@ class PlayerSession {
   [[nodiscard]] bool try_redirect(Instant now);
   void advance_login(Instant now);
   void forward_inputs(const Object& character, Instant now);
+  void request_trail(SaveTime time);
   void follow_character(const Object& character);
   [[nodiscard]] std::optional<FramePlan> plan_frame(const Round& round, const Object& character,
                                                     Instant now);

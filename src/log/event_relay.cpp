@@ -13,10 +13,10 @@ void EventRelay::handle_batch(const proto::EventBatch& batch) {
   }
 }
 
-// The links stay open while a window has events, so that a new leader is noticed in time.
+// A gap is relayed like an event: nothing else tells a far gateway that events were lost.
 void EventRelay::poll() {
   const bool has_events = std::ranges::any_of(events_.get_windows(), [&](const auto& entry) {
-    return is_relayed(entry.first) && !entry.second.get_events_after({}).empty();
+    return is_relayed(entry.first) && entry.second.get_last_index() != LogIndex{};
   });
   if (!has_events) return;
   if (get_own_shard() != directory_shard) return send_events(directory_shard);
@@ -36,7 +36,7 @@ bool EventRelay::is_relayed(EventStream stream) const {
 }
 
 void EventRelay::send_events(ShardId destination) {
-  if (!links_.request_link(destination)) return;
+  if (!links_.can_send(destination)) return;
   const auto is_needed = [&](EventStream stream) {
     return is_relayed(stream) && stream != get_city_stream(destination);
   };

@@ -5,29 +5,36 @@
 #include <vector>
 
 #include "authority/authority.h"
+#include "core/process.h"
 #include "protocol/event_window.h"
 
 namespace nimbara::shard {
 
 class RecentEvents {
  public:
-  explicit RecentEvents(const Authority& authority);
+  RecentEvents(Environment& environment, const Authority& authority);
 
   void handle_applied(const proto::Record& record, const ApplyResult& result);
   void handle_state_replaced();
-  // For the city stream of another shard.
+  // For the city stream of another shard. Ignores a batch that follows a lost one.
   void merge_batch(const proto::EventBatch& batch);
 
   [[nodiscard]] const EventWindows& get_windows() const { return windows_; }
   // Rises whenever a window may have gained an event or a gap.
   [[nodiscard]] std::uint64_t get_revision() const { return revision_; }
-  // The clock of the windows.
-  [[nodiscard]] Duration get_time() const;
+  // The clock of the window of `stream`.
+  [[nodiscard]] Duration get_time(EventStream stream) const;
 
  private:
+  void advance_log_time(const proto::Record& record);
+
+  Environment& environment_;
   const Authority& authority_;
   EventWindows windows_;
   std::uint64_t revision_ = 0;
+  Duration log_time_{};
+  std::int64_t world_time_us_ = 0;  // Of the previous record, as is wall_time_us_.
+  std::int64_t wall_time_us_ = 0;
 };
 
 // What one receiver has been sent of each stream.

@@ -139,8 +139,10 @@ class ReplicaProcess::Implementation final : public RecordLog {
     const Instant peers_deadline = peers_.poll();
     Instant raft_deadline = execute_effects();
     Instant service_deadline = service_.poll();
+    const std::optional<std::string> successor = service_.take_successor();
     const bool is_transferring =
-        service_.take_transfer_request() && node_.transfer_leadership(raft::Successor::next_member);
+        (successor || service_.take_transfer_request()) &&
+        node_.transfer_leadership(raft::Successor::next_member, successor.value_or(""));
     if (has_new_proposal_ || is_transferring) {
       const LogIndex applied_index = get_applied_index();
       const bool was_leader = leadership_.is_leader;

@@ -3,10 +3,12 @@
 #include <fmt/core.h>
 
 #include "core/limits.h"
+#include "log/character_trails.h"
 #include "log/event_history.h"
 #include "log/leader_service.h"
 #include "log/message_arena.h"
 #include "log/replica_health.h"
+#include "log/shard_prober.h"
 #include "log/shard_status.h"
 #include "protocol/log_link.h"
 
@@ -16,11 +18,15 @@ namespace {
 // Bounds the memory that parsing takes; a session record is the largest request.
 constexpr std::size_t max_request_byte_count = max_session_record_byte_count + 16;
 
+// Longer than most leader changes of the other shard.
+constexpr Duration shard_silence_timeout = 700ms;
+
 bool is_permitted(Role role, proto::ToReplica::TypeCase type) {
   switch (type) {
     case proto::ToReplica::kHello:
       return role != Role::player;
     case proto::ToReplica::kShardMessage:
+    case proto::ToReplica::kProbeRequest:
       return role == Role::replica;
     case proto::ToReplica::kLocateRequest:
     case proto::ToReplica::kKeyRequest:
@@ -36,6 +42,7 @@ bool is_permitted(Role role, proto::ToReplica::TypeCase type) {
     case proto::ToReplica::kAccountRequest:
     case proto::ToReplica::kGatewayReport:
     case proto::ToReplica::kStageReport:
+    case proto::ToReplica::kTrailRequest:
       return role == Role::gateway;
     case proto::ToReplica::kStatusRequest:
     case proto::ToReplica::kRemoveReplica:
@@ -86,14 +93,16 @@ class ShardService::Implementation {
         options_(options),
         peers_(environment, options.max_peer_queue_byte_count),
         events_(authority),
-        recent_events_(authority) {}
+        recent_events_(environment, authority) {}
 
   bool is_shard_link(ConnectionId connection) {
+    if (prober_.owns_connection(connection)) return true;
     return leader_ && peers_.find_peer(connection) == nullptr &&
            leader_->get_districts().get_links().owns_connection(connection);
   }
 
   void handle_connect(ConnectionId connection, const PeerIdentity& peer) {
+    if (prober_.owns_connection(connection)) return prober_.handle_connect(connection, peer);
     if (is_shard_link(connection)) {
       return leader_->get_districts().get_links().handle_connect(connection, peer);
     }
@@ -104,6 +113,7 @@ class ShardService::Implementation {
   void handle_message(ConnectionId connection, std::string_view bytes) {
     shard::Peer* peer = peers_.find_peer(connection);
     if (peer == nullptr) {
+      if (prober_.owns_connection(connection)) return prober_.handle_message(connection, bytes);
       if (leader_) leader_->get_districts().handle_link_message(connection, bytes);
       return;
     }
@@ -120,6 +130,13 @@ class ShardService::Implementation {
       peers_.send(connection, reply);
     } else if (message.has_stream_request() && options_.handle_stream_request) {
       options_.handle_stream_request(connection, message.stream_request());
+    } else if (message.has_trail_request()) {
+      proto::FromReplica reply;
+      *reply.mutable_trail_reply() = trails_.answer_request(message.trail_request());
+      peers_.send(connection, reply);
+    } else if (message.has_probe_request() && authority_.get_metadata().definition) {
+      prober_.handle_request(connection, *authority_.get_metadata().definition,
+                             message.probe_request());
     } else if (message.has_remove_replica()) {
       proto::FromReplica reply;
       *reply.mutable_remove_replica_reply() =
@@ -132,12 +149,14 @@ class ShardService::Implementation {
 
   void handle_disconnect(ConnectionId connection) {
     if (leader_) leader_->get_districts().get_links().handle_disconnect(connection);
+    prober_.handle_disconnect(connection);
     peers_.remove_peer(connection);
   }
 
   void handle_applied(LogIndex index, const proto::Record& record, const ApplyResult& result) {
     events_.handle_applied(index, record, result, /*is_logged=*/leader_.has_value());
     recent_events_.handle_applied(record, result);
+    trails_.handle_applied(record, result);
     if (record.has_revoke_credential()) refuse_revoked_peers();
     if (leader_) return leader_->handle_applied(record, result);
     clock_.observe_record(environment_.get_time(), record.world_time_us());
@@ -147,6 +166,7 @@ class ShardService::Implementation {
   void handle_state_replaced() {
     events_.handle_state_replaced();
     recent_events_.handle_state_replaced();
+    trails_.handle_state_replaced();
     refuse_revoked_peers();
     if (leadership_.is_leader) restart_leader_service();
   }
@@ -165,10 +185,17 @@ class ShardService::Implementation {
     for (const ConnectionId connection : peers_.take_ended_connections()) {
       if (leader_) leader_->handle_disconnect(connection);
     }
-    return std::min({leader_ ? leader_->poll() : Instant::max(), peers_.poll()});
+    if (leader_ && prober_.can_start_round()) probe_silent_shards();
+    return std::min({prober_.poll(), leader_ ? leader_->poll() : Instant::max(), peers_.poll()});
   }
 
-  bool take_transfer_request() { return leader_ && leader_->take_transfer_request(); }
+  bool take_transfer_request() {
+    const bool is_requested = leader_ && leader_->take_transfer_request();
+    if (is_requested) prober_.suspend_candidacy();
+    return is_requested;
+  }
+
+  std::optional<std::string> take_successor() { return prober_.take_successor(); }
 
   [[nodiscard]] HealthReport report_health() const {
     HealthReport report = shard::make_health_report(describe_status({}));
@@ -177,6 +204,23 @@ class ShardService::Implementation {
   }
 
  private:
+  // The neighbours are probed too, so that the successor reaches them as well.
+  void probe_silent_shards() {
+    const shard::ShardLinks& links = leader_->get_districts().get_links();
+    std::vector<ShardId> shards = links.collect_silent_shards(shard_silence_timeout);
+    if (shards.empty()) return;
+    std::ranges::copy(links.get_neighbours(), std::back_inserter(shards));
+    proto::Status status;
+    log_.describe_replication(status);
+    std::vector<std::string> follower_addresses;
+    for (const proto::ReplicaStatus& replica : status.replicas()) {
+      if (replica.is_voter() && replica.is_verified() && !replica.is_leader()) {
+        follower_addresses.push_back(replica.address());
+      }
+    }
+    prober_.start_round(*authority_.get_metadata().definition, shards, follower_addresses);
+  }
+
   // Ends all attachments and subscriptions. Peers renew theirs when is_leader becomes true again.
   void restart_leader_service() {
     const ShardMetadata& metadata = authority_.get_metadata();
@@ -247,9 +291,11 @@ class ShardService::Implementation {
   ShardServiceOptions options_;
   Leadership leadership_;
   shard::PeerTable peers_;
+  shard::ShardProber prober_{environment_, peers_};
   shard::LeaderClock clock_;
   shard::EventHistory events_;
   shard::RecentEvents recent_events_;
+  shard::CharacterTrails trails_{authority_};
   std::optional<shard::LeaderService> leader_;
 };
 
@@ -289,6 +335,10 @@ void ShardService::handle_leadership(const Leadership& leadership) {
 Instant ShardService::poll() { return implementation_->poll(); }
 
 HealthReport ShardService::report_health() const { return implementation_->report_health(); }
+
+std::optional<std::string> ShardService::take_successor() {
+  return implementation_->take_successor();
+}
 
 bool ShardService::take_transfer_request() { return implementation_->take_transfer_request(); }
 

@@ -34,7 +34,7 @@ class ShardService {
                const ShardServiceOptions& options);
   ~ShardService();
 
-  // Returns whether the service has dialled the connection, to a replica of another shard.
+  // Returns whether the service has dialled the connection, which is then not for Raft.
   [[nodiscard]] bool is_shard_link(ConnectionId connection) const;
   // For every connection that is not to a Raft peer. The service may close such a connection;
   // events of a connection that it does not know are ignored.
@@ -54,6 +54,8 @@ class ShardService {
   // Call it after each poll. Returns true if the host should transfer the leadership, because all
   // gateways or all simulation nodes have become silent and may still reach another replica.
   [[nodiscard]] bool take_transfer_request();
+  // Likewise, but returns the address of a follower that reaches more of the other shards.
+  [[nodiscard]] std::optional<std::string> take_successor();
   [[nodiscard]] HealthReport report_health() const;
 
  private:

@@ -3,6 +3,13 @@
 #include <algorithm>
 
 namespace nimbara {
+namespace {
+
+std::uint32_t to_age_ms(Duration age) {
+  return static_cast<std::uint32_t>(std::clamp<Duration>(age, {}, event_retention) / 1ms);
+}
+
+}  // namespace
 
 void EventWindow::merge_batch(const proto::EventBatch& batch, Duration time,
                               LogIndex complete_index) {
@@ -16,7 +23,9 @@ void EventWindow::merge_batch(const proto::EventBatch& batch, Duration time,
     byte_count_ += entries_.back().byte_count;
   }
   const LogIndex dropped_index{batch.dropped_index()};
-  if (dropped_index > std::max(known_index, complete_index)) record_gap(dropped_index);
+  if (dropped_index > std::max(known_index, complete_index)) {
+    record_gap(dropped_index, time - std::chrono::milliseconds{batch.dropped_age_ms()});
+  }
   expire_events(time);
 }
 
@@ -24,9 +33,10 @@ proto::EventBatch EventWindow::make_batch(EventStream stream, LogIndex index, Du
   proto::EventBatch batch;
   batch.set_stream(to_number(stream));
   batch.set_dropped_index(to_number(dropped_index_));
+  batch.set_dropped_age_ms(to_age_ms(time - dropped_time_));
+  batch.set_previous_index(to_number(index));
   for (const Entry& entry : get_events_after(index)) {
-    const Duration age = std::clamp<Duration>(time - entry.time, {}, event_retention);
-    (*batch.add_events() = entry.event).set_age_ms(static_cast<std::uint32_t>(age / 1ms));
+    (*batch.add_events() = entry.event).set_age_ms(to_age_ms(time - entry.time));
   }
   return batch;
 }
@@ -34,13 +44,14 @@ proto::EventBatch EventWindow::make_batch(EventStream stream, LogIndex index, Du
 void EventWindow::expire_events(Duration time) {
   while (!entries_.empty() && (byte_count_ > max_event_window_byte_count ||
                                time - entries_.front().time >= event_retention)) {
-    record_gap(LogIndex{entries_.front().event.index()});
+    record_gap(LogIndex{entries_.front().event.index()}, entries_.front().time);
     byte_count_ -= entries_.front().byte_count;
     entries_.pop_front();
   }
 }
 
-void EventWindow::record_gap(LogIndex index) {
+void EventWindow::record_gap(LogIndex index, Duration time) {
+  dropped_time_ = std::max(dropped_time_, time);
   dropped_index_ = std::max(dropped_index_, index);
   last_index_ = std::max(last_index_, index);
 }

@@ -17,8 +17,8 @@ inline constexpr std::string_view broadcast_channel = "*";
 inline constexpr Duration event_retention = 15s;
 inline constexpr std::size_t max_event_window_byte_count = std::size_t{4} << 20U;
 
-// A shard has two streams: its area events, which only the gateways linked to it receive, and its
-// channel and character events, which every gateway receives.
+// A shard has two streams: the area events near its district, which only the gateways linked to it
+// receive, and its other events, which every gateway receives.
 enum class EventStream : std::uint32_t {};
 
 [[nodiscard]] constexpr EventStream get_area_stream(ShardId shard) {
@@ -50,12 +50,14 @@ class EventWindow {
   [[nodiscard]] proto::EventBatch make_batch(EventStream stream, LogIndex index,
                                              Duration time) const;
   void expire_events(Duration time);
-  // Notes that events up to `index` may be missing.
-  void record_gap(LogIndex index);
+  // Notes that events up to `index`, saved at `time` or earlier, may be missing.
+  void record_gap(LogIndex index, Duration time);
 
   [[nodiscard]] Entries get_events_after(LogIndex index) const;
   // The window has every event above this index, up to get_last_index.
   [[nodiscard]] LogIndex get_dropped_index() const { return dropped_index_; }
+  // No missing event was saved after it.
+  [[nodiscard]] Duration get_dropped_time() const { return dropped_time_; }
   // Of the latest event or gap.
   [[nodiscard]] LogIndex get_last_index() const { return last_index_; }
 
@@ -63,6 +65,7 @@ class EventWindow {
   std::deque<Entry> entries_;
   std::size_t byte_count_ = 0;
   LogIndex dropped_index_{};
+  Duration dropped_time_ = -event_retention;
   LogIndex last_index_{};
 };
 

@@ -193,13 +193,14 @@ void Leader::append_membership(const Membership& membership) {
   }
 }
 
-bool Leader::start_transfer(Successor successor) {
+bool Leader::start_transfer(Successor successor, std::string_view address) {
   if (transfer_) return true;
   Membership members = context_.log.get_membership();
   std::ranges::rotate(members,
                       std::ranges::find(members, context_.options.address, &Member::address));
   LogIndex best_index{};
   for (const Member& member : members) {
+    if (!address.empty() && member.address != address) continue;
     const Replicator* replicator = find_replicator(member.address);
     if (replicator && member.is_voter && replicator->is_verified() && replicator->is_connected() &&
         replicator->get_match_index() > best_index) {

@@ -18,7 +18,7 @@ class Leader {
   LogIndex append_entry(EntryType type, SharedBytes payload);
   [[nodiscard]] ChangeResult add_member(const std::string& address, ReplicaId id);
   [[nodiscard]] ChangeResult remove_member(const std::string& address);
-  bool start_transfer(Successor successor);
+  bool start_transfer(Successor successor, std::string_view address = {});
   void poll();
   // Tells the followers to elect another leader without waiting for their timeouts.
   void send_resignation();

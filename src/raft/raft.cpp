@@ -231,8 +231,8 @@ ChangeResult Node::remove_member(const std::string& address) {
   return roles_->leader ? roles_->leader->remove_member(address) : ChangeResult::not_leader;
 }
 
-bool Node::transfer_leadership(Successor successor) {
-  return roles_->leader && roles_->leader->start_transfer(successor);
+bool Node::transfer_leadership(Successor successor, std::string_view address) {
+  return roles_->leader && roles_->leader->start_transfer(successor, address);
 }
 
 void Node::force_verification() { roles_->context.mark_verified(); }

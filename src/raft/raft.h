@@ -59,7 +59,9 @@ class Node {
   [[nodiscard]] ChangeResult remove_member(const std::string& address);
   // Starts a transfer to a connected, verified voter, and returns false if there is none or
   // this replica does not lead. After an election timeout without success, proposals resume.
-  bool transfer_leadership(Successor successor = Successor::most_advanced);
+  // An `address` that is not empty excludes every other member.
+  bool transfer_leadership(Successor successor = Successor::most_advanced,
+                           std::string_view address = {});
   // The operator's recovery when a voter is lost for good and the others have restarted: call it on
   // each survivor. It declares this disk current. If the disk is an old copy, saved data is lost.
   void force_verification();

@@ -16,6 +16,7 @@ class EventsTest : public testing::Test, protected DistrictCity, private ClientO
     start_city();
     const GatewayOptions options{{find_leader(3)->options.address}, token_secret};
     SimulatedHost& gateway = cluster.add_host("gateway:1", Role::gateway);
+    gateway_host_ = &gateway;
     gateway.start([options](Environment& environment) {
       return std::make_unique<Gateway>(environment, options);
     });
@@ -42,14 +43,17 @@ class EventsTest : public testing::Test, protected DistrictCity, private ClientO
   [[nodiscard]] Client& get_client() const { return *client_host_->get_process<Client>(); }
 
   ObjectId speaker_ = add_character(1, make_pose(1900, 100));
+  SimulatedHost* gateway_host_ = nullptr;
   SimulatedHost* client_host_ = nullptr;
   std::vector<std::string> texts_;
+  int gap_count_ = 0;
   SessionEndReason end_reason_ = SessionEndReason::none;
 
  private:
   void handle_connection_event(const ConnectionEvent& event) override {
     end_reason_ = event.end_reason;
   }
+  void handle_event_gap() override { ++gap_count_; }
   void handle_game_event(const GameEvent& event) override {
     texts_.push_back(event.payload.table().fields().rbegin()->value().text());
   }
@@ -74,6 +78,48 @@ TEST_F(EventsTest, FarDistrictReachesEverybodyOnceWhileLeadersOnThePathFail) {
     leader.restart();
     cluster.run_for(3s);
   }
+}
+
+TEST_F(EventsTest, FarGatewayReportsAnEventThatExpiredWhileShard0WasDown) {
+  start_client(/*is_service=*/false);
+  run_command(get_client().get_character(), make_teleport(1900, 1900));
+  cluster.run_for(30s);
+  stop_shard(0);
+  run_command({}, "announce { text: 'lost' }");
+  cluster.run_for(16s);
+  EXPECT_EQ(gap_count_, 0);
+
+  restart_shard(0);
+
+  wait_until([&] { return gap_count_ > 0; });
+  EXPECT_THAT(texts_, testing::IsEmpty());
+}
+
+TEST_F(EventsTest, ResumedSessionGetsExactlyTheChatThatWasNearItInEachDistrict) {
+  const ObjectId far_speaker = add_character(3, make_pose(1900, 1050));
+  start_client(/*is_service=*/false);
+  ASSERT_EQ(run_action(speaker_, {}, make_teleport(1900, 950)), proto::RESULT_OK);
+  const ObjectId listener = get_client().get_character();
+  run_command(listener, make_teleport(1900, 955));
+  cluster.run_for(1s);
+  const auto send_chat = [&](ObjectId speaker, const std::string& text) {
+    cluster.run_for(100ms);
+    ASSERT_EQ(run_action(speaker, {}, "chat { text: '" + text + "' }"), proto::RESULT_OK);
+    cluster.run_for(100ms);
+  };
+
+  gateway_host_->kill();
+  send_chat(speaker_, "before the departure");
+  send_chat(far_speaker, "before the arrival");
+  run_command(listener, make_teleport(1900, 1055));
+  send_chat(speaker_, "after the departure");
+  send_chat(far_speaker, "after the arrival");
+  cluster.run_for(1s);
+  gateway_host_->restart();
+  cluster.run_for(5s);
+
+  EXPECT_THAT(texts_, testing::UnorderedElementsAre("before the departure", "after the arrival"));
+  EXPECT_EQ(gap_count_, 0);
 }
 
 TEST_F(EventsTest, LocalChatCrossesABorderAndABanReachesAnotherDistrict) {

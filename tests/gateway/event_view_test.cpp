@@ -21,13 +21,14 @@ class EventViewTest : public testing::Test {
     state.add_channels("police");
     proto::Object character;
     character.set_id(1);
+    character.set_layers(proto::LAYER_COARSE);
     character.mutable_data()->set_controller_state(state.SerializeAsString());
     character_ = from_proto(character);
   }
 
   // Each pair is an index and an Event in Protobuf text format, of shard 0.
-  static proto::FeedUpdate make_update(
-      const std::vector<std::pair<std::uint64_t, std::string>>& events, Duration age = {}) {
+  proto::FeedUpdate make_update(const std::vector<std::pair<std::uint64_t, std::string>>& events,
+                                Duration age = {}) {
     proto::FeedUpdate update;
     update.add_events()->set_stream(to_number(get_area_stream(ShardId{})));
     update.add_events()->set_stream(to_number(get_city_stream(ShardId{})));
@@ -35,6 +36,7 @@ class EventViewTest : public testing::Test {
       proto::FeedEvent saved;
       EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, saved.mutable_event()));
       saved.set_index(index);
+      saved.set_world_time_us(get_world_time_us() - to_microseconds(age));
       saved.set_age_ms(static_cast<std::uint32_t>(age / 1ms));
       *update.mutable_events(saved.event().has_area() ? 0 : 1)->add_events() = saved;
       update.set_index(index);
@@ -47,10 +49,45 @@ class EventViewTest : public testing::Test {
     store_.apply_update(ShardId{}, make_update(events, age), now_);
   }
 
-  // Returns the indexes of the next frame's events.
+  [[nodiscard]] std::int64_t get_world_time_us() const {
+    return to_microseconds(now_.time_since_epoch());
+  }
+
+  void move_character(std::int32_t x) {
+    character_.pose.position.x = x;
+    TrailStore::Sample& sample = *saved_trail_.emplace(saved_trail_.begin());
+    sample.set_world_time_us(get_world_time_us());
+    sample.mutable_position()->set_x(x);
+  }
+
+  void write_events(EventView& view) {
+    view.start_round(now_);
+    view.write_events(character_, character_, nearby_shards_, frame_);
+  }
+
+  // Reports that the events of `stream` up to index 9 are lost, and at least `age` old.
+  void add_gap(EventStream stream, Duration age) {
+    proto::FeedUpdate update;
+    proto::EventBatch& batch = *update.add_events();
+    batch.set_stream(to_number(stream));
+    batch.set_dropped_index(9);
+    batch.set_dropped_age_ms(static_cast<std::uint32_t>(age / 1ms));
+    store_.apply_update(ShardId{}, update, now_);
+  }
+
+  // Returns the indexes of the next frame's events, and of those that then wait for saved_trail_.
   std::vector<std::uint64_t> read_frame(EventView& view) {
     frame_.Clear();
-    view.write_events(character_, character_, now_, frame_);
+    write_events(view);
+    while (const auto time = view.get_awaited_time()) {
+      proto::TrailReply reply;
+      *reply.mutable_request() =
+          trails_.request_trail(character_.id, {}, *time, now_).value().message.trail_request();
+      reply.set_world_time_us(get_world_time_us());
+      reply.mutable_samples()->Assign(saved_trail_.begin(), saved_trail_.end());
+      trails_.handle_reply(reply, now_);
+      write_events(view);
+    }
     view.write_positions(frame_);
     activate_.mutable_event_positions()->MergeFrom(frame_.event_positions());
     std::vector<std::uint64_t> indexes;
@@ -61,7 +98,10 @@ class EventViewTest : public testing::Test {
   Instant now_{1h};
   Object character_;
   EventStore store_;
-  EventView view_{store_, now_};
+  TrailStore trails_;
+  std::vector<TrailStore::Sample> saved_trail_;  // Latest first.
+  std::vector<ShardId> nearby_shards_{ShardId{}};
+  EventView view_{store_, trails_, now_};
   proto::Frame frame_;
   proto::ToGateway::Activate activate_;
 };
@@ -95,13 +135,14 @@ TEST_F(EventViewTest, NewSessionSkipsEarlierEventsEvenIfTheyArriveLate) {
 }
 
 TEST_F(EventViewTest, ResumedSessionGetsWhatItMissedButNotWhatItSkipped) {
-  character_.pose.position.x = 40'960;
+  move_character(40'960);
   add_events({{1, broadcast}, {2, nearby}});
   EXPECT_THAT(read_frame(view_), ElementsAre(1));
-  character_.pose.position.x = 0;
+  now_ += 50ms;
+  move_character(0);
   add_events({{3, broadcast}, {4, nearby}});
   now_ += 5s;
-  EventView resumed(store_, now_);
+  EventView resumed(store_, trails_, now_);
   resumed.resume_after(activate_);
   EXPECT_THAT(read_frame(resumed), ElementsAre(3, 4));
   EXPECT_FALSE(frame_.has_event_gap());
@@ -119,23 +160,23 @@ TEST_F(EventViewTest, RewindingClientGetsNothingFromBeforeItJoined) {
   add_events({{1, "channel: 'mafia' world_time_us: 9000000"},
               {2, "channel: 'police' world_time_us: 9000000"},
               {3, "channel: 'mafia' world_time_us: 10000000"}});
-  EventView resumed(store_, now_);
+  EventView resumed(store_, trails_, now_);
   resumed.resume_after({});
   EXPECT_THAT(read_frame(resumed), ElementsAre(2, 3));
 }
 
 TEST_F(EventViewTest, SkippedEventsForceAFrameAfterADelay) {
   add_events({{1, "character: 2"}});
-  view_.write_events(character_, character_, now_, frame_);
+  write_events(view_);
   EXPECT_FALSE(view_.are_positions_due(now_));
   EXPECT_TRUE(view_.are_positions_due(now_ + 1s));
 }
 
 TEST_F(EventViewTest, TeleportSkipsTheRepeatedEventsOfTheDestination) {
-  character_.pose.position.x = to_quanta(5'000);
+  move_character(to_quanta(5'000));
   read_frame(view_);
   now_ += 10s;
-  character_.pose.position.x = 0;
+  move_character(0);
   add_events({{1, nearby}}, /*age=*/5s);
   add_events({{2, nearby}});
   EXPECT_THAT(read_frame(view_), ElementsAre(2));
@@ -165,6 +206,58 @@ TEST_F(EventViewTest, RestartedLeaderCausesAGapOnlyAboveTheFeedIndex) {
     read_frame(view_);
     EXPECT_EQ(frame_.has_event_gap(), checkpoint_index == 20);
   }
+}
+
+TEST_F(EventViewTest, ReportsTheLossOfTheFirstEventsOfAStream) {
+  read_frame(view_);
+  EventView resumed(store_, trails_, now_);
+  resumed.resume_after(activate_);
+  for (const EventStream stream :
+       {get_city_stream({}), get_area_stream({}), get_city_stream(ShardId{3})}) {
+    store_ = {};
+    now_ += 20s;
+    add_gap(stream, event_retention);
+    for (EventView* view : {&view_, &resumed}) {
+      read_frame(*view);
+      EXPECT_TRUE(frame_.has_event_gap()) << to_number(stream);
+    }
+  }
+}
+
+TEST_F(EventViewTest, ReportsNoGapFromBeforeTheLoginOrTheArrivalNearADistrict) {
+  add_gap(get_city_stream({}), 1s);
+  read_frame(view_);
+  EXPECT_FALSE(frame_.has_event_gap());
+  now_ += 60s;
+  add_gap(get_area_stream(ShardId{2}), 0s);
+  nearby_shards_.push_back(ShardId{1});
+  add_gap(get_area_stream(ShardId{1}), event_retention);
+  read_frame(view_);
+  EXPECT_FALSE(frame_.has_event_gap());
+}
+
+TEST_F(EventViewTest, StalledAndRewindingClientsGetOnlyWhatWasSaidNearThemAtTheTime) {
+  const std::string distant = "area { radius: 4096 center { x: 409600 } }";
+  move_character(409'600);
+  add_events({{1, nearby}, {2, distant}});
+  now_ += 300ms;
+  move_character(0);
+  add_events({{3, nearby}, {4, distant}});
+  EventView rewinding(store_, trails_, now_);
+  rewinding.resume_after({});
+  EXPECT_THAT(read_frame(rewinding), ElementsAre(2, 3));
+  now_ += 5s;
+  EXPECT_THAT(read_frame(view_), ElementsAre(2, 3));
+  EXPECT_FALSE(frame_.has_event_gap());
+}
+
+TEST_F(EventViewTest, ReportsAGapInsteadOfGuessingAnUnknownPosition) {
+  add_events({{1, nearby}});
+  now_ += 1s;
+  move_character(0);
+  add_events({{2, nearby}});
+  EXPECT_THAT(read_frame(view_), ElementsAre(2));
+  EXPECT_TRUE(frame_.has_event_gap());
 }
 
 TEST_F(EventViewTest, BoundsTheWindowAndEachFrame) {

@@ -1,0 +1,52 @@
+// Characters' past positions, which a gateway fetches from the log to judge delayed area events.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "core/containers.h"
+#include "protocol/event_window.h"
+
+namespace nimbara::gateway {
+
+// When an event was saved, on this gateway's clock and on the world clock of its shard.
+struct SaveTime {
+  Instant time;
+  std::int64_t world_time_us = 0;
+};
+
+// The const methods are thread-safe.
+class TrailStore {
+ public:
+  using Sample = proto::TrailReply::Sample;
+  struct OutgoingRequest {
+    ShardId shard{};
+    proto::ToReplica message;
+  };
+
+  // Returns whether a completed request covers `time`.
+  [[nodiscard]] bool has_trail(ObjectId character, SaveTime time) const;
+  // Requires has_trail. Returns null if the log could not tell the position.
+  [[nodiscard]] const Sample* find_sample(ObjectId character, SaveTime time) const;
+
+  // Call it repeatedly until has_trail, and send what it returns. `shard` has the character.
+  [[nodiscard]] std::optional<OutgoingRequest> request_trail(ObjectId character, ShardId shard,
+                                                             SaveTime time, Instant now);
+  void handle_reply(const proto::TrailReply& reply, Instant now);
+  void expire_trails(Instant now);
+
+ private:
+  struct Trail {
+    Instant request_time = Instant::min();
+    proto::TrailRequest request;           // For the stay that is fetched next.
+    std::optional<ShardId> pending_shard;  // Of that stay; absent when the trail is complete.
+    Instant resend_time = Instant::min();
+    SaveTime reply_time;          // Of the first reply.
+    std::vector<Sample> samples;  // Latest first.
+  };
+
+  HashMap<ObjectId, Trail> trails_;
+  std::uint64_t last_request_ = 0;
+};
+
+}  // namespace nimbara::gateway

@@ -1,0 +1,39 @@
+// The recent positions of this shard's online characters, by which a gateway decides who was in the
+// area of a delayed event. Followers record them too.
+#pragma once
+
+#include <deque>
+
+#include "authority/authority.h"
+#include "protocol/peer.pb.h"
+
+namespace nimbara::shard {
+
+class CharacterTrails {
+ public:
+  explicit CharacterTrails(const Authority& authority) : authority_(authority) {
+    handle_state_replaced();
+  }
+
+  void handle_applied(const proto::Record& record, const ApplyResult& result);
+  void handle_state_replaced();
+  [[nodiscard]] proto::TrailReply answer_request(const proto::TrailRequest& request) const;
+
+ private:
+  struct Sample {
+    std::int64_t world_time_us = 0;
+    Epoch epoch{};
+    InstanceId instance{};
+    std::optional<Vector3> position;      // Absent while the character is offline.
+    std::optional<ShardId> source_shard;  // Present for an import.
+  };
+
+  [[nodiscard]] Sample make_sample(const Object& character) const;
+  void expire_samples();
+
+  const Authority& authority_;
+  HashMap<ObjectId, std::deque<Sample>> trails_;  // Oldest first, and never empty.
+  std::int64_t next_expiry_time_us_ = 0;
+};
+
+}  // namespace nimbara::shard
