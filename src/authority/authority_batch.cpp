@@ -38,7 +38,8 @@ void apply_transactions(const proto::Batch& batch, StoreEditor& editor, const Ob
       throw_rejection(rejection->verdict, "action '{}' of object {}: {}", transaction.action(),
                       transaction.actor(), rejection->detail);
     };
-    check(editor.open_loans(transaction.loans()));
+    const auto& loans = transaction.loans();
+    check(editor.open_loans({loans.data(), static_cast<std::size_t>(loans.size())}));
     for (const proto::Operation& operation : transaction.operations()) {
       if (observer) observer(transaction, operation, store);
       check(editor.apply(operation));
