@@ -14,6 +14,10 @@ namespace {
 
 constexpr std::size_t max_account_byte_count =
     max_unique_key_byte_count - account_key_prefix.size();
+constexpr double max_expiry_s = 9e9;  // WallTime overflows at 9.2e9.
+// Many libraries set 'nbf' to the present time of the issuer's clock.
+constexpr Duration max_issuer_clock_lead = 10s;
+constexpr const char* token_audience = "nimbara";
 
 // The library's Base64 decoder reads outside its table for any other byte.
 bool is_ascii(char character) { return static_cast<unsigned char>(character) < 0x80; }
@@ -31,6 +35,14 @@ bool has_valid_signature(std::string_view token, const std::string& secret) {
          CRYPTO_memcmp(signature.data(), expected.data(), expected.size()) == 0;
 }
 
+// RFC 7519, section 4.1.3: the claim is optional, and is one audience or an array of them.
+bool has_own_audience(const nlohmann::json& claims) {
+  const auto audience = claims.find("aud");
+  if (audience == claims.end()) return true;
+  const auto is_own = [](const nlohmann::json& name) { return name == token_audience; };
+  return audience->is_array() ? std::ranges::any_of(*audience, is_own) : is_own(*audience);
+}
+
 TokenVerdict read_claims(const nlohmann::json& claims, WallTime now) {
   const auto subject = claims.find("sub");
   if (subject == claims.end() || !subject->is_string()) {
@@ -41,14 +53,26 @@ TokenVerdict read_claims(const nlohmann::json& claims, WallTime now) {
     return TokenError{fmt::format("claim 'sub' has {} bytes; the range is 1 to {}", account.size(),
                                   max_account_byte_count)};
   }
+  if (!has_own_audience(claims)) {
+    return TokenError{fmt::format("claim 'aud' is present and lacks \"{}\"", token_audience)};
+  }
   const auto expiry = claims.find("exp");
   if (expiry == claims.end() || !expiry->is_number()) {
     return TokenError{"the token has no numeric claim 'exp'"};
   }
-  constexpr double max_expiry_s = 9e9;  // WallTime overflows at 9.2e9.
-  const WallTime expiry_time{std::chrono::seconds(
-      static_cast<std::int64_t>(std::clamp(expiry->get<double>(), 0.0, max_expiry_s)))};
+  if (expiry->get<double>() > max_expiry_s) {
+    return TokenError{fmt::format(
+        "claim 'exp' is {}; expected seconds since 1970, not milliseconds", expiry->dump())};
+  }
+  const WallTime expiry_time{
+      std::chrono::seconds(static_cast<std::int64_t>(std::max(expiry->get<double>(), 0.0)))};
   if (expiry_time <= now) return TokenError{"the token has expired"};
+  if (const auto start = claims.find("nbf"); start != claims.end()) {
+    if (!start->is_number()) return TokenError{"claim 'nbf' is not a number"};
+    if (start->get<double>() > to_seconds(now.time_since_epoch() + max_issuer_clock_lead)) {
+      return TokenError{fmt::format("the token is not valid before its 'nbf', {}", start->dump())};
+    }
+  }
   const auto has_flag = [&](const char* name) {
     const auto flag = claims.find(name);
     return flag != claims.end() && *flag == true;

@@ -26,7 +26,7 @@ using TokenVerdict = std::variant<TokenClaims, TokenError>;
 
 [[nodiscard]] std::string sign_token(const TokenClaims& claims, const std::string& secret);
 
-// Accepts a token with a valid signature whose expiry time is after `now`.
+// Accepts a token with a valid signature that is meant for this audience and for `now`.
 [[nodiscard]] TokenVerdict verify_token(std::string_view token, const std::string& secret,
                                         WallTime now);
 

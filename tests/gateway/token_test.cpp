@@ -44,6 +44,32 @@ TEST(TokenTest, RequiresExpiryTime) {
   EXPECT_THAT(get_error(token.signature()), HasSubstr("'exp'"));
 }
 
+std::string get_claim_error(const std::string& name, const nlohmann::json& value) {
+  jwt::jwt_object token{jwt::params::algorithm("HS256"), jwt::params::secret(secret)};
+  token.add_claim(name, value).add_claim("sub", "ada");
+  if (name != "exp") token.add_claim("exp", now + 1h);
+  return get_error(token.signature());
+}
+
+TEST(TokenTest, RejectsExpiryTimeInMilliseconds) {
+  EXPECT_EQ(get_claim_error("exp", 1'800'000'000), "");
+  EXPECT_THAT(get_claim_error("exp", 1'800'000'000'000), HasSubstr("not milliseconds"));
+}
+
+TEST(TokenTest, RejectsFutureStartTime) {
+  EXPECT_EQ(get_claim_error("nbf", 1'000'010), "");
+  EXPECT_THAT(get_claim_error("nbf", 1'000'011), HasSubstr("not valid before"));
+  EXPECT_THAT(get_claim_error("nbf", "tomorrow"), HasSubstr("'nbf' is not a number"));
+}
+
+TEST(TokenTest, RejectsForeignAudience) {
+  EXPECT_EQ(get_claim_error("aud", "nimbara"), "");
+  EXPECT_EQ(get_claim_error("aud", nlohmann::json::array({"forum", "nimbara"})), "");
+  EXPECT_THAT(get_claim_error("aud", "forum"), HasSubstr("'aud'"));
+  EXPECT_THAT(get_claim_error("aud", nlohmann::json::array({"forum"})), HasSubstr("'aud'"));
+  EXPECT_THAT(get_claim_error("aud", 7), HasSubstr("'aud'"));
+}
+
 TEST(TokenTest, RejectsOtherAlgorithms) {
   for (const jwt::algorithm algorithm : {jwt::algorithm::NONE, jwt::algorithm::HS512}) {
     jwt::jwt_object token{jwt::params::algorithm(algorithm), jwt::params::secret(secret)};
