@@ -63,3 +63,22 @@ Copying the filtered definition into a welcome and encoding it, 1,000 times on o
 That did not justify an opt-in. A world with thousands of buildings should encode the definition
 once and share the bytes; that is not built. The version is left out of the filtered definition, so
 saving a script sends clients nothing.
+
+## Edits that duplicate or strand
+
+Renaming `[placements.vault]` created a second vault with its money, because the key is a placement's
+only identity. Removing an instance left its offline players in a space that no script could name.
+
+| How to recognize a rename | Flaw |
+|---|---|
+| An equal digest | Misses a rename together with any other edit, and two equal accounts are ambiguous |
+| A new placement with money or items while a key is missing | Misses a vehicle, and a type whose `on_create` mints |
+| Compare only with the previous save | Misses a cut and a paste in two saves |
+| Refuse any new key while a created key is missing without a declaration | One more line after each removal |
+
+Chosen: the last, since it can't guess wrong. The declaration is saved as digest 0, so the line can be
+deleted again and the stored format is unchanged.
+
+For instances, `apply` can't know that one is empty: dormant groups of every shard would have to be
+scanned, and a player could enter meanwhile. Moving characters to a spawn point at login would still
+strand the containers. Keeping an unused instance costs two lines, so removal is refused.

@@ -1,22 +1,39 @@
 #include "world/change_planner.h"
 
+#include "world/edit_checks.h"
+
 namespace nimbara::world {
 namespace {
 
 // A change stops taking placements at this size, which bounds the pause of the log.
 constexpr std::size_t new_object_byte_budget = 512U << 10U;
 
-std::map<std::string, std::uint32_t> read_digests(const proto::WorldDefinition& definition) {
+proto::Content parse_content(const proto::WorldDefinition& definition) {
   proto::Content content;
   if (!content.ParseFromString(definition.content())) {
     throw std::runtime_error("the content of the running world's definition does not parse");
   }
+  return content;
+}
+
+PlacementDigests read_digests(proto::Content content) {
   content.mutable_placement_digests()->Resize(content.placement_keys_size(), 0);
-  std::map<std::string, std::uint32_t> digests;
+  PlacementDigests digests;
   for (int index = 0; index < content.placement_keys_size(); ++index) {
     digests[content.placement_keys(index)] = content.placement_digests(index);
   }
   return digests;
+}
+
+// A renamed placement takes over the digest of its former key, and so counts as created.
+void retire_keys(const World& world, PlacementDigests& digests) {
+  for (const auto& [key, placement] : world.placements) {
+    const auto former = digests.find(placement.former_key);
+    if (former != digests.end()) digests.emplace(key, former->second);
+  }
+  for (const std::string& key : world.retired_placement_keys) {
+    if (digests.contains(key)) digests[key] = retired_digest;
+  }
 }
 
 void add_objects(const Placement& placement, proto::ChangeDefinition& change) {
@@ -32,9 +49,12 @@ void add_objects(const Placement& placement, proto::ChangeDefinition& change) {
 
 std::optional<PlannedChange> plan_change(const World& world,
                                          const proto::WorldDefinition& current) {
+  const proto::Content current_content = parse_content(current);
+  check_instances(world.content, current_content);
   PlannedChange plan;
   // The keys of removed placements stay, so that restoring one to the files creates nothing.
-  std::map<std::string, std::uint32_t> digests = read_digests(current);
+  PlacementDigests digests = read_digests(current_content);
+  retire_keys(world, digests);
   std::size_t byte_count = 0;
   for (const auto& [key, placement] : world.placements) {
     if (const auto created = digests.find(key); created != digests.end()) {
@@ -49,6 +69,7 @@ std::optional<PlannedChange> plan_change(const World& world,
       plan.has_remaining_placements = true;
     }
   }
+  if (!plan.created_keys.empty()) check_new_placement(plan.created_keys.front(), world, digests);
   proto::Content content = world.content;
   for (const auto& [key, digest] : digests) {
     content.add_placement_keys(key);

@@ -35,10 +35,12 @@ bool is_any_of(proto::Kind kind, std::initializer_list<proto::Kind> kinds) {
 
 std::uint32_t to_thousandths(double value) { return std::lround(value * 1'000); }
 
-// Comments, white space and the order of the keys don't affect it.
+// Comments, white space, former_key and the order of the keys don't affect it.
 std::uint32_t compute_digest(const Section& section) {
+  toml::table table = section.get_table();
+  table.erase("former_key");
   std::ostringstream stream;
-  stream << toml::json_formatter(section.get_table());
+  stream << toml::json_formatter(table);
   boost::crc_32_type checksum;
   checksum.process_bytes(stream.view().data(), stream.view().size());
   return checksum.checksum();

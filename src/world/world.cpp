@@ -47,6 +47,7 @@ class WorldParser {
     read_instances();
     read_geometry();
     read_objects();
+    read_removed_placements();
     for (Section& root : roots_) root.report_unknown_keys();
     add_scripts(files, world_.content, mistakes_);
     check_definition_size();
@@ -171,10 +172,38 @@ class WorldParser {
       if (object_count > max_placed_object_count) return section.accept_unknown_keys();
       Placement& placement = world_.placements[section.get_name()];
       placement = reader.read_placement(section);
+      read_former_key(section, placement);
       object_count += placement.objects.size();
       if (object_count <= max_placed_object_count) return;
       section.report("", fmt::format("the placements exceed {} objects", max_placed_object_count));
     });
+  }
+
+  void read_former_key(Section& section, Placement& placement) {
+    placement.former_key = section.read_text("former_key", game::max_name_byte_count).value_or("");
+    if (!placement.former_key.empty() &&
+        !world_.retired_placement_keys.insert(placement.former_key).second) {
+      section.report("former_key", "another placement has this former_key");
+    }
+  }
+
+  void read_removed_placements() {
+    constexpr std::string_view list_key = "removed_placements";
+    std::set<std::string>& retired_keys = world_.retired_placement_keys;
+    if (const toml::node* node = main_root_->find_node(list_key)) {
+      const toml::array* keys = node->as_array();
+      if (keys == nullptr || !(keys->empty() || keys->is_homogeneous<std::string>())) {
+        return main_root_->report(list_key, "expected an array of placement keys");
+      }
+      for (const toml::node& key : *keys) retired_keys.insert(key.as_string()->get());
+    }
+    for (const std::string& key : retired_keys) {
+      if (!world_.placements.contains(key)) continue;
+      mistakes_.push_back(
+          {std::string(main_file_name), 0,
+           fmt::format("placements.{} exists, although removed_placements or a former_key names it",
+                       key)});
+    }
   }
 
   void check_definition_size() {

@@ -1,6 +1,7 @@
 // A world as its files define it. docs/world-files.md describes their format.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "protocol/content.pb.h"
@@ -13,6 +14,7 @@ namespace nimbara::world {
 struct Placement {
   std::uint32_t digest = 0;            // Of its table in the files.
   std::vector<proto::Object> objects;  // The root and then its contents, with ids from 1.
+  std::string former_key;              // If that key has been created, this one creates nothing.
 };
 
 // Returns the encoded size of its objects.
@@ -22,6 +24,7 @@ struct World {
   proto::WorldDefinition definition;  // Without shard, districts, version and content.
   proto::Content content;             // Without placement keys.
   std::map<std::string, Placement> placements;
+  std::set<std::string> retired_placement_keys;  // Declared as renamed or removed.
 
   // The definition of a new cluster, in which no placement has been created.
   [[nodiscard]] proto::WorldDefinition make_initial_definition() const;

@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "authority/authority.h"
+#include "tests/support/error_matchers.h"
 
 namespace nimbara::world {
 namespace {
@@ -69,6 +70,54 @@ TEST_F(ChangePlannerTest, EditingRemovingAndRestoringAPlacementKeepsItsObject) {
   EXPECT_EQ(authority.get_store().get_object_count(), object_count + 1);
   EXPECT_EQ(authority.get_store().get(authority.find_key_owner("bank:treasury")).data->balance(),
             100'000);
+}
+
+TEST_F(ChangePlannerTest, RenamingAPlacementNeverCreatesItAgain) {
+  std::string& text = files["world/vault.toml"] =
+      "[placements.vault]\ntype = 'account'\nbalance = 9\n";
+  apply_files();
+  const std::size_t object_count = authority.get_store().get_object_count();
+
+  text = "[placements.safe]\ntype = 'account'\nbalance = 8\n";
+  EXPECT_THAT([&] { plan_next_change(); },
+              throws_error_containing("placements.safe is new and placements.vault is missing"));
+  text += "former_key = 'vault'\n";
+  EXPECT_THAT(apply_files().edited_keys, ElementsAre("safe"));
+  EXPECT_EQ(authority.get_store().get_object_count(), object_count);
+
+  text = "[placements.safe]\ntype = 'account'\nbalance = 8\n[placements.till]\ntype = 'account'";
+  const PlannedChange plan = apply_files();
+  EXPECT_THAT(plan.created_keys, ElementsAre("till"));
+  EXPECT_THAT(plan.edited_keys, IsEmpty());
+}
+
+TEST_F(ChangePlannerTest, FormerKeyCreatesThePlacementInANewWorld) {
+  files["world/placements.toml"] = "[placements.safe]\ntype = 'account'\nformer_key = 'vault'";
+
+  EXPECT_THAT(apply_files().created_keys, ElementsAre("safe"));
+}
+
+TEST_F(ChangePlannerTest, DeclaredRemovalAdmitsNewPlacements) {
+  files["world/more.toml"] = "[placements.vault]\ntype = 'account'";
+  apply_files();
+
+  files["world.toml"].insert(0, "removed_placements = ['vault']\n");
+  EXPECT_THAT([&] { plan_next_change(); }, throws_error_containing("placements.vault exists"));
+  files["world/more.toml"] = "[placements.till]\ntype = 'account'";
+
+  EXPECT_THAT(apply_files().created_keys, ElementsAre("till"));
+}
+
+TEST_F(ChangePlannerTest, InstanceCanBeRenamedButKeepsItsId) {
+  std::string& text = files["world/more.toml"] = "instances = { cellar.id = 77, attic.id = 78 }";
+  apply_files();
+
+  text = "instances.attic.id = 78";
+  EXPECT_THAT([&] { plan_next_change(); }, throws_error_containing("instances.cellar is missing"));
+  text = "instances = { cellar.id = 78, attic.id = 77 }";
+  EXPECT_THAT([&] { plan_next_change(); }, throws_error_containing("has another id"));
+  text = "instances = { basement.id = 77, attic.id = 78 }";
+  EXPECT_TRUE(plan_next_change());
 }
 
 TEST_F(ChangePlannerTest, ManyPlacementsTakeSeveralChanges) {
