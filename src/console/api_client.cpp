@@ -1,9 +1,9 @@
 #include "console/api_client.h"
 
-#include <curl/curl.h>
 #include <fmt/core.h>
 
 #include "console/database.h"
+#include "http/curl_handle.h"
 #include "net/files.h"
 
 namespace nimbara::console {
@@ -11,9 +11,6 @@ namespace {
 
 namespace fs = std::filesystem;
 using nlohmann::json;
-
-template <typename Object>
-using CurlPointer = std::unique_ptr<Object, void (*)(Object*)>;
 
 constexpr long request_timeout_s = 60;
 
@@ -74,10 +71,9 @@ ApiReply call_api(const ApiAccess& access, const ApiCall& call) {
   const auto headers = make_headers(access, call);
   const std::string request_body = call.arguments.dump();
   std::string body;
-  const CurlPointer<CURL> handle(curl_easy_init(), curl_easy_cleanup);
+  const CurlPointer<CURL> handle = make_curl_handle(access.pinned_certificate_file);
   CURL* curl = handle.get();
   curl_easy_setopt(curl, CURLOPT_CURLU, url.get());
-  curl_easy_setopt(curl, CURLOPT_PROTOCOLS_STR, "http,https");
   curl_easy_setopt(curl, CURLOPT_PROXY, "");  // A proxy of the environment would see the token.
   curl_easy_setopt(curl, CURLOPT_HTTPHEADER, headers.get());
   curl_easy_setopt(curl, CURLOPT_TIMEOUT, request_timeout_s);
@@ -85,8 +81,6 @@ ApiReply call_api(const ApiAccess& access, const ApiCall& call) {
   curl_easy_setopt(curl, CURLOPT_WRITEDATA, &body);
   if (call.is_post) curl_easy_setopt(curl, CURLOPT_POSTFIELDS, request_body.c_str());
   if (!access.pinned_certificate_file.empty()) {
-    curl_easy_setopt(curl, CURLOPT_CAINFO, access.pinned_certificate_file.c_str());
-    curl_easy_setopt(curl, CURLOPT_CAPATH, nullptr);
     curl_easy_setopt(curl, CURLOPT_SSL_VERIFYHOST, 0L);
   }
   if (const CURLcode result = curl_easy_perform(curl); result != CURLE_OK) {

@@ -1,11 +1,12 @@
 #include "history/webhook_sender.h"
 
-#include <curl/curl.h>
 #include <fmt/ranges.h>
 #include <openssl/hmac.h>
 #include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
+
+#include "http/curl_handle.h"
 
 namespace nimbara::history {
 namespace {
@@ -15,17 +16,13 @@ constexpr Duration first_retry_delay = 250ms;
 constexpr Duration max_retry_delay = 60s;
 constexpr long request_timeout_ms = 15'000;
 
-template <typename Handle>
-using CurlPointer = std::unique_ptr<Handle, void (*)(Handle*)>;
-
 // Keeps its connection between requests. Redirects are not followed.
 class HttpClient {
  public:
   HttpClient(const WebhookOptions& options, std::stop_token stop)
-      : handle_(curl_easy_init(), curl_easy_cleanup), stop_(std::move(stop)) {
+      : handle_(make_curl_handle(options.authority_file)), stop_(std::move(stop)) {
     CURL* handle = handle_.get();
     curl_easy_setopt(handle, CURLOPT_URL, options.url.c_str());
-    curl_easy_setopt(handle, CURLOPT_PROTOCOLS_STR, "http,https");
     curl_easy_setopt(handle, CURLOPT_USERAGENT, "nimbara");
     curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
     curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, request_timeout_ms);
@@ -33,10 +30,6 @@ class HttpClient {
     curl_easy_setopt(handle, CURLOPT_XFERINFOFUNCTION, check_stop);
     curl_easy_setopt(handle, CURLOPT_XFERINFODATA, &stop_);
     curl_easy_setopt(handle, CURLOPT_NOPROGRESS, 0L);
-    if (!options.authority_file.empty()) {
-      curl_easy_setopt(handle, CURLOPT_CAINFO, options.authority_file.c_str());
-      curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);
-    }
   }
 
   // Throws std::runtime_error unless the status is 2xx.

@@ -10,6 +10,8 @@
 #include <stdexcept>
 #include <system_error>
 
+#include "net/system_authorities.h"
+
 namespace nimbara::net {
 namespace {
 
@@ -129,10 +131,13 @@ OpenSslPointer<SSL_CTX> make_server_context(const ServerCertificate& files) {
 OpenSslPointer<SSL_CTX> make_client_context(const std::filesystem::path& authority_file) {
   auto context = make_player_context();
   SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER, nullptr);
-  const int result = authority_file.empty()
-                         ? SSL_CTX_set_default_verify_paths(context.get())
-                         : SSL_CTX_load_verify_file(context.get(), authority_file.c_str());
-  check_openssl(result == 1, "load the trusted certificates " + authority_file.string());
+  const auto file = authority_file.empty() ? find_system_authority_file() : authority_file;
+  if (authority_file.empty()) {
+    check_openssl(SSL_CTX_set_default_verify_dir(context.get()) == 1,
+                  "use the directory of trusted certificates");
+  }
+  check_openssl(file.empty() || SSL_CTX_load_verify_file(context.get(), file.c_str()) == 1,
+                "load the trusted certificates " + file.string());
   return context;
 }
 
