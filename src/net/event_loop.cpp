@@ -41,6 +41,7 @@ class EventLoop::Implementation {
     std::signal(SIGPIPE, SIG_IGN);  // A server outlives the reader of its log.
     signals_.add(SIGTERM);
     signals_.add(SIGINT);
+    signals_.add(SIGHUP);  // By convention it asks a server to reload, and must not end it.
     wait_for_signal();
   }
 
@@ -80,10 +81,11 @@ class EventLoop::Implementation {
   }
 
   void wait_for_signal() {
-    signals_.async_wait([this](const ErrorCode& error, int /*signal_number*/) {
+    signals_.async_wait([this](const ErrorCode& error, int signal_number) {
       if (error) return;
       wait_for_signal();
-      request_shutdown();
+      if (signal_number != SIGHUP) return request_shutdown();
+      for (const auto& host : hosts_) host->reload_server_certificate();
     });
   }
 

@@ -43,6 +43,16 @@ SocketHost::SocketHost(LoopState& loop, HostOptions options)
   listener_ = std::make_unique<Listener>(loop.context.get_executor(), address);
 }
 
+void SocketHost::reload_server_certificate() {
+  if (!server_context_) return;
+  try {
+    server_context_ = make_server_context(options_.server_certificate);
+    spdlog::info("reloaded the certificate {}", options_.server_certificate.chain_file.string());
+  } catch (const std::runtime_error& error) {
+    spdlog::error("kept the former certificate: {}", error.what());
+  }
+}
+
 void SocketHost::start(Process& process) {
   process_ = &process;
   loop_.has_started_host = true;

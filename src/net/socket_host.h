@@ -61,6 +61,8 @@ class SocketHost final : public Host, private ConnectionObserver {
   // Polls the process, writes what it sent and schedules the next poll.
   void poll();
   void request_shutdown();
+  // Open connections continue. Keeps the former certificate if the files are unusable.
+  void reload_server_certificate();
 
  private:
   struct Link {

@@ -34,7 +34,17 @@ check_units() {
   done
 }
 
+check_restart_policy() {
+  local unit setting
+  for unit in "$1"/lib/systemd/system/*.service; do
+    for setting in StartLimitIntervalSec=0 RestartForceExitStatus=SIGHUP; do
+      grep -q "^$setting" "$unit" || fail "$unit lacks $setting, so systemd may leave it stopped"
+    done
+  done
+}
+
 for prefix in "$directory/tarball" "$directory/deb/usr"; do
   check_libraries "$prefix"
   check_units "$prefix"
+  check_restart_policy "$prefix"
 done

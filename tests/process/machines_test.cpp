@@ -1,6 +1,8 @@
 // Adding, draining and revoking machines, and players over wss://.
 #include <gmock/gmock.h>
 
+#include <csignal>
+
 #include "tests/process/test_city.h"
 #include "tests/support/server_certificate.h"
 
@@ -86,19 +88,27 @@ TEST_F(MachinesTest, GatewayRefusesPlaintextBeyondLoopback) {
   EXPECT_THAT(result.output, HasSubstr("listen on wss://"));
 }
 
-TEST_F(MachinesTest, PlayerActsOverSecureWebSocket) {
+TEST_F(MachinesTest, PlayersActOverSecureWebSocketAcrossACertificateRenewal) {
   city_.start_servers();
   const net::ServerCertificate certificate = make_server_certificate(city_.root.get_path() / "tls");
   const std::string address = fmt::format("wss://127.0.0.1:{}", find_free_port());
   const CommandResult token =
       city_.commands.run_nimbara({"join-token", "edge-1", city_.directory.get_root(), "--gateway"});
-  std::ignore = city_.commands.start_nimbara(
+  const pid_t pid = city_.commands.start_nimbara(
       {"gateway", "--listen", address, "--join", token.output, "--tls-certificate",
        certificate.chain_file, "--tls-key", certificate.key_file});
-  PlayerGroup players({address}, city_.directory.load_credentials(Role::gateway).token_secret,
-                      certificate.chain_file);
-
+  const std::string secret = city_.directory.load_credentials(Role::gateway).token_secret;
+  PlayerGroup players({address}, secret, certificate.chain_file);
   players.log_in({world_.characters[0]});
+
+  std::filesystem::remove(certificate.key_file);
+  ::kill(pid, SIGHUP);
+  city_.commands.wait_for_output(pid, "kept the former certificate");
+  make_server_certificate(certificate.chain_file.parent_path());
+  ::kill(pid, SIGHUP);
+  city_.commands.wait_for_output(pid, "reloaded the certificate");
+  PlayerGroup later_players({address}, secret, certificate.chain_file);
+  later_players.log_in({world_.characters[1]});
 
   EXPECT_EQ(players.run_action(world_.characters[0], make_payment(world_.characters[1])),
             proto::RESULT_OK);
