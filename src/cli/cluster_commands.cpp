@@ -204,6 +204,7 @@ Deployment make_deployment(const DeploymentArguments& arguments) {
   }
   if (!requested.gateway_addresses.empty()) {
     deployment.gateway_addresses = requested.gateway_addresses;
+    deployment.gateway_listen_addresses = requested.gateway_listen_addresses;
   }
   if (!requested.map_address.empty()) deployment.map_address = requested.map_address;
   return deployment;

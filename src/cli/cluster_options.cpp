@@ -67,6 +67,10 @@ void add_deployment_options(CLI::App& parser, DeploymentArguments& arguments) {
       ->delimiter(',')
       ->allow_extra_args(false)
       ->excludes(gateway_count);
+  add_list_option(parser, "--gateway-listen", deployment.gateway_listen_addresses,
+                  "Where each of --gateways listens instead, behind NAT or a proxy")
+      ->type_name("ws[s]://HOST:PORT")
+      ->needs("--gateways");
   add_address_option(parser, "--map", deployment.map_address, "Where `up` serves the live map");
 }
 

@@ -67,6 +67,17 @@ void validate_deployment(const Deployment& deployment) {
   for (const auto& text : deployment.gateway_addresses) {
     check_address("gateway_addresses", text, true);
   }
+  if (const auto& addresses = deployment.gateway_listen_addresses; !addresses.empty()) {
+    if (addresses.size() != deployment.gateway_addresses.size()) {
+      throw std::runtime_error(fmt::format(
+          "gateway_listen_addresses has {} entries, expected {} as in gateway_addresses",
+          addresses.size(), deployment.gateway_addresses.size()));
+    }
+    for (std::size_t index = 0; index < addresses.size(); ++index) {
+      if (addresses[index] == deployment.gateway_addresses[index]) continue;
+      check_address("gateway_listen_addresses", addresses[index], true);
+    }
+  }
   if (!deployment.map_address.empty()) check_address("map_address", deployment.map_address, false);
   if (!deployment.console_address.empty()) {
     check_address("console_address", deployment.console_address, false);
@@ -102,6 +113,8 @@ Deployment parse_deployment(std::string_view text) {
       deployment.replica_addresses = read_strings(node, key);
     } else if (key == "gateway_addresses") {
       deployment.gateway_addresses = read_strings(node, key);
+    } else if (key == "gateway_listen_addresses") {
+      deployment.gateway_listen_addresses = read_strings(node, key);
     } else if (key == "simulation_node_count") {
       deployment.simulation_node_count = read_value<std::int64_t>(node, key, "an integer");
     } else if (key == "shard_count") {
@@ -119,22 +132,27 @@ Deployment parse_deployment(std::string_view text) {
   return deployment;
 }
 
+toml::array to_toml_array(const std::vector<std::string>& strings) {
+  toml::array array;
+  for (const std::string& text : strings) array.push_back(text);
+  return array;
+}
+
 std::string format_deployment(const Deployment& deployment) {
-  toml::array replicas;
-  toml::array gateways;
-  for (const auto& address : deployment.replica_addresses) replicas.push_back(address);
-  for (const auto& address : deployment.gateway_addresses) gateways.push_back(address);
   std::ostringstream text;
   text
       << "# The log replicas, as HOST:PORT. Replica N keeps its data in data/replica-N. The log's\n"
-         "# membership records these addresses too, so leave them unchanged.\n"
-      << "replica_addresses = " << replicas << "\n\n"
+         "# membership records these addresses too, so see the manual to change one.\n"
+      << "replica_addresses = " << to_toml_array(deployment.replica_addresses) << "\n\n"
       << "# The number of districts, fixed by `nimbara init`. replica_addresses lists the "
          "replicas\n"
          "# of shard 0, then as many of shard 1, and so on.\n"
       << "shard_count = " << deployment.shard_count << "\n\n"
       << "# Where players connect, as ws://HOST:PORT. `nimbara up` starts one gateway for each.\n"
-      << "gateway_addresses = " << gateways << "\n\n"
+      << "gateway_addresses = " << to_toml_array(deployment.gateway_addresses) << "\n\n"
+      << "# Where each of them listens instead, behind NAT or a proxy; empty otherwise.\n"
+      << "gateway_listen_addresses = " << to_toml_array(deployment.gateway_listen_addresses)
+      << "\n\n"
       << "# The number of simulation nodes that `nimbara up` starts.\n"
       << "simulation_node_count = " << deployment.simulation_node_count << "\n\n"
       << "# The live map, as HOST:PORT; empty for none. It has no login, so keep it on loopback.\n"

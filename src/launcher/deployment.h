@@ -37,6 +37,8 @@ struct Deployment {
   std::string map_address;  // "HOST:PORT", or empty for no live map.
   std::size_t shard_count = 1;
   std::string console_address;  // "HOST:PORT", or empty for any free loopback port.
+  // Parallel to gateway_addresses, which players dial. Empty if the gateways listen on those.
+  std::vector<std::string> gateway_listen_addresses;
   // The shards of the replicas that LocalCluster::add_process appended to replica_addresses.
   std::vector<ShardId> added_replica_shards;
 };

@@ -17,6 +17,21 @@ namespace {
 
 constexpr Duration kill_timeout = 60s;  // A killed process exits once its disk request returns.
 
+std::string get_gateway_listen_address(const Deployment& deployment, std::size_t index) {
+  const std::vector<std::string>& addresses = deployment.gateway_listen_addresses;
+  return index < addresses.size() ? addresses[index] : deployment.gateway_addresses[index];
+}
+
+// NAT may not lead back to this machine, but a certificate is valid only for the public name.
+std::vector<std::string> list_local_gateway_addresses(const Deployment& deployment) {
+  std::vector<std::string> addresses = deployment.gateway_addresses;
+  for (std::size_t index = 0; index < addresses.size(); ++index) {
+    const std::string address = get_gateway_listen_address(deployment, index);
+    if (!net::parse_address(address).is_secure_websocket) addresses[index] = address;
+  }
+  return addresses;
+}
+
 }  // namespace
 
 LocalCluster::LocalCluster(const std::filesystem::path& directory, LocalClusterOptions options)
@@ -115,10 +130,14 @@ std::vector<std::string> LocalCluster::make_arguments(ProcessId id) const {
     }
   } else if (id == console_process) {
     append({"console", directory_.get_root()});
+    if (!deployment_.gateway_listen_addresses.empty()) {
+      append({"--gateways",
+              fmt::to_string(fmt::join(list_local_gateway_addresses(deployment_), ","))});
+    }
   } else if (id.role == Role::simulation) {
     append({"simulate", "--name", get_process_name(id)});
   } else {
-    append({"gateway", "--listen", get_address(id)});
+    append({"gateway", "--listen", get_gateway_listen_address(deployment_, id.index)});
     if (deployment_.shard_count > 1 && !net::is_wildcard(net::parse_address(get_address(id)))) {
       append({"--advertise", get_address(id)});
     }

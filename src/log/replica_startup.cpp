@@ -19,9 +19,10 @@ void require_join_address(const ReplicaOptions& options, std::string_view cause)
 void check_own_address(const RecoveredReplica& replica, const ReplicaOptions& options) {
   for (const raft::Member& member : replica.raft_state.base.membership) {
     if (to_number(member.id) == replica.identity.replica_id && member.address != options.address) {
-      throw std::runtime_error(fmt::format("{} belongs to the replica at {}, not at {}",
-                                           options.storage.data_directory.string(), member.address,
-                                           options.address));
+      throw std::runtime_error(
+          fmt::format("{} belongs to the replica at {}, not at {}; a replica at a new address "
+                      "needs its own or an empty data directory",
+                      options.storage.data_directory.string(), member.address, options.address));
     }
   }
 }

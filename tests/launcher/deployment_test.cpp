@@ -52,6 +52,12 @@ TEST_F(DeploymentTest, RefusesADirectoryThatIsNotEmpty) {
       throws_error_containing("not an empty directory"));
 }
 
+TEST_F(DeploymentTest, RequiresOneListenAddressPerGateway) {
+  EXPECT_THAT(
+      [&] { load_text("replica_addresses = [':1']\ngateway_listen_addresses = ['ws://:2']"); },
+      throws_error_containing("gateway_listen_addresses has 1 entries, expected 0"));
+}
+
 TEST_F(DeploymentTest, AcceptsByteOrderMarkAndWindowsLineEndings) {
   EXPECT_EQ(load_text("\xEF\xBB\xBFreplica_addresses = [':1']\r\n\r\nsimulation_node_count = 2\r\n")
                 .simulation_node_count,

@@ -55,6 +55,24 @@ TEST_F(LocalClusterTest, PassesOptionsAndReportsTheExit) {
   EXPECT_THAT(cluster.take_exits(), testing::ElementsAre(testing::FieldsAre(node_id, 3, 0)));
 }
 
+TEST_F(LocalClusterTest, GatewayListensOnOneAddressAndAdvertisesAnother) {
+  std::ofstream(root_.get_path() / "cluster.toml")
+      << "replica_addresses = [':1', ':2']\nshard_count = 2\n"
+         "gateway_addresses = ['wss://city.invalid']\ngateway_listen_addresses = ['ws://:3']";
+  LocalClusterOptions options = make_options("echo \"$*\"");
+  options.runs_console = true;
+  LocalCluster cluster(root_.get_path(), options);
+  const auto read_arguments = [&](ProcessId id) {
+    cluster.start_process(id);
+    EXPECT_TRUE(cluster.wait_for_exit(id, exit_timeout));
+    return net::read_file(cluster.get_directory().get_log_file(get_process_name(id)));
+  };
+
+  EXPECT_THAT(read_arguments({Role::gateway, 0}),
+              HasSubstr("--listen ws://:3 --advertise wss://city.invalid "));
+  EXPECT_THAT(read_arguments(console_process), HasSubstr("--gateways ws://:3 "));
+}
+
 TEST_F(LocalClusterTest, ReportsOnlyUnrequestedExits) {
   LocalCluster cluster(root_.get_path(), make_options("exec sleep 600"));
   cluster.start_all();

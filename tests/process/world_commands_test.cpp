@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "launcher/city_status.h"
+#include "net/files.h"
 #include "tests/process/command_runner.h"
 #include "tests/process/waiting.h"
 
@@ -71,6 +72,36 @@ TEST_F(WorldCommandsTest, UpRunsACheckoutAndFollowsItsFiles) {
   pid = start_cluster("up to date at version 2");
 
   EXPECT_EQ(fetch_shard_status(0).object_count(), object_count + 1);
+  stop_cluster(pid);
+}
+
+// The steps of docs/operations.md.
+TEST_F(WorldCommandsTest, UpContinuesAfterAReplicaMovedToANewAddress) {
+  run_init("1");
+  pid_t pid = start_cluster("as version 1");
+  const ClusterDirectory directory(path_);
+  const std::string old_address = directory.load_deployment().replica_addresses.front();
+  const std::string new_address = make_loopback_address(Role::replica);
+  const pid_t replica_pid = commands_.start_nimbara(
+      {"log", "--address", new_address, "--data-directory", path_ / "data/new", "--replicas",
+       old_address, "--credentials", path_ / "credentials/replica"});
+  wait_until("the new replica is a voter", [&] {
+    return std::ranges::count_if(fetch_shard_status(0).replicas(),
+                                 &proto::ReplicaStatus::is_voter) == 2;
+  });
+  const CommandResult removal = commands_.run_nimbara({"remove-replica", old_address, path_});
+  ASSERT_EQ(removal.exit_code, 0) << removal.output;
+  stop_cluster(pid);
+  stop_cluster(replica_pid);
+  fs::remove_all(directory.get_data_directory(0));
+  fs::rename(path_ / "data/new", directory.get_data_directory(0));
+  std::string text = net::read_file(directory.get_configuration_file());
+  std::ofstream(directory.get_configuration_file())
+      << text.replace(text.find(old_address), old_address.size(), new_address);
+
+  pid = start_cluster("up to date at version 1");
+
+  EXPECT_EQ(fetch_shard_status(0).replicas(0).address(), new_address);
   stop_cluster(pid);
 }
 
