@@ -36,7 +36,10 @@ groups:
         expr: nimbara_history_lag_entries > 10000
         for: 5m
       - alert: NimbaraHistoryGap
-        expr: increase(nimbara_history_gaps_total[1h]) > 0
+        # A gap follows an outage of the console, so the sample before it may be days old, or absent.
+        expr: >-
+          nimbara_history_gaps_total
+          > (last_over_time(nimbara_history_gaps_total[30d] offset 1h) or 0 * nimbara_history_gaps_total)
       - alert: NimbaraWebhookFailing
         expr: nimbara_webhook_failing == 1
         for: 10m

@@ -5,6 +5,12 @@
 set -euo pipefail
 metadata_url=${NIMBARA_METADATA_URL:-http://169.254.169.254}
 
+require_program() {
+  command -v "$1" > /dev/null && return
+  echo "nimbara-reclaim-hook: $1 is not installed" >&2
+  exit 1
+}
+
 fetch_metadata() {
   curl --silent --fail --noproxy '*' --max-time 2 "${@:2}" "$metadata_url/$1"
 }
@@ -15,8 +21,13 @@ has_aws_notice() {
     fetch_metadata latest/meta-data/spot/instance-action -H "X-aws-ec2-metadata-token: $token" > /dev/null
 }
 
+# Azure sends an event to every machine of the scale set, and names the affected ones in Resources.
 has_azure_notice() {
-  [[ $(fetch_metadata 'metadata/scheduledevents?api-version=2020-07-01' -H 'Metadata: true') == *'"Preempt"'* ]]
+  local name
+  name=$(fetch_metadata 'metadata/instance/compute/name?api-version=2021-02-01&format=text' -H 'Metadata: true') &&
+    [[ $(fetch_metadata 'metadata/scheduledevents?api-version=2020-07-01' -H 'Metadata: true' |
+      jq --arg name "$name" 'any(.Events[] | select(.EventType == "Preempt") | .Resources[];
+                                 ascii_downcase == ($name | ascii_downcase))') == true ]]
 }
 
 has_gcp_notice() {
@@ -27,10 +38,8 @@ if (($# < 2)) || [[ ! $1 =~ ^(aws|azure|gcp)$ ]]; then
   echo "usage: nimbara-reclaim-hook aws|azure|gcp COMMAND..." >&2
   exit 2
 fi
-if ! command -v curl > /dev/null; then
-  echo "nimbara-reclaim-hook: curl is not installed" >&2
-  exit 1
-fi
+require_program curl
+[[ $1 != azure ]] || require_program jq
 until "has_$1_notice"; do sleep 1; done
 echo "nimbara-reclaim-hook: $1 is reclaiming this machine; running ${*:2}" >&2
 exec "${@:2}"

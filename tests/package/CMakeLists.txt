@@ -11,3 +11,6 @@ target_compile_definitions(package_tests PRIVATE NIMBARA_EXECUTABLE="$<TARGET_FI
 
 add_test(NAME PackageTest.ReclaimHook COMMAND node --test ${CMAKE_CURRENT_SOURCE_DIR}/reclaim_hook.test.js)
 set_tests_properties(PackageTest.ReclaimHook PROPERTIES LABELS package TIMEOUT 900)
+
+add_test(NAME PackageTest.Alerts COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_alerts.sh promtool)
+set_tests_properties(PackageTest.Alerts PROPERTIES LABELS package TIMEOUT 900)

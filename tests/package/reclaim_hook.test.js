@@ -20,8 +20,13 @@ const clouds = {
   azure: {
     path: "/metadata/scheduledevents?api-version=2020-07-01",
     header: ["metadata", "true"],
-    before: '{"Events": [{"EventType": "Freeze"}]}',
-    after: '{"Events": [{"EventType": "Preempt"}]}',
+    before: JSON.stringify({
+      Events: [
+        { EventType: "Freeze", Resources: ["pool_1"] },
+        { EventType: "Preempt", Resources: ["pool_10"] },
+      ],
+    }),
+    after: JSON.stringify({ Events: [{ EventType: "Preempt", Resources: ["pool_10", "Pool_1"] }] }),
   },
   gcp: {
     path: "/computeMetadata/v1/instance/preempted",
@@ -38,6 +43,8 @@ for (const [name, cloud] of Object.entries(clouds)) {
       let body = null;
       if (request.method === "PUT" && request.url === "/latest/api/token") {
         body = "session-token";
+      } else if (request.url.startsWith("/metadata/instance/compute/name?")) {
+        body = "pool_1";
       } else if (request.url === cloud.path && request.headers[cloud.header[0]] === cloud.header[1]) {
         body = ++pollCount < 2 ? cloud.before : cloud.after;
       }

@@ -1,0 +1,21 @@
+# Input of `promtool test rules`.
+rule_files: [../../packaging/alerts.yml]
+evaluation_interval: 10m
+tests:
+  - interval: 10m
+    input_series:
+      - series: nimbara_history_gaps_total{instance="long_outage"}
+        values: 0x11 _x24 1x12
+      - series: nimbara_history_gaps_total{instance="first_scrape"}
+        values: _x36 1x12
+      - series: nimbara_history_gaps_total{instance="old_gap"}
+        values: 1x48
+    alert_rule_test:
+      - eval_time: 6h10m
+        alertname: NimbaraHistoryGap
+        exp_alerts:
+          - exp_labels: { instance: long_outage }
+          - exp_labels: { instance: first_scrape }
+      - eval_time: 7h30m
+        alertname: NimbaraHistoryGap
+        exp_alerts: []
