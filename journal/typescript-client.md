@@ -63,3 +63,19 @@ its doors, and the buildings within 128 m are cached.
 
 The two changes were not measured separately. At 20 frames a second the rest is under 0.3% of a core,
 so it was left alone.
+
+## Redialling in a browser
+
+The client redialled after 50 ms more with each failure, up to 500 ms, and gave up a dial after 2 s.
+Chromium's `WebSocketPerProcessThrottler` delays a new socket by 1 to 5 s times 2^(n - 16), where n is the
+recent failures per success, up to 16. That schedule reached 16 failures after 6 s of outage, or of one dead
+standby gateway. From then on the 2 s timeout cancels three dials in four before they start, and each
+counts as another failure.
+
+| Option | Flaw |
+|---|---|
+| Back off to 30 s, so that the browser never delays | After a long outage the player waits longer than the browser would make them |
+| Probe with `fetch` before each dial | Needs a CORS answer from the gateway and a wider content security policy in every page |
+| Two schedules, and a dial timeout that allows for the browser's delay after 12 recent failures | A standby returns up to a minute after a gateway that was down for minutes |
+
+Chosen: the last. `redial_test.js` models the delay at its maximum; no real browser's delay was timed.

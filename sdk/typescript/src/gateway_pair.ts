@@ -3,6 +3,7 @@
 import { GatewayChooser } from "./gateway_chooser.js";
 import { GatewayConnection, type Request, type SocketListener } from "./gateway_connection.js";
 import type * as proto from "./protocol.js";
+import { RedialSchedule } from "./redial_schedule.js";
 import { ResumePoint } from "./resume_point.js";
 import { decodeEndReason, type SessionEndReason } from "./session_end.js";
 import { SwitchPolicy } from "./switch_policy.js";
@@ -38,19 +39,14 @@ const ACTIVE_PING_INTERVAL = 500;
 const STANDBY_PING_INTERVAL = 2000;
 const CONNECT_TIMEOUT = 2000;
 const ABANDON_TIMEOUT = 15_000;
-const MIN_REDIAL_DELAY = 50;
-const MAX_REDIAL_DELAY = 500;
 const FAILURE_AVOIDANCE = 10_000;
-
-function getAbandonTime(connection: GatewayConnection): number {
-  return connection.receiveTime + (connection.isAuthenticated ? ABANDON_TIMEOUT : CONNECT_TIMEOUT);
-}
 
 export class GatewayPair implements SocketListener {
   readonly #options: PairOptions;
   readonly #listener: PairListener;
   readonly #chooser: GatewayChooser;
   readonly #policy: SwitchPolicy;
+  readonly #redials = new RedialSchedule();
   readonly #resumePoint = new ResumePoint();
   #active?: GatewayConnection;
   #standby?: GatewayConnection;
@@ -60,8 +56,6 @@ export class GatewayPair implements SocketListener {
   #shard = 0; // Of the character, according to the active gateway.
   #acceptsRedirect = true;
   #isRedirected = false;
-  #dialTime = 0;
-  #failedDialCount = 0;
   #timer?: ReturnType<typeof setTimeout>;
   #timerTime = Infinity;
 
@@ -132,8 +126,8 @@ export class GatewayPair implements SocketListener {
     if (this.#isClosed) return;
     const active = this.#active?.advertisedAddress ?? "";
     if (!this.#active || (this.#proof && !this.#standby && this.#chooser.hasAlternative(active))) {
-      if (now >= this.#dialTime) this.#dialMissingConnection(active, now);
-      deadline = Math.min(deadline, this.#dialTime);
+      if (now >= this.#getDialTime()) this.#dialMissingConnection(active, now);
+      deadline = Math.min(deadline, this.#getDialTime(), now + CONNECT_TIMEOUT);
     }
     if (deadline >= this.#timerTime) return;
     clearTimeout(this.#timer);
@@ -161,7 +155,10 @@ export class GatewayPair implements SocketListener {
     if (message.case === "frame") {
       const { welcome } = message.value;
       this.#resumePoint.recordFrame(message.value);
-      if (welcome) [this.#proof, this.#failedDialCount] = [welcome.session, 0];
+      if (welcome) {
+        this.#proof = welcome.session;
+        this.#redials.restartBackoff();
+      }
       this.#listener.handleFrame(message.value);
     } else if (message.case === "advice") {
       const { addresses, senderAddress } = message.value;
@@ -205,7 +202,7 @@ export class GatewayPair implements SocketListener {
     }
     this.#policy.recordHeartbeat(message.value, standby, this.#active, this.#shard);
     if (wasReady) return;
-    this.#failedDialCount = 0;
+    this.#redials.restartBackoff();
     if (standby.shard !== this.#shard) standby.sendPing(this.#shard);
     this.#listener.handleConnectionEvent({
       type: "standby_ready",
@@ -230,8 +227,9 @@ export class GatewayPair implements SocketListener {
     wasReady = dropped.isAuthenticated,
   ): void {
     const { address } = dropped;
+    if (!dropped.isConnected) this.#redials.recordFailure(performance.now());
     dropped.close();
-    if (this.#isRedirected) this.#failedDialCount = 0;
+    if (this.#isRedirected) this.#redials.restartBackoff();
     else this.#chooser.avoidGateway(dropped.advertisedAddress, FAILURE_AVOIDANCE);
     this.#isRedirected = false;
     if (dropped === this.#candidate) {
@@ -247,19 +245,33 @@ export class GatewayPair implements SocketListener {
     }
     [this.#active, this.#standby] = [this.#standby, undefined];
     if (this.#active?.isConnected) this.#activateConnection(this.#active);
-    if (!this.#active && this.#failedDialCount < this.#options.addresses.length) this.#dialTime = 0;
+    if (dropped.hasWelcome) this.#redials.restartBackoff();
+    if (!this.#active && this.#redials.attemptCount < this.#options.addresses.length)
+      this.#redials.skipDelay();
     if (dropped.hasWelcome)
       this.#listener.handleConnectionEvent({ type: "active_closed", address, detail });
   }
 
   #dialMissingConnection(active: string, now: number): void {
-    const address = this.#chooser.chooseAddress(active, this.#failedDialCount > 0);
+    const address = this.#chooser.chooseAddress(active, this.#redials.attemptCount > 0);
     const connection = new GatewayConnection(address, this.#options.Socket, this);
     if (this.#active) this.#standby = connection;
     else this.#active = connection;
-    // Counted as failed until the gateway answers.
-    ++this.#failedDialCount;
-    this.#dialTime = now + Math.min(MAX_REDIAL_DELAY, this.#failedDialCount * MIN_REDIAL_DELAY);
+    this.#redials.recordDial(now);
+  }
+
+  #getDialTime(): number {
+    return this.#redials.getDialTime(this.#active?.isAuthenticated ?? false);
+  }
+
+  #getConnectTimeout(connection: GatewayConnection): number {
+    if (connection.isConnected) return CONNECT_TIMEOUT;
+    return CONNECT_TIMEOUT + this.#redials.getBrowserDelay(connection.receiveTime);
+  }
+
+  #getAbandonTime(connection: GatewayConnection): number {
+    const { receiveTime, isAuthenticated } = connection;
+    return receiveTime + (isAuthenticated ? ABANDON_TIMEOUT : this.#getConnectTimeout(connection));
   }
 
   // Returns its next deadline, as does #checkStandby.
@@ -268,7 +280,9 @@ export class GatewayPair implements SocketListener {
     if (!active) return Infinity;
     // Before the login there is no standby, so a gateway without the log is left for the next one.
     const canRotate = !this.#proof && this.#chooser.hasAlternative(active.advertisedAddress);
-    const abandonTime = canRotate ? active.progressTime + CONNECT_TIMEOUT : getAbandonTime(active);
+    const abandonTime = canRotate
+      ? active.progressTime + this.#getConnectTimeout(active)
+      : this.#getAbandonTime(active);
     const switchTime = this.#policy.probeStandby(
       active.progressTime,
       this.#standby,
@@ -290,19 +304,19 @@ export class GatewayPair implements SocketListener {
   #checkStandby(now: number): number {
     const standby = this.#standby;
     if (!standby) return Infinity;
-    if (now >= getAbandonTime(standby)) {
+    if (now >= this.#getAbandonTime(standby)) {
       this.#dropConnection(standby, "the gateway is silent");
       return Infinity;
     }
     const interval = this.#active?.isOverloaded ? ACTIVE_PING_INTERVAL : STANDBY_PING_INTERVAL;
     if (now >= standby.getPingTime(interval)) standby.sendPing(this.#shard);
-    return Math.min(getAbandonTime(standby), standby.getPingTime(interval));
+    return Math.min(this.#getAbandonTime(standby), standby.getPingTime(interval));
   }
 
   // The active connection's pings cause enough calls.
   #checkCandidate(now: number): void {
     if (this.#candidate) {
-      if (now >= getAbandonTime(this.#candidate)) this.#dropConnection(this.#candidate, "");
+      if (now >= this.#getAbandonTime(this.#candidate)) this.#dropConnection(this.#candidate, "");
     } else if (this.#active && this.#standby && now >= this.#policy.moveTime) {
       const address = this.#chooser.findAdvisedGateway(this.#active.advertisedAddress);
       if (!address || address === this.#standby.advertisedAddress) return;
