@@ -7,7 +7,7 @@ import {
   listRefusals,
   parseAction,
 } from "./game_rules.js";
-import { getAssetName } from "./object_state.js";
+import { findDifferences, getAssetName } from "./object_state.js";
 import { ResultCode } from "./schema.js";
 
 const RESULT_NAMES = Object.fromEntries(
@@ -65,11 +65,16 @@ export class ActionChecks {
     const isSuccess = action_sequence && !transaction.result;
     const action = action_sequence && parseAction(transaction.arguments);
     const expectedChanges = isSuccess ? listExpectedChanges(this.replay, actor, action) : [];
+    const teleports = this.replay.loans.listTeleports(operations);
     for (const { update } of operations) {
-      if (update?.pose && !ACTIONS_THAT_SET_POSITIONS.has(name)) this.#checkPosition(name, update);
+      if (update?.pose && !ACTIONS_THAT_SET_POSITIONS.has(name) && !teleports.has(update.object)) this.#checkPosition(name, update);
     }
     if (action) this.#checkAction(transaction, actor, action);
     const changes = applyTransaction();
+    for (const [root, position] of teleports) {
+      if (findDifferences(position, this.replay.objects.get(root)).length > 0)
+        this.report("P3", `object ${root} is not where its borrower has put it`);
+    }
     if (isSuccess && ACTIONS_THAT_CREATE_AN_ITEM.has(action.type)) {
       expectedChanges.push(...this.#listCreatedAmounts(operations, actor, action));
     }
@@ -131,7 +136,7 @@ export class ActionChecks {
       refusals.includes(resultName) ||
       sent?.targetRefusals.has(resultName) ||
       (resultName === "RESULT_RATE_LIMITED" && action.type === "chat") ||
-      (resultName === "RESULT_LIMIT_EXCEEDED" &&
+      (resultName === "RESULT_UNAVAILABLE" &&
         this.replay.wallTime - sent?.time > OBJECT_WAIT_TIMEOUT_MS) ||
       (resultName === "RESULT_NO_SUCH_OFFER" && isOfferExpired(this.replay, actor, action));
     if (!isJustified) this.report("P23", `${description} gets ${resultName} without a cause`);

@@ -42,7 +42,8 @@ export async function checkEvidence(evidence, findings) {
   const { report, reportTiming, count, checkDelay } = findings;
   const timeline = new Timeline();
   const listShards = (...range) => (shardCount > 1 ? timeline.listShards(...range) : [0]);
-  const observer = { report, reportTiming, count, checkDelay, listShards };
+  const listBorrowers = (...range) => timeline.listBorrowers(...range);
+  const observer = { report, reportTiming, count, checkDelay, listShards, listBorrowers };
   const handleChange = (...change) => isScripted && timeline.addVersion(replay, ...change);
   const handleTransaction = (transaction, applyTransaction) => {
     eventChecks.checkTransaction(transaction);

@@ -1,9 +1,11 @@
 // Seals, imports and releases, as docs/districts.md specifies them.
 import { findDifferences, flattenObject } from "./object_state.js";
+import { QUANTA_PER_METER } from "./schema.js";
 
 // The `shard` of a root between its seal and its import.
 export const IN_TRANSIT = -1;
 const GENESIS_SESSION = 1;
+const DISTRICT_MARGIN = 256 * QUANTA_PER_METER;
 // A visiting group stays for 10 slots.
 const VISIT_DURATION_MS = 500;
 
@@ -35,6 +37,15 @@ export class Crossings {
   hasJustArrived(actor, targetId) {
     const isRecent = (id) => this.replay.wallTime - this.#importTimes.get(id) < VISIT_DURATION_MS;
     return isRecent(actor.id) || isRecent(targetId);
+  }
+
+  // A visible root is near the district of the shard that has it, or that it is sealed for.
+  checkMargin({ id, shard, layers, x, y }) {
+    if (!layers || !this.replay.isDistricted) return;
+    const district = this.replay.definition.districts[this.#seals.get(id)?.destination ?? shard];
+    const { min_x = 0, min_y = 0, max_x = 0, max_y = 0 } = district.area;
+    if (Math.max(min_x - x, x - max_x, min_y - y, y - max_y) > DISTRICT_MARGIN)
+      this.replay.observer.report("P23", `object ${id} is over 256 m from its shard's district`);
   }
 
   applySeal({ object: id, epoch, destination_shard = 0 }) {

@@ -29,14 +29,14 @@ export class LoginChecks {
         text: `action ${action.sequence}`,
         time: action.time,
         resultTime: this.results.get(action.sequence)?.time,
-        listParties: () => this.#listParties(action),
+        listParties: (endTime) => this.#listParties(action)?.flatMap((id) => [id, ...this.listBorrowers(id, action.time, endTime)]),
       })),
     ];
     for (const { text, time, resultTime, listParties } of inputs) {
       const endTime = resultTime ?? end.time;
       const listShards = (id) => this.listShards(id, time, endTime);
       const describe = () => `${text} of ${this.name}`;
-      this.checkDelay("P8", describe, time, endTime, () => listParties?.()?.flatMap(listShards));
+      this.checkDelay("P8", describe, time, endTime, () => listParties?.(endTime)?.flatMap(listShards));
       for (const { majorityStopTime, majorityResumeTime, shard } of faults) {
         if (!(time > majorityStopTime && time < majorityResumeTime)) continue;
         const shards = listShards(character);

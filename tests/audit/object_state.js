@@ -36,6 +36,7 @@ export function flattenObject(message) {
     public_state: data.public_state ?? "",
     controller_state: data.controller_state ?? "",
     server_state: data.server_state ?? "",
+    borrower: data.borrower ?? "0",
     login_epoch: Number(input.login_epoch ?? 0),
     login_nonce: input.login_nonce ?? "0",
     last_action_sequence: Number(input.last_action_sequence ?? 0),

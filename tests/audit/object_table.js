@@ -1,4 +1,5 @@
 // The objects and messages of the whole city, and the operations of a transaction on them.
+import { Loans } from "./loans.js";
 import { compareIds, flattenObject, formatResult, getAssetName } from "./object_state.js";
 import { decodeMessage } from "./schema.js";
 import { getOrInsert } from "./support.js";
@@ -8,6 +9,7 @@ export class ObjectTable {
   messages = new Map();
   wallTime = 0;
   usedIds = new Set();
+  loans = new Loans(this);
   #contents = new Map();
   // Of the current transaction, each { holder, asset, amount }. A message counts as delivered.
   #changes = [];
@@ -24,11 +26,17 @@ export class ObjectTable {
     return object.holder === "0" ? object : this.getRoot(this.objects.get(object.holder));
   }
 
+  findGroup(id) {
+    const group = new Set([id]);
+    for (const member of group) for (const link of this.objects.get(member).links) group.add(link);
+    return group;
+  }
+
   // The state that only the object's controller, or a client that inspects it, may get.
   getHoldings(id) {
     const { balance, controller_state, last_action_sequence, login_epoch, login_nonce, results } =
       this.objects.get(id);
-    const items = [...this.getContents(id)].map((item) => ({ ...this.objects.get(item) }));
+    const items = this.loans.lentItems.get(id) ?? [...this.getContents(id)].map((item) => ({ ...this.objects.get(item) }));
     return {
       balance,
       controller_state,
@@ -78,8 +86,15 @@ export class ObjectTable {
     this.#addChange(destination, getAssetName(item), item.quantity);
   }
 
+  // Like touchObject, for a change that a loan forbids.
+  changeObject(batch, id) {
+    const object = this.touchObject(batch, id);
+    if (object.borrower !== "0") this.observer.report("P4", `the lent object ${id} is changed`);
+    return object;
+  }
+
   // Returns the object `id`, whose root holder the batch must fence.
-  #changeObject(batch, id) {
+  touchObject(batch, id) {
     const object = this.objects.get(id);
     const root = this.getRoot(object);
     if (!batch.fencedIds.has(root.id)) this.observer.report("P4", `a write of ${id} has no fence`);
@@ -93,8 +108,8 @@ export class ObjectTable {
   }
 
   #removeItem(batch, id, source) {
-    this.#changeObject(batch, source);
-    const item = this.#changeObject(batch, id);
+    this.changeObject(batch, source);
+    const item = this.changeObject(batch, id);
     if (item.holder !== source) this.observer.report("P14", `${source} doesn't hold item ${id}`);
     this.getContents(item.holder).delete(id);
     return item;
@@ -103,13 +118,13 @@ export class ObjectTable {
   #addItem(batch, item, destination) {
     this.objects.set(item.id, Object.assign(item, { holder: destination }));
     this.getContents(destination).add(item.id);
-    this.#changeObject(batch, destination);
-    this.#changeObject(batch, item.id);
+    this.changeObject(batch, destination);
+    this.changeObject(batch, item.id);
   }
 
   #applyOperation(batch, operation) {
     const [[type, fields]] = Object.entries(operation);
-    const change = (id) => this.#changeObject(batch, id);
+    const change = (id) => this.changeObject(batch, id);
     switch (type) {
       case "create": {
         const object = this.insertObject(flattenObject(fields.object));
@@ -138,6 +153,10 @@ export class ObjectTable {
       }
       case "update": {
         const { object, pose, ...sections } = fields;
+        if (!pose && Object.keys(sections).join() === "server_state") {
+          Object.assign(this.touchObject(batch, object), sections);
+          break;
+        }
         delete sections.state_version;
         if (pose || sections.layers) change(object).jumpSlot = batch.slot;
         Object.assign(change(object), sections);
@@ -172,6 +191,9 @@ export class ObjectTable {
       case "send_message":
         this.#sendMessage(batch, fields);
         break;
+      case "lend":
+        this.loans.lendGroup(batch, fields);
+        break;
       case "consume_message":
         this.#consumeMessage(batch, fields);
         break;
@@ -188,7 +210,7 @@ export class ObjectTable {
   }
 
   #sendMessage(batch, { id, sender, target, amount = 0, items = [], payload }) {
-    this.#addAmounts(this.#changeObject(batch, sender), -Number(amount), 0);
+    this.#addAmounts(this.changeObject(batch, sender), -Number(amount), 0);
     this.#addChange(target, "cash", Number(amount));
     const heldItems = items.map((item) => this.#removeItem(batch, item, sender));
     for (const item of items) this.objects.delete(item);
@@ -213,7 +235,11 @@ export class ObjectTable {
       return;
     }
     this.checkTransitTime(message);
-    const target = this.#changeObject(batch, message.target);
+    if (message.loan) {
+      this.loans.consumeLoan(batch, message, is_refused ?? false);
+      return;
+    }
+    const target = this.changeObject(batch, message.target);
     if (is_refused) {
       if (!message.script || message.isReturned)
         this.observer.report("P13", `message ${id} is refused below every limit`);

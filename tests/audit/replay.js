@@ -16,6 +16,7 @@ export class Replay extends ObjectTable {
   crossings = new Crossings(this);
   #shards = new Map();
   #lastCounter;
+  #placedObjects = []; // Those that the current entry has granted, changed or moved.
 
   // `observer` has report(promise, text), count(event), checkDelay(promise, text, startTime,
   // endTime, listShards), listShards(id, startTime, endTime), handleChange(object, hasTransaction)
@@ -61,12 +62,16 @@ export class Replay extends ObjectTable {
     if (record.session_record) this.#applySessionRecord(record.session_record, changedRoots);
     if (record.takeover) this.#applyTakeover(record.takeover, grants);
     if (record.change_map) this.observer.count("partition map change");
-    if (record.wake) this.#checkGrantedSet(changedRoots, [...this.#findGroup(record.wake.object)]);
+    if (record.wake) this.#checkGrantedSet(changedRoots, [...this.findGroup(record.wake.object)]);
     if (record.release_entries) this.crossings.checkRelease(record.release_entries);
     if (record.import_entries) this.crossings.applyImport(record.import_entries, grants);
     else for (const grant of grants) this.#applyGrant(grant);
     for (const departure of departures) this.crossings.applySeal(departure);
-    for (const { object } of changedRoots) this.#checkGroupOwner(this.objects.get(object));
+    for (const { object } of changedRoots) {
+      this.#checkGroupOwner(this.objects.get(object));
+      this.#placedObjects.push(this.objects.get(object));
+    }
+    for (const object of this.#placedObjects.splice(0)) this.crossings.checkMargin(object);
   }
 
   checkCheckpoint({ objects = [], messages = [] }) {
@@ -127,12 +132,6 @@ export class Replay extends ObjectTable {
       this.#insertUnownedObject({ ...message, id: `${++this.#lastCounter}` });
   }
 
-  #findGroup(id) {
-    const group = new Set([id]);
-    for (const member of group) for (const link of this.objects.get(member).links) group.add(link);
-    return group;
-  }
-
   #checkGroupOwner({ id, shard, session, partition, links }) {
     for (const other of links.map((link) => this.objects.get(link))) {
       if (other.shard !== shard || other.session !== session || other.partition !== partition) {
@@ -185,14 +184,14 @@ export class Replay extends ObjectTable {
       this.#sessions.set(session, Number(sequence));
     }
     if (batch) this.#applyBatch(session, batch);
-    if (!handoff) return;
-    const members = handoff.groups.flatMap((group) => group.members);
+    const groups = (handoff ? [handoff] : (batch.seals ?? [])).flatMap(({ groups }) => groups);
+    const members = groups.flatMap((group) => group.members);
     for (const member of members) this.#checkFence(session, member);
     this.#checkGrantedSet(
       changedRoots,
       members.map(({ object }) => object),
     );
-    for (const group of handoff.groups) {
+    for (const group of groups) {
       this.observer.count(group.members.length > 1 ? "group handoff" : "handoff");
     }
   }
@@ -227,7 +226,10 @@ export class Replay extends ObjectTable {
     if (!(header.clock_rate_permille >= 100))
       this.observer.report("P9", "a clock rate is below 10%");
     for (const transaction of transactions) {
-      this.observer.handleTransaction(transaction, () => this.applyTransaction(batch, transaction));
+      const handleTransaction = () =>
+        this.observer.handleTransaction(transaction, () => this.applyTransaction(batch, transaction));
+      if (transaction.loans) this.loans.useLoans(batch, transaction.loans, handleTransaction);
+      else handleTransaction();
     }
     const movedMembers = new Set();
     for (const { rows } of slices) {
@@ -252,6 +254,7 @@ export class Replay extends ObjectTable {
       this.observer.report("P7", `object ${object.id} goes from tick ${object.tick} to ${tick}`);
     }
     object.tick = tick;
+    this.#placedObjects.push(object);
   }
 
   #checkGroupMovement(object, movedMembers) {

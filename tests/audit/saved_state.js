@@ -1,12 +1,10 @@
 // The saved state that a frame may show. Both classes have the same methods.
 import { getPositions } from "./client.js";
 import { IN_TRANSIT } from "./crossings.js";
-import { QUANTA_PER_METER } from "./schema.js";
 import { countLeading } from "./timeline.js";
 
 // The records of a client's frame were proposed before it arrived, apart from clock skew.
 const MAX_CLOCK_SKEW_MS = 1000;
-const DISTRICT_MARGIN = 256 * QUANTA_PER_METER;
 const MAX_UNSEEN_VERSION_COUNT = 400;
 
 // With one shard it is exactly the replay, which stands at the frame's index.
@@ -67,10 +65,10 @@ export class DistrictState {
     return this.#findLatest(this.timeline.versions.get(id) ?? []);
   }
 
-  // Omits the objects that may stand still: those between shards or far outside their district.
+  // Omits the objects that may stand still: those between shards.
   listObjects() {
     const objects = [...this.timeline.versions.keys()].map((id) => this.getObject(id));
-    return objects.filter((object) => object && this.#isNearItsDistrict(object));
+    return objects.filter((object) => object && object.shard !== IN_TRANSIT);
   }
 
   // An import repeats the tick of the seal, so several versions may have `tick`.
@@ -116,12 +114,6 @@ export class DistrictState {
 
   #isReached({ origin }) {
     return origin.index <= (this.#positions.get(origin.shard) ?? Infinity);
-  }
-
-  #isNearItsDistrict({ shard, x, y }) {
-    if (shard === IN_TRANSIT) return false;
-    const { min_x = 0, min_y = 0, max_x = 0, max_y = 0 } = this.districts[shard].area;
-    return Math.max(min_x - x, x - max_x, min_y - y, y - max_y) <= DISTRICT_MARGIN;
   }
 
   #findLatest(versions) {

@@ -245,6 +245,25 @@ export const SCRIPTED_CORRUPTIONS = [
 
 export const DISTRICT_CORRUPTIONS = [
   [
+    "change a lent root",
+    "P4",
+    (evidence) => {
+      const { actor, operations } = listTransactions(evidence).find(({ action }) => action === "lend");
+      operations.push({ update: { object: actor, controller_state: "" } });
+    },
+    /the lent object/,
+  ],
+  [
+    "keep a teleported group in its former shard",
+    "P23",
+    ({ logs }) => {
+      const entry = logs.flat().find(({ record }) => record?.session_record?.batch?.seals);
+      delete entry.record.session_record.batch.seals;
+      delete entry.departures;
+    },
+    /over 256 m/,
+  ],
+  [
     "delay the moves during an outage of a shard without players",
     "P8",
     (evidence) => {

@@ -43,6 +43,12 @@ export class Timeline {
     return versions.slice(Math.max(0, countUntil(startTime) - 1), countUntil(endTime));
   }
 
+  // Returns the roots that the object was lent to in the interval.
+  listBorrowers(id, startTime, endTime) {
+    const borrowers = this.listVersions(id, startTime, endTime).map(({ borrower }) => borrower);
+    return [...new Set(borrowers)].filter((borrower) => borrower !== "0");
+  }
+
   // Returns the shards that had or sealed the object, or were to import it, in the interval.
   listShards(id, startTime, endTime) {
     const versions = this.listVersions(id, startTime, endTime);

@@ -42,7 +42,7 @@ function listRequiredEvents({ isScripted, shardCount, faults }) {
     );
   }
   if (shardCount > 1)
-    events.push("crossing", "group crossing", "forwarded message", "advised switch");
+    events.push("crossing", "group crossing", "forwarded message", "loan", "advised switch");
   return events;
 }
 
