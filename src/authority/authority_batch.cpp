@@ -53,6 +53,21 @@ void apply_transactions(const proto::Batch& batch, StoreEditor& editor, const Ob
   }
 }
 
+std::vector<MotionStateRow> check_motion_states(const proto::Batch& batch, const ObjectStore& store,
+                                                const Writer& writer) {
+  std::optional<std::vector<MotionStateRow>> rows = decode_motion_states(batch.motion_states());
+  if (!rows) {
+    throw_rejection(proto::VERDICT_MALFORMED, "the {} values of motion_states are not whole rows",
+                    batch.motion_states_size());
+  }
+  for (const MotionStateRow& row : *rows) {
+    // The root's movement row may have given it the batch's tick.
+    check_write(get_fenced_object(store, row.id), row.epoch, writer,
+                get_successor(Tick{batch.header().tick()}));
+  }
+  return *std::move(rows);
+}
+
 // Sending is an event of each item, so the batch that receives it must have a higher tick. Returns
 // the ids of the objects in the messages that `editor` sent or returned.
 HashSet<ObjectId> stamp_items_in_transit(ObjectStore& store, const StoreEditor& editor, Tick tick) {
@@ -91,11 +106,13 @@ void Authority::apply_batch(proto::Session& session, const proto::Batch& batch,
   if (metadata_.rules_version >= 2) check_events(batch);
   StoreEditor editor(store_, writer);
   movement_undo_log_.clear();
+  std::vector<MotionStateRow> motion_rows;
   std::vector<HandoffGroups> sealed_groups;
   try {
     apply_transactions(batch, editor, store_, observer_);
     decode_slices(batch);
     move_objects(batch, writer, editor, result);
+    motion_rows = check_motion_states(batch, store_, writer);
     sealed_groups = check_seals(writer.session, batch);
   } catch (const Rejection&) {
     undo_movement();
@@ -103,6 +120,7 @@ void Authority::apply_batch(proto::Session& session, const proto::Batch& batch,
     throw;
   }
   session.set_last_counter(editor.get_last_counter());
+  for (const MotionStateRow& row : motion_rows) store_.get(row.id).motion_state = row.state;
   commit_transactions(editor, tick, result);
   for (int index = 0; const HandoffGroups& groups : sealed_groups) {
     move_groups(writer.session, batch.seals(index++), groups, result);

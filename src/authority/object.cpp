@@ -20,7 +20,8 @@ Object from_proto(const proto::Object& message, std::shared_ptr<const proto::Obj
           .last_move_sequence = message.last_move_sequence(),
           .holder = ObjectId{message.holder()},
           .grant_index = LogIndex{message.grant_index()},
-          .data = std::move(data)};
+          .data = std::move(data),
+          .motion_state = from_proto(message.motion_state())};
 }
 
 proto::Object to_proto(const Object& object) {
@@ -36,6 +37,9 @@ proto::Object to_proto(const Object& object) {
   message.set_last_move_sequence(object.last_move_sequence);
   message.set_holder(to_number(object.holder));
   *message.mutable_data() = *object.data;
+  if (object.motion_state != MotionState{}) {
+    *message.mutable_motion_state() = to_proto(object.motion_state);
+  }
   return message;
 }
 

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "core/geometry.h"
+#include "protocol/motion_state.h"
 #include "protocol/movement.h"
 #include "protocol/object.pb.h"
 
@@ -24,6 +25,7 @@ struct Object {
   ObjectId holder{};
   LogIndex grant_index{};
   std::shared_ptr<const proto::ObjectData> data;  // Never null.
+  MotionState motion_state;
 
   [[nodiscard]] bool is_root() const { return holder == ObjectId{}; }
   [[nodiscard]] bool is_lent() const { return data->borrower() != 0; }

@@ -167,6 +167,7 @@ void StoreEditor::update_object(const Operation::Update& update) {
       throw_rejection(proto::VERDICT_INVALID_OPERATION, "object {} has no pose", update.object());
     }
     object.pose = from_proto(update.pose());
+    if (update.has_motion_state()) object.motion_state = from_proto(update.motion_state());
   }
   if (update.has_layers()) {
     check_layers(object, update.layers());

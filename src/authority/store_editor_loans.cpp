@@ -152,6 +152,7 @@ void StoreEditor::consume_loan(const proto::Message& message, bool is_refused) {
     root.data = restored.data;
     if (std::ranges::binary_search(loan.repositioned_roots(), lent_copy.id())) {
       root.pose = restored.pose;
+      root.motion_state = restored.motion_state;
     }
   }
   unpack_contents(message);

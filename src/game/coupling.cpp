@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "game/doors.h"
+#include "game/health.h"
+#include "game/motion.h"
 #include "game/objects.h"
 #include "game/speed.h"
 
@@ -55,6 +58,10 @@ bool is_vehicle(const Object& object) {
          get_kind(object) == proto::KIND_NPC_VEHICLE;
 }
 
+bool is_incapacitated(const Object& character) {
+  return get_health(get_public_state(*character.data)) == 0;
+}
+
 void set_parent(Transaction& transaction, const Object& child, ObjectId parent) {
   proto::PublicState state = get_public_state(*child.data);
   state.set_parent(to_number(parent));
@@ -68,13 +75,8 @@ void vacate_seat(Transaction& transaction, const Object& rider, const Object& ve
   if (seat == vehicle_state.riders().end()) return;
   vehicle_state.mutable_riders()->erase(seat);
   transaction.set_state(vehicle.id, vehicle_state);
-
-  proto::ServerState rider_state = get_server_state(*rider.data);
-  rider_state.set_momentum_mm_per_s(
-      get_speed_mm_per_s(vehicle.pose.velocity, transaction.get_definition().tick_hz()));
-  rider_state.set_momentum_expiry_world_time_us(transaction.get_world_time_us() +
-                                                to_microseconds(momentum_duration));
-  transaction.set_state(rider.id, rider_state);
+  start_momentum(transaction, rider.id,
+                 get_speed_mm_per_s(vehicle.pose.velocity, transaction.get_definition().tick_hz()));
 }
 
 }  // namespace
@@ -84,8 +86,11 @@ Steering find_steering(const ObjectStore& store, const Object& member) {
   const proto::Kind kind = get_kind(root);
   if (kind == proto::KIND_PLAYER_CHARACTER || is_npc(kind)) return {root.id, root.id};
   const proto::PublicState state = get_public_state(*root.data);
-  const ObjectId first_rider{state.riders().empty() ? 0 : state.riders(0)};
-  return {root.id, is_linked(root, first_rider) ? first_rider : ObjectId{}};
+  for (const std::uint64_t number : state.riders()) {
+    const ObjectId rider{number};
+    if (is_linked(root, rider) && !is_incapacitated(store.get(rider))) return {root.id, rider};
+  }
+  return {root.id, ObjectId{}};
 }
 
 void couple_objects(Transaction& transaction, const Object& child, const Object& parent) {
@@ -105,7 +110,7 @@ void mount(Transaction& transaction, const Object& vehicle) {
   couple_objects(transaction, rider, vehicle);
   state.add_riders(to_number(rider.id));
   transaction.set_state(vehicle.id, state);
-  transaction.set_pose(rider.id, vehicle.pose);
+  reposition_root(transaction, rider.id, vehicle.pose);
 }
 
 void dismount(Transaction& transaction) {
@@ -121,7 +126,11 @@ void grapple(Transaction& transaction, const Object& target) {
   require(!has_parent_of_kind(store, actor, proto::KIND_PLAYER_VEHICLE) &&
               collect_children(store, actor).empty(),
           proto::RESULT_ALREADY_COUPLED);
-  couple_objects(transaction, target, actor);
+  if (is_incapacitated(target) && has_parent_of_kind(store, target, proto::KIND_PLAYER_VEHICLE)) {
+    require_unlocked(*find_parent(store, target));
+    detach_object(transaction, target);
+  }
+  couple_objects(transaction, transaction.get_object(target.id), actor);
 }
 
 void release(Transaction& transaction) {

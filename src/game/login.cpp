@@ -1,6 +1,7 @@
 #include "game/login.h"
 
 #include "game/coupling.h"
+#include "game/motion.h"
 #include "game/objects.h"
 
 namespace nimbara::game {
@@ -8,6 +9,9 @@ namespace nimbara::game {
 void log_in(Transaction& transaction, std::uint64_t nonce, bool is_service) {
   const Object character = transaction.get_actor();
   transaction.change_login(nonce);
+  if (character.motion_state != MotionState{} || character.pose.velocity != Vector3{}) {
+    transaction.set_pose(character.id, character.pose, encode_motion({}, character.pose));
+  }
   if (!is_service) return transaction.set_layers(character.id, online_character_layers);
   proto::ControllerState state = get_controller_state(*character.data);
   state.mutable_access()->set_is_service(true);
@@ -20,7 +24,7 @@ void log_out(Transaction& transaction) {
   remove_couplings(transaction, id);
   Pose pose = transaction.get_actor().pose;
   pose.velocity = {};
-  transaction.set_pose(id, pose);
+  transaction.set_pose(id, pose, {});
   transaction.set_layers(id, proto::LAYER_NONE);
   transaction.change_login(0);
 }

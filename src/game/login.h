@@ -5,6 +5,10 @@
 
 namespace nimbara::game {
 
+[[nodiscard]] inline bool is_logged_out(const Object& character) {
+  return character.layers == 0 && character.data->input().login_nonce() == 0;
+}
+
 // Fences any earlier login and makes the character visible, unless it is a service character.
 void log_in(Transaction& transaction, std::uint64_t nonce, bool is_service = false);
 // Releases the character's couplings, stops it and hides it.

@@ -35,12 +35,4 @@ namespace nimbara::game {
   return {scale(vector.x), scale(vector.y), scale(vector.z)};
 }
 
-// After an outage of every replica the world clock resumes behind the nodes' clocks, so an expiry
-// that a node set during the outage can lie further ahead than momentum lasts.
-[[nodiscard]] constexpr bool is_momentum_current(Duration expiry_world_time, Duration world_time) {
-  constexpr Duration max_clock_difference = 250ms;  // Between two nodes.
-  return world_time < expiry_world_time &&
-         expiry_world_time - world_time <= momentum_duration + max_clock_difference;
-}
-
 }  // namespace nimbara::game

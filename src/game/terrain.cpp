@@ -26,7 +26,8 @@ Vector3 clamp_position(const Rectangle& bounds, Vector3 position) {
 }
 
 Terrain::Terrain(const proto::WorldDefinition& definition)
-    : bounds_(from_proto(definition.bounds())) {
+    : bounds_(from_proto(definition.bounds())),
+      flight_ceiling_(to_quanta(std::clamp(definition.flight_ceiling_m(), 0.0, max_altitude_m))) {
   ObjectId id{};
   for (const proto::Building& building : definition.buildings()) {
     // A footprint includes its minimum edges, and a Box excludes all its faces.
@@ -46,6 +47,11 @@ Vector3 Terrain::clip_to_bounds(Vector3 position, Vector3 displacement) const {
   return {shorten_component(displacement.x, allowed.x),
           shorten_component(displacement.y, allowed.y),
           shorten_component(displacement.z, allowed.z)};
+}
+
+Vector3 Terrain::clip_climb(Vector3 position, Vector3 displacement) const {
+  displacement.z = std::min(displacement.z, std::max(0, flight_ceiling_ - position.z));
+  return displacement;
 }
 
 bool Terrain::is_path_clear(const Pose& pose, Vector3 displacement) const {

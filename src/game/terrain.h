@@ -16,11 +16,14 @@ class Terrain {
   [[nodiscard]] const ObstacleGrid& get_buildings() const { return buildings_; }
   // Shortens the components of `displacement` that lead out of the bounds, or further out.
   [[nodiscard]] Vector3 clip_to_bounds(Vector3 position, Vector3 displacement) const;
+  // Shortens a climb that leads above the world's flight ceiling, or further above it.
+  [[nodiscard]] Vector3 clip_climb(Vector3 position, Vector3 displacement) const;
   // Returns whether neither the bounds nor a building obstructs the straight path.
   [[nodiscard]] bool is_path_clear(const Pose& pose, Vector3 displacement) const;
 
  private:
   Rectangle bounds_;
+  std::int32_t flight_ceiling_;
   ObstacleGrid buildings_;
 };
 

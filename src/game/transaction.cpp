@@ -53,9 +53,12 @@ void Transaction::delete_with_contents(ObjectId id) {
   }
 }
 
-void Transaction::set_pose(ObjectId id, const Pose& pose) {
+void Transaction::set_pose(ObjectId id, const Pose& pose, MotionState motion_state) {
   proto::Operation::Update update;
   *update.mutable_pose() = to_proto(pose);
+  if (motion_state != get_object(id).motion_state) {
+    *update.mutable_motion_state() = to_proto(motion_state);
+  }
   apply_update(id, std::move(update));
 }
 

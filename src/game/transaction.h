@@ -68,7 +68,8 @@ class Transaction {
   // Assigns a new id to `object` and returns it.
   ObjectId create_object(proto::Object object);
   void delete_with_contents(ObjectId id);
-  void set_pose(ObjectId id, const Pose& pose);
+  // Rules call it through game/motion.h, which derives `motion_state`.
+  void set_pose(ObjectId id, const Pose& pose, MotionState motion_state = {});
   void set_layers(ObjectId id, std::uint8_t layers);
   void set_state(ObjectId id, const proto::PublicState& state);
   void set_state(ObjectId id, const proto::ControllerState& state);

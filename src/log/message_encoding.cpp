@@ -60,6 +60,11 @@ void ObjectEncoder::encode_object(const Object& object, Access access, std::stri
   } else {
     message_.clear_pose();
   }
+  if (is_owner && object.motion_state != MotionState{}) {
+    *message_.mutable_motion_state() = to_proto(object.motion_state);
+  } else {
+    message_.clear_motion_state();
+  }
   proto::ObjectData& data = *message_.mutable_data();
   data = *object.data;
   if (!is_owner) data.clear_server_state();

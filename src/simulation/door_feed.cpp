@@ -25,17 +25,28 @@ void DoorFeed::set_districts(const proto::WorldDefinition& definition) {
   ghosts_.enable_merging();
 }
 
-void DoorFeed::request_doors(const Pose& pose, Instant now) {
+bool DoorFeed::load_doors(const Pose& pose, Vector3 end) {
+  const Instant now = environment_.get_time();
+  const bool is_ready = request_door_topics(pose, end, now);
+  if (!is_ready) flush_subscriptions(now);
+  return is_ready;
+}
+
+bool DoorFeed::request_door_topics(const Pose& pose, Vector3 end, Instant now) {
+  const Vector3 start = pose.position;
   const Vector3 extent{request_radius, request_radius, 0};
-  const Vector3 lower = pose.position - extent;
-  const Vector3 upper = pose.position + extent;
+  const Vector3 lower = Vector3{std::min(start.x, end.x), std::min(start.y, end.y), 0} - extent;
+  const Vector3 upper = Vector3{std::max(start.x, end.x), std::max(start.y, end.y), 0} + extent;
   const Cell first = get_cell({pose.instance, lower}, coarse_cell_shift);
   const Cell last = get_cell({pose.instance, upper}, coarse_cell_shift);
+  bool is_ready = true;
   for (Cell cell = first; cell.y <= last.y; ++cell.y) {
     for (cell.x = first.x; cell.x <= last.x; ++cell.x) {
-      request_topic({proto::LAYER_OBSTACLE, cell}, {lower.x, lower.y, upper.x, upper.y}, now);
+      is_ready &=
+          request_topic({proto::LAYER_OBSTACLE, cell}, {lower.x, lower.y, upper.x, upper.y}, now);
     }
   }
+  return is_ready;
 }
 
 bool DoorFeed::request_ghosts(const Cell& fine_cell, Instant now) {

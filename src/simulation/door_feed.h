@@ -19,7 +19,12 @@ class DoorFeed final : private MirrorObserver, private MergedStore::Listener {
   void set_districts(const proto::WorldDefinition& definition);
 
   // Keeps the doors around `pose` subscribed for some seconds.
-  void request_doors(const Pose& pose, Instant now);
+  void request_doors(const Pose& pose, Instant now) {
+    request_door_topics(pose, pose.position, now);
+  }
+  // Subscribes at once to the doors around the line from `pose` to `end`. Returns whether get_doors
+  // has them; it does not wait long for a neighbouring shard.
+  [[nodiscard]] bool load_doors(const Pose& pose, Vector3 end);
   // Keeps the visible roots of `fine_cell` subscribed for some seconds. Returns whether get_ghosts
   // has them; it does not wait long for a neighbouring shard.
   bool request_ghosts(const Cell& fine_cell, Instant now);
@@ -50,6 +55,7 @@ class DoorFeed final : private MirrorObserver, private MergedStore::Listener {
     ShardFeed feed{link};
   };
 
+  bool request_door_topics(const Pose& pose, Vector3 end, Instant now);
   // Requests `topic` from this shard and from those near `area`. Returns whether it is ready.
   bool request_topic(const Topic& topic, const Rectangle& area, Instant now);
   void merge_update(ShardId shard, ShardFeed& feed, const proto::FeedUpdate& update);

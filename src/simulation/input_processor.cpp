@@ -3,9 +3,8 @@
 
 #include "game/health.h"
 #include "game/login.h"
+#include "game/motion.h"
 #include "game/objects.h"
-#include "game/speed.h"
-#include "protocol/conversions.h"
 
 namespace nimbara::simulation {
 namespace {
@@ -13,11 +12,8 @@ namespace {
 // Long enough for the Login that woke a character to arrive.
 constexpr Duration dormancy_delay = 2s;
 
-void copy_movement_state(const Object& character, Controller& controller) {
-  const proto::ServerState state = game::get_server_state(*character.data);
-  controller.momentum_mm_per_s = state.momentum_mm_per_s();
-  controller.momentum_expiry_world_time =
-      std::chrono::microseconds{state.momentum_expiry_world_time_us()};
+void copy_saved_state(const Object& character, Controller& controller) {
+  controller.momentum_mm_per_s = game::get_server_state(*character.data).momentum_mm_per_s();
   controller.is_restrained =
       game::find_restraint(game::get_public_state(*character.data)) != proto::RESULT_OK;
 }
@@ -26,10 +22,8 @@ void copy_movement_state(const Object& character, Controller& controller) {
 
 void InputProcessor::adopt_character(const Object& character) {
   Controller& controller = controllers_[character.id];
-  controller.command = {character.pose.velocity, character.pose.heading,
-                        game::move_timeout_step_count};
   controller.last_input_time = context_.environment.get_time();
-  copy_movement_state(character, controller);
+  copy_saved_state(character, controller);
 }
 
 void InputProcessor::refresh_character(const Object& character, bool is_repositioned) {
@@ -38,17 +32,13 @@ void InputProcessor::refresh_character(const Object& character, bool is_repositi
   Controller& controller = entry->second;
   // A staff command can end a login.
   if (character.data->input().login_nonce() == 0) discard_inputs(character.id, controller);
-  if (is_repositioned) controller.mark_repositioned();
-  if (is_repositioned) controller.command.reported_pose.reset();
-  const Duration previous_expiry = controller.momentum_expiry_world_time;
-  copy_movement_state(character, controller);
-  const bool has_dismounted = controller.momentum_expiry_world_time != previous_expiry;
-  if (controller.unapplied_move) return;
-  if (is_repositioned) controller.command.heading = character.pose.heading;
-  if (has_dismounted) {
-    controller.command = {
-        character.pose.velocity, character.pose.heading,
-        static_cast<std::uint32_t>(game::momentum_duration / context_.step_duration)};
+  copy_saved_state(character, controller);
+  if (!is_repositioned) return;
+  controller.mark_repositioned();
+  if (controller.unapplied_move && controller.unapplied_move->move().has_position()) {
+    // The report names the former location, so it only stops the character.
+    controller.unapplied_move->mutable_move()->clear_position();
+    controller.unapplied_move->mutable_move()->clear_velocity_mm_per_s();
   }
 }
 
@@ -72,7 +62,7 @@ bool InputProcessor::handle_input(proto::Input& input) {
   const std::uint64_t nonce = input.has_login() ? input.login().nonce() : state.login_nonce();
   if (input.login_epoch() != state.login_epoch() || nonce == 0) return true;
 
-  controller.last_input_time = context_.environment.get_time();
+  controller.mark_input(context_.environment.get_time());
   if (input.has_move()) {
     accept_move(character, controller, input);
   } else if (input.has_action()) {
@@ -90,12 +80,13 @@ std::vector<ObjectId> InputProcessor::expire_characters() {
   std::vector<ObjectId> idle_ids;
   for (auto& [id, controller] : controllers_) {
     if (controller.reposition_step_count > 0) --controller.reposition_step_count;
-    const Duration silence = now - controller.last_input_time;
-    if (silence < dormancy_delay) continue;
     const Object& character = writer_.get_store().get(id);
-    if (character.layers == 0 && character.data->input().login_nonce() == 0) {
-      if (character.data->links().empty()) idle_ids.push_back(id);
-    } else if (silence >= game::input_timeout) {
+    if (game::is_logged_out(character)) {
+      if (character.data->links().empty() && now - controller.last_input_time >= dormancy_delay) {
+        idle_ids.push_back(id);
+      }
+    } else if (!controller.has_new_input &&
+               1s * game::decode_motion(character).silent_second_count > game::input_timeout) {
       change_login(id, controller, 0);
     }
   }
@@ -104,7 +95,7 @@ std::vector<ObjectId> InputProcessor::expire_characters() {
 
 void InputProcessor::restart_input_timers() {
   const Instant now = context_.environment.get_time();
-  for (auto& [id, controller] : controllers_) controller.last_input_time = now;
+  for (auto& [id, controller] : controllers_) controller.mark_input(now);
 }
 
 // Nonce 0 is a logout. Either way, the unapplied inputs belong to a fenced login.
@@ -118,7 +109,6 @@ void InputProcessor::change_login(ObjectId id, Controller& controller, std::uint
 }
 
 void InputProcessor::discard_inputs(ObjectId id, Controller& controller) {
-  controller.command.remaining_step_count = 0;
   controller.unapplied_move.reset();
   controller.actions.clear();
   scripts_.finish_action(id);
@@ -127,22 +117,10 @@ void InputProcessor::discard_inputs(ObjectId id, Controller& controller) {
 
 void InputProcessor::accept_move(const Object& character, Controller& controller,
                                  proto::Input& input) {
-  const proto::Input::Move& move = input.move();
   const std::uint64_t latest_sequence = controller.unapplied_move
                                             ? controller.unapplied_move->move().sequence()
                                             : character.last_move_sequence;
-  if (move.sequence() < latest_sequence) return;
-  // A repeated move restores the command, which a handoff replaces with the last displacement.
-  const Vector3 velocity_mm_per_s =
-      game::limit_length(from_proto(move.velocity_mm_per_s()), game::max_driving_speed_mm_per_s);
-  controller.command = {game::scale_vector(velocity_mm_per_s,
-                                           game::get_step_length(1, context_.definition.tick_hz())),
-                        static_cast<std::uint16_t>(move.heading()), game::move_timeout_step_count};
-  if (move.has_position()) {
-    controller.command.velocity = {};
-    controller.command.reported_pose = {InstanceId{move.instance()}, from_proto(move.position())};
-  }
-  if (move.sequence() > latest_sequence) controller.unapplied_move = std::move(input);
+  if (input.move().sequence() >= latest_sequence) controller.unapplied_move = std::move(input);
 }
 
 }  // namespace nimbara::simulation

@@ -2,8 +2,11 @@
 
 #include <algorithm>
 
+#include "game/login.h"
 #include "game/objects.h"
 #include "game/speed.h"
+#include "protocol/conversions.h"
+#include "simulation/door_feed.h"
 
 namespace nimbara::simulation {
 namespace {
@@ -13,12 +16,21 @@ constexpr std::size_t prefetch_distance = 16;
 
 // A report only chooses the direction of each step, so no rate of reports gains speed. One from
 // before a teleport is too far away, and stops the character.
-Vector3 get_report_offset(const Pose& pose, const Pose& reported, std::uint32_t speed_mm_per_s) {
-  const double max_distance_m = speed_mm_per_s / 1000.0 * to_seconds(game::max_report_lead);
+bool is_report_plausible(double distance, std::uint32_t speed_mm_per_s) {
+  return to_meters(distance) <= speed_mm_per_s / 1000.0 * to_seconds(game::max_report_lead);
+}
+
+Vector3 get_move_vector(const proto::Input::Move& move, const Pose& pose, std::uint32_t tick_hz) {
+  if (!move.has_position()) {
+    return game::scale_vector(
+        game::limit_length(from_proto(move.velocity_mm_per_s()), game::max_driving_speed_mm_per_s),
+        game::get_step_length(1, tick_hz));
+  }
+  const Vector3 position = from_proto(move.position());
   const bool is_plausible =
-      reported.instance == pose.instance &&
-      to_meters(get_distance(pose.position, reported.position)) <= max_distance_m;
-  return is_plausible ? reported.position - pose.position : Vector3{};
+      InstanceId{move.instance()} == pose.instance &&
+      is_report_plausible(get_distance(pose.position, position), game::max_driving_speed_mm_per_s);
+  return is_plausible ? position - pose.position : Vector3{};
 }
 
 }  // namespace
@@ -39,6 +51,8 @@ void MovementSystem::adopt_root(const Object& root, Slot covered_slot) {
 void MovementSystem::refresh_root(const Object& root) {
   get_state(root).leg_step_count = 0;
   if (!root.has_pose) return;
+  get_state(root).has_doors = false;
+  get_state(root).is_frozen = game::get_public_state(*root.data).is_frozen();
   const proto::Kind kind = game::get_kind(root);
   if (kind == proto::KIND_DOOR) doors_.update_door(root);
   if (game::is_npc(kind)) {
@@ -48,28 +62,52 @@ void MovementSystem::refresh_root(const Object& root) {
   }
 }
 
+void MovementSystem::release_root(ObjectId id) {
+  doors_.erase(id);
+  suspended_ids_.erase(id);
+}
+
+std::map<Slot, std::vector<ObjectId>> MovementSystem::take_resumed_roots() {
+  std::map<Slot, std::vector<ObjectId>> root_ids;
+  std::erase_if(suspended_ids_, [&](ObjectId id) {
+    const Object& root = store_.get(id);
+    const game::Steering steering = game::find_steering(store_, root);
+    if (steering.root != id) return true;  // It follows another root by now.
+    members_ = store_.collect_group(root);
+    if (must_suspend(steering)) return false;
+    root_ids[get_state(root).covered_slot].push_back(id);
+    return true;
+  });
+  return root_ids;
+}
+
 Slot MovementSystem::get_covered_slot(const Object& root) {
   const RootState& state = get_state(root);
   return std::max(state.covered_slot, state.early_slot == early_slot_ ? *early_slot_ : Slot{});
 }
 
 void MovementSystem::step_early(Slot slot) {
-  ++pass_;
+  start_pass();
   merge_added_npcs();
   writer_.send_early_batch(slot, [&](Tick tick) {
     step_npcs(npcs_, slot, tick);
-    slices_.write_slices(writer_.get_batch());
+    write_rows();
   });
   early_slot_ = slot;
 }
 
-void MovementSystem::step_all(Slot slot) {
-  ++pass_;
+void MovementSystem::step_all(Slot previous_slot, Slot slot) {
+  start_pass();
+  previous_slot_ = previous_slot;
   if (to_number(slot) % buffer_release_slot_count == 0) slices_.release_buffers();
   step_remaining_npcs(slot);
-  for (const auto& [id, controller] : controllers_) {
-    const Object& character = store_.get(id);
-    if (character.layers != 0) step_group(character, slot);
+  for (auto& [id, controller] : controllers_) {
+    Object& character = store_.get(id);
+    if (character.layers != 0) {
+      step_group(character, slot);
+    } else if (!game::is_logged_out(character)) {
+      save_motion(character, controller, game::decode_motion(character), slot);
+    }
   }
   for (const ObjectId id : std::exchange(driverless_ids_, {})) {
     const Object* root = store_.find(id);
@@ -77,22 +115,30 @@ void MovementSystem::step_all(Slot slot) {
     step_group(*root, slot);
     if (get_state(*root).covered_slot >= slot) driverless_ids_.push_back(id);
   }
-  slices_.write_slices(writer_.get_batch());
+  write_rows();
 }
 
 void MovementSystem::step_roots(std::span<const ObjectId> root_ids, Slot slot) {
-  ++pass_;
+  start_pass();
+  previous_slot_ = Slot{to_number(slot) - 1};
   for (const ObjectId id : root_ids) {
     const Object& root = store_.get(id);
     if (root.layers != 0) step_group(root, slot);
   }
-  slices_.write_slices(writer_.get_batch());
+  write_rows();
 }
 
 MovementSystem::RootState& MovementSystem::get_state(const Object& root) {
   const ObjectIndex index = store_.get_index(root);
   if (index >= states_.size()) states_.resize(store_.get_elements().size());
   return states_[index];
+}
+
+void MovementSystem::start_pass() {
+  ++pass_;
+  const std::uint64_t version = context_.definition.version();
+  if (std::exchange(definition_version_, version) == version) return;
+  for (RootState& state : states_) state.leg_step_count = 0;
 }
 
 void MovementSystem::add_npc(const Object& npc) {
@@ -185,46 +231,85 @@ bool MovementSystem::step_group(const Object& member, Slot slot) {
   const Object& root = store_.get(steering.root);
   RootState& state = get_state(root);
   if (state.covered_slot >= slot) return false;
-  const bool is_stray = members_.size() > 1 && planner_.is_stray(members_);
-  if (is_stray && !state.is_suspended) state.covered_slot = Slot{to_number(slot) - 1};
-  state.is_suspended = is_stray;
-  if (is_stray) return false;
+  if (is_suspended(root) || must_suspend(steering)) {
+    if (suspended_ids_.insert(root.id).second) state.covered_slot = Slot{to_number(slot) - 1};
+    return false;
+  }
 
-  const Motion motion =
-      game::is_npc(game::get_kind(root)) ? steer_by_route(root.id) : steer_by_command(steering);
-  for (const ObjectId id : members_) move_member(store_.get(id), motion);
+  const Motion motion = steer_group(steering);
+  for (const ObjectId id : members_) {
+    if (const auto entry = controllers_.find(id); entry != controllers_.end()) {
+      move_character(store_.get(id), entry->second, motion, id == steering.driver, slot);
+    } else {
+      move_member(store_.get(id), motion);
+    }
+  }
   return motion.has_route_ended;
+}
+
+bool MovementSystem::must_suspend(const game::Steering& steering) {
+  if (members_.size() > 1 && planner_.is_stray(members_)) return true;
+  const Object* driver = store_.find(steering.driver);
+  if (driver == nullptr || game::is_npc(game::get_kind(*driver))) return false;
+  bool& has_doors = get_state(*driver).has_doors;
+  has_doors = has_doors || context_.door_feed.load_doors(driver->pose, driver->pose.position);
+  return !has_doors;
+}
+
+game::CharacterMotion MovementSystem::get_motion(const Object& character,
+                                                 const Controller& controller) const {
+  game::CharacterMotion motion = game::decode_motion(character);
+  if (!controller.unapplied_move) return motion;
+  const proto::Input::Move& move = controller.unapplied_move->move();
+  motion.vector = get_move_vector(move, character.pose, context_.definition.tick_hz());
+  motion.is_report = move.has_position();
+  motion.move_age = 0;
+  return motion;
+}
+
+MovementSystem::Motion MovementSystem::steer_group(const game::Steering& steering) {
+  if (std::ranges::any_of(members_,
+                          [&](ObjectId id) { return get_state(store_.get(id)).is_frozen; })) {
+    return {.has_route_ended = members_.size() == 1};
+  }
+  return game::is_npc(game::get_kind(store_.get(steering.root))) ? steer_by_route(steering.root)
+                                                                 : steer_by_command(steering);
 }
 
 MovementSystem::Motion MovementSystem::steer_by_command(const game::Steering& steering) {
   const auto entry = controllers_.find(steering.driver);
-  if (entry == controllers_.end() || entry->second.command.remaining_step_count == 0) return {};
-  const Controller& driver = entry->second;
-  if (driver.is_restrained) return {};
+  if (entry == controllers_.end() || entry->second.is_restrained) return {};
+  const Controller& controller = entry->second;
+  const Object& driver = store_.get(steering.driver);
+  const game::CharacterMotion command = get_motion(driver, controller);
   std::uint32_t max_speed = game::max_driving_speed_mm_per_s;
   if (steering.root == steering.driver) {
-    const bool has_momentum =
-        driver.momentum_mm_per_s > game::max_walking_speed_mm_per_s &&
-        game::is_momentum_current(driver.momentum_expiry_world_time, context_.get_world_time());
-    max_speed = has_momentum ? std::min(max_speed, driver.momentum_mm_per_s)
-                             : game::max_walking_speed_mm_per_s;
+    max_speed = std::clamp(command.momentum_step_count > 0 ? controller.momentum_mm_per_s : 0,
+                           game::max_walking_speed_mm_per_s, max_speed);
   }
-  const Vector3 velocity = driver.command.reported_pose
-                               ? get_report_offset(store_.get(steering.driver).pose,
-                                                   *driver.command.reported_pose, max_speed)
-                               : driver.command.velocity;
-  const Vector3 displacement =
-      game::limit_length(velocity, game::get_step_length(max_speed, context_.definition.tick_hz()));
-  return {clip_motion(displacement, /*is_blocked_by_doors=*/true), driver.command.heading};
+  Motion motion;
+  if (controller.unapplied_move) motion.heading = controller.unapplied_move->move().heading();
+  const Vector3 vector = context_.terrain.clip_climb(driver.pose.position, command.vector);
+  if (command.is_report && !is_report_plausible(get_distance({}, vector), max_speed)) return motion;
+  motion.displacement = clip_motion(
+      game::limit_length(vector, game::get_step_length(max_speed, context_.definition.tick_hz())),
+      /*is_blocked_by_doors=*/true);
+  return motion;
 }
 
 MovementSystem::Motion MovementSystem::steer_by_route(ObjectId npc_id) {
-  const Object& npc = store_.get(npc_id);
+  Object& npc = store_.get(npc_id);
+  if (const std::uint64_t wait_step_count = npc.motion_state.counters; wait_step_count > 0) {
+    save_motion_state(npc, {.counters = wait_step_count - 1});
+    return {};
+  }
   proto::ServerState state = game::get_server_state(*npc.data);
   game::Leg leg =
       game::plan_leg(context_.terrain, context_.definition.tick_hz(), npc, *state.mutable_route());
   Motion motion{leg.velocity, leg.heading, leg.step_count == 0};
-  if (members_.size() == 1) {
+  if (leg.velocity == Vector3{} && leg.step_count > 0) {
+    save_motion_state(npc, {.counters = leg.step_count - 1});
+  } else if (members_.size() == 1) {
     get_state(npc).leg_step_count = std::max(leg.step_count, 1U) - 1;
   } else {
     // The leg is clear only for the NPC itself, so a group plans every step.
@@ -260,21 +345,54 @@ Vector3 MovementSystem::clip_motion(Vector3 displacement, bool is_blocked_by_doo
   return game::clip_displacement(displacement, boxes_);
 }
 
-void MovementSystem::move_member(Object& member, const Motion& motion) {
+void MovementSystem::move_member(Object& member, const Motion& motion,
+                                 std::uint64_t move_sequence_increase) {
   MovementRow row{member.id, member.epoch, motion.displacement - member.pose.velocity};
   if (motion.heading != member.pose.heading) row.heading = motion.heading;
-  if (const auto entry = controllers_.find(member.id); entry != controllers_.end()) {
-    Controller& controller = entry->second;
-    if (controller.command.remaining_step_count > 0) --controller.command.remaining_step_count;
-    if (const std::optional<proto::Input> move = std::exchange(controller.unapplied_move, {})) {
-      row.move_sequence_increase = move->move().sequence() - member.last_move_sequence;
-    }
-  }
+  row.move_sequence_increase = move_sequence_increase;
   const bool stays_still = motion.displacement == Vector3{} && member.pose.velocity == Vector3{};
   if (stays_still && !row.heading && row.move_sequence_increase == 0) return;
   slices_.add_row(member.pose) = row;
   apply_movement(row, member.tick, member);
   planner_.check_position(member);
+}
+
+void MovementSystem::move_character(Object& character, Controller& controller, const Motion& motion,
+                                    bool is_driver, Slot slot) {
+  game::CharacterMotion command = get_motion(character, controller);
+  const std::optional<proto::Input> move = std::exchange(controller.unapplied_move, {});
+  move_member(character, motion, move ? move->move().sequence() - character.last_move_sequence : 0);
+  if (command.is_report)
+    command.vector = is_driver ? command.vector - motion.displacement : Vector3{};
+  // move_age stays 0 while each step has a new move.
+  if (!move) ++command.move_age;
+  if (command.move_age + 1 >= game::move_timeout_step_count) command.vector = {};
+  if (command.momentum_step_count > 0) --command.momentum_step_count;
+  save_motion(character, controller, command, slot);
+}
+
+// Skipped slots count as at most one second, so a stall logs nobody out.
+void MovementSystem::save_motion(Object& character, Controller& controller,
+                                 game::CharacterMotion motion, Slot slot) {
+  const std::uint64_t tick_hz = context_.definition.tick_hz();
+  if (std::exchange(controller.has_new_input, false)) {
+    motion.silent_second_count = 0;
+  } else if (to_number(slot) / tick_hz != to_number(previous_slot_) / tick_hz) {
+    ++motion.silent_second_count;
+  }
+  save_motion_state(character, game::encode_motion(motion, character.pose));
+}
+
+void MovementSystem::save_motion_state(Object& root, MotionState state) {
+  if (std::exchange(root.motion_state, state) != state) {
+    motion_rows_.push_back({root.id, root.epoch, state});
+  }
+}
+
+void MovementSystem::write_rows() {
+  slices_.write_slices(writer_.get_batch());
+  *writer_.get_batch().mutable_motion_states() = encode_motion_states(motion_rows_);
+  motion_rows_.clear();
 }
 
 }  // namespace nimbara::simulation

@@ -1,7 +1,10 @@
 // Moves the objects of one partition, and writes their movement rows.
 #pragma once
 
+#include <set>
+
 #include "game/coupling.h"
+#include "game/motion.h"
 #include "game/route.h"
 #include "simulation/handoff_planner.h"
 #include "simulation/slice_builder.h"
@@ -9,7 +12,7 @@
 namespace nimbara::simulation {
 
 // A step visits only characters, NPCs that have somewhere to go, and objects that just lost their
-// driver.
+// driver. It depends only on saved state and unapplied moves; all other members are caches.
 class MovementSystem {
  public:
   MovementSystem(SessionContext& context, PartitionWriter& writer, ControllerTable& controllers,
@@ -18,11 +21,16 @@ class MovementSystem {
   // The root takes no step up to `covered_slot`, which its previous owner has simulated.
   void adopt_root(const Object& root, Slot covered_slot);
   // A coupled group takes no step while it is stray: a gateway may follow only some of its members
-  // in this shard, and would show them apart from the others. `root` is the group's steering root.
-  [[nodiscard]] bool is_suspended(const Object& root) { return get_state(root).is_suspended; }
+  // in this shard, and would show them apart from the others. Neither does a group that a player
+  // steers, until the doors around it are loaded. `root` is the group's steering root.
+  [[nodiscard]] bool is_suspended(const Object& root) const {
+    return suspended_ids_.contains(root.id);
+  }
+  // Ends the suspensions whose cause is gone. Returns their roots by covered slot.
+  [[nodiscard]] std::map<Slot, std::vector<ObjectId>> take_resumed_roots();
   // Call it after a transaction has created or changed a root.
   void refresh_root(const Object& root);
-  void release_root(ObjectId id) { doors_.erase(id); }
+  void release_root(ObjectId id);
   // Returns the `covered_slot` of the root's adoption, the slot that it has stepped early, or the
   // last slot before its suspension.
   [[nodiscard]] Slot get_covered_slot(const Object& root);
@@ -34,14 +42,15 @@ class MovementSystem {
   void step_early(Slot slot);
 
   // Both add the slices of one step to the writer's batch.
-  void step_all(Slot slot);
+  void step_all(Slot previous_slot, Slot slot);
   void step_roots(std::span<const ObjectId> root_ids, Slot slot);
 
  private:
   struct RootState {
-    // Steps that a free NPC can take with its current velocity. 0 for every other root.
+    // Steps for which plan_leg would return a free NPC's current velocity. 0 for every other root.
     std::uint32_t leg_step_count = 0;
-    bool is_suspended = false;
+    bool is_frozen = false;
+    bool has_doors = false;       // The door feed has those around a character.
     std::uint64_t last_pass = 0;  // The latest call of step_all or step_roots that visited it.
     Slot covered_slot{};
     Slot early_slot{};  // Of the latest step_early that moved it.
@@ -59,6 +68,7 @@ class MovementSystem {
   };
 
   [[nodiscard]] RootState& get_state(const Object& root);
+  void start_pass();
   void add_npc(const Object& npc);
   void merge_added_npcs();
   void continue_leg(Object& npc);
@@ -67,10 +77,21 @@ class MovementSystem {
   void step_remaining_npcs(Slot slot);
   // Returns true if the group follows a route that has ended.
   bool step_group(const Object& member, Slot slot);
+  [[nodiscard]] bool must_suspend(const game::Steering& steering);
+  // Returns the saved motion, with the effect of the unapplied move.
+  [[nodiscard]] game::CharacterMotion get_motion(const Object& character,
+                                                 const Controller& controller) const;
+  [[nodiscard]] Motion steer_group(const game::Steering& steering);
   [[nodiscard]] Motion steer_by_command(const game::Steering& steering);
   [[nodiscard]] Motion steer_by_route(ObjectId npc_id);
   [[nodiscard]] Vector3 clip_motion(Vector3 displacement, bool is_blocked_by_doors);
-  void move_member(Object& member, const Motion& motion);
+  void move_member(Object& member, const Motion& motion, std::uint64_t move_sequence_increase = 0);
+  void move_character(Object& character, Controller& controller, const Motion& motion,
+                      bool is_driver, Slot slot);
+  void save_motion(Object& character, Controller& controller, game::CharacterMotion motion,
+                   Slot slot);
+  void save_motion_state(Object& root, MotionState state);
+  void write_rows();
 
   SessionContext& context_;
   PartitionWriter& writer_;
@@ -79,13 +100,17 @@ class MovementSystem {
   HandoffPlanner& planner_;
   game::ObstacleGrid doors_;  // This partition's, which are newer than the saved ones.
   SliceBuilder slices_;
+  std::vector<MotionStateRow> motion_rows_;
 
   std::uint64_t pass_ = 0;
-  std::optional<Slot> early_slot_;  // From step_early until the next step_all.
-  std::vector<RootState> states_;   // By ObjectIndex.
+  std::uint64_t definition_version_ = 0;  // That the legs were planned for.
+  Slot previous_slot_{};                  // Of the step before the running one.
+  std::optional<Slot> early_slot_;        // From step_early until the next step_all.
+  std::vector<RootState> states_;         // By ObjectIndex.
   // Ascending, so that each slice is filled in one run. The next step drops outdated entries.
   std::vector<NpcEntry> npcs_;
   std::vector<NpcEntry> added_npcs_;
+  std::set<ObjectId> suspended_ids_;
   std::vector<ObjectId> driverless_ids_;  // Roots that may need a row that stops them.
 
   // Buffers for the group that step_group is moving.

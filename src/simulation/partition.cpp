@@ -137,6 +137,7 @@ Instant Partition::poll() {
   if (now >= inputs_.get_retry_time()) retry_handlers();
   const Slot current_slot = context_.get_current_slot();
   scheduler_.follow_clock(current_slot);
+  for (const auto& [slot, root_ids] : movement_.take_resumed_roots()) catch_up(root_ids, slot);
   if (can_start_step() && scheduler_.get_covered_slot() < current_slot) {
     scheduler_.start_step(now, total_script_cost_);
     scripts_.start_step(get_successor(scheduler_.get_covered_slot()));
@@ -240,7 +241,9 @@ void Partition::catch_up(std::span<const ObjectId> root_ids, Slot covered_slot) 
   for (Slot slot = covered_slot; slot < last_slot;) {
     slot = get_successor(slot);
     movement_.step_roots(root_ids, slot);
-    if (!writer_.get_batch().slices().empty()) writer_.send_batch(proto::BATCH_CATCH_UP, slot);
+    const proto::Batch& batch = writer_.get_batch();
+    if (batch.slices().empty() && batch.motion_states().empty()) continue;
+    writer_.send_batch(proto::BATCH_CATCH_UP, slot);
   }
 }
 
@@ -276,7 +279,7 @@ void Partition::finish_step() {
   refresh_changed_roots();
 
   const Slot slot = scheduler_.get_covered_slot();
-  movement_.step_all(slot);
+  movement_.step_all(previous_slot, slot);
   writer_.set_clock_rate(scheduler_.get_clock_rate_permille());
   unsaved_steps_.push_back(writer_.send_batch(proto::BATCH_STEP, slot));
   const auto skipped_slot_count =

@@ -90,7 +90,6 @@ void Session::request_doors() {
   door_feed_.flush_subscriptions(now);
 }
 
-// An NPC finishes its current leg, which was planned around the former buildings.
 void Session::handle_definition(const proto::WorldDefinition& definition) {
   if (definition.version() <= context_.definition.version()) return;
   door_feed_.set_districts(definition);

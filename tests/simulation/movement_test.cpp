@@ -26,6 +26,7 @@ TEST_F(MovementTest, IdlePartitionSendsOneEmptyStepPerSlot) {
 }
 
 TEST_F(MovementTest, SpeedIsClampedForWalkingAndDriving) {
+  definition_.set_flight_ceiling_m(100);
   const ObjectId player = add_character(100, 100);
   const ObjectId car = add_object(game::make_player_vehicle({}, make_pose(103, 100)));
   start_cluster();

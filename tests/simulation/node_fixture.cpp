@@ -23,18 +23,21 @@ ObjectId NodeFixture::add_character(double x_m, double y_m) {
   return add_object(game::make_character({}, make_pose(x_m, y_m), 100));
 }
 
+void NodeFixture::start_node(SimulatedHost& host) {
+  host.start([&host](Environment& environment) {
+    return std::make_unique<SimulationNode>(
+        environment, SimulationNodeOptions{{"leader:1"}, host.get_address()});
+  });
+}
+
 void NodeFixture::start_cluster() {
   *world_.mutable_definition() = definition_;
   leader_host_.start([this](Environment& environment) {
     auto leader = std::make_unique<FakeLeader>(environment, world_);
     return leader;
   });
-  for (SimulatedHost* host : {&west_host_, &east_host_}) {
-    host->start([host](Environment& environment) {
-      return std::make_unique<SimulationNode>(
-          environment, SimulationNodeOptions{{"leader:1"}, host->get_address()});
-    });
-  }
+  start_node(west_host_);
+  start_node(east_host_);
   cluster_.run_for(200ms);
   install_map({{west_partition, get_session("west"), 500}, {east_partition, get_session("east")}},
               genesis_session);
@@ -134,9 +137,22 @@ void NodeFixture::send_input(const proto::Input& input) {
   run_on_leader([input](FakeLeader& leader) { leader.route_input(input); });
 }
 
-void NodeFixture::send_move(ObjectId character, Vector3 velocity_mm_per_s) {
+proto::Input NodeFixture::make_move_input(ObjectId character) {
   proto::Input input = make_input(character);
   input.mutable_move()->set_sequence(++last_move_sequence_);
+  return input;
+}
+
+void NodeFixture::report_pose(ObjectId character, const Pose& pose) {
+  proto::Input input = make_move_input(character);
+  *input.mutable_move()->mutable_position() = to_proto(pose.position);
+  input.mutable_move()->set_instance(to_number(pose.instance));
+  input.mutable_move()->set_heading(pose.heading);
+  send_input(input);
+}
+
+void NodeFixture::send_move(ObjectId character, Vector3 velocity_mm_per_s) {
+  proto::Input input = make_move_input(character);
   *input.mutable_move()->mutable_velocity_mm_per_s() = to_proto(velocity_mm_per_s);
   send_input(input);
 }

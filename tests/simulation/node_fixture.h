@@ -32,6 +32,7 @@ class NodeFixture : public testing::Test {
   ObjectId add_character(double x_m, double y_m);
   // Starts the processes, installs the map and logs in every character.
   void start_cluster();
+  static void start_node(SimulatedHost& host);
 
   [[nodiscard]] FakeLeader& get_leader() const { return *leader_host_.get_process<FakeLeader>(); }
   [[nodiscard]] const ObjectStore& get_store() const;
@@ -52,6 +53,7 @@ class NodeFixture : public testing::Test {
                                                const proto::Action& action) const;
   void send_input(const proto::Input& input);
   void send_move(ObjectId character, Vector3 velocity_mm_per_s);
+  void report_pose(ObjectId character, const Pose& pose);
   // Sends the actor's next action once, and waits for its saved result.
   proto::ResultCode run_action(ObjectId actor, const proto::Action& action);
 
@@ -60,10 +62,12 @@ class NodeFixture : public testing::Test {
   SimulatedHost& leader_host_ = cluster_.add_host("leader:1", Role::replica);
   SimulatedHost& west_host_ = cluster_.add_host("west", Role::simulation);
   SimulatedHost& east_host_ = cluster_.add_host("east", Role::simulation);
+  std::uint64_t last_move_sequence_ = 0;
 
  private:
+  [[nodiscard]] proto::Input make_move_input(ObjectId character);
+
   proto::CreateWorld world_;
-  std::uint64_t last_move_sequence_ = 0;
 };
 
 }  // namespace nimbara::simulation
