@@ -2,6 +2,7 @@
 
 #include "game/coupling.h"
 #include "game/objects.h"
+#include "game/route.h"
 #include "game/terrain.h"
 #include "protocol/conversions.h"
 
@@ -15,7 +16,7 @@ proto::Route validate_route(const Transaction& transaction, proto::Kind kind, pr
   require(is_npc(kind), proto::RESULT_WRONG_KIND);
   const std::uint32_t max_speed =
       kind == proto::KIND_NPC_VEHICLE ? max_driving_speed_mm_per_s : max_walking_speed_mm_per_s;
-  require(route.speed_mm_per_s() <= max_speed &&
+  require(route.speed_mm_per_s() <= max_speed && route.weave_degrees() <= max_weave_degrees &&
               static_cast<std::size_t>(route.waypoints_size()) <= max_waypoint_count,
           proto::RESULT_LIMIT_EXCEEDED);
   for (const proto::Vector3& waypoint : route.waypoints()) {

@@ -76,6 +76,41 @@ Leg aim_at(const Terrain& terrain, const Object& npc, Vector3 waypoint, double s
   return leg;
 }
 
+// Returns one step, or step_count 0 if it is obstructed. Its deviation from the waypoint's bearing
+// is a random walk that depends only on the saved pose and route.
+Leg weave_toward(const Terrain& terrain, const Object& npc, const proto::Route& route,
+                 Vector3 waypoint, double step_length) {
+  constexpr double radians_per_degree = full_turn / 360;
+  constexpr double max_deviation = max_weave_degrees * radians_per_degree;
+  const Vector3 position = npc.pose.position;
+  const double bearing = std::atan2(waypoint.y - position.y, waypoint.x - position.x);
+  const double deviation =
+      std::clamp(std::remainder(npc.pose.heading * full_turn / 65'536 - bearing, full_turn),
+                 -max_deviation, max_deviation);
+  const std::uint64_t position_bits =
+      static_cast<std::uint64_t>(position.x) << 32U | static_cast<std::uint32_t>(position.y);
+  const double fraction = draw_fraction(route.wander_seed(), npc.id, position_bits);
+  double turn =
+      (fraction < 0.5 ? fraction - 1 : fraction) * route.weave_degrees() * radians_per_degree;
+  if (std::abs(deviation + turn) > max_deviation) turn = -turn;
+  const double angle = bearing + deviation + turn;
+  const Vector3 velocity{static_cast<std::int32_t>(std::lround(step_length * std::cos(angle))),
+                         static_cast<std::int32_t>(std::lround(step_length * std::sin(angle))), 0};
+  return {velocity, get_heading(velocity), terrain.is_path_clear(npc.pose, velocity) ? 1U : 0U};
+}
+
+Leg steer_toward(const Terrain& terrain, const Object& npc, const proto::Route& route,
+                 Vector3 waypoint, double step_length) {
+  if (route.weave_degrees() == 0 || waypoint.z != npc.pose.position.z ||
+      get_distance(npc.pose.position, waypoint) < step_length) {
+    return aim_at(terrain, npc, waypoint, step_length);
+  }
+  Leg leg = weave_toward(terrain, npc, route, waypoint, step_length);
+  if (leg.step_count == 0) leg = aim_at(terrain, npc, waypoint, step_length);
+  leg.step_count = std::min(leg.step_count, 1U);
+  return leg;
+}
+
 }  // namespace
 
 void advance_route(proto::Route& route) {
@@ -96,7 +131,7 @@ Leg plan_leg(const Terrain& terrain, std::uint32_t tick_hz, const Object& npc,
     // Only the end of a route is reached by a shorter step, so the speed is constant elsewhere.
     const bool is_last = route.waypoints_size() == 1 && !has_wander_area(route);
     if (get_distance(npc.pose.position, *waypoint) >= (is_last ? 1 : step_length)) {
-      Leg leg = aim_at(terrain, npc, *waypoint, step_length);
+      Leg leg = steer_toward(terrain, npc, route, *waypoint, step_length);
       leg.has_route_changed = attempt > 0;
       if (leg.step_count > 0) return leg;
     }

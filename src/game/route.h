@@ -6,6 +6,8 @@
 
 namespace nimbara::game {
 
+inline constexpr std::uint32_t max_weave_degrees = 30;
+
 // A run of steps with one velocity, none of which hits a building or leaves the bounds.
 struct Leg {
   Vector3 velocity;

@@ -71,6 +71,7 @@ std::vector<Vector3> follow_route(const proto::WorldDefinition& definition, cons
   while (positions.size() < step_count) {
     const Leg leg = plan_leg(terrain, definition.tick_hz(), npc, route);
     if (leg.step_count == 0) break;
+    npc.pose.heading = leg.heading;
     for (std::uint32_t step = 0; step < leg.step_count; ++step) {
       npc.pose.position = npc.pose.position + leg.velocity;
       positions.push_back(npc.pose.position);
@@ -98,14 +99,34 @@ TEST(RouteTest, WandersAtItsSpeedAroundBuildingsAndWithinTheBounds) {
   proto::WorldDefinition definition = make_definition(100);
   add_building(definition, make_pose(20, 20), make_pose(80, 45, 10));
   const Rectangle footprint = from_proto(definition.buildings(0).footprint());
-  for (const std::uint32_t speed : {800U, 16'000U}) {
+  for (const auto& [speed, weave_degrees] : {std::pair{800U, 0}, {16'000U, 0}, {16'000U, 6}}) {
+    proto::Route route = make_wander_route(speed);
+    route.set_weave_degrees(weave_degrees);
     Vector3 previous = make_pose(10, 10).position;
-    for (const Vector3 position :
-         follow_route(definition, {.position = previous}, make_wander_route(speed), 50'000)) {
+    for (const Vector3 position : follow_route(definition, {.position = previous}, route, 50'000)) {
       ASSERT_NEAR(get_distance(previous, position), get_step_length(speed, 20), 0.71);
       ASSERT_TRUE(from_proto(definition.bounds()).contains(position));
       ASSERT_FALSE(footprint.contains(position));
       previous = position;
+    }
+  }
+}
+
+TEST(RouteTest, WeavesInEveryStepAtItsSpeedAndReachesItsLastWaypoint) {
+  for (const std::uint32_t speed : {800U, 16'000U}) {
+    proto::Route route;
+    route.set_speed_mm_per_s(speed);
+    route.set_weave_degrees(6);
+    const Vector3 last = make_pose(30, 160).position;
+    *route.add_waypoints() = to_proto(make_pose(240, 120).position);
+    *route.add_waypoints() = to_proto(last);
+    const std::vector<Vector3> positions =
+        follow_route(make_definition(), make_pose(100, 100), route, 20'000);
+    EXPECT_EQ(positions.back(), last);
+    for (std::size_t index = 2; index + 1 < positions.size(); ++index) {
+      const Vector3 velocity = positions[index] - positions[index - 1];
+      ASSERT_NE(velocity, positions[index - 1] - positions[index - 2]);
+      ASSERT_NEAR(get_distance({}, velocity), get_step_length(speed, 20), 0.71);
     }
   }
 }
