@@ -7,9 +7,11 @@
 
 #include "bench/checker/client_checks.h"
 #include "bench/checker/criteria.h"
+#include "bench/checker/event_check.h"
 #include "bench/checker/log_merge.h"
 #include "bench/checker/motion_audit.h"
 #include "bench/checker/partition_audit.h"
+#include "bench/checker/refusal_check.h"
 #include "bench/checker/view_audit.h"
 #include "bench/checker/world_samples.h"
 
@@ -55,8 +57,10 @@ SampleSet collect_samples(const RunContext& context, const ProgressCallback& rep
   StageRunner runner(all_samples, report_progress);
   const std::vector<ClientFacts>& clients = context.clients;
   std::vector<std::vector<ObservableInput>> observable_inputs(clients.size());
+  const EventCheck event_check(context.history, context.timeline, context.findings);
   runner.run_stage("clients", clients.size(), [&](std::size_t index, SampleSet& samples) {
     check_client(*clients[index].history, context.timeline, true, context.findings);
+    event_check.audit_client(context, clients[index]);
     observable_inputs[index] = audit_inputs(context, clients[index], samples);
   });
   const MotionAudit motion_audit(context);
@@ -90,6 +94,14 @@ void check_groups_imported(const Timeline& timeline, Findings& findings) {
   }
 }
 
+bool has_causing_fault(const RunContext& context, const SavedRejection& rejection) {
+  return std::ranges::any_of(context.faults, [&](const FaultSpan& span) {
+    return span.is_fault_window && span.window.contains(rejection.time) &&
+           (span.has_session(rejection.session) ||
+            std::ranges::count(span.stopped_shards, get_session_shard(rejection.session)) > 0);
+  });
+}
+
 void report_rejection(const SavedRejection& rejection, Findings& findings) {
   findings.add_violation({Promise::complete_log}, "{}", rejection.description);
 }
@@ -105,9 +117,7 @@ Report check_run(const Scenario& scenario, const History& history, std::vector<D
                   std::launch::async, report_progress);
   const RunContext context(history, timeline, dump_count / timeline.get_shard_count(), findings);
   for (const SavedRejection& rejection : timeline.rejections) {
-    if (!context.overlaps_fault_window({rejection.time, rejection.time})) {
-      report_rejection(rejection, findings);
-    }
+    if (!has_causing_fault(context, rejection)) report_rejection(rejection, findings);
   }
   check_shared_outcomes(history, timeline, findings);
   SampleSet samples = collect_samples(context, report_progress);
@@ -129,8 +139,11 @@ Report check_safety(const History& history, std::vector<DumpStream> dumps, bool 
                   std::launch::deferred, {});
   for (const SavedRejection& rejection : timeline.rejections) report_rejection(rejection, findings);
   check_shared_outcomes(history, timeline, findings);
+  const EventCheck event_check(history, timeline, findings);
   for (const ClientHistory& client : history.clients) {
     check_client(client, timeline, is_drained, findings);
+    check_untimed_refusals(client, timeline, findings);
+    event_check.check_client(client, is_drained);
   }
   if (is_drained) check_groups_imported(timeline, findings);
   Report report;

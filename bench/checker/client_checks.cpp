@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "bench/checker/frame_check.h"
 #include "bench/history/view_log.h"
 #include "bench/scenario/scripted_trade.h"
 
@@ -66,12 +67,18 @@ class ClientChecker {
     }
     findings_.add_coverage(Coverage::sampled_view, client_.view_update_count > 0);
     std::vector<std::optional<VersionCursor>> cursors;
+    FrameCheck frame_check(client_.character, findings_);
     ViewLogReader reader(client_.view_chunks);
     while (const std::optional<ViewEvent> event = reader.read_event()) {
+      if (event->type == ViewEvent::Type::frame) frame_check.finish_frame();
+      if (event->type == ViewEvent::Type::reset) frame_check.reset_view();
+      if (event->type == ViewEvent::Type::removal) frame_check.add_removal(event->state->id);
       if (event->type != ViewEvent::Type::update) continue;
       if (event->object_number >= cursors.size()) cursors.resize(event->object_number + 1);
-      check_state(*event->state, cursors[event->object_number]);
+      std::optional<VersionCursor>& cursor = cursors[event->object_number];
+      if (check_state(*event->state, cursor)) frame_check.add_update(event->state->id, *cursor);
     }
+    frame_check.finish_frame();
   }
 
   void check_results() {
@@ -184,20 +191,23 @@ class ClientChecker {
     return false;
   }
 
-  void check_state(const ObservedState& state, std::optional<VersionCursor>& cursor) {
-    if (!seek_version(state.id, state.tick, cursor) || !cursor) return;
+  // Returns whether `state` is the saved version at `cursor`.
+  bool check_state(const ObservedState& state, std::optional<VersionCursor>& cursor) {
+    if (!seek_version(state.id, state.tick, cursor) || !cursor) return false;
     const std::string_view field = find_difference(state, *cursor);
-    if (field.empty()) return;
+    if (field.empty()) return true;
     findings_.add_violation({crash_survival, tick_order, complete_log},
                             "client {} received another {} than the saved for object {} at tick {}",
                             client_.character, field, state.id, state.tick);
+    return false;
   }
 
   void check_saved_action(const SavedAction& saved) {
     const auto sent =
         std::ranges::lower_bound(client_.actions, saved.sequence, {}, &ActionInput::sequence);
+    const bool is_oversized = saved.code == proto::RESULT_LIMIT_EXCEEDED && saved.arguments.empty();
     if (sent == client_.actions.end() || sent->sequence != saved.sequence ||
-        (sent->action != saved.arguments && saved.code == proto::RESULT_OK)) {
+        (sent->action != saved.arguments && !is_oversized)) {
       findings_.add_violation({exact_replay}, "the log has an action {} that client {} never sent",
                               saved.sequence, client_.character);
     } else if (sent->is_intended_invalid && saved.code == proto::RESULT_OK) {
@@ -292,6 +302,14 @@ HashMap<std::uint64_t, ReceivedResult> index_results(const ClientHistory& client
   HashMap<std::uint64_t, ReceivedResult> results;
   for (const ReceivedResult& result : client.results) results.try_emplace(result.sequence, result);
   return results;
+}
+
+BatchNumber find_shown_batch(const ClientHistory& client, const Timeline& timeline, Instant time) {
+  const auto next = std::ranges::lower_bound(client.own_updates, time, {}, &OwnUpdate::time);
+  if (next == client.own_updates.begin()) return 0;
+  VersionCursor version(timeline, timeline.find_object(client.character));
+  version.seek_tick(std::prev(next)->state.tick);
+  return version.get_batch_number();
 }
 
 std::vector<BurstOutcome> count_burst_successes(const History& history, const Timeline& timeline) {

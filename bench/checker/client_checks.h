@@ -17,6 +17,10 @@ void check_shared_outcomes(const History& history, const Timeline& timeline, Fin
 // Returns each action's first result by sequence.
 [[nodiscard]] HashMap<std::uint64_t, ReceivedResult> index_results(const ClientHistory& client);
 
+// Returns the batch of the last version of its character that the client had before `time`, or 0.
+[[nodiscard]] BatchNumber find_shown_batch(const ClientHistory& client, const Timeline& timeline,
+                                           Instant time);
+
 struct BurstOutcome {
   std::uint64_t success_count = 0;
   Instant start_time;

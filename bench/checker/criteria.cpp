@@ -61,8 +61,8 @@ void check_throughput(const RunContext& context, const Metrics& metrics) {
 
 void check_view_completeness(const RunContext& context, const Metrics& metrics) {
   std::set<std::string> cohorts;
-  for (const ClientHistory& client : context.history.clients) {
-    if (!client.impairment.has_effect()) cohorts.insert(client.cohort);
+  for (const ClientFacts& client : context.clients) {
+    if (!client.may_coalesce_steps()) cohorts.insert(client.history->cohort);
   }
   if (cohorts.empty()) return;
   const std::optional<double> completeness =
@@ -71,7 +71,7 @@ void check_view_completeness(const RunContext& context, const Metrics& metrics) 
                                .cohorts = {cohorts.begin(), cohorts.end()}});
   if (completeness && *completeness < min_view_completeness) {
     context.findings.add_violation({Promise::seamless_city},
-                                   "unimpaired clients got {:.5f} of the required view updates",
+                                   "clients on fast links got {:.5f} of the required view updates",
                                    *completeness);
   }
 }

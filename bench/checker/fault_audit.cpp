@@ -10,6 +10,7 @@ using enum Promise;
 
 constexpr double large_node_object_count = 6000;
 constexpr Duration long_pause_duration = 9900ms;  // 10 s, less the harness's timer error.
+constexpr Duration max_ordinary_gap = 250ms;
 
 bool has_type(const FaultSpan& span, FaultAction type) { return span.fault->type == type; }
 
@@ -23,25 +24,33 @@ Instant get_kill_time(const FaultSpan& span) {
   return has_type(span, FaultAction::reclaim) ? span.fault->end_time : span.fault->start_time;
 }
 
-// Returns when a session that outlives the fault writes again: after its longest silence. A later
-// fault that closes the session does not undo that.
-Instant find_resume_time(const Timeline& timeline, const FaultSpan& span, SessionId session) {
-  if (span.is_crash() || has_type(span, FaultAction::reclaim)) return Instant::max();
+// Returns the longest time without a batch of the session that starts during the fault. It has no
+// end if the session never writes again. A fault that changes nothing leaves an ordinary gap.
+Period find_longest_silence(const Timeline& timeline, const FaultSpan& span, SessionId session) {
+  const Instant start_time = get_kill_time(span);
+  if (span.is_crash() || has_type(span, FaultAction::reclaim)) return {start_time, Instant::max()};
   const Instant close_time = timeline.sessions.at(session).period.end;
-  Period longest_silence{span.window.start, span.window.start};
-  Instant previous_time = span.window.start;
-  for (BatchNumber number = timeline.find_batch(span.window.start) + 1;
+  Period silence{start_time, start_time};
+  Instant previous_time = start_time;
+  for (BatchNumber number = timeline.find_batch(start_time) + 1;
        number < timeline.batches.size() && previous_time <= span.fault->end_time + 100ms;
        ++number) {
     const SavedBatch& batch = timeline.batches[number];
     if (batch.time > close_time) break;
     if (batch.session != session) continue;
-    if (batch.time - previous_time > longest_silence.get_duration()) {
-      longest_silence = {previous_time, batch.time};
-    }
+    if (batch.time - previous_time > silence.get_duration()) silence = {previous_time, batch.time};
     previous_time = batch.time;
   }
-  return previous_time < span.fault->end_time ? Instant::max() : longest_silence.end;
+  const bool outlasts_log = close_time == Instant::max() &&
+                            timeline.batches.back().time - previous_time <= max_fault_onset_delay;
+  if (previous_time < span.fault->end_time && !outlasts_log)
+    silence = {previous_time, Instant::max()};
+  // A node that only can't receive writes a few more steps, which no input reaches.
+  if (silence.start - start_time <= max_fault_onset_delay &&
+      silence.end > silence.start + max_ordinary_gap) {
+    silence.start = start_time;
+  }
+  return silence;
 }
 
 // Returns when another session has the object and, if it is moving, has saved an event of it.
@@ -62,20 +71,22 @@ void measure_recovery(const RunContext& context, const FaultSpan& span,
                       FaultMeasurements& measurements) {
   const Timeline& timeline = context.timeline;
   const Instant kill_time = get_kill_time(span);
-  std::map<SessionId, Instant> resume_times;
-  for (const SessionId session : span.sessions) {
-    resume_times[session] = find_resume_time(timeline, span, session);
-  }
+  std::map<SessionId, Period> silences;
+  for (const SessionId session : span.sessions)
+    silences[session] = find_longest_silence(timeline, span, session);
   std::size_t owned_count = 0;
-  Instant recovery_time = kill_time;
+  std::size_t late_count = 0;
+  double recovery_ms = 0;
   for (ObjectNumber object = 0; object < timeline.objects.size(); ++object) {
-    const auto owner = resume_times.find(timeline.objects[object].get_owner(kill_time));
-    if (owner == resume_times.end()) continue;
+    const auto silence = silences.find(timeline.objects[object].get_owner(kill_time));
+    if (silence == silences.end()) continue;
     ++owned_count;
-    recovery_time = std::max(
-        recovery_time, std::min(owner->second, find_replacement_time(timeline, span, object)));
+    const Instant start_time = silence->second.start;
+    const Instant end_time =
+        std::min(silence->second.end, find_replacement_time(timeline, span, object));
+    recovery_ms = std::max(recovery_ms, get_latency_ms(start_time, end_time));
+    late_count += end_time > context.get_deadline(start_time, {{object}}) ? 1 : 0;
   }
-  const double recovery_ms = get_latency_ms(kill_time, recovery_time);
   measurements.owned_object_count = owned_count;
   measurements.object_recovery_ms = recovery_ms;
 
@@ -87,10 +98,10 @@ void measure_recovery(const RunContext& context, const FaultSpan& span,
   findings.add_coverage(Coverage::long_owner_pause,
                         owned_count > 0 && has_type(span, FaultAction::pause) &&
                             fault.end_time - fault.start_time >= long_pause_duration);
-  if (recovery_ms > to_milliseconds(max_failover_delay) &&
-      !context.overlaps_multiple_failure(span.window)) {
-    findings.add_violation({node_replacement}, "{} objects recovered {:.0f} ms after fault {}",
-                           owned_count, recovery_ms, fault.name);
+  if (late_count > 0) {
+    findings.add_violation({node_replacement},
+                           "{} of {} objects took up to {:.0f} ms to recover from fault {}",
+                           late_count, owned_count, recovery_ms, fault.name);
   }
   if (has_type(span, FaultAction::reclaim) && !span.is_fault_window && owned_count > 0) {
     findings.add_violation({node_reclaim}, "the node of fault {} owns {} objects at its deadline",
@@ -233,17 +244,18 @@ void count_false_takeovers(const RunContext& context, SampleSet& samples) {
   }
 }
 
-// Returns whether `wait`, cut to the recorded run, is too long without a multiple failure.
-bool is_unresolved(const RunContext& context, const Period& wait, ObjectNumber object = no_object) {
+// Returns whether `wait`, cut to the recorded run, misses its deadline.
+bool is_unresolved(const RunContext& context, const Period& wait,
+                   const Dependencies& dependencies) {
   const Period recorded{std::max(wait.start, context.load.start),
                         std::min(wait.end, context.harness.drain_end_time)};
-  return recorded.end > recorded.start && recorded.get_duration() > max_failover_delay &&
-         !context.overlaps_multiple_failure(recorded, object);
+  return recorded.end > recorded.start &&
+         recorded.end > context.get_deadline(recorded.start, dependencies);
 }
 
 void check_group_transits(const RunContext& context) {
   for (const GroupTransit& transit : context.timeline.group_transits) {
-    if (!is_unresolved(context, transit.period, transit.first_member)) continue;
+    if (!is_unresolved(context, transit.period, {{transit.first_member}})) continue;
     context.findings.add_violation(
         {atomic_handoff, item_conservation},
         "the group of object {} is between shard {} and shard {} for over 5 s from {:.3f} s",
@@ -252,14 +264,35 @@ void check_group_transits(const RunContext& context) {
   }
 }
 
-void check_live_owners(const RunContext& context, const ObjectTimeline& object) {
+// A message follows its target's tombstones through the shards where it was, and may return.
+void check_message_transits(const RunContext& context) {
+  const Timeline& timeline = context.timeline;
+  for (const auto& [id, transit] : timeline.message_transits) {
+    if (!is_unresolved(context, transit.period, {})) continue;
+    Dependencies dependencies;
+    for (const ObjectId party : {transit.sender, transit.target}) {
+      const ObjectNumber number = dependencies.objects.emplace_back(timeline.find_object(party));
+      dependencies.shards.push_back(get_allocating_shard(party));
+      if (number == no_object) continue;
+      std::ranges::copy(timeline.objects[number].list_shards({Instant::min(), transit.period.end}),
+                        std::back_inserter(dependencies.shards));
+    }
+    if (!is_unresolved(context, transit.period, dependencies)) continue;
+    context.findings.add_violation({item_conservation},
+                                   "message {} is in transit for over 5 s from {:.3f} s", id,
+                                   context.get_run_time_s(transit.period.start));
+  }
+}
+
+void check_live_owners(const RunContext& context, ObjectNumber number) {
+  const ObjectTimeline& object = context.timeline.objects[number];
   for (std::size_t index = 0; index < object.grants.size(); ++index) {
     const auto session = context.timeline.sessions.find(object.grants[index].session);
     if (session == context.timeline.sessions.end()) continue;
     const Period wait{
         std::max(session->second.period.end, object.grants[index].time),
         index + 1 < object.grants.size() ? object.grants[index + 1].time : Instant::max()};
-    if (is_unresolved(context, wait)) {
+    if (is_unresolved(context, wait, {{number}})) {
       context.findings.add_violation({overload_retention, atomic_handoff},
                                      "object {} has no live owner for over 5 s from {:.3f} s",
                                      object.id, context.get_run_time_s(wait.start));
@@ -288,13 +321,9 @@ std::vector<FaultMeasurements> audit_faults(const RunContext& context, SampleSet
   }
   check_group_transits(context);
   count_false_takeovers(context, samples);
-  for (const ObjectTimeline& object : context.timeline.objects) check_live_owners(context, object);
-  for (const auto& [id, transit] : context.timeline.message_transits) {
-    if (!is_unresolved(context, transit)) continue;
-    context.findings.add_violation({item_conservation},
-                                   "message {} is in transit for over 5 s from {:.3f} s", id,
-                                   context.get_run_time_s(transit.start));
-  }
+  for (ObjectNumber object = 0; object < context.timeline.objects.size(); ++object)
+    check_live_owners(context, object);
+  check_message_transits(context);
   return results;
 }
 

@@ -1,61 +1,52 @@
-// The checker's own statement of the built-in game's rules, written from docs/game.md.
+// The checker's own statement of the built-in game's rules: docs/game.md and docs/roleplay.md.
 #pragma once
 
-#include <functional>
-#include <set>
-
-#include "bench/checker/timeline.h"
+#include "bench/checker/effects.h"
+#include "protocol/content.pb.h"
 
 namespace nimbara::bench {
 
 inline constexpr double walking_speed_limit_mps = 8;
 inline constexpr double driving_speed_limit_mps = 60;
 
-struct ObjectSnapshot {
-  const SavedDetails* details = nullptr;  // Never null; not is_present for an unknown id.
-  Vector3 position;
+// The state in which an action runs.
+struct RuleContext {
+  const proto::WorldDefinition& definition;
+  const proto::Content& content;
+  const std::optional<TradeLedger>& scripted_trades;
+  SnapshotLookup find_snapshot;
+  // The bounds of the node's world clock, whose reading the log does not have.
+  std::int64_t min_world_time_us = 0;
+  std::int64_t max_world_time_us = 0;
 };
 
-using SnapshotLookup = std::function<ObjectSnapshot(ObjectId)>;
-
-// What a transaction does to cash, items and links. A message counts as delivered when it is sent.
-struct Effects {
-  std::map<ObjectId, std::int64_t> balance_changes;  // Without zeros.
-  std::map<ObjectId, ObjectId> item_destinations;
-  std::set<ObjectId> deleted_ids;
-  std::set<std::pair<ObjectId, ObjectId>> added_links;  // The lower id first.
-  std::set<std::pair<ObjectId, ObjectId>> removed_links;
-  std::set<ObjectId> toggled_doors;
-  bool has_creation = false;
-  bool has_quantity_change = false;
-  bool operator==(const Effects&) const = default;
-
-  void add_balance(ObjectId id, std::int64_t amount);
-  void add_payment(ObjectId payer, ObjectId payee, std::int64_t amount);
+// How much of Ruling::effects a successful action must have.
+enum class EffectScope : std::uint8_t {
+  everything,
+  without_stacks,  // The units may join any stack with their state.
+  total_cash,      // The saved effects only have to conserve cash.
+  nothing,
 };
 
 struct Ruling {
-  std::string_view unmet_precondition;  // Not empty if the action must be rejected.
-  bool may_be_rejected = false;         // Also true near a limit that the checker can't decide.
-  Effects effects;                      // Of a success.
-  // The checker doesn't state this action's effects, or those on stacks, beyond conserving cash.
-  bool has_unknown_effects = false;
+  std::string_view unmet_precondition;    // Not empty if the action must be refused.
+  std::set<std::uint32_t> refusal_codes;  // The proto::ResultCode values that have a cause.
+  bool permits_any_refusal = false;
+  Effects effects;  // Of a success.
+  EffectScope effect_scope = EffectScope::everything;
 
-  [[nodiscard]] bool permits_effects(const Effects& saved) const;
+  [[nodiscard]] bool permits_refusal(std::uint32_t code) const {
+    return permits_any_refusal || refusal_codes.contains(code);
+  }
+  [[nodiscard]] bool permits_effects(Effects saved) const;
 };
 
 [[nodiscard]] bool is_privileged(const proto::Action& action);
 [[nodiscard]] std::string_view get_action_name(proto::Action::TypeCase type);
 
-// `action` is not privileged.
+// `action` is not privileged, and no script has a handler before or after it.
 [[nodiscard]] Ruling judge_action(ObjectId actor, const proto::Action& action,
-                                  const proto::WorldDefinition& definition,
-                                  const std::optional<TradeLedger>& scripted_trades,
-                                  const SnapshotLookup& find_snapshot);
-
-// Call it before the operations are applied.
-[[nodiscard]] Effects summarize_effects(const proto::Transaction& transaction,
-                                        const SnapshotLookup& find_snapshot);
+                                  const RuleContext& context);
 
 // Without the momentum of a character that has dismounted.
 [[nodiscard]] double get_speed_limit_mps(const SavedDetails& details);

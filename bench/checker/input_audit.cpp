@@ -4,6 +4,7 @@
 
 #include "bench/checker/client_checks.h"
 #include "bench/checker/game_rules.h"
+#include "bench/checker/refusal_check.h"
 #include "bench/scenario/scripted_trade.h"
 
 namespace nimbara::bench {
@@ -12,7 +13,9 @@ namespace {
 using enum Promise;
 
 constexpr Duration handoff_scope_margin = 250ms;
-constexpr Duration clock_mapping_tolerance = 20ms;
+// The client library abandons a connection after 15 s of silence, and pings a standby every 2 s.
+constexpr Duration abandon_timeout = 15s;
+constexpr Duration min_abandoning_delay = 12s;
 constexpr std::size_t downlink_period_s = 5;
 
 // One input with its outcome.
@@ -24,6 +27,7 @@ struct TimedInput {
   Instant result_time = Instant::max();
   BatchNumber batch = no_batch;
   ObjectNumber target = no_object;
+  Duration rate_limit_delay{};
 };
 
 class InputAuditor {
@@ -109,18 +113,48 @@ class InputAuditor {
     }
   }
 
-  void check_delay(const TimedInput& input, const Sample& sample) {
-    const Period period{input.scheduled_time, input.scheduled_time + max_failover_delay};
-    if (history_.impairment.has_effect() || input.result_time <= period.end) return;
-    // check_client reports an input that has no result.
-    if (input.result_time == Instant::max()) return;
-    // An action may wait for any shard: for its own target, or for that of an earlier action.
-    const ObjectNumber subject = input.category == move_category ? client_.character : no_object;
-    if (context_.overlaps_multiple_failure(period, subject)) return;
+  // An action also waits for the targets of the earlier actions that had no result at its send.
+  [[nodiscard]] Dependencies list_dependencies(const TimedInput& input) const {
+    Dependencies dependencies{{client_.character, input.target}};
+    if (input.category == move_category) return dependencies;
+    for (auto earlier = audited_actions_.rbegin();
+         earlier != audited_actions_.rend() && earlier->result_time > input.scheduled_time;
+         ++earlier) {
+      dependencies.objects.push_back(earlier->target);
+    }
+    return dependencies;
+  }
+
+  // `wait` is the part of the input's wait that lies in one session.
+  void check_delay(const TimedInput& input, const Period& wait) {
+    if (wait.get_duration() <= max_failover_delay) return;
+    if (wait.end <= context_.get_deadline(wait.start, list_dependencies(input)) +
+                        client_.get_round_trip_delay(wait) + input.rate_limit_delay) {
+      return;
+    }
     context_.findings.add_violation(
-        {input_delay}, "{} {} of client {}, scheduled at {:.3f} s, took {:.0f} ms",
+        {input_delay}, "{} {} of client {} waited {:.0f} ms from {:.3f} s",
         input.category == move_category ? "move" : "action", input.sequence, history_.character,
-        sample.time_s, sample.value);
+        to_milliseconds(wait.get_duration()), context_.get_run_time_s(wait.start));
+  }
+
+  // A requested close ends a wait, but does not excuse the part before it. The next session resends
+  // an action, which then waits again.
+  void audit_waits(const TimedInput& input, bool is_interrupted) {
+    for (auto session =
+             std::ranges::lower_bound(client_.sessions, input.scheduled_time, {}, &Period::end);
+         session != client_.sessions.end() && session->start <= input.result_time; ++session) {
+      const Period wait{std::max(input.scheduled_time, session->start),
+                        std::min(input.result_time, session->end)};
+      check_delay(input, wait);
+      if (is_interrupted && input.rate_limit_delay == Duration{}) {
+        Sample sample = make_wait_sample(wait.start, wait.end, input.target);
+        sample.category = input.category;
+        sample.is_cross_owner = is_cross_owner(input);
+        samples_.add_sample(Series::stall, sample);
+      }
+      if (input.category == move_category) break;
+    }
   }
 
   // Returns the latency sample, whether or not it was added to a series.
@@ -131,12 +165,10 @@ class InputAuditor {
     Sample lag = sample;
     lag.value = static_cast<float>(to_milliseconds(input.send_time - input.scheduled_time));
     samples_.add_sample(Series::generator_lag, lag);
-    if (client_.is_rate_limited ||
-        client_.is_closed_during({input.scheduled_time, input.result_time})) {
-      return sample;
-    }
+    const bool is_interrupted = client_.is_closed_during({input.scheduled_time, input.result_time});
+    audit_waits(input, is_interrupted);
+    if (is_interrupted || input.rate_limit_delay > Duration{}) return sample;
     if (input.batch != no_batch) check_batch_time(input);
-    check_delay(input, sample);
     context_.findings.add_coverage(Coverage::input_during_fault, !sample.is_steady);
     samples_.add_sample(Series::stall, sample);
     if (input.category == proto::Action::kOfferTrade) return sample;
@@ -159,41 +191,24 @@ class InputAuditor {
     }
   }
 
-  // Returns whether the action's preconditions held from its send until it was saved.
-  [[nodiscard]] bool has_always_met_preconditions(const proto::Action& action, Instant send_time,
-                                                  const SavedAction& saved) const {
-    if (!saved.has_met_preconditions) return false;
-    for (BatchNumber batch = timeline_.find_batch(send_time); batch < saved.batch; ++batch) {
-      const SnapshotLookup find_snapshot = [&](ObjectId id) -> ObjectSnapshot {
-        const ObjectNumber number = timeline_.find_object(id);
-        if (number == no_object) return {&timeline_.details.front()};
-        const VersionCursor version(timeline_, number, batch);
-        return {&version.get_details(), version.get_position()};
-      };
-      if (judge_action(history_.character, action, timeline_.definition, timeline_.scripted_trades,
-                       find_snapshot)
-              .may_be_rejected) {
-        return false;
-      }
-    }
-    return true;
+  // Returns whether the client's rate, or a shard that did not answer, explains the refusal.
+  [[nodiscard]] bool has_timed_cause(const TimedInput& input, const SavedAction& saved) const {
+    if (saved.code == proto::RESULT_RATE_LIMITED) return input.rate_limit_delay > Duration{};
+    return is_timeout_code(saved.code) && input.target != no_object &&
+           context_.is_in_multiple_failure(input.target, timeline_.batches[saved.batch].time);
   }
 
-  void count_transaction(const ActionInput& input, const proto::Action& action,
+  void count_transaction(const TimedInput& input, const proto::Action& action,
                          const SavedAction* saved, Sample sample) {
     const bool is_rejected = saved != nullptr && saved->code != proto::RESULT_OK;
     const bool is_unjustified =
-        is_rejected && has_always_met_preconditions(action, input.send_time, *saved);
-    if (is_unjustified && sample.is_cross_owner) {
-      context_.findings.add_violation(
-          {seamless_city}, "valid cross-owner action {} ({}) of client {} was rejected with {}",
-          input.sequence, get_action_name(action.type_case()), history_.character,
-          proto::ResultCode_Name(static_cast<proto::ResultCode>(saved->code)));
-    }
+        is_rejected && !has_timed_cause(input, *saved) &&
+        !check_refusal(timeline_, history_.character, *saved, timeline_.find_batch(input.send_time),
+                       context_.findings);
     // A trade counts once, by its acceptance; an unjustified rejection of its offer also counts.
     sample.weight = is_trade_offer(action) ? 0 : 1;
     sample.value = is_unjustified ? 1 : 0;
-    if (!client_.is_rate_limited) samples_.add_sample(Series::transactions, sample);
+    samples_.add_sample(Series::transactions, sample);
     if (saved != nullptr && !is_rejected && parse_scripted_acceptance(action)) {
       samples_.add_sample(Series::scripted_trades, sample);
     }
@@ -212,14 +227,6 @@ class InputAuditor {
     return parse_scripted_acceptance(action) ? proto::Action::kAcceptTrade : action.type_case();
   }
 
-  [[nodiscard]] ObjectId get_other_party(const proto::Action& action) const {
-    const TradeLedger::Offer* offer =
-        timeline_.scripted_trades
-            ? timeline_.scripted_trades->find_offer(history_.character, action)
-            : nullptr;
-    return offer != nullptr ? offer->seller : ObjectId{action.target()};
-  }
-
   void audit_actions() {
     const HashMap<std::uint64_t, ReceivedResult> results = index_results(history_);
     for (const ActionInput& input : history_.actions) {
@@ -227,26 +234,28 @@ class InputAuditor {
       if (!action.ParseFromString(input.action)) action.Clear();
       const SavedAction* saved = timeline_.find_action(history_.character, input.sequence);
       const auto result = results.find(input.sequence);
-      const TimedInput timed{static_cast<std::uint8_t>(get_category(action)),
-                             input.sequence,
-                             input.scheduled_time,
-                             input.send_time,
-                             result == results.end() ? Instant::max() : result->second.time,
-                             saved == nullptr ? no_batch : saved->batch,
-                             timeline_.find_object(get_other_party(action))};
+      const TimedInput timed{
+          static_cast<std::uint8_t>(get_category(action)),
+          input.sequence,
+          input.scheduled_time,
+          input.send_time,
+          result == results.end() ? Instant::max() : result->second.time,
+          saved == nullptr ? no_batch : saved->batch,
+          timeline_.find_object(get_other_party(timeline_, history_.character, action)),
+          client_.rate_limit_delays[audited_actions_.size()]};
       const Sample sample = audit_input(timed);
+      audited_actions_.push_back(timed);
       context_.findings.add_coverage(
           Coverage::disconnect_after_send,
           client_.is_closed_during({input.send_time, timed.result_time}));
       if (saved == nullptr && result != results.end()) {
         samples_.add_sample(Series::lost_transactions, sample);
       }
-      if (!is_privileged(action)) count_transaction(input, action, saved, sample);
+      if (!is_privileged(action)) count_transaction(timed, action, saved, sample);
     }
   }
 
   void audit_update_gaps() {
-    if (client_.is_rate_limited) return;
     VersionCursor version(timeline_, client_.character);
     const std::deque<OwnUpdate>& updates = history_.own_updates;
     for (auto update = updates.begin(); update != updates.end();) {
@@ -268,6 +277,17 @@ class InputAuditor {
     }
   }
 
+  // Shard 0 has the account directory.
+  void check_missing_login(Instant scheduled_time) {
+    const Period wait{scheduled_time, context_.harness.drain_end_time};
+    if (wait.end > context_.get_deadline(wait.start, {{client_.character}, {ShardId{}}}) +
+                       client_.get_round_trip_delay(wait)) {
+      context_.findings.add_violation(
+          {input_delay}, "the login of client {} at {:.3f} s has no result after the drain",
+          history_.character, context_.get_run_time_s(scheduled_time));
+    }
+  }
+
   void audit_logins() {
     for (const ConnectionEvent& event : history_.connection_events) {
       if (event.type != ConnectionEventType::login_scheduled) continue;
@@ -280,6 +300,8 @@ class InputAuditor {
         if (move == history_.moves.end()) continue;  // The workload sent no move.
         end_time = find_result_time(*move);
         if (client_.is_closed_during({session->start + 1ns, end_time})) continue;
+      } else {
+        check_missing_login(event.time);
       }
       samples_.add_sample(Series::login_latency, make_wait_sample(event.time, end_time));
     }
@@ -291,6 +313,10 @@ class InputAuditor {
     });
   }
 
+  [[nodiscard]] bool is_silenced_by_profile(Instant time) const {
+    return client_.get_round_trip_delay({time - abandon_timeout, time}) >= min_abandoning_delay;
+  }
+
   void audit_connection_events() {
     int pending_login_count = 0;
     for (const ConnectionEvent& event : history_.connection_events) {
@@ -300,13 +326,13 @@ class InputAuditor {
       } else if (event.type == ConnectionEventType::logged_in && pending_login_count-- <= 0) {
         problem = "logged in without a request";
       } else if (event.type == ConnectionEventType::connection_lost &&
-                 !history_.impairment.has_effect() && !is_gateway_faulted(event)) {
+                 !is_silenced_by_profile(event.time) && !is_gateway_faulted(event)) {
         problem = "lost its connection to a healthy gateway";
       } else if (event.type == ConnectionEventType::session_ended) {
         problem = "lost its session";
       }
       if (problem.empty() || event.time > context_.harness.drain_end_time ||
-          context_.overlaps_multiple_failure({event.time, event.time})) {
+          context_.is_in_multiple_failure(client_.character, event.time)) {
         continue;
       }
       const double time_s = context_.get_run_time_s(event.time);
@@ -340,6 +366,7 @@ class InputAuditor {
   const ClientFacts& client_;
   const ClientHistory& history_;
   SampleSet& samples_;
+  std::vector<TimedInput> audited_actions_;
   std::vector<ObservableInput> observable_inputs_;
 };
 

@@ -12,7 +12,8 @@ using enum Promise;
 constexpr Duration interval_duration = 5s;
 constexpr Duration max_checkpoint_gap = 250ms;
 constexpr double min_full_rate = 0.99;
-constexpr double min_dilated_rate = 0.1 * min_full_rate;
+constexpr double floor_rate = 0.1;
+constexpr double min_dilated_rate = floor_rate * min_full_rate;
 constexpr double max_dilated_rate = 0.9;
 constexpr double max_floor_rate = 0.125;
 constexpr double min_full_step_fraction = 0.98;
@@ -37,13 +38,17 @@ void MotionAudit::audit_object(ObjectNumber object, SampleSet& samples) const {
   VersionCursor version(timeline_, object, timeline_.find_batch(context_.load.start));
   std::optional<Interval> interval;
   Instant step_time = context_.load.start;
+  bool is_overloaded = false;  // In any version since step_time.
   while (version.get_next_batch() != no_batch && step_time <= context_.load.end) {
     const bool was_moving = version.is_moving();
     const Vector3 previous_velocity = version.get_run().velocity;
-    const bool was_overloaded = context_.is_batch_overloaded[version.get_batch_number()];
+    is_overloaded = is_overloaded || context_.is_batch_overloaded[version.get_batch_number()];
     version.advance();
     if (was_moving && version.is_moving() && !version.get_run().has_movement_row) continue;
     const Instant time = version.get_batch().time;
+    const bool was_overloaded = std::exchange(is_overloaded, false) ||
+                                context_.is_batch_overloaded[version.get_batch_number()];
+    if (interval && was_overloaded) interval->overloaded_duration += time - step_time;
     if (was_moving && time - step_time > max_checkpoint_gap) {
       check_gap(object, {step_time, time}, was_overloaded);
     }
@@ -69,7 +74,7 @@ void MotionAudit::check_gap(ObjectNumber object, const Period& gap, bool is_over
   const double start_s = context_.get_run_time_s(gap.start);
   const double duration_ms = to_milliseconds(gap.get_duration());
   const bool is_affected = context_.is_affected(object, get_excusable_period(gap.start, gap.end));
-  if (gap.get_duration() > max_failover_delay && !context_.overlaps_multiple_failure(gap, object)) {
+  if (gap.end > context_.get_deadline(gap.start, {{object}})) {
     context_.findings.add_violation(
         {is_affected ? node_replacement : overload_retention},
         "moving object {} has no saved event for {:.0f} ms from {:.3f} s", id, duration_ms,
@@ -78,7 +83,7 @@ void MotionAudit::check_gap(ObjectNumber object, const Period& gap, bool is_over
   const auto checkpoint =
       std::ranges::lower_bound(timeline_.checkpoint_times, gap.start - checkpoint_duration);
   if (checkpoint != timeline_.checkpoint_times.end() && *checkpoint <= gap.end && !is_overloaded &&
-      !context_.overlaps_fault_window(gap)) {
+      !context_.overlaps_fault_window(get_excusable_period(gap.start, gap.end))) {
     context_.findings.add_violation(
         {checkpoint_latency},
         "moving object {} has a gap of {:.0f} ms at a checkpoint, from {:.3f} s", id, duration_ms,
@@ -135,7 +140,6 @@ bool MotionAudit::is_obstructed(ObjectNumber object, const VersionCursor& versio
 void MotionAudit::add_step(ObjectNumber object, const VersionCursor& version,
                            Vector3 previous_velocity, Interval& interval) const {
   ++interval.step_count;
-  if (context_.is_batch_overloaded[version.get_batch_number()]) interval.is_overloaded = true;
   if (interval.has_unknown_command) return;
   const Vector3 velocity = version.get_run().velocity;
   const double length = get_length(velocity);
@@ -173,15 +177,18 @@ void MotionAudit::finish_interval(ObjectNumber object, const Interval& interval,
   sample.is_steady = is_steady;
   samples.add_sample(Series::clock_rate, sample);
   if (!is_steady) return;
+  const double overloaded_fraction =
+      to_seconds(interval.overloaded_duration) / to_seconds(period.get_duration());
   const double min_rate =
-      has_forced_overload && !interval.is_overloaded ? min_full_rate : min_dilated_rate;
+      std::max(has_forced_overload ? min_full_rate - (1 - floor_rate) * overloaded_fraction : 0,
+               min_dilated_rate);
   if (clock_rate < min_rate) {
     context_.findings.add_violation(
         {time_dilation},
         "object {} has clock rate {:.3f} in the 5 s from {:.3f} s; the minimum is {:.3f}", id,
         clock_rate, start_s, min_rate);
   }
-  if (interval.is_overloaded) {
+  if (overloaded_fraction > 0) {
     context_.findings.add_coverage(Coverage::dilation, clock_rate <= max_dilated_rate);
     context_.findings.add_coverage(Coverage::dilation_floor, clock_rate <= max_floor_rate);
   }

@@ -19,7 +19,8 @@ class MotionAudit {
     std::uint32_t step_count = 0;
     double path_length = 0;
     double commanded_length = 0;
-    bool is_overloaded = false;
+    // Of the waits for a step that began or ended on an overloaded node.
+    Duration overloaded_duration{};
     bool has_unknown_command = false;
   };
 

@@ -4,22 +4,15 @@
 
 #include "authority/dormant_group.h"
 #include "bench/history/history.h"
-#include "protocol/content.pb.h"
 
 namespace nimbara::bench {
 
 using enum Promise;
 
-Vector3 read_vector(const proto::Vector3& message) {
-  return {message.x(), message.y(), message.z()};
-}
-
 void decode_state_sections(SavedDetails& details) {
   details.public_state.ParseFromString(details.data.public_state());
   details.public_state_hash = hash_public_state(details.data.public_state());
-  proto::ServerState server_state;
-  server_state.ParseFromString(details.data.server_state());
-  details.route_speed_mm_per_s = server_state.route().speed_mm_per_s();
+  details.route_speed_mm_per_s = details.parse_server_state().route().speed_mm_per_s();
 }
 
 Replay::Replay(const proto::CreateWorld& expected_world, std::span<const proto::Status> final_reads,
@@ -60,6 +53,7 @@ void Replay::apply_entry(ShardId shard, const proto::DumpEntry& entry, Instant t
   if (entry.has_checkpoint()) return check_checkpoint(entry.checkpoint());
   if (!entry.has_record()) return;
   time_ = std::max(time_, time);
+  world_time_us_ = entry.record().world_time_us();
   sealed_roots_.clear();
   if (entry.verdict() == proto::VERDICT_ACCEPTED) {
     apply_record(entry);
@@ -144,9 +138,10 @@ void Replay::apply_rejection(const proto::DumpEntry& entry) {
   }
   if (!is_open) return;
   timeline_.rejections.push_back(
-      {time_, fmt::format("{}: the log rejected a record of open session {} with {} ({})",
-                          describe_position(), record.session(),
-                          proto::Verdict_Name(entry.verdict()), entry.rejection_detail())});
+      {time_, session->first,
+       fmt::format("{}: the log rejected a record of open session {} with {} ({})",
+                   describe_position(), record.session(), proto::Verdict_Name(entry.verdict()),
+                   entry.rejection_detail())});
   close_session(session->first);
 }
 
@@ -212,8 +207,12 @@ void Replay::change_definition(const proto::DumpEntry& entry) {
 
 void Replay::install_definition(const proto::WorldDefinition& definition) {
   shard_->definition = definition;
-  proto::Content content;
-  shard_->has_scripts = content.ParseFromString(definition.content()) && !content.scripts().empty();
+  if (!shard_->content.ParseFromString(definition.content())) shard_->content.Clear();
+  shard_->has_action_hooks =
+      std::ranges::any_of(shard_->content.scripts(), [](const proto::Script& script) {
+        return script.source().find("before_action") != std::string::npos ||
+               script.source().find("after_action") != std::string::npos;
+      });
 }
 
 void Replay::load_initial_objects(
@@ -337,6 +336,7 @@ void Replay::begin_batch(const proto::BatchHeader& header, SessionId session) {
                                .session = session,
                                .partition = partition});
   slot_ = header.slot();
+  previous_slot_ = std::exchange(partition_slots_[partition], slot_);
   previous_step_ = no_batch;
   const bool is_early = header.type() == proto::BATCH_EARLY_STEP;
   if (header.type() == proto::BATCH_STEP || is_early) {

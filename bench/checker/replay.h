@@ -81,7 +81,8 @@ class Replay {
     ShardId id{};
     bool is_created = false;
     proto::WorldDefinition definition;
-    bool has_scripts = false;
+    proto::Content content;
+    bool has_action_hooks = false;  // A script may refuse or extend the built-in actions.
     std::map<SessionId, proto::Session> open_sessions;  // By the id of the timeline.
     std::map<std::uint64_t, proto::Message> messages;
     proto::PartitionMap map;
@@ -186,6 +187,8 @@ class Replay {
   void check_tick(ObjectNumber number);
   void apply_transaction(const proto::Transaction& transaction);
   [[nodiscard]] bool is_modelled(const proto::Transaction& transaction) const;
+  void record_events(const proto::Batch& batch);
+  [[nodiscard]] Ruling make_ruling(ObjectId actor, const proto::Action& action) const;
   void check_action(const proto::Transaction& transaction, const Effects& effects);
   void apply_slice(const proto::MovementSlice& slice);
   void apply_row(const DecodedRow& row, ObjectNumber number);
@@ -196,6 +199,7 @@ class Replay {
   void finish_touched_objects();
   void finish_object(const TouchedObject& touched);
   void refresh_cached_fields(ReplayedObject& object) const;
+  [[nodiscard]] std::int64_t get_slot_time_us(std::uint64_t slot) const;
   [[nodiscard]] float get_max_step_squared(double speed_mps) const;
   [[nodiscard]] SnapshotLookup make_snapshot_lookup() const;
 
@@ -230,15 +234,18 @@ class Replay {
   std::vector<ReplayedShard> shards_;
   std::uint64_t highest_slot_ = 0;
   std::uint64_t action_count_ = 0;
+  HashMap<PartitionId, std::uint64_t> partition_slots_;  // Of the latest batch.
 
   // The current entry.
   ReplayedShard* shard_ = nullptr;
   std::uint64_t index_ = 0;
   std::vector<ObjectId> sealed_roots_;
   Instant time_;
+  std::int64_t world_time_us_ = 0;
 
   // The current batch.
   std::uint64_t slot_ = 0;
+  std::uint64_t previous_slot_ = 0;       // Of its partition's previous batch.
   BatchNumber previous_step_ = no_batch;  // The one whose next_step it is.
   HashMap<PartitionId, std::vector<BatchNumber>> early_steps_;
   HashSet<ObjectNumber> fenced_objects_;
@@ -252,7 +259,6 @@ class Replay {
   bool may_teleport_ = false;  // The current transaction.
 };
 
-[[nodiscard]] Vector3 read_vector(const proto::Vector3& message);
 // Swaps the sender and the target.
 void return_message(proto::Message& message);
 // Returns an empty string for equal values. An absent submessage equals an empty one.

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "bench/checker/replay.h"
+#include "bench/history/history.h"
 
 namespace nimbara::bench {
 namespace {
@@ -12,6 +13,8 @@ constexpr double step_rounding_quanta = 2;
 constexpr std::int64_t momentum_clock_tolerance_us = 100'000;
 // Momentum lasts 2 s from the dismount, and a step that catches up has a slot before it.
 constexpr std::int64_t max_remaining_momentum_us = 3'000'000;
+// Between a node's world clock and the slots of its batches.
+constexpr std::int64_t world_clock_tolerance_us = 250'000;
 
 float get_squared_length(Vector3 vector) {
   const auto square = [](float value) { return value * value; };
@@ -63,6 +66,7 @@ void Replay::apply_batch(const proto::Batch& batch, SessionId session) {
     fenced_objects_.insert(number);
   }
   for (const proto::Transaction& transaction : batch.transactions()) apply_transaction(transaction);
+  record_events(batch);
   send_deletion_notices();
   if (!batch.transactions().empty()) route_messages();
   if (!batch.slices().empty() && !timeline_.batches.back().is_step) {
@@ -110,7 +114,7 @@ SnapshotLookup Replay::make_snapshot_lookup() const {
 // exception: for bots, they only trade and create phone lines.
 bool Replay::is_modelled(const proto::Transaction& transaction) const {
   if (timeline_.scripted_trades) return true;
-  return !shard_->has_scripts &&
+  return shard_->content.scripts().empty() &&
          std::ranges::none_of(transaction.operations(), [&](const Operation& operation) {
            if (!operation.has_consume_message()) return false;
            const auto message = shard_->messages.find(operation.consume_message().id());
@@ -122,13 +126,13 @@ void Replay::apply_transaction(const proto::Transaction& transaction) {
   action_.Clear();
   may_teleport_ = !is_modelled(transaction);
   Effects effects = summarize_effects(transaction, make_snapshot_lookup());
-  findings_.add_coverage(Coverage::item_transfer, !effects.item_destinations.empty());
-  findings_.add_coverage(Coverage::deletion, !effects.deleted_ids.empty());
+  findings_.add_coverage(Coverage::item_transfer, !effects.stacks.item_destinations.empty());
+  findings_.add_coverage(Coverage::deletion, !effects.stacks.deleted_ids.empty());
   if (transaction.action_sequence() != 0) {
     check_action(transaction, effects);
   } else if (is_modelled(transaction)) {
     effects.removed_links.clear();  // A logout uncouples the character.
-    if (timeline_.scripted_trades) effects.has_creation = false;
+    if (timeline_.scripted_trades) effects.stacks.created_count = 0;
     if (effects != Effects{}) {
       report({exact_replay, item_conservation},
              "transaction '{}' of object {} changes cash, items or links without an action",
@@ -145,6 +149,43 @@ void Replay::apply_transaction(const proto::Transaction& transaction) {
   }
 }
 
+void Replay::record_events(const proto::Batch& batch) {
+  std::uint32_t event_count = 0;
+  for (const proto::Transaction& transaction : batch.transactions()) {
+    const ObjectId actor{transaction.actor()};
+    for (proto::Event event : transaction.events()) {
+      const std::uint32_t position = event_count++;
+      if (event.audience_case() == proto::Event::AUDIENCE_NOT_SET) continue;
+      proto::Value payload;
+      if (!payload.ParseFromString(std::exchange(*event.mutable_payload(), {}))) payload.Clear();
+      const std::uint32_t hash =
+          hash_event_content(actor, event.name(), payload.SerializeAsString(), event.channel());
+      timeline_.events.push_back({shard_->id, get_batch_number(), position, hash, actor,
+                                  transaction.action_sequence(), std::move(event)});
+    }
+  }
+}
+
+Ruling Replay::make_ruling(ObjectId actor, const proto::Action& action) const {
+  const bool has_scripts = !shard_->content.scripts().empty();
+  const bool runs_script = action.has_script() ? has_scripts : shard_->has_action_hooks;
+  if (is_privileged(action) || (runs_script && !timeline_.scripted_trades)) {
+    return {.permits_any_refusal = true, .effect_scope = EffectScope::nothing};
+  }
+  // The action ran after its partition's previous batch, and before the leader got this one.
+  const std::int64_t min_time_us = get_slot_time_us(std::min(slot_, previous_slot_));
+  const std::int64_t max_time_us = std::max(get_slot_time_us(slot_), world_time_us_);
+  Ruling ruling = judge_action(
+      actor, action,
+      {shard_->definition, shard_->content, timeline_.scripted_trades, make_snapshot_lookup(),
+       std::max<std::int64_t>(min_time_us - world_clock_tolerance_us, 0),
+       max_time_us + world_clock_tolerance_us});
+  // A node that can't load the scripts refuses every action.
+  if (has_scripts && !timeline_.scripted_trades)
+    ruling.refusal_codes.insert(proto::RESULT_SCRIPT_ERROR);
+  return ruling;
+}
+
 void Replay::check_action(const proto::Transaction& transaction, const Effects& effects) {
   const ObjectId actor{transaction.actor()};
   const proto::ActionResult* result = find_recorded_result(transaction);
@@ -154,10 +195,7 @@ void Replay::check_action(const proto::Transaction& transaction, const Effects& 
   }
   proto::Action action;
   if (!action.ParseFromString(transaction.arguments())) action.Clear();
-  const Ruling ruling = is_privileged(action) || (shard_->has_scripts && !timeline_.scripted_trades)
-                            ? Ruling{.may_be_rejected = true, .effects = effects}
-                            : judge_action(actor, action, shard_->definition,
-                                           timeline_.scripted_trades, make_snapshot_lookup());
+  const Ruling ruling = make_ruling(actor, action);
   const bool has_succeeded = result->code() == proto::RESULT_OK;
   if (has_succeeded && !ruling.unmet_precondition.empty()) {
     report({exact_replay}, "action {} ({}) of character {} succeeded, but {}", result->sequence(),
@@ -169,10 +207,10 @@ void Replay::check_action(const proto::Transaction& transaction, const Effects& 
     report({exact_replay}, "rejected action {} ({}) of character {} has effects",
            result->sequence(), transaction.action(), actor);
   }
-  SavedAction& saved = timeline_.actions[actor].emplace_back(
-      SavedAction{result->sequence(), get_batch_number(), ++action_count_, transaction.arguments(),
-                  result->code(), ObjectId{result->object()}, !ruling.may_be_rejected});
-  for (const auto& [item, destination] : effects.item_destinations) {
+  SavedAction& saved = timeline_.actions[actor].emplace_back(SavedAction{
+      result->sequence(), get_batch_number(), ++action_count_, transaction.arguments(),
+      result->code(), ObjectId{result->object()}, ruling.permits_refusal(result->code())});
+  for (const auto& [item, destination] : effects.stacks.item_destinations) {
     saved.moved_items.push_back(item);
   }
   if (!has_succeeded) return;
@@ -242,6 +280,10 @@ void Replay::apply_row(const DecodedRow& row, ObjectNumber number) {
   ++object.run_version_count;
 }
 
+std::int64_t Replay::get_slot_time_us(std::uint64_t slot) const {
+  return static_cast<std::int64_t>(slot * 1'000'000 / timeline_.definition.tick_hz());
+}
+
 float Replay::get_max_step_squared(double speed_mps) const {
   const double length =
       speed_mps * quanta_per_meter / timeline_.definition.tick_hz() + step_rounding_quanta;
@@ -254,9 +296,7 @@ void Replay::check_speed(ObjectNumber number) {
   state.ParseFromString(object.details->data.server_state());
   const float step_squared = get_squared_length(object.velocity);
   // The record's own time can be seconds after the step, if an outage delayed it.
-  const auto slot_time_us =
-      static_cast<std::int64_t>(slot_ * 1'000'000 / timeline_.definition.tick_hz());
-  const std::int64_t remaining_us = state.momentum_expiry_world_time_us() - slot_time_us;
+  const std::int64_t remaining_us = state.momentum_expiry_world_time_us() - get_slot_time_us(slot_);
   if (remaining_us >= -momentum_clock_tolerance_us && remaining_us <= max_remaining_momentum_us &&
       step_squared <= get_max_step_squared(state.momentum_mm_per_s() / 1000.0)) {
     return;

@@ -233,7 +233,8 @@ void Replay::send_message(const Operation::SendMessage& send) {
   message.set_target(send.target());
   message.set_amount(send.amount());
   message.set_payload(send.payload());
-  timeline_.message_transits[send.id()] = {time_, Instant::max()};
+  timeline_.message_transits[send.id()] = {
+      ObjectId{send.sender()}, ObjectId{send.target()}, {time_, Instant::max()}};
   for (const std::uint64_t item : send.items()) {
     detach_item(item, send.sender());
     pack_object(item, message);
@@ -261,7 +262,7 @@ void Replay::consume_message(const Operation::ConsumeMessage& consume) {
     return return_message(entry->second);
   }
   const proto::Message message = std::move(shard_->messages.extract(entry).mapped());
-  timeline_.message_transits[message.id()].end = time_;
+  timeline_.message_transits[message.id()].period.end = time_;
   add_amounts(message.target(), message.amount(), 0);
   for (const proto::Object& item : message.items()) {
     check_tick(load_object(item));

@@ -2,62 +2,22 @@
 
 #include <algorithm>
 
-#include "bench/checker/game_rules.h"
-
 namespace nimbara::bench {
 namespace {
 
 // The harness's timer may fire this much before a reclaim's deadline.
 constexpr Duration reclaim_timer_tolerance = 20ms;
-constexpr Duration rate_period = 5s;
-constexpr std::size_t max_moves_per_s = 60;
-constexpr std::size_t max_transactions_per_s = 10;
 
-bool exceeds_rate(std::vector<Instant> times, std::size_t max_count_per_s) {
-  std::ranges::sort(times);
-  const std::size_t max_count = max_count_per_s * (rate_period / 1s);
-  for (std::size_t index = max_count; index < times.size(); ++index) {
-    if (times[index] - times[index - max_count] < rate_period) return true;
-  }
-  return false;
-}
-
-bool is_rate_limited(const ClientHistory& client) {
-  std::vector<Instant> move_times;
-  std::vector<Instant> action_times;
-  move_times.reserve(client.moves.size());
-  for (const MoveInput& move : client.moves) move_times.push_back(move.scheduled_time);
-  for (const ActionInput& input : client.actions) {
-    proto::Action action;
-    if (!action.ParseFromString(input.action) || !is_privileged(action)) {
-      action_times.push_back(input.scheduled_time);
-    }
-  }
-  return exceeds_rate(std::move(move_times), max_moves_per_s) ||
-         exceeds_rate(std::move(action_times), max_transactions_per_s);
-}
-
-std::vector<Period> list_sessions(const ClientHistory& client, Instant drain_end_time) {
-  std::vector<Period> sessions;
-  for (const ConnectionEvent& event : client.connection_events) {
-    const bool is_login = event.type == ConnectionEventType::logged_in;
-    if ((is_login || event.type == ConnectionEventType::close_requested) && !sessions.empty()) {
-      sessions.back().end = std::min(sessions.back().end, event.time);
-    }
-    if (is_login) sessions.push_back({event.time, drain_end_time});
-  }
-  return sessions;
-}
-
-bool uses_faulted_gateway(const ClientHistory& client, const FaultSpan& span) {
+bool uses_faulted_gateway(const ClientHistory& client, const FaultSpan& span,
+                          const Period& window) {
   bool is_faulted = false;
   for (const ConnectionEvent& event : client.connection_events) {
-    if (event.time > span.window.end) break;
+    if (event.time > window.end) break;
     if (event.type != ConnectionEventType::logged_in &&
         event.type != ConnectionEventType::gateway_switched) {
       continue;
     }
-    if (event.time < span.window.start) is_faulted = false;
+    if (event.time < window.start) is_faulted = false;
     is_faulted = is_faulted || span.has_gateway(event.gateway_index);
   }
   return is_faulted;
@@ -104,24 +64,78 @@ FaultSpan make_fault_span(const InjectedFault& fault, const RunContext& context)
       }
     }
   }
-  span.is_confined = context.timeline.get_shard_count() > 1;
-  for (const ProcessIdentity& target : fault.targets) {
-    if (target.role != Role::replica) {
-      span.is_confined = false;
-    } else if (fault.includes_log_leader || fault.exceeds_single_failure) {
-      span.stopped_shards.push_back(context.get_replica_shard(target));
+  return span;
+}
+
+// Returns the fault and, for a multiple failure, the earlier or simultaneous faults of the same
+// roles whose targets have not recovered.
+std::vector<const FaultSpan*> list_joint_faults(const FaultSpan& span, const RunContext& context) {
+  if (!span.fault->exceeds_single_failure) return {&span};
+  std::vector<const FaultSpan*> joint_faults;
+  for (const FaultSpan& other : context.faults) {
+    const InjectedFault& fault = *other.fault;
+    Period period = get_waived_period(fault);
+    if (other.is_crash() && !fault.restart_time) period.end = Instant::max();
+    period.end = std::max(period.end, fault.rebuilt_time.value_or(period.end));
+    if (other.is_fault_window &&
+        period.overlaps({span.window.start, span.window.start + max_fault_onset_delay}) &&
+        std::ranges::any_of(fault.targets, [&](const ProcessIdentity& target) {
+          return span.has_target(target.role);
+        })) {
+      joint_faults.push_back(&other);
     }
   }
-  for (const ObjectTimeline& object : context.timeline.objects) {
+  return joint_faults;
+}
+
+bool stops_replicas(const std::vector<const FaultSpan*>& faults, ShardId shard,
+                    bool may_lose_majority, const RunContext& context) {
+  HashSet<std::uint32_t> replica_indexes;
+  for (const FaultSpan* span : faults) {
+    for (const ProcessIdentity& target : span->fault->targets) {
+      if (target.role != Role::replica || context.get_replica_shard(target) != shard) continue;
+      if (span->fault->includes_log_leader) return true;
+      replica_indexes.insert(target.index);
+    }
+  }
+  return may_lose_majority && replica_indexes.size() > (context.shard_replica_count - 1) / 2;
+}
+
+bool stops_all_nodes(const std::vector<const FaultSpan*>& faults, ShardId shard, Instant time,
+                     const Timeline& timeline) {
+  bool has_node = false;
+  for (const auto& entry : timeline.sessions) {
+    if (get_session_shard(entry.first) != shard || !entry.second.period.contains(time)) continue;
+    has_node = true;
+    if (std::ranges::none_of(faults,
+                             [&](const FaultSpan* span) { return span->has_session(entry.first); }))
+      return false;
+  }
+  return has_node;
+}
+
+void mark_affected_objects(FaultSpan& span, const RunContext& context) {
+  const Timeline& timeline = context.timeline;
+  const std::vector<const FaultSpan*> faults = list_joint_faults(span, context);
+  const bool is_multiple = span.fault->exceeds_single_failure;
+  for (ShardId shard{}; to_number(shard) < timeline.get_shard_count();
+       shard = get_successor(shard)) {
+    if (stops_replicas(faults, shard, is_multiple, context) ||
+        (is_multiple && stops_all_nodes(faults, shard, span.window.start, timeline))) {
+      span.stopped_shards.push_back(shard);
+    }
+  }
+  for (const ObjectTimeline& object : timeline.objects) {
     span.is_object_affected.push_back(uses_stopped_shard(object, span) ||
                                       uses_faulted_owner(object, span));
   }
   for (const ClientFacts& client : context.clients) {
-    if (client.character != no_object && uses_faulted_gateway(*client.history, span)) {
+    if (client.character != no_object && std::ranges::any_of(faults, [&](const FaultSpan* fault) {
+          return uses_faulted_gateway(*client.history, *fault, span.window);
+        })) {
       span.is_object_affected[client.character] = true;
     }
   }
-  return span;
 }
 
 void mark_overloaded_batches(const OverloadRecord& overload, RunContext& context) {
@@ -167,12 +181,6 @@ bool FaultSpan::is_crash() const {
          fault->type == FaultAction::power_loss;
 }
 
-bool ClientFacts::is_closed_during(const Period& period) const {
-  return std::ranges::any_of(history->connection_events, [&](const ConnectionEvent& event) {
-    return event.type == ConnectionEventType::close_requested && period.contains(event.time);
-  });
-}
-
 RunContext::RunContext(const History& history, const Timeline& timeline,
                        std::size_t shard_replica_count, Findings& findings)
     : history(history),
@@ -185,12 +193,17 @@ RunContext::RunContext(const History& history, const Timeline& timeline,
   for (const ClientHistory& client : history.clients) {
     const ObjectNumber character = timeline.find_object(client.character);
     if (character != no_object) client_indexes[character] = clients.size();
-    clients.push_back({&client, character, is_rate_limited(client),
-                       list_sessions(client, harness.drain_end_time)});
+    clients.emplace_back(client, character, harness);
   }
   for (const InjectedFault& fault : harness.faults) {
     if (!fault.is_skipped) faults.push_back(make_fault_span(fault, *this));
   }
+  for (FaultSpan& span : faults) {
+    mark_affected_objects(span, *this);
+    if (span.fault->exceeds_single_failure) multiple_failures.push_back(&span);
+  }
+  std::ranges::sort(multiple_failures, {},
+                    [](const FaultSpan* span) { return span->window.start; });
   for (const OverloadRecord& overload : harness.overloads) mark_overloaded_batches(overload, *this);
 }
 
@@ -206,10 +219,30 @@ bool RunContext::overlaps_fault_window(const Period& period) const {
   });
 }
 
-bool RunContext::overlaps_multiple_failure(const Period& period, ObjectNumber object) const {
-  return std::ranges::any_of(faults, [&](const FaultSpan& span) {
-    return span.fault->exceeds_single_failure && period.overlaps(span.window) &&
-           (object == no_object || !span.is_confined || span.is_object_affected[object]);
+Instant RunContext::get_deadline(Instant start_time, const Dependencies& dependencies) const {
+  Instant time = start_time;
+  Duration counted_duration{};  // Of the wait until `time`.
+  for (const FaultSpan* span : multiple_failures) {
+    const Instant end_time = span->window.end - max_failover_delay;
+    const Duration prior_duration =
+        counted_duration + std::max(span->window.start - time, Duration{});
+    if (prior_duration > max_failover_delay) break;
+    const bool is_dependent =
+        std::ranges::find_first_of(dependencies.shards, span->stopped_shards) !=
+            dependencies.shards.end() ||
+        std::ranges::any_of(dependencies.objects, [&](ObjectNumber object) {
+          return object != no_object && span->is_object_affected[object];
+        });
+    if (!is_dependent || end_time < time) continue;
+    counted_duration = prior_duration <= max_fault_onset_delay ? Duration{} : prior_duration;
+    time = end_time;
+  }
+  return time + max_failover_delay - counted_duration;
+}
+
+bool RunContext::is_in_multiple_failure(ObjectNumber object, Instant time) const {
+  return std::ranges::any_of(multiple_failures, [&](const FaultSpan* span) {
+    return span->window.contains(time) && span->is_object_affected[object];
   });
 }
 

@@ -1,6 +1,7 @@
 // What the timed checks share: fault windows, sessions of clients, and forced overload.
 #pragma once
 
+#include "bench/checker/client_facts.h"
 #include "bench/checker/findings.h"
 #include "bench/checker/timeline.h"
 #include "bench/history/history.h"
@@ -8,6 +9,10 @@
 namespace nimbara::bench {
 
 inline constexpr Duration max_failover_delay = 5s;
+// A fault that starts later than this after a wait does not explain the wait.
+inline constexpr Duration max_fault_onset_delay = 1s;
+inline constexpr Duration clock_mapping_tolerance =
+    20ms;  // Between the log's and a client's times.
 // A checkpoint counts as in progress for this long after its log position.
 inline constexpr Duration checkpoint_duration = 1s;
 
@@ -16,10 +21,9 @@ struct FaultSpan {
   Period window;
   // False for a fault that may disturb nothing; `window` then only selects samples for its report.
   bool is_fault_window = false;
-  std::vector<SessionId> sessions;      // Of the targeted simulation nodes.
-  std::vector<ShardId> stopped_shards;  // Those that lose their leader or their majority.
-  // It targets only replicas, in a city with several shards: the other districts must continue.
-  bool is_confined = false;
+  std::vector<SessionId> sessions;  // Of the targeted simulation nodes.
+  // Those that lose their leader or, in a multiple failure, their majority or all their nodes.
+  std::vector<ShardId> stopped_shards;
   std::vector<bool> is_object_affected;
 
   [[nodiscard]] bool has_session(SessionId session) const;
@@ -28,15 +32,10 @@ struct FaultSpan {
   [[nodiscard]] bool is_crash() const;
 };
 
-struct ClientFacts {
-  const ClientHistory* history = nullptr;
-  ObjectNumber character = no_object;
-  bool is_rate_limited = false;
-  // From each login until the workload asks to close it, or until the end of the drain.
-  std::vector<Period> sessions;
-
-  // Returns whether the workload closed a session within `period`.
-  [[nodiscard]] bool is_closed_during(const Period& period) const;
+// What a wait needs in order to end.
+struct Dependencies {
+  std::vector<ObjectNumber> objects;  // no_object is ignored.
+  std::vector<ShardId> shards;
 };
 
 struct RunContext {
@@ -47,9 +46,12 @@ struct RunContext {
   [[nodiscard]] double get_run_time_s(Instant time) const;
   [[nodiscard]] Instant get_instant(double run_time_s) const;
   [[nodiscard]] bool overlaps_fault_window(const Period& period) const;
-  // Only faults with exceeds_single_failure. With `object`, a confined one must also affect it.
-  [[nodiscard]] bool overlaps_multiple_failure(const Period& period,
-                                               ObjectNumber object = no_object) const;
+  // Returns when a wait must end: 5 s after `start_time`, unless a multiple failure affects one of
+  // its dependencies. The 5 s start again after a failure that begins in the wait's first second.
+  // A later failure only adds its own duration.
+  [[nodiscard]] Instant get_deadline(Instant start_time, const Dependencies& dependencies) const;
+  // Returns whether `time` is in the window of a multiple failure that affects the object.
+  [[nodiscard]] bool is_in_multiple_failure(ObjectNumber object, Instant time) const;
   [[nodiscard]] ShardId get_replica_shard(const ProcessIdentity& replica) const {
     return ShardId{static_cast<std::uint32_t>(replica.index / shard_replica_count)};
   }
@@ -65,7 +67,8 @@ struct RunContext {
   std::size_t shard_replica_count;
   Findings& findings;
   Period load;
-  std::vector<FaultSpan> faults;  // Without the skipped ones.
+  std::vector<FaultSpan> faults;                    // Without the skipped ones.
+  std::vector<const FaultSpan*> multiple_failures;  // In the order of their starts.
   std::vector<ClientFacts> clients;
   HashMap<ObjectNumber, std::size_t> client_indexes;
   // Per batch: its session has a forced overload, or had one within max_failover_delay.

@@ -4,6 +4,18 @@
 
 namespace nimbara::bench {
 
+proto::ControllerState SavedDetails::parse_controller_state() const {
+  proto::ControllerState state;
+  state.ParseFromString(data.controller_state());
+  return state;
+}
+
+proto::ServerState SavedDetails::parse_server_state() const {
+  proto::ServerState state;
+  state.ParseFromString(data.server_state());
+  return state;
+}
+
 SessionId ObjectTimeline::get_owner(Instant time) const {
   const auto next = std::ranges::upper_bound(grants, time, {}, &SavedGrant::time);
   return next == grants.begin() ? SessionId{} : std::prev(next)->session;

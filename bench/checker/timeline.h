@@ -25,8 +25,18 @@ inline constexpr BatchNumber no_batch = std::numeric_limits<BatchNumber>::max();
   return {message.min_x(), message.min_y(), message.max_x(), message.max_y()};
 }
 
+[[nodiscard]] inline Vector3 read_vector(const proto::Vector3& message) {
+  return {message.x(), message.y(), message.z()};
+}
+
+inline constexpr std::string_view broadcast_channel_name = "*";
+
 // Each shard numbers its own sessions and partitions. A timeline adds the shard times this to both.
 inline constexpr std::uint32_t shard_id_stride = 10'000'000;
+
+[[nodiscard]] constexpr ShardId get_session_shard(SessionId session) {
+  return ShardId{to_number(session) / shard_id_stride};
+}
 
 // Includes both ends.
 struct Period {
@@ -75,6 +85,8 @@ struct SavedDetails {
   [[nodiscard]] bool is_npc() const {
     return has_kind(proto::KIND_NPC_PEDESTRIAN) || has_kind(proto::KIND_NPC_VEHICLE);
   }
+  [[nodiscard]] proto::ControllerState parse_controller_state() const;
+  [[nodiscard]] proto::ServerState parse_server_state() const;
 };
 
 // One version, or versions in consecutive steps of one partition with uniform motion.
@@ -135,8 +147,25 @@ struct SavedAction {
   std::string arguments;
   std::uint32_t code = 0;
   ObjectId created_object{};
-  bool has_met_preconditions = false;  // By the checker's rules, when it ran.
+  bool has_refusal_cause = false;  // For `code`, in the state in which the action ran.
   std::vector<ObjectId> moved_items;
+};
+
+// An event that has an audience.
+struct SavedEvent {
+  ShardId shard{};
+  BatchNumber batch = 0;
+  std::uint32_t position = 0;  // Among all events of its record.
+  std::uint32_t content_hash = 0;
+  ObjectId actor{};
+  std::uint64_t action_sequence = 0;  // 0 unless a player's action emitted it.
+  proto::Event event;                 // Without the payload.
+};
+
+struct MessageTransit {
+  ObjectId sender{};
+  ObjectId target{};
+  Period period;
 };
 
 struct SavedSession {
@@ -160,6 +189,7 @@ struct SavedMap {
 // A rejected record of an open session.
 struct SavedRejection {
   Instant time;
+  SessionId session{};
   std::string description;
 };
 
@@ -187,8 +217,9 @@ struct Timeline {
   HashMap<PartitionId, std::vector<BatchNumber>> partition_steps;  // BATCH_STEP only.
   std::vector<std::vector<SavedMap>> shard_maps;                   // By shard, with its own ids.
   std::vector<GroupTransit> group_transits;
-  std::map<std::uint64_t, Period> message_transits;  // By message id.
-  std::vector<Instant> checkpoint_times;             // Ascending, one per shard and index.
+  std::vector<SavedEvent> events;                            // In batch order.
+  std::map<std::uint64_t, MessageTransit> message_transits;  // By message id.
+  std::vector<Instant> checkpoint_times;                     // Ascending, one per shard and index.
   std::vector<SavedRejection> rejections;
   HashSet<std::pair<ObjectId, Tick>> rejected_versions;
   std::optional<TradeLedger> scripted_trades;  // Present if the scenario uses them.

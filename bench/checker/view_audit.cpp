@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration entry_grace = 250ms;
 constexpr Duration login_grace = 1s;
-// An unimpaired client lacks an update or an object that is later than this.
+// A client lacks an update or an object that is later than this, plus its network profile's delay.
 constexpr Duration max_delivery_delay = 1s;
 
 // One candidate for the observer's view.
@@ -84,7 +84,51 @@ class ViewAuditor {
     }
   }
 
+  // An object that stays in the view after it has changed, left the range or been deleted.
+  void check_stale_objects() const {
+    for (const auto& [id, receipts] : receipts_) {
+      for (auto receipt = receipts.begin(); receipt != receipts.end(); ++receipt) {
+        const Instant next_time = receipt + 1 == receipts.end() ? Instant::max() : receipt[1].time;
+        if (!receipt->is_removal && next_time > receipt->time + max_failover_delay) {
+          check_stale_object(timeline_.find_object(id), *receipt, next_time);
+        }
+      }
+    }
+  }
+
  private:
+  [[nodiscard]] bool is_late(const Period& wait) const {
+    return wait.get_duration() > max_delivery_delay &&
+           wait.get_duration() > max_delivery_delay + observer_.get_round_trip_delay(wait);
+  }
+
+  void check_stale_object(ObjectNumber object, const Receipt& update, Instant next_time) const {
+    const auto session =
+        std::ranges::lower_bound(observer_.sessions, update.time, {}, &Period::end);
+    if (object == no_object || session == observer_.sessions.end() ||
+        !session->contains(update.time))
+      return;
+    VersionCursor version(timeline_, object);
+    version.seek_tick(update.tick);
+    do {
+      if (version.get_next_batch() == no_batch) return;
+      version.advance();
+    } while (!version.get_run().is_public_change);
+    const Period wait{std::max(version.get_batch().time, update.time),
+                      std::min(next_time, session->end)};
+    // A gateway that is cut off from the object's shard shows it unchanged for the whole fault.
+    if (wait.get_duration() <= max_failover_delay + observer_.get_round_trip_delay(wait) ||
+        context_.is_affected(object, {wait.end, wait.end}) ||
+        context_.is_affected(observer_.character, {wait.end, wait.end})) {
+      return;
+    }
+    context_.findings.add_violation(
+        {Promise::seamless_city},
+        "object {} is stale in the view of client {} for {:.0f} ms from {:.3f} s",
+        timeline_.objects[object].id, observer_.history->character,
+        to_milliseconds(wait.get_duration()), context_.get_run_time_s(wait.start));
+  }
+
   [[nodiscard]] TrackedObject* find_tracked(ObjectNumber number) {
     const auto object =
         std::ranges::lower_bound(tracked_objects_, number, {}, &TrackedObject::number);
@@ -259,13 +303,11 @@ class ViewAuditor {
       object.is_absence_reported = false;
     }
     if (!is_steady) object.absence_start_time = time_;
-    if (observer_.history->impairment.has_effect() || object.is_absence_reported ||
-        !object.entry_time)
-      return;
+    if (object.is_absence_reported || !object.entry_time) return;
     // An outage may delay the removal that ends an earlier stay; that one has an earlier tick.
     const bool has_flickered = latest != nullptr && latest->tick >= object.entry_tick &&
-                               latest->time > *object.entry_time + max_delivery_delay;
-    if (has_flickered || time_ - *object.absence_start_time > max_delivery_delay) {
+                               is_late({*object.entry_time, latest->time});
+    if (has_flickered || is_late({*object.absence_start_time, time_})) {
       object.is_absence_reported = true;
       context_.findings.add_violation(
           {Promise::seamless_city}, "object {} {} the view of client {} at {:.3f} s, {:.1f} m away",
@@ -314,10 +356,7 @@ class ViewAuditor {
   // Returns whether the client got the latest change in a state from before the next step.
   [[nodiscard]] bool is_delivered(TrackedObject& object, VersionCursor version) const {
     const Receipt* receipt = object.receipts.seek_update(object.change_tick);
-    if (receipt == nullptr || (!observer_.history->impairment.has_effect() &&
-                               receipt->time > time_ + max_delivery_delay)) {
-      return false;
-    }
+    if (receipt == nullptr || is_late({time_, receipt->time})) return false;
     while (version.get_batch().tick < receipt->tick) {
       if (version.get_next_batch() == no_batch) return false;
       version.advance();
@@ -368,6 +407,7 @@ void audit_view(const RunContext& context, const ProximityIndex& proximity_index
   if (!observer.history->is_sampled || observer.character == no_object) return;
   ViewAuditor auditor(context, proximity_index, observable_inputs, observer, samples);
   for (const Period& session : observer.sessions) auditor.audit_session(session);
+  auditor.check_stale_objects();
 }
 
 }  // namespace nimbara::bench

@@ -383,6 +383,28 @@ TEST_F(DistrictTest, ExcusesStallOnlyInDistrictWhoseShardIsDown) {
   EXPECT_THAT(find_timed_violations(), Not(Contains(10)));
 }
 
+TEST_F(DistrictTest, ExcusesOnlyActionsThatWaitForStoppedShard) {
+  add_outage(east);
+  ClientHistory& client = history_.clients.emplace_back(ClientHistory{.character = traveler_id});
+  client.connection_events = {{ConnectionEventType::logged_in, time_}};
+  const auto is_late = [&](std::initializer_list<ObjectId> targets) {
+    client.actions.clear();
+    client.results.clear();
+    for (const ObjectId target : targets) {
+      proto::Action action;
+      action.set_target(to_number(target));
+      client.actions.push_back(
+          {client.actions.size() + 1, time_, time_, action.SerializeAsString()});
+      client.results.push_back({client.actions.size(), time_ + 13s});
+    }
+    return std::ranges::count(find_timed_violations(), 8) > 0;
+  };
+  EXPECT_TRUE(is_late({walking_npc_id}));
+  EXPECT_FALSE(is_late({payee_id}));
+  EXPECT_FALSE(is_late({payee_id, walking_npc_id}));
+  EXPECT_TRUE(is_late({walking_npc_id, payee_id}));
+}
+
 TEST_F(DistrictTest, AcceptsNewDefinitionWithObjects) {
   proto::Record record;
   proto::ChangeDefinition& change = *record.mutable_change_definition();

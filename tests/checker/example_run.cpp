@@ -197,6 +197,7 @@ class RunBuilder {
     proto::ControllerState::TradeOffer& offer = *offers.add_trade_offers();
     offer.set_offerer(to_number(walker_id));
     offer.set_offer_sequence(1);
+    offer.set_expiry_world_time_us(INT64_MAX);
     *offer.mutable_terms() = action.offer_trade();
     add_offers(add_action(batch, walker_id, action), offers);
   }

@@ -130,6 +130,32 @@ TEST(TimingTest, PermitsSlowClockOnlyOnOverloadedNode) {
   EXPECT_THAT(list_violations(run.check_all()), IsEmpty());
 }
 
+// The walker waits 350 ms between its last step on the first node and its first on the second.
+TEST(TimingTest, AttributesWaitOfCrossingToOverloadedNodeOnEitherSide) {
+  ExampleRun run = make_example_run();
+  run.history.harness.faults.clear();
+  run.history.harness.load_start_time = get_step_time(kill_step - 1);
+  const std::uint64_t index = run.find_step_entry(kill_step).index();
+  proto::DumpEntry checkpoint;
+  checkpoint.set_index(index);
+  checkpoint.mutable_checkpoint();
+  run.log.insert(std::ranges::upper_bound(run.log, index, {}, &proto::DumpEntry::index),
+                 checkpoint);
+  const auto list_timing_violations = [&](const OverloadRecord& overload) {
+    run.history.harness.overloads = {overload};
+    std::vector<int> numbers = list_violated_promises(run.check_all());
+    std::erase(numbers, 3);  // The added checkpoint is empty.
+    return numbers;
+  };
+  const Instant start_time = get_step_time(0);
+  EXPECT_THAT(list_timing_violations({start_time, start_time, {}}), ElementsAre(9, 19));
+  EXPECT_THAT(list_timing_violations({start_time, get_step_time(kill_step) - 5s, {door_id}}),
+              IsEmpty());
+  EXPECT_THAT(
+      list_timing_violations({get_step_time(kill_step), get_step_time(last_step), {vehicle_id}}),
+      IsEmpty());
+}
+
 TEST(TimingTest, DetectsGapAtCheckpoint) {
   ExampleRun run = make_example_run();
   run.find_step_entry(checkpoint_step + 1)
@@ -208,11 +234,9 @@ TEST(TimingTest, CountsRejectionOfValidAction) {
   trade.mutable_operations()->DeleteSubrange(2, 2);
   trade.mutable_operations(0)->mutable_record_result()->mutable_result()->set_code(
       proto::RESULT_OUT_OF_RANGE);
-  // The offer is saved after the acceptance is sent, so the rejection may have come before it.
-  ActionInput& acceptance = run.history.clients[1].actions[0];
-  const Instant send_time = std::exchange(acceptance.send_time, get_step_time(offer_step - 1));
-  EXPECT_EQ(run.check_all().metrics.at("unjustified_rejection_fraction"), 0);
-  acceptance.send_time = send_time;
+  EXPECT_EQ(run.check_all().metrics.at("unjustified_rejection_fraction"), 1);
+  // The offer was missing at this send, which is no cause for that code.
+  run.history.clients[1].actions[0].send_time = get_step_time(offer_step - 1);
   EXPECT_EQ(run.check_all().metrics.at("unjustified_rejection_fraction"), 1);
 }
 

@@ -1,0 +1,151 @@
+// The checker's rules against the production rules, and against corrupted outcomes.
+#include <gmock/gmock.h>
+
+#include "tests/checker/game_run.h"
+
+namespace nimbara::bench {
+namespace {
+
+using testing::Contains;
+using testing::ContainsRegex;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using enum proto::ResultCode;
+
+struct ActionCase {
+  ObjectId target{};
+  const char* text = "";
+  ObjectId actor = actor_id;
+  proto::ResultCode code = RESULT_OK;
+};
+
+constexpr auto valid_actions = std::to_array<ActionCase>({
+    {neighbor_id, "give { item: 8 quantity: 2 }"},
+    {neighbor_id, "give { item: 8 quantity: 5 }"},
+    {incapacitated_id, "give { item: 8 quantity: 2 }"},
+    {neighbor_id, "give { item: 10 }"},
+    {distant_id, "remote_give { item: 8 quantity: 2 }"},
+    {shop_id, "buy { item: 13 quantity: 3 }"},
+    {shop_id, "sell { item: 8 quantity: 3 }"},
+    {{}, "consume { item: 12 quantity: 2 }", neighbor_id},
+    {{}, "split_stack { item: 8 quantity: 2 }"},
+    {{}, "merge_stacks { source: 8 destination: 9 }"},
+    {portal_id, "lock {}"},
+    {locked_container_id, "unlock {}"},
+    {portal_id, "enter {}"},
+    {{}, "join_channel { name: 'taxi' }"},
+    {{}, "leave_channel { name: 'radio' }"},
+    {distant_id, "attack { item: 10 }"},
+    {neighbor_id, "treat { item: 8 }"},
+    {{}, "respawn {}", incapacitated_id},
+});
+
+constexpr auto invalid_actions = std::to_array<ActionCase>({
+    {neighbor_id, "give { item: 8 quantity: 6 }", actor_id, RESULT_ITEM_NOT_HELD},
+    {neighbor_id, "give { item: 8 quantity: -1 }", actor_id, RESULT_MALFORMED},
+    {distant_id, "give { item: 8 }", actor_id, RESULT_OUT_OF_RANGE},
+    {locked_container_id, "store { item: 8 }", actor_id, RESULT_LOCKED},
+    {{}, "split_stack { item: 8 quantity: 5 }", actor_id, RESULT_MALFORMED},
+    {{}, "merge_stacks { source: 8 destination: 10 }", actor_id, RESULT_WRONG_KIND},
+    {portal_id, "lock {}", neighbor_id, RESULT_NO_KEY},
+    {portal_id, "enter {}", incapacitated_id, RESULT_INCAPACITATED},
+    {{}, "chat { text: ' ' }", actor_id, RESULT_MALFORMED},
+    {{}, "chat { text: 'hi' channel: 'taxi' }", actor_id, RESULT_NOT_A_MEMBER},
+    {{}, "join_channel { name: 'police' }", actor_id, RESULT_NOT_PERMITTED},
+    {neighbor_id, "attack { item: 8 }", actor_id, RESULT_WRONG_KIND},
+    {neighbor_id, "treat { item: 10 }", actor_id, RESULT_WRONG_KIND},
+    {{}, "respawn {}", actor_id, RESULT_NOT_PERMITTED},
+});
+
+TEST(RulesTest, RequiresEffectsOfValidAction) {
+  for (const ActionCase& action : valid_actions) {
+    SCOPED_TRACE(action.text);
+    GameRun run;
+    proto::Transaction& transaction = run.run_action(action.actor, action.target, action.text);
+    ASSERT_EQ(transaction.result(), RESULT_OK);
+    EXPECT_THAT(run.list_safety_violations(), IsEmpty());
+    transaction.mutable_operations()->DeleteSubrange(0, transaction.operations_size() - 1);
+    EXPECT_THAT(run.list_safety_violations(), Contains(HasSubstr("other effects than its own")));
+  }
+}
+
+TEST(RulesTest, DetectsRefusalOfValidActionUnderOneOwner) {
+  for (const ActionCase& action : valid_actions) {
+    for (const proto::ResultCode code :
+         {RESULT_OUT_OF_RANGE, RESULT_ITEM_NOT_HELD, RESULT_LIMIT_EXCEEDED, RESULT_RATE_LIMITED}) {
+      SCOPED_TRACE(fmt::format("{}: {}", action.text, proto::ResultCode_Name(code)));
+      GameRun run;
+      run.run_action(action.actor, action.target, action.text, code);
+      EXPECT_THAT(run.list_safety_violations(),
+                  ElementsAre(ContainsRegex("P3: .* without a cause")));
+      EXPECT_THAT(run.list_timed_violations(),
+                  ElementsAre(ContainsRegex("P3: .* without a cause")));
+    }
+  }
+}
+
+TEST(RulesTest, AcceptsOnlyCodeThatHasCause) {
+  for (const ActionCase& action : invalid_actions) {
+    SCOPED_TRACE(action.text);
+    GameRun run;
+    EXPECT_EQ(run.run_action(action.actor, action.target, action.text).result(), action.code);
+    EXPECT_THAT(run.list_safety_violations(), IsEmpty());
+    run.run_action(action.actor, action.target, action.text, RESULT_INSUFFICIENT_FUNDS);
+    EXPECT_THAT(run.list_safety_violations(), ElementsAre(HasSubstr("without a cause")));
+  }
+}
+
+TEST(RulesTest, DetectsSuccessOfInvalidAction) {
+  for (const ActionCase& action : invalid_actions) {
+    SCOPED_TRACE(action.text);
+    GameRun run;
+    proto::Transaction& transaction = run.run_action(action.actor, action.target, action.text);
+    transaction.mutable_operations(0)->mutable_record_result()->mutable_result()->clear_code();
+    EXPECT_THAT(run.list_safety_violations(), Contains(HasSubstr("succeeded, but")));
+  }
+}
+
+TEST(RulesTest, DetectsWrongUnitCount) {
+  GameRun run;
+  proto::Transaction& gift = run.run_action(actor_id, neighbor_id, "give { item: 8 quantity: 2 }");
+  ASSERT_EQ(gift.operations(0).transfer().quantity(), 2);
+  gift.mutable_operations(0)->mutable_transfer()->set_quantity(3);
+  EXPECT_THAT(run.list_safety_violations(), ElementsAre(ContainsRegex("P13: .* other effects")));
+}
+
+TEST(RulesTest, DetectsChatToOtherAudience) {
+  GameRun run;
+  run.run_action(actor_id, {}, "chat { text: 'hi' channel: 'radio' }")
+      .mutable_events(0)
+      ->set_channel("*");
+  EXPECT_THAT(run.list_safety_violations(), Contains(HasSubstr("other effects than its own")));
+}
+
+TEST(RulesTest, AcceptsRateLimitAfterBurst) {
+  GameRun run;
+  for (const proto::ResultCode code : {RESULT_OK, RESULT_OK, RESULT_RATE_LIMITED}) {
+    EXPECT_EQ(run.run_action(actor_id, neighbor_id, "attack { item: 10 }").result(), code);
+  }
+  EXPECT_THAT(run.list_safety_violations(), IsEmpty());
+}
+
+TEST(RulesTest, AcceptsRangeOfAnyStateSinceSend) {
+  GameRun run;
+  run.run_action(neighbor_id, portal_id, "enter {}");
+  run.run_action(actor_id, portal_id, "enter {}");
+  run.run_action(neighbor_id, actor_id, "give { item: 12 }", RESULT_OUT_OF_RANGE);
+  EXPECT_THAT(run.list_timed_violations(), ElementsAre(HasSubstr("without a cause")));
+  run.get_client(neighbor_id).actions.back().send_time -= 50ms;
+  EXPECT_THAT(run.list_timed_violations(), IsEmpty());
+}
+
+TEST(RulesTest, DetectsRefusalOfOtherArguments) {
+  GameRun run;
+  run.run_action(actor_id, distant_id, "give { item: 8 }");
+  run.get_client(actor_id).actions[0].action += "x";
+  EXPECT_THAT(run.list_safety_violations(), ElementsAre(HasSubstr("never sent")));
+}
+
+}  // namespace
+}  // namespace nimbara::bench
