@@ -324,6 +324,7 @@ ObjectNumber Replay::load_object(const proto::Object& message) {
   object.velocity = read_vector(message.pose().velocity());
   object.heading = message.pose().heading();
   object.last_move_sequence = message.last_move_sequence();
+  object.motion_state = from_proto(message.motion_state());
   return number;
 }
 

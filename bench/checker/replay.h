@@ -8,6 +8,7 @@
 #include "bench/checker/game_rules.h"
 #include "bench/checker/movement_decoder.h"
 #include "bench/checker/timeline.h"
+#include "protocol/motion_state.h"
 #include "protocol/peer.pb.h"
 
 namespace nimbara::bench {
@@ -53,6 +54,7 @@ class Replay {
     InstanceId instance{};
     float max_step_squared = 0;
     ShardId shard{};  // in_transit from a seal until the import.
+    MotionState motion_state;
   };
 
   struct TouchedObject {
@@ -193,6 +195,7 @@ class Replay {
   void apply_slice(const proto::MovementSlice& slice);
   void apply_row(const DecodedRow& row, ObjectNumber number);
   void check_speed(ObjectNumber number);
+  void apply_motion_states(const proto::Batch& batch, SessionId session);
   void check_group_movement();
   void append_run(ObjectNumber number, bool is_public_change);
   void close_run(ObjectNumber number);
@@ -253,6 +256,8 @@ class Replay {
   HashSet<ObjectNumber> deleted_key_owners_;  // Of the current batch.
   HashSet<ObjectNumber> teleported_objects_;
   std::vector<ObjectNumber> moved_group_members_;
+  // The objects that use momentum in this batch, with their remaining steps of it before the batch.
+  std::vector<std::pair<ObjectNumber, std::uint64_t>> momentum_users_;
   std::vector<DecodedRow> rows_;
   std::vector<ObjectNumber> row_objects_;
   proto::Action action_;       // Of the current transaction, if that is a successful action.

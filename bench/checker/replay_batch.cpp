@@ -44,6 +44,8 @@ bool has_saved_difference(const SavedDetails& first, const SavedDetails& second)
          first.data.SerializeAsString() != second.data.SerializeAsString();
 }
 
+std::uint64_t get_momentum_step_count(MotionState state) { return state.counters >> 14U & 511U; }
+
 }  // namespace
 
 using enum Promise;
@@ -75,6 +77,7 @@ void Replay::apply_batch(const proto::Batch& batch, SessionId session) {
   for (const TouchedObject& touched : touched_objects_)
     refresh_cached_fields(objects_[touched.number]);
   for (const proto::MovementSlice& slice : batch.slices()) apply_slice(slice);
+  apply_motion_states(batch, session);
   check_group_movement();
   finish_touched_objects();
 }
@@ -295,15 +298,45 @@ void Replay::check_speed(ObjectNumber number) {
   proto::ServerState state;
   state.ParseFromString(object.details->data.server_state());
   const float step_squared = get_squared_length(object.velocity);
-  // The record's own time can be seconds after the step, if an outage delayed it.
+  // Before rules version 3, momentum ends at a world time. The record's own time can be seconds
+  // after the step, if an outage delayed it.
   const std::int64_t remaining_us = state.momentum_expiry_world_time_us() - get_slot_time_us(slot_);
-  if (remaining_us >= -momentum_clock_tolerance_us && remaining_us <= max_remaining_momentum_us &&
-      step_squared <= get_max_step_squared(state.momentum_mm_per_s() / 1000.0)) {
+  const std::uint64_t step_count = get_momentum_step_count(object.motion_state);
+  const bool has_momentum =
+      (step_count > 0 && step_count <= 2 * timeline_.definition.tick_hz()) ||
+      (remaining_us >= -momentum_clock_tolerance_us && remaining_us <= max_remaining_momentum_us);
+  if (has_momentum && step_squared <= get_max_step_squared(state.momentum_mm_per_s() / 1000.0)) {
+    if (step_count > 0) momentum_users_.emplace_back(number, step_count);
     return;
   }
   report({exact_replay}, "object {} moves at {:.2f} m/s; its limit is {:.2f} m/s", get_id(number),
          to_meters(std::sqrt(step_squared)) * timeline_.definition.tick_hz(),
          get_speed_limit_mps(*object.details));
+}
+
+void Replay::apply_motion_states(const proto::Batch& batch, SessionId session) {
+  const auto& values = batch.motion_states();
+  if (values.size() % 4 != 0) report({complete_log}, "motion_states ends within a row");
+  std::uint64_t id = 0;
+  for (int index = 0; index + 4 <= values.size(); index += 4) {
+    id += values[index];
+    const ObjectNumber number = find_present_object(id);
+    if (number == no_object) {
+      report({complete_log}, "motion_states names unknown object {}", id);
+      continue;
+    }
+    check_grant(number, session, Epoch{values[index + 1]});
+    const MotionState state{values[index + 2], values[index + 3]};
+    if (get_momentum_step_count(state) > get_momentum_step_count(objects_[number].motion_state)) {
+      report({exact_replay}, "object {} gains momentum without a transaction", id);
+    }
+    objects_[number].motion_state = state;
+  }
+  for (const auto& [number, step_count] : std::exchange(momentum_users_, {})) {
+    if (get_momentum_step_count(objects_[number].motion_state) >= step_count) {
+      report({exact_replay}, "object {} does not count a step of its momentum", get_id(number));
+    }
+  }
 }
 
 void Replay::check_group_movement() {

@@ -103,6 +103,9 @@ proto::Object Replay::describe_object(ObjectNumber number) const {
   }
   message.set_layers(details.layers);
   message.set_last_move_sequence(object.last_move_sequence);
+  if (object.motion_state != MotionState{}) {
+    *message.mutable_motion_state() = to_proto(object.motion_state);
+  }
   message.set_holder(to_number(details.holder));
   *message.mutable_data() = details.data;
   return message;

@@ -138,6 +138,9 @@ void Replay::delete_object(std::uint64_t id, bool is_claiming_key) {
 void Replay::update_object(const Operation::Update& update) {
   SavedDetails& details = edit_object(update.object());
   if (update.has_pose()) update_pose(find_present_object(update.object()), update.pose());
+  if (update.has_pose() && update.has_motion_state()) {
+    objects_[find_present_object(update.object())].motion_state = from_proto(update.motion_state());
+  }
   if (update.has_layers()) details.layers = update.layers();
   if (update.has_state_version()) details.data.set_state_version(update.state_version());
   if (update.has_public_state()) details.data.set_public_state(update.public_state());
