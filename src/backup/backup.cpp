@@ -21,6 +21,7 @@ namespace nimbara::backup {
 namespace {
 
 constexpr Duration step_interval = 50ms;
+constexpr Duration console_result_timeout = 10s;  // A running console needs less than 1 s.
 // The removal of a cursor that does not exist is a record without an effect.
 constexpr auto barrier_reader_name = "backup barrier";
 
@@ -119,6 +120,7 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
         if (history_ && !history_->is_copied()) break;
         if (history_ && history_->write_next_block(full_->writer)) return now;
         history_.reset();
+        if (is_awaiting_console(now)) break;
         // The barrier also follows everything that the copied history has.
         for (const ShardId shard : list_shards()) {
           follower_.move_cursor(shard, barrier_reader_name, {});
@@ -139,6 +141,13 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
         break;
     }
     return now + step_interval;
+  }
+
+  // An outcome that precedes the file's states can't be recomputed from it, so the console must
+  // have saved it.
+  [[nodiscard]] bool is_awaiting_console(Instant now) const {
+    return now < phase_time_ + console_result_timeout &&
+           console_.has_pending_operation(last_operation_id_);
   }
 
   // After the timeout it throws `timeout_message`, or logs it in a continuous backup.
@@ -188,6 +197,7 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
       history_.emplace(file_system_, options_.history_database, make_temporary_path("history"),
                        full_->manifest);
     }
+    last_operation_id_ = console_.read_last_operation_id();
     enter_phase(Phase::copying_history);
   }
 
@@ -239,6 +249,7 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
   history::CityState state_;
   history::CityFollower follower_;
   ConsoleExporter console_;
+  std::int64_t last_operation_id_ = 0;  // Of the console, when full_ got its states.
   Phase phase_{};
   Instant phase_time_;
   std::optional<OpenFile> full_;

@@ -3,30 +3,15 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
+#include <nlohmann/json.hpp>
+
 #include "console/database.h"
 #include "storage/files.h"
 
 namespace nimbara::backup {
-namespace {
 
 namespace fs = std::filesystem;
 using history::Database;
-
-std::uint64_t find_last_action_sequence(const history::CityState& state, ObjectId character) {
-  for (const history::CityState::Shard& shard : state.get_shards()) {
-    if (const Object* object = shard.authority.get_store().find(character)) {
-      return object->data->input().last_action_sequence();
-    }
-  }
-  for (const proto::SealedGroup* group : state.list_groups_in_transit()) {
-    const auto object =
-        std::ranges::find(group->objects(), to_number(character), &proto::Object::id);
-    if (object != group->objects().end()) return object->data().input().last_action_sequence();
-  }
-  return 0;
-}
-
-}  // namespace
 
 ConsoleExporter::ConsoleExporter(storage::FileSystem& file_system, storage::Path database_file,
                                  storage::Path temporary_path)
@@ -39,12 +24,26 @@ ConsoleExporter::~ConsoleExporter() {
   fs::remove(temporary_path_, ignored_error);
 }
 
+bool ConsoleExporter::has_pending_operation(std::int64_t last_id) const {
+  return query_integer(fmt::format(
+             "SELECT count(*) FROM operations WHERE result IS NULL AND +id <= {}", last_id)) != 0;
+}
+
+std::int64_t ConsoleExporter::read_last_operation_id() const {
+  return query_integer("SELECT max(id) FROM operations");
+}
+
+std::int64_t ConsoleExporter::query_integer(const std::string& statement) const {
+  if (!fs::exists(database_file_)) return 0;
+  Database database(database_file_, Database::Access::read);
+  return database.query_integer("PRAGMA user_version") == 0 ? 0 : database.query_integer(statement);
+}
+
 void ConsoleExporter::export_database(BackupWriter& writer, bool is_full) {
   const std::optional<FinalOperation> previous = std::exchange(final_operation_, std::nullopt);
-  if (!fs::exists(database_file_)) return;
+  if (query_integer("PRAGMA user_version") == 0) return;
   Database database(database_file_, Database::Access::read);
   database.execute("BEGIN");
-  if (database.query_integer("SELECT count(*) FROM sqlite_schema") == 0) return;
   final_operation_ = read_operation(
       database,
       database.query_integer("SELECT coalesce((SELECT min(+id) - 1 FROM operations WHERE result IS "
@@ -52,7 +51,7 @@ void ConsoleExporter::export_database(BackupWriter& writer, bool is_full) {
 
   const auto file = file_system_.open_file(temporary_path_, storage::OpenMode::create);
   fs::permissions(temporary_path_, fs::perms::owner_read | fs::perms::owner_write);
-  // The row differs if the database was replaced since the previous file.
+  // The row differs if the database was replaced or migrated since the previous file.
   if (!is_full && previous && read_operation(database, previous->id) == *previous) {
     copy_changes(previous->id);
   } else {
@@ -68,7 +67,8 @@ void ConsoleExporter::export_database(BackupWriter& writer, bool is_full) {
 ConsoleExporter::FinalOperation ConsoleExporter::read_operation(Database& database,
                                                                 std::int64_t id) {
   return {id,
-          database.query_integer(fmt::format("SELECT time_us FROM operations WHERE id = {}", id))};
+          database.query_integer(fmt::format("SELECT time_us FROM operations WHERE id = {}", id)),
+          database.query_integer("PRAGMA user_version")};
 }
 
 void ConsoleExporter::copy_changes(std::int64_t final_id) const {
@@ -135,8 +135,14 @@ void ConsoleImporter::roll_back_operations(const history::CityState& state) {
         .prepare(
             "UPDATE operations SET result = 'ROLLED_BACK', idempotency_key = NULL, detail = NULL, "
             "object = NULL WHERE actor = ? AND action_sequence > ?")
-        .run(actor, find_last_action_sequence(state, actor));
+        .run(actor, state.get_last_action_sequence(actor));
   }
+  const nlohmann::json commands = state.list_running_commands();
+  database
+      .prepare(
+          "UPDATE operations SET result = NULL, is_accepted = 1 WHERE result != 'ROLLED_BACK' AND "
+          "(actor, action_sequence) IN (SELECT value ->> 0, value ->> 1 FROM json_each(?))")
+      .run(commands.dump());
 }
 
 void ConsoleImporter::remove_revoked_members(const BackupReader& later_file) {

@@ -17,6 +17,9 @@ class ConsoleExporter {
                   storage::Path temporary_path);
   ~ConsoleExporter();
 
+  [[nodiscard]] std::int64_t read_last_operation_id() const;
+  // Returns whether an operation up to `last_id` has no result.
+  [[nodiscard]] bool has_pending_operation(std::int64_t last_id) const;
   // Adds nothing if the database does not exist.
   void export_database(BackupWriter& writer, bool is_full);
 
@@ -25,10 +28,13 @@ class ConsoleExporter {
   struct FinalOperation {
     std::int64_t id = 0;
     std::int64_t time_us = 0;
+    std::int64_t schema_version = 0;
     bool operator==(const FinalOperation&) const = default;
   };
 
   [[nodiscard]] static FinalOperation read_operation(history::Database& database, std::int64_t id);
+  // Returns 0 if the database does not exist.
+  [[nodiscard]] std::int64_t query_integer(const std::string& statement) const;
   void copy_changes(std::int64_t final_id) const;
 
   storage::FileSystem& file_system_;
@@ -47,6 +53,7 @@ class ConsoleImporter {
   void merge_copy();
 
   // Gives each operation whose action is not in `state` the result ROLLED_BACK, and frees its key.
+  // A command that `state` has yet to execute becomes pending, since its outcome may now differ.
   void roll_back_operations(const history::CityState& state);
   // Removes the members that `later_file` lacks, so that a restore undoes no revocation.
   void remove_revoked_members(const BackupReader& later_file);

@@ -1,13 +1,15 @@
 #include "backup/restore.h"
 
-#include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include <random>
+#include <ranges>
 
 #include "backup/backup_set.h"
 #include "backup/console_copy.h"
 #include "console/database.h"
 #include "history/indexer.h"
+#include "history/time_text.h"
 #include "log/bootstrap.h"
 #include "log/replica_storage.h"
 #include "storage/posix_file_system.h"
@@ -15,9 +17,10 @@
 namespace nimbara::backup {
 namespace {
 
-// The service prunes the movement to its own configuration when it starts.
-constexpr history::MovementRetention unlimited_movement{Duration::max(),
-                                                        std::numeric_limits<std::uint64_t>::max()};
+// The service prunes to its own configuration when it starts.
+constexpr std::int64_t max_byte_count = std::numeric_limits<std::int64_t>::max();
+constexpr history::Retention unlimited_retention{Duration::max(), max_byte_count, max_byte_count,
+                                                 max_byte_count};
 constexpr std::uint64_t entries_per_commit = 20'000;
 
 // Checks the whole file too. Without a history in it, the indexer starts one with a gap.
@@ -38,7 +41,8 @@ void extract_history(storage::FileSystem& file_system, const BackupReader& full_
 // that is later than the time or that depends on a stopped shard, so the cut stays consistent.
 class ChainReplay {
  public:
-  ChainReplay(history::CityState& state, history::Indexer& indexer, ConsoleImporter& console,
+  // Without `indexer` and `console`, it only computes the state.
+  ChainReplay(history::CityState& state, history::Indexer* indexer, ConsoleImporter* console,
               std::optional<std::int64_t> time_us)
       : state_(state), indexer_(indexer), console_(console), max_time_us_(time_us) {}
 
@@ -46,14 +50,14 @@ class ChainReplay {
     const proto::BackupManifest& manifest = file.get_manifest();
     file.read_blocks([&](const proto::BackupBlock& block) {
       if (block.has_state()) add_state_part(manifest, block.state());
-      console_.add_block(block);
+      if (console_ != nullptr) console_->add_block(block);
       const proto::BackupBlock::Entries& entries = block.entries();
       for (int index = 0; index < std::min(entries.shards_size(), entries.records_size());
            ++index) {
         apply_entry(check_shard(manifest, entries.shards(index)), entries.records(index));
       }
     });
-    console_.merge_copy();
+    if (console_ != nullptr) console_->merge_copy();
     for (ShardId shard{}; std::cmp_less(to_number(shard), manifest.shards_size());
          shard = get_successor(shard)) {
       const LogIndex end_index{manifest.shards(static_cast<int>(shard)).end_index()};
@@ -83,8 +87,10 @@ class ChainReplay {
     if (!part.is_last()) return;
     const auto& position = manifest.shards(static_cast<int>(shard));
     state_.get_shard(shard).log_id = position.log_id();
-    indexer_.consume_state(
-        shard, {LogIndex{position.start_index()}, std::exchange(state_bytes_, {}), true});
+    const history::StreamElement element{LogIndex{position.start_index()},
+                                         std::exchange(state_bytes_, {}), true};
+    indexer_ != nullptr ? indexer_->consume_state(shard, element)
+                        : state_.get_shard(shard).install_state(element.index, element.bytes);
   }
 
   void apply_entry(ShardId shard, const std::string& bytes) {
@@ -95,15 +101,19 @@ class ChainReplay {
       stopped_shards_.insert(shard);
       return;
     }
-    indexer_.consume_entry(shard, {get_successor(state_.get_shard(shard).get_index()), bytes},
-                           record);
     latest_time_us_ = std::max(latest_time_us_, record.wall_time_us());
-    if (++entry_count_ % entries_per_commit == 0) indexer_.commit();
+    const LogIndex index = get_successor(state_.get_shard(shard).get_index());
+    if (indexer_ == nullptr) {
+      state_.get_shard(shard).authority.apply(index, record);
+      return;
+    }
+    indexer_->consume_entry(shard, {index, bytes}, record);
+    if (++entry_count_ % entries_per_commit == 0) indexer_->commit();
   }
 
   history::CityState& state_;
-  history::Indexer& indexer_;
-  ConsoleImporter& console_;
+  history::Indexer* indexer_;
+  ConsoleImporter* console_;
   std::optional<std::int64_t> max_time_us_;
   std::string state_bytes_;
   std::set<ShardId> stopped_shards_;
@@ -111,10 +121,48 @@ class ChainReplay {
   std::uint64_t entry_count_ = 0;
 };
 
+// Returns the accounts' access at the latest time that is readable.
+AccessTable read_latest_access(const std::vector<BackupChain>& chains) {
+  for (const BackupChain& chain : chains | std::views::reverse) {
+    history::CityState state;
+    ChainReplay replay(state, nullptr, nullptr, std::nullopt);
+    std::string error = chain.error;
+    bool has_states = false;
+    try {
+      for (const BackupReader& file : chain.files) {
+        replay.replay_file(file);
+        has_states = true;
+      }
+    } catch (const storage::DamageError& damage) {
+      if (!has_states && &chain == &chains.front()) throw;
+      error = damage.what();
+    }
+    if (!error.empty())
+      spdlog::warn("{}; the bans from there on are unknown, so repeat them", error);
+    if (has_states) return read_access_table(state);
+  }
+  return {};
+}
+
+// A ban is saved in the character, which an account that is newer than the cut lacks.
+void register_accounts(const AccessRestrictions& restrictions, history::CityState& state,
+                       history::Indexer& indexer) {
+  const history::CityState::Shard& directory = state.get_shard({});
+  for (const auto& [key, restriction] : restrictions) {
+    if (directory.authority.find_key_owner(key) != ObjectId{}) continue;
+    proto::Record record;
+    record.set_world_time_us(directory.authority.get_metadata().world_time_us);
+    record.mutable_claim_key()->set_key(key);
+    indexer.consume_entry({}, {get_successor(directory.get_index())}, record);
+  }
+}
+
 // The coordinator takes over closed sessions as soon as a simulation node attaches.
 std::string make_restored_state(const history::CityState::Shard& shard,
-                                const ShardAddresses& addresses) {
+                                const ShardAddresses& addresses,
+                                const AccessRestrictions& restrictions) {
   proto::ShardState state = shard.authority.take_snapshot().to_packed_proto();
+  apply_restrictions(restrictions, state);
   for (proto::Session& session : *state.mutable_sessions()) session.set_is_closed(true);
   for (proto::District& district : *state.mutable_definition()->mutable_districts()) {
     const std::vector<std::string>& replicas = addresses.at(district.shard());
@@ -130,27 +178,38 @@ std::string make_restored_state(const history::CityState::Shard& shard,
 
 RestoreResult write_cluster_data(storage::FileSystem& file_system,
                                  const std::vector<BackupReader>& chain,
-                                 const BackupReader& newest_file,
-                                 std::optional<std::int64_t> time_us,
-                                 const ClusterDirectory& directory, const Deployment& deployment) {
+                                 const std::vector<BackupChain>& chains,
+                                 const RestoreOptions& options, const ClusterDirectory& directory,
+                                 const Deployment& deployment) {
+  const std::optional<std::int64_t> time_us = options.time_us;
+  const AccessTable latest_access = time_us ? read_latest_access(chains) : AccessTable();
   const storage::Path history_directory = history::get_history_directory(directory.get_root());
   extract_history(file_system, chain.front(), history_directory);
   history::CityState state;
-  history::Indexer indexer(file_system, history_directory, unlimited_movement, state);
+  history::Indexer indexer(file_system, history_directory, unlimited_retention, state);
   ConsoleImporter console(file_system, console::get_console_directory(directory.get_root()));
-  ChainReplay replay(state, indexer, console, time_us);
+  ChainReplay replay(state, &indexer, &console, time_us);
   for (const BackupReader& file : chain) {
     if (!replay.has_stopped(chain.front().get_manifest().shards_size())) replay.replay_file(file);
   }
   console.roll_back_operations(state);
-  if (time_us) console.remove_revoked_members(newest_file);
+  if (time_us) console.remove_revoked_members(chains.back().files.back());
 
   RestoreResult result{.time_us = replay.get_latest_time_us()};
+  const std::int64_t now_us = history::to_time_us(WallTime::clock::now());
+  if (time_us) {
+    result.later_restrictions = find_restrictions(read_access_table(state), latest_access, now_us);
+  }
+  const AccessRestrictions restrictions =
+      options.lifts_later_restrictions ? AccessRestrictions() : result.later_restrictions;
+  register_accounts(restrictions, state, indexer);
+  // A reader's cursor may be past the cut. The old city made less than one entry per microsecond.
+  indexer.get_writer().skip_sequences(now_us);
   const ShardAddresses addresses = deployment.list_shard_addresses();
   std::random_device device;
   for (ShardId shard{}; to_number(shard) < addresses.size(); shard = get_successor(shard)) {
     const LogIndex index = result.indexes.emplace_back(state.get_shard(shard).get_index());
-    const std::string bytes = make_restored_state(state.get_shard(shard), addresses);
+    const std::string bytes = make_restored_state(state.get_shard(shard), addresses, restrictions);
     const std::uint64_t log_id = bootstrap_restored_shard(
         list_initial_replicas(file_system, directory, deployment, shard), index, bytes,
         [&] { return std::uniform_int_distribution<std::uint64_t>()(device); });
@@ -170,8 +229,7 @@ RestoreResult restore_cluster(const RestoreOptions& options) {
   const Deployment deployment = options.make_deployment(chain.front().get_manifest().shards_size());
   RestoreResult result;
   create_cluster_directory(options.directory, deployment, [&](const ClusterDirectory& directory) {
-    result = write_cluster_data(file_system, chain, chains.back().files.back(), options.time_us,
-                                directory, deployment);
+    result = write_cluster_data(file_system, chain, chains, options, directory, deployment);
   });
   return result;
 }

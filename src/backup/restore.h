@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "backup/later_restrictions.h"
 #include "launcher/deployment.h"
 
 namespace nimbara::backup {
@@ -13,12 +14,14 @@ struct RestoreOptions {
   std::optional<std::int64_t> time_us;  // Without it, the end of the backup.
   // Returns the new cluster's addresses.
   std::function<Deployment(std::size_t shard_count)> make_deployment;
+  bool lifts_later_restrictions = false;
 };
 
 struct RestoreResult {
   std::vector<LogIndex> indexes;  // The cut, by shard.
   std::int64_t time_us = 0;       // Of its latest record.
   std::size_t history_gap_count = 0;
+  AccessRestrictions later_restrictions;  // Between RestoreOptions::time_us and the backup's end.
 };
 
 // The cluster has new log ids and credentials, and its sessions are closed. Throws

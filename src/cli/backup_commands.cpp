@@ -6,6 +6,7 @@
 #include "backup/restore.h"
 #include "cli/administrator_access.h"
 #include "cli/history_commands.h"
+#include "cli/text_table.h"
 #include "console/database.h"
 #include "history/configuration.h"
 #include "history/time_text.h"
@@ -45,15 +46,30 @@ void run_verify_backup(const VerifyBackupArguments& arguments) {
 }
 
 void run_restore(const RestoreArguments& arguments) {
-  const backup::RestoreResult result = backup::restore_cluster(
-      {arguments.source, arguments.directory, arguments.time_us, [&](std::size_t shard_count) {
-         DeploymentArguments deployment = arguments;
-         deployment.deployment.shard_count = shard_count;
-         return make_deployment(deployment);
-       }});
+  const backup::RestoreResult result =
+      backup::restore_cluster({arguments.source, arguments.directory, arguments.time_us,
+                               [&](std::size_t shard_count) {
+                                 DeploymentArguments deployment = arguments;
+                                 deployment.deployment.shard_count = shard_count;
+                                 return make_deployment(deployment);
+                               },
+                               arguments.lifts_later_bans});
   std::cout << fmt::format("Restored the city as of {}\n", history::format_time(result.time_us));
   for (std::size_t shard = 0; shard < result.indexes.size(); ++shard) {
     std::cout << fmt::format("  shard {}: log index {}\n", shard, to_number(result.indexes[shard]));
+  }
+  const char* verb = arguments.lifts_later_bans ? "Lifted" : "Kept";
+  for (const auto& [key, restriction] : result.later_restrictions) {
+    if (restriction.ban_expiry_us != 0) {
+      std::cout << make_printable(fmt::format("{} the later ban of {} until {}: {}", verb, key,
+                                              history::format_time(restriction.ban_expiry_us),
+                                              restriction.ban_reason))
+                << '\n';
+    }
+    if (restriction.revokes_allowlisting) {
+      std::cout << fmt::format("{} the later removal of {} from the allowlist\n", verb,
+                               make_printable(key));
+    }
   }
   if (result.history_gap_count != 0) {
     std::cout << "The history is incomplete; `nimbara history` shows its gaps.\n";

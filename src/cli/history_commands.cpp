@@ -61,13 +61,14 @@ std::string describe_contents(const Entry& entry) {
 }
 
 std::string format_entry_table(const std::vector<Entry>& entries) {
-  std::vector<Row> rows{{"TIME", "ENTRY", "FROM", "TO", "POSITION", "ACTOR", "CAUSE", "CONTENTS"}};
+  std::vector<Row> rows{
+      {"TIME", "ENTRY", "FROM", "TO", "POSITION", "ACTOR", "CAUSE", "SEQUENCE", "CONTENTS"}};
   for (const Entry& entry : entries) {
-    rows.push_back({format_time(entry.time_us), entry.name,
-                    describe_holder(entry.source, entry.source_root),
-                    describe_holder(entry.destination, entry.destination_root),
-                    describe_location(entry.location), describe_party(entry.actor),
-                    describe_cause(entry), describe_contents(entry)});
+    rows.push_back(
+        {format_time(entry.time_us), entry.name, describe_holder(entry.source, entry.source_root),
+         describe_holder(entry.destination, entry.destination_root),
+         describe_location(entry.location), describe_party(entry.actor), describe_cause(entry),
+         std::to_string(entry.sequence), describe_contents(entry)});
   }
   return format_rows(rows);
 }
@@ -122,17 +123,23 @@ void run_history(const HistoryArguments& arguments) {
   if (has_more) entries.erase(entries.begin());
   std::vector<history::Gap> gaps = reader.read_gaps();
   std::erase_if(gaps, [&](const history::Gap& gap) { return gap.end_us < arguments.since_us; });
+  const std::vector<history::DroppedEvents> dropped_events = reader.read_dropped_events(*object);
   if (arguments.is_json) {
-    std::cout << history::format_json({{"object", std::to_string(to_number(*object))},
-                                       {"entries", entries},
-                                       {"has_more", has_more},
-                                       {"gaps", gaps}})
-              << '\n';
+    nlohmann::json result{{"object", std::to_string(to_number(*object))},
+                          {"entries", entries},
+                          {"has_more", has_more},
+                          {"gaps", gaps}};
+    if (!dropped_events.empty()) result["dropped_events"] = dropped_events;
+    std::cout << history::format_json(result) << '\n';
     return;
   }
   std::cout << fmt::format("Object {}. Entries: {}{}\n", to_number(*object), entries.size(),
                            has_more ? ", the latest; --limit shows more" : "");
   if (!entries.empty()) std::cout << format_entry_table(entries) << '\n';
+  for (const auto& [name, until_us] : dropped_events) {
+    std::cout << fmt::format("WARNING: {} events up to {} were dropped for their size.\n",
+                             make_printable(name), format_time(until_us));
+  }
   print_history_notes(shards, gaps);
 }
 

@@ -49,6 +49,7 @@ struct RestoreArguments : DeploymentArguments {
   std::filesystem::path source;
   std::filesystem::path directory;
   std::optional<std::int64_t> time_us;
+  bool lifts_later_bans = false;
 };
 
 void run_backup(const BackupArguments& arguments);

@@ -112,6 +112,10 @@ void add_restore_command(CLI::App& app) {
   add_backup_argument(parser, arguments.source);
   parser.add_option("directory", arguments.directory, "The new cluster directory")->required();
   add_time_option(parser, "--at", arguments.time_us, "A time in a continuous backup");
+  parser
+      .add_flag("--lift-later-bans", arguments.lifts_later_bans,
+                "Also undo the bans and allowlist removals after that time")
+      ->needs("--at");
   add_deployment_options(parser, arguments);
 }
 

@@ -23,6 +23,7 @@ using nlohmann::json;
 struct MemberArguments {
   std::string name;
   std::string role;
+  console::Scope scope;
   fs::path directory = default_cluster_directory;
 };
 
@@ -63,18 +64,23 @@ fs::path find_console_directory(const fs::path& cluster_directory) {
 }
 
 void log_member_change(const fs::path& directory, const std::string& command,
-                       const json& arguments) {
+                       const MemberArguments& member) {
+  json arguments{{"name", member.name}};
+  if (!member.role.empty()) arguments["role"] = member.role;
+  if (!member.scope.actions.empty()) arguments["actions"] = member.scope.actions;
+  if (!member.scope.events.empty()) arguments["events"] = member.scope.events;
   console::OperationLog(directory).insert_operation({.staff_name = "local:" + get_user_name(),
                                                      .command = command,
-                                                     .arguments = arguments.dump(),
+                                                     .arguments = history::format_json(arguments),
                                                      .result = console::success_result});
 }
 
 void add_member(const MemberArguments& arguments) {
   const fs::path directory = find_console_directory(arguments.directory);
   const console::StaffRole role = console::parse_role(arguments.role);
-  const std::string token = console::MemberTable(directory).add_member(arguments.name, role);
-  log_member_change(directory, "add", {{"name", arguments.name}, {"role", arguments.role}});
+  const std::string token =
+      console::MemberTable(directory).add_member(arguments.name, role, arguments.scope);
+  log_member_change(directory, "add", arguments);
   std::cout << token << '\n' << std::flush;
   std::cerr << "The token is not saved, and can't be shown again.\n";
   const auto access = console::load_local_access(directory);
@@ -83,19 +89,34 @@ void add_member(const MemberArguments& arguments) {
   }
 }
 
+void change_scope(const MemberArguments& arguments) {
+  const fs::path directory = find_console_directory(arguments.directory);
+  console::MemberTable(directory).set_scope(arguments.name, arguments.scope);
+  log_member_change(directory, "scope", arguments);
+  std::cout << "Replaced the scope of " << arguments.name << '\n';
+}
+
+void add_scope_options(CLI::App& parser, console::Scope& scope) {
+  add_list_option(parser, "--actions", scope.actions,
+                  "The script actions that an integration may invoke; a final * matches any rest");
+  add_list_option(parser, "--events", scope.events, "Likewise, the events that it may read");
+}
+
 void revoke_member(const MemberArguments& arguments) {
   const fs::path directory = find_console_directory(arguments.directory);
   console::MemberTable(directory).remove_member(arguments.name);
-  log_member_change(directory, "revoke", {{"name", arguments.name}});
+  log_member_change(directory, "revoke", arguments);
   std::cout << "Revoked " << arguments.name << '\n';
 }
 
 void print_members(const MemberArguments& arguments) {
-  std::vector<Row> rows{{"NAME", "ROLE", "ADDED"}};
+  std::vector<Row> rows{{"NAME", "ROLE", "ADDED", "ACTIONS", "EVENTS"}};
   for (const console::Member& member :
        console::MemberTable(find_console_directory(arguments.directory)).list_members()) {
     rows.push_back({member.name, console::get_role_name(member.role),
-                    history::format_time(member.creation_time_us)});
+                    history::format_time(member.creation_time_us),
+                    fmt::to_string(fmt::join(member.scope.actions, ",")),
+                    fmt::to_string(fmt::join(member.scope.events, ","))});
   }
   std::cout << format_rows(rows).substr(1);
 }
@@ -223,6 +244,13 @@ void add_staff_commands(CLI::App& app) {
       ->required()
       ->check(CLI::IsMember(std::vector<std::string>(console::staff_role_names.begin(),
                                                      console::staff_role_names.end())));
+  add_scope_options(add.parser, add.arguments.scope);
+
+  const auto scope =
+      add_command(staff, "scope", "Replace an integration's actions and events", change_scope);
+  scope.parser.add_option("name", scope.arguments.name, "The integration")->required();
+  add_directory_argument(scope.parser, scope.arguments.directory);
+  add_scope_options(scope.parser, scope.arguments.scope);
 
   const auto revoke = add_command(staff, "revoke", "Remove a member and its token", revoke_member);
   revoke.parser.add_option("name", revoke.arguments.name, "The member")->required();

@@ -3,6 +3,7 @@
 
 #include "console/api_error.h"
 #include "console/endpoint.h"
+#include "console/return_planner.h"
 #include "game/constants.h"
 #include "history/time_text.h"
 #include "protocol/conversions.h"
@@ -17,7 +18,8 @@ constexpr Duration send_timeout = 10s;
 constexpr Duration result_timeout = 10s;
 constexpr std::int64_t permanent_ban_expiry_us = 7'258'118'400'000'000;  // The year 2200.
 
-std::int64_t submit_action(Backend& backend, const ApiRequest& request, ActionBuilder build) {
+std::int64_t submit_action(Backend& backend, const ApiRequest& request,
+                           const std::function<void(Operation&)>& set_action) {
   // A repeated request does not resolve its names again: the first may have deleted the object.
   if (const auto& key = request.idempotency_key) {
     if (const auto first = backend.operations.find_by_key(request.member.name, *key)) {
@@ -25,7 +27,7 @@ std::int64_t submit_action(Backend& backend, const ApiRequest& request, ActionBu
     }
   }
   Operation operation = request.make_operation();
-  operation.action = build(backend, request);
+  set_action(operation);
   if (const std::size_t size = operation.action.ByteSizeLong();
       size > game::max_action_byte_count) {
     throw std::invalid_argument(
@@ -34,8 +36,7 @@ std::int64_t submit_action(Backend& backend, const ApiRequest& request, ActionBu
   return backend.sender.submit_operation(operation, Instant::clock::now() + send_timeout);
 }
 
-HttpResponse run_action(Backend& backend, const ApiRequest& request, ActionBuilder build) {
-  const std::int64_t id = submit_action(backend, request, build);
+HttpResponse await_result(Backend& backend, const ApiRequest& request, std::int64_t id) {
   const Operation saved = backend.operations.wait_for_result(id, Instant());
   if (saved.command != request.command || saved.arguments != request.make_operation().arguments) {
     throw ApiError(ErrorStatus::reused_key,
@@ -75,9 +76,12 @@ proto::Action build_kick(Backend& backend, const ApiRequest& request) {
 proto::Action build_ban(Backend& backend, const ApiRequest& request) {
   std::int64_t expiry_us = permanent_ban_expiry_us;
   if (request.arguments.contains("duration")) {
-    expiry_us = std::min(
-        expiry_us, history::to_time_us(WallTime::clock::now()) +
-                       to_microseconds(history::parse_duration(request.arguments["duration"])));
+    const Duration duration = history::parse_duration(request.arguments["duration"]);
+    if (duration < 1s) {
+      throw std::invalid_argument("duration must be at least 1s; omit it for a permanent ban");
+    }
+    expiry_us = std::min(expiry_us,
+                         history::to_time_us(WallTime::clock::now()) + to_microseconds(duration));
   }
   proto::Action action = make_account_command(backend, request);
   action.mutable_staff()->mutable_ban()->set_expiry_wall_time_us(expiry_us);
@@ -148,31 +152,22 @@ proto::Action build_teleport(Backend& backend, const ApiRequest& request) {
   return action;
 }
 
-ObjectId find_source(Backend& backend, const json& arguments) {
-  if (arguments.contains("from")) return backend.city.resolve_object(arguments["from"]);
-  if (arguments.contains("amount")) throw std::invalid_argument("an amount needs `from`");
-  const history::ObjectState item = backend.city.get_object(arguments["item"]);
-  if (item.holders.empty()) throw std::invalid_argument("item is not held by anything");
-  return ObjectId{item.holders.back().id()};
+HttpResponse run_return(Backend& backend, const ApiRequest& request) {
+  std::unique_lock lock(backend.return_mutex, send_timeout);
+  if (!lock)
+    throw ApiError(ErrorStatus::unavailable, "earlier returns are waiting; nothing was sent");
+  const std::int64_t id = submit_action(backend, request, [&](Operation& operation) {
+    operation.action = make_command(request, {});
+    plan_return(backend, request.arguments, operation);
+  });
+  lock.unlock();
+  return await_result(backend, request, id);
 }
 
-proto::Action build_return(Backend& backend, const ApiRequest& request) {
-  const json& arguments = request.arguments;
-  if (!arguments.contains("item") && !arguments.contains("amount")) {
-    throw std::invalid_argument("item or amount is required");
-  }
-  const ObjectId recipient = backend.city.resolve_account(arguments["account"]);
-  const ObjectId source = find_source(backend, arguments);
-  if (source == recipient) throw std::invalid_argument("the account holds the goods already");
-  proto::Action action = make_command(request, source);
-  proto::StaffCommand::Restore& restore = *action.mutable_staff()->mutable_restore();
-  restore.set_recipient(to_number(recipient));
-  if (arguments.contains("item")) {
-    restore.set_item(to_number(backend.city.resolve_object(arguments["item"])));
-  }
-  restore.set_quantity(arguments.value("quantity", std::int64_t{0}));
-  restore.set_amount(arguments.value("amount", std::int64_t{0}));
-  return action;
+HttpResponse show_trace(Backend& backend, const ApiRequest& request) {
+  return make_json_response(
+      trace_transfer(backend, request.arguments["transfer"],
+                     backend.city.resolve_account(request.arguments["account"])));
 }
 
 proto::Action build_mint(Backend& backend, const ApiRequest& request) {
@@ -212,6 +207,7 @@ proto::Action build_deletion(Backend& backend, const ApiRequest& request) {
 proto::Action build_invocation(Backend& backend, const ApiRequest& request) {
   if (!request.idempotency_key) throw std::invalid_argument("Idempotency-Key is required");
   const json& arguments = request.arguments;
+  request.member.require_scope(&Scope::actions, arguments["action"]);
   proto::Action action;
   action.mutable_script()->set_name(arguments["action"]);
   *action.mutable_script()->mutable_arguments() = convert_to_value(arguments["arguments"]);
@@ -247,7 +243,11 @@ std::vector<Endpoint> list_action_endpoints() {
                        std::vector<Parameter> parameters) {
     endpoints.push_back({name, Endpoint::Type::action, role, summary, std::move(parameters),
                          [build](Backend& backend, const ApiRequest& request) {
-                           return run_action(backend, request, build);
+                           const auto set_action = [&](Operation& operation) {
+                             operation.action = build(backend, request);
+                           };
+                           return await_result(backend, request,
+                                               submit_action(backend, request, set_action));
                          }});
   };
   add("kick", moderator, build_kick, "End a player's session", {account, reason});
@@ -269,9 +269,22 @@ std::vector<Endpoint> list_action_endpoints() {
       {make_object_name("object", "What moves"), x.make_optional(), y.make_optional(), z,
        make_instance(), make_object_name("to", "Instead of x and y").make_optional(),
        optional_reason});
-  add("return", moderator, build_return, "Take an item or cash from its holder, for a player",
-      {account, make_object_name("item", "The item").make_optional(), quantity, amount,
-       make_object_name("from", "The holder, required for cash").make_optional(), reason});
+  const Parameter transfer = make_sequence("transfer", "The sequence of a history entry");
+  endpoints.push_back({"trace",
+                       Endpoint::Type::query,
+                       viewer,
+                       "Show who holds the goods that a player lost in a transfer",
+                       {account, transfer},
+                       show_trace});
+  endpoints.push_back(
+      {"return",
+       Endpoint::Type::action,
+       moderator,
+       "Take an item or cash from its holder, for a player",
+       {account, transfer.make_optional(), make_object_name("item", "The item").make_optional(),
+        quantity, amount, make_object_name("from", "The holder, required for cash").make_optional(),
+        reason},
+       run_return});
   add("mint", administrator, build_mint, "Create an item or cash for a player",
       {account, type.make_optional(), quantity, amount, reason});
   add("spawn", administrator, build_spawn, "Create an object",

@@ -1,7 +1,10 @@
 // The endpoints for the machines and for player tokens.
 #include <fmt/core.h>
 
+#include <future>
+
 #include "console/endpoint.h"
+#include "console/gateway_probe.h"
 #include "gateway/token.h"
 #include "history/time_text.h"
 
@@ -13,6 +16,8 @@ using nlohmann::json;
 constexpr std::uint64_t max_replica_lag_entry_count = 1'000;
 constexpr Duration max_history_age = 30s;
 constexpr std::uint32_t min_clock_rate_permille = 950;
+constexpr std::uint32_t max_log_silence_ms = 1'000;
+constexpr std::uint64_t max_outbox_wait_ms = 10'000;
 
 std::string describe_replica(const proto::ReplicaStatus& replica, const proto::Status& status) {
   if (replica.is_leader()) return "leader";
@@ -41,6 +46,30 @@ json describe_node(const proto::Status::Node& node, const proto::Status& status)
           {"round_trip_us", node.round_trip_us()}};
 }
 
+void add_leader_problems(std::size_t shard, const proto::Status& status, json& problems) {
+  if (status.outbox_wait_ms() > max_outbox_wait_ms) {
+    problems.push_back(
+        fmt::format("shard {} can't pass groups and messages to another shard", shard));
+  }
+  if (status.restrictions().is_state_full()) {
+    problems.push_back(fmt::format("shard {} is full, and refuses new objects", shard));
+  }
+  if (status.restrictions().is_message_backlog_full()) {
+    problems.push_back(
+        fmt::format("shard {} has too many pending messages, and refuses new ones", shard));
+  }
+  for (const auto& quarantine : status.quarantined_handlers()) {
+    problems.push_back(
+        fmt::format("the log rejected a batch of {}; it does not run until the next apply",
+                    quarantine.handler()));
+  }
+  for (const proto::Status::RecoveryAccount& account : status.recovery_accounts()) {
+    problems.push_back(fmt::format(
+        "account id:{} holds undeliverable goods (cash: {}, items: {}); return them to a player",
+        account.id(), account.balance(), account.item_count()));
+  }
+}
+
 json describe_shard(std::size_t shard, const std::optional<proto::Status>& status, json& problems) {
   json description{{"shard", shard},
                    {"has_leader", status.has_value()},
@@ -67,7 +96,32 @@ json describe_shard(std::size_t shard, const std::optional<proto::Status>& statu
   }
   if (description["nodes"].empty()) {
     problems.push_back(fmt::format("shard {} has no simulation node", shard));
+  } else if (std::ranges::all_of(status->nodes(), [](const auto& node) {
+               return node.is_closed() || node.is_draining();
+             })) {
+    problems.push_back(fmt::format("every node of shard {} is draining; start another", shard));
   }
+  add_leader_problems(shard, *status, problems);
+  return description;
+}
+
+std::string get_gateway_state(const GatewayStatus& gateway) {
+  if (!gateway.heartbeat) return gateway.error;
+  if (gateway.heartbeat->log_silence_ms() > max_log_silence_ms) return "cut off from the log";
+  return gateway.heartbeat->is_overloaded() ? "overloaded" : "running";
+}
+
+json describe_gateways(const std::vector<GatewayStatus>& gateways, json& problems) {
+  json description = json::array();
+  for (const GatewayStatus& gateway : gateways) {
+    const std::string state = get_gateway_state(gateway);
+    description.push_back({{"address", gateway.address}, {"state", state}});
+    if (gateway.heartbeat) description.back()["session_count"] = gateway.heartbeat->session_count();
+    if (state != "running")
+      problems.push_back(fmt::format("gateway {}: {}", gateway.address, state));
+  }
+  if (gateways.empty())
+    problems.push_back("the console knows no gateway; start it with --gateways");
   return description;
 }
 
@@ -99,13 +153,17 @@ json describe_history(const history::HistoryService& service, json& problems) {
 }
 
 HttpResponse report_status(Backend& backend, const ApiRequest& /*request*/) {
+  auto probe = std::async(std::launch::async, probe_gateways, backend.gateway_addresses,
+                          backend.token_secret);
   json problems = json::array();
   json shards = json::array();
   for (const std::optional<proto::Status>& status : backend.administrator.fetch_statuses()) {
     shards.push_back(describe_shard(shards.size(), status, problems));
   }
   const json history = describe_history(backend.history, problems);
-  return make_json_response({{"problems", problems}, {"shards", shards}, {"history", history}});
+  const json gateways = describe_gateways(probe.get(), problems);
+  return make_json_response(
+      {{"problems", problems}, {"shards", shards}, {"gateways", gateways}, {"history", history}});
 }
 
 // The operation is logged before it is requested, so that a crash can't hide it.
@@ -149,7 +207,12 @@ std::vector<Endpoint> list_administration_endpoints() {
   using enum StaffRole;
   constexpr double max_lifetime_s = 3'650.0 * 86'400;
   return {
-      {"status", query, viewer, "Show the health of shards, nodes and history", {}, report_status},
+      {"status",
+       query,
+       viewer,
+       "Show the health of shards, nodes, gateways and history",
+       {},
+       report_status},
       {"drain",
        operation,
        administrator,

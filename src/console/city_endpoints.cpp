@@ -1,10 +1,10 @@
 // The endpoints that read the present state of the city.
-#include <boost/algorithm/string/predicate.hpp>
 #include <charconv>
 
 #include "console/api_error.h"
 #include "console/endpoint.h"
 #include "core/limits.h"
+#include "history/key_search.h"
 #include "history/time_text.h"
 #include "protocol/accounts.h"
 #include "protocol/content.pb.h"
@@ -52,22 +52,18 @@ HttpResponse list_players(Backend& backend, const ApiRequest& /*request*/) {
   return make_json_response({{"players", players}});
 }
 
-// Online players match anywhere in their account or name; the key index matches prefixes.
 HttpResponse search_objects(Backend& backend, const ApiRequest& request) {
   const std::string text = request.arguments["text"];
   const std::size_t limit = request.arguments["limit"];
   std::vector<ObjectId> ids;
   const history::HistoryReader& reader = backend.history.get_reader();
   if (const auto id = reader.resolve_object(text)) ids.push_back(*id);
+  std::ranges::copy(reader.search_keys(text), std::back_inserter(ids));
+  const history::TextMatcher matcher(text);
   for (const Object& character : backend.city.list_online_players()) {
-    const json summary = summarize_object(to_proto(character));
-    if (boost::icontains(summary.value("account", ""), text) ||
-        boost::icontains(summary.value("name", ""), text)) {
+    if (matcher.match_name(summarize_object(to_proto(character)).value("name", ""))) {
       ids.push_back(character.id);
     }
-  }
-  for (const std::string& prefix : {make_account_key(text), text}) {
-    for (const history::Party& party : reader.search_keys(prefix, limit)) ids.push_back(party.id);
   }
   json objects = json::array();
   std::set<ObjectId> listed_ids;
@@ -150,7 +146,7 @@ std::vector<Endpoint> list_city_endpoints() {
        query,
        viewer,
        "Find players and objects",
-       {make_text("text", "The start of an account or key, an id, or part of an online name",
+       {make_text("text", "An id, or a part of an account, a key or an online name",
                   max_unique_key_byte_count),
         make_integer("limit", "The number of objects", 1, 1'000).make_optional(50)},
        search_objects},

@@ -67,8 +67,7 @@ ObjectId CityReader::find_key_owner(const std::string& key) const {
 void CityReader::require_current_state() const {
   const std::vector<history::ServiceStatus::Shard> shards = service_->get_status().shards;
   const auto is_behind = [](const history::ServiceStatus::Shard& shard) {
-    // After a restart, a state below initial_replica_index may lack what was already answered.
-    return shard.replica_index == LogIndex{} || shard.applied_index < shard.initial_replica_index ||
+    return shard.is_starting() ||
            to_number(shard.replica_index) > to_number(shard.applied_index) + max_lag_entry_count;
   };
   if (shards.empty() || std::ranges::any_of(shards, is_behind)) {

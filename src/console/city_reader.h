@@ -23,13 +23,13 @@ class CityReader {
   [[nodiscard]] std::vector<Object> list_online_players() const;
   // Returns the visible roots within `radius_m` of `center`.
   [[nodiscard]] std::vector<Object> list_nearby_objects(const Pose& center, double radius_m) const;
+  // While the copy is behind, its objects are outdated, and an absent one may exist.
+  void require_current_state() const;
 
  private:
   [[nodiscard]] ObjectId find_key_owner(const std::string& key) const;
   [[nodiscard]] std::vector<Object> select_objects(
       const std::function<bool(const Object&)>& is_selected) const;
-  // While the copy is behind, its objects are outdated, and an absent one may exist.
-  void require_current_state() const;
 
   const history::HistoryService* service_;
 };

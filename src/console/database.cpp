@@ -9,11 +9,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int schema_version = 1;
+constexpr int schema_version = 2;
 
 // The service account is random, so that two console directories never share action sequences.
 // backup/console_copy.cpp reads and writes these tables too.
-constexpr auto tables = R"(
+constexpr auto version_1_tables = R"(
 CREATE TABLE members (
   name TEXT PRIMARY KEY, role TEXT NOT NULL, token_hash BLOB NOT NULL UNIQUE,
   time_us INTEGER NOT NULL);
@@ -28,6 +28,18 @@ CREATE INDEX operations_by_time ON operations (command, time_us);
 CREATE INDEX pending_operations ON operations (action_sequence) WHERE result IS NULL;
 CREATE TABLE service (account TEXT NOT NULL);
 INSERT INTO service VALUES ('console:' || lower(hex(randomblob(6))));
+PRAGMA user_version = 1;
+)";
+
+// An integration keeps the actions that it has run. Nothing shows which events it has read.
+constexpr auto version_2_changes = R"(
+ALTER TABLE members ADD actions TEXT NOT NULL DEFAULT '[]';
+ALTER TABLE members ADD events TEXT NOT NULL DEFAULT '[]';
+UPDATE members SET actions = (
+  SELECT json_group_array(DISTINCT arguments ->> 'action') FROM operations
+  WHERE staff_name = members.name AND command = 'invoke' AND result = 'OK')
+WHERE role = 'integration';
+PRAGMA user_version = 2;
 )";
 
 }  // namespace
@@ -39,8 +51,9 @@ history::Database open_database(const fs::path& directory) {
   history::Database database(file, history::Database::Access::create);
   database.execute("BEGIN IMMEDIATE");
   if (database.query_integer("SELECT count(*) FROM sqlite_schema") == 0) {
-    database.execute(fmt::format("{} PRAGMA user_version = {}", tables, schema_version));
+    database.execute(version_1_tables);
   }
+  if (database.query_integer("PRAGMA user_version") == 1) database.execute(version_2_changes);
   database.execute("COMMIT");
   database.enable_write_ahead_log();
   const std::int64_t version = database.query_integer("PRAGMA user_version");

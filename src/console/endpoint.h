@@ -16,6 +16,8 @@ struct Backend {
   OperationLog& operations;
   ActionSender& sender;
   std::string token_secret;
+  std::vector<std::string> gateway_addresses;
+  std::timed_mutex return_mutex;  // Held from the plan of a return until its operation is saved.
 };
 
 struct ApiRequest {

@@ -7,7 +7,6 @@ namespace {
 
 using nlohmann::json;
 
-constexpr double max_cursor = 9e15;
 constexpr std::size_t max_time_byte_count = 64;
 
 std::int64_t parse_time_argument(const ApiRequest& request, const char* name) {
@@ -31,16 +30,22 @@ HttpResponse read_history(Backend& backend, const ApiRequest& request) {
   return make_json_response({{"object", std::to_string(to_number(query.object))},
                              {"entries", entries},
                              {"has_more", has_more},
-                             {"gaps", reader.read_gaps()}});
+                             {"gaps", reader.read_gaps()},
+                             {"dropped_events", reader.read_dropped_events(query.object)}});
 }
 
 HttpResponse read_events(Backend& backend, const ApiRequest& request) {
   const history::HistoryReader& reader = backend.history.get_reader();
   const std::int64_t after = request.arguments["after"];
   history::FeedQuery query{.limit = request.arguments["limit"]};
-  const auto last_sequence = static_cast<std::int64_t>(reader.read_last_sequence());
-  query.after_sequence = after >= 0 ? after : std::max<std::int64_t>(0, last_sequence + after + 1);
+  query.after_sequence = after >= 0 ? after : reader.read_tail_cursor(-after - 1);
   query.names = split_list(request.arguments.value("names", ""));
+  if (request.member.role == StaffRole::integration) {
+    query.omits_private_text = true;
+    if (query.names.empty()) query.names = request.member.scope.events;
+    if (query.names.empty()) query.names = {"*"};
+    for (const std::string& name : query.names) request.member.require_scope(&Scope::events, name);
+  }
   const history::FeedPage page = reader.read_feed(query);
   return make_json_response(
       {{"entries", page.entries}, {"next", page.next_after_sequence}, {"has_more", page.has_more}});
@@ -82,15 +87,14 @@ std::vector<Endpoint> list_history_endpoints() {
        "List the latest transfers and events of a player or object",
        {make_object_name("object", "The player or object"),
         make_text("since", "The earliest time" + time_forms, max_time_byte_count).make_optional(),
-        make_integer("before", "Only entries before this sequence", 0, max_cursor).make_optional(),
-        limit},
+        make_sequence("before", "Only entries before this sequence").make_optional(), limit},
        read_history},
       {"events",
        query,
        viewer,
        "Read the saved events after a cursor",
        {make_integer("after", "`next` of the last page; -1 is the end, -101 is 100 entries earlier",
-                     -max_cursor, max_cursor)
+                     -max_sequence, max_sequence)
             .make_optional(0),
         make_text("names", "Names or prefixes with *, separated by commas", 4'096).make_optional(),
         limit},
@@ -111,8 +115,7 @@ std::vector<Endpoint> list_history_endpoints() {
        viewer,
        "List what staff members and integrations did, newest first",
        {make_text("command", "Only this command", 64).make_optional(),
-        make_integer("before", "Only operations before this id", 0, max_cursor).make_optional(),
-        limit},
+        make_sequence("before", "Only operations before this id").make_optional(), limit},
        read_staff_log},
   };
 }

@@ -4,7 +4,10 @@
 #include <openssl/sha.h>
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 
+#include "console/api_error.h"
+#include "history/queries.h"
 #include "history/time_text.h"
 #include "net/openssl.h"
 
@@ -16,12 +19,42 @@ constexpr std::size_t max_member_name_byte_count = 64;
 std::vector<Member> read_members(history::Statement& rows) {
   std::vector<Member> members;
   while (rows.step()) {
-    members.push_back({rows.get_bytes(0), parse_role(rows.get_bytes(1)), rows.get_integer(2)});
+    members.push_back(
+        {rows.get_bytes(0),
+         parse_role(rows.get_bytes(1)),
+         rows.get_integer(2),
+         {nlohmann::json::parse(rows.get_bytes(3)), nlohmann::json::parse(rows.get_bytes(4))}});
   }
   return members;
 }
 
+void check_scope(StaffRole role, const Scope& scope) {
+  if ((role == StaffRole::integration) == (scope.actions.empty() && scope.events.empty())) {
+    throw std::invalid_argument(role == StaffRole::integration
+                                    ? "an integration needs --actions, --events or both"
+                                    : "--actions and --events are only for the role integration");
+  }
+  if (scope.events.size() > history::max_feed_name_count) {
+    throw std::invalid_argument(fmt::format("--events has {} names; the limit is {}",
+                                            scope.events.size(), history::max_feed_name_count));
+  }
+}
+
 }  // namespace
+
+void Member::require_scope(std::vector<std::string> Scope::*list,
+                           const std::string& requested) const {
+  const auto covers_request = [&](std::string_view granted) {
+    return granted.ends_with('*') ? requested.starts_with(granted.substr(0, granted.size() - 1))
+                                  : requested == granted;
+  };
+  if (role != StaffRole::integration || std::ranges::any_of(scope.*list, covers_request)) return;
+  throw ApiError(
+      ErrorStatus::forbidden,
+      fmt::format("\"{}\" is not among the {} of {}, [{}]; `nimbara staff scope` changes them",
+                  requested, list == &Scope::actions ? "actions" : "events", name,
+                  fmt::join(scope.*list, ", ")));
+}
 
 StaffRole parse_role(std::string_view name) {
   const auto* role = std::ranges::find(staff_role_names, name);
@@ -50,7 +83,8 @@ bool is_valid_member_name(std::string_view name) {
          std::ranges::all_of(name, is_allowed);
 }
 
-std::string MemberTable::add_member(const std::string& name, StaffRole role) {
+std::string MemberTable::add_member(const std::string& name, StaffRole role, const Scope& scope) {
+  check_scope(role, scope);
   if (!is_valid_member_name(name)) {
     throw std::invalid_argument(
         fmt::format("the name must have 1 to {} ASCII letters, digits or characters of \"._-@\"",
@@ -58,14 +92,26 @@ std::string MemberTable::add_member(const std::string& name, StaffRole role) {
   }
   std::string token = generate_staff_token();
   const std::lock_guard lock(mutex_);
-  database_.prepare("INSERT INTO members VALUES (?, ?, ?, ?) ON CONFLICT (name) DO NOTHING")
+  database_.prepare("INSERT INTO members VALUES (?, ?, ?, ?, ?, ?) ON CONFLICT (name) DO NOTHING")
       .run(name, get_role_name(role), history::Blob{hash_token(token)},
-           history::to_time_us(WallTime::clock::now()));
+           history::to_time_us(WallTime::clock::now()), history::format_json(scope.actions),
+           history::format_json(scope.events));
   if (database_.query_integer("SELECT changes()") == 0) {
     throw std::invalid_argument(
         fmt::format("a member is named \"{}\"; revoke it first to replace its token", name));
   }
   return token;
+}
+
+void MemberTable::set_scope(const std::string& name, const Scope& scope) {
+  check_scope(StaffRole::integration, scope);
+  const std::lock_guard lock(mutex_);
+  database_
+      .prepare("UPDATE members SET actions = ?, events = ? WHERE name = ? AND role = 'integration'")
+      .run(history::format_json(scope.actions), history::format_json(scope.events), name);
+  if (database_.query_integer("SELECT changes()") == 0) {
+    throw std::invalid_argument(fmt::format("no integration is named \"{}\"", name));
+  }
 }
 
 void MemberTable::remove_member(const std::string& name) {
@@ -79,16 +125,18 @@ void MemberTable::remove_member(const std::string& name) {
 std::optional<Member> MemberTable::find_member(std::string_view token) {
   const std::string hash = hash_token(token);
   const std::lock_guard lock(mutex_);
-  const std::vector<Member> members =
-      read_members(database_.prepare("SELECT name, role, time_us FROM members WHERE token_hash = ?")
-                       .bind(history::Blob{hash}));
+  const std::vector<Member> members = read_members(
+      database_
+          .prepare("SELECT name, role, time_us, actions, events FROM members WHERE token_hash = ?")
+          .bind(history::Blob{hash}));
   return members.empty() ? std::nullopt : std::optional(members.front());
 }
 
 std::vector<Member> MemberTable::list_members() {
   const std::lock_guard lock(mutex_);
   return read_members(
-      database_.prepare("SELECT name, role, time_us FROM members ORDER BY name").bind());
+      database_.prepare("SELECT name, role, time_us, actions, events FROM members ORDER BY name")
+          .bind());
 }
 
 }  // namespace nimbara::console

@@ -20,10 +20,20 @@ inline constexpr std::array staff_role_names{"integration", "viewer", "moderator
 // Throws std::invalid_argument for an unknown name.
 [[nodiscard]] StaffRole parse_role(std::string_view name);
 
+// What an integration may use: names, or prefixes that end with '*'.
+struct Scope {
+  std::vector<std::string> actions;
+  std::vector<std::string> events;
+};
+
 struct Member {
+  // Throws ApiError for an integration whose `list` does not cover the name or prefix `requested`.
+  void require_scope(std::vector<std::string> Scope::*list, const std::string& requested) const;
+
   std::string name;
   StaffRole role = StaffRole::integration;
   std::int64_t creation_time_us = 0;
+  Scope scope;
 };
 
 // Returns 256 random bits in hexadecimal, after a prefix that secret scanners can match.
@@ -38,8 +48,11 @@ class MemberTable {
   explicit MemberTable(const std::filesystem::path& directory)
       : database_(open_database(directory)) {}
 
-  // Returns the new token. Throws std::invalid_argument if the name is malformed or in use.
-  [[nodiscard]] std::string add_member(const std::string& name, StaffRole role);
+  // Returns the new token. Throws std::invalid_argument if the name is malformed or in use,
+  // or unless exactly an integration has a scope.
+  [[nodiscard]] std::string add_member(const std::string& name, StaffRole role, const Scope& scope);
+  // Throws std::invalid_argument if no integration has the name.
+  void set_scope(const std::string& name, const Scope& scope);
   // Throws std::invalid_argument if no member has the name.
   void remove_member(const std::string& name);
   [[nodiscard]] std::optional<Member> find_member(std::string_view token);

@@ -61,11 +61,12 @@ std::int64_t OperationLog::insert_operation(const Operation& operation) {
   database_
       .prepare(
           "INSERT INTO operations (time_us, staff_name, command, arguments, idempotency_key, "
-          "actor, action_sequence, action, result) VALUES (?, ?, ?, ?, ?, ?, ?, ?, nullif(?, ''))")
+          "actor, action_sequence, action, result, detail) "
+          "VALUES (?, ?, ?, ?, ?, ?, ?, ?, nullif(?, ''), ?)")
       .run(history::to_time_us(WallTime::clock::now()), operation.staff_name, operation.command,
            operation.arguments, operation.idempotency_key, operation.actor,
            operation.action_sequence, history::Blob{operation.action.SerializeAsString()},
-           operation.result);
+           operation.result, operation.detail);
   return database_.get_last_row_id();
 }
 
@@ -79,8 +80,8 @@ void OperationLog::finish_operation(std::int64_t id, const std::string& result,
   const std::lock_guard lock(mutex_);
   database_
       .prepare(
-          "UPDATE operations SET result = ?, detail = ?, object = ? WHERE id = ? AND result IS "
-          "NULL")
+          "UPDATE operations SET result = ?, detail = coalesce(nullif(?, ''), detail), object = ? "
+          "WHERE id = ? AND result IS NULL")
       .run(result, detail, object, id);
   result_condition_.notify_all();
 }

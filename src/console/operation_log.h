@@ -52,7 +52,7 @@ class OperationLog {
   // Sets the id and the time, and returns the id. Its idempotency key must be unused.
   std::int64_t insert_operation(const Operation& operation);
   void mark_accepted(std::int64_t id);
-  // Does nothing if the operation has a result.
+  // Does nothing if the operation has a result. An empty `detail` keeps the saved one.
   void finish_operation(std::int64_t id, const std::string& result, const std::string& detail = {},
                         ObjectId object = {});
 

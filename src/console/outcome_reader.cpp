@@ -3,7 +3,57 @@
 #include <nlohmann/json.hpp>
 #include <ranges>
 
+#include "history/city_state.h"
+
 namespace nimbara::console {
+namespace {
+
+constexpr Duration search_interval = 1s;  // A search reads every pending message.
+
+}  // namespace
+
+void OutcomeReader::finish_commands() {
+  const bool is_recorded = !ended_operations_.empty() && has_recorded_end_indexes();
+  read_outcomes();
+  if (is_recorded) {
+    for (const std::int64_t id : std::exchange(ended_operations_, {})) {
+      log_->finish_operation(id, unknown_result,
+                             R"("the command has ended, but the history lacks its outcome")");
+    }
+  } else if (ended_operations_.empty() && Instant::clock::now() >= next_search_time_) {
+    find_ended_commands();
+    next_search_time_ = Instant::clock::now() + search_interval;
+  }
+}
+
+void OutcomeReader::find_ended_commands() {
+  std::vector<Operation> pending = log_->list_pending();
+  std::erase_if(pending, [](const Operation& operation) { return !operation.is_accepted; });
+  // Until every shard has passed its checkpoint, the shards' states may be no consistent cut.
+  if (pending.empty() || std::ranges::any_of(service_->get_status().shards,
+                                             &history::ServiceStatus::Shard::is_starting))
+    return;
+  service_->read_state([&](const history::CityState& state) {
+    const proto::WorldDefinition* definition = state.find_definition();
+    if (definition == nullptr || std::ssize(state.get_shards()) < definition->districts_size())
+      return;
+    const std::set<history::CommandId> running = state.list_running_commands();
+    for (const Operation& operation : pending) {
+      if (operation.action_sequence <= state.get_last_action_sequence(operation.actor) &&
+          !running.contains({operation.actor, operation.action_sequence})) {
+        ended_operations_.push_back(operation.id);
+      }
+    }
+    end_indexes_.clear();
+    for (const auto& shard : state.get_shards()) end_indexes_.push_back(shard.get_index());
+  });
+}
+
+bool OutcomeReader::has_recorded_end_indexes() const {
+  const std::vector<history::ShardProgress> shards = service_->get_reader().read_progress();
+  return std::ranges::equal(shards, end_indexes_, std::greater_equal(),
+                            &history::ShardProgress::log_index);
+}
 
 // The operations are listed again after the entries are read, so each outcome finds its operation.
 void OutcomeReader::read_outcomes() {
@@ -19,7 +69,7 @@ void OutcomeReader::read_outcomes() {
   std::uint64_t newest_sequence = read_sequence_;
   history::ObjectQuery query{.object = actor};
   for (bool has_more = true; has_more;) {
-    const std::vector<history::Entry> entries = reader_->read_object_history(query);
+    const std::vector<history::Entry> entries = service_->get_reader().read_object_history(query);
     has_more = entries.size() == query.limit && entries.front().sequence > read_sequence_;
     for (const history::Entry& entry : entries) {
       newest_sequence = std::max(newest_sequence, entry.sequence);

@@ -102,6 +102,10 @@ Parameter make_instance() {
       .make_optional(0);
 }
 
+Parameter make_sequence(std::string name, std::string description) {
+  return make_integer(std::move(name), std::move(description), 0, max_sequence);
+}
+
 void to_json(json& json, const Parameter& parameter) {
   json = {{"name", parameter.name},
           {"type", type_names.at(static_cast<std::size_t>(parameter.type))},

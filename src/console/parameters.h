@@ -10,6 +10,8 @@
 
 namespace nimbara::console {
 
+inline constexpr double max_sequence = 9e15;  // Exact as a double.
+
 struct Parameter {
   enum class Type : std::uint8_t { text, integer, number, boolean, json };
 
@@ -36,6 +38,8 @@ struct Parameter {
 [[nodiscard]] Parameter make_object_name(std::string name, const std::string& description);
 [[nodiscard]] Parameter make_coordinate(const std::string& name);
 [[nodiscard]] Parameter make_instance();
+// Of a history entry or an operation.
+[[nodiscard]] Parameter make_sequence(std::string name, std::string description);
 
 void to_json(nlohmann::json& json, const Parameter& parameter);
 

@@ -77,9 +77,14 @@ class Server::Implementation {
         city_(history),
         administrator_(options.replica_addresses, options.credentials, city_),
         sender_(options.gateway_addresses, options.credentials.token_secret, operations_),
-        outcomes_(history.get_reader(), operations_),
-        backend_{history,     city_,   administrator_,
-                 operations_, sender_, options.credentials.token_secret},
+        outcomes_(history, operations_),
+        backend_{history,
+                 city_,
+                 administrator_,
+                 operations_,
+                 sender_,
+                 options.credentials.token_secret,
+                 options.gateway_addresses},
         server_(options.listen_address,
                 [this](const HttpRequest& request) { return route_request(request); },
                 {.accepts_any_host = true,
@@ -165,7 +170,7 @@ std::string Server::get_url() const { return implementation_->url_; }
 
 void Server::poll() {
   implementation_->sender_.check_running();
-  implementation_->outcomes_.read_outcomes();
+  implementation_->outcomes_.finish_commands();
 }
 
 }  // namespace nimbara::console

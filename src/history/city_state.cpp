@@ -4,6 +4,7 @@
 
 #include "log/checkpointer.h"
 #include "log/replica_storage.h"
+#include "protocol/game.pb.h"
 
 namespace nimbara::history {
 
@@ -40,6 +41,44 @@ std::vector<const proto::SealedGroup*> CityState::list_groups_in_transit() const
     }
   }
   return groups;
+}
+
+void CityState::visit_messages(const std::function<void(const proto::Message&)>& visit) const {
+  ShardId source{};
+  for (const Shard& shard : shards_) {
+    for (const auto& [id, message] : shard.authority.get_store().get_messages()) visit(*message);
+    for (const auto& [key, forwarded] :
+         shard.authority.get_metadata().transfers.forwarded_messages) {
+      if (key.sequence > get_sequences(to_number(key.destination), source).last_imported()) {
+        visit(forwarded->message());
+      }
+    }
+    source = get_successor(source);
+  }
+}
+
+std::set<CommandId> CityState::list_running_commands() const {
+  std::set<CommandId> commands;
+  proto::MessagePayload payload;
+  visit_messages([&](const proto::Message& message) {
+    if (!payload.ParseFromString(message.payload()) || !payload.has_staff()) return;
+    commands.emplace(ObjectId{payload.staff().actor()}, payload.staff().action_sequence());
+  });
+  return commands;
+}
+
+std::uint64_t CityState::get_last_action_sequence(ObjectId character) const {
+  for (const Shard& shard : shards_) {
+    if (const Object* object = shard.authority.get_store().find(character)) {
+      return object->data->input().last_action_sequence();
+    }
+  }
+  for (const proto::SealedGroup* group : list_groups_in_transit()) {
+    const auto object =
+        std::ranges::find(group->objects(), to_number(character), &proto::Object::id);
+    if (object != group->objects().end()) return object->data().input().last_action_sequence();
+  }
+  return 0;
 }
 
 bool CityState::has_dependencies_applied(ShardId shard, const proto::Record& record) const {

@@ -2,10 +2,14 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "authority/authority.h"
 
 namespace nimbara::history {
+
+// The actor of a staff command, and its action sequence.
+using CommandId = std::pair<ObjectId, std::uint64_t>;
 
 class CityState {
  public:
@@ -27,6 +31,12 @@ class CityState {
 
   // Returns the groups that are sealed and not yet imported, so that no store has their objects.
   [[nodiscard]] std::vector<const proto::SealedGroup*> list_groups_in_transit() const;
+  // Visits each message that awaits its target once, also between two shards.
+  void visit_messages(const std::function<void(const proto::Message&)>& visit) const;
+  // Returns the staff commands that are accepted and have no outcome yet.
+  [[nodiscard]] std::set<CommandId> list_running_commands() const;
+  // Returns 0 for an unknown character.
+  [[nodiscard]] std::uint64_t get_last_action_sequence(ObjectId character) const;
 
   // Returns whether the other shards have applied what `record` of `shard` depends on: the seals of
   // an Import, or the imports of a Release. Applying only such records keeps a cut consistent.

@@ -37,14 +37,14 @@ std::vector<std::string> read_names(const toml::node& node) {
 }
 
 // Sizes are written as on the command line.
-std::uint64_t read_size(const toml::node& node) {
+std::int64_t read_size(const toml::node& node) {
   std::string text = read_string(node);
   try {
     std::ignore = CLI::AsSizeValue(/*kb_is_1000=*/true)(text);
   } catch (const CLI::ValidationError&) {
     throw std::invalid_argument("expected a size like \"500MB\" or \"2GiB\"");
   }
-  return std::stoull(text);
+  return std::min<std::uint64_t>(std::stoull(text), std::numeric_limits<std::int64_t>::max());
 }
 
 std::string read_secret(const fs::path& file) {
@@ -79,9 +79,13 @@ void read_table(const toml::node& node, std::string_view name,
 void read_history_table(const toml::node& node, Configuration& configuration) {
   read_table(node, "history", [&](std::string_view key, const toml::node& value) {
     if (key == "movement_duration") {
-      configuration.movement.duration = parse_duration(read_string(value));
+      configuration.retention.movement_duration = parse_duration(read_string(value));
     } else if (key == "movement_size") {
-      configuration.movement.byte_count = read_size(value);
+      configuration.retention.movement_byte_count = read_size(value);
+    } else if (key == "event_size") {
+      configuration.retention.event_byte_count = read_size(value);
+    } else if (key == "player_event_size") {
+      configuration.retention.player_event_byte_count = read_size(value);
     } else if (key == "checkpoint_interval") {
       configuration.checkpoint_interval_byte_count = read_size(value);
     } else {

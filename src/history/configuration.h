@@ -12,9 +12,12 @@ namespace nimbara::history {
 // The name of the service's LogCursor.
 inline constexpr auto log_reader_name = "history";
 
-struct MovementRetention {
-  Duration duration = 24h * 7;
-  std::uint64_t byte_count = std::uint64_t{2} << 30U;
+struct Retention {
+  Duration movement_duration = 24h * 7;
+  std::int64_t movement_byte_count = std::int64_t{2} << 30U;
+  std::int64_t event_byte_count = std::int64_t{8} << 30U;
+  // Of one player's events with one name, and of the script errors that no player causes.
+  std::int64_t player_event_byte_count = std::int64_t{64} << 20U;
 };
 
 struct WebhookOptions {
@@ -26,7 +29,7 @@ struct WebhookOptions {
 };
 
 struct Configuration {
-  MovementRetention movement;
+  Retention retention;
   // Bytes of records between two saved states of a shard. A restart reads that much log again.
   std::uint64_t checkpoint_interval_byte_count = std::uint64_t{64} << 20U;
   std::vector<WebhookOptions> webhooks;

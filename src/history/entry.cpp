@@ -13,9 +13,35 @@ std::string get_entry_id(const Entry& entry) {
                      entry.ordinal < 0 ? 'o' : 'e', std::abs(entry.ordinal));
 }
 
+std::string format_return_mark(const ReturnMark& mark) {
+  return format_json({{"returned_transfer", {{"id", mark.id}, {"sequence", mark.sequence}}},
+                      {"recipient", std::to_string(to_number(mark.recipient))}});
+}
+
+std::optional<ReturnMark> find_return_mark(const Entry& entry) {
+  if (!entry.is_transfer || entry.payload.empty()) return std::nullopt;
+  const nlohmann::json payload = nlohmann::json::parse(entry.payload);
+  const nlohmann::json& transfer = payload.at("returned_transfer");
+  return ReturnMark{transfer.at("id"), transfer.at("sequence"),
+                    ObjectId{std::stoull(payload.at("recipient").get<std::string>())}};
+}
+
+std::int64_t get_unit_count(const Entry& transfer) {
+  return std::max<std::int64_t>(transfer.quantity, 1);
+}
+
+ObjectId get_receiving_stack(const Entry& transfer) {
+  return transfer.name == "transfer.units" ? transfer.destination.id : transfer.item.id;
+}
+
 void to_json(nlohmann::json& json, const Party& party) {
   json = {{"id", std::to_string(to_number(party.id))}};
   if (!party.key.empty()) json["key"] = party.key;
+}
+
+void to_json(nlohmann::json& json, const Deposit& deposit) {
+  json = deposit.depositor;
+  json["quantity"] = deposit.quantity;
 }
 
 void to_json(nlohmann::json& json, const Entry& entry) {
@@ -47,6 +73,7 @@ void to_json(nlohmann::json& json, const Entry& entry) {
   if (!entry.action.empty()) json["action"] = entry.action;
   if (!entry.item_name.empty()) json["item_name"] = entry.item_name;
   if (entry.message != MessageId{}) json["message"] = std::to_string(to_number(entry.message));
+  if (!entry.depositors.empty()) json["depositors"] = entry.depositors;
   if (entry.is_transfer) {
     json["balance"] = entry.balance;
     json["quantity"] = entry.quantity;

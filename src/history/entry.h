@@ -22,6 +22,12 @@ struct Party {
   std::string key;  // Its unique key, such as "account:ada"; set by queries.
 };
 
+// Units that a player has stored in a stash or trunk.
+struct Deposit {
+  Party depositor;
+  std::int64_t quantity = 0;
+};
+
 struct Entry {
   std::uint64_t sequence = 0;  // Ascends in causal order over all shards; set by the database.
   ShardId shard{};
@@ -38,7 +44,7 @@ struct Entry {
   Party actor;
   std::string action;
   std::string arguments;  // JSON, or empty.
-  std::string payload;    // JSON, or empty. Of an event, as is the next.
+  std::string payload;    // JSON, or empty. That of a transfer is a ReturnMark.
   std::string audience;   // JSON, or empty.
 
   Party item;
@@ -50,16 +56,36 @@ struct Entry {
   std::int64_t balance = 0;
   std::int64_t quantity = 0;
   MessageId message{};
+  std::int64_t stack_offset = 0;  // Of "transfer.units": the units that `destination` had before.
+  // Whose units enter or leave a stash or trunk; set by the database.
+  std::vector<Deposit> depositors;
 
-  // Objects other than the parties whose history lists this entry. Not set by queries.
-  std::vector<ObjectId> related_ids;
+  // Queries don't set the following.
+  std::vector<ObjectId> related_ids;  // Objects other than the parties whose history lists this entry.
+  bool is_deposit = false;            // The item goes from a player to a stash or trunk.
+  bool is_caused_by_player = false;   // The actor is a character, and no service.
 };
+
+// The transfer that a staff return undoes.
+struct ReturnMark {
+  std::string id;
+  std::uint64_t sequence = 0;
+  ObjectId recipient{};
+};
+
+[[nodiscard]] std::string format_return_mark(const ReturnMark& mark);
+[[nodiscard]] std::optional<ReturnMark> find_return_mark(const Entry& entry);
+
+// Both are for a transfer with an item. An item of quantity 0 counts as one unit.
+[[nodiscard]] std::int64_t get_unit_count(const Entry& transfer);
+[[nodiscard]] ObjectId get_receiving_stack(const Entry& transfer);
 
 // Returns an id that is equal in every database and every delivery, and unique across restores.
 [[nodiscard]] std::string get_entry_id(const Entry& entry);
 
 // Object ids are decimal strings, since they exceed the integers of JavaScript.
 void to_json(nlohmann::json& json, const Party& party);
+void to_json(nlohmann::json& json, const Deposit& deposit);
 void to_json(nlohmann::json& json, const Entry& entry);
 
 // Returns one line. Bytes that are not UTF-8 become U+FFFD.

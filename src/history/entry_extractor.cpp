@@ -11,6 +11,11 @@ namespace {
 
 using Operation = proto::Operation;
 
+// A player chooses the arguments, and every entry of the transaction has a copy. Transfers are
+// never dropped, so they get less.
+constexpr std::size_t max_transfer_argument_byte_count = 256;
+constexpr std::size_t max_event_argument_byte_count = 1'024;
+
 Location make_location(InstanceId instance, Vector3 position) {
   return {instance, to_meters(position.x), to_meters(position.y), to_meters(position.z)};
 }
@@ -31,6 +36,38 @@ void locate_entry(const ObjectStore& store, ObjectId id, Entry& entry) {
 ObjectId get_root_id(const ObjectStore& store, ObjectId id) {
   const Object* root = find_root(store, id);
   return root == nullptr ? id : root->id;
+}
+
+std::uint32_t get_kind(const ObjectStore& store, ObjectId id) {
+  const Object* object = store.find(id);
+  return object == nullptr ? 0 : object->data->kind();
+}
+
+bool is_player(const ObjectStore& store, ObjectId id) {
+  proto::ControllerState state;
+  return get_kind(store, id) == proto::KIND_PLAYER_CHARACTER &&
+         state.ParseFromString(store.get(id).data->controller_state()) &&
+         !state.access().is_service();
+}
+
+bool is_deposit(const ObjectStore& store, const Entry& entry) {
+  const std::uint32_t kind = get_kind(store, entry.destination_root.id);
+  return (kind == proto::KIND_CONTAINER || kind == proto::KIND_PLAYER_VEHICLE) &&
+         get_kind(store, entry.source_root.id) == proto::KIND_PLAYER_CHARACTER;
+}
+
+// Returns "" unless the message is a staff command that returns a transfer.
+std::string make_return_mark(const ObjectStore& store, MessageId id) {
+  const auto pending = store.get_messages().find(id);
+  proto::MessagePayload payload;
+  if (pending == store.get_messages().end() ||
+      !payload.ParseFromString(pending->second->payload())) {
+    return {};
+  }
+  const proto::StaffCommand::Restore& restore = payload.staff().command().restore();
+  if (restore.transfer_id().empty()) return {};
+  return format_return_mark(
+      {restore.transfer_id(), restore.transfer_sequence(), ObjectId{restore.recipient()}});
 }
 
 Entry make_transfer(const ObjectStore& store, const std::string& type, std::uint64_t source,
@@ -92,6 +129,17 @@ Entry add_amounts(const ObjectStore& store, std::uint64_t stack, std::int64_t ba
   return entry;
 }
 
+Entry describe_transfer(const ObjectStore& store, const Operation::Transfer& transfer) {
+  Entry entry = add_amounts(store, transfer.source(), transfer.balance(), transfer.quantity(),
+                            make_transfer(store, transfer.quantity() == 0 ? "cash" : "units",
+                                          transfer.source(), transfer.destination()));
+  const Object* stack = transfer.quantity() == 0 ? nullptr : store.find(entry.destination.id);
+  if (stack == nullptr) return entry;
+  entry.stack_offset = stack->data->quantity();
+  entry.is_deposit = is_deposit(store, entry);
+  return entry;
+}
+
 // Returns one entry for the message's cash, if any, and one for each item.
 std::vector<Entry> describe_sending(const ObjectStore& store, const Operation::SendMessage& send) {
   Entry entry = make_transfer(store, "send", send.sender(), send.target());
@@ -109,7 +157,7 @@ std::vector<Entry> describe_sending(const ObjectStore& store, const Operation::S
 std::vector<Entry> describe_consumption(const ObjectStore& store,
                                         const Operation::ConsumeMessage& consume) {
   const auto pending = store.get_messages().find(MessageId{consume.id()});
-  if (pending == store.get_messages().end()) return {};
+  if (pending == store.get_messages().end() || pending->second->has_loan()) return {};
   const proto::Message& message = *pending->second;
   const char* delivery_type = message.is_returned() ? "return" : "deliver";
   Entry entry = make_transfer(store, consume.is_refused() ? "refuse" : delivery_type,
@@ -142,9 +190,7 @@ std::vector<Entry> describe_operation(const ObjectStore& store, const Operation&
     case Operation::kTransfer: {
       const Operation::Transfer& transfer = operation.transfer();
       if (transfer.balance() == 0 && transfer.quantity() == 0) return {};
-      return {add_amounts(store, transfer.source(), transfer.balance(), transfer.quantity(),
-                          make_transfer(store, transfer.quantity() == 0 ? "cash" : "units",
-                                        transfer.source(), transfer.destination()))};
+      return {describe_transfer(store, transfer)};
     }
     case Operation::kMint: {
       const Operation::Mint& mint = operation.mint();
@@ -155,6 +201,7 @@ std::vector<Entry> describe_operation(const ObjectStore& store, const Operation&
       const Operation::MoveItem& move = operation.move_item();
       Entry entry = make_transfer(store, "move", move.source(), move.destination());
       describe_stored_item(store, move.item(), entry);
+      entry.is_deposit = is_deposit(store, entry);
       return {entry};
     }
     case Operation::kSendMessage:
@@ -194,7 +241,13 @@ Entry describe_event(const proto::Event& event) {
 void EntryExtractor::observe_operation(const proto::Transaction& transaction,
                                        const proto::Operation& operation,
                                        const ObjectStore& store) {
+  if (operation.has_consume_message()) {
+    std::string mark = make_return_mark(store, MessageId{operation.consume_message().id()});
+    if (!mark.empty()) return_marks_[&transaction] = std::move(mark);
+  }
+  const auto mark = return_marks_.find(&transaction);
   for (Entry& entry : describe_operation(store, operation)) {
+    if (entry.is_transfer && mark != return_marks_.end()) entry.payload = mark->second;
     locate_entry(store, ObjectId{transaction.actor()}, entry);
     entries_.push_back({&transaction, std::move(entry)});
   }
@@ -218,15 +271,28 @@ std::vector<Entry> EntryExtractor::take_entries(const proto::Batch& batch,
       locate_entry(store, ObjectId{transaction.actor()}, entry);
     }
     if (entries.size() == first_index) continue;
-    const std::string arguments = convert_action(transaction.arguments());
+    const bool is_caused_by_player = is_player(store, ObjectId{transaction.actor()});
+    std::array<std::optional<std::string>, 2> arguments;  // Of the events, and of the transfers.
     for (Entry& entry : std::span(entries).subspan(first_index)) {
       entry.actor.id = ObjectId{transaction.actor()};
       entry.action = transaction.action();
-      entry.arguments = arguments;
+      entry.is_caused_by_player = is_caused_by_player;
+      std::optional<std::string>& text = arguments.at(entry.is_transfer ? 1 : 0);
+      if (!text) {
+        text = convert_action(transaction.arguments(), entry.is_transfer
+                                                           ? max_transfer_argument_byte_count
+                                                           : max_event_argument_byte_count);
+      }
+      entry.arguments = *text;
     }
   }
   drop_entries();
   return entries;
+}
+
+void EntryExtractor::drop_entries() {
+  entries_.clear();
+  return_marks_.clear();
 }
 
 }  // namespace nimbara::history

@@ -16,7 +16,7 @@ class EntryExtractor {
   // `store` is the state after it.
   [[nodiscard]] std::vector<Entry> take_entries(const proto::Batch& batch,
                                                 const ObjectStore& store);
-  void drop_entries() { entries_.clear(); }
+  void drop_entries();
 
  private:
   struct DerivedEntry {
@@ -25,6 +25,8 @@ class EntryExtractor {
   };
 
   std::vector<DerivedEntry> entries_;
+  // The payloads of the transactions that execute a staff return.
+  HashMap<const proto::Transaction*, std::string> return_marks_;
 };
 
 }  // namespace nimbara::history

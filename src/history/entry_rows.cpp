@@ -1,5 +1,7 @@
 #include "history/entry_rows.h"
 
+#include <nlohmann/json.hpp>
+
 namespace nimbara::history {
 
 KeyLookup::KeyLookup(Database& database)
@@ -38,11 +40,25 @@ std::vector<Entry> read_entries(Database& database, Statement& rows) {
                        .balance = rows.get_integer(23),
                        .quantity = rows.get_integer(24),
                        .message = rows.get_integer<MessageId>(25)});
+    // Schema version 1 lacks the last two columns.
+    if (rows.get_column_count() > 26) {
+      entries.back().stack_offset = rows.get_integer(26);
+      for (const auto& pair : nlohmann::json::parse(rows.is_null(27) ? "[]" : rows.get_bytes(27))) {
+        entries.back().depositors.push_back({keys.make_party(pair.at(0).get<ObjectId>()), pair.at(1)});
+      }
+    }
     if (rows.is_null(8)) continue;
     entries.back().location = {rows.get_integer<InstanceId>(8), rows.get_real(9), rows.get_real(10),
                                rows.get_real(11)};
   }
   return entries;
+}
+
+std::optional<std::string> format_depositors(const std::vector<Deposit>& deposits) {
+  if (deposits.empty()) return std::nullopt;
+  nlohmann::json pairs = nlohmann::json::array();
+  for (const Deposit& deposit : deposits) pairs.push_back({deposit.depositor.id, deposit.quantity});
+  return pairs.dump();
 }
 
 std::vector<Gap> read_gap_rows(Database& database) {

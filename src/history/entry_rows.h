@@ -17,6 +17,8 @@ class KeyLookup {
 
 // Reads the remaining rows of a statement that selects every column of `entries`.
 [[nodiscard]] std::vector<Entry> read_entries(Database& database, Statement& rows);
+// Returns the value of the column `depositors`: [[ID, QUANTITY], ...], or NULL for none.
+[[nodiscard]] std::optional<std::string> format_depositors(const std::vector<Deposit>& deposits);
 [[nodiscard]] std::vector<Gap> read_gap_rows(Database& database);
 
 }  // namespace nimbara::history

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/containers.h"
+#include "history/entry_rows.h"
 #include "history/schema.h"
 
 namespace nimbara::history {
@@ -27,11 +29,13 @@ std::optional<std::string_view> to_nullable(const std::string& text) {
 HistoryWriter::HistoryWriter(const std::filesystem::path& database_file)
     : database_(open_for_writing(database_file)),
       insert_entry_(database_.prepare("INSERT INTO entries VALUES "
-                                      "(NULL,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?)")),
+                                      "(?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?)")),
       insert_participant_(database_.prepare("INSERT INTO participants VALUES (?,?,?)")),
       insert_key_(database_.prepare("INSERT OR IGNORE INTO keys VALUES (?,?,?)")),
       insert_movement_(database_.prepare("INSERT INTO movement VALUES (NULL,?,?,?,?,?)")),
-      movement_byte_count_(database_.query_integer("SELECT byte_count FROM movement_size")) {}
+      deposits_(database_), budget_(database_),
+      movement_byte_count_(database_.query_integer("SELECT byte_count FROM movement_size")),
+      last_sequence_(database_.query_integer("SELECT sequence FROM last_sequence")) {}
 
 std::map<ShardId, ShardCursor> HistoryWriter::read_cursors() {
   std::map<ShardId, ShardCursor> cursors;
@@ -50,24 +54,33 @@ void HistoryWriter::add_entry(const Entry& entry) {
   const auto get_column = [&]<typename Value>(Value Location::*member) {
     return entry.location ? std::optional<Value>(*entry.location.*member) : std::nullopt;
   };
+  const std::vector<Deposit> deposits = deposits_.apply_entry(entry);
+  const std::uint64_t sequence = ++last_sequence_;
   insert_entry_.run(
-      entry.shard, entry.log_id, entry.log_index, entry.ordinal, entry.time_us, entry.is_transfer,
+      sequence, entry.shard, entry.log_id, entry.log_index, entry.ordinal, entry.time_us, entry.is_transfer,
       entry.name, get_column(&Location::instance), get_column(&Location::x_m),
       get_column(&Location::y_m), get_column(&Location::z_m), to_nullable(entry.actor.id),
       to_nullable(entry.action), to_nullable(entry.arguments), to_nullable(entry.payload),
       to_nullable(entry.audience), to_nullable(entry.item.id), to_nullable(entry.item_name),
       to_nullable(entry.source.id), to_nullable(entry.source_root.id),
       to_nullable(entry.destination.id), to_nullable(entry.destination_root.id), entry.balance,
-      entry.quantity, to_nullable(entry.message));
-  const std::int64_t sequence = database_.get_last_row_id();
-  std::vector<ObjectId> ids = entry.related_ids;
-  ids.insert(ids.end(), {entry.actor.id, entry.item.id, entry.source.id, entry.source_root.id,
-                         entry.destination.id, entry.destination_root.id});
-  std::ranges::sort(ids);
-  ObjectId previous_id{};
-  for (const ObjectId id : ids) {
-    if (id != std::exchange(previous_id, id)) insert_participant_.run(id, sequence, entry.time_us);
+      entry.quantity, to_nullable(entry.message), entry.stack_offset, format_depositors(deposits));
+
+  HashSet<ObjectId> listed_ids{ObjectId{}};
+  std::vector<ObjectId> ids;
+  const auto add_participant = [&](ObjectId id) {
+    if (!listed_ids.insert(id).second) return;
+    insert_participant_.run(id, sequence, entry.time_us);
+    ids.push_back(id);
+  };
+  for (const Party* party : {&entry.actor, &entry.item, &entry.source, &entry.source_root,
+                             &entry.destination, &entry.destination_root}) {
+    add_participant(party->id);
   }
+  for (const Deposit& deposit : deposits) add_participant(deposit.depositor.id);
+  if (entry.is_transfer) ids.clear();  // Its parties list it for good.
+  std::ranges::for_each(entry.related_ids, add_participant);
+  budget_.charge_entry(entry, sequence, ids);
 }
 
 void HistoryWriter::add_key(ObjectId object, const std::string& key, std::int64_t time_us) {
@@ -87,13 +100,13 @@ void HistoryWriter::add_movement(const Cell& cell, std::int64_t start_us, std::s
   movement_byte_count_ += std::ssize(tracks) + movement_row_overhead_byte_count;
 }
 
-void HistoryWriter::prune_movement(const MovementRetention& retention, std::int64_t now_us) {
+void HistoryWriter::prune_movement(const Retention& retention, std::int64_t now_us) {
   std::int64_t last_id = 0;
   Statement rows =
       database_.prepare("SELECT id, start_us, length(tracks) FROM movement ORDER BY id LIMIT ?");
   rows.bind(max_pruned_row_count);
-  while (rows.step() && (std::cmp_greater(movement_byte_count_, retention.byte_count) ||
-                         rows.get_integer(1) < now_us - to_microseconds(retention.duration))) {
+  while (rows.step() && (movement_byte_count_ > retention.movement_byte_count ||
+                         rows.get_integer(1) < now_us - to_microseconds(retention.movement_duration))) {
     last_id = rows.get_integer(0);
     movement_byte_count_ -= rows.get_integer(2) + movement_row_overhead_byte_count;
   }
@@ -103,11 +116,19 @@ void HistoryWriter::prune_movement(const MovementRetention& retention, std::int6
   database_.prepare("DELETE FROM movement WHERE id <= ?").run(last_id);
 }
 
+void HistoryWriter::prune_events(const Retention& retention) {
+  begin_transaction();
+  budget_.drop_excess(retention);
+}
+
+void HistoryWriter::skip_sequences(std::uint64_t sequence) {
+  last_sequence_ = std::max(last_sequence_, sequence);
+}
+
 std::uint64_t HistoryWriter::register_webhook(const std::string& name) {
   begin_transaction();
   database_
-      .prepare("INSERT OR IGNORE INTO webhooks SELECT ?, coalesce(max(sequence), 0) FROM entries")
-      .run(name);
+      .prepare("INSERT OR IGNORE INTO webhooks VALUES (?, ?)").run(name, last_sequence_);
   Statement row = database_.prepare("SELECT sequence FROM webhooks WHERE name = ?");
   return row.bind(name).step() ? row.get_integer<std::uint64_t>(0) : 0;
 }
@@ -124,6 +145,7 @@ void HistoryWriter::commit(const std::map<ShardId, ShardCursor>& cursors) {
     update.run(shard, cursor.log_id, cursor.log_index, cursor.time_us, cursor.movement_index);
   }
   database_.prepare("UPDATE movement_size SET byte_count = ?").run(movement_byte_count_);
+  database_.prepare("UPDATE last_sequence SET sequence = ?").run(last_sequence_);
   database_.execute("COMMIT");
   is_in_transaction_ = false;
 }

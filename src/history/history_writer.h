@@ -4,6 +4,8 @@
 #include <map>
 
 #include "history/configuration.h"
+#include "history/deposit_ledger.h"
+#include "history/event_budget.h"
 #include "history/queries.h"
 #include "history/sqlite.h"
 
@@ -28,8 +30,11 @@ class HistoryWriter {
   void add_gap(const Gap& gap);
   // `tracks` is a serialized proto::MovementWindow.
   void add_movement(const Cell& cell, std::int64_t start_us, std::string_view tracks);
-  // Drops the oldest movement that is beyond `retention`.
-  void prune_movement(const MovementRetention& retention, std::int64_t now_us);
+  // Both drop the oldest rows that are beyond `retention`.
+  void prune_movement(const Retention& retention, std::int64_t now_us);
+  void prune_events(const Retention& retention);
+  // Later entries get sequences above `sequence`.
+  void skip_sequences(std::uint64_t sequence);
   // Returns the webhook's cursor; that of a new one starts after the latest entry.
   [[nodiscard]] std::uint64_t register_webhook(const std::string& name);
   void set_webhook_cursor(const std::string& name, std::uint64_t sequence);
@@ -45,7 +50,10 @@ class HistoryWriter {
   Statement insert_participant_;
   Statement insert_key_;
   Statement insert_movement_;
+  DepositLedger deposits_;
+  EventBudget budget_;
   std::int64_t movement_byte_count_;
+  std::uint64_t last_sequence_;
   bool is_in_transaction_ = false;
 };
 

@@ -22,18 +22,13 @@ std::unique_ptr<storage::DirectoryLock> create_and_lock(storage::FileSystem& fil
   return file_system.lock_directory(directory);
 }
 
-template <typename Objects>
-void add_keys(const Objects& objects, std::int64_t time_us, HistoryWriter& writer) {
-  for (const proto::Object& object : objects) {
-    const std::string& key = object.data().unique_key();
-    if (!key.empty()) writer.add_key(ObjectId{object.id()}, key, time_us);
-  }
-}
-
 // `world` is a CreateWorld or a ShardState.
 template <typename World>
 void add_world_keys(const World& world, std::int64_t time_us, HistoryWriter& writer) {
-  add_keys(world.objects(), time_us, writer);
+  for (const proto::Object& object : world.objects()) {
+    const std::string& key = object.data().unique_key();
+    if (!key.empty()) writer.add_key(ObjectId{object.id()}, key, time_us);
+  }
   for (const std::string& group : world.dormant_groups()) {
     for (const Object& object : unpack_group(group)) {
       const std::string& key = object.data->unique_key();
@@ -45,7 +40,7 @@ void add_world_keys(const World& world, std::int64_t time_us, HistoryWriter& wri
 }  // namespace
 
 Indexer::Indexer(storage::FileSystem& file_system, std::filesystem::path directory,
-                 const MovementRetention& retention, CityState& state)
+                 const Retention& retention, CityState& state)
     : file_system_(file_system),
       directory_(std::move(directory)),
       retention_(retention),
@@ -124,6 +119,7 @@ void Indexer::commit() {
     latest_time_us = std::max(latest_time_us, cursor.time_us);
   }
   writer_.prune_movement(retention_, latest_time_us);
+  writer_.prune_events(retention_);
   writer_.commit(cursors_);
 }
 
@@ -188,10 +184,20 @@ void Indexer::write_entries(ShardId shard, const proto::Record& record) {
 
 void Indexer::write_keys(const proto::Record& record, const Authority& authority) {
   add_world_keys(record.create_world(), record.wall_time_us(), writer_);
-  add_keys(record.change_definition().new_objects(), record.wall_time_us(), writer_);
-  if (record.has_claim_key()) {
-    const std::string& key = record.claim_key().key();
-    writer_.add_key(authority.find_key_owner(key), key, record.wall_time_us());
+  // The log allocates the ids of new placements and characters, so the record does not have them.
+  const auto add_key = [&](const std::string& key) {
+    if (!key.empty()) writer_.add_key(authority.find_key_owner(key), key, record.wall_time_us());
+  };
+  for (const proto::Object& object : record.change_definition().new_objects()) {
+    add_key(object.data().unique_key());
+  }
+  add_key(record.claim_key().key());
+  for (const proto::Transaction& transaction : record.session_record().batch().transactions()) {
+    for (const proto::Operation& operation : transaction.operations()) {
+      const proto::Operation::FinishKeyClaim& claim = operation.finish_key_claim();
+      if (claim.granted_key().empty()) continue;
+      writer_.add_key(ObjectId{claim.object()}, claim.granted_key(), record.wall_time_us());
+    }
   }
 }
 

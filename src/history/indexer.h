@@ -16,7 +16,7 @@ class Indexer final : public LogConsumer {
  public:
   // Locks `directory`, and creates what is missing. `state` must be empty.
   Indexer(storage::FileSystem& file_system, std::filesystem::path directory,
-          const MovementRetention& retention, CityState& state);
+          const Retention& retention, CityState& state);
 
   // Fills the state from the checkpoint files, and sets the log ids from the database.
   void load_checkpoints();
@@ -53,7 +53,7 @@ class Indexer final : public LogConsumer {
 
   storage::FileSystem& file_system_;
   std::filesystem::path directory_;
-  MovementRetention retention_;
+  Retention retention_;
   CityState& state_;
   std::unique_ptr<storage::DirectoryLock> lock_;
   HistoryWriter writer_;

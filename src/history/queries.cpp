@@ -54,6 +54,13 @@ std::string make_name_patterns(const std::vector<std::string>& names) {
   return format_json(patterns);
 }
 
+// Keeps only the name of a script's action. A private message's text is also in its arguments.
+std::string remove_player_input(const std::string& arguments) {
+  const nlohmann::json action = nlohmann::json::parse(arguments, nullptr, false);
+  if (!action.contains("script")) return {};
+  return format_json({{"script", {{"name", action["script"].at("name")}}}});
+}
+
 std::vector<Entry> read_entries_by_sequence(Database& database,
                                             std::span<const std::uint64_t> sequences) {
   Statement rows = database.prepare(
@@ -80,18 +87,6 @@ std::optional<ObjectId> HistoryReader::resolve_object(const std::string& text) c
     if (row.bind(key).step()) return row.get_integer<ObjectId>(0);
   }
   return parse_object_id(text);
-}
-
-std::vector<Party> HistoryReader::search_keys(const std::string& prefix, std::size_t limit) const {
-  check_limit(limit);
-  Database database = open_for_reading(database_file_);
-  // UTF-8 has no byte 0xFF.
-  Statement rows = database.prepare(
-      "SELECT object, key FROM keys WHERE key >= ? AND key < ? ORDER BY key LIMIT ?");
-  rows.bind(prefix, prefix + '\xFF', limit);
-  std::vector<Party> parties;
-  while (rows.step()) parties.push_back({rows.get_integer<ObjectId>(0), rows.get_bytes(1)});
-  return parties;
 }
 
 std::vector<Entry> HistoryReader::read_object_history(const ObjectQuery& query) const {
@@ -122,28 +117,51 @@ std::vector<Entry> HistoryReader::read_object_history(const ObjectQuery& query) 
   return entries;
 }
 
-std::uint64_t HistoryReader::read_last_sequence() const {
-  return open_for_reading(database_file_).query_integer("SELECT max(sequence) FROM entries");
+std::vector<DroppedEvents> HistoryReader::read_dropped_events(ObjectId object) const {
+  Database database = open_for_reading(database_file_);
+  if (database.query_integer("PRAGMA user_version") == 1) return {};
+  Statement rows = database.prepare(
+      "SELECT name, max(dropped_until_us) FROM event_sources WHERE player IN (0, ?) AND "
+      "dropped_until_us IS NOT NULL AND name NOT GLOB 'transfer.*' AND name != 'script_error' "
+      "GROUP BY name");
+  std::vector<DroppedEvents> events;
+  for (rows.bind(object); rows.step();) events.push_back({rows.get_bytes(0), rows.get_integer(1)});
+  return events;
+}
+
+std::uint64_t HistoryReader::read_tail_cursor(std::uint64_t entry_count) const {
+  return open_for_reading(database_file_)
+      .query_integer(fmt::format(
+          "SELECT sequence FROM entries ORDER BY sequence DESC LIMIT 1 OFFSET {}", entry_count));
 }
 
 FeedPage HistoryReader::read_feed(const FeedQuery& query) const {
   check_limit(query.limit);
   Database database = open_for_reading(database_file_);
-  const std::uint64_t last_sequence = database.query_integer("SELECT max(sequence) FROM entries");
+  const std::uint64_t last_sequence = database.query_integer("SELECT sequence FROM last_sequence");
   if (query.after_sequence > last_sequence) {
     throw std::invalid_argument(
-        fmt::format("the cursor is {}, but the history ends at sequence {}; it may be restored",
+        fmt::format("the cursor is {}, but the history ends at sequence {}; it may be a new one",
                     query.after_sequence, last_sequence));
   }
+  // A restore skips sequences, so the scan starts at the next one that exists.
+  const std::uint64_t first_sequence = database.query_integer(
+      fmt::format("SELECT coalesce(min(sequence), {}) FROM entries WHERE sequence > {}",
+                  last_sequence, query.after_sequence));
   FeedPage page;
-  page.next_after_sequence = std::min(last_sequence, query.after_sequence + max_feed_scan_count);
+  page.next_after_sequence = std::min(last_sequence, first_sequence + max_feed_scan_count);
   Statement rows = database.prepare(
       "WITH patterns AS MATERIALIZED (SELECT value FROM json_each(?3)) "
       "SELECT * FROM entries WHERE sequence > ?1 AND sequence <= ?2 AND "
-      "iif(?3 = '[]', NOT is_transfer, EXISTS (SELECT 1 FROM patterns WHERE name GLOB value)) "
-      "ORDER BY sequence LIMIT ?4");
-  page.entries = read_entries(database, rows.bind(query.after_sequence, page.next_after_sequence,
-                                                  make_name_patterns(query.names), query.limit));
+      "iif(?3 = '[]', NOT is_transfer, EXISTS (SELECT 1 FROM patterns WHERE name GLOB value)) AND "
+      "(NOT ?5 OR audience IS NULL OR audience ->> 'radius_m' IS NOT NULL OR "
+      "audience ->> 'channel' = '*') ORDER BY sequence LIMIT ?4");
+  page.entries = read_entries(
+      database, rows.bind(query.after_sequence, page.next_after_sequence,
+                          make_name_patterns(query.names), query.limit, query.omits_private_text));
+  if (query.omits_private_text) {
+    for (Entry& entry : page.entries) entry.arguments = remove_player_input(entry.arguments);
+  }
   if (page.entries.size() == query.limit) page.next_after_sequence = page.entries.back().sequence;
   page.has_more = page.next_after_sequence < last_sequence;
   return page;
@@ -164,6 +182,10 @@ std::vector<ShardProgress> HistoryReader::read_progress() const {
                       rows.get_integer<LogIndex>(4)});
   }
   return shards;
+}
+
+void to_json(nlohmann::json& json, const DroppedEvents& events) {
+  json = {{"name", events.name}, {"until_us", events.until_us}};
 }
 
 void to_json(nlohmann::json& json, const Gap& gap) {

@@ -28,6 +28,8 @@ struct FeedQuery {
   // Names, or prefixes that end with '*'. Empty selects every entry that is not a transfer.
   std::vector<std::string> names;
   std::size_t limit = 100;
+  // Omits the events for a character or a channel's members, and the arguments of every action.
+  bool omits_private_text = false;
 };
 
 struct FeedPage {
@@ -67,6 +69,12 @@ struct Gap {
   std::int64_t end_us = 0;
 };
 
+// Events of one name that were dropped for their size.
+struct DroppedEvents {
+  std::string name;
+  std::int64_t until_us = 0;
+};
+
 struct Scene {
   std::vector<Track> tracks;
   std::vector<Entry> entries;  // By time.
@@ -85,17 +93,22 @@ struct ShardProgress {
 // std::invalid_argument for a query past a limit, and std::runtime_error for a database error.
 class HistoryReader {
  public:
-  // Throws if the file is missing or has another schema version.
+  // Throws if the file is missing or has a newer schema version.
   explicit HistoryReader(std::filesystem::path database_file);
 
+  [[nodiscard]] const std::filesystem::path& get_file() const { return database_file_; }
   // `text` is an account name, a unique key or a decimal id, tried in that order; "id:12" is always
   // an id. A key that was released and claimed again gives its latest owner.
   [[nodiscard]] std::optional<ObjectId> resolve_object(const std::string& text) const;
-  // Returns up to `limit` objects whose key starts with `prefix`, by key.
-  [[nodiscard]] std::vector<Party> search_keys(const std::string& prefix, std::size_t limit) const;
+  // Returns the objects whose account name or key contains `text` in any letter case, by MatchRank
+  // and key. Some may have been deleted.
+  [[nodiscard]] std::vector<ObjectId> search_keys(const std::string& text) const;
   // Returns the latest `limit` entries that involve the object, oldest first.
   [[nodiscard]] std::vector<Entry> read_object_history(const ObjectQuery& query) const;
-  [[nodiscard]] std::uint64_t read_last_sequence() const;
+  // Returns those that `object` has caused as a player, and those that no player has caused.
+  [[nodiscard]] std::vector<DroppedEvents> read_dropped_events(ObjectId object) const;
+  // Returns the cursor after which the feed has its latest `entry_count` entries.
+  [[nodiscard]] std::uint64_t read_tail_cursor(std::uint64_t entry_count) const;
   [[nodiscard]] FeedPage read_feed(const FeedQuery& query) const;
   [[nodiscard]] Scene read_scene(const SceneQuery& query) const;
   [[nodiscard]] std::vector<Gap> read_gaps() const;
@@ -106,6 +119,7 @@ class HistoryReader {
 };
 
 void to_json(nlohmann::json& json, const Gap& gap);
+void to_json(nlohmann::json& json, const DroppedEvents& events);
 void to_json(nlohmann::json& json, const Scene& scene);
 
 }  // namespace nimbara::history

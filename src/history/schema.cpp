@@ -2,10 +2,14 @@
 
 #include <fmt/core.h>
 
+#include "core/containers.h"
+#include "history/deposit_ledger.h"
+#include "history/entry_rows.h"
+
 namespace nimbara::history {
 namespace {
 
-constexpr auto tables = R"(
+constexpr auto version_1_tables = R"(
 CREATE TABLE entries (
   sequence INTEGER PRIMARY KEY,
   shard INTEGER NOT NULL, log_id INTEGER NOT NULL, log_index INTEGER NOT NULL,
@@ -39,12 +43,70 @@ CREATE TABLE shards (
 CREATE TABLE webhooks (name TEXT PRIMARY KEY, sequence INTEGER NOT NULL);
 )";
 
-void check_version(Database& database, const std::filesystem::path& file) {
+constexpr auto version_2_changes = R"(
+ALTER TABLE entries ADD stack_offset INTEGER;
+ALTER TABLE entries ADD depositors TEXT;
+CREATE INDEX returns ON entries (payload ->> '$.returned_transfer.id')
+  WHERE is_transfer AND payload IS NOT NULL;
+CREATE TABLE deposits (
+  item INTEGER NOT NULL, depositor INTEGER NOT NULL, quantity INTEGER NOT NULL,
+  UNIQUE (item, depositor));
+CREATE TABLE event_sources (
+  id INTEGER PRIMARY KEY, player INTEGER NOT NULL, name TEXT NOT NULL,
+  byte_count INTEGER NOT NULL, dropped_until_us INTEGER, UNIQUE (player, name));
+CREATE INDEX event_sources_by_size ON event_sources (byte_count);
+CREATE TABLE event_costs (
+  source INTEGER NOT NULL, sequence INTEGER NOT NULL, byte_count INTEGER NOT NULL,
+  participants TEXT NOT NULL, PRIMARY KEY (source, sequence)) WITHOUT ROWID;
+CREATE TABLE last_sequence AS SELECT coalesce(max(sequence), 0) AS sequence FROM entries;
+PRAGMA user_version = 2;
+)";
+
+// Computes stack_offset and depositors. Version 1 has no kinds, so only `store` counts as a
+// deposit, and a placed stack counts as empty until an entry shows its size.
+void fill_version_2_columns(Database& database) {
+  DepositLedger ledger(database);
+  HashMap<ObjectId, std::int64_t> stack_sizes;
+  Statement page = database.prepare(
+      "SELECT * FROM entries WHERE sequence > ? AND item IS NOT NULL ORDER BY sequence LIMIT 1000");
+  Statement update =
+      database.prepare("UPDATE entries SET stack_offset = ?, depositors = ? WHERE sequence = ?");
+  Statement insert_participant =
+      database.prepare("INSERT OR IGNORE INTO participants VALUES (?, ?, ?)");
+  for (std::vector<Entry> entries = read_entries(database, page.bind(0)); !entries.empty();
+       entries = read_entries(database, page.bind(entries.back().sequence))) {
+    for (Entry& entry : entries) {
+      std::int64_t& size = stack_sizes[entry.item.id];
+      if (entry.name == "transfer.units") {
+        size -= std::min(size, entry.quantity);
+        entry.stack_offset = stack_sizes[entry.destination.id];
+        stack_sizes[entry.destination.id] += entry.quantity;
+      } else if (entry.name == "transfer.delete") {
+        stack_sizes.erase(entry.item.id);
+      } else {
+        size =
+            std::max<std::int64_t>(0, entry.quantity + (entry.name == "transfer.mint" ? size : 0));
+      }
+      entry.is_deposit = entry.action == "store" && entry.source_root.id == entry.actor.id &&
+                         (entry.name == "transfer.units" || entry.name == "transfer.move");
+      const std::vector<Deposit> deposits = ledger.apply_entry(entry);
+      if (entry.stack_offset != 0 || !deposits.empty()) {
+        update.run(entry.stack_offset, format_depositors(deposits), entry.sequence);
+      }
+      for (const Deposit& deposit : deposits) {
+        insert_participant.run(deposit.depositor.id, entry.sequence, entry.time_us);
+      }
+    }
+  }
+}
+
+std::int64_t read_version(Database& database, const std::filesystem::path& file) {
   const std::int64_t version = database.query_integer("PRAGMA user_version");
-  if (version != schema_version) {
-    throw std::runtime_error(fmt::format("{} has schema version {}; this release supports {}",
+  if (version < 1 || version > schema_version) {
+    throw std::runtime_error(fmt::format("{} has schema version {}; this release supports 1 to {}",
                                          file.string(), version, schema_version));
   }
+  return version;
 }
 
 }  // namespace
@@ -52,15 +114,19 @@ void check_version(Database& database, const std::filesystem::path& file) {
 Database open_for_writing(const std::filesystem::path& file) {
   Database database(file, Database::Access::create);
   if (database.query_integer("SELECT count(*) FROM sqlite_schema") == 0) {
-    database.execute(
-        fmt::format("BEGIN; {} PRAGMA user_version = {}; COMMIT", tables, schema_version));
+    database.execute(fmt::format("BEGIN; {} PRAGMA user_version = 1; COMMIT", version_1_tables));
   }
-  check_version(database, file);
+  const std::int64_t version = read_version(database, file);
   // A commit is synced before a webhook or a consumer can see its sequences.
   database.enable_write_ahead_log();
   database.execute(
       "PRAGMA cache_size = -65536; "
       "PRAGMA wal_autocheckpoint = 8192; PRAGMA journal_size_limit = 67108864");
+  if (version == 1) {
+    database.execute(fmt::format("BEGIN IMMEDIATE; {}", version_2_changes));
+    fill_version_2_columns(database);
+    database.execute("COMMIT");
+  }
   return database;
 }
 
@@ -71,7 +137,7 @@ Database open_for_reading(const std::filesystem::path& file) {
   }
   Database database(file, Database::Access::read);
   database.execute("BEGIN");
-  check_version(database, file);
+  read_version(database, file);
   return database;
 }
 

@@ -5,11 +5,13 @@
 
 namespace nimbara::history {
 
-inline constexpr int schema_version = 1;
+inline constexpr int schema_version = 2;
 
-// Creates the tables in a new file. Both throw std::runtime_error for another schema version.
+// Creates the tables in a new file, and migrates an older one. Both throw std::runtime_error for a
+// newer schema version.
 [[nodiscard]] Database open_for_writing(const std::filesystem::path& file);
-// Starts a read transaction, so that the connection sees one snapshot.
+// Starts a read transaction, so that the connection sees one snapshot. Version 1 suffices for
+// an object's history, keys, gaps and progress, which are read without the service.
 [[nodiscard]] Database open_for_reading(const std::filesystem::path& file);
 
 }  // namespace nimbara::history

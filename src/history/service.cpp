@@ -20,24 +20,38 @@ CityState& load_state(Indexer& indexer, CityState& state) {
   return state;
 }
 
-// A group lists each holder before its contents.
-std::optional<ObjectState> find_sealed_object(const proto::SealedGroup& group, ObjectId id) {
+using ObjectList = google::protobuf::RepeatedPtrField<proto::Object>;
+
+// `objects` lists each holder before its contents.
+std::optional<ObjectState> find_listed_object(const ObjectList& objects, ShardId shard,
+                                              ObjectId id) {
   const auto find_member = [&](std::uint64_t member) {
-    return std::ranges::find(group.objects(), member, &proto::Object::id);
+    return std::ranges::find(objects, member, &proto::Object::id);
   };
   const auto object = find_member(to_number(id));
-  if (object == group.objects().end()) return std::nullopt;
-  ObjectState state{.shard = ShardId{group.destination_shard()}, .object = *object};
-  for (std::uint64_t holder = object->holder(); holder != 0;
-       holder = state.holders.back().holder()) {
-    state.holders.push_back(*find_member(holder));
+  if (object == objects.end()) return std::nullopt;
+  ObjectState state{.shard = shard, .object = *object};
+  for (auto holder = find_member(object->holder()); holder != objects.end();
+       holder = find_member(holder->holder())) {
+    state.holders.push_back(*holder);
   }
   HashSet<std::uint64_t> holders{object->id()};
-  for (const proto::Object& member : group.objects()) {
+  for (const proto::Object& member : objects) {
     if (!holders.contains(member.holder())) continue;
     holders.insert(member.id());
     state.contents.push_back(member);
   }
+  return state;
+}
+
+std::optional<ObjectState> find_lent_object(const CityState& city, ObjectId id) {
+  std::optional<ObjectState> state;
+  city.visit_messages([&](const proto::Message& message) {
+    if (state || !message.has_loan()) return;
+    ObjectList objects = message.loan().roots();
+    objects.MergeFrom(message.items());
+    state = find_listed_object(objects, ShardId{message.loan().lender_shard()}, id);
+  });
   return state;
 }
 
@@ -47,7 +61,7 @@ class HistoryService::Implementation final : public FollowerProcess {
  public:
   explicit Implementation(ServiceOptions options)
       : options_(std::move(options)),
-        indexer_(file_system_, options_.directory, options_.configuration.movement, state_),
+        indexer_(file_system_, options_.directory, options_.configuration.retention, state_),
         reader_(get_database_file(options_.directory)),
         host_(loop_.add_host({.credentials = options_.credentials})),
         follower_(host_, options_.replica_addresses, load_state(indexer_, state_), indexer_,
@@ -197,6 +211,13 @@ std::optional<ObjectState> HistoryService::find_object(ObjectId id) const {
     const ObjectStore& store = shard.authority.get_store();
     if (const Object* object = store.find(id)) {
       ObjectState state{shard_id, to_proto(*object)};
+      // A lent root has its present pose here, and its present data and contents in the loan.
+      if (auto lent = object->data->borrower() == 0
+                          ? std::nullopt
+                          : find_lent_object(implementation_->state_, id)) {
+        *state.object.mutable_data() = lent->object.data();
+        state.contents = std::move(lent->contents);
+      }
       for (ObjectId holder = object->holder; holder != ObjectId{};
            holder = ObjectId{state.holders.back().holder()}) {
         state.holders.push_back(to_proto(store.get(holder)));
@@ -209,9 +230,12 @@ std::optional<ObjectState> HistoryService::find_object(ObjectId id) const {
     shard_id = get_successor(shard_id);
   }
   for (const proto::SealedGroup* group : implementation_->state_.list_groups_in_transit()) {
-    if (std::optional<ObjectState> state = find_sealed_object(*group, id)) return state;
+    if (auto state =
+            find_listed_object(group->objects(), ShardId{group->destination_shard()}, id)) {
+      return state;
+    }
   }
-  return std::nullopt;
+  return find_lent_object(implementation_->state_, id);
 }
 
 void HistoryService::read_state(const std::function<void(const CityState&)>& read) const {

@@ -32,6 +32,11 @@ struct ServiceStatus {
     LogIndex applied_index{};
     LogIndex replica_index{};          // The highest that a replica has reported.
     LogIndex initial_replica_index{};  // The first since the service started.
+
+    // After a restart, a state below initial_replica_index may lack what was already answered.
+    [[nodiscard]] bool is_starting() const {
+      return replica_index == LogIndex{} || applied_index < initial_replica_index;
+    }
   };
   std::vector<Shard> shards;
   std::vector<WebhookStatus> webhooks;

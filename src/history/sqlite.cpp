@@ -47,6 +47,8 @@ bool Statement::is_null(int column) const {
   return sqlite3_column_type(handle_.get(), column) == SQLITE_NULL;
 }
 
+int Statement::get_column_count() const { return sqlite3_column_count(handle_.get()); }
+
 std::int64_t Statement::read_integer(int column) const {
   return sqlite3_column_int64(handle_.get(), column);
 }

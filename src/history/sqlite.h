@@ -50,6 +50,7 @@ class Statement {
   [[nodiscard]] double get_real(int column) const;
   [[nodiscard]] std::string get_bytes(int column) const;
   [[nodiscard]] bool is_null(int column) const;
+  [[nodiscard]] int get_column_count() const;
 
  private:
   [[nodiscard]] std::int64_t read_integer(int column) const;

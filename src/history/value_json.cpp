@@ -55,21 +55,29 @@ JsonText convert_value(const std::string& bytes) {
   return result;
 }
 
-std::string convert_action(const std::string& bytes) {
+std::string convert_action(const std::string& bytes, std::size_t max_byte_count) {
   proto::Action action;
   if (bytes.empty() || !action.ParseFromString(bytes)) return {};
+  nlohmann::json summary;
+  if (action.target() != 0) summary["target"] = std::to_string(action.target());
+  std::string text;
   if (action.has_script()) {
     std::vector<ObjectId> object_ids;
-    nlohmann::json json;
-    if (action.target() != 0) json["target"] = std::to_string(action.target());
-    json["script"] = {{"name", action.script().name()},
-                      {"arguments", make_json(action.script().arguments(), object_ids)}};
-    return format_json(json);
+    nlohmann::json arguments = make_json(action.script().arguments(), object_ids);
+    text = format_json(arguments);
+    summary["script"]["name"] = action.script().name();
+    if (text.size() <= max_byte_count) {
+      summary["script"]["arguments"] = std::move(arguments);
+      return format_json(summary);
+    }
+  } else {
+    google::protobuf::util::JsonPrintOptions options;
+    options.preserve_proto_field_names = true;
+    if (!google::protobuf::util::MessageToJsonString(action, &text, options).ok()) return {};
+    if (text.size() <= max_byte_count) return text;
   }
-  google::protobuf::util::JsonPrintOptions options;
-  options.preserve_proto_field_names = true;
-  std::string text;
-  return google::protobuf::util::MessageToJsonString(action, &text, options).ok() ? text : "";
+  summary["truncated"] = text.substr(0, max_byte_count / 2);  // Escaping may double it.
+  return format_json(summary);
 }
 
 }  // namespace nimbara::history

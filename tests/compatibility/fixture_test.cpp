@@ -1,4 +1,5 @@
 // This release reads from the files of earlier ones what those read themselves. See README.md.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <google/protobuf/util/delimited_message_util.h>
 #include <google/protobuf/util/message_differencer.h>
@@ -6,7 +7,10 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
+#include "console/members.h"
+#include "console/operation_log.h"
 #include "history/indexer.h"
+#include "history/unit_tracer.h"
 #include "launcher/deployment.h"
 #include "log/dump.h"
 #include "net/files.h"
@@ -201,6 +205,44 @@ TEST_P(OperationsFixtureTest, BackupRestoresTheRecordedStateAndHistory) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Releases, OperationsFixtureTest, testing::Values("0.2.0"));
+
+// In entry 86 character 98 stores item 137, and in entry 148 character 99 takes it.
+TEST(MigrationTest, HistoryKeepsItsEntriesAndGainsTheVictimsOfThefts) {
+  Fixture fixture("0.2.0");
+  const fs::path file = history::get_database_file(fixture.get_path("history"));
+
+  history::HistoryWriter writer(file);
+  writer.prune_events({.event_byte_count = 0, .player_event_byte_count = 0});
+  writer.add_entry({.name = "new"});
+  writer.commit({});
+
+  fixture.expect_history(fixture.get_path(""), "history.json");
+  const history::HistoryReader reader(file);
+  const std::vector<history::Entry> entries = reader.read_feed({0, {"*"}, 2'000}).entries;
+  ASSERT_EQ(entries.size(), 977);
+  EXPECT_EQ(entries.back().sequence, 977);
+  EXPECT_EQ(
+      reader.read_object_history({.object = ObjectId{98}, .before_sequence = 149}).back().sequence,
+      148);
+  EXPECT_THAT(history::UnitTracer(file).locate_units(entries[147], ObjectId{98}),
+              testing::ElementsAre(testing::Pair(ObjectId{137}, 1)));
+}
+
+TEST(MigrationTest, ConsoleKeepsItsKeysAndAnIntegrationTheActionsThatItHasRun) {
+  const Fixture fixture("0.2.0-console");
+
+  const auto members = console::MemberTable(fixture.get_path("console")).list_members();
+
+  ASSERT_EQ(members.size(), 4);
+  for (const console::Member& member : members) {
+    EXPECT_EQ(member.name, console::get_role_name(member.role));
+    EXPECT_EQ(fmt::to_string(fmt::join(member.scope.actions, ",")),
+              member.name == "integration" ? "pay" : "");
+    EXPECT_THAT(member.scope.events, testing::IsEmpty());
+  }
+  console::OperationLog log(fixture.get_path("console"));
+  EXPECT_EQ(log.find_by_key("integration", "order-1").value().detail, "510");
+}
 
 bool is_dormant(const proto::Object& object) {
   return object.holder() == 0 && object.session() == 0;

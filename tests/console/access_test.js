@@ -9,7 +9,7 @@ import { test } from "node:test";
 import { EXECUTABLE } from "../typescript/local_city.js";
 import { ROLES, runCommand, runInCity, waitUntil } from "./console_city.js";
 
-const VIEWER = ["events", "history", "log", "object", "players", "scene", "search", "session", "snapshot", "status", "summaries", "world"];
+const VIEWER = ["events", "history", "log", "object", "players", "scene", "search", "session", "snapshot", "status", "summaries", "trace", "world"];
 const MODERATOR = [...VIEWER, "allowlist", "announce", "ban", "freeze", "kick", "membership", "return", "revive", "spectate", "teleport", "unban"];
 const EXPECTED_ENDPOINTS = {
   integration: ["events", "invoke", "session"],
@@ -61,6 +61,32 @@ await test("access to the API", (context) => runInCity({}, async (city) => {
     assert.equal((await city.runStaffCommand("revoke", "sam")).exitCode, 1);
   });
 
+  await context.test("an integration has only its named actions and events, and no private text", async () => {
+    const token = city.tokens.integration;
+    await city.loadScript();
+    const ada = await city.connectPlayer("ada");
+    await city.runOperation("membership", { account: "ada", channel: "police" });
+    assert.ok((await ada.actions.call("sms", "secret")).isOk);
+    assert.ok((await ada.actions.chat("secret", "police")).isOk);
+    assert.ok((await ada.actions.chat("aloud")).isOk);
+    const readEvents = async (options) => (await city.get("events", {}, options)).body.entries;
+    await waitUntil("the chat is recorded", async () => JSON.stringify(await readEvents()).includes("aloud"));
+    assert.equal((await readEvents()).filter((entry) => JSON.stringify(entry).includes("secret")).length, 3);
+
+    const entries = await readEvents({ token });
+    assert.deepEqual(entries.map(({ name }) => name), ["sms_sent", "chat"]);
+    assert.doesNotMatch(JSON.stringify(entries), /secret/);
+    for (const names of ["*", "s*", "chat*", "chat,login"]) assert.equal((await city.get("events", { names }, { token })).status, 403, names);
+    const invokeEcho = () => city.post("invoke", { action: "echo" }, { token, key: "1" });
+    assert.match((await invokeEcho()).body.error, /"echo" is not among the actions of integration/);
+
+    assert.match((await city.runStaffCommand("add", "shop", "--role", "integration")).stderr, /needs --actions, --events or both/);
+    assert.match((await city.runStaffCommand("scope", "viewer", "--events", "chat")).stderr, /no integration is named/);
+    assert.equal((await city.runStaffCommand("scope", "integration", "--actions", "echo")).exitCode, 0);
+    assert.equal((await city.finishOperation("invoke", { action: "echo" }, "1", token)).result, "OK");
+    assert.equal((await city.get("events", {}, { token })).status, 403);
+  });
+
   await context.test("another site's POST is refused, and a proxy's is served", async () => {
     const post = (headers) => sendRequest(`${city.url}api/token`, { method: "POST", headers: { authorization, ...headers }, body: '{"account": "ada"}' });
     assert.equal(await post({ origin: "https://other.example", "sec-fetch-site": "cross-site" }), 403);
@@ -81,6 +107,7 @@ await test("access to the API", (context) => runInCity({}, async (city) => {
       [city.post("invoke", { action: "echo", arguments: "a".repeat(20_000) }, { key: "1" }), 400, /the limit is 16384/],
       [city.post("invoke", '{"action": "echo", "arguments": 18446744073709551615}', { key: "2" }), 400, /64-bit/],
       [city.post("invoke", { action: "echo" }, { key: "k".repeat(257) }), 400, /1 to 256 bytes/],
+      [city.post("ban", { account: "ada", duration: "0d", reason: "a test" }), 400, /duration must be at least 1s/],
       [city.post("players", {}), 405, /expected GET/],
       [city.get("kick"), 405, /expected POST/],
       [city.get("missing"), 404, /no such endpoint/],

@@ -40,7 +40,7 @@ async function testPlayers(context, city, ada, bob) {
     const search = (text) => waitUntil(`${text} is found`, async () => (await city.get("search", { text })).body.objects[0]);
     assert.equal((await search("DA")).id, String(ada.self.id));
     assert.equal((await search("plate:")).type, "sedan");
-    assert.equal((await search("car")).account, "carl");
+    for (const text of ["car", "ARL"]) assert.equal((await search(text)).account, "carl", "an offline account");
     assert.equal((await city.get("object", { object: "bank:treasury" })).body.balance, 100_000);
     assert.equal((await city.get("object", { object: "nobody" })).status, 404);
   });
@@ -197,6 +197,17 @@ async function testAdministration(context, city, ada) {
       assert.equal((await city.post("drain", { node: "missing" })).body.result, "UNKNOWN");
     } finally {
       for (const id of replicas) process.kill(id, "SIGCONT");
+    }
+  });
+
+  await context.test("status names hung gateways", async () => {
+    const processIds = city.gateways.map((address) => city.findProcess(address));
+    for (const id of processIds) process.kill(id, "SIGSTOP");
+    try {
+      const { problems } = (await city.get("status")).body;
+      for (const address of city.gateways) assert.ok(problems.includes(`gateway ${address}: not answering`), problems.join());
+    } finally {
+      for (const id of processIds) process.kill(id, "SIGCONT");
     }
   });
 

@@ -12,8 +12,10 @@ const TIMEOUT_MS = 120_000;
 class ConsolePage {
   errors = [];
 
-  async open(browser, url) {
-    this.page = await browser.newPage({ viewport: { width: 1440, height: 860 } });
+  // Pages with the same `profile` are tabs of one browser.
+  async open(browser, url, profile) {
+    this.profile = profile ?? (await browser.newContext({ viewport: { width: 1440, height: 860 } }));
+    this.page = await this.profile.newPage();
     this.page.setDefaultTimeout(TIMEOUT_MS);
     this.page.on("pageerror", (error) => this.errors.push(error.message));
     this.page.on("console", (message) => message.text().includes("Content Security Policy") && this.errors.push(message.text()));
@@ -107,6 +109,27 @@ async function testModerator(context, city, browser) {
     await waitUntil("ada has one unit again", () => countUnits(ada) === "1" && countUnits(suspect) === "4");
   });
 
+  await context.test("a theft from a stash is in the victim's history, and its return names the thief", async () => {
+    const { object } = await city.runOperation("spawn", { type: "container", name: "Locker", x: ada.location.x, y: ada.location.y });
+    const stash = await waitUntil("both see the stash", () => suspect.objects.has(BigInt(object)) && ada.objects.get(BigInt(object)));
+    const [coffee] = ada.privateState.inventory;
+    assert.ok((await ada.actions.store(stash, coffee)).isOk);
+    assert.ok((await suspect.actions.take(stash, coffee)).isOk);
+    await staff.openObject("ada");
+    const button = staff.find("tr", `Coffee from Locker to ${MARKUP_NAME}, stored by ada`).locator("button");
+    await button.click();
+    await staff.expectText("dialog", `Takes 1 x Coffee from ${MARKUP_NAME}`);
+    assert.equal(await staff.find("tr", "Coffee from ada to Locker").locator("button").count(), 0);
+    await staff.saveScreenshot("return");
+    await staff.page.fill("dialog [name=reason]", "theft");
+    await staff.find("dialog button", "Confirm").click();
+    await staff.expectText("tr", "Coffee delivered from");
+    await staff.expectText("tr", "done: theft");
+    await button.click();
+    await staff.expectText("#toasts", "returned already");
+    await staff.saveScreenshot("returned");
+  });
+
   await context.test("spectating follows the player and shows nearby chat", async () => {
     await staff.openObject("ada");
     await staff.find(".heading a", "Spectate").click();
@@ -186,6 +209,30 @@ await test("the console in Chromium", (context) => runInCity({}, async (city) =>
       await staff.saveScreenshot("health");
       await staff.confirmDialog(staff.find("button", "Drain"));
       await waitUntil("the node has exited", () => /simulation-\d stopped/.test(city.output));
+      await waitUntil("the page has one node", async () => (await staff.page.locator("td button").count()) === 1);
+      await staff.confirmDialog(staff.find("button", "Drain"));
+      await staff.expectText("dialog", "is the last serving node");
+      await staff.saveScreenshot("last_node");
+    });
+
+    const first = await new ConsolePage().open(browser, `${city.url}#token=${city.tokens.administrator}`);
+    await context.test("a tab shows the member that has logged in at another tab", async () => {
+      await first.find("header button", "Announce").click();
+      const second = await new ConsolePage().open(browser, `${city.url}#token=${city.tokens.viewer}`, first.profile);
+      await first.expectText("#member-name", "viewer");
+      assert.equal(await first.page.locator("dialog, header button").count(), 0);
+      await second.page.close();
+    });
+
+    await context.test("the health page shows nothing as running without its server", async () => {
+      await first.find("nav a", "Health").click();
+      await first.expectText("main", "Everything is running.");
+      const processId = city.findProcess("console");
+      process.kill(processId, "SIGSTOP");
+      await first.expectText("main", "state is unknown").then(async () => {
+        assert.doesNotMatch(await first.page.locator("main").innerText(), /running/);
+        await first.saveScreenshot("no_server");
+      }).finally(() => process.kill(processId, "SIGCONT"));
     });
   } finally {
     await browser.close();

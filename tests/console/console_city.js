@@ -10,6 +10,8 @@ export { waitUntil };
 
 export const ROLES = ["integration", "viewer", "moderator", "administrator"];
 
+const INTEGRATION_SCOPE = ["--actions", "pay", "--events", "chat,sms*"];
+
 const SCRIPT = `
 nimbara.define_action("pay", function(_, arguments, player)
   if arguments.amount > 1000 then nimbara.refuse("too much") end
@@ -17,6 +19,11 @@ nimbara.define_action("pay", function(_, arguments, player)
   nimbara.emit_event("paid", { amount = arguments.amount })
   return player.balance
 end, { is_privileged = true, allows_remote_target = true })
+
+nimbara.define_action("sms", function(player, text)
+  nimbara.emit_event("sms", { text = text }, { character = player })
+  nimbara.emit_event("sms_sent", {})
+end)
 
 nimbara.define_action("fall", function(player) nimbara.change_health(player, -30) end)
 
@@ -57,7 +64,7 @@ export class ConsoleCity extends LocalCity {
   }
 
   async addMember(name, role) {
-    const { exitCode, stdout, stderr } = await this.runStaffCommand("add", name, "--role", role);
+    const { exitCode, stdout, stderr } = await this.runStaffCommand("add", name, "--role", role, ...(role === "integration" ? INTEGRATION_SCOPE : []));
     assert.equal(exitCode, 0, stderr);
     return stdout;
   }

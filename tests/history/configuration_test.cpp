@@ -31,8 +31,8 @@ TEST_F(ConfigurationTest, ReadsAFileWithAByteOrderMarkAndCrlf) {
       "\xEF\xBB\xBFshard_count = 1\r\n\r\n[history]\r\nmovement_duration = '1.5H'\r\n"
       "movement_size = '500 MB'\r\n" +
       webhook);
-  EXPECT_EQ(configuration.movement.duration, 90min);
-  EXPECT_EQ(configuration.movement.byte_count, 500'000'000U);
+  EXPECT_EQ(configuration.retention.movement_duration, 90min);
+  EXPECT_EQ(configuration.retention.movement_byte_count, 500'000'000);
   EXPECT_EQ(configuration.webhooks.at(0).secret, "0123456789abcdef");
 }
 

@@ -79,7 +79,7 @@ class IndexerTest : public AuthorityTest {
 
   TemporaryDirectory directory;
   storage::PosixFileSystem file_system;
-  MovementRetention retention;
+  Retention retention;
   std::optional<CityState> state;
   std::optional<Indexer> indexer;
   std::map<LogIndex, proto::Record> log;
@@ -141,12 +141,12 @@ TEST_F(IndexerTest, HasEachEntryAndSampleOnceAfterCrashes) {
 }
 
 TEST_F(IndexerTest, DropsTheOldestMovementBeyondEitherLimit) {
-  retention.duration = 20s;
+  retention.movement_duration = 20s;
   restart_indexer();
   walk_west(800);
   EXPECT_GE(read_tracks().at(0).samples.front().time_us, time_us - 20'000'000);
   EXPECT_LT(read_tracks().at(0).samples.front().time_us, time_us - 10'000'000);
-  retention.byte_count = 1;
+  retention.movement_byte_count = 1;
   restart_indexer();
   EXPECT_THAT(read_tracks(), IsEmpty());
 }
@@ -190,7 +190,17 @@ TEST_F(IndexerTest, ResolvesAccountsKeysAndIds) {
   EXPECT_EQ(reader.resolve_object("plate:2"), ObjectId{2});
   EXPECT_EQ(reader.resolve_object("11"), ObjectId{11});
   EXPECT_EQ(reader.resolve_object("plate:%"), std::nullopt);
-  EXPECT_EQ(reader.search_keys("pla", 10).size(), 1U);
+  EXPECT_EQ(reader.search_keys("pla").size(), 1U);
+}
+
+TEST_F(IndexerTest, GivesANewPlacementsKeyToItsAllocatedId) {
+  auto record = parse_text<proto::Record>(
+      "change_definition { new_objects { id: 1 data { unique_key: 'vault' } } }");
+  proto::WorldDefinition& definition = *record.mutable_change_definition()->mutable_definition();
+  definition = *authority.get_metadata().definition;
+  definition.set_version(definition.version() + 1);
+  ASSERT_EQ(save_record(record), proto::VERDICT_ACCEPTED);
+  EXPECT_EQ(commit_and_read().resolve_object("vault"), authority.find_key_owner("vault"));
 }
 
 TEST_F(IndexerTest, RefusesASecondWriterAnotherSchemaAndAnOversizedScene) {
@@ -201,8 +211,8 @@ TEST_F(IndexerTest, RefusesASecondWriterAnotherSchemaAndAnOversizedScene) {
   EXPECT_THROW(std::ignore = reader.read_scene({{}, 1'001, 0, 1}), std::invalid_argument);
   EXPECT_THROW(std::ignore = reader.read_scene({{}, 1, 0, start_us}), std::invalid_argument);
   const std::filesystem::path file = get_database_file(directory.get_path());
-  Database(file, Database::Access::create).execute("PRAGMA user_version = 2");
-  EXPECT_THAT([&] { HistoryReader{file}; }, throws_error_containing("has schema version 2"));
+  Database(file, Database::Access::create).execute("PRAGMA user_version = 3");
+  EXPECT_THAT([&] { HistoryReader{file}; }, throws_error_containing("has schema version 3"));
 }
 
 }  // namespace

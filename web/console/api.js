@@ -2,6 +2,9 @@
 
 const tokenKey = "nimbara-staff-token";
 const requestTimeoutMs = 30_000;
+const statusTimeoutMs = 6000;
+// The token that `session` describes. Another tab may have replaced the saved one.
+let sessionToken = null;
 
 // The answers of /api/session and /api/world.
 export const session = { name: "", role: "", service_account: "", endpoints: {}, world: null };
@@ -13,8 +16,14 @@ export class ApiError extends Error {
   }
 }
 
-export function hasToken() {
-  return localStorage.getItem(tokenKey) !== null;
+// Makes requests use the saved token. Returns whether there is one.
+export function loadToken() {
+  sessionToken = localStorage.getItem(tokenKey);
+  return sessionToken !== null;
+}
+
+export function isTokenReplaced() {
+  return localStorage.getItem(tokenKey) !== sessionToken;
 }
 
 export function saveToken(token) {
@@ -26,19 +35,29 @@ export function removeToken() {
 }
 
 // Status 409 is no error here: it is an operation whose result is a refusal.
-async function sendRequest(path, options = {}) {
-  const headers = { Authorization: `Bearer ${localStorage.getItem(tokenKey)}`, ...options.headers };
-  const response = await fetch(`api/${path}`, { ...options, headers, signal: AbortSignal.timeout(requestTimeoutMs) });
+async function sendRequest(path, { timeoutMs = requestTimeoutMs, ...options } = {}) {
+  const token = sessionToken;
+  const headers = { Authorization: `Bearer ${token}`, ...options.headers };
+  const response = await fetch(`api/${path}`, { ...options, headers, signal: AbortSignal.timeout(timeoutMs) });
   if (response.ok || response.status === 409) return response;
   const isJson = response.headers.get("Content-Type") === "application/json";
   const error = new ApiError(response.status, isJson ? (await response.json()).error : await response.text());
-  if (response.status === 401) dispatchEvent(new CustomEvent("unauthenticated", { detail: error }));
+  if (response.status === 401 && token === localStorage.getItem(tokenKey)) dispatchEvent(new CustomEvent("unauthenticated", { detail: error }));
   throw error;
 }
 
 export async function fetchJson(endpoint, values = {}) {
   const query = new URLSearchParams(Object.entries(values).filter(([, value]) => (value ?? "") !== ""));
   return (await sendRequest(`${endpoint}?${query}`)).json();
+}
+
+// Without an answer, an earlier status must not stay on the page.
+export async function fetchStatus() {
+  try {
+    return await (await sendRequest("status", { timeoutMs: statusTimeoutMs })).json();
+  } catch (error) {
+    return { isUnknown: true, problems: [`The city's state is unknown: the console's server gave no status (${error.message}).`] };
+  }
 }
 
 export async function fetchSnapshot() {

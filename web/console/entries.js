@@ -2,7 +2,7 @@
 
 import { createBadge, createElement, createTable } from "./dom.js";
 import { createObjectLink, createTime, formatCash, formatPosition, getObjectName, isServiceCharacter, makeReplayRoute } from "./format.js";
-import { createOperationButton } from "./operations.js";
+import { createReturnButtons } from "./return_dialog.js";
 
 const transferVerbs = { send: "sent", deliver: "delivered", refuse: "refused", return: "returned", create: "created", delete: "deleted", mint: "minted" };
 
@@ -17,13 +17,16 @@ export function formatGoods({ item, item_name, quantity, balance }) {
 }
 
 function describeTransfer(entry) {
-  const { item, source_root, destination_root } = entry;
+  const { item, source_root, destination_root, depositors = [], payload } = entry;
   const verb = transferVerbs[entry.name.slice("transfer.".length)];
   return [
     item ? createObjectLink(item, formatGoods(entry)) : createElement("b", formatGoods(entry)),
     verb && ` ${verb}`,
     source_root && [" from ", createObjectLink(source_root)],
     destination_root && [verb === "created" || verb === "minted" ? " for " : " to ", createObjectLink(destination_root)],
+    depositors.filter(({ id }) => id !== source_root?.id).map((depositor) =>
+      [`, ${depositor.quantity === Math.max(entry.quantity, 1) ? "" : `${depositor.quantity} `}stored by `, createObjectLink(depositor)]),
+    source_root && payload?.returned_transfer && [" ", createBadge("staff return", "warning")],
   ];
 }
 
@@ -65,17 +68,6 @@ export function createEntryBadge({ name }) {
   return createBadge(family === "transfer" ? "transfer" : name.replaceAll("_", " "), typeof className === "string" ? className : "muted");
 }
 
-// Offers to undo a transfer that left a player.
-function createReturnButton({ name, item, quantity, balance, source_root, destination, destination_root }) {
-  const isUndoable = ["transfer.move", "transfer.units", "transfer.cash", "transfer.deliver"].includes(name);
-  if (!isUndoable || !source_root?.key?.startsWith("account:") || !destination_root || source_root.id === destination_root.id) return false;
-  const account = source_root.key.slice("account:".length);
-  const stack = name === "transfer.units" ? destination : item;
-  return createOperationButton("Return…", "return", item
-    ? { subject: `the item to ${account}`, fixed: { account, item: `id:${stack.id}`, amount: null, from: null }, initial: { quantity: quantity || undefined } }
-    : { subject: `cash to ${account}`, fixed: { account, from: `id:${destination_root.id}`, item: null, quantity: null }, initial: { amount: balance } });
-}
-
 export function createEntryTable(entries) {
   return createTable(["Time", "Type", "What happened", "Cause", "Scene", ""], entries.map((entry) => [
     createTime(entry.time),
@@ -84,12 +76,17 @@ export function createEntryTable(entries) {
     createElement("span.muted", entry.arguments?.script?.name ?? entry.action),
     hasScene(entry) && createElement("a.scene", { href: makeReplayRoute(entry.position, entry.time_us / 1000, entry.actor?.id), title: "Replay this scene" },
       `▶ ${formatPosition(entry.position)}`),
-    createReturnButton(entry),
+    createReturnButtons(entry),
   ]), "No entries.");
 }
 
 export function createEntryItem(entry) {
   return createElement("li", createTime(entry.time), createEntryBadge(entry), createElement("p", describeEntry(entry)));
+}
+
+export function createDroppedEventWarning(droppedEvents) {
+  return droppedEvents.map(({ name, until_us }) =>
+    createElement("p.warning", `The ${name} events up to `, createTime(until_us / 1000), " were dropped for their size."));
 }
 
 export function createGapWarning(gaps) {

@@ -36,11 +36,15 @@ export function isServiceCharacter(party) {
   return party?.key === accountPrefix + session.service_account || party?.account === session.service_account;
 }
 
+// Returns undefined for a party of a history entry that is no player.
+export function getAccountName({ key }) {
+  return key?.startsWith(accountPrefix) ? key.slice(accountPrefix.length) : undefined;
+}
+
 // `object` is an object of the API, or a party of a history entry.
 export function getObjectName({ id, account, key, name, type, kind }) {
   if (isServiceCharacter({ account, key })) return "the console";
-  if (key?.startsWith(accountPrefix)) return key.slice(accountPrefix.length);
-  return account || name || key || type || `${kind?.replace("_", " ") ?? "object"} ${id}`;
+  return getAccountName({ key }) || account || name || key || type || `${kind?.replace("_", " ") ?? "object"} ${id}`;
 }
 
 export function makeRoute(page, values) {

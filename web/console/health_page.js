@@ -1,6 +1,6 @@
-// The health of the shards, replicas, nodes, history and webhooks.
+// The health of the shards, replicas, nodes, gateways, history and webhooks.
 
-import { fetchJson, pollServer } from "./api.js";
+import { fetchStatus, pollServer } from "./api.js";
 import { bindContent, createBadge, createCard, createElement, createTable, setChildren } from "./dom.js";
 import { createGapWarning } from "./entries.js";
 import { createTime, formatNumber } from "./format.js";
@@ -30,6 +30,11 @@ function createReplicaTable(shards) {
     : [["", shard, createBadge("no leader", "failure")]]));
 }
 
+function createGatewayTable(gateways) {
+  return createTable(["Gateway", "State", "Sessions"], gateways.map(({ address, state, session_count }) =>
+    [address, createStateBadge(state), session_count]), "The console knows no gateway.");
+}
+
 function createHistoryTables({ shards, gaps, webhooks }) {
   return [
     createGapWarning(gaps),
@@ -40,19 +45,24 @@ function createHistoryTables({ shards, gaps, webhooks }) {
 }
 
 export function showHealthPage(main, _values, signal) {
-  const [problems, nodes, replicas, history] = Array.from({ length: 4 }, () => createElement("div"));
-  setChildren(main, createElement("div.page",
-    createElement("div.heading", createElement("h1", "Health"), problems),
+  const [problems, nodes, replicas, gateways, history] = Array.from({ length: 5 }, () => createElement("div"));
+  const cards = [
     createCard("Simulation nodes", nodes),
-    createElement("div.columns", createCard("Log replicas", replicas), createCard("History and webhooks", history))));
+    createElement("div.columns", createCard("Log replicas", replicas), createCard("Gateways", gateways), createCard("History and webhooks", history)),
+  ];
+  setChildren(main, createElement("div.page", createElement("div.heading", createElement("h1", "Health"), problems), cards));
   const showProblems = bindContent(problems, (texts) =>
     texts.length > 0 ? texts.map((text) => createElement("p.warning", text)) : createElement("p.good", "Everything is running."));
   const showNodes = bindContent(nodes, createNodeTable);
   const showReplicas = bindContent(replicas, createReplicaTable);
+  const showGateways = bindContent(gateways, createGatewayTable);
   const showHistory = bindContent(history, createHistoryTables);
   pollServer(signal, 2000, async () => {
-    const status = await fetchJson("status");
+    const status = await fetchStatus();
     showProblems(status.problems);
+    for (const card of cards) card.hidden = status.isUnknown === true;
+    if (status.isUnknown) return;
+    showGateways(status.gateways);
     showNodes(status.shards);
     showReplicas(status.shards);
     showHistory(status.history);

@@ -1,6 +1,6 @@
 // Logs the staff member in, and shows the page that the URL's fragment names.
 
-import { fetchJson, hasToken, pollServer, removeToken, saveToken, session } from "./api.js";
+import { fetchJson, fetchStatus, isTokenReplaced, loadToken, pollServer, removeToken, saveToken, session } from "./api.js";
 import { createElement, setChildren } from "./dom.js";
 import { makeRoute } from "./format.js";
 import { showHealthPage } from "./health_page.js";
@@ -26,6 +26,7 @@ const pages = new Map(Object.entries({
 const getElement = (id) => document.getElementById(id);
 let sessionController = null; // Aborts at the logout.
 let pageController = null;
+let loginCount = 0;
 
 async function showPage() {
   pageController?.abort();
@@ -41,13 +42,17 @@ async function showPage() {
   }
 }
 
-function showLogin(message = "") {
+function closeApplication() {
   sessionController?.abort();
   pageController?.abort();
   sessionController = null;
   document.querySelector("main").replaceChildren();
   document.querySelector("dialog")?.close();
   getElement("application").hidden = true;
+}
+
+function showLogin(message = "") {
+  closeApplication();
   getElement("login").hidden = false;
   getElement("login").querySelector("[role=alert]").textContent = message;
 }
@@ -62,13 +67,9 @@ function showApplication() {
   getElement("member-role").textContent = session.role;
   setChildren(getElement("global-actions"), createOperationButton("Announce…", "announce"));
   pollServer(sessionController.signal, 5000, async () => {
-    const indicator = getElement("health-indicator");
-    try {
-      const { problems } = await fetchJson("status");
-      Object.assign(indicator, { className: problems.length > 0 ? "warning" : "good", title: problems.join("\n") });
-    } catch (error) {
-      Object.assign(indicator, { className: "failure", title: error.message });
-    }
+    const { problems, isUnknown } = await fetchStatus();
+    const className = isUnknown ? "failure" : problems.length > 0 ? "warning" : "good";
+    Object.assign(getElement("health-indicator"), { className, title: problems.join("\n") });
   });
   showPage();
 }
@@ -79,17 +80,23 @@ async function startSession() {
     saveToken(linkToken);
     history.replaceState(null, "", "#/map");
   }
-  if (!hasToken()) return showLogin();
+  // No page or dialog of the previous member may send a request with the new token.
+  closeApplication();
+  const loginNumber = ++loginCount;
+  if (!loadToken()) return showLogin();
   try {
-    Object.assign(session, await fetchJson("session"), { world: await fetchJson("world") });
+    const description = { ...(await fetchJson("session")), world: await fetchJson("world") };
+    if (loginNumber !== loginCount) return;
+    Object.assign(session, description);
     showApplication();
   } catch (error) {
-    showLogin(error.message);
+    if (loginNumber === loginCount) showLogin(error.message);
   }
 }
 
 function endSession(message) {
   removeToken();
+  loadToken();
   showLogin(message);
 }
 
@@ -106,5 +113,6 @@ getElement("search").addEventListener("submit", (event) => {
 });
 getElement("logout").addEventListener("click", () => endSession());
 addEventListener("unauthenticated", (event) => endSession(event.detail.message));
+addEventListener("storage", () => isTokenReplaced() && startSession());
 addEventListener("hashchange", () => (sessionController && !location.hash.startsWith("#token=") ? showPage() : startSession()));
 startSession();

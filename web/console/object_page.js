@@ -2,7 +2,7 @@
 
 import { fetchJson, pollServer, session } from "./api.js";
 import { bindContent, createBadge, createButton, createCard, createElement, createFacts, createTable, setChildren } from "./dom.js";
-import { createEntryTable, createGapWarning, describeFields } from "./entries.js";
+import { createDroppedEventWarning, createEntryTable, createGapWarning, describeFields } from "./entries.js";
 import { createObjectLink, createTime, formatCash, formatPosition, getObjectName, makeRecentReplayRoute, makeRoute } from "./format.js";
 import { createOperationButton } from "./operations.js";
 
@@ -16,7 +16,7 @@ function createPlayerButtons({ account, is_online, is_frozen, is_allowlisted, ba
     create("Revive", "revive"),
     create(is_allowlisted ? "Remove from allowlist" : "Allowlist", "allowlist", { enabled: !is_allowlisted }),
     create("Channel…", "membership"),
-    create("Return goods…", "return"),
+    create("Return goods…", "return", { transfer: null }),
     create("Mint…", "mint"),
     is_online && create("Kick", "kick"),
     ban ? create("Unban", "unban") : create("Ban", "ban"),
@@ -30,7 +30,10 @@ function createButtons(object) {
       createElement("a.button", { href: makeRoute("spectate", { id: object.id }) }, "Spectate"),
     object.hasPosition && createOperationButton("Teleport", "teleport", options),
     object.account && createPlayerButtons(object),
-    object.holder && createOperationButton("Return…", "return", { ...options, fixed: { item: `id:${object.id}`, amount: null, from: null } }),
+    object.holder && createOperationButton("Return…", "return", {
+      subject: `${options.subject} from ${getObjectName(object.holders.at(-1))}`,
+      fixed: { transfer: null, item: `id:${object.id}`, amount: null, from: `id:${object.holders.at(-1).id}` },
+    }),
     object.hasPosition && object.kind !== "player" && createOperationButton("Delete", "delete", options),
   ];
 }
@@ -88,7 +91,8 @@ export function showObjectPage(main, { id }, signal) {
       return { error: error.message };
     });
     // The heading omits what changes often, so that its buttons stay.
-    showHeading({ ...object, hasPosition: "position" in object, position: null, balance: null, health: null, contents: null, fields: null });
+    const holders = object.holders?.map((holder) => ({ ...holder, position: null }));
+    showHeading({ ...object, holders, hasPosition: "position" in object, position: null, balance: null, health: null, contents: null, fields: null });
     stateCards.hidden = "error" in object;
     if (stateCards.hidden) return;
     showFacts(object);
@@ -96,8 +100,9 @@ export function showObjectPage(main, { id }, signal) {
   });
 
   const cursors = []; // The `before` of each older page that is open.
-  const showHistory = bindContent(history, ({ entries, has_more, gaps }) => [
+  const showHistory = bindContent(history, ({ entries, has_more, gaps, dropped_events }) => [
     createGapWarning(gaps),
+    createDroppedEventWarning(dropped_events),
     createEntryTable(entries.toReversed()),
     createElement("div.buttons",
       cursors.length > 0 && createButton("Newer", () => (cursors.pop(), updateHistory())),

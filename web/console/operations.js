@@ -30,8 +30,9 @@ function generateKey() {
   return crypto.getRandomValues(new Uint32Array(4)).join("-");
 }
 
-// `fixed` has arguments without a field, and `initial` has the first values of fields.
-export function openOperationDialog(endpoint, title, fixed = {}, initial = {}) {
+// `fixed` has arguments without a field, and `initial` has the first values of fields. `description`
+// replaces the endpoint's summary, and `post` sends the operation.
+export function openOperationDialog(endpoint, title, fixed = {}, initial = {}, { description, post = postOperation } = {}) {
   const { summary, parameters } = session.endpoints[endpoint];
   const fields = parameters.filter(({ name }) => !(name in fixed))
     .map((parameter) => [parameter, createInput(parameter, initial[parameter.name])]);
@@ -45,7 +46,7 @@ export function openOperationDialog(endpoint, title, fixed = {}, initial = {}) {
     submitButton.disabled = true;
     try {
       const values = Object.fromEntries(fields.map(([parameter, input]) => [parameter.name, readInput(parameter, input)]));
-      showOperation(await postOperation(endpoint, { ...fixed, ...values }, key));
+      showOperation(await post(endpoint, { ...fixed, ...values }, key));
     } catch (error) {
       const isUnanswered = !(error instanceof ApiError || error instanceof SyntaxError);
       message.textContent = isUnanswered ? `No answer (${error.message}). It is safe to confirm again.` : error.message;
@@ -55,7 +56,7 @@ export function openOperationDialog(endpoint, title, fixed = {}, initial = {}) {
 
   function showOperation({ result, detail, token }) {
     key = generateKey();
-    const detailText = detail === undefined ? "" : `: ${JSON.stringify(detail)}`;
+    const detailText = detail === undefined ? "" : `: ${typeof detail === "string" ? detail : JSON.stringify(detail)}`;
     if (token) {
       setChildren(form, createElement("h2", title), createElement("code.token", token),
         createElement("div.buttons", createButton("Close", () => dialog.close())));
@@ -70,7 +71,7 @@ export function openOperationDialog(endpoint, title, fixed = {}, initial = {}) {
 
   const form = createElement("form", { onsubmit: submitForm },
     createElement("h2", title),
-    createElement("p.muted", summary),
+    description ?? createElement("p.muted", summary),
     fields.map(([{ name, is_required }, input]) =>
       createElement("label", createElement("span", name.replace("_", " "), is_required && " *"), input)),
     createElement("datalist", { id: "type-names" }, session.world.types

@@ -1,0 +1,108 @@
+#include "backup/later_restrictions.h"
+
+#include "authority/dormant_group.h"
+#include "protocol/accounts.h"
+
+namespace nimbara::backup {
+namespace {
+
+// Returns whether it has changed the Access.
+using AccessEditor = std::function<bool(const std::string& key, proto::Access&)>;
+
+bool edit_character(proto::Object& object, const AccessEditor& edit) {
+  const std::string& key = object.data().unique_key();
+  proto::ControllerState state;
+  if (!key.starts_with(account_key_prefix) ||
+      !state.ParseFromString(object.data().controller_state()) ||
+      !edit(key, *state.mutable_access())) {
+    return false;
+  }
+  object.mutable_data()->set_controller_state(state.SerializeAsString());
+  return true;
+}
+
+void edit_dormant_group(std::string& group, const AccessEditor& edit) {
+  std::vector<Object> objects = unpack_group(group);
+  bool has_changed = false;
+  for (Object& object : objects) {
+    if (!object.is_root()) continue;
+    proto::Object copy = to_proto(object);
+    if (!edit_character(copy, edit)) continue;
+    object = from_proto(copy);
+    has_changed = true;
+  }
+  if (has_changed) group = pack_group(std::move(objects)).value();
+}
+
+// Visits every copy of every character: live, dormant, sealed or lent.
+void edit_characters(proto::ShardState& state, const AccessEditor& edit) {
+  const auto edit_list = [&](google::protobuf::RepeatedPtrField<proto::Object>* objects) {
+    for (proto::Object& object : *objects) edit_character(object, edit);
+  };
+  const auto edit_loan = [&](proto::Message& message) {
+    if (!message.has_loan()) return;
+    edit_list(message.mutable_loan()->mutable_lent_roots());
+    edit_list(message.mutable_loan()->mutable_roots());
+  };
+  edit_list(state.mutable_objects());
+  for (std::string& group : *state.mutable_dormant_groups()) edit_dormant_group(group, edit);
+  for (proto::SealedGroup& group : *state.mutable_sealed_groups())
+    edit_list(group.mutable_objects());
+  for (proto::Message& message : *state.mutable_messages()) edit_loan(message);
+  for (proto::ForwardedMessage& forwarded : *state.mutable_forwarded_messages()) {
+    if (forwarded.has_message()) edit_loan(*forwarded.mutable_message());
+  }
+}
+
+proto::Access get_access(const AccessTable& table, const std::string& key) {
+  const auto entry = table.find(key);
+  return entry == table.end() ? proto::Access() : entry->second;
+}
+
+}  // namespace
+
+AccessTable read_access_table(const history::CityState& state) {
+  AccessTable table;
+  for (const history::CityState::Shard& shard : state.get_shards()) {
+    proto::ShardState copy = shard.authority.take_snapshot().to_packed_proto();
+    edit_characters(copy, [&](const std::string& key, const proto::Access& access) {
+      if (access.ban_expiry_wall_time_us() != 0 || access.is_allowlisted()) table[key] = access;
+      return false;
+    });
+  }
+  return table;
+}
+
+AccessRestrictions find_restrictions(const AccessTable& restored, const AccessTable& later,
+                                     std::int64_t now_us) {
+  AccessRestrictions restrictions;
+  for (const auto& [key, access] : later) {
+    if (access.ban_expiry_wall_time_us() >
+        std::max(now_us, get_access(restored, key).ban_expiry_wall_time_us())) {
+      restrictions[key] = {access.ban_expiry_wall_time_us(), access.ban_reason()};
+    }
+  }
+  for (const auto& [key, access] : restored) {
+    if (access.is_allowlisted() && !get_access(later, key).is_allowlisted()) {
+      restrictions[key].revokes_allowlisting = true;
+    }
+  }
+  return restrictions;
+}
+
+void apply_restrictions(const AccessRestrictions& restrictions, proto::ShardState& state) {
+  if (restrictions.empty()) return;
+  edit_characters(state, [&](const std::string& key, proto::Access& access) {
+    const auto entry = restrictions.find(key);
+    if (entry == restrictions.end()) return false;
+    const AccessRestriction& restriction = entry->second;
+    if (restriction.revokes_allowlisting) access.set_is_allowlisted(false);
+    if (restriction.ban_expiry_us != 0) {
+      access.set_ban_expiry_wall_time_us(restriction.ban_expiry_us);
+      access.set_ban_reason(restriction.ban_reason);
+    }
+    return true;
+  });
+}
+
+}  // namespace nimbara::backup

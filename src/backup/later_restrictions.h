@@ -1,0 +1,29 @@
+// The bans and the removals from the allowlist that follow the time of a restore. A restore undoes
+// the damage that a player has done, and must not let that player back in.
+#pragma once
+
+#include <map>
+
+#include "history/city_state.h"
+#include "protocol/game.pb.h"
+
+namespace nimbara::backup {
+
+struct AccessRestriction {
+  std::int64_t ban_expiry_us = 0;  // 0 if the account has no later ban.
+  std::string ban_reason;
+  bool revokes_allowlisting = false;
+};
+
+// Both are by unique key.
+using AccessTable = std::map<std::string, proto::Access>;
+using AccessRestrictions = std::map<std::string, AccessRestriction>;
+
+// Returns the accounts that have a ban, expired or not, or are allowlisted.
+[[nodiscard]] AccessTable read_access_table(const history::CityState& state);
+// Returns what `later` forbids at `now_us`, and `restored` permits.
+[[nodiscard]] AccessRestrictions find_restrictions(const AccessTable& restored,
+                                                   const AccessTable& later, std::int64_t now_us);
+void apply_restrictions(const AccessRestrictions& restrictions, proto::ShardState& state);
+
+}  // namespace nimbara::backup

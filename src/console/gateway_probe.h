@@ -1,0 +1,22 @@
+// Checks gateways as a client does: with a new standby connection, which gets a heartbeat.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/client.pb.h"
+
+namespace nimbara::console {
+
+struct GatewayStatus {
+  std::string address;
+  std::optional<proto::FromGateway::Heartbeat> heartbeat;
+  std::string error;  // Why there is no heartbeat.
+};
+
+// Blocks until every gateway has answered, or for 2 s. It logs nobody in.
+[[nodiscard]] std::vector<GatewayStatus> probe_gateways(const std::vector<std::string>& addresses,
+                                                        const std::string& token_secret);
+
+}  // namespace nimbara::console

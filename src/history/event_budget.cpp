@@ -1,0 +1,99 @@
+#include "history/event_budget.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+namespace nimbara::history {
+namespace {
+
+// The columns of fixed size and the index entries, in this table too.
+constexpr std::size_t entry_overhead_byte_count = 140;
+constexpr std::size_t participant_byte_count = 48;
+// The largest source loses this much before the sizes are compared again.
+constexpr std::int64_t drop_step_byte_count = std::int64_t{256} << 10U;
+// Bounds one transaction after a limit was lowered.
+constexpr int max_drop_step_count = 1'024;
+
+}  // namespace
+
+EventBudget::EventBudget(Database& database)
+    : database_(&database),
+      charge_source_(database.prepare(
+          "INSERT INTO event_sources (player, name, byte_count) VALUES (?, ?, ?) "
+          "ON CONFLICT DO UPDATE SET byte_count = byte_count + excluded.byte_count RETURNING id")),
+      insert_cost_(database.prepare("INSERT INTO event_costs VALUES (?, ?, ?, ?)")),
+      total_byte_count_(database.query_integer("SELECT sum(byte_count) FROM event_sources")) {}
+
+void EventBudget::charge_entry(const Entry& entry, std::uint64_t sequence,
+                               std::span<const ObjectId> participants) {
+  std::size_t byte_count = participants.size() * participant_byte_count;
+  if (!entry.is_transfer) {
+    byte_count += entry_overhead_byte_count + entry.name.size() + entry.arguments.size() +
+                  entry.payload.size() + entry.audience.size();
+  }
+  if (byte_count == 0) return;
+  std::vector<std::int64_t> ids;  // Signed, as SQLite stores them.
+  ids.reserve(participants.size());
+  for (const ObjectId id : participants) ids.push_back(static_cast<std::int64_t>(id));
+  charge_source_.bind(entry.is_caused_by_player ? entry.actor.id : ObjectId{}, entry.name,
+                      byte_count);
+  while (charge_source_.step()) {
+    insert_cost_.run(charge_source_.get_integer(0), sequence, byte_count,
+                     fmt::format("[{}]", fmt::join(ids, ",")));
+  }
+  total_byte_count_ += static_cast<std::int64_t>(byte_count);
+}
+
+void EventBudget::drop_excess(const Retention& retention) {
+  // Both select a source and its excess bytes.
+  Statement limited_source = database_->prepare(
+      "SELECT id, byte_count - ?1 FROM event_sources "
+      "WHERE byte_count > ?1 AND (player != 0 OR name = 'script_error')");
+  Statement largest_source =
+      database_->prepare("SELECT id, ?1 FROM event_sources WHERE ?1 > 0 ORDER BY byte_count DESC");
+  const auto drop_from_source = [&](Statement& row) {
+    if (!row.step()) return false;
+    const std::int64_t source = row.get_integer(0);
+    const std::int64_t byte_count = std::min(row.get_integer(1), drop_step_byte_count);
+    row.reset();
+    drop_events(source, byte_count);
+    return true;
+  };
+  for (int step = 0; step < max_drop_step_count; ++step) {
+    if (!drop_from_source(limited_source.bind(retention.player_event_byte_count)) &&
+        !drop_from_source(largest_source.bind(total_byte_count_ - retention.event_byte_count))) {
+      return;
+    }
+  }
+}
+
+void EventBudget::drop_events(std::int64_t source, std::int64_t byte_count) {
+  Statement costs = database_->prepare(
+      "SELECT sequence, byte_count, participants, time_us FROM event_costs "
+      "JOIN entries USING (sequence) WHERE event_costs.source = ? ORDER BY sequence");
+  Statement delete_participants = database_->prepare(
+      "DELETE FROM participants WHERE sequence = ? AND object IN (SELECT value FROM json_each(?))");
+  Statement delete_event =
+      database_->prepare("DELETE FROM entries WHERE sequence = ? AND NOT is_transfer");
+  std::int64_t freed_byte_count = 0;
+  std::int64_t sequence = 0;
+  std::int64_t time_us = 0;
+  for (costs.bind(source); freed_byte_count < byte_count && costs.step();) {
+    sequence = costs.get_integer(0);
+    freed_byte_count += costs.get_integer(1);
+    time_us = costs.get_integer(3);
+    delete_participants.run(sequence, costs.get_bytes(2));
+    delete_event.run(sequence);
+  }
+  costs.reset();
+  database_->prepare("DELETE FROM event_costs WHERE source = ? AND sequence <= ?")
+      .run(source, sequence);
+  database_
+      ->prepare("UPDATE event_sources SET byte_count = byte_count - ?, dropped_until_us = ? "
+                "WHERE id = ?")
+      .run(freed_byte_count, time_us, source);
+  total_byte_count_ -= freed_byte_count;
+}
+
+}  // namespace nimbara::history

@@ -1,0 +1,163 @@
+#include "history/unit_tracer.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+#include <set>
+
+#include "history/history_writer.h"
+#include "tests/support/temporary_directory.h"
+
+namespace nimbara::history {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+
+// Holder N has the stack N + 100.
+constexpr ObjectId ada{1};
+constexpr ObjectId bob{2};
+constexpr ObjectId thief{3};
+constexpr ObjectId buyer{4};
+constexpr ObjectId stash{9};
+
+ObjectId get_stack(ObjectId holder) { return ObjectId{to_number(holder) + 100}; }
+
+// The model gives every unit an id, which the history lacks.
+class UnitTracerTest : public testing::Test {
+ protected:
+  using Units = std::vector<int>;
+
+  void mint_units(ObjectId holder, int count) {
+    for (int index = 0; index < count; ++index) stacks[holder].push_back(++last_unit);
+  }
+  Units get_first_units(ObjectId holder, int count) {
+    return {stacks[holder].begin(), stacks[holder].begin() + count};
+  }
+  // Returns the entry's sequence.
+  std::uint64_t move_units(ObjectId source, ObjectId destination, const Units& units,
+                           const std::string& payload = {}) {
+    writer.add_entry({.log_index = LogIndex{++last_sequence},
+                      .is_transfer = true,
+                      .name = "transfer.units",
+                      .payload = payload,
+                      .item = {get_stack(source)},
+                      .source = {get_stack(source)},
+                      .source_root = {source},
+                      .destination = {get_stack(destination)},
+                      .destination_root = {destination},
+                      .quantity = std::ssize(units),
+                      .stack_offset = std::ssize(stacks[destination]),
+                      .is_deposit = destination == stash});
+    for (const int unit : units) {
+      std::erase(stacks[source], unit);
+      stacks[destination].push_back(unit);
+    }
+    return last_sequence;
+  }
+  std::uint64_t give_units(ObjectId source, ObjectId destination, int count) {
+    return move_units(source, destination, get_first_units(source, count));
+  }
+  void burn_units(ObjectId holder, int count) {
+    writer.add_entry({.log_index = LogIndex{++last_sequence},
+                      .is_transfer = true,
+                      .name = "transfer.mint",
+                      .item = {get_stack(holder)},
+                      .destination_root = {holder},
+                      .quantity = -count});
+    stacks[holder].erase(stacks[holder].begin(), stacks[holder].begin() + count);
+  }
+  Entry read_entry(std::uint64_t sequence) {
+    writer.commit({});
+    return UnitTracer(file).find_entry(sequence).value();
+  }
+  std::map<ObjectId, std::int64_t> locate_units(std::uint64_t sequence, ObjectId owner) {
+    const Entry transfer = read_entry(sequence);
+    return UnitTracer(file).locate_units(transfer, owner);
+  }
+
+  TemporaryDirectory directory;
+  std::filesystem::path file = get_database_file(directory.get_path());
+  HistoryWriter writer{file};
+  std::map<ObjectId, Units> stacks;
+  int last_unit = 0;
+  std::uint64_t last_sequence = 0;
+};
+
+TEST_F(UnitTracerTest, AttributesATakeToTheTakerFirstAndThenToTheOldestDeposit) {
+  for (const ObjectId player : {ada, bob, thief}) {
+    mint_units(player, 2);
+    give_units(player, stash, 2);
+  }
+  const std::uint64_t own_take = give_units(stash, thief, 1);
+  const std::uint64_t theft = give_units(stash, thief, 4);
+
+  EXPECT_THAT(locate_units(own_take, ada), IsEmpty());
+  EXPECT_THAT(locate_units(theft, ada), ElementsAre(Pair(get_stack(thief), 2)));
+  EXPECT_THAT(locate_units(theft, bob), ElementsAre(Pair(get_stack(thief), 1)));
+  EXPECT_THAT(HistoryReader(file).read_object_history({ada}),
+              ElementsAre(testing::_, testing::Field(&Entry::sequence, theft)));
+}
+
+TEST_F(UnitTracerTest, AHolderUsesUpItsEarlierUnitsFirst) {
+  mint_units(ada, 3);
+  mint_units(thief, 4);
+  const std::uint64_t theft = give_units(ada, thief, 3);
+  burn_units(thief, 4);
+  EXPECT_THAT(locate_units(theft, ada), ElementsAre(Pair(get_stack(thief), 3)));
+  burn_units(thief, 1);
+  give_units(thief, buyer, 1);
+  EXPECT_THAT(locate_units(theft, ada),
+              ElementsAre(Pair(get_stack(thief), 1), Pair(get_stack(buyer), 1)));
+}
+
+TEST_F(UnitTracerTest, AgreesWithUnitIdsUnderRandomTransfersAndReturns) {
+  struct Loss {
+    std::uint64_t sequence = 0;
+    ObjectId owner{};
+    std::set<int> units;
+  };
+  std::vector<Loss> losses;
+  std::mt19937 random(1);
+  const auto draw_player = [&] { return ObjectId{1 + random() % 8}; };
+  int return_count = 0;
+  for (int step = 0; step < 600; ++step) {
+    const ObjectId source = draw_player();
+    const ObjectId destination = draw_player();
+    if (stacks[source].size() < 5) mint_units(source, 9);
+    const int count = 1 + static_cast<int>(random() % 5);
+    if (source == destination) {
+      burn_units(source, count);
+    } else if (step % 4 != 3) {
+      const Units units = get_first_units(source, count);
+      losses.push_back(
+          {move_units(source, destination, units), source, {units.begin(), units.end()}});
+    } else {
+      const Loss& loss =
+          losses.at(losses.size() - 1 - random() % std::min<std::size_t>(losses.size(), 60));
+      std::map<ObjectId, std::int64_t> expected_counts;
+      std::map<ObjectId, Units> held_units;
+      for (const auto& [holder, units] : stacks) {
+        for (const int unit : units) {
+          if (!loss.units.contains(unit)) continue;
+          ++expected_counts[get_stack(holder)];
+          held_units[holder].push_back(unit);
+        }
+      }
+      ASSERT_EQ(locate_units(loss.sequence, loss.owner), expected_counts) << "step " << step;
+      if (held_units.empty()) continue;
+      ++return_count;
+      move_units(
+          held_units.begin()->first, loss.owner, held_units.begin()->second,
+          format_return_mark({get_entry_id(read_entry(loss.sequence)), loss.sequence, loss.owner}));
+    }
+    for (Loss& loss : losses) {
+      for (const int unit : stacks[loss.owner]) loss.units.erase(unit);
+    }
+  }
+  EXPECT_GT(return_count, 50);
+}
+
+}  // namespace
+}  // namespace nimbara::history
