@@ -6,13 +6,18 @@
 #include <cstring>
 
 #include "core/containers.h"
+#include "script/closing.h"
+#include "script/iteration.h"
 
 namespace nimbara::script {
 namespace {
 
-// Only their addresses matter. The first two are keys in a guard, and the others in the registry.
+constexpr std::int64_t max_small_table_key_count = 16;
+
+// Only their addresses matter. The first three are keys in a guard, and the others in the registry.
 char contents_key = 0;
 char metatable_key = 0;
+char least_key_key = 0;
 char owners_key = 0;    // Maps each table of contents to its frozen table.
 char upvalues_key = 0;  // A sequence of triples: closure, upvalue index, value.
 
@@ -171,6 +176,10 @@ void freeze_table(lua_State* state, int table, const char* message) {
     chain_index(state, table, contents, guard);
   }
   lua_rawsetp(state, guard, &metatable_key);
+  guard_close_function(state, contents);
+  guard_close_function(state, guard);
+  if (push_least_key(state, contents) > max_small_table_key_count)
+    lua_rawsetp(state, guard, &least_key_key);
   for (const char* name : {"__gc", "__mode"}) {
     lua_pushnil(state);
     lua_setfield(state, guard, name);
@@ -274,6 +283,16 @@ void push_contents(lua_State* state, int index) {
   lua_getmetatable(state, index);
   lua_rawgetp(state, -1, &contents_key);
   lua_remove(state, -2);
+}
+
+int push_recorded_least_key(lua_State* state, int index) {
+  if (lua_getmetatable(state, index) == 0) {
+    lua_pushnil(state);
+  } else {
+    lua_rawgetp(state, -1, &least_key_key);
+    lua_remove(state, -2);
+  }
+  return lua_type(state, -1);
 }
 
 // A table whose metatable is frozen has that metatable's contents as its real one.

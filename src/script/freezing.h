@@ -22,6 +22,8 @@ void copy_entries(lua_State* state, int source, int destination);
 [[nodiscard]] bool is_frozen(lua_State* state, int index);
 // Pushes the table for raw reads of the table at `index`. Never give the result to a script.
 void push_contents(lua_State* state, int index);
+// Pushes the least key of a large frozen table, or nil for any other table. Returns its type.
+int push_recorded_least_key(lua_State* state, int index);
 // Pushes the metatable that a script has set on the value at `index`, or nil.
 void push_script_metatable(lua_State* state, int index);
 

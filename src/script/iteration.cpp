@@ -1,20 +1,24 @@
-// Lua's own order of keys depends on a hash seed that it takes from addresses and the time.
+#include "script/iteration.h"
+
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <ranges>
 #include <tuple>
 #include <vector>
 
 #include "script/freezing.h"
-#include "script/libraries.h"
 
 namespace nimbara::script {
 namespace {
 
 constexpr std::int64_t sort_cost_per_key = 8;
+constexpr std::int64_t scan_cost_per_key = 2;
 
 // Numbers precede strings, booleans and objects. A long double holds every integer exactly.
 using SortKey = std::tuple<int, long double, std::string_view>;
+// Keys of other types have no order. They rank first, so that a traversal fails at its start.
+constexpr SortKey unordered_key{-1, 0, {}};
 
 SortKey make_sort_key(lua_State* state, int index) {
   switch (lua_type(state, index)) {
@@ -28,9 +32,94 @@ SortKey make_sort_key(lua_State* state, int index) {
     case LUA_TLIGHTUSERDATA:
       return SortKey(3, reinterpret_cast<std::uintptr_t>(lua_touserdata(state, index)), "");
     default:
-      raise_error(state, fmt::format("can't iterate over a table with a key of type {}",
-                                     luaL_typename(state, index)));
+      return unordered_key;
   }
+}
+
+SortKey require_sort_key(lua_State* state, int index) {
+  const SortKey key = make_sort_key(state, index);
+  if (key != unordered_key) return key;
+  raise_error(state, fmt::format("can't iterate over a table with a key of type {}",
+                                 luaL_typename(state, index)));
+}
+
+// Pushes a sequence of the keys of the table at the absolute `index`.
+void push_sorted_keys(lua_State* state, int index) {
+  lua_newtable(state);
+  const int unsorted_keys = lua_gettop(state);
+  std::vector<std::pair<SortKey, lua_Integer>> keys;
+  for (lua_pushnil(state); lua_next(state, index) != 0;) {
+    Sandbox::get(state).charge(sort_cost_per_key);
+    keys.emplace_back(require_sort_key(state, -2), keys.size() + 1);
+    lua_copy(state, -2, -1);
+    lua_rawseti(state, unsorted_keys, keys.back().second);
+  }
+  std::ranges::sort(keys);
+  lua_createtable(state, static_cast<int>(keys.size()), 0);
+  for (lua_Integer position = 0; const auto& key : keys) {
+    lua_rawgeti(state, unsorted_keys, key.second);
+    lua_rawseti(state, -2, ++position);
+  }
+  lua_remove(state, unsorted_keys);
+}
+
+// Returns the position of the first key above `key` in the sequence at the top of the stack, and
+// whether the sequence has `key`.
+std::pair<lua_Integer, bool> search_sorted_keys(lua_State* state, const SortKey& key) {
+  const auto get_key = [&](int position) {
+    lua_rawgeti(state, -1, position);
+    const SortKey element = make_sort_key(state, -1);
+    lua_pop(state, 1);
+    return element;
+  };
+  const auto positions = std::views::iota(1, static_cast<int>(lua_rawlen(state, -1)) + 1);
+  const auto count =
+      static_cast<int>(std::ranges::upper_bound(positions, key, {}, get_key) - positions.begin());
+  return {count + 1, count > 0 && get_key(count) == key};
+}
+
+// The stack of `next`.
+constexpr int previous_key_index = 2;
+constexpr int contents_index = 3;
+
+int start_traversal(lua_State* state) {
+  if (push_recorded_least_key(state, 1) == LUA_TNIL) {
+    if (find_run_table(state, RunTable::sorted_keys)) {
+      lua_pushvalue(state, contents_index);
+      lua_pushnil(state);
+      lua_rawset(state, -3);
+    }
+    Sandbox::get(state).charge(scan_cost_per_key * push_least_key(state, contents_index));
+    if (lua_isnil(state, -1)) return 1;
+  }
+  require_sort_key(state, -1);
+  lua_pushvalue(state, -1);
+  lua_rawget(state, contents_index);
+  return 2;
+}
+
+// Lua forbids new keys during a traversal, so its keys are sorted once.
+int continue_traversal(lua_State* state) {
+  const SortKey previous = require_sort_key(state, previous_key_index);
+  push_run_table(state, RunTable::sorted_keys);
+  const int cache = lua_gettop(state);
+  lua_pushvalue(state, contents_index);
+  lua_rawget(state, cache);
+  auto [position, is_known_key] = search_sorted_keys(state, previous);
+  if (!is_known_key) {
+    push_sorted_keys(state, contents_index);
+    lua_pushvalue(state, contents_index);
+    lua_pushvalue(state, -2);
+    lua_rawset(state, cache);
+    position = search_sorted_keys(state, previous).first;
+  }
+  for (; lua_rawgeti(state, -1, position) != LUA_TNIL; ++position) {
+    Sandbox::get(state).charge(sort_cost_per_key);
+    lua_pushvalue(state, -1);
+    if (lua_rawget(state, contents_index) != LUA_TNIL) return 2;
+    lua_pop(state, 2);
+  }
+  return 1;
 }
 
 // The upvalues are the contents, their sorted keys, and the count of visited keys.
@@ -46,23 +135,25 @@ int advance_iterator(lua_State* state) {
 
 }  // namespace
 
+std::int64_t push_least_key(lua_State* state, int index) {
+  lua_pushnil(state);
+  const int least = lua_gettop(state);
+  std::int64_t key_count = 0;
+  SortKey least_key;
+  for (lua_pushnil(state); lua_next(state, index) != 0; lua_pop(state, 1)) {
+    const SortKey key = make_sort_key(state, -2);
+    if (++key_count > 1 && key >= least_key) continue;
+    least_key = key;
+    lua_copy(state, -2, least);
+  }
+  return key_count;
+}
+
 int find_next_entry(lua_State* state) {
   luaL_checktype(state, 1, LUA_TTABLE);
-  lua_settop(state, 2);
-  const SortKey previous = lua_isnil(state, 2) ? SortKey{-1, 0, {}} : make_sort_key(state, 2);
+  lua_settop(state, previous_key_index);
   push_contents(state, 1);
-  lua_pushnil(state);  // Index 4: the least key above `previous`.
-  for (lua_pushnil(state); lua_next(state, 3) != 0; lua_pop(state, 1)) {
-    Sandbox::get(state).charge(2);
-    const SortKey key = make_sort_key(state, -2);
-    if (previous < key && (lua_isnil(state, 4) || key < make_sort_key(state, 4))) {
-      lua_copy(state, -2, 4);
-    }
-  }
-  if (lua_isnil(state, 4)) return 1;
-  lua_pushvalue(state, 4);
-  lua_rawget(state, 3);
-  return 2;
+  return lua_isnil(state, previous_key_index) ? start_traversal(state) : continue_traversal(state);
 }
 
 int iterate_entries(lua_State* state) {
@@ -74,21 +165,7 @@ int iterate_entries(lua_State* state) {
   }
   luaL_checktype(state, 1, LUA_TTABLE);
   push_contents(state, 1);
-  lua_newtable(state);  // Index 3: the keys in Lua's order.
-  std::vector<std::pair<SortKey, lua_Integer>> keys;
-  for (lua_pushnil(state); lua_next(state, 2) != 0;) {
-    Sandbox::get(state).charge(sort_cost_per_key);
-    keys.emplace_back(make_sort_key(state, -2), keys.size() + 1);
-    lua_copy(state, -2, -1);
-    lua_rawseti(state, 3, keys.back().second);
-  }
-  std::ranges::sort(keys);
-  lua_pushvalue(state, 2);
-  lua_createtable(state, static_cast<int>(keys.size()), 0);
-  for (lua_Integer index = 0; const auto& key : keys) {
-    lua_rawgeti(state, 3, key.second);
-    lua_rawseti(state, -2, ++index);
-  }
+  push_sorted_keys(state, 2);
   *static_cast<lua_Integer*>(lua_newuserdatauv(state, sizeof(lua_Integer), 0)) = 0;
   lua_pushcclosure(state, advance_iterator, 3);
   return 1;

@@ -4,8 +4,11 @@
 
 #include <algorithm>
 
+#include "script/closing.h"
 #include "script/freezing.h"
 #include "script/invocation.h"
+#include "script/iteration.h"
+#include "script/metering.h"
 #include "script/pattern_cost.h"
 
 namespace nimbara::script {
@@ -38,15 +41,6 @@ function table.sort(list, is_less)
   if source ~= list then table.move(source, 1, count, 1, list) end
 end)";
 
-// Charges for a call of the library function in upvalue 1, and makes the call.
-template <std::int64_t (*GetCost)(lua_State*)>
-int call_metered(lua_State* state) {
-  Sandbox::get(state).charge(GetCost(state));
-  const int result_count = lua_tocfunction(state, lua_upvalueindex(1))(state);
-  Sandbox::get(state).charge(result_count);
-  return result_count;
-}
-
 std::int64_t get_no_cost(lua_State* /*state*/) { return 0; }
 
 std::int64_t get_text_cost(lua_State* state) {
@@ -59,22 +53,55 @@ std::int64_t get_repetition_cost(lua_State* state) {
   return luaL_checkinteger(state, 2) / bytes_per_instruction;
 }
 
-std::int64_t get_length_cost(lua_State* state) {
+// Saturates. The result is negative for an empty range.
+std::int64_t get_range_cost(lua_Integer first, lua_Integer last) {
+  std::int64_t count = 0;
+  return __builtin_sub_overflow(last, first, &count) ? std::numeric_limits<std::int64_t>::max()
+                                                     : count;
+}
+
+lua_Integer get_raw_length(lua_State* state) {
   luaL_checktype(state, 1, LUA_TTABLE);
-  return luaL_len(state, 1);
+  return static_cast<lua_Integer>(lua_rawlen(state, 1));
+}
+
+std::int64_t prepare_unpack(lua_State* state) {
+  meter_table_accesses(state, 1);
+  return 0;
+}
+
+std::int64_t prepare_concat(lua_State* state) {
+  if (meter_table_accesses(state, 1)) return 0;
+  return get_range_cost(luaL_optinteger(state, 3, 1),
+                        luaL_optinteger(state, 4, get_raw_length(state)));
 }
 
 // With `PositionalCount` arguments, insert and remove shift elements.
 template <int PositionalCount>
-std::int64_t get_shift_cost(lua_State* state) {
-  return lua_gettop(state) < PositionalCount ? 0 : get_length_cost(state);
+std::int64_t prepare_shift(lua_State* state) {
+  if (lua_gettop(state) < PositionalCount || meter_table_accesses(state, 1)) return 0;
+  const lua_Integer length = get_raw_length(state);
+  return get_range_cost(luaL_optinteger(state, 2, length), length);
 }
 
-std::int64_t get_move_cost(lua_State* state) {
-  std::int64_t count = 0;
-  const bool overflows =
-      __builtin_sub_overflow(luaL_checkinteger(state, 3), luaL_checkinteger(state, 2), &count);
-  return overflows ? std::numeric_limits<std::int64_t>::max() : count;
+// table.move compares its two tables, and returns the destination.
+int move_elements(lua_State* state) {
+  constexpr int destination = 5;
+  lua_settop(state, destination);
+  if (lua_isnil(state, destination)) lua_copy(state, 1, destination);
+  lua_pushvalue(state, destination);
+  const bool is_one_table = lua_rawequal(state, 1, destination) != 0;
+  Sandbox::get(state).charge(
+      get_range_cost(luaL_checkinteger(state, 2), luaL_checkinteger(state, 3)));
+  meter_table_accesses(state, 1);
+  if (is_one_table) {
+    lua_copy(state, 1, destination);
+  } else {
+    meter_table_accesses(state, destination);
+  }
+  call_library_function(state);
+  lua_settop(state, destination + 1);
+  return 1;
 }
 
 std::int64_t get_search_cost(lua_State* state, lua_Integer start, bool can_anchor,
@@ -103,7 +130,8 @@ std::int64_t get_gmatch_cost(lua_State* state) {
   return get_search_cost(state, luaL_optinteger(state, 3, 1), false, PatternSearch::all_matches);
 }
 
-std::int64_t get_gsub_cost(lua_State* state) {
+std::int64_t prepare_gsub(lua_State* state) {
+  meter_table_accesses(state, 3);
   const std::int64_t replacement_size =
       lua_type(state, 3) == LUA_TSTRING ? std::ssize(get_string(state, 3)) : 0;
   return get_search_cost(state, 1, true, PatternSearch::all_matches) * (1 + replacement_size / 256);
@@ -180,6 +208,7 @@ int set_metatable(lua_State* state) {
     }
     lua_pop(state, 1);
   }
+  if (lua_istable(state, 2) && !is_frozen(state, 2)) track_metatable(state, 2);
   lua_setmetatable(state, 1);
   lua_settop(state, 1);
   return 1;
@@ -200,19 +229,10 @@ int draw_random_number(lua_State* state) {
   return 1;
 }
 
-// Each of these three edits the table at the top of the stack.
+// Each of these two edits the table at the top of the stack.
 void remove_functions(lua_State* state, std::initializer_list<const char*> names) {
   for (const char* name : names) {
     lua_pushnil(state);
-    lua_setfield(state, -2, name);
-  }
-}
-
-template <std::int64_t (*GetCost)(lua_State*)>
-void meter_functions(lua_State* state, std::initializer_list<const char*> names) {
-  for (const char* name : names) {
-    lua_getfield(state, -1, name);
-    lua_pushcclosure(state, call_metered<GetCost>, 1);
     lua_setfield(state, -2, name);
   }
 }
@@ -251,18 +271,18 @@ void open_string_library(lua_State* state) {
   meter_functions<get_find_cost>(state, {"find"});
   meter_functions<get_match_cost>(state, {"match"});
   meter_functions<get_gmatch_cost>(state, {"gmatch"});
-  meter_functions<get_gsub_cost>(state, {"gsub"});
+  meter_functions<prepare_gsub>(state, {"gsub"});
   open_library(state, LUA_UTF8LIBNAME, luaopen_utf8);
   meter_functions<get_text_cost>(state, {"codepoint", "len", "offset"});
 }
 
 void open_table_library(lua_State* state) {
   open_library(state, LUA_TABLIBNAME, luaopen_table);
-  meter_functions<get_no_cost>(state, {"unpack"});
-  meter_functions<get_length_cost>(state, {"concat"});
-  meter_functions<get_shift_cost<3>>(state, {"insert"});
-  meter_functions<get_shift_cost<2>>(state, {"remove"});
-  meter_functions<get_move_cost>(state, {"move"});
+  meter_functions<prepare_unpack>(state, {"unpack"});
+  meter_functions<prepare_concat>(state, {"concat"});
+  meter_functions<prepare_shift<3>>(state, {"insert"});
+  meter_functions<prepare_shift<2>>(state, {"remove"});
+  wrap_functions(state, move_elements, {"move"});
   if (luaL_loadbuffer(state, sort_source.data(), sort_source.size(), "=table.sort") != LUA_OK) {
     lua_error(state);
   }
@@ -273,6 +293,7 @@ void open_table_library(lua_State* state) {
 
 void open_libraries(lua_State* state) {
   const int top = lua_gettop(state);
+  open_metering(state);
   open_base_library(state);
   open_string_library(state);
   open_table_library(state);

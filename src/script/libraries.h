@@ -9,8 +9,4 @@ namespace nimbara::script {
 // Sets the globals, other than pcall, require and nimbara.
 void open_libraries(lua_State* state);
 
-// The functions next and pairs, which visit keys in ascending order.
-int find_next_entry(lua_State* state);
-int iterate_entries(lua_State* state);
-
 }  // namespace nimbara::script

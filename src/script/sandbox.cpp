@@ -1,17 +1,22 @@
 #include "script/sandbox.h"
 
+#include <array>
 #include <cstdlib>
 #include <ctime>
+#include <utility>
 
 #include "core/check.h"
+#include "script/closing.h"
 
 namespace nimbara::script {
 namespace {
 
 constexpr int hook_instruction_count = 100;
-// Reading the CPU time is a system call, so its measurement starts only this long after the run.
-constexpr Duration unmeasured_duration = 5ms;
+// Reading the CPU time is a system call, so it is read only once per this much real time.
+constexpr Duration cpu_time_read_interval = 5ms;
 constexpr std::size_t string_overhead_byte_count = 25;  // Lua's header and the terminator.
+
+std::array<char, 2> run_table_keys{};  // By RunTable. Their addresses are keys in the registry.
 
 // Unlike real time, it doesn't advance while the process is paused or preempted.
 Duration get_thread_cpu_time() {
@@ -54,6 +59,8 @@ int call_body(lua_State* state) {
 Sandbox::Sandbox() : state_(lua_newstate(allocate, this)) {
   NIMBARA_CHECK(state_ != nullptr, "no memory for a Lua state");
   *static_cast<Sandbox**>(lua_getextraspace(state_)) = this;
+  spare_thread_ = lua_newthread(state_);
+  luaL_ref(state_, LUA_REGISTRYINDEX);
 }
 
 Sandbox::~Sandbox() { lua_close(state_); }
@@ -62,21 +69,29 @@ void Sandbox::reset_budget(const Budget& budget) {
   budget_ = budget;
   remaining_ = budget;
   abort_message_.clear();
-  start_time_ = std::chrono::steady_clock::now();
+  interval_start_time_ = std::chrono::steady_clock::now();
   cpu_deadline_.reset();
-  lua_sethook(state_, check_budget, LUA_MASKCOUNT, hook_instruction_count);
+  unchecked_instruction_count_ = 0;
+  has_raised_abort_ = false;
+  for (const char& key : run_table_keys) {
+    lua_pushboolean(spare_thread_, 0);
+    lua_rawsetp(spare_thread_, LUA_REGISTRYINDEX, &key);
+  }
+  lua_sethook(state_, count_instructions, LUA_MASKCOUNT, hook_instruction_count);
 }
 
-void Sandbox::check_budget(lua_State* state, lua_Debug* /*frame*/) {
-  Sandbox& sandbox = get(state);
-  sandbox.charge(hook_instruction_count);
-  if (std::chrono::steady_clock::now() - sandbox.start_time_ < unmeasured_duration) return;
+void Sandbox::count_instructions(lua_State* state, lua_Debug* /*frame*/) {
+  get(state).charge(hook_instruction_count);
+}
+
+void Sandbox::check_cpu_time() {
+  unchecked_instruction_count_ = 0;
+  if (std::chrono::steady_clock::now() - interval_start_time_ < cpu_time_read_interval) return;
+  interval_start_time_ = std::chrono::steady_clock::now();
   const Duration cpu_time = get_thread_cpu_time();
-  if (!sandbox.cpu_deadline_) sandbox.cpu_deadline_ = cpu_time + sandbox.budget_.cpu_time;
-  if (cpu_time > *sandbox.cpu_deadline_) {
-    sandbox.abort(fmt::format("the script exceeds the limit of {} ms of CPU time",
-                              sandbox.budget_.cpu_time / 1ms));
-  }
+  if (!cpu_deadline_) cpu_deadline_ = cpu_time + budget_.cpu_time;
+  if (cpu_time > *cpu_deadline_)
+    abort(fmt::format("the script exceeds the limit of {} ms of CPU time", budget_.cpu_time / 1ms));
 }
 
 std::optional<Failure> Sandbox::run(const std::function<void(lua_State*)>& body) {
@@ -99,16 +114,24 @@ std::optional<Failure> Sandbox::run(const std::function<void(lua_State*)>& body)
 }
 
 void Sandbox::charge(std::int64_t instruction_count) {
-  if (is_aborted()) raise_text(state_, abort_message_);
+  if (is_aborted()) raise_abort();
   if (instruction_count > remaining_.instruction_count) {
     abort(
         fmt::format("the script exceeds the limit of {} instructions", budget_.instruction_count));
   }
-  remaining_.instruction_count -= std::max<std::int64_t>(instruction_count, 0);
+  if (instruction_count <= 0) return;
+  remaining_.instruction_count -= instruction_count;
+  unchecked_instruction_count_ += instruction_count;
+  if (unchecked_instruction_count_ >= hook_instruction_count) check_cpu_time();
 }
 
 void Sandbox::abort(std::string_view message) {
   if (!is_aborted()) abort_message_ = add_position(state_, message);
+  raise_abort();
+}
+
+void Sandbox::raise_abort() {
+  if (!std::exchange(has_raised_abort_, true)) disable_close_functions(spare_thread_);
   raise_text(state_, abort_message_);
 }
 
@@ -154,6 +177,18 @@ int Sandbox::describe_error(lua_State* state) {
   failure.traceback = get_string(state, -1);
   lua_settop(state, 1);
   return 1;
+}
+
+bool find_run_table(lua_State* state, RunTable table) {
+  return lua_rawgetp(state, LUA_REGISTRYINDEX, &run_table_keys[static_cast<int>(table)]) ==
+         LUA_TTABLE;
+}
+
+void push_run_table(lua_State* state, RunTable table) {
+  if (find_run_table(state, table)) return;
+  lua_newtable(state);
+  lua_copy(state, -1, -2);
+  lua_rawsetp(state, LUA_REGISTRYINDEX, &run_table_keys[static_cast<int>(table)]);
 }
 
 void raise_error(lua_State* state, std::string_view message) {

@@ -39,7 +39,7 @@ class Sandbox {
   // Calls `body` in protected mode. After a failure the error value is the only one on the stack.
   [[nodiscard]] std::optional<Failure> run(const std::function<void(lua_State*)>& body);
 
-  // Raises an error if the budget has fewer instructions, or after an abort.
+  // Raises an error if the budget has fewer instructions or no CPU time left, or after an abort.
   void charge(std::int64_t instruction_count);
   [[nodiscard]] std::int64_t get_remaining_instruction_count() const {
     return remaining_.instruction_count;
@@ -53,17 +53,28 @@ class Sandbox {
  private:
   static void* allocate(void* context, void* block, std::size_t old_size, std::size_t new_size);
   static int describe_error(lua_State* state);
-  static void check_budget(lua_State* state, lua_Debug* frame);
+  static void count_instructions(lua_State* state, lua_Debug* frame);
+  void check_cpu_time();
+  [[noreturn]] void raise_abort();
 
   Budget budget_;
   Budget remaining_;
-  std::chrono::steady_clock::time_point start_time_;
+  std::chrono::steady_clock::time_point interval_start_time_;
   std::optional<Duration> cpu_deadline_;
+  std::int64_t unchecked_instruction_count_ = 0;  // Charged since check_cpu_time.
   bool is_running_ = false;
+  bool has_raised_abort_ = false;
   std::string abort_message_;
   Failure failure_;
   lua_State* state_;
+  lua_State* spare_thread_;  // Its stack has room when that of state_ can't grow.
 };
+
+// Tables that last until the next Sandbox::reset_budget.
+enum class RunTable : std::uint8_t { metatables, sorted_keys };
+// Pushes the table and returns true, or pushes nil if the run has none yet.
+bool find_run_table(lua_State* state, RunTable table);
+void push_run_table(lua_State* state, RunTable table);
 
 // Raises an error with the position of the calling script.
 [[noreturn]] void raise_error(lua_State* state, std::string_view message);

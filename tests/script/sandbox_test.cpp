@@ -116,6 +116,64 @@ TEST_F(SandboxTest, EndsRunawayHandlersEvenInsidePcall) {
   }
 }
 
+TEST_F(SandboxTest, MetersLibraryLoopsOverTablesWithMetamethods) {
+  const std::string prelude = R"(
+    local function make_list()
+      local length = 0
+      return setmetatable({}, {__len = function() local previous = length length = 1 << 60 return previous end})
+    end
+    local function make_chain()
+      local chain = {}
+      for _ = 1, 1990 do chain = setmetatable({}, {__index = chain}) end
+      return chain
+    end)";
+  EXPECT_EQ(describe_run("local list = make_list() table.insert(list, 1, 7) assert(list[1] == 7) "
+                         "assert(table.remove(make_list(), 1) == nil)",
+                         prelude),
+            "RESULT_OK");
+  for (const char* body :
+       {"table.concat(setmetatable({}, {__index = table.concat}), '', 1, 1 << 60)",
+        "table.move(make_chain(), 1, 900000, 1, {})"}) {
+    EXPECT_THAT(describe_run(body, prelude), HasSubstr("exceeds the limit")) << body;
+  }
+  EXPECT_EQ(describe_run(R"(
+    local list = setmetatable({1, 2, 3}, {})
+    assert(table.move(list, 1, 3, 2) == list and table.move({9}, 1, 1, 1, list) == list)
+    table.insert(list, 2, table.remove(list, 4))
+    assert(table.concat(list, ' ') == '9 3 1 2' and select(4, table.unpack(list)) == 2)
+    assert(('ab'):gsub('.', setmetatable({}, {__index = {a = 'x'}})) == 'xb'))"),
+            "RESULT_OK");
+}
+
+TEST_F(SandboxTest, ClosesNoVariableAfterALimit) {
+  // The error of the last __close function that runs would replace that of the limit.
+  for (const std::string metatable : {"constant", "{__close = function() error('closed') end}"}) {
+    const std::string declaration = "local value <close> = setmetatable({}, " + metatable + ") ";
+    const std::string constant = "local constant = {__close = function() error('closed') end}";
+    EXPECT_THAT(describe_run(declaration, constant), HasSubstr("closed"));
+    EXPECT_THAT(describe_run(declaration + "while true do end", constant),
+                HasSubstr("instructions"));
+  }
+}
+
+TEST_F(SandboxTest, TraversalWithNextCostsLinearTime) {
+  EXPECT_EQ(
+      describe_run(R"(
+    local prices, previous, count = {}, '', 0
+    for index = 1, 10000 do prices['item' .. index] = index end
+    for key in next, prices do
+      assert(previous < key)
+      previous, count, prices[key], prices.item2 = key, count + 1, nil, nil
+    end
+    assert(count == 9999 and next(prices) == nil)
+    prices.item1, prices.item1x = 1, 1
+    assert(next(prices, next(prices)) == 'item1x' and next(prices, 'a') == 'item1')
+    for _ = 1, 10000 do assert(next(constants) == 1) end
+    assert(not pcall(next, {1, [print] = 1})))",
+                   "local constants = {} for index = 1, 10000 do constants[index] = index end"),
+      "RESULT_OK");
+}
+
 TEST_F(SandboxTest, AllowsOrdinaryPatterns) {
   EXPECT_EQ(describe_run(R"(
     local text = ('word '):rep(2000)
