@@ -128,7 +128,9 @@ ApplyResult Authority::apply(LogIndex index, const proto::Record& record) {
   try {
     dispatch(record, result);
   } catch (Rejection& rejection) {
-    result = {.verdict = rejection.verdict, .rejection_detail = std::move(rejection.detail)};
+    result = {.verdict = rejection.verdict,
+              .rejection_detail = std::move(rejection.detail),
+              .rejected_transaction_index = rejection.transaction_index};
     const SessionId session{record.session_record().session()};
     if (find_open_session(session) != nullptr) {
       metadata_.sessions.at(session).set_is_closed(true);

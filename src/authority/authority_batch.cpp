@@ -32,11 +32,14 @@ void check_events(const proto::Batch& batch) {
 
 void apply_transactions(const proto::Batch& batch, StoreEditor& editor, const ObjectStore& store,
                         const OperationObserver& observer) {
-  for (const proto::Transaction& transaction : batch.transactions()) {
+  for (int index = 0; index < batch.transactions_size(); ++index) {
+    const proto::Transaction& transaction = batch.transactions(index);
     const auto check = [&](const std::optional<Rejection>& rejection) {
       if (!rejection) return;
-      throw_rejection(rejection->verdict, "action '{}' of object {}: {}", transaction.action(),
-                      transaction.actor(), rejection->detail);
+      throw Rejection{rejection->verdict,
+                      fmt::format("action '{}' of object {}: {}", transaction.action(),
+                                  transaction.actor(), rejection->detail),
+                      index};
     };
     const auto& loans = transaction.loans();
     check(editor.open_loans({loans.data(), static_cast<std::size_t>(loans.size())}));

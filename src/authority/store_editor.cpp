@@ -33,20 +33,23 @@ void check_layers(const Object& object, std::uint32_t layers) {
 
 }  // namespace
 
-void check_section_sizes(ObjectId id, const proto::ObjectData& data) {
-  const std::size_t byte_count = std::max(
-      {data.public_state().size(), data.controller_state().size(), data.server_state().size()});
-  if (byte_count > max_state_section_byte_count) {
+void check_section_sizes(ObjectId id, const proto::ObjectData& data, std::uint32_t rules_version) {
+  const auto check_size = [&](const std::string& section, std::size_t max_byte_count) {
+    if (section.size() <= max_byte_count) return;
     throw_rejection(proto::VERDICT_LIMIT_EXCEEDED,
                     "a state section of object {} has {} bytes; the limit is {}", to_number(id),
-                    byte_count, max_state_section_byte_count);
-  }
+                    section.size(), max_byte_count);
+  };
+  check_size(data.public_state(), max_state_section_byte_count);
+  check_size(data.controller_state(), max_state_section_byte_count);
+  check_size(data.server_state(),
+             rules_version >= 3 ? max_server_section_byte_count : max_state_section_byte_count);
 }
 
-void check_new_object(const proto::Object& message) {
+void check_new_object(const proto::Object& message, std::uint32_t rules_version) {
   const Object object = from_proto(message);
   const proto::ObjectData& data = *object.data;
-  check_section_sizes(object.id, data);
+  check_section_sizes(object.id, data, rules_version);
   check_layers(object, message.layers());
   if (data.balance() < 0 || data.quantity() < 0 || (!object.is_root() && object.has_pose)) {
     throw_rejection(proto::VERDICT_INVALID_OPERATION,
@@ -129,7 +132,7 @@ void StoreEditor::dispatch(const Operation& operation) {
 }
 
 void StoreEditor::create_object(const proto::Object& message) {
-  check_new_object(message);
+  check_new_object(message, writer_.rules_version);
   if (!message.data().links().empty() || !message.data().unique_key().empty()) {
     throw_rejection(proto::VERDICT_INVALID_OPERATION, "new object {} has links or a unique_key",
                     message.id());
@@ -178,7 +181,7 @@ void StoreEditor::update_object(const Operation::Update& update) {
   if (update.has_public_state()) data.set_public_state(update.public_state());
   if (update.has_controller_state()) data.set_controller_state(update.controller_state());
   if (update.has_server_state()) data.set_server_state(update.server_state());
-  check_section_sizes(object.id, data);
+  check_section_sizes(object.id, data, writer_.rules_version);
 }
 
 void StoreEditor::change_login(const Operation::ChangeLogin& change) {

@@ -112,10 +112,11 @@ class StoreEditor {
 };
 
 // Throws Rejection if the object, taken alone, may not enter a store.
-void check_new_object(const proto::Object& message);
+void check_new_object(const proto::Object& message, std::uint32_t rules_version = 1);
 
 // Throws Rejection if a section of `data` exceeds max_state_section_byte_count.
-void check_section_sizes(ObjectId id, const proto::ObjectData& data);
+void check_section_sizes(ObjectId id, const proto::ObjectData& data,
+                         std::uint32_t rules_version = newest_rules_version);
 
 // Throws Rejection if `root` has a borrower.
 void check_not_lent(const Object& root);

@@ -114,6 +114,15 @@ std::string format_messages(const proto::Status& status) {
   return text;
 }
 
+std::string format_quarantine(const proto::Status& status) {
+  std::string text;
+  for (const proto::Quarantine::Entry& entry : status.quarantined_handlers()) {
+    text += fmt::format("Quarantined: {}, because the log rejected its batch: {}\n",
+                        entry.handler(), entry.rejection_detail());
+  }
+  return text;
+}
+
 std::string format_outbox(const proto::Status& status) {
   if (status.outbox_entry_count() == 0) return "";
   return fmt::format("Outbox: {} entries for other shards, waiting for {} ms\n",
@@ -126,9 +135,9 @@ std::string format_status_table(const proto::Status& status) {
   return fmt::format("Term {}, applied index {}, {} objects, rules version {}\n", status.term(),
                      status.applied_index(), status.object_count(),
                      std::max(1U, status.rules_version())) +
-         format_outbox(status) + format_messages(status) + format_replicas(status) +
-         format_nodes(status) + format_partitions(status) + format_stages(status) +
-         format_events(status);
+         format_quarantine(status) + format_outbox(status) + format_messages(status) +
+         format_replicas(status) + format_nodes(status) + format_partitions(status) +
+         format_stages(status) + format_events(status);
 }
 
 }  // namespace nimbara::cli

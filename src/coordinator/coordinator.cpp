@@ -120,14 +120,14 @@ Coordinator::Roster Coordinator::make_roster() const {
   // Draining nodes keep the city running until another node can take over.
   const bool has_successor = std::ranges::any_of(detector_.get_sessions(), [](const auto& entry) {
     const SessionHealth& health = entry.second;
-    return health.heartbeat && !health.failure && !health.is_draining();
+    return health.is_ready() && !health.failure && !health.is_draining();
   });
   Roster roster;
   for (const auto& [id, session] : authority_.get_metadata().sessions) {
     const SessionHealth* health = find_health(id);
     if (health == nullptr || health->failure || (health->is_draining() && has_successor)) {
       roster.departing.insert(id);
-    } else if (health->heartbeat) {
+    } else if (health->is_ready()) {
       roster.receivers.push_back(id);
     } else {
       roster.has_unconfirmed = true;

@@ -26,6 +26,7 @@ struct SessionHealth {
   WindowedMaximum heartbeat_gap{15s};
   WindowedMaximum negated_round_trip{5s};
 
+  [[nodiscard]] bool is_ready() const { return heartbeat && !heartbeat->is_loading(); }
   [[nodiscard]] bool is_draining() const { return heartbeat && heartbeat->is_draining(); }
   // The recent minimum, which excludes scheduling delay.
   [[nodiscard]] Duration get_round_trip() const {

@@ -26,17 +26,20 @@ proto::Value make_object_value(ObjectId id) {
   return value;
 }
 
-proto::Event make_event(const char* name,
-                        std::initializer_list<std::pair<const char*, proto::Value>> fields) {
-  proto::Value payload;
+proto::Value make_table_value(std::initializer_list<std::pair<const char*, proto::Value>> fields) {
+  proto::Value table;
   for (const auto& [field_name, value] : fields) {
-    proto::Field& field = *payload.mutable_table()->add_fields();
+    proto::Field& field = *table.mutable_table()->add_fields();
     field.set_name(field_name);
     *field.mutable_value() = value;
   }
+  return table;
+}
+
+proto::Event make_event(const char* name, std::initializer_list<std::pair<const char*, proto::Value>> fields) {
   proto::Event event;
   event.set_name(name);
-  event.set_payload(payload.SerializeAsString());
+  event.set_payload(make_table_value(fields).SerializeAsString());
   return event;
 }
 

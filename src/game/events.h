@@ -15,6 +15,9 @@ namespace nimbara::game {
 [[nodiscard]] proto::Value make_boolean_value(bool boolean);
 [[nodiscard]] proto::Value make_integer_value(std::int64_t integer);
 [[nodiscard]] proto::Value make_object_value(ObjectId id);
+// `fields` is ascending by name.
+[[nodiscard]] proto::Value make_table_value(
+    std::initializer_list<std::pair<const char*, proto::Value>> fields);
 
 // Returns an event without an audience, whose payload is a table. `fields` is ascending by name.
 [[nodiscard]] proto::Event make_event(

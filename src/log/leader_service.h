@@ -33,6 +33,9 @@ class LeaderService {
   [[nodiscard]] DistrictService& get_districts() { return districts_; }
   [[nodiscard]] const OutboxSender& get_outbox() const { return districts_.get_outbox(); }
   [[nodiscard]] const GrowthMonitor& get_growth_monitor() const { return growth_; }
+  [[nodiscard]] const proto::Quarantine& get_quarantine() const {
+    return sessions_.get_quarantine();
+  }
   [[nodiscard]] const StageTimers& get_stage_timers() const { return stage_timers_; }
 
  private:

@@ -53,6 +53,9 @@ void SessionTable::handle_applied(const proto::Record& record, const ApplyResult
     grant_queues_.erase(entry.key());
     send_session_closed(entry.mapped(), entry.key(), describe_closure(record, result));
   }
+  if (quarantine_.handle_applied(record, result, authority_.get_metadata().definition->version())) {
+    for (const auto& [session, connection] : connections_) send_quarantine(connection);
+  }
   if (result.has_map_changed) broadcast_map();
   if (result.has_definition_changed) broadcast_definition();
   queue_grants(record, result);
@@ -138,6 +141,7 @@ void SessionTable::attach_session(ConnectionId connection, const proto::Attach& 
   attached.set_world_time_us(proposer_.get_world_time_us());
   *attached.mutable_restrictions() = restrictions_;
   peers_.send(connection, reply);
+  if (!get_quarantine().entries().empty()) send_quarantine(connection);
 
   new_attachments_.push_back(session);
   grant_queues_.try_emplace(session, authority_.get_store())
@@ -157,6 +161,12 @@ void SessionTable::send_session_closed(ConnectionId connection, SessionId sessio
   proto::FromReplica message;
   message.mutable_session_closed()->set_session(to_number(session));
   message.mutable_session_closed()->set_reason(reason);
+  peers_.send(connection, message);
+}
+
+void SessionTable::send_quarantine(ConnectionId connection) {
+  proto::FromReplica message;
+  *message.mutable_quarantine() = get_quarantine();
   peers_.send(connection, message);
 }
 

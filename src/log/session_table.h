@@ -5,6 +5,7 @@
 
 #include "authority/authority.h"
 #include "log/grant_queue.h"
+#include "log/handler_quarantine.h"
 #include "log/peer_table.h"
 #include "log/record_proposer.h"
 
@@ -39,6 +40,9 @@ class SessionTable {
   // Every node gets them, now if they have changed, and when it attaches.
   void set_restrictions(proto::GrowthRestrictions restrictions);
   [[nodiscard]] const proto::GrowthRestrictions& get_restrictions() const { return restrictions_; }
+  [[nodiscard]] const proto::Quarantine& get_quarantine() const {
+    return quarantine_.get_message();
+  }
 
  private:
   void open_session(ConnectionId connection, const proto::Attach& attach, const Peer& peer);
@@ -46,6 +50,7 @@ class SessionTable {
   void attach_session(ConnectionId connection, const proto::Attach& attach);
   void detach_connection(ConnectionId connection);
   void send_session_closed(ConnectionId connection, SessionId session, const std::string& reason);
+  void send_quarantine(ConnectionId connection);
   void broadcast_map();
   void broadcast_definition();
   void queue_grants(const proto::Record& record, const ApplyResult& result);
@@ -60,6 +65,7 @@ class SessionTable {
   std::map<SessionId, GrantQueue> grant_queues_;  // Of attached sessions; never empty.
   std::vector<SessionId> new_attachments_;
   proto::GrowthRestrictions restrictions_;
+  HandlerQuarantine quarantine_;
 };
 
 }  // namespace nimbara::shard

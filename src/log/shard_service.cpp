@@ -278,6 +278,7 @@ class ShardService::Implementation {
     if (leader_) {
       leader_->get_stage_timers().describe_stages(status);
       leader_->get_growth_monitor().describe_growth(status);
+      *status.mutable_quarantined_handlers() = leader_->get_quarantine().entries();
       status.set_outbox_wait_ms(leader_->get_outbox().get_longest_wait(environment_.get_time()) /
                                 1ms);
     }

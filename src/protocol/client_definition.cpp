@@ -18,6 +18,7 @@ proto::WorldDefinition make_client_definition(proto::WorldDefinition definition)
   if (!content.ParseFromString(definition.content())) content.Clear();
   content.DiscardUnknownFields();  // A newer release may have added private ones.
   content.clear_scripts();
+  content.clear_retired_types();
   content.clear_placement_keys();
   content.clear_placement_digests();
   const auto is_server_only = [](const proto::FieldDefinition& field) {
@@ -25,6 +26,9 @@ proto::WorldDefinition make_client_definition(proto::WorldDefinition definition)
            field.visibility() != proto::FieldDefinition::VISIBILITY_CONTROLLER;
   };
   for (proto::TypeDefinition& type : *content.mutable_types()) {
+    type.clear_revision();
+    type.clear_retired_fields();
+    type.clear_migration_versions();
     auto& fields = *type.mutable_fields();
     fields.erase(std::remove_if(fields.begin(), fields.end(), is_server_only), fields.end());
   }

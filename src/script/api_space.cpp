@@ -113,7 +113,7 @@ void push_nearby_object(lua_State* state, const game::Content& content, const Ob
   for (const proto::FieldDefinition& field :
        (type != nullptr ? *type : proto::TypeDefinition::default_instance()).fields()) {
     if (field.visibility() != proto::FieldDefinition::VISIBILITY_PUBLIC) continue;
-    push_value(state, get_field(public_data, field));
+    push_value(state, game::get_field(public_data, field));
     lua_setfield(state, -2, field.name().c_str());
   }
   lua_setfield(state, -2, "fields");

@@ -57,6 +57,12 @@ ActionOptions read_action_options(lua_State* state) {
 
 }  // namespace
 
+std::string describe_handler(HandlerType type, const std::string& name) {
+  const char* function =
+      std::ranges::find(functions, type, &std::pair<const char*, HandlerType>::second)->first;
+  return name.empty() ? function : fmt::format("{}('{}')", function, name);
+}
+
 void HandlerTable::open_functions(lua_State* state, const game::Content& content) {
   for (const auto& [name, type] : functions) {
     lua_pushlightuserdata(state, this);

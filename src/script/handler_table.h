@@ -12,6 +12,7 @@ struct lua_State;
 
 namespace nimbara::script {
 
+// ScriptState.FailedCall saves these numbers: only append.
 enum class HandlerType : std::uint8_t {
   action,
   before_action,
@@ -27,6 +28,9 @@ enum class HandlerType : std::uint8_t {
   key_claim,
   migration,
 };
+
+// Returns a text such as "on_timer('expire')".
+[[nodiscard]] std::string describe_handler(HandlerType type, const std::string& name);
 
 struct ActionOptions {
   bool is_privileged = false;

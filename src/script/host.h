@@ -23,6 +23,9 @@ class Host {
   [[nodiscard]] virtual const ObjectStore* request_ghosts(const Pose& center,
                                                           std::int32_t radius) = 0;
 
+  // An object was saved under a later definition than the one of the running scripts.
+  virtual void request_later_definition() = 0;
+
   [[nodiscard]] virtual WallTime get_wall_time() = 0;
   // Equal for the reruns of a handler, so that it asks for the same objects again.
   [[nodiscard]] virtual std::uint64_t get_random_seed() = 0;

@@ -15,7 +15,7 @@ constexpr std::size_t bytes_per_instruction = 8;
 }  // namespace
 
 Invocation::Invocation(Sandbox& sandbox, const HandlerTable& handlers,
-                       game::Transaction& transaction, Host& host)
+                       game::Transaction& transaction, Host* host)
     : sandbox_(sandbox),
       state_(sandbox.get_state()),
       handlers_(handlers),
@@ -75,7 +75,7 @@ void Invocation::call_handlers(std::span<const Handler> handlers, int argument_c
 
 // SplitMix64.
 std::uint64_t Invocation::draw_random_number() {
-  if (!random_state_) random_state_ = host_.get_random_seed();
+  if (!random_state_) random_state_ = host_->get_random_seed();
   std::uint64_t bits = *random_state_ += 0x9E3779B97F4A7C15U;
   bits = (bits ^ (bits >> 30U)) * 0xBF58476D1CE4E5B9U;
   bits = (bits ^ (bits >> 27U)) * 0x94D049BB133111EBU;
@@ -100,7 +100,7 @@ const Object* Invocation::find_object(ObjectId id) {
                         &StoreEditor::TouchedObject::id);
   if (touched != touched_objects.end() && (object == nullptr || !touched->before)) return object;
   add_party(id);
-  if (object == nullptr && host_.request_object(id)) wait_for_rerun();
+  if (object == nullptr && host_->request_object(id)) wait_for_rerun();
   return object != nullptr && object->is_root() ? object : nullptr;
 }
 

@@ -11,8 +11,9 @@ namespace nimbara::script {
 // Methods that take no lua_State may still raise Lua errors, and throw game::Refusal.
 class Invocation {
  public:
+  // `host` is null for a migration alone, which can't use the API.
   Invocation(Sandbox& sandbox, const HandlerTable& handlers, game::Transaction& transaction,
-             Host& host);
+             Host* host);
   ~Invocation();
   Invocation(const Invocation&) = delete;
   Invocation& operator=(const Invocation&) = delete;
@@ -25,7 +26,7 @@ class Invocation {
   void call_handlers(std::span<const Handler> handlers, int argument_count);
 
   [[nodiscard]] game::Transaction& get_transaction() { return transaction_; }
-  [[nodiscard]] Host& get_host() { return host_; }
+  [[nodiscard]] Host& get_host() { return *host_; }
   [[nodiscard]] const HandlerTable& get_handlers() const { return handlers_; }
   [[nodiscard]] std::uint64_t draw_random_number();
 
@@ -42,8 +43,8 @@ class Invocation {
   // The roots that the handler has read, and the ids that it did not find.
   [[nodiscard]] std::vector<ObjectId>& get_parties() { return parties_; }
 
-  // These three migrate the object first. A table that push_field returns stays bound to its
-  // field, so that `object.fields.list[1] = 2` is saved.
+  // These three migrate the object first, and relocate its fields. A table that push_field returns
+  // stays bound to its field, so that `object.fields.list[1] = 2` is saved.
   void push_field(ObjectId id, const std::string& name);
   void write_field(ObjectId id, const std::string& name, int index);
   [[nodiscard]] const proto::TypeDefinition* migrate_object(ObjectId id);
@@ -71,7 +72,7 @@ class Invocation {
   lua_State* state_;
   const HandlerTable& handlers_;
   game::Transaction& transaction_;
-  Host& host_;
+  Host* host_;
   std::optional<std::uint64_t> random_state_;
   bool must_rerun_ = false;
   bool is_migrating_ = false;

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "game/objects.h"
 #include "script/freezing.h"
 #include "script/invocation.h"
 
@@ -15,6 +16,21 @@ const char* describe_type(proto::FieldDefinition::Type type) {
   return descriptions[std::min<std::size_t>(type, std::size(descriptions) - 1)];
 }
 
+// In a migration nil stands for the default in the files, so it gets every other implicit value.
+std::map<std::string, proto::Value> collect_migration_input(const proto::ObjectData& data,
+                                                            const proto::TypeDefinition& type) {
+  std::map<std::string, proto::Value> values = game::collect_saved_fields(data);
+  for (const proto::TypeDefinition::RetiredField& retired : type.retired_fields()) {
+    if (retired.last_version() >= data.state_version())
+      values.try_emplace(retired.field().name(), game::get_implicit_value(retired.field()));
+  }
+  for (const proto::FieldDefinition& field : type.fields()) {
+    if (field.has_changed_default())
+      values.try_emplace(field.name(), game::get_implicit_value(field));
+  }
+  return values;
+}
+
 }  // namespace
 
 void Invocation::push_field(ObjectId id, const std::string& name) {
@@ -24,7 +40,7 @@ void Invocation::push_field(ObjectId id, const std::string& name) {
     lua_rawgeti(state_, LUA_REGISTRYINDEX, table->reference);
     return;
   }
-  push_value(state_, get_field(*transaction_.get_object(id).data, field));
+  push_value(state_, game::get_field(*transaction_.get_object(id).data, field));
   if (!lua_istable(state_, -1)) return;
   lua_pushvalue(state_, -1);
   bound_tables_.push_back({{id, &field}, luaL_ref(state_, LUA_REGISTRYINDEX)});
@@ -47,8 +63,14 @@ void Invocation::write_field(ObjectId id, const std::string& name, int index) {
 const proto::TypeDefinition* Invocation::migrate_object(ObjectId id) {
   const Object object = get_object(id);
   const proto::TypeDefinition* type = transaction_.get_content().find_type(object);
-  if (type != nullptr && object.data->state_version() < type->version())
-    run_migrations(object, *type);
+  if (type == nullptr) return nullptr;
+  const std::uint32_t revision = game::get_server_state(*object.data).type_revision();
+  if (revision > type->revision()) {
+    host_->request_later_definition();
+    wait_for_rerun();
+  }
+  if (object.data->state_version() < type->version()) run_migrations(object, *type);
+  if (revision < type->revision()) game::relocate_fields(transaction_, id);
   return type;
 }
 
@@ -80,12 +102,12 @@ const proto::FieldDefinition& Invocation::get_field_definition(ObjectId id,
 
 void Invocation::save_field(ObjectId id, const proto::FieldDefinition& field, int index) {
   proto::Value value = read_value(state_, index);
-  if (!lua_isnil(state_, index) && !convert_to_field_type(field, value)) {
+  if (!lua_isnil(state_, index) && !game::convert_to_field_type(field, value)) {
     raise_error(state_, fmt::format("field '{}' needs {}, not this {}", field.name(),
                                     describe_type(field.type()),
                                     value.has_object() ? "Object" : luaL_typename(state_, index)));
   }
-  set_field(transaction_, id, field, value);
+  game::set_field(transaction_, id, field, value);
 }
 
 // Without a migration the saved fields stay as they are, also those that the type has lost.
@@ -99,7 +121,7 @@ void Invocation::run_migrations(const Object& object, const proto::TypeDefinitio
 
   lua_newtable(state_);
   const int fields = lua_gettop(state_);
-  for (const auto& [name, value] : collect_saved_fields(*object.data)) {
+  for (const auto& [name, value] : collect_migration_input(*object.data, type)) {
     push_string(state_, name);
     push_value(state_, value);
     lua_rawset(state_, fields);
@@ -113,7 +135,7 @@ void Invocation::run_migrations(const Object& object, const proto::TypeDefinitio
     throw;
   }
   is_migrating_ = false;
-  clear_fields(transaction_, object.id);
+  game::clear_fields(transaction_, object.id);
   for (const proto::FieldDefinition& field : type.fields()) {
     push_string(state_, field.name());
     lua_rawget(state_, fields);
@@ -135,7 +157,7 @@ void Invocation::refill_table(const BoundTable& table) {
     lua_pushnil(state_);
     lua_rawset(state_, bound);
   }
-  push_value(state_, get_field(*transaction_.get_object(id).data, *field));
+  push_value(state_, game::get_field(*transaction_.get_object(id).data, *field));
   copy_entries(state_, bound + 1, bound);
   lua_pop(state_, 2);
 }

@@ -27,14 +27,23 @@ inline constexpr int sanitizer_slowdown = 1;
 inline constexpr Budget handler_budget{1'000'000, 16 << 20, 100ms * sanitizer_slowdown};
 // For all scripts together.
 inline constexpr Budget load_budget{20'000'000, 64 << 20, 2s * sanitizer_slowdown};
+// A node must load what `validate` has accepted on a faster machine.
+inline constexpr Budget node_load_budget{
+    load_budget.instruction_count, load_budget.allocated_byte_count, load_budget.cpu_time * 15};
 
 inline constexpr std::size_t max_string_byte_count = 65'536;
 inline constexpr int max_value_depth = 16;
-// Of a serialized Value, and of the custom fields in one state section.
-inline constexpr std::size_t max_value_byte_count = 8'192;
+inline constexpr std::size_t max_value_byte_count = 8'192;  // Serialized.
 // With the fields, these leave room in a state section for the built-in rules.
 inline constexpr std::size_t max_timer_byte_count = 4'096;
 inline constexpr int max_trigger_count = 16;
+inline constexpr std::size_t max_failed_call_byte_count = 8'192;
+
+inline constexpr Duration min_timer_backoff = 1s;
+inline constexpr Duration max_timer_backoff = 1h;
+// The script_error events that one node saves for one handler, unless it is an action's.
+inline constexpr Duration error_event_interval = 6s;
+inline constexpr int error_event_burst_count = 10;
 
 inline constexpr std::size_t max_party_count = 64;  // Roots that one handler reads.
 inline constexpr int max_event_count = 256;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <set>
 
 #include "script/api.h"
 #include "script/freezing.h"
@@ -115,14 +116,14 @@ LoadError make_load_error(const Failure& failure, const std::string& script_name
 }  // namespace
 
 std::vector<LoadError> load_scripts(Sandbox& sandbox, HandlerTable& handlers,
-                                    const game::Content& content) {
+                                    const game::Content& content, const Budget& budget) {
   std::vector<LoadError> errors;
   const auto run = [&](const std::string& script_name,
                        const std::function<void(lua_State*)>& body) {
     if (const auto failure = sandbox.run(body))
       errors.push_back(make_load_error(*failure, script_name));
   };
-  sandbox.reset_budget(load_budget);
+  sandbox.reset_budget(budget);
   run("", [&](lua_State* state) { open_environment(state, handlers, content); });
   for (const proto::Script& script : content.get_message().scripts()) {
     if (sandbox.is_aborted()) break;
@@ -145,10 +146,18 @@ std::vector<LoadError> load_scripts(Sandbox& sandbox, HandlerTable& handlers,
   return errors;
 }
 
-std::vector<LoadError> validate_scripts(const proto::Content& content) {
+std::vector<LoadError> validate_scripts(proto::Content& content) {
   Sandbox sandbox;
   HandlerTable handlers;
-  return load_scripts(sandbox, handlers, game::Content(content));
+  std::vector<LoadError> errors =
+      load_scripts(sandbox, handlers, game::Content(content), load_budget);
+  for (proto::TypeDefinition& type : *content.mutable_types()) {
+    std::set<std::uint32_t> versions;
+    for (const Handler& migration : handlers.find(HandlerType::migration, type.name()))
+      versions.insert(migration.version);
+    type.mutable_migration_versions()->Assign(versions.upper_bound(1), versions.end());
+  }
+  return errors;
 }
 
 }  // namespace nimbara::script

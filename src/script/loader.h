@@ -9,6 +9,7 @@ namespace nimbara::script {
 
 // Returns what validate_scripts returns. Without errors, everything in `sandbox` is frozen.
 [[nodiscard]] std::vector<LoadError> load_scripts(Sandbox& sandbox, HandlerTable& handlers,
-                                                  const game::Content& content);
+                                                  const game::Content& content,
+                                                  const Budget& budget);
 
 }  // namespace nimbara::script

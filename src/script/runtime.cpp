@@ -4,8 +4,10 @@
 #include <fmt/core.h>
 
 #include "game/doors.h"
+#include "game/events.h"
 #include "game/health.h"
 #include "game/objects.h"
+#include "game/rate_limit.h"
 #include "script/api.h"
 #include "script/freezing.h"
 #include "script/loader.h"
@@ -25,23 +27,6 @@ std::string sanitize_error(std::string text) {
   return text;
 }
 
-proto::Value make_text(const std::string& text) {
-  proto::Value value;
-  value.set_text(text);
-  return value;
-}
-
-void record_error(game::Transaction& transaction, const std::string& error) {
-  proto::Value payload;
-  proto::Field& field = *payload.mutable_table()->add_fields();
-  field.set_name("error");
-  *field.mutable_value() = make_text(error);
-  proto::Event event;
-  event.set_name("script_error");
-  event.set_payload(payload.SerializeAsString());
-  transaction.emit_event(std::move(event));
-}
-
 // The same answers as the log gives for a target in another partition.
 void require_nearby(const game::Transaction& transaction, ObjectId target_id) {
   const Object target = transaction.get_object(target_id);
@@ -55,10 +40,11 @@ void require_nearby(const game::Transaction& transaction, ObjectId target_id) {
 
 }  // namespace
 
-Runtime::Runtime(const game::Content& content)
+Runtime::Runtime(const game::Content& content, std::uint64_t definition_version)
     : sandbox_(std::make_unique<Sandbox>()),
-      load_errors_(load_scripts(*sandbox_, handlers_, content)),
-      presence_rules_(content, handlers_) {}
+      load_errors_(load_scripts(*sandbox_, handlers_, content, node_load_budget)),
+      presence_rules_(content, handlers_),
+      definition_version_(definition_version) {}
 
 Runtime::~Runtime() = default;
 
@@ -90,17 +76,37 @@ Outcome Runtime::run_action(game::Transaction& transaction, Host& host,
   Outcome outcome = parsed.action.has_script() ? run_script_action(transaction, host, parsed)
                                                : run_hooked_action(transaction, host, parsed);
   if (is_privileged && !outcome.error.empty())
-    outcome.result.set_detail(make_text(outcome.error).SerializeAsString());
+    outcome.result.set_detail(game::make_text_value(outcome.error).SerializeAsString());
   transaction.get_record().set_action(parsed.name);
   transaction.get_record().set_result(outcome.result.code());
   return outcome;
 }
 
-Outcome Runtime::invoke(game::Transaction& transaction, Host& host, const Body& body) {
+bool Runtime::admit_error_event(const game::Transaction& transaction, const std::string& handler) {
+  std::int64_t& time_us = error_rate_times_us_[handler];
+  try {
+    time_us =
+        game::consume_rate(transaction, time_us, error_event_interval, error_event_burst_count);
+    return true;
+  } catch (const game::Refusal&) {
+    return false;
+  }
+}
+
+Outcome Runtime::invoke(game::Transaction& transaction, Host* host, HandlerType type,
+                        const std::string& name, const Body& body) {
+  const std::string handler = describe_handler(type, name);
+  if (!handlers_.find(type, name).empty()) transaction.get_record().set_handler(handler);
   const game::Transaction::Savepoint savepoint = transaction.get_savepoint();
   Outcome outcome;
   Invocation invocation(*sandbox_, handlers_, transaction, host);
   const std::optional<Failure> failure = sandbox_->run([&](lua_State* state) {
+    if (const auto entry = quarantined_handlers_.find(handler);
+        entry != quarantined_handlers_.end()) {
+      raise_error(state, fmt::format("{} is quarantined until the world's files change, because "
+                                     "the log rejected its batch: {}",
+                                     handler, entry->second));
+    }
     invocation.call_guarded([&] {
       body(state, invocation, outcome.result);
       invocation.save_bound_tables();
@@ -111,6 +117,8 @@ Outcome Runtime::invoke(game::Transaction& transaction, Host& host, const Body& 
       return 0;
     });
   });
+  outcome.instruction_count =
+      handler_budget.instruction_count - sandbox_->get_remaining_instruction_count();
   outcome.must_rerun = invocation.must_rerun();
   outcome.parties = std::move(invocation.get_parties());
   outcome.error = restore_upvalues(sandbox_->get_state());
@@ -131,7 +139,10 @@ Outcome Runtime::invoke(game::Transaction& transaction, Host& host, const Body& 
     outcome.error = sanitize_error(std::move(outcome.error));
     outcome.result.Clear();
     outcome.result.set_code(proto::RESULT_SCRIPT_ERROR);
-    record_error(transaction, outcome.error);
+    // The gateway limits the rate of actions.
+    if (type <= HandlerType::after_action || admit_error_event(transaction, handler))
+      transaction.emit_event(
+          game::make_event("script_error", {{"error", game::make_text_value(outcome.error)}}));
   }
   transaction.get_record().set_result(outcome.result.code());
   return outcome;
@@ -147,7 +158,9 @@ Outcome Runtime::run_hooked_action(game::Transaction& transaction, Host& host,
     if (trial.result.code() != proto::RESULT_OK) return trial;
     transaction.roll_back({});
   }
-  return invoke(transaction, host,
+  return invoke(transaction, &host,
+                before_hooks.empty() ? HandlerType::after_action : HandlerType::before_action,
+                parsed.name,
                 [&](lua_State* state, Invocation& invocation, proto::ActionResult& result) {
                   const auto call_hooks = [&](std::span<const Handler> hooks) {
                     if (hooks.empty()) return;
@@ -168,7 +181,7 @@ Outcome Runtime::run_hooked_action(game::Transaction& transaction, Host& host,
 
 Outcome Runtime::run_script_action(game::Transaction& transaction, Host& host,
                                    const game::ParsedAction& parsed) {
-  return invoke(transaction, host,
+  return invoke(transaction, &host, HandlerType::action, parsed.action.script().name(),
                 [&](lua_State* state, Invocation& invocation, proto::ActionResult& result) {
                   game::require(parsed.refusal == proto::RESULT_OK, parsed.refusal);
                   const Handler& handler =

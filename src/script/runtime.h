@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "game/actions.h"
+#include "script/failures.h"
 #include "script/handler_table.h"
 #include "script/host.h"
 #include "script/presence.h"
@@ -22,18 +23,28 @@ struct Outcome {
   std::vector<ObjectId> parties;  // The roots that it has read or asked for.
   proto::ActionResult result;     // Without a sequence.
   std::string error;              // With RESULT_SCRIPT_ERROR: the message and the stack trace.
+  std::int64_t instruction_count = 0;
+
+  // Unlike other refusals, a limit is no decision of the script.
+  [[nodiscard]] bool has_failed() const {
+    return !error.empty() || result.code() == proto::RESULT_LIMIT_EXCEEDED;
+  }
 };
 
 // Unless the handler must rerun, the transaction is to be committed. A failed handler leaves in it
-// only the removal of its cause, such as a timer, and a "script_error" event for an error.
+// only the update of its cause, such as a timer, and a "script_error" event for an error.
 class Runtime {
  public:
-  explicit Runtime(const game::Content& content);
+  explicit Runtime(const game::Content& content, std::uint64_t definition_version = 0);
   ~Runtime();
 
   // No handler may run unless this is empty.
   [[nodiscard]] const std::vector<LoadError>& get_load_errors() const { return load_errors_; }
   [[nodiscard]] const PresenceRules& get_presence_rules() const { return presence_rules_; }
+  // Makes each later run of `handler`, a result of describe_handler, an error.
+  void quarantine_handler(const std::string& handler, const std::string& rejection_detail) {
+    quarantined_handlers_[handler] = rejection_detail;
+  }
 
   // Returns whether the action is a script's, or has a hook.
   [[nodiscard]] bool is_scripted(const game::ParsedAction& parsed) const;
@@ -48,18 +59,28 @@ class Runtime {
   // Runs the actor's oldest trigger.
   [[nodiscard]] Outcome run_trigger(game::Transaction& transaction, Host& host);
   // `due_time_us` is that of `timer` after any postponement.
-  [[nodiscard]] Outcome run_timer(game::Transaction& transaction, Host& host, Timer timer,
+  [[nodiscard]] Outcome run_timer(game::Transaction& transaction, Host& host, const Timer& timer,
                                   std::int64_t due_time_us);
   // `message` is in the store, and has `payload`.
   [[nodiscard]] Outcome run_message(game::Transaction& transaction, Host& host,
                                     const proto::Message& message,
                                     const proto::MessagePayload::Script& payload);
+  // Runs the actor's find_call_to_retry.
+  [[nodiscard]] Outcome retry_call(game::Transaction& transaction, Host& host);
+  // `id` is the actor or among its contents, and game::needs_migration holds for it.
+  [[nodiscard]] Outcome run_migration(game::Transaction& transaction, ObjectId id);
 
  private:
   using Body = std::function<void(lua_State*, Invocation&, proto::ActionResult&)>;
 
   // Undoes the changes of `body` if it fails.
-  [[nodiscard]] Outcome invoke(game::Transaction& transaction, Host& host, const Body& body);
+  [[nodiscard]] Outcome invoke(game::Transaction& transaction, Host* host, HandlerType type,
+                               const std::string& name, const Body& body);
+  // Returns whether the rate limit of `handler` has room for a script_error event.
+  [[nodiscard]] bool admit_error_event(const game::Transaction& transaction,
+                                       const std::string& handler);
+  // Saves `call` in the actor if it fails.
+  [[nodiscard]] Outcome run_call(game::Transaction& transaction, Host& host, Call call);
   [[nodiscard]] Outcome run_hooked_action(game::Transaction& transaction, Host& host,
                                           const game::ParsedAction& parsed);
   [[nodiscard]] Outcome run_script_action(game::Transaction& transaction, Host& host,
@@ -69,6 +90,9 @@ class Runtime {
   HandlerTable handlers_;
   std::vector<LoadError> load_errors_;
   PresenceRules presence_rules_;
+  std::uint64_t definition_version_;
+  std::map<std::string, std::string> quarantined_handlers_;
+  std::map<std::string, std::int64_t> error_rate_times_us_;  // By handler.
 };
 
 }  // namespace nimbara::script

@@ -1,7 +1,8 @@
 // The handlers that no player calls. Each removes its cause in the handler's own transaction, which
-// makes it run exactly once.
+// makes it complete exactly once.
 #include <fmt/core.h>
 
+#include "game/events.h"
 #include "script/api.h"
 #include "script/runtime.h"
 
@@ -23,20 +24,25 @@ HandlerType get_handler_type(Trigger::Type type) {
   }
 }
 
-void push_message(lua_State* state, const proto::Message& message, const proto::Value& arguments) {
-  lua_createtable(state, 0, 4);
-  push_object(state, ObjectId{message.sender()});
-  lua_setfield(state, -2, "sender");
-  push_value(state, arguments);
-  lua_setfield(state, -2, "arguments");
-  lua_pushinteger(state, message.amount());
-  lua_setfield(state, -2, "money");
-  std::vector<std::uint64_t> item_ids;
+// Returns the Message of sdk/lua/nimbara.lua.
+proto::Value describe_message(const proto::Message& message, const proto::Value& arguments) {
+  proto::Value items;
+  proto::Value::List& list = *items.mutable_list();
   for (const proto::Object& item : message.items()) {
-    if (item.holder() == 0) item_ids.push_back(item.id());
+    if (item.holder() == 0) list.add_elements()->set_object(item.id());
   }
-  push_objects(state, item_ids);
-  lua_setfield(state, -2, "items");
+  return game::make_table_value({{"sender", game::make_object_value(ObjectId{message.sender()})},
+                                 {"arguments", arguments},
+                                 {"money", game::make_integer_value(message.amount())},
+                                 {"items", items}});
+}
+
+void replace_timer(game::Transaction& transaction, const Timer& timer,
+                   std::optional<Timer> replacement) {
+  proto::ScriptState state = get_script_state(transaction.get_actor());
+  erase_timer(state, timer.name(), timer.key());
+  if (replacement) *state.add_timers() = std::move(*replacement);
+  set_script_state(transaction, transaction.get_actor_id(), std::move(state));
 }
 
 }  // namespace
@@ -51,12 +57,9 @@ Outcome Runtime::run_initialization(game::Transaction& transaction, Host& host) 
   proto::ScriptState script_state = get_script_state(root);
   script_state.set_is_initialized(true);
   set_script_state(transaction, root.id, std::move(script_state));
-  return invoke(transaction, host,
-                [&](lua_State* state, Invocation& invocation, proto::ActionResult& /*result*/) {
-                  push_object(state, root.id);
-                  invocation.call_handlers(
-                      handlers_.find(HandlerType::create, game::get_type_name(root)), 1);
-                });
+  return run_call(transaction, host,
+                  make_call(HandlerType::create, game::get_type_name(root),
+                            {game::make_object_value(root.id)}));
 }
 
 Outcome Runtime::run_trigger(game::Transaction& transaction, Host& host) {
@@ -71,67 +74,98 @@ Outcome Runtime::run_trigger(game::Transaction& transaction, Host& host) {
     if (!key_owner) return {.must_rerun = true, .parties = {root}};
   }
   script_state.mutable_triggers()->DeleteSubrange(0, 1);
+  erase_superseded_calls(script_state, type, trigger.name());
   set_script_state(transaction, root, std::move(script_state));
-  return invoke(transaction, host,
-                [&](lua_State* state, Invocation& invocation, proto::ActionResult& /*result*/) {
-                  push_object(state, key_owner ? subject : root);
-                  if (!trigger.name().empty()) push_string(state, trigger.name());
-                  if (key_owner) lua_pushboolean(state, *key_owner == subject);
-                  invocation.call_handlers(handlers_.find(type, key_owner ? "" : trigger.name()),
-                                           lua_gettop(state));
-                });
+  if (key_owner) {
+    return run_call(
+        transaction, host,
+        make_call(type, "",
+                  {game::make_object_value(subject), game::make_text_value(trigger.name()),
+                   game::make_boolean_value(*key_owner == subject)}));
+  }
+  Call call = make_call(type, trigger.name(), {game::make_object_value(root)});
+  if (!trigger.name().empty()) call.add_arguments()->set_text(trigger.name());
+  return run_call(transaction, host, std::move(call));
 }
 
-Outcome Runtime::run_timer(game::Transaction& transaction, Host& host, Timer timer,
+Outcome Runtime::run_timer(game::Transaction& transaction, Host& host, const Timer& timer,
                            std::int64_t due_time_us) {
-  const ObjectId root = transaction.get_actor_id();
-  proto::ScriptState script_state = get_script_state(transaction.get_actor());
-  erase_timer(script_state, timer.name(), timer.key());
-  if (timer.interval_us() > 0) {
-    // It skips the repetitions that were missed, and keeps its phase.
-    const std::int64_t now_us = timer.is_wall_time()
-                                    ? to_microseconds(host.get_wall_time().time_since_epoch())
-                                    : transaction.get_world_time_us();
-    const std::int64_t missed_count =
-        std::max<std::int64_t>(now_us - due_time_us, 0) / timer.interval_us();
-    timer.set_due_time_us(due_time_us + (missed_count + 1) * timer.interval_us());
-    *script_state.add_timers() = timer;
-  }
-  set_script_state(transaction, root, std::move(script_state));
-  return invoke(
-      transaction, host,
+  const std::int64_t now_us = timer.is_wall_time()
+                                  ? to_microseconds(host.get_wall_time().time_since_epoch())
+                                  : transaction.get_world_time_us();
+  replace_timer(transaction, timer, make_next_timer(timer, due_time_us, now_us, std::nullopt));
+  Outcome outcome = invoke(
+      transaction, &host, HandlerType::timer, timer.name(),
       [&](lua_State* state, Invocation& invocation, proto::ActionResult& /*result*/) {
         const std::span<const Handler> handlers = handlers_.find(HandlerType::timer, timer.name());
         if (handlers.empty())
           raise_error(
               state, fmt::format("a timer is due, but no script has on_timer('{}')", timer.name()));
-        push_object(state, root);
+        push_object(state, transaction.get_actor_id());
         push_value(state, timer.arguments());
         push_string(state, timer.key());
         invocation.call_handlers(handlers, 3);
       });
+  if (outcome.has_failed())
+    replace_timer(transaction, timer,
+                  make_next_timer(timer, due_time_us, now_us, definition_version_));
+  return outcome;
 }
 
-// A returned message can't be refused, so its consumption does not depend on the handler.
+// A script can't refuse a returned message, so its consumption does not depend on the handler.
 Outcome Runtime::run_message(game::Transaction& transaction, Host& host,
                              const proto::Message& message,
                              const proto::MessagePayload::Script& payload) {
   const MessageId id{message.id()};
-  if (message.is_returned()) transaction.consume_message(id, /*is_refused=*/false);
-  Outcome outcome = invoke(
-      transaction, host,
-      [&](lua_State* state, Invocation& invocation, proto::ActionResult& /*result*/) {
-        if (!message.is_returned()) transaction.consume_message(id, /*is_refused=*/false);
-        push_object(state, transaction.get_actor_id());
-        push_message(state, message, payload.arguments());
-        invocation.call_handlers(handlers_.find(message.is_returned() ? HandlerType::message_return
-                                                                      : HandlerType::message,
-                                                payload.name()),
-                                 2);
-      });
-  if (!outcome.must_rerun && outcome.result.code() != proto::RESULT_OK && !message.is_returned()) {
-    transaction.consume_message(id, /*is_refused=*/true);
+  const proto::Value description = describe_message(message, payload.arguments());
+  if (message.is_returned()) {
+    transaction.consume_message(id, /*is_refused=*/false);
+    return run_call(transaction, host,
+                    make_call(HandlerType::message_return, payload.name(),
+                              {game::make_object_value(transaction.get_actor_id()), description}));
   }
+  Outcome outcome =
+      invoke(transaction, &host, HandlerType::message, payload.name(),
+             [&](lua_State* state, Invocation& invocation, proto::ActionResult& /*result*/) {
+               transaction.consume_message(id, /*is_refused=*/false);
+               push_object(state, transaction.get_actor_id());
+               push_value(state, description);
+               invocation.call_handlers(handlers_.find(HandlerType::message, payload.name()), 2);
+             });
+  if (!outcome.must_rerun && outcome.result.code() != proto::RESULT_OK)
+    transaction.consume_message(id, /*is_refused=*/true);
+  return outcome;
+}
+
+Outcome Runtime::retry_call(game::Transaction& transaction, Host& host) {
+  proto::ScriptState script_state = get_script_state(transaction.get_actor());
+  const int index = find_call_to_retry(script_state, definition_version_).value();
+  Call call = script_state.failed_calls(index);
+  script_state.mutable_failed_calls()->DeleteSubrange(index, 1);
+  set_script_state(transaction, transaction.get_actor_id(), std::move(script_state));
+  return run_call(transaction, host, std::move(call));
+}
+
+Outcome Runtime::run_migration(game::Transaction& transaction, ObjectId id) {
+  return invoke(transaction, /*host=*/nullptr, HandlerType::migration,
+                game::get_type_name(transaction.get_object(id)),
+                [&](lua_State* /*state*/, Invocation& invocation, proto::ActionResult& /*result*/) {
+                  static_cast<void>(invocation.migrate_object(id));
+                });
+}
+
+Outcome Runtime::run_call(game::Transaction& transaction, Host& host, Call call) {
+  const auto type = static_cast<HandlerType>(call.handler_type());
+  Outcome outcome =
+      invoke(transaction, &host, type, call.name(),
+             [&](lua_State* state, Invocation& invocation, proto::ActionResult& /*result*/) {
+               for (const proto::Value& argument : call.arguments()) push_value(state, argument);
+               invocation.call_handlers(handlers_.find(type, call.name()), call.arguments_size());
+             });
+  if (!outcome.has_failed()) return outcome;
+  proto::ScriptState script_state = get_script_state(transaction.get_actor());
+  add_failed_call(script_state, std::move(call), definition_version_);
+  set_script_state(transaction, transaction.get_actor_id(), std::move(script_state));
   return outcome;
 }
 

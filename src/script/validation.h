@@ -16,7 +16,7 @@ struct LoadError {
 };
 
 // Returns the first syntax error of each script or, without any, the first error of their
-// execution.
-[[nodiscard]] std::vector<LoadError> validate_scripts(const proto::Content& content);
+// execution. Sets each type's migration_versions.
+[[nodiscard]] std::vector<LoadError> validate_scripts(proto::Content& content);
 
 }  // namespace nimbara::script

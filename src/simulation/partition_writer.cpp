@@ -1,5 +1,6 @@
 #include "simulation/partition_writer.h"
 
+#include "game/custom_fields.h"
 #include "game/messages.h"
 
 namespace nimbara::simulation {
@@ -101,6 +102,11 @@ game::Transaction PartitionWriter::begin_transaction(ObjectId actor, const char*
   transaction.get_record().set_action(name);
   transaction.set_restrictions(context_.restrictions);
   return transaction;
+}
+
+void PartitionWriter::update_moved_items(game::Transaction& transaction) {
+  std::ranges::copy(game::relocate_fields_of_moved_items(transaction),
+                    std::back_inserter(outdated_items_));
 }
 
 void PartitionWriter::commit_transaction(game::Transaction& transaction) {

@@ -29,7 +29,11 @@ class PartitionWriter {
   template <typename Callable>
   bool run_transaction(ObjectId actor, const char* name, const Callable& rule) {
     game::Transaction transaction = begin_transaction(actor, name);
-    if (transaction.attempt([&] { rule(transaction); }) != proto::RESULT_OK) return false;
+    const auto run_rule = [&] {
+      rule(transaction);
+      update_moved_items(transaction);
+    };
+    if (transaction.attempt(run_rule) != proto::RESULT_OK) return false;
     commit_transaction(transaction);
     return true;
   }
@@ -42,6 +46,11 @@ class PartitionWriter {
   // Returns the roots that transactions have changed since the last call.
   [[nodiscard]] std::vector<ChangedRoot> take_changed_roots() {
     return std::exchange(changed_roots_, {});
+  }
+  // Returns the items that transactions have moved since the last call, and that had outdated
+  // fields.
+  [[nodiscard]] std::vector<ObjectId> take_outdated_items() {
+    return std::exchange(outdated_items_, {});
   }
 
   [[nodiscard]] bool has_unsent_changes() const { return !batch_.transactions().empty(); }
@@ -62,6 +71,7 @@ class PartitionWriter {
  private:
   [[nodiscard]] game::Transaction begin_transaction(ObjectId actor, const char* name);
   [[nodiscard]] proto::SessionRecord take_record(proto::BatchType type, Slot slot, Tick tick);
+  void update_moved_items(game::Transaction& transaction);
   void commit_transaction(game::Transaction& transaction);
   void claim_ids(std::uint32_t last_counter);
   void note_changed_root(const StoreEditor::TouchedObject& touched);
@@ -73,6 +83,7 @@ class PartitionWriter {
   Tick early_tick_{};  // Of the latest BATCH_EARLY_STEP. The next batch may share it.
   std::uint32_t clock_rate_permille_ = 1000;
   std::vector<ChangedRoot> changed_roots_;
+  std::vector<ObjectId> outdated_items_;
 
   proto::Batch batch_;
   std::size_t transaction_byte_count_ = 0;

@@ -121,6 +121,8 @@ bool ScriptJob::are_ghosts_ready(const GhostRequest& request) {
 }
 
 bool ScriptJob::is_answered() {
+  if (const auto* request = std::get_if<DefinitionRequest>(&request_))
+    return context_.scripts.get_definition_version() > request->outdated_version;
   if (const auto* request = std::get_if<GhostRequest>(&request_)) return are_ghosts_ready(*request);
   if (const auto* request = std::get_if<KeyRequest>(&request_))
     return key_owners_.contains(*request);

@@ -19,6 +19,9 @@ class ScriptJob final : public script::Host {
   bool request_object(ObjectId id) override;
   std::optional<ObjectId> request_key_owner(const std::string& key, ObjectId claimant) override;
   const ObjectStore* request_ghosts(const Pose& center, std::int32_t radius) override;
+  void request_later_definition() override {
+    request_ = DefinitionRequest{context_.scripts.get_definition_version()};
+  }
   WallTime get_wall_time() override { return context_.environment.get_wall_time(); }
   std::uint64_t get_random_seed() override;
 
@@ -45,6 +48,10 @@ class ScriptJob final : public script::Host {
     std::int32_t radius = 0;
   };
 
+  struct DefinitionRequest {
+    std::uint64_t outdated_version = 0;
+  };
+
   [[nodiscard]] bool are_ghosts_ready(const GhostRequest& request);
   [[nodiscard]] bool is_answered();
   void send_request();
@@ -58,7 +65,7 @@ class ScriptJob final : public script::Host {
   std::set<ObjectId> missing_ids_;
   std::map<KeyRequest, ObjectId> key_owners_;
 
-  std::variant<ObjectId, KeyRequest, GhostRequest> request_;
+  std::variant<ObjectId, KeyRequest, GhostRequest, DefinitionRequest> request_;
   std::uint64_t request_number_ = 0;  // TargetRequest.action_sequence.
   Sequence required_sequence_{};      // The request waits until this record is saved.
   Instant request_time_;              // Of the next repetition.

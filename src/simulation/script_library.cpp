@@ -10,19 +10,55 @@ constexpr std::size_t max_remembered_key_count = 65'536;
 
 }  // namespace
 
-bool ScriptLibrary::load(const game::Content& content) {
-  std::unique_ptr<script::Runtime> runtime;
-  if (!content.get_message().scripts().empty()) {
-    runtime = std::make_unique<script::Runtime>(content);
-    for (const script::LoadError& error : runtime->get_load_errors()) {
+void ScriptLibrary::start_load(Environment& environment, const proto::WorldDefinition& definition) {
+  load_ = std::make_shared<Load>(Load{definition.version(), game::Content(definition)});
+  load_->is_complete = load_->content.get_message().scripts().empty();
+  if (load_->is_complete) return;
+  const std::weak_ptr<Load> reference = load_;
+  environment.run_in_background(
+      WorkQueue::script_loads,
+      [reference] {
+        if (const auto load = reference.lock())
+          load->runtime =
+              std::make_unique<script::Runtime>(load->content, load->definition_version);
+      },
+      [reference] {
+        if (const auto load = reference.lock()) load->is_complete = true;
+      });
+}
+
+std::optional<game::Content> ScriptLibrary::finish_load(Environment& environment) {
+  if (load_ == nullptr || !load_->is_complete) return std::nullopt;
+  const std::shared_ptr<Load> load = std::exchange(load_, nullptr);
+  std::optional<game::Content> content;
+  if (load->runtime == nullptr || load->runtime->get_load_errors().empty()) {
+    content = std::move(load->content);
+    std::swap(runtime_, load->runtime);
+    definition_version_ = load->definition_version;
+    has_loaded_ = true;
+    apply_quarantine();
+  } else {
+    for (const script::LoadError& error : load->runtime->get_load_errors()) {
       spdlog::error("[script] {}:{}: {}; {}", error.file, error.line, error.message,
                     has_loaded_ ? "the previous version keeps running" : "every action is refused");
     }
-    if (!runtime->get_load_errors().empty()) return false;
   }
-  runtime_ = std::move(runtime);
-  has_loaded_ = true;
-  return true;
+  // Closing a Lua state frees each of its objects.
+  if (load->runtime != nullptr)
+    environment.run_in_background(
+        WorkQueue::script_loads, [load] { load->runtime.reset(); }, [] {});
+  return content;
+}
+
+void ScriptLibrary::set_quarantine(const proto::Quarantine& quarantine) {
+  quarantine_ = quarantine;
+  apply_quarantine();
+}
+
+void ScriptLibrary::apply_quarantine() {
+  if (runtime_ == nullptr || definition_version_ > quarantine_.definition_version()) return;
+  for (const proto::Quarantine::Entry& entry : quarantine_.entries())
+    runtime_->quarantine_handler(entry.handler(), entry.rejection_detail());
 }
 
 void ScriptLibrary::report_error(const std::string& error, Instant now) {

@@ -4,14 +4,23 @@
 #include <memory>
 
 #include "core/containers.h"
+#include "core/process.h"
+#include "protocol/peer.pb.h"
 #include "script/runtime.h"
 
 namespace nimbara::simulation {
 
 class ScriptLibrary {
  public:
-  // Returns false, and keeps the running version, if the scripts of `content` fail to load.
-  bool load(const game::Content& content);
+  // Loads in the background, because a load may take seconds. It replaces an unfinished load.
+  void start_load(Environment& environment, const proto::WorldDefinition& definition);
+  // Switches to the version of a completed load, and returns its content. The running version stays
+  // if the scripts have failed to load.
+  [[nodiscard]] std::optional<game::Content> finish_load(Environment& environment);
+  [[nodiscard]] bool is_first_load_pending() const { return !has_loaded_ && load_ != nullptr; }
+  // Of the running scripts.
+  [[nodiscard]] std::uint64_t get_definition_version() const { return definition_version_; }
+  void set_quarantine(const proto::Quarantine& quarantine);
 
   // Null if the world has no scripts, or if no version has loaded.
   [[nodiscard]] script::Runtime* get_runtime() const { return runtime_.get(); }
@@ -26,6 +35,18 @@ class ScriptLibrary {
   [[nodiscard]] ObjectId get_key_owner(const std::string& key) const;
 
  private:
+  struct Load {
+    std::uint64_t definition_version = 0;
+    game::Content content;
+    std::unique_ptr<script::Runtime> runtime;  // The background thread's until is_complete.
+    bool is_complete = false;
+  };
+
+  void apply_quarantine();
+
+  std::shared_ptr<Load> load_;
+  std::uint64_t definition_version_ = 0;
+  proto::Quarantine quarantine_;
   std::unique_ptr<script::Runtime> runtime_;
   bool has_loaded_ = false;
   Instant report_window_start_;

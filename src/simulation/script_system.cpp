@@ -33,9 +33,14 @@ void ScriptSystem::refresh_root(const Object& root) {
   timers_.refresh_root(root.id, state, context_.get_world_time());
   if (runtime->needs_initialization(root, state)) new_ids_.insert(root.id);
   if (update_presence(root, state) || !state.triggers().empty()) due_ids_.insert(root.id);
+  const std::uint64_t version = context_.scripts.get_definition_version();
+  if (script::find_call_to_retry(state, version) ||
+      script::find_timer_to_retry(state, version) != nullptr)
+    due_ids_.insert(root.id);
 }
 
 void ScriptSystem::adopt_root(ObjectId id) {
+  fields_.queue_with_contents(id);
   if (timers_.has_timers(id)) due_ids_.insert(id);
 }
 
@@ -44,6 +49,7 @@ void ScriptSystem::release_root(ObjectId id) {
   other_jobs_.erase(id);
   due_ids_.erase(id);
   new_ids_.erase(id);
+  costs_.remove_root(id);
   timers_.remove_root(id);
   zone_watches_.erase(id);
   // The log delivers them to the next owner.
@@ -77,6 +83,7 @@ bool ScriptSystem::has_work(ObjectId id) const {
 }
 
 void ScriptSystem::start_step(Slot slot) {
+  fields_.start_step();
   due_ids_.merge(std::exchange(new_ids_, {}));
   const Duration world_time = context_.step_duration * static_cast<std::int64_t>(to_number(slot));
   for (const ObjectId id : timers_.advance(world_time, context_.environment.get_wall_time()))
@@ -91,14 +98,20 @@ void ScriptSystem::start_step(Slot slot) {
 
 Duration ScriptSystem::finish_step(Duration skipped_time) {
   timers_.postpone_game_timers(skipped_time);
+  costs_.finish_step();
   return std::exchange(spent_time_, {});
 }
 
 // Roots take turns, so that none starves in an overload.
 void ScriptSystem::run_slice() {
   const Duration spent_time_limit = spent_time_ + max_slice_duration;
-  for (int count = 0;
-       count < max_slice_handler_count && spent_time_ < spent_time_limit && !due_ids_.empty();
+  if (fields_.has_queued_objects()) {
+    const Instant start_time = context_.environment.get_time();
+    fields_.update_queued_objects(start_time + max_slice_duration / 2);
+    record_spent_time(start_time);
+  }
+  for (int count = 0; count < max_slice_handler_count &&
+                      (count == 0 || spent_time_ < spent_time_limit) && !due_ids_.empty();
        ++count) {
     const auto next = due_ids_.upper_bound(last_run_id_);
     last_run_id_ = next == due_ids_.end() ? *due_ids_.begin() : *next;
@@ -121,11 +134,19 @@ bool ScriptSystem::run_next_handler(ObjectId id) {
       return run_transaction(id, "script_create",
                              std::bind_front(&script::Runtime::run_initialization, runtime));
     }
+    const std::uint64_t version = context_.scripts.get_definition_version();
+    if (script::find_call_to_retry(state, version)) {
+      return run_transaction(id, "script_retry",
+                             std::bind_front(&script::Runtime::retry_call, runtime));
+    }
     if (!state.triggers().empty()) {
       return run_transaction(id, "script_trigger",
                              std::bind_front(&script::Runtime::run_trigger, runtime));
     }
-    if (const auto due = timers_.find_due_timer(id, state)) {
+    std::optional<TimerQueue::DueTimer> due = timers_.find_due_timer(id, state);
+    if (const script::Timer* failed = script::find_timer_to_retry(state, version))
+      due = {*failed, failed->due_time_us()};
+    if (due) {
       return run_transaction(
           id, "script_timer", [&](game::Transaction& transaction, script::Host& host) {
             return runtime->run_timer(transaction, host, due->timer, due->due_time_us);

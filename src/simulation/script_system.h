@@ -5,6 +5,8 @@
 #include <deque>
 #include <utility>
 
+#include "simulation/field_updater.h"
+#include "simulation/handler_costs.h"
 #include "simulation/script_job.h"
 #include "simulation/timer_queue.h"
 
@@ -20,6 +22,9 @@ class ScriptSystem {
   // A contended root may leave before the next step, so its due timers run on arrival.
   void adopt_root(ObjectId id);
   void release_root(ObjectId id);
+  void handle_reload() { fields_.queue_all_objects(); }
+  // Call it before the login, after which the client receives the character's state.
+  void prepare_login(ObjectId character);
   // Call it before the handoff of a root.
   void save_timers(ObjectId id);
   // Returns false for a message that is not for a script.
@@ -62,8 +67,11 @@ class ScriptSystem {
   void start_step(Slot slot);
   // Returns the time spent in handlers since the last call.
   [[nodiscard]] Duration finish_step(Duration skipped_time);
+  [[nodiscard]] const HandlerCosts& get_costs() const { return costs_; }
   // These concern every handler but those of actions.
-  [[nodiscard]] bool has_due_handlers() const { return !due_ids_.empty(); }
+  [[nodiscard]] bool has_due_handlers() const {
+    return !due_ids_.empty() || fields_.has_queued_objects();
+  }
   void run_slice();
   // Returns false if the root has no handler that can run now.
   bool run_next_handler(ObjectId id);
@@ -82,6 +90,8 @@ class ScriptSystem {
   bool run_job(Jobs& jobs, ObjectId id, const Handler& handler, const Committer& commit);
   bool run_transaction(ObjectId id, const char* name, const Handler& handler);
   bool run_message(ObjectId id);
+  // Counts the time since `start_time` as spent in handlers, and returns it.
+  Duration record_spent_time(Instant start_time);
   bool save_state(ObjectId id, const char* name, const proto::ScriptState& state);
   // Returns whether `state` has changed.
   bool update_presence(const Object& root, proto::ScriptState& state);
@@ -104,6 +114,8 @@ class ScriptSystem {
   HashMap<ObjectId, std::deque<proto::Message>> messages_;  // By target.
   std::set<MessageKey> message_keys_;
   Duration spent_time_{};
+  HandlerCosts costs_;
+  FieldUpdater fields_{context_, writer_};
 };
 
 }  // namespace nimbara::simulation

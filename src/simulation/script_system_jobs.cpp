@@ -17,6 +17,12 @@ constexpr Duration account_priority_advance = 2s;
 
 bool ScriptSystem::must_yield() const { return burst_time_ >= max_burst_duration; }
 
+void ScriptSystem::prepare_login(ObjectId character) {
+  const Instant start_time = context_.environment.get_time();
+  fields_.update_with_contents(character, start_time + max_burst_duration - burst_time_);
+  record_spent_time(start_time);
+}
+
 bool ScriptSystem::prepare_action(ObjectId actor, bool is_privileged, game::ParsedAction& parsed) {
   const script::Runtime* runtime = context_.scripts.get_runtime();
   if (context_.scripts.is_unavailable()) parsed.refusal = proto::RESULT_SCRIPT_ERROR;
@@ -121,10 +127,16 @@ bool ScriptSystem::run_job(Jobs& jobs, ObjectId id, const Handler& handler,
     if (!is_first_run) std::ranges::copy(outcome.parties, std::back_inserter(released_parties_));
   }
   if (!outcome.error.empty()) context_.scripts.report_error(outcome.error, start_time);
+  context_.environment.record_script_instructions(outcome.instruction_count);
+  costs_.add_duration(id, record_spent_time(start_time));
+  return is_committed;
+}
+
+Duration ScriptSystem::record_spent_time(Instant start_time) {
   const Duration duration = context_.environment.get_time() - start_time;
   spent_time_ += duration;
   burst_time_ += duration;
-  return is_committed;
+  return duration;
 }
 
 bool ScriptSystem::run_transaction(ObjectId id, const char* name, const Handler& handler) {

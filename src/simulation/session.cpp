@@ -13,7 +13,8 @@ Session::Session(Environment& environment, LogLink& link, const WorldClock& cloc
                .outbox = Outbox(link, SessionId{attached.session()})},
       door_feed_(door_feed) {
   door_feed.set_districts(attached.definition());
-  context_.scripts.load(context_.content);
+  context_.scripts.start_load(environment, context_.definition);
+  finish_script_load();
 }
 
 void Session::resume(const proto::Attached& attached) {
@@ -38,6 +39,9 @@ void Session::handle_message(proto::FromReplica& message) {
       break;
     case proto::FromReplica::kRestrictions:
       context_.restrictions = message.restrictions();
+      break;
+    case proto::FromReplica::kQuarantine:
+      context_.scripts.set_quarantine(message.quarantine());
       break;
     case proto::FromReplica::kDefinition:
       handle_definition(message.definition());
@@ -70,6 +74,7 @@ void Session::handle_message(proto::FromReplica& message) {
 }
 
 Instant Session::poll() {
+  finish_script_load();
   Instant deadline = Instant::max();
   for (auto& [id, partition] : partitions_) deadline = std::min(deadline, partition.poll());
   std::erase_if(partitions_, [](const auto& entry) { return entry.second.is_obsolete(); });
@@ -95,9 +100,14 @@ void Session::handle_definition(const proto::WorldDefinition& definition) {
   door_feed_.set_districts(definition);
   context_.definition = definition;
   context_.terrain = game::Terrain(definition);
-  game::Content content(definition);
-  if (!context_.scripts.load(content)) return;
-  context_.content = std::move(content);
+  context_.scripts.start_load(context_.environment, definition);
+  finish_script_load();
+}
+
+void Session::finish_script_load() {
+  std::optional<game::Content> content = context_.scripts.finish_load(context_.environment);
+  if (!content) return;
+  context_.content = std::move(*content);
   for (auto& [id, partition] : partitions_) partition.handle_scripts();
 }
 

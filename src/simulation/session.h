@@ -26,11 +26,14 @@ class Session {
   // Spends at most one slice of script time. Returns the time of the next work.
   [[nodiscard]] Instant poll();
 
+  // The coordinator gives the node no partition meanwhile.
+  [[nodiscard]] bool is_loading() const { return context_.scripts.is_first_load_pending(); }
   void add_loads(proto::Heartbeat& heartbeat) const;
   // Subscribes to the doors that the characters may reach soon.
   void request_doors();
 
  private:
+  void finish_script_load();
   void handle_definition(const proto::WorldDefinition& definition);
   void handle_map(const proto::PartitionMap& map);
   void handle_grant(const proto::Grant& grant);

@@ -231,6 +231,7 @@ void SimulationNode::send_heartbeat(Instant now) {
   heartbeat.set_send_time_ns(Duration{environment_.get_time().time_since_epoch()}.count());
   heartbeat.set_round_trip_us(static_cast<std::uint32_t>(to_microseconds(clock_.get_round_trip())));
   heartbeat.set_is_draining(is_draining_ || next_assignment_);
+  heartbeat.set_is_loading(session_->is_loading());
   session_->add_loads(heartbeat);
   shard_->link.send(message);
 }

@@ -9,7 +9,6 @@ constexpr Duration max_script_slice = 2ms;
 // A clock rate of 11%, which leaves slack above the promised 10%.
 constexpr int max_slot_count_per_step = 9;
 constexpr std::size_t clock_rate_step_count = 8;
-constexpr int cost_smoothing_divisor = 8;
 
 }  // namespace
 

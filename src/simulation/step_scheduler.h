@@ -15,6 +15,8 @@ inline constexpr std::uint32_t max_unsaved_step_count = 8;
 inline constexpr std::uint64_t max_catch_up_slot_count = 4;
 // The distance in slots by which the clocks of two processes may disagree.
 inline constexpr std::uint64_t max_clock_skew_slot_count = 2;
+// A smoothed cost moves by this fraction of its difference to each new sample.
+inline constexpr int cost_smoothing_divisor = 8;
 
 // A step first spends its script time, in slices, and then moves the objects.
 class StepScheduler {

@@ -1,6 +1,7 @@
 #include "world/change_planner.h"
 
 #include "world/edit_checks.h"
+#include "world/type_history.h"
 
 namespace nimbara::world {
 namespace {
@@ -76,6 +77,7 @@ std::optional<PlannedChange> plan_change(const World& world,
     content.add_placement_digests(digest);
   }
   proto::WorldDefinition& definition = *plan.change.mutable_definition() = world.definition;
+  inherit_type_history(current_content, content, plan.change);
   definition.set_content(content.SerializeAsString());
   definition.set_shard(current.shard());
   *definition.mutable_districts() = current.districts();

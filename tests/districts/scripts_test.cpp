@@ -88,7 +88,7 @@ class ScriptsTest : public testing::TestWithParam<std::uint64_t>, protected Dist
     return *find_object(id);
   }
   std::int64_t get_count(ObjectId id) {
-    return script::collect_saved_fields(*get_object(id).data)["count"].integer();
+    return game::collect_saved_fields(*get_object(id).data)["count"].integer();
   }
   std::int64_t count_results(ObjectId id, proto::ResultCode code) {
     return std::ranges::count(get_driver().get_results(id), code);

@@ -42,7 +42,7 @@ TEST_F(ApiTest, MigrationsRunOnceInOrderBeforeTheFirstRead) {
   }
   EXPECT_EQ(record_.operations_size(), 0);
   EXPECT_EQ(store_.get(alice).data->state_version(), 3U);
-  EXPECT_FALSE(collect_saved_fields(*store_.get(alice).data).contains("count"));
+  EXPECT_FALSE(game::collect_saved_fields(*store_.get(alice).data).contains("count"));
 }
 
 TEST_F(ApiTest, OnlyMintingAndBurningChangeTotals) {

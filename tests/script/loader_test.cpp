@@ -8,7 +8,7 @@ namespace {
 
 using LoaderTest = RuntimeFixture;
 
-std::string format_errors(const proto::Content& content) {
+std::string format_errors(proto::Content content) {
   std::string text;
   for (const LoadError& error : validate_scripts(content)) {
     text += fmt::format("{}|{}|{}\n", error.file, error.line, error.message);

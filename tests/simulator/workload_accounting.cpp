@@ -28,7 +28,7 @@ std::string WorkloadAccounting::describe_imbalance() const {
     for (const Object& object : collect_all_objects(city_.get_leader_state(shard).get_store())) {
       if (object.id == ObjectId{}) continue;
       if (has_stack_type(*object.data)) unit_count += object.data->quantity();
-      for (const auto& [name, value] : script::collect_saved_fields(*object.data)) {
+      for (const auto& [name, value] : game::collect_saved_fields(*object.data)) {
         field_totals[name] += value.integer();
       }
       keys[object.id] = object.data->unique_key();

@@ -1,0 +1,38 @@
+// Brings the custom fields of a partition's objects up to the running definition, whether or not a
+// script reads them: it runs their migrations, and moves values whose visibility has changed.
+#pragma once
+
+#include <deque>
+
+#include "simulation/partition_writer.h"
+
+namespace nimbara::simulation {
+
+// It saves no progress: the next owner of an object examines it again.
+class FieldUpdater {
+ public:
+  FieldUpdater(SessionContext& context, PartitionWriter& writer)
+      : context_(context), writer_(writer) {}
+
+  void queue_all_objects();
+  void queue_with_contents(ObjectId root);
+  // Queues the outdated items that have arrived, and the objects that were locked.
+  void start_step();
+  [[nodiscard]] bool has_queued_objects() const { return !queued_ids_.empty(); }
+  // Updates at least one queued object, if any, and stops at `deadline`.
+  void update_queued_objects(Instant deadline);
+
+  // Call it before a client can see `root`. Migrations that would start after `deadline` stay
+  // queued.
+  void update_with_contents(ObjectId root, Instant deadline);
+
+ private:
+  void update_object(ObjectId id, bool may_migrate);
+
+  SessionContext& context_;
+  PartitionWriter& writer_;
+  std::deque<ObjectId> queued_ids_;
+  std::vector<ObjectId> locked_ids_;
+};
+
+}  // namespace nimbara::simulation

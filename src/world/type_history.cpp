@@ -1,0 +1,134 @@
+#include "world/type_history.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "game/custom_fields.h"
+#include "game/objects.h"
+
+namespace nimbara::world {
+namespace {
+
+using proto::FieldDefinition;
+using proto::TypeDefinition;
+
+constexpr std::size_t max_history_byte_count = 2U << 20U;
+
+void check_versions(const TypeDefinition& previous, const TypeDefinition& type) {
+  if (type.version() < previous.version()) {
+    throw std::runtime_error(fmt::format(
+        "types.{}.version is {}, but objects are saved with version {}. A version can't decrease; "
+        "to undo a migration, raise the version and migrate back",
+        type.name(), type.version(), previous.version()));
+  }
+  const auto has_migration = [&](std::uint64_t version) {
+    return std::ranges::binary_search(type.migration_versions(), version);
+  };
+  for (const std::uint32_t version : previous.migration_versions()) {
+    if (has_migration(version)) continue;
+    throw std::runtime_error(
+        fmt::format("define_migration(\"{}\", {}) was removed, but dormant objects may still need "
+                    "it. Restore it",
+                    type.name(), version));
+  }
+  for (std::uint64_t version = previous.version() + 1ULL; version <= type.version(); ++version) {
+    if (has_migration(version)) continue;
+    throw std::runtime_error(fmt::format(
+        "types.{0}.version is {1}, but no script has define_migration(\"{0}\", {2}). Add it, "
+        "with an empty function if no saved value changes",
+        type.name(), type.version(), version));
+  }
+}
+
+// Returns false if `field` has another type than `previous`, and so starts a new history.
+bool inherit_default(const FieldDefinition& previous, FieldDefinition& field) {
+  const bool is_widened = previous.type() == FieldDefinition::TYPE_INTEGER &&
+                          field.type() == FieldDefinition::TYPE_NUMBER;
+  if (previous.type() != field.type() && !is_widened) return false;
+  const proto::Value edited_default = game::get_implicit_value(field);
+  *field.mutable_default_value() = previous.default_value();
+  if (!game::are_equal(edited_default, game::get_implicit_value(field)))
+    *field.mutable_changed_default() = edited_default;
+  return true;
+}
+
+void inherit_history(const TypeDefinition& previous, TypeDefinition& type) {
+  check_versions(previous, type);
+  // The fields whose values an object of the previous version has.
+  std::map<std::string, FieldDefinition> saved_fields;
+  for (const FieldDefinition& field : previous.fields()) saved_fields[field.name()] = field;
+  for (const TypeDefinition::RetiredField& retired : previous.retired_fields()) {
+    if (retired.last_version() == previous.version()) {
+      saved_fields[retired.field().name()] = retired.field();
+    } else {
+      *type.add_retired_fields() = retired;
+    }
+  }
+
+  bool is_new_revision = type.version() != previous.version();
+  for (FieldDefinition& field : *type.mutable_fields()) {
+    const auto saved = saved_fields.find(field.name());
+    if (saved == saved_fields.end()) {
+      const auto has_name = [&](const auto& retired) {
+        return retired.field().name() == field.name();
+      };
+      if (std::ranges::none_of(type.retired_fields(), has_name)) continue;
+      throw std::runtime_error(
+          fmt::format("types.{}.fields.{} was dropped by a migration, but dormant objects may "
+                      "still have its old values. Choose another name",
+                      type.name(), field.name()));
+    }
+    is_new_revision = is_new_revision || saved->second.visibility() != field.visibility();
+    if (inherit_default(saved->second, field)) {
+      saved_fields.erase(saved);
+    } else if (type.version() == previous.version()) {
+      throw std::runtime_error(
+          fmt::format("types.{0}.fields.{1} has another type than its saved values. Raise "
+                      "types.{0}.version and convert them in a migration, or choose another name",
+                      type.name(), field.name()));
+    }
+  }
+
+  for (auto& [name, field] : saved_fields) {
+    is_new_revision = is_new_revision || field.visibility() != FieldDefinition::VISIBILITY_SERVER;
+    field.set_visibility(FieldDefinition::VISIBILITY_SERVER);
+    TypeDefinition::RetiredField& retired = *type.add_retired_fields();
+    *retired.mutable_field() = std::move(field);
+    retired.set_last_version(previous.version());
+  }
+  type.set_revision(previous.revision() + (is_new_revision ? 1 : 0));
+}
+
+}  // namespace
+
+void inherit_type_history(const proto::Content& current, proto::Content& edited,
+                          proto::ChangeDefinition& change) {
+  const std::size_t edited_byte_count = edited.ByteSizeLong();
+  std::map<std::string, const TypeDefinition*> previous_types;
+  for (const auto* types : {&current.types(), &current.retired_types()}) {
+    for (const TypeDefinition& type : *types) previous_types[type.name()] = &type;
+  }
+  std::map<std::string, const TypeDefinition*> types;
+  for (TypeDefinition& type : *edited.mutable_types()) {
+    if (const auto previous = previous_types.extract(type.name()))
+      inherit_history(*previous.mapped(), type);
+    types[type.name()] = &type;
+  }
+  for (const auto& [name, type] : previous_types) *edited.add_retired_types() = *type;
+  if (edited.ByteSizeLong() > edited_byte_count + max_history_byte_count) {
+    throw std::runtime_error(
+        fmt::format("the removed types, removed fields and former defaults would exceed {} bytes",
+                    max_history_byte_count));
+  }
+
+  const auto initialize_object = [&](proto::ObjectData& data) {
+    const auto type = types.find(game::get_public_state(data).type_name());
+    if (type != types.end()) game::initialize_fields(*type->second, data);
+  };
+  initialize_object(*change.mutable_definition()->mutable_new_character());
+  for (proto::Object& object : *change.mutable_new_objects())
+    initialize_object(*object.mutable_data());
+}
+
+}  // namespace nimbara::world
