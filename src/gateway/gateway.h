@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/health_report.h"
+#include "core/limits.h"
 #include "core/process.h"
 
 namespace nimbara {
@@ -18,6 +19,9 @@ struct GatewayLimits {
   double privileged_rate_factor = 1'000;  // Multiplies both rates for a privileged token.
   // Above this many unsent bytes a connection gets no frames, and its updates coalesce.
   std::size_t max_queued_byte_count = 65'536;
+  // A new view that adds feed topics beyond this is refused. The rest of the log's limit is for the
+  // views that move, and for the holder topics of every connection.
+  std::size_t max_topic_count = nimbara::max_topic_count / 4 * 3;
 };
 
 struct GatewayOptions {

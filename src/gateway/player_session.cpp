@@ -37,7 +37,8 @@ PlayerSession::PlayerSession(GatewayContext& context, PlayerChannel& channel, To
       login_nonce_(context.environment.draw_random_number() | 1U),
       character_topic_(context.world.get_mirror()),
       inputs_(context.options.limits, claims_.is_privileged, context.environment.get_time()),
-      subscription_(context.world.get_mirror(), context.policy),
+      subscription_(context.world.get_mirror(), context.links, context.policy,
+                    context.options.limits.max_topic_count),
       view_(context.world),
       private_view_(context.world),
       event_view_(context.events, context.trails, context.environment.get_time()),
@@ -276,6 +277,10 @@ void PlayerSession::follow_character(const Object& character) {
   subscription_.follow_character(
       viewpoint, context_.world.get_mirror().get_holder_shard(viewpoint.id),
       number == GroupTable::no_group ? std::span<const ObjectId>() : groups.get_group(number).ids);
+  if (subscription_.is_refused()) {
+    channel_.close_connection(CloseMessage::REASON_UNAVAILABLE,
+                              "the views of this gateway's players cover too many cells");
+  }
 }
 
 void PlayerSession::request_trail(SaveTime time) {
@@ -314,7 +319,7 @@ void PlayerSession::send_frame(const FramePlan& plan, const Object& character, F
   worker.selector.select_objects(view_, *viewpoint_, plan);
   positions_.withhold_objects(character.id, subscription_.get_shards(), view_, now);
   view_.write_frame(worker.workspace, frame);
-  private_view_.write_character(character, frame);
+  private_view_.write_character(character, plan.is_throttled, frame);
   if (!plan.is_throttled) private_view_.write_inspection(frame);
   if (context_.world.has_private_state(character)) {
     event_view_.write_events(character, *viewpoint_, subscription_.get_shards(), frame);

@@ -6,6 +6,12 @@
 namespace nimbara::gateway {
 namespace {
 
+// Per frame, plus at most one item. Changed items accompany the results that explain them.
+constexpr std::size_t max_changed_byte_count = std::size_t{256} << 10U;
+constexpr std::size_t max_throttled_changed_byte_count = std::size_t{16} << 10U;
+// The items that exceeded those limits leave a part of the downlink to the view.
+constexpr std::size_t max_deferred_byte_count = std::size_t{6} << 10U;
+
 bool is_empty(const proto::ItemChanges& changes) {
   return changes.upserts().empty() && changes.removals().empty();
 }
@@ -13,14 +19,6 @@ bool is_empty(const proto::ItemChanges& changes) {
 bool is_locked(const Object& holder) {
   proto::PublicState state;
   return state.ParseFromString(holder.data->public_state()) && state.is_locked();
-}
-
-void write_item(const Object& object, bool is_controlled, proto::ItemChanges::Item& item) {
-  item.set_id(to_number(object.id));
-  item.set_kind(object.data->kind());
-  item.set_quantity(object.data->quantity());
-  item.set_public_state(object.data->public_state());
-  if (is_controlled) item.set_controller_state(object.data->controller_state());
 }
 
 bool is_accessible(const Object& holder, const Object& character, double interaction_radius_m) {
@@ -38,26 +36,58 @@ bool is_accessible(const Object& holder, const Object& character, double interac
 }  // namespace
 
 std::optional<proto::ItemChanges> SentContents::take_changes(const MirroredWorld& world,
-                                                             const Object& holder) {
+                                                             const Object& holder,
+                                                             bool is_throttled) {
   const std::uint64_t revision = world.get_holder_revision(holder);
-  if (std::exchange(holder_revision_, revision) == revision) return std::nullopt;
+  const bool has_changed = std::exchange(holder_revision_, revision) != revision;
+  if (!has_changed && (is_throttled || unsent_items_.empty())) return std::nullopt;
   proto::ItemChanges changes;
-  const auto sent_items = std::exchange(items_, {});
-  auto sent = sent_items.begin();
-  for (const ObjectId id : world.get_store().get_held_ids(holder.id)) {
-    const Object& item = *world.get_store().find(id);
-    items_.emplace_back(id, item.data);
-    for (; sent != sent_items.end() && sent->first < id; ++sent) {
-      changes.add_removals(to_number(sent->first));
-    }
-    const bool was_sent = sent != sent_items.end() && sent->first == id;
-    if (!was_sent || sent->second != item.data) {
-      write_item(item, is_controlled_, *changes.add_upserts());
-    }
-    if (was_sent) ++sent;
+  if (has_changed) {
+    write_changed_items(world.get_store(), holder.id,
+                        is_throttled ? max_throttled_changed_byte_count : max_changed_byte_count,
+                        changes);
   }
-  for (; sent != sent_items.end(); ++sent) changes.add_removals(to_number(sent->first));
+  for (std::size_t byte_count = 0;
+       !is_throttled && !unsent_items_.empty() && byte_count < max_deferred_byte_count;) {
+    const auto [id, data] = *unsent_items_.begin();
+    byte_count += write_item(id, *data, changes);
+  }
+  changes.set_is_incomplete(!unsent_items_.empty());
   return changes;
+}
+
+void SentContents::write_changed_items(const ObjectStore& store, ObjectId holder,
+                                       std::size_t max_byte_count, proto::ItemChanges& changes) {
+  const auto known_items = std::exchange(items_, {});
+  auto known = known_items.begin();
+  const auto write_removal = [&] {
+    changes.add_removals(to_number(known->first));
+    unsent_items_.erase(known->first);
+  };
+  std::size_t byte_count = 0;
+  for (const ObjectId id : store.get_held_ids(holder)) {
+    const ItemData& data = items_.emplace_back(id, store.get(id).data).second;
+    for (; known != known_items.end() && known->first < id; ++known) write_removal();
+    if (known != known_items.end() && known->first == id && (known++)->second == data) continue;
+    if (byte_count < max_byte_count) {
+      byte_count += write_item(id, *data, changes);
+    } else {
+      unsent_items_[id] = data;
+    }
+  }
+  for (; known != known_items.end(); ++known) write_removal();
+}
+
+std::size_t SentContents::write_item(ObjectId id, const proto::ObjectData& data,
+                                     proto::ItemChanges& changes) {
+  proto::ItemChanges::Item& item = *changes.add_upserts();
+  item.set_id(to_number(id));
+  item.set_kind(data.kind());
+  item.set_quantity(data.quantity());
+  item.set_public_state(data.public_state());
+  if (is_controlled_) item.set_controller_state(data.controller_state());
+  unsent_items_.erase(id);
+  return item.ByteSizeLong();
 }
 
 void PrivateView::start_inspection(const proto::ToGateway::Inspect& request) {
@@ -80,12 +110,13 @@ void PrivateView::follow_inspection(const Object& character, double interaction_
   }
 }
 
-void PrivateView::write_character(const Object& character, proto::Frame& frame) {
+void PrivateView::write_character(const Object& character, bool is_throttled, proto::Frame& frame) {
   if (std::exchange(sent_tick_, character.tick) != character.tick) {
     *frame.mutable_own_pose() = to_proto(character.pose);
   }
   if (!world_.has_private_state(character)) return;
-  std::optional<proto::ItemChanges> changes = inventory_.take_changes(world_, character);
+  std::optional<proto::ItemChanges> changes =
+      inventory_.take_changes(world_, character, is_throttled);
   if (!changes) return;
   const proto::ObjectData& data = *character.data;
   for (const proto::ActionResult& result : data.input().results()) {
@@ -112,7 +143,8 @@ void PrivateView::write_inspection(proto::Frame& frame) {
   if (!inspection_->is_answered && !inspection_topic_.is_ready()) return;
   const Object& holder = world_.get_store().get(inspection_->holder);
   if (!world_.has_private_state(holder)) return;
-  std::optional<proto::ItemChanges> changes = inspection_->contents.take_changes(world_, holder);
+  std::optional<proto::ItemChanges> changes =
+      inspection_->contents.take_changes(world_, holder, /*is_throttled=*/false);
   if (!changes || (inspection_->is_answered && is_empty(*changes))) return;
   inspection_->is_answered = true;
   proto::Frame::InspectionChange& change = *frame.mutable_inspection_change();

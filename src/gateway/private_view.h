@@ -2,6 +2,7 @@
 // the holder that it inspects.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -18,15 +19,25 @@ class SentContents {
   // Only the client that controls the holder gets the items' controller sections.
   explicit SentContents(bool is_controlled) : is_controlled_(is_controlled) {}
 
-  // Returns the changes since the previous call; none unless the holder's revision has changed.
+  // Returns as many of the changes since the previous call as fit in a frame, and some of the items
+  // that did not fit earlier. Returns nothing if there are none and the revision is unchanged.
   [[nodiscard]] std::optional<proto::ItemChanges> take_changes(const MirroredWorld& world,
-                                                               const Object& holder);
+                                                               const Object& holder,
+                                                               bool is_throttled);
 
  private:
+  using ItemData = std::shared_ptr<const proto::ObjectData>;
+
+  void write_changed_items(const ObjectStore& store, ObjectId holder, std::size_t max_byte_count,
+                           proto::ItemChanges& changes);
+  // Returns the size of the upsert.
+  std::size_t write_item(ObjectId id, const proto::ObjectData& data, proto::ItemChanges& changes);
+
   bool is_controlled_;
   std::uint64_t holder_revision_ = 0;
   // By ascending id. ObjectData is immutable, so an equal pointer means an unchanged item.
-  std::vector<std::pair<ObjectId, std::shared_ptr<const proto::ObjectData>>> items_;
+  std::vector<std::pair<ObjectId, ItemData>> items_;
+  std::map<ObjectId, ItemData> unsent_items_;  // Those of items_ that the client lacks.
 };
 
 class PrivateView {
@@ -43,7 +54,7 @@ class PrivateView {
 
   // The write methods of different views may run concurrently.
   // Adds the own pose, the results and the private change to `frame`.
-  void write_character(const Object& character, proto::Frame& frame);
+  void write_character(const Object& character, bool is_throttled, proto::Frame& frame);
   void write_inspection(proto::Frame& frame);
 
  private:

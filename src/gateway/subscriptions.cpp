@@ -10,6 +10,9 @@ constexpr double recenter_distance = 8 * quanta_per_meter;
 // Beyond the exit radius: a cell is added within the first margin and kept within the second.
 constexpr double add_margin = 16 * quanta_per_meter;
 constexpr double keep_margin = 40 * quanta_per_meter;
+// Only an earlier, larger world can have left objects outside the bounds. Fine cells there are
+// subscribed within this radius, so that a wide view costs no more cells than the world has.
+constexpr std::int64_t out_of_bounds_radius = 512 * quanta_per_meter;
 
 // Calls `visit` with each cell of side 2^shift that intersects the circle.
 template <typename Visitor>
@@ -35,13 +38,23 @@ void sort_and_deduplicate(std::vector<Value>& values) {
   values.erase(std::unique(values.begin(), values.end()), values.end());
 }
 
+std::size_t count_topics(const ShardLinks& links) {
+  std::size_t count = 0;
+  for (const auto& [shard, feed] : links.get_feeds()) count += feed.subscription.get_topic_count();
+  return count;
+}
+
 }  // namespace
 
 bool TopicSet::replace_topics(std::vector<Topic> topics, std::optional<ShardId> likely_shard) {
   sort_and_deduplicate(topics);
   if (topics == topics_) return false;
-  for (const Topic& topic : topics) mirror_.add_topic(topic, likely_shard);
-  for (const Topic& topic : topics_) mirror_.remove_topic(topic);
+  std::vector<Topic> added_topics;
+  std::vector<Topic> removed_topics;
+  std::ranges::set_difference(topics, topics_, std::back_inserter(added_topics));
+  std::ranges::set_difference(topics_, topics, std::back_inserter(removed_topics));
+  for (const Topic& topic : added_topics) mirror_.add_topic(topic, likely_shard);
+  for (const Topic& topic : removed_topics) mirror_.remove_topic(topic);
   topics_ = std::move(topics);
   return true;
 }
@@ -58,7 +71,9 @@ bool TopicSet::is_ready() const {
 void ViewSubscription::follow_character(const Object& character, ShardId shard,
                                         std::span<const ObjectId> group) {
   bool are_shards_outdated = std::exchange(character_shard_, shard) != shard;
-  if (!center_ || center_->instance != character.pose.instance ||
+  if (std::exchange(definition_version_, policy_.definition_version) !=
+          policy_.definition_version ||
+      !center_ || center_->instance != character.pose.instance ||
       get_distance(center_->position, character.pose.position) > recenter_distance) {
     center_ = character.pose;
     replace_cells(character.pose);
@@ -99,7 +114,7 @@ void ViewSubscription::follow_group(std::span<const ObjectId> group) {
     }
     topics.push_back({.holder = id});
   }
-  group_topics_.replace_topics(std::move(topics), character_shard_);
+  replace_within_limit(group_topics_, std::move(topics), /*is_new_view=*/false);
   sort_and_deduplicate(member_cells);
   has_view_changed_ |= member_cells != member_cells_;
   member_cells_ = std::move(member_cells);
@@ -119,8 +134,30 @@ void ViewSubscription::replace_cells(const Pose& center) {
                 });
   };
   add_layer(proto::LAYER_FINE, fine_cell_shift, policy_.mid);
+  std::erase_if(topics, [&](const Topic& topic) {
+    const Rectangle area = get_cell_area(topic);
+    const Rectangle& bounds = policy_.bounds;
+    const bool is_in_bounds = area.min_x <= bounds.max_x && bounds.min_x < area.max_x &&
+                              area.min_y <= bounds.max_y && bounds.min_y < area.max_y;
+    return !is_in_bounds && !area.contains(center.position, out_of_bounds_radius);
+  });
   add_layer(proto::LAYER_COARSE, coarse_cell_shift, policy_.far);
-  has_view_changed_ |= cells_.replace_topics(std::move(topics));
+  const bool is_new_view =
+      !cells_.has_topic({proto::LAYER_FINE, get_cell(center, fine_cell_shift)});
+  has_view_changed_ |= replace_within_limit(cells_, std::move(topics), is_new_view);
+}
+
+bool ViewSubscription::replace_within_limit(TopicSet& set, std::vector<Topic> topics,
+                                            bool is_new_view) {
+  const std::size_t previous_count = count_topics(links_);
+  std::vector<Topic> previous_topics = set.get_topics();
+  if (!set.replace_topics(std::move(topics), character_shard_)) return false;
+  // New views stop first, so that those which only move still have room.
+  const std::size_t limit = is_new_view ? topic_limit_ : topic_limit_ + topic_limit_ / 8;
+  if (count_topics(links_) <= std::max(limit, previous_count)) return true;
+  set.replace_topics(std::move(previous_topics), character_shard_);
+  is_refused_ = true;
+  return false;
 }
 
 }  // namespace nimbara::gateway

@@ -32,12 +32,22 @@ class TopicSet {
 // The cells around a character, and the members of its group outside them.
 class ViewSubscription {
  public:
-  ViewSubscription(CityMirror& mirror, const ViewPolicy& policy)
-      : mirror_(mirror), policy_(policy), cells_(mirror), group_topics_(mirror) {}
+  ViewSubscription(CityMirror& mirror, const ShardLinks& links, const ViewPolicy& policy,
+                   std::size_t topic_limit)
+      : mirror_(mirror),
+        links_(links),
+        policy_(policy),
+        topic_limit_(topic_limit),
+        cells_(mirror),
+        group_topics_(mirror) {}
 
   // `shard` has the character.
   void follow_character(const Object& character, ShardId shard, std::span<const ObjectId> group);
-  [[nodiscard]] bool is_ready() const { return cells_.is_ready() && group_topics_.is_ready(); }
+  // Returns whether the view has needed topics beyond the gateway's limit. Its session must end.
+  [[nodiscard]] bool is_refused() const { return is_refused_; }
+  [[nodiscard]] bool is_ready() const {
+    return !is_refused_ && cells_.is_ready() && group_topics_.is_ready();
+  }
   // Returns the ascending shards that may have objects of the view, the character's included.
   [[nodiscard]] std::span<const ShardId> get_shards() const { return shards_; }
   // Returns the ascending cells of the view's blocks, if they changed since the previous call.
@@ -47,9 +57,15 @@ class ViewSubscription {
   void replace_cells(const Pose& center);
   void collect_shards();
   void follow_group(std::span<const ObjectId> group);
+  // Like TopicSet::replace_topics, unless that takes the gateway beyond its limit.
+  bool replace_within_limit(TopicSet& set, std::vector<Topic> topics, bool is_new_view);
 
   CityMirror& mirror_;
+  const ShardLinks& links_;
   const ViewPolicy& policy_;
+  std::size_t topic_limit_;
+  bool is_refused_ = false;
+  std::uint64_t definition_version_ = 0;  // For which cells_ was chosen.
   std::optional<Pose> center_;
   ShardId character_shard_{};
   std::vector<ShardId> shards_;

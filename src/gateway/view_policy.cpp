@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/client_rows.h"
+#include "protocol/conversions.h"
 
 namespace nimbara::gateway {
 namespace {
@@ -20,7 +21,8 @@ ViewPolicy::Tier make_tier(double radius_m) {
 
 }  // namespace
 
-ViewPolicy::ViewPolicy(const proto::WorldDefinition& definition) {
+ViewPolicy::ViewPolicy(const proto::WorldDefinition& definition)
+    : definition_version(definition.version()), bounds(from_proto(definition.bounds())) {
   const proto::ViewContract& view = definition.view();
   slot_duration = Duration(1s) / std::max(1U, definition.tick_hz());
   near_radius = convert_length(view.near_radius_m());

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 
+#include "core/geometry.h"
 #include "core/time.h"
 #include "protocol/object.pb.h"
 
@@ -18,6 +19,8 @@ struct ViewPolicy {
   ViewPolicy() = default;
   explicit ViewPolicy(const proto::WorldDefinition& definition);
 
+  std::uint64_t definition_version = 0;
+  Rectangle bounds;  // Of the world, in quanta.
   Duration slot_duration = 50ms;
   float near_radius = 0;
   // Added to the near set's radius: objects of another partition may be one step ahead or behind.

@@ -5,6 +5,8 @@ import { decodeKind, type World } from "./world.js";
 
 /** The contents of one holder. */
 export class ItemList {
+  /** False while the gateway has further items or changes to send. */
+  isComplete = true;
   readonly #messages = new Map<ObjectId, proto.ItemChanges_Item>();
   readonly #items = new Map<ObjectId, Item>();
 
@@ -17,6 +19,7 @@ export class ItemList {
   }
 
   applyChanges(changes: proto.ItemChanges | undefined, world: World): void {
+    if (changes) this.isComplete = !changes.isIncomplete;
     for (const id of changes?.removals ?? []) {
       this.#messages.delete(id);
       this.#items.delete(id);

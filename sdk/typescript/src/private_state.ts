@@ -24,6 +24,8 @@ export interface PrivateState {
   balance: number;
   /** In ascending order of ids. */
   inventory: readonly Item[];
+  /** False while the rest of an inventory of more than 256 KiB is on its way. */
+  isInventoryComplete: boolean;
   tradeOffers: readonly TradeOffer[];
   channels: readonly string[];
   /** The character's custom fields that only its controller sees, defaults included. */
@@ -35,6 +37,8 @@ export interface Inspection {
   /** False if the holder is unknown, locked or out of range; the inspection then ends. */
   isAccessible: boolean;
   contents: readonly Item[];
+  /** Like `PrivateState.isInventoryComplete`. */
+  isComplete: boolean;
 }
 
 function decodeSide(item = 0n, quantity = 0n, cash = 0n): TradeSide {
@@ -59,7 +63,7 @@ function decodeOffer({
 }
 
 export class PrivateStateTracker {
-  state: PrivateState = { balance: 0, inventory: [], tradeOffers: [], channels: [], fields: {} };
+  state: PrivateState = { balance: 0, inventory: [], isInventoryComplete: true, tradeOffers: [], channels: [], fields: {} };
   #inventory = new ItemList(true);
   #change?: proto.Frame_PrivateChange;
 
@@ -75,6 +79,7 @@ export class PrivateStateTracker {
     this.state = {
       balance: Number(balance),
       inventory: this.#inventory.listItems(),
+      isInventoryComplete: this.#inventory.isComplete,
       tradeOffers: state.tradeOffers.map(decodeOffer),
       channels: state.channels,
       fields: decodeControllerFields(state, CHARACTER_TYPE_NAME, world),
@@ -113,7 +118,8 @@ export class Inspector {
     const { isAccessible } = change;
     this.#contents.applyChanges(change.contents, world);
     const contents = isAccessible ? this.#contents.listItems() : [];
-    this.inspection = { holder: this.#holder, isAccessible, contents };
+    const { isComplete } = this.#contents;
+    this.inspection = { holder: this.#holder, isAccessible, contents, isComplete };
     return this.inspection;
   }
 
