@@ -32,13 +32,18 @@ std::vector<ActionKind> ActionChooser::draw_kinds() {
 ObjectId ActionChooser::draw_target(ActionKind kind) {
   if (is_remote(kind)) return draw_remote_target();
   std::vector<ObjectId> candidates;
+  const proto::Kind target_kind = get_target_kind(kind);
+  const Point own_position = context_.player.get_position();
   for (const ViewObject& object : context_.player.get_client().get_view()) {
-    if (is_valid_target(kind, object)) candidates.push_back(object.id);
+    if (object.kind == target_kind && is_valid_target(kind, object, own_position)) {
+      candidates.push_back(object.id);
+    }
   }
   if (candidates.empty()) return {};
   // Every bot ranks by id, so neighbours agree on which targets are popular.
-  std::ranges::sort(candidates);
-  return candidates[random_.draw_zipf_rank(candidates.size(), phase_.target_zipf_exponent)];
+  const std::size_t rank = random_.draw_zipf_rank(candidates.size(), phase_.target_zipf_exponent);
+  std::ranges::nth_element(candidates, candidates.begin() + static_cast<std::ptrdiff_t>(rank));
+  return candidates[rank];
 }
 
 std::optional<proto::Action> ActionChooser::draw_action(ActionKind kind) {
@@ -88,12 +93,12 @@ proto::Action ActionChooser::draw_invalid_action() {
   return make_action(ActionKind::toggle_door, unknown_object);
 }
 
-bool ActionChooser::is_valid_target(ActionKind kind, const ViewObject& object) const {
-  if (object.kind != get_target_kind(kind) || object.id == context_.get_identity().character) {
-    return false;
-  }
-  if (get_length(to_point(object.position) - context_.player.get_position()) >
-      context_.get_scenario().city.interaction_radius_m) {
+// `object` has the kind that the action targets.
+bool ActionChooser::is_valid_target(ActionKind kind, const ViewObject& object,
+                                    Point own_position) const {
+  if (get_length(to_point(object.position) - own_position) >
+          context_.get_scenario().city.interaction_radius_m ||
+      object.id == context_.get_identity().character) {
     return false;
   }
   const Workload& workload = context_.workload;
@@ -120,7 +125,8 @@ std::optional<proto::Action> ActionChooser::draw_acquisition(ActionKind kind) {
   const Client& client = context_.player.get_client();
   const Inspection& inspection = client.get_inspection();
   const ViewObject* holder = client.find_object(inspection.holder);
-  if (!inspection.is_accessible || holder == nullptr || !is_valid_target(kind, *holder)) {
+  if (!inspection.is_accessible || holder == nullptr || holder->kind != get_target_kind(kind) ||
+      !is_valid_target(kind, *holder, context_.player.get_position())) {
     return std::nullopt;
   }
   std::vector<const HeldItem*> items;

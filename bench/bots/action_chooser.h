@@ -20,7 +20,8 @@ class ActionChooser {
   [[nodiscard]] proto::Action draw_invalid_action();
 
  private:
-  [[nodiscard]] bool is_valid_target(ActionKind kind, const ViewObject& object) const;
+  [[nodiscard]] bool is_valid_target(ActionKind kind, const ViewObject& object,
+                                     Point own_position) const;
   [[nodiscard]] ObjectId draw_remote_target();
   [[nodiscard]] std::optional<proto::Action> draw_acquisition(ActionKind kind);
   [[nodiscard]] const HeldItem* draw_item(const std::vector<const HeldItem*>& items);

@@ -27,12 +27,15 @@ const NetworkProfile* find_profile(const Workload& workload, const Cohort& cohor
 }
 
 std::unique_ptr<ImpairedNetwork> make_network(Environment& environment, const Workload& workload,
-                                              const Cohort& cohort, std::size_t player_index) {
+                                              const Cohort& cohort, std::size_t player_index,
+                                              ClientLinksByAddress* gateway_links) {
   const NetworkProfile* profile = find_profile(workload, cohort);
-  if (profile == nullptr) return nullptr;
+  if (profile == nullptr && gateway_links == nullptr) return nullptr;
   const RandomStream random(workload.get_scenario().seed, "network:" + cohort.name,
                             workload.get_world().players[player_index].index_in_cohort);
-  return std::make_unique<ImpairedNetwork>(environment, workload, *profile, random);
+  return std::make_unique<ImpairedNetwork>(environment, workload,
+                                           profile == nullptr ? NetworkProfile{} : *profile, random,
+                                           gateway_links);
 }
 
 std::optional<ClientHistory> make_identity(const Workload& workload, const Cohort& cohort,
@@ -70,7 +73,7 @@ Bot::Bot(Environment& environment, Workload& workload, std::size_t player_index,
       workload_(workload),
       gateway_addresses_(options.gateway_addresses),
       cohort_(get_cohort(workload, player_index)),
-      network_(make_network(environment, workload, cohort_, player_index)),
+      network_(make_network(environment, workload, cohort_, player_index, options.gateway_links)),
       player_(network_ ? *network_ : environment,
               {.gateway_addresses = options.gateway_addresses, .token = options.token},
               make_identity(workload, cohort_, player_index, options)),
@@ -91,24 +94,36 @@ std::optional<std::size_t> Bot::get_gateway_index() const {
   return index < gateway_addresses_.size() ? std::optional(index) : std::nullopt;
 }
 
-void Bot::handle_connect(ConnectionId connection, const PeerIdentity& peer) {
-  if (!network_) return player_.handle_connect(connection, peer);
-  network_->queue_incoming({ImpairedNetwork::Event::Type::connect, connection});
+Instant Bot::handle_event(NetworkEvent event) {
+  if (network_) return network_->queue_incoming(std::move(event));
+  player_.handle_event(event);
+  return Instant::max();
+}
+
+void Bot::handle_postponed_events() {
+  if (network_) network_->deliver_incoming(player_);
+}
+
+void Bot::handle_connect(ConnectionId connection, const PeerIdentity& /*peer*/) {
+  handle_event({NetworkEvent::Type::connect, connection, {}, {environment_.get_time()}});
 }
 
 void Bot::handle_message(ConnectionId connection, std::string_view message) {
-  if (!network_) return player_.handle_message(connection, message);
-  network_->queue_incoming(
-      {ImpairedNetwork::Event::Type::message, connection, std::string(message)});
+  handle_event(
+      {NetworkEvent::Type::message, connection, std::string(message), {environment_.get_time()}});
 }
 
 void Bot::handle_disconnect(ConnectionId connection) {
-  if (!network_) return player_.handle_disconnect(connection);
-  network_->queue_incoming({ImpairedNetwork::Event::Type::disconnect, connection});
+  handle_event({NetworkEvent::Type::disconnect, connection, {}, {environment_.get_time()}});
 }
 
 Instant Bot::poll() {
-  if (network_) network_->deliver_incoming(player_);
+  handle_postponed_events();
+  const Instant timer_time = run_timers();
+  return network_ ? std::min(timer_time, network_->get_incoming_time()) : timer_time;
+}
+
+Instant Bot::run_timers() {
   const Instant now = environment_.get_time();
   const double time_s = workload_.to_scenario_time(now);
   Instant next_time = Instant::max();

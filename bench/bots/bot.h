@@ -16,13 +16,14 @@ struct BotOptions {
   bool records_history = true;
   bool is_sampled = false;  // Records every view update.
   bool is_talkative = false;
+  ClientLinksByAddress* gateway_links = nullptr;  // Null unless a fault may degrade them.
 };
 
 [[nodiscard]] bool needs_privilege(const Workload& workload, std::size_t player_index);
 
 // Plays GeneratedWorld::players[player_index]. It logs in at its first poll, unless its cohort has
 // a login window, and sends idle moves until time 0. From duration_s on it only receives.
-class Bot final : public Process {
+class Bot final : public StampedProcess {
  public:
   Bot(Environment& environment, Workload& workload, std::size_t player_index,
       const BotOptions& options);
@@ -36,6 +37,9 @@ class Bot final : public Process {
   // Requires records_history.
   [[nodiscard]] ClientHistory take_history() && { return std::move(player_).take_history(); }
 
+  Instant handle_event(NetworkEvent event) override;
+  void handle_postponed_events() override;
+  [[nodiscard]] Instant run_timers() override;
   void handle_connect(ConnectionId connection, const PeerIdentity& peer) override;
   void handle_message(ConnectionId connection, std::string_view message) override;
   void handle_disconnect(ConnectionId connection) override;
@@ -56,7 +60,7 @@ class Bot final : public Process {
   Workload& workload_;
   std::vector<std::string> gateway_addresses_;
   Cohort cohort_;
-  std::unique_ptr<ImpairedNetwork> network_;  // Null without a network profile.
+  std::unique_ptr<ImpairedNetwork> network_;  // Null without a profile and gateway_links.
   Player player_;
   BotContext context_;
   RandomStream random_;

@@ -3,8 +3,6 @@
 namespace nimbara::bench {
 namespace {
 
-// A sender detects a loss when a later message is acknowledged; messages are about a tick apart.
-constexpr double loss_detection_delay_ms = 50;
 constexpr double reorder_delay_ms = 10;
 
 double get_retransmission_delay_ms(const NetworkProfile& profile) {
@@ -27,70 +25,100 @@ Impairment compute_impairment(const NetworkProfile& profile) {
   return impairment;
 }
 
+Instant ImpairedNetwork::Direction::queue_event(Event event, Instant profile_due_time) {
+  Instant due_time = last_profile_due_time = std::max(last_profile_due_time, profile_due_time);
+  if (const auto entry = gateway_links.find(event.connection); entry != gateway_links.end()) {
+    GatewayLink& gateway = entry->second;
+    due_time += gateway.link->draw_delay(event.message.size());
+    due_time = gateway.due_time = std::max(gateway.due_time, due_time);
+  }
+  events.emplace(due_time, std::move(event));
+  return due_time;
+}
+
+std::optional<ImpairedNetwork::Event> ImpairedNetwork::Direction::take_due_event(Instant now) {
+  if (get_due_time() > now) return std::nullopt;
+  auto entry = events.extract(events.begin());
+  entry.mapped().stamp.time = entry.key();
+  return std::move(entry.mapped());
+}
+
+Instant ImpairedNetwork::Direction::get_due_time() const {
+  return events.empty() ? Instant::max() : events.begin()->first;
+}
+
 ImpairedNetwork::ImpairedNetwork(Environment& environment, const Workload& workload,
-                                 const NetworkProfile& profile, const RandomStream& random)
+                                 NetworkProfile profile, const RandomStream& random,
+                                 ClientLinksByAddress* gateway_links)
     : environment_(environment),
       workload_(workload),
-      profile_(profile),
+      profile_(std::move(profile)),
       random_(random),
+      gateway_links_(gateway_links),
       phase_fraction_(random_.draw_uniform({0, 1})) {}
 
-bool ImpairedNetwork::is_impairing() const {
-  const double time_s = workload_.to_scenario_time(environment_.get_time());
+bool ImpairedNetwork::is_impairing(Instant time) const {
+  const double time_s = workload_.to_scenario_time(time);
   return time_s >= 0 && time_s < profile_.impairment_end_s.value_or(never_s);
 }
 
-void ImpairedNetwork::queue_incoming(Event event) {
-  event.due_time = draw_due_time(0);
-  incoming_.push_back(std::move(event));
+Instant ImpairedNetwork::queue_incoming(Event event) {
+  const Instant due_time = draw_due_time(event.stamp.time, 0);
+  return incoming_.queue_event(std::move(event), due_time);
 }
 
 void ImpairedNetwork::deliver_incoming(Player& player) {
-  player.set_duplication(is_impairing() ? profile_.duplicate_input_percent / 100 : 0,
+  const Instant now = get_time();
+  player.set_duplication(is_impairing(now) ? profile_.duplicate_input_percent / 100 : 0,
                          profile_.duplicate_delay_ms, random_);
-  while (!incoming_.empty() && incoming_.front().due_time <= get_time()) {
-    const Event event = std::move(incoming_.front());
-    incoming_.pop_front();
-    switch (event.type) {
-      case Event::Type::connect:
-        player.handle_connect(event.connection, {});
-        break;
-      case Event::Type::message:
-        player.handle_message(event.connection, event.message);
-        break;
-      case Event::Type::disconnect:
-        player.handle_disconnect(event.connection);
-        break;
-    }
+  while (const std::optional<Event> event = incoming_.take_due_event(now)) {
+    if (event->type == Event::Type::disconnect) forget_connection(event->connection);
+    player.handle_event(*event);
   }
 }
 
 Instant ImpairedNetwork::send_outgoing() {
-  for (; !outgoing_.empty() && outgoing_.front().due_time <= get_time(); outgoing_.pop_front()) {
-    Event& event = outgoing_.front();
-    if (event.type == Event::Type::message) {
-      environment_.send(event.connection, std::move(event.message));
+  while (std::optional<Event> event = outgoing_.take_due_event(get_time())) {
+    if (event->type == Event::Type::message) {
+      environment_.send(event->connection, std::move(event->message));
     } else {
-      environment_.close(event.connection);
+      forget_connection(event->connection);
+      environment_.close(event->connection);
     }
   }
-  return std::min(incoming_.empty() ? Instant::max() : incoming_.front().due_time,
-                  outgoing_.empty() ? Instant::max() : outgoing_.front().due_time);
+  return outgoing_.get_due_time();
+}
+
+ConnectionId ImpairedNetwork::dial(const std::string& address) {
+  const ConnectionId connection = environment_.dial(address);
+  if (gateway_links_ != nullptr && gateway_links_->contains(address)) {
+    ClientLinks& links = gateway_links_->at(address);
+    incoming_.gateway_links[connection] = {&links.downlink};
+    outgoing_.gateway_links[connection] = {&links.uplink};
+  }
+  return connection;
 }
 
 void ImpairedNetwork::send(ConnectionId connection, std::string message) {
-  outgoing_.push_back({Event::Type::message, connection, std::move(message),
-                       draw_due_time(profile_.send_batch_interval_ms / 1'000)});
+  outgoing_.queue_event({Event::Type::message, connection, std::move(message)},
+                        draw_due_time(get_time(), profile_.send_batch_interval_ms / 1'000));
+  // The write of a message without a delay is part of its send_duration.
+  std::ignore = send_outgoing();
 }
 
 void ImpairedNetwork::close(ConnectionId connection) {
-  outgoing_.push_back({Event::Type::disconnect, connection, {}, draw_due_time(0)});
+  outgoing_.queue_event({Event::Type::disconnect, connection}, draw_due_time(get_time(), 0));
 }
 
-Instant ImpairedNetwork::draw_due_time(double batch_interval_s) {
-  const Instant now = get_time();
-  if (!is_impairing()) return now;
-  double time_s = workload_.to_scenario_time(now);
+void ImpairedNetwork::forget_connection(ConnectionId connection) {
+  incoming_.gateway_links.erase(connection);
+  outgoing_.gateway_links.erase(connection);
+}
+
+Instant ImpairedNetwork::draw_due_time(Instant time, double batch_interval_s) {
+  if (!is_impairing(time)) return time;
+  const double start_s = workload_.to_scenario_time(time);
+  double time_s = start_s;
   const auto get_period_offset_s = [&](double period_s) {
     return std::fmod(time_s + phase_fraction_ * period_s, period_s);
   };
@@ -104,7 +132,7 @@ Instant ImpairedNetwork::draw_due_time(double batch_interval_s) {
     delay_ms += get_retransmission_delay_ms(profile_);
   }
   if (random_.draw_boolean(profile_.reorder_percent / 100)) delay_ms += reorder_delay_ms;
-  return workload_.to_instant(time_s + delay_ms / 1'000);
+  return time + from_seconds(time_s - start_s + delay_ms / 1'000);
 }
 
 }  // namespace nimbara::bench

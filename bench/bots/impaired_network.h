@@ -1,8 +1,10 @@
-// A client's network profile, modelled on the ordered message stream of its connections.
+// A client's network profile and the network faults of its gateways, modelled on the ordered
+// message streams of its connections.
 #pragma once
 
-#include <deque>
+#include <map>
 
+#include "bench/bots/degraded_link.h"
 #include "bench/bots/player.h"
 #include "bench/bots/workload.h"
 
@@ -15,21 +17,18 @@ namespace nimbara::bench {
 // Messages keep their order, so loss and reordering appear as head-of-line delay.
 class ImpairedNetwork final : public Environment {
  public:
-  struct Event {
-    enum class Type : std::uint8_t { connect, message, disconnect };
-    Type type = Type::message;
-    ConnectionId connection{};
-    std::string message;
-    Instant due_time;
-  };
+  using Event = NetworkEvent;
 
-  ImpairedNetwork(Environment& environment, const Workload& workload, const NetworkProfile& profile,
-                  const RandomStream& random);
+  // `gateway_links` may be null.
+  ImpairedNetwork(Environment& environment, const Workload& workload, NetworkProfile profile,
+                  const RandomStream& random, ClientLinksByAddress* gateway_links);
 
-  void queue_incoming(Event event);
+  // Returns the event's due time.
+  Instant queue_incoming(Event event);
+  [[nodiscard]] Instant get_incoming_time() const { return incoming_.get_due_time(); }
   // Also tells `player` how many of its inputs to duplicate.
   void deliver_incoming(Player& player);
-  // Returns the time at which the next event of either direction is due.
+  // Returns the time at which the next outgoing event is due.
   [[nodiscard]] Instant send_outgoing();
 
   void send(ConnectionId connection, std::string message) override;
@@ -37,7 +36,7 @@ class ImpairedNetwork final : public Environment {
   Instant get_time() override { return environment_.get_time(); }
   WallTime get_wall_time() override { return environment_.get_wall_time(); }
   std::uint64_t draw_random_number() override { return environment_.draw_random_number(); }
-  ConnectionId dial(const std::string& address) override { return environment_.dial(address); }
+  ConnectionId dial(const std::string& address) override;
   std::size_t get_queued_byte_count(ConnectionId connection) override {
     return environment_.get_queued_byte_count(connection);
   }
@@ -48,16 +47,34 @@ class ImpairedNetwork final : public Environment {
   void consume_cpu(Duration duration) override { environment_.consume_cpu(duration); }
 
  private:
-  [[nodiscard]] bool is_impairing() const;
-  [[nodiscard]] Instant draw_due_time(double batch_interval_s);
+  // The profile keeps the order of all connections, and a gateway's fault that of each of its own.
+  struct Direction {
+    struct GatewayLink {
+      DegradedLink* link = nullptr;
+      Instant due_time;  // Of the connection's latest event.
+    };
+    Instant queue_event(Event event, Instant profile_due_time);
+    // Removes the first event if it is due at `now`. Its stamp gets the due time.
+    [[nodiscard]] std::optional<Event> take_due_event(Instant now);
+    [[nodiscard]] Instant get_due_time() const;
+
+    std::multimap<Instant, Event> events;  // By due time.
+    Instant last_profile_due_time;
+    std::map<ConnectionId, GatewayLink> gateway_links;
+  };
+
+  [[nodiscard]] bool is_impairing(Instant time) const;
+  [[nodiscard]] Instant draw_due_time(Instant time, double batch_interval_s);
+  void forget_connection(ConnectionId connection);
 
   Environment& environment_;
   const Workload& workload_;
-  const NetworkProfile& profile_;
+  NetworkProfile profile_;
   RandomStream random_;
+  ClientLinksByAddress* gateway_links_;
   double phase_fraction_;  // Of the periodic impairments.
-  std::deque<Event> incoming_;
-  std::deque<Event> outgoing_;
+  Direction incoming_;
+  Direction outgoing_;
 };
 
 }  // namespace nimbara::bench

@@ -1,5 +1,7 @@
 #include "bench/bots/movement_planner.h"
 
+#include <numbers>
+
 #include "protocol/partition_map.h"
 
 namespace nimbara::bench {
@@ -10,6 +12,7 @@ constexpr double control_delay_s = 0.08;
 constexpr double door_lookahead_s = 0.6;
 constexpr double arrival_radius_m = 0.25;
 constexpr Range rest_cycle_s{10, 30};
+constexpr double weave_reversal_degrees = 20;
 
 std::uint32_t get_owner(const proto::PartitionMap& map, Point point) {
   const auto* partition = find_partition(map, to_position(point));
@@ -103,7 +106,10 @@ MovementCommand MovementPlanner::plan_move(double time_s, Point position, double
     position = *command.teleport_destination;
   }
   if (time_s >= retarget_time_s_) start_travel(phase_->zone, time_s, position);
-  if (stage_ == Stage::oscillating) {
+  if (stroll_) {
+    command.velocity_mps = stroll_->plan_velocity(
+        time_s, position + velocity_mps_ * control_delay_s, interval_s, max_speed_mps);
+  } else if (stage_ == Stage::oscillating) {
     const Point velocity = get_oscillation_velocity(time_s, position);
     command.velocity_mps = get_direction(velocity) * std::min(get_length(velocity), max_speed_mps);
   } else if (stage_ != Stage::stopped && !is_resting(time_s)) {
@@ -111,10 +117,22 @@ MovementCommand MovementPlanner::plan_move(double time_s, Point position, double
                                  std::min(speed_mps_, max_speed_mps));
   }
   velocity_mps_ = command.velocity_mps;
+  if (workload_.get_scenario().weave_degrees > 0) {
+    command.velocity_mps = rotate_vector(velocity_mps_, advance_weave());
+  }
   return command;
 }
 
+// Consecutive turns mostly have one sign, so that two moves in one step don't cancel each other.
+double MovementPlanner::advance_weave() {
+  if (weave_deviation_degrees_ * weave_sign_ > weave_reversal_degrees) weave_sign_ = -weave_sign_;
+  weave_deviation_degrees_ +=
+      weave_sign_ * random_.draw_uniform({0.5, 1}) * workload_.get_scenario().weave_degrees;
+  return weave_deviation_degrees_ * std::numbers::pi / 180;
+}
+
 void MovementPlanner::start_phase(double time_s, Point position) {
+  stroll_.reset();
   stage_ = Stage::stopped;
   retarget_time_s_ = teleport_time_s_ = never_s;
   velocity_mps_ = {};
@@ -127,6 +145,9 @@ void MovementPlanner::start_phase(double time_s, Point position) {
                    (is_resting_ ? phase_->idle_fraction : 1 - phase_->idle_fraction);
   switch (phase_->pattern) {
     case MovementPattern::idle:
+      break;
+    case MovementPattern::stroll:
+      stroll_.emplace(workload_, *phase_, random_, time_s);
       break;
     case MovementPattern::wander:
       start_travel(phase_->zone, time_s, position);

@@ -1,6 +1,7 @@
 // Turns the movement phases of one player into velocities.
 #pragma once
 
+#include "bench/bots/stroll_planner.h"
 #include "bench/bots/workload.h"
 
 namespace nimbara::bench {
@@ -51,6 +52,8 @@ class MovementPlanner {
   [[nodiscard]] Point start_teleport(double time_s);
   [[nodiscard]] bool is_resting(double time_s);
   [[nodiscard]] Point get_oscillation_velocity(double time_s, Point position) const;
+  // Returns the deviation in radians from the planned direction for Scenario::weave_degrees.
+  [[nodiscard]] double advance_weave();
   [[nodiscard]] Point steer(double time_s, Point position, double interval_s, double speed_mps);
 
   const Workload& workload_;
@@ -70,6 +73,9 @@ class MovementPlanner {
   Point oscillation_axis_;
   bool is_resting_ = false;
   double rest_change_time_s_ = 0;
+  std::optional<StrollPlanner> stroll_;
+  double weave_deviation_degrees_ = 0;
+  double weave_sign_ = 1;
 };
 
 }  // namespace nimbara::bench

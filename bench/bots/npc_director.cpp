@@ -68,10 +68,10 @@ void NpcDirector::start_phase(Npc& npc, double time_s) {
   const MovementPhase& phase = *npc.phase;
   const double spread_s = uses_teleport(phase.pattern) ? phase.spread_s : 0;
   npc.route_time_s = phase.window_s.min + random_.draw_uniform({0, spread_s});
-  const bool wanders = phase.pattern == MovementPattern::wander ||
-                       phase.pattern == MovementPattern::travel ||
-                       phase.pattern == MovementPattern::teleport ||
-                       phase.pattern == MovementPattern::alternate_teleport;
+  const bool wanders =
+      phase.pattern == MovementPattern::wander || phase.pattern == MovementPattern::stroll ||
+      phase.pattern == MovementPattern::travel || phase.pattern == MovementPattern::teleport ||
+      phase.pattern == MovementPattern::alternate_teleport;
   if (!wanders || phase.idle_fraction == 0) return;
   npc.is_resting = random_.draw_boolean(phase.idle_fraction);
   npc.rest_change_time_s =
@@ -104,6 +104,7 @@ void NpcDirector::plan_route(Npc& npc, double time_s) {
       plan_wandering(npc, phase.zone, time_s);
       npc.route_time_s = time_s + phase.retarget_period_s.value_or(never_s);
   }
+  npc.route.set_weave_degrees(context_.get_scenario().weave_degrees);
   npc.route.set_speed_mm_per_s(
       std::min<std::uint32_t>(npc.route.speed_mm_per_s(), std::lround(npc.max_speed_mps * 1'000)));
 }

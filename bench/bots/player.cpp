@@ -129,19 +129,24 @@ void Player::send_move(Point velocity_mps, Instant scheduled_time) {
     const double half_turns = std::atan2(velocity_mps.y, velocity_mps.x) / std::numbers::pi;
     heading_ = static_cast<std::uint16_t>(std::lround(half_turns * 32'768));
   }
+  const Instant send_time = environment_.get_time();
   const std::uint64_t sequence = get_client().send_move(velocity, heading_);
-  if (recorder_) recorder_->record_move(sequence, scheduled_time, velocity);
+  if (recorder_) {
+    recorder_->record_move(
+        {sequence, scheduled_time, send_time, velocity, environment_.get_time() - send_time});
+  }
   plan_duplicate({});
 }
 
 std::uint64_t Player::send_action(const proto::Action& action, Instant scheduled_time,
                                   ActionLabels labels) {
+  const Instant send_time = environment_.get_time();
   const std::uint64_t sequence = get_client().send_action(action);
   pending_actions_[sequence] = action;
   if (recorder_) {
-    recorder_->record_action({sequence, scheduled_time, environment_.get_time(),
-                              action.SerializeAsString(), labels.is_intended_invalid,
-                              labels.burst_number});
+    recorder_->record_action({sequence, scheduled_time, send_time, action.SerializeAsString(),
+                              labels.is_intended_invalid, labels.burst_number,
+                              environment_.get_time() - send_time});
   }
   plan_duplicate({sequence, action});
   return sequence;
@@ -163,17 +168,22 @@ void Player::record_skipped_action() {
   if (recorder_) recorder_->record_skipped_action();
 }
 
-void Player::handle_connect(ConnectionId connection, const PeerIdentity& peer) {
-  if (Client* client = find_client(connection)) client->handle_connect(connection, peer);
-}
-
-void Player::handle_message(ConnectionId connection, std::string_view message) {
-  if (recorder_) recorder_->record_received_bytes(message.size());
-  if (Client* client = find_client(connection)) client->handle_message(connection, message);
-}
-
-void Player::handle_disconnect(ConnectionId connection) {
-  if (Client* client = find_client(connection)) client->handle_disconnect(connection);
+void Player::handle_event(const NetworkEvent& event) {
+  if (recorder_) recorder_->begin_event(event);
+  if (Client* client = find_client(event.connection)) {
+    switch (event.type) {
+      case NetworkEvent::Type::connect:
+        client->handle_connect(event.connection, {});
+        break;
+      case NetworkEvent::Type::message:
+        client->handle_message(event.connection, event.message);
+        break;
+      case NetworkEvent::Type::disconnect:
+        client->handle_disconnect(event.connection);
+        break;
+    }
+  }
+  if (recorder_) recorder_->end_event();
 }
 
 Instant Player::poll() {
@@ -196,6 +206,7 @@ ClientHistory Player::take_history() && {
 void Player::start_session() {
   if (recorder_ && has_session()) recorder_->record_close_request();
   if (recorder_) recorder_->record_login(login_time_);
+  if (recorder_ && !sessions_.empty()) recorder_->record_discarded_objects(get_client().get_view());
   login_time_ = Instant::max();
   duplicates_.clear();
   ClientOptions options = options_;

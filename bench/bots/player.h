@@ -57,10 +57,7 @@ class Player {
 
   void record_skipped_action();
 
-  // As in Process.
-  void handle_connect(ConnectionId connection, const PeerIdentity& peer);
-  void handle_message(ConnectionId connection, std::string_view message);
-  void handle_disconnect(ConnectionId connection);
+  void handle_event(const NetworkEvent& event);
   [[nodiscard]] Instant poll();
 
   // Requires an `identity`.

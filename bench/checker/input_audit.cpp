@@ -162,9 +162,6 @@ class InputAuditor {
     Sample sample = make_wait_sample(input.scheduled_time, input.result_time, input.target);
     sample.category = input.category;
     sample.is_cross_owner = is_cross_owner(input);
-    Sample lag = sample;
-    lag.value = static_cast<float>(to_milliseconds(input.send_time - input.scheduled_time));
-    samples_.add_sample(Series::generator_lag, lag);
     const bool is_interrupted = client_.is_closed_during({input.scheduled_time, input.result_time});
     audit_waits(input, is_interrupted);
     if (is_interrupted || input.rate_limit_delay > Duration{}) return sample;

@@ -32,12 +32,17 @@ struct SampledMetric {
 };
 
 // clang-format off
-constexpr std::array<SampledMetric, 37> sampled_metrics{{
+constexpr std::array<SampledMetric, 42> sampled_metrics{{
     {"move_latency_p99_ms", Series::move_latency, Reduction::p99, Scope::steady},
     {"transaction_latency_p99_ms", Series::transaction_latency, Reduction::p99, Scope::steady},
     {"observer_latency_p99_ms", Series::observer_latency, Reduction::p99, Scope::steady},
     {"login_latency_p99_ms", Series::login_latency, Reduction::p99, Scope::steady},
-    {"generator_lag_p99_ms", Series::generator_lag, Reduction::p99, Scope::all},
+    {"generator_send_lag_p99_ms", Series::generator_send_lag, Reduction::p99, Scope::all},
+    {"generator_stamp_lag_p99_ms", Series::generator_stamp_lag, Reduction::p99, Scope::all},
+    {"generator_decode_lag_p99_ms", Series::generator_decode_lag, Reduction::p99, Scope::all},
+    {"generator_cpu_cores_mean", Series::generator_cpu_seconds, Reduction::ratio, Scope::all},
+    {"generator_memory_peak_mib", Series::generator_memory, Reduction::maximum, Scope::all},
+    {"steering_step_fraction", Series::steering_steps, Reduction::ratio, Scope::all},
     {"stall_max_ms", Series::stall, Reduction::maximum, Scope::all},
     {"clock_rate_min", Series::clock_rate, Reduction::minimum, Scope::steady},
     {"clock_rate_mean", Series::clock_rate, Reduction::ratio, Scope::steady},
@@ -266,6 +271,14 @@ std::optional<double> Metrics::evaluate_metric(const Criterion& query) const {
     return query.per_action_class ? reduce_worst_class(selection, metric->reduction, query)
                                   : reduce_samples(selection, metric->reduction);
   }
+  if (name == "generator_lag_p99_ms") {
+    const auto get_lag_ms = [&](Series series) {
+      return reduce_samples(select_samples(series, query), Reduction::p99);
+    };
+    const std::optional<double> send_lag_ms = get_lag_ms(Series::generator_send_lag);
+    if (!send_lag_ms) return std::nullopt;
+    return *send_lag_ms + get_lag_ms(Series::generator_stamp_lag).value_or(0);
+  }
   if (name == "peak_zone_player_count") {
     return get_peak_per_second(select_samples(Series::online_players, query));
   }
@@ -345,8 +358,8 @@ void Metrics::summarize_run(Report& report) const {
                           .per_action_class = metric.name.ends_with("latency_p99_ms")};
     add_metric(report.metrics, query.metric, evaluate_metric(query));
   }
-  for (const std::string name :
-       {"object_recovery_max_ms", "replica_rebuild_s", "gateway_memory_growth_mib"}) {
+  for (const std::string name : {"generator_lag_p99_ms", "object_recovery_max_ms",
+                                 "replica_rebuild_s", "gateway_memory_growth_mib"}) {
     add_metric(report.metrics, name, evaluate_metric({.metric = name}));
   }
   add_metric(report.metrics, "steady_stall_max_ms",

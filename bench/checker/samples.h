@@ -14,7 +14,12 @@ enum class Series : std::uint8_t {
   transaction_latency,
   observer_latency,
   stall,
-  generator_lag,
+  generator_send_lag,
+  generator_stamp_lag,
+  generator_decode_lag,
+  generator_cpu_seconds,  // As cpu_seconds.
+  generator_memory,
+  steering_steps,  // Of `weight` steps.
   login_latency,
   clock_rate,
   view_misses,  // Of `weight` required updates.

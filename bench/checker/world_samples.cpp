@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "bench/checker/client_checks.h"
+#include "bench/checker/load_samples.h"
 
 namespace nimbara::bench {
 namespace {
@@ -203,6 +204,9 @@ void collect_world_samples(const RunContext& context, SampleSet& samples) {
   collect_writing_nodes(context, samples);
   collect_burst_mismatches(context, samples);
   collect_resources(context, samples);
+  collect_load_samples(context, samples);
+  collect_operation_usage(context, generator_process_name, Series::generator_cpu_seconds,
+                          Series::generator_memory, samples);
   collect_operation_usage(context, history_process_name, Series::history_cpu_seconds,
                           Series::history_memory, samples);
   collect_operation_usage(context, backup_process_name, Series::backup_cpu_seconds,

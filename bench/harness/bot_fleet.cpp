@@ -3,18 +3,14 @@
 #include <fmt/core.h>
 #include <sys/resource.h>
 
-#include <future>
-
+#include "bench/harness/core_plan.h"
 #include "bench/harness/downlink_limiter.h"
-#include "net/event_loop.h"
 
 namespace nimbara::bench {
 namespace {
 
-// The frames of one tick arrive together, and a thread sends nothing while it decodes them, so this
-// count bounds the generator lag. journal/load-generator.md has the measurements.
-constexpr std::size_t bots_per_thread = 16;
-constexpr std::size_t max_thread_count = 256;
+// Each thread wakes to read its sockets, so more threads than the bots need only cost CPU.
+constexpr std::size_t bots_per_thread = 128;
 constexpr std::size_t bots_per_sampled_observer = 10;
 
 // A bot has an active and a standby connection.
@@ -37,42 +33,41 @@ std::vector<bool> draw_sample(std::size_t bot_count) {
   return is_sampled;
 }
 
+// Two threads on one core would delay each other's sends by a time slice.
+std::size_t choose_thread_count(std::size_t bot_count) {
+  return std::min((bot_count + bots_per_thread - 1) / bots_per_thread, get_available_cpus().size());
+}
+
 }  // namespace
 
-struct BotFleet::Worker {
-  ~Worker() { loop.stop(); }
-
-  net::EventLoop loop;
-  std::vector<std::unique_ptr<Bot>> bots;
-  std::future<void> completion;  // Its destructor waits for the thread.
-};
-
 BotFleet::BotFleet(Workload& workload, const FleetOptions& options)
-    : gateway_count_(options.gateway_addresses.size()) {
+    : gateway_count_(options.gateway_addresses.size()),
+      threads_(choose_thread_count(options.player_indexes.size())) {
   const std::size_t bot_count = options.player_indexes.size();
   check_descriptor_limit(bot_count);
-  workers_.resize(std::min((bot_count + bots_per_thread - 1) / bots_per_thread, max_thread_count));
-  for (auto& worker : workers_) worker = std::make_unique<Worker>();
+  const Scenario& scenario = workload.get_scenario();
+  if (has_fault_action(scenario, FaultAction::degrade_network)) {
+    for (std::size_t index = 0; index < gateway_count_; ++index) {
+      gateway_links_.try_emplace(options.gateway_addresses[index], scenario.seed, index);
+    }
+  }
   const std::vector<bool> is_sampled = draw_sample(bot_count);
   for (std::size_t index = 0; index < bot_count; ++index) {
     const std::size_t player_index = options.player_indexes[index];
     const std::string token =
         options.issue_token(workload.get_world().players[player_index].account,
                             needs_privilege(workload, player_index));
-    Worker& worker = *workers_[index % workers_.size()];
-    net::Host& host = worker.loop.add_host(
-        {.dial_overrides = add_downlink_routes(downlink_proxy_, workload, player_index,
-                                               options.gateway_addresses)});
-    worker.bots.push_back(
-        std::make_unique<Bot>(host, workload, player_index,
-                              BotOptions{options.gateway_addresses, token, options.records_history,
-                                         is_sampled[index], options.is_talkative}));
-    bots_.push_back(worker.bots.back().get());
-    host.start(*bots_.back());
+    BotThread& thread = threads_[index % threads_.size()];
+    net::Host& host =
+        thread.add_host({.dial_overrides = add_downlink_routes(
+                             downlink_proxy_, workload, player_index, options.gateway_addresses)});
+    bots_.push_back(std::make_unique<Bot>(
+        host, workload, player_index,
+        BotOptions{options.gateway_addresses, token, options.records_history, is_sampled[index],
+                   options.is_talkative, gateway_links_.empty() ? nullptr : &gateway_links_}));
+    thread.add_bot(host, *bots_.back());
   }
-  for (const auto& worker : workers_) {
-    worker->completion = std::async(std::launch::async, &net::EventLoop::run, &worker->loop);
-  }
+  for (BotThread& thread : threads_) thread.start();
 }
 
 BotFleet::~BotFleet() = default;
@@ -83,7 +78,7 @@ std::size_t BotFleet::count_ready_bots() const {
 
 std::vector<std::size_t> BotFleet::count_sessions() const {
   std::vector<std::size_t> counts(gateway_count_);
-  for (const Bot* bot : bots_) {
+  for (const auto& bot : bots_) {
     if (const std::optional<std::size_t> index = bot->get_gateway_index()) ++counts[*index];
   }
   return counts;
@@ -91,16 +86,16 @@ std::vector<std::size_t> BotFleet::count_sessions() const {
 
 void BotFleet::log_out(Duration timeout) {
   const Instant deadline = Instant::clock::now() + timeout;
-  for (const auto& worker : workers_) worker->loop.request_shutdown();
-  for (const auto& worker : workers_) worker->completion.wait_until(deadline);
+  for (BotThread& thread : threads_) thread.request_shutdown();
+  for (const BotThread& thread : threads_) thread.wait_until(deadline);
 }
 
 std::vector<ClientHistory> BotFleet::stop_and_take_histories() {
-  for (const auto& worker : workers_) worker->loop.stop();
-  for (const auto& worker : workers_) worker->completion.get();
+  for (BotThread& thread : threads_) thread.request_stop();
+  for (BotThread& thread : threads_) thread.join();
   std::vector<ClientHistory> histories;
   histories.reserve(bots_.size());
-  for (Bot* bot : bots_) histories.push_back(std::move(*bot).take_history());
+  for (const auto& bot : bots_) histories.push_back(std::move(*bot).take_history());
   return histories;
 }
 

@@ -6,6 +6,7 @@
 
 #include "bench/bots/bot.h"
 #include "bench/demo_bots.h"
+#include "bench/harness/bot_thread.h"
 #include "bench/harness/tcp_proxy.h"
 
 namespace nimbara::bench {
@@ -28,6 +29,10 @@ class BotFleet {
   [[nodiscard]] std::size_t count_ready_bots() const;
   // Returns the number of sessions that each gateway serves.
   [[nodiscard]] std::vector<std::size_t> count_sessions() const;
+  // Requires a degrade_network fault in the scenario.
+  [[nodiscard]] ClientLinks& get_client_links(const std::string& gateway_address) {
+    return gateway_links_.at(gateway_address);
+  }
 
   // Logs every bot out, and waits at most `timeout` for that.
   void log_out(Duration timeout);
@@ -35,12 +40,11 @@ class BotFleet {
   [[nodiscard]] std::vector<ClientHistory> stop_and_take_histories();
 
  private:
-  struct Worker;
-
   std::size_t gateway_count_;
   TcpProxy downlink_proxy_;
-  std::vector<std::unique_ptr<Worker>> workers_;
-  std::vector<Bot*> bots_;  // Owned by workers_.
+  ClientLinksByAddress gateway_links_;
+  std::vector<std::unique_ptr<Bot>> bots_;
+  std::vector<BotThread> threads_;  // Last, so that they end first.
 };
 
 }  // namespace nimbara::bench

@@ -65,7 +65,7 @@ struct FaultInjector::Injection {
 };
 
 FaultInjector::FaultInjector(const Workload& workload, LocalCluster& cluster, LinkProxy& proxy,
-                             MachineFaults& machines, const BotFleet& fleet)
+                             MachineFaults& machines, BotFleet& fleet)
     : workload_(workload), cluster_(cluster), proxy_(proxy), machines_(machines), fleet_(fleet) {
   const auto start_thread = [this](const Fault& fault, double time_s,
                                    std::optional<double> duration_s) {
@@ -223,7 +223,11 @@ void FaultInjector::execute_action(Injection& injection) {
       for (const ProcessId id : injection.list_replicas()) machines_.wipe_disk(id);
       restart_after_s = restart_after_s.value_or(0);
       break;
+    case FaultAction::degrade_network:
+      degrade_network(injection);
+      break;
     case FaultAction::limit_cpu:
+    case FaultAction::steal_cpu:
       limit_cpu(injection);
       break;
     case FaultAction::power_loss:
@@ -266,22 +270,47 @@ void FaultInjector::reclaim_targets(Injection& injection) {
 
 void FaultInjector::partition_targets(Injection& injection) {
   const std::vector<DirectedLink> links =
-      list_blocked_links(injection.fault, injection.targets, list_server_processes(cluster_));
+      list_affected_links(injection.fault, injection.targets, list_server_processes(cluster_));
   proxy_.block_links(links);
   sleep_until(injection.get_planned_end_time());
   proxy_.unblock_links(links);
   injection.record.end_time = Instant::clock::now();
 }
 
-// Stops the targets for the part of each period that exceeds the quota.
+void FaultInjector::degrade_network(Injection& injection) {
+  const Fault& fault = injection.fault;
+  std::vector<DegradedLink*> links;
+  for (const DirectedLink link :
+       list_affected_links(fault, injection.targets, list_server_processes(cluster_))) {
+    links.push_back(&proxy_.get_degraded_link(link));
+  }
+  for (const ProcessId id : injection.targets) {
+    if (id.role != Role::gateway || fault.peers != PartitionPeers::all) continue;
+    ClientLinks& clients = fleet_.get_client_links(cluster_.get_address(id));
+    if (fault.direction != PartitionDirection::inbound) links.push_back(&clients.downlink);
+    if (fault.direction != PartitionDirection::outbound) links.push_back(&clients.uplink);
+  }
+  for (DegradedLink* link : links) link->add_fault(fault);
+  sleep_until(injection.get_planned_end_time());
+  for (DegradedLink* link : links) link->remove_fault(fault);
+  injection.record.end_time = Instant::clock::now();
+}
+
+// Stops the targets for the part of each period that exceeds the quota. For steal_cpu, both parts
+// are exponentially distributed with those means.
 void FaultInjector::limit_cpu(Injection& injection) {
-  const Duration period = from_seconds(injection.fault.period_ms / 1'000);
-  const Duration quota = from_seconds(to_seconds(period) * injection.fault.quota_percent / 100);
+  const Fault& fault = injection.fault;
+  const auto draw_duration = [&](double percent) {
+    const double factor =
+        fault.action == FaultAction::steal_cpu ? injection.random.draw_interval(1) : 1;
+    return from_seconds(factor * fault.period_ms / 1'000 * percent / 100);
+  };
   const Instant end_time = injection.get_planned_end_time();
-  for (Instant start = injection.record.start_time;
-       start + quota < end_time && sleep_until(start + quota); start += period) {
+  for (Instant time = injection.record.start_time + draw_duration(fault.quota_percent);
+       time < end_time && sleep_until(time); time += draw_duration(fault.quota_percent)) {
     send_signal(injection, SIGSTOP);
-    sleep_until(std::min(start + period, end_time));
+    time += draw_duration(100 - fault.quota_percent);
+    sleep_until(std::min(time, end_time));
     send_signal(injection, SIGCONT);
   }
   injection.record.end_time = Instant::clock::now();

@@ -17,7 +17,7 @@ class FaultInjector {
  public:
   // Requires Workload::start_load.
   FaultInjector(const Workload& workload, LocalCluster& cluster, LinkProxy& proxy,
-                MachineFaults& machines, const BotFleet& fleet);
+                MachineFaults& machines, BotFleet& fleet);
   ~FaultInjector();
 
   // Returns whether `exit` is the specified response to a reclaim notice or to a failed write.
@@ -41,6 +41,7 @@ class FaultInjector {
   void kill_targets(const Injection& injection);
   void reclaim_targets(Injection& injection);
   void partition_targets(Injection& injection);
+  void degrade_network(Injection& injection);
   void limit_cpu(Injection& injection);
   void cut_power(const Injection& injection);
   void delay_disks(Injection& injection);
@@ -54,7 +55,7 @@ class FaultInjector {
   LocalCluster& cluster_;
   LinkProxy& proxy_;
   MachineFaults& machines_;
-  const BotFleet& fleet_;
+  BotFleet& fleet_;
 
   mutable std::mutex mutex_;  // Guards the members up to threads_.
   std::condition_variable stop_condition_;

@@ -10,9 +10,9 @@ bool is_peer(PartitionPeers peers, ProcessId id) {
 
 }  // namespace
 
-std::vector<DirectedLink> list_blocked_links(const Fault& fault,
-                                             const std::vector<ProcessId>& targets,
-                                             const std::vector<ProcessId>& all_processes) {
+std::vector<DirectedLink> list_affected_links(const Fault& fault,
+                                              const std::vector<ProcessId>& targets,
+                                              const std::vector<ProcessId>& all_processes) {
   std::vector<DirectedLink> links;
   for (const ProcessId peer : all_processes) {
     if (!is_peer(fault.peers, peer) || std::ranges::count(targets, peer) > 0) continue;
@@ -24,8 +24,8 @@ std::vector<DirectedLink> list_blocked_links(const Fault& fault,
   return links;
 }
 
-LinkProxy::LinkProxy(std::vector<std::string> replica_addresses)
-    : replica_addresses_(std::move(replica_addresses)) {}
+LinkProxy::LinkProxy(std::vector<std::string> replica_addresses, std::uint64_t seed)
+    : replica_addresses_(std::move(replica_addresses)), seed_(seed) {}
 
 std::map<std::string, std::string> LinkProxy::get_dial_overrides(ProcessId dialer) {
   const std::scoped_lock lock(mutex_);
@@ -49,11 +49,20 @@ void LinkProxy::unblock_links(const std::vector<DirectedLink>& links) {
   for (const DirectedLink& link : links) --block_counts_[link];
 }
 
+DegradedLink& LinkProxy::get_degraded_link(DirectedLink link) {
+  const RandomStream random(
+      seed_, "link:" + get_process_name(link.sender) + ":" + get_process_name(link.receiver));
+  const std::scoped_lock lock(mutex_);
+  return degraded_links_.try_emplace(link, random).first->second;
+}
+
 ProxyDirection LinkProxy::make_direction(DirectedLink link) {
-  return {.is_blocked = [this, link] {
+  const auto is_blocked = [this, link] {
     const std::scoped_lock lock(mutex_);
     return block_counts_[link] > 0;
-  }};
+  };
+  return {.is_blocked = is_blocked,
+          .draw_delay = std::bind_front(&DegradedLink::draw_delay, &get_degraded_link(link))};
 }
 
 }  // namespace nimbara::bench

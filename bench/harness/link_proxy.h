@@ -1,4 +1,4 @@
-// A loopback TCP proxy in each link to a replica, which can block either direction of a link.
+// A loopback TCP proxy in each link to a replica, which can block or delay either direction.
 #pragma once
 
 #include <map>
@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "bench/bots/degraded_link.h"
 #include "bench/harness/tcp_proxy.h"
 #include "bench/scenario/scenario.h"
 #include "launcher/process_id.h"
@@ -18,8 +19,8 @@ struct DirectedLink {
   auto operator<=>(const DirectedLink&) const = default;
 };
 
-// Returns the directions that a partition fault blocks between `targets` and `all_processes`.
-[[nodiscard]] std::vector<DirectedLink> list_blocked_links(
+// Returns the directions that a network fault affects between `targets` and `all_processes`.
+[[nodiscard]] std::vector<DirectedLink> list_affected_links(
     const Fault& fault, const std::vector<ProcessId>& targets,
     const std::vector<ProcessId>& all_processes);
 
@@ -27,21 +28,24 @@ struct DirectedLink {
 // TCP would retransmit it. Thread-safe; it forwards on a thread of its own.
 class LinkProxy {
  public:
-  explicit LinkProxy(std::vector<std::string> replica_addresses);
+  LinkProxy(std::vector<std::string> replica_addresses, std::uint64_t seed);
 
   // Returns ProcessOptions::dial_overrides for `dialer`; the same ones on each call.
   [[nodiscard]] std::map<std::string, std::string> get_dial_overrides(ProcessId dialer);
   // Blocks are counted, so faults may overlap.
   void block_links(const std::vector<DirectedLink>& links);
   void unblock_links(const std::vector<DirectedLink>& links);
+  [[nodiscard]] DegradedLink& get_degraded_link(DirectedLink link);
 
  private:
   [[nodiscard]] ProxyDirection make_direction(DirectedLink link);
 
   const std::vector<std::string> replica_addresses_;
-  std::mutex mutex_;
+  const std::uint64_t seed_;
+  std::recursive_mutex mutex_;
   std::map<ProcessId, std::map<std::string, std::string>> overrides_;
   std::map<DirectedLink, int> block_counts_;
+  std::map<DirectedLink, DegradedLink> degraded_links_;
   TcpProxy proxy_;  // Last, so that its thread stops first.
 };
 

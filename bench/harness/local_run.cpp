@@ -1,6 +1,7 @@
 #include "bench/harness/local_run.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <thread>
 #include <utility>
@@ -29,7 +30,7 @@ class ClusterRun {
         scenario_(workload.get_scenario()),
         cores_(scenario_.deployment, get_available_cpus()),
         affinity_(cores_.get_generator_cpus()),
-        proxy_(directory.load_deployment().replica_addresses),
+        proxy_(directory.load_deployment().replica_addresses, scenario_.seed),
         machines_(scenario_, directory),
         cluster_(
             directory.get_root(),
@@ -65,12 +66,13 @@ class ClusterRun {
   }
 
  private:
-  // The proxy adds latency, so only a scenario with a partition uses it.
+  // The proxy adds latency, so only a scenario with a network fault uses it.
   [[nodiscard]] ProcessOptions make_process_options(ProcessId id) {
     ProcessOptions options{.environment = machines_.get_environment(id),
                            .cpus = cores_.get_process_cpus(id),
                            .executable = initial_executable_};
-    if (std::ranges::count(scenario_.faults, FaultAction::partition, &Fault::action) > 0) {
+    if (has_fault_action(scenario_, FaultAction::partition) ||
+        has_fault_action(scenario_, FaultAction::degrade_network)) {
       options.dial_overrides = proxy_.get_dial_overrides(id);
     }
     return options;
@@ -90,6 +92,10 @@ class ClusterRun {
       std::this_thread::sleep_until(time);
       throw_if_interrupted();
       record.resource_samples.push_back(sampler.take_sample());
+      record.resource_samples.back().processes.push_back(
+          {{Role::administrator, 0, generator_process_name},
+           read_cpu_time(::getpid()).value_or(Duration{}),
+           read_resident_byte_count(::getpid())});
       operations_.advance_load(record.resource_samples.back());
       collect_crashes(&injector);
       monitor_.prepare_phases({workload_.to_scenario_time(time + sample_interval),

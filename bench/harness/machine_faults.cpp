@@ -7,10 +7,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-bool has_action(const Scenario& scenario, FaultAction action) {
-  return std::ranges::count(scenario.faults, action, &Fault::action) > 0;
-}
-
 fs::path get_state_directory(const ClusterDirectory& directory, ProcessId id) {
   return fs::absolute(directory.get_root()) / "faults" / get_process_name(id);
 }
@@ -34,10 +30,10 @@ std::vector<fs::path> list_wiped_directories(const ClusterDirectory& directory,
 
 MachineFaults::MachineFaults(const Scenario& scenario, ClusterDirectory directory)
     : directory_(std::move(directory)),
-      has_power_loss_(has_action(scenario, FaultAction::power_loss)),
-      has_disk_fault_(has_power_loss_ || has_action(scenario, FaultAction::delay_disk) ||
-                      has_action(scenario, FaultAction::fail_disk_writes)),
-      has_clock_fault_(has_action(scenario, FaultAction::step_wall_clock)) {}
+      has_power_loss_(has_fault_action(scenario, FaultAction::power_loss)),
+      has_disk_fault_(has_power_loss_ || has_fault_action(scenario, FaultAction::delay_disk) ||
+                      has_fault_action(scenario, FaultAction::fail_disk_writes)),
+      has_clock_fault_(has_fault_action(scenario, FaultAction::step_wall_clock)) {}
 
 std::map<std::string, std::string> MachineFaults::get_environment(ProcessId id) {
   if (!has_clock_fault_ && !(has_disk_fault_ && id.role == Role::replica)) return {};

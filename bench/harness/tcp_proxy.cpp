@@ -9,6 +9,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <boost/asio/write.hpp>
+#include <deque>
 
 #include "net/address.h"
 
@@ -22,8 +23,38 @@ using SharedRoute = std::shared_ptr<const ProxyRoute>;
 
 constexpr Duration block_poll_interval = 5ms;
 constexpr int small_segment_byte_count = 1'460;
-constexpr int small_buffer_byte_count = 32 << 10;  // The kernel doubles it.
+constexpr int small_buffer_byte_count = 32 << 10;          // The kernel doubles it.
+constexpr std::size_t max_transit_byte_count = 4U << 20U;  // Linux's largest default send buffer.
 constexpr auto as_result = asio::as_tuple(asio::use_awaitable);
+
+// The delayed chunks of one direction of a connection.
+struct TransitQueue {
+  std::deque<std::pair<Instant, std::string>>
+      chunks;  // With due times. An empty chunk is the close.
+  std::size_t byte_count = 0;
+};
+
+// A failed write means that the destination closed, which the other direction reports.
+asio::awaitable<void> deliver_chunk(SharedSocket destination, std::string_view chunk) {
+  if (chunk.empty()) {
+    boost::system::error_code ignored_error;
+    destination->close(ignored_error);
+  } else {
+    co_await asio::async_write(*destination, asio::buffer(chunk), as_result);
+  }
+}
+
+// Runs while `queue` has chunks.
+asio::awaitable<void> deliver_delayed_chunks(SharedSocket destination,
+                                             std::shared_ptr<TransitQueue> queue) {
+  asio::steady_timer timer(destination->get_executor());
+  for (; !queue->chunks.empty(); queue->chunks.pop_front()) {
+    timer.expires_at(queue->chunks.front().first);
+    co_await timer.async_wait(as_result);
+    co_await deliver_chunk(destination, queue->chunks.front().second);
+    queue->byte_count -= queue->chunks.front().second.size();
+  }
+}
 
 asio::awaitable<void> forward_bytes(SharedSocket source, SharedSocket destination,
                                     ProxyDirection direction) {
@@ -31,6 +62,7 @@ asio::awaitable<void> forward_bytes(SharedSocket source, SharedSocket destinatio
   destination->set_option(tcp::no_delay(true), ignored_error);
   std::vector<char> buffer(direction.max_chunk_byte_count);
   asio::steady_timer timer(source->get_executor());
+  const auto transit = std::make_shared<TransitQueue>();
   while (true) {
     const auto [error, byte_count] =
         co_await source->async_read_some(asio::buffer(buffer), as_result);
@@ -39,15 +71,25 @@ asio::awaitable<void> forward_bytes(SharedSocket source, SharedSocket destinatio
       timer.expires_at(time);
       co_await timer.async_wait(as_result);
     }
-    while (direction.is_blocked && direction.is_blocked()) {
+    while ((direction.is_blocked && direction.is_blocked()) ||
+           transit->byte_count > max_transit_byte_count) {
       timer.expires_after(block_poll_interval);
       co_await timer.async_wait(as_result);
     }
+    const std::string_view chunk(buffer.data(), byte_count);
+    const Duration delay = direction.draw_delay ? direction.draw_delay(byte_count) : Duration{};
+    if (delay == Duration{} && transit->chunks.empty()) {
+      co_await deliver_chunk(destination, chunk);
+    } else {
+      transit->chunks.emplace_back(Instant::clock::now() + delay, chunk);
+      transit->byte_count += byte_count;
+      if (transit->chunks.size() == 1) {
+        asio::co_spawn(source->get_executor(), deliver_delayed_chunks(destination, transit),
+                       asio::detached);
+      }
+    }
     if (error) break;
-    // A failed write means that the destination closed, which the other direction reports.
-    co_await asio::async_write(*destination, asio::buffer(buffer, byte_count), as_result);
   }
-  destination->close(ignored_error);
 }
 
 asio::awaitable<void> connect_target(SharedSocket dialer, tcp::endpoint endpoint,

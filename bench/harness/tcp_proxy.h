@@ -9,13 +9,17 @@
 
 namespace nimbara::bench {
 
-// One direction of a route. Nothing is read while a chunk waits, so the sender gets back-pressure.
-// A close waits like a chunk of 0 bytes. Both functions run on the proxy's thread and may be empty.
+// One direction of a route. A close passes like a chunk of 0 bytes. The functions run on the
+// proxy's thread and may be empty.
 struct ProxyDirection {
   std::size_t max_chunk_byte_count = 256U << 10U;
-  // Returns the earliest time at which a chunk may pass.
+  // Returns the earliest time at which a chunk may pass. Nothing is read until then, nor while
+  // is_blocked, so the sender gets back-pressure.
   std::function<Instant(std::size_t byte_count)> reserve_time;
   std::function<bool()> is_blocked;
+  // Returns how long a chunk that has passed is in transit. Later chunks are read meanwhile, and
+  // keep their order.
+  std::function<Duration(std::size_t byte_count)> draw_delay;
 };
 
 struct ProxyRoute {

@@ -74,14 +74,25 @@ void ClientRecorder::record_view_update(const ObservedState& state, std::uint32_
   const bool is_unchanged_entry = previous.view_generation != view_generation_ &&
                                   previous.tick == update.tick &&
                                   previous.fingerprint == update.fingerprint;
-  if (previous.is_recorded && update.tick <= previous.tick && !is_unchanged_entry &&
-      ++history_.tick_order_violation_count <= max_detailed_violation_count) {
-    history_.tick_order_violations.push_back({frame_time_, state.id, previous.tick, state.tick});
+  if (previous.is_recorded && update.tick <= previous.tick && !is_unchanged_entry) {
+    record_violation(state.id, previous.tick, state.tick);
   }
   previous = update;
   ++history_.view_update_count;
   if (state.id == history_.character) history_.own_updates.push_back({frame_time_, state});
   if (history_.is_sampled) view_log_.write_update(state, number);
+}
+
+void ClientRecorder::record_last_state(const ObservedState& state) {
+  const auto entry = numbers_by_id_.find(state.id);
+  if (entry == numbers_by_id_.end()) return;
+  last_updates_[entry->second].tick = state.tick;
+  last_updates_[entry->second].fingerprint = compute_fingerprint(state);
+}
+
+void ClientRecorder::record_violation(ObjectId id, Tick previous_tick, Tick tick) {
+  if (++history_.tick_order_violation_count > max_detailed_violation_count) return;
+  history_.tick_order_violations.push_back({frame_time_, id, previous_tick, tick});
 }
 
 std::uint32_t ClientRecorder::get_public_state_hash(ObjectId id, std::uint32_t hint) {

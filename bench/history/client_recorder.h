@@ -29,6 +29,7 @@ class ClientRecorder {
   // Report each frame of the active connection, in wire order and before any filtering. When
   // logins overlap, report the old session's frames only until the new one's first frame.
   void begin_frame(Instant time);
+  void record_frame_timing(const FrameTiming& timing) { history_.frame_timings.push_back(timing); }
   // The frame replaces the whole view (login, gateway switch, resynchronization). Only after a
   // reset or a removal may an unchanged object repeat its tick.
   void record_view_reset();
@@ -45,6 +46,20 @@ class ClientRecorder {
   }
   void record_view_removal(ObjectId id);
 
+  // Returns whether the history keeps every state of the object.
+  [[nodiscard]] bool needs_states(ObjectId id) const {
+    return history_.is_sampled || id == history_.character;
+  }
+  [[nodiscard]] bool is_sampled() const { return history_.is_sampled; }
+  // Unless needs_states, this may replace record_view_update for an object that stays in the view.
+  // It makes the same check without a lookup. The caller must then call record_last_state before
+  // the object's removal, and before a reset.
+  void record_tick_change(ObjectId id, Tick previous_tick, Tick tick) {
+    ++history_.view_update_count;
+    if (tick <= previous_tick) record_violation(id, previous_tick, tick);
+  }
+  void record_last_state(const ObservedState& state);
+
   [[nodiscard]] ClientHistory take_history() &&;
 
  private:
@@ -57,6 +72,7 @@ class ClientRecorder {
     bool is_recorded = false;
   };
 
+  void record_violation(ObjectId id, Tick previous_tick, Tick tick);
   // Returns the index into last_updates_, which gets an element for a new id.
   [[nodiscard]] std::uint32_t get_object_number(ObjectId id, std::uint32_t hint);
 

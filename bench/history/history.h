@@ -25,6 +25,7 @@ struct MoveInput {
   Instant scheduled_time;
   Instant send_time;  // When the bot passed it to the client library, before any impairment.
   Vector3 velocity_mm_per_s;
+  Duration send_duration{};  // From send_time until the socket or the impairment had it.
 };
 
 // One per sequence: a resend is not a new input. The action class is the type of `action`.
@@ -35,6 +36,7 @@ struct ActionInput {
   std::string action;  // A serialized proto::Action.
   bool is_intended_invalid = false;
   std::uint32_t burst_number = 0;  // 0, or 1 + an index into HarnessRecord::bursts.
+  Duration send_duration{};
 };
 
 struct ReceivedResult {
@@ -87,6 +89,13 @@ struct PrivateUpdate {
   std::int64_t balance = 0;
   std::vector<ObjectId> items;  // Held directly by the character, in any order.
   Tick tick{};                  // Of the character.
+};
+
+// What the load generator added to the receipt of one frame.
+struct FrameTiming {
+  Instant time;           // The timestamp of the frame and of its contents.
+  Duration stamp_lag{};   // The frame arrived at most this long before `time`.
+  Duration decode_lag{};  // From `time` until the bot's view had the frame.
 };
 
 struct TickOrderViolation {
@@ -146,6 +155,7 @@ struct ClientHistory {
   std::uint64_t tick_order_violation_count = 0;
   std::vector<TickOrderViolation> tick_order_violations;  // The first few.
   std::vector<std::string> view_chunks;                   // See view_log.h.
+  std::deque<FrameTiming> frame_timings;                  // Only with is_sampled.
 };
 
 // ---- Harness
@@ -177,7 +187,8 @@ struct InjectedFault {
   bool is_skipped = false;  // The precondition was unmet, and nothing was injected.
 };
 
-// The processes of a scenario's `operations`, which have Role::administrator.
+// The load generator and the processes of a scenario's `operations` have Role::administrator.
+inline constexpr auto generator_process_name = "generator";
 inline constexpr auto history_process_name = "history";
 inline constexpr auto backup_process_name = "backup";
 

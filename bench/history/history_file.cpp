@@ -22,10 +22,11 @@ void visit_fields(Value& value, Visitor visit) {
   if constexpr (Is<Value, Vector3>) {
     visit(value.x, value.y, value.z);
   } else if constexpr (Is<Value, MoveInput>) {
-    visit(value.sequence, value.scheduled_time, value.send_time, value.velocity_mm_per_s);
+    visit(value.sequence, value.scheduled_time, value.send_time, value.velocity_mm_per_s,
+          value.send_duration);
   } else if constexpr (Is<Value, ActionInput>) {
     visit(value.sequence, value.scheduled_time, value.send_time, value.action,
-          value.is_intended_invalid, value.burst_number);
+          value.is_intended_invalid, value.burst_number, value.send_duration);
   } else if constexpr (Is<Value, ReceivedResult>) {
     visit(value.sequence, value.time, value.code, value.created_object);
   } else if constexpr (Is<Value, ConnectionEvent>) {
@@ -37,6 +38,8 @@ void visit_fields(Value& value, Visitor visit) {
     visit(value.time, value.state);
   } else if constexpr (Is<Value, PrivateUpdate>) {
     visit(value.time, value.balance, value.items, value.tick);
+  } else if constexpr (Is<Value, FrameTiming>) {
+    visit(value.time, value.stamp_lag, value.decode_lag);
   } else if constexpr (Is<Value, TickOrderViolation>) {
     visit(value.time, value.id, value.previous_tick, value.tick);
   } else if constexpr (Is<Value, ReceivedEvent>) {
@@ -50,7 +53,7 @@ void visit_fields(Value& value, Visitor visit) {
           value.connection_events, value.own_updates, value.private_updates, value.game_events,
           value.event_gap_times, value.downlink_start_time, value.downlink_bytes_per_second,
           value.view_update_count, value.tick_order_violation_count, value.tick_order_violations,
-          value.view_chunks);
+          value.view_chunks, value.frame_timings);
   } else if constexpr (Is<Value, ProcessIdentity>) {
     visit(value.role, value.index, value.name);
   } else if constexpr (Is<Value, InjectedFault>) {

@@ -51,6 +51,7 @@ void shift_times(ClientHistory& client, Duration offset) {
   shift_events(client.results);
   shift_events(client.connection_events);
   shift_events(client.own_updates);
+  shift_events(client.frame_timings);
   shift_events(client.private_updates);
   shift_events(client.game_events);
   for (Instant& time : client.event_gap_times) time += offset;

@@ -17,6 +17,8 @@ enum class FaultAction : std::uint8_t {
   fail_disk_writes,
   limit_cpu,
   step_wall_clock,
+  degrade_network,
+  steal_cpu,
 };
 
 }  // namespace nimbara::bench

@@ -114,6 +114,10 @@ void read_parameters(const TableReader& table, Fault& fault) {
   table.read("kill_after_s", fault.kill_after_s);
   table.read("peers", fault.peers);
   table.read("direction", fault.direction);
+  constexpr Bounds delay_bounds_ms{0, 60'000};
+  table.read("delay_ms", fault.delay_ms, delay_bounds_ms);
+  table.read("jitter_ms", fault.jitter_ms, delay_bounds_ms);
+  table.read("loss_percent", fault.loss_percent, percent_bounds);
   table.read("fsync_delay_ms", fault.fsync_delay_ms);
   if (table.has_key("error")) fault.error_number = read_error_number(table);
   table.read("quota_percent", fault.quota_percent, percent_bounds);
@@ -131,6 +135,11 @@ void check_required_parameters(const TableReader& table, const Fault& fault) {
   if (fault.action == FaultAction::reclaim) table.require_keys({"notice_s"});
   if (fault.action == FaultAction::delay_disk) table.require_keys({"fsync_delay_ms"});
   if (fault.action == FaultAction::step_wall_clock) table.require_keys({"offset_s"});
+  if (fault.action == FaultAction::steal_cpu) table.require_keys({"quota_percent"});
+  if (fault.action == FaultAction::degrade_network &&
+      fault.delay_ms + fault.jitter_ms + fault.loss_percent == 0) {
+    table.fail("action", "degrade_network needs a positive delay_ms, jitter_ms or loss_percent");
+  }
   if (!fault.durations_s.empty()) table.require_keys({"repeat_period_s"});
   const bool needs_duration =
       fault.action == FaultAction::pause || fault.action == FaultAction::partition;
@@ -152,7 +161,7 @@ void read_faults(const TableReader& root, Scenario& scenario) {
       "repeat_period_s", "restart_after_s", "notice_s", "kill_after_s", "peers", "direction",
       "trigger", "trigger_timeout_s", "precondition", "fsync_delay_ms", "error", "quota_percent",
       "period_ms", "offset_s", "additional_simulation_node_count", "additional_log_follower_count",
-      "exceeds_single_failure"});
+      "exceeds_single_failure", "delay_ms", "jitter_ms", "loss_percent"});
   // clang-format on
   for (const TableReader& table : tables) {
     table.require_keys({"at_s", "action"});

@@ -24,7 +24,8 @@ std::span<const std::string_view> get_names(MovementPattern) {
                                                "disperse",
                                                "teleport",
                                                "alternate_teleport",
-                                               "oscillate_at_boundary"};
+                                               "oscillate_at_boundary",
+                                               "stroll"};
   return names;
 }
 
@@ -48,10 +49,19 @@ std::span<const std::string_view> get_names(GroupPattern) {
 }
 
 std::span<const std::string_view> get_names(FaultAction) {
-  static constexpr std::string_view names[] = {
-      "kill",           "pause",      "partition",  "reclaim",          "add_simulation_nodes",
-      "wipe_disk",      "power_loss", "delay_disk", "fail_disk_writes", "limit_cpu",
-      "step_wall_clock"};
+  static constexpr std::string_view names[] = {"kill",
+                                               "pause",
+                                               "partition",
+                                               "reclaim",
+                                               "add_simulation_nodes",
+                                               "wipe_disk",
+                                               "power_loss",
+                                               "delay_disk",
+                                               "fail_disk_writes",
+                                               "limit_cpu",
+                                               "step_wall_clock",
+                                               "degrade_network",
+                                               "steal_cpu"};
   return names;
 }
 

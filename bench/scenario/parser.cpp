@@ -6,6 +6,7 @@
 #include <stdexcept>
 
 #include "bench/scenario/sections.h"
+#include "game/route.h"
 #include "protocol/districts.h"
 
 namespace nimbara::bench {
@@ -29,6 +30,7 @@ void read_header(const TableReader& root, Scenario& scenario) {
   if (scenario.uses_scripted_trades && scenario.world_directory.empty()) {
     root.fail("uses_scripted_trades", "expected a world_directory with the example city's scripts");
   }
+  root.read("weave_degrees", scenario.weave_degrees, {0, game::max_weave_degrees});
   std::int64_t seed = 0;
   root.read("seed", seed, {0, std::numeric_limits<double>::max()});
   scenario.seed = static_cast<std::uint64_t>(seed);
@@ -84,6 +86,7 @@ Scenario parse_scenario(std::string_view text) {
                           "offline",
                           "world_directory",
                           "uses_scripted_trades",
+                          "weave_degrees",
                           "zones",
                           "paths",
                           "placements",

@@ -30,6 +30,12 @@ namespace nimbara::bench {
   return length > 0 ? vector * (1 / length) : vector;
 }
 
+// `angle` is counterclockwise, in radians.
+[[nodiscard]] inline Point rotate_vector(Point vector, double angle) {
+  return {vector.x * std::cos(angle) - vector.y * std::sin(angle),
+          vector.x * std::sin(angle) + vector.y * std::cos(angle)};
+}
+
 // Returns the distance from `point` to the nearest point between `start` and `end`.
 [[nodiscard]] inline double get_segment_distance(Point point, Point start, Point end) {
   const Point direction = get_direction(end - start);

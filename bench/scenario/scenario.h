@@ -162,6 +162,7 @@ enum class MovementPattern : std::uint8_t {
   teleport,
   alternate_teleport,
   oscillate_at_boundary,
+  stroll,
 };
 
 struct MovementPhase {
@@ -323,6 +324,9 @@ struct Fault {
   double trigger_timeout_s = 10;
   bool requires_replicas_in_sync = false;  // precondition = "replicas_in_sync"
   bool exceeds_single_failure = false;
+  double delay_ms = 0;
+  double jitter_ms = 0;
+  double loss_percent = 0;
   double fsync_delay_ms = 0;
   double quota_percent = 100;
   double period_ms = 100;
@@ -378,6 +382,7 @@ struct Scenario {
   OfflineCharacters offline;
   std::string world_directory;        // Supplies types, zones and scripts; empty for none.
   bool uses_scripted_trades = false;  // See scripted_trade.h.
+  int weave_degrees = 0;              // Of every NPC and player; see proto::Route.
   std::vector<Zone> zones;
   std::vector<Path> paths;
   std::vector<Placement> placements;
@@ -401,6 +406,10 @@ template <typename Entry>
     if (entry.name == name) return &entry;
   }
   return nullptr;
+}
+
+[[nodiscard]] inline bool has_fault_action(const Scenario& scenario, FaultAction action) {
+  return std::ranges::count(scenario.faults, action, &Fault::action) > 0;
 }
 
 [[nodiscard]] inline bool has_name(const std::vector<std::string>& names, const std::string& name) {

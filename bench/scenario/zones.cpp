@@ -83,12 +83,20 @@ Point ZoneMap::draw_player_point(const Area& area, std::optional<Point> origin,
                                  RandomStream& random) const {
   for (int draw_count = 0; draw_count < max_draw_count; ++draw_count) {
     const Point point = draw_point(area, random);
-    const auto is_crossed = [&](const Circle& circle) {
-      return get_segment_distance(circle.center, origin.value_or(point), point) <= circle.radius_m;
-    };
-    if (std::ranges::none_of(excluded_circles_, is_crossed)) return point;
+    if (!crosses_excluded_zone(origin.value_or(point), point)) return point;
   }
   return draw_point(area, random);
+}
+
+bool ZoneMap::is_player_point(const Area& area, Point origin, Point point) const {
+  return (!area || get_length(point - area->center) <= area->radius_m) &&
+         get_length(clamp_to_city(point) - point) == 0 && !crosses_excluded_zone(origin, point);
+}
+
+bool ZoneMap::crosses_excluded_zone(Point start, Point end) const {
+  return std::ranges::any_of(excluded_circles_, [&](const Circle& circle) {
+    return get_segment_distance(circle.center, start, end) <= circle.radius_m;
+  });
 }
 
 Point ZoneMap::clamp_to_city(Point point) const {

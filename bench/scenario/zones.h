@@ -36,6 +36,8 @@ class ZoneMap {
   // reachable from it in a straight line that avoids them. Falls back to any point of `area`.
   [[nodiscard]] Point draw_player_point(const Area& area, std::optional<Point> origin,
                                         RandomStream& random) const;
+  // Returns whether draw_player_point may return `point` without its fallback.
+  [[nodiscard]] bool is_player_point(const Area& area, Point origin, Point point) const;
   // Returns the nearest point that keeps a small margin from the city's edges.
   [[nodiscard]] Point clamp_to_city(Point point) const;
   // Returns the last point on the way from `start` to `end` that keeps that margin.
@@ -46,6 +48,8 @@ class ZoneMap {
     double zipf_exponent = 0;
     std::map<double, std::vector<Circle>> rankings;  // By start time; the first is at -infinity.
   };
+
+  [[nodiscard]] bool crosses_excluded_zone(Point start, Point end) const;
 
   City city_;
   std::map<std::string, ResolvedZone> zones_;

@@ -10,11 +10,6 @@ constexpr int turn_step_count = 12;
 
 Cell get_door_cell(Point point) { return get_cell({.position = to_position(point)}, cell_shift); }
 
-Point rotate_vector(Point vector, double angle) {
-  return {vector.x * std::cos(angle) - vector.y * std::sin(angle),
-          vector.x * std::sin(angle) + vector.y * std::cos(angle)};
-}
-
 }  // namespace
 
 void DoorMap::add_door(Point position) { cells_[get_door_cell(position)].push_back(position); }

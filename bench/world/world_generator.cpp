@@ -83,10 +83,12 @@ class WorldGenerator {
     const Pose pose{.position = to_position(zones_.draw_point(area, random_))};
     switch (placement.kind) {
       case proto::KIND_NPC_PEDESTRIAN:
-      case proto::KIND_NPC_VEHICLE:
-        return game::make_npc(
-            placement.kind, id, pose,
-            make_wandering_route(area, get_default_speed_mps(placement.kind), random_));
+      case proto::KIND_NPC_VEHICLE: {
+        proto::Route route =
+            make_wandering_route(area, get_default_speed_mps(placement.kind), random_);
+        route.set_weave_degrees(scenario_.weave_degrees);
+        return game::make_npc(placement.kind, id, pose, route);
+      }
       case proto::KIND_PLAYER_VEHICLE:
         return game::make_player_vehicle(id, pose,
                                          placement.seat_count.value_or(game::default_seat_count));

@@ -169,7 +169,8 @@ class Client::Session final : private sdk::GatewayPair::Listener {
       positions_.push_back({ShardId{position.shard()}, LogIndex{position.index()}});
     }
     observer_.handle_frame({LogIndex{frame.index()}, Slot{frame.slot()}, frame.has_welcome(),
-                            changes.removals, changes.updates, positions_});
+                            changes.removals, changes.updates, positions_,
+                            changes.discarded_objects});
     if (frame.has_private_change()) observer_.handle_private_state(private_state_);
     if (has_inspection_changed) observer_.handle_inspection(inspection_);
     if (frame.has_event_gap()) observer_.handle_event_gap();

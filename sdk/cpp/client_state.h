@@ -39,6 +39,7 @@ struct ObjectUpdate : ObjectState {
   bool is_entry = false;
   bool has_new_details = false;  // Also true for an entry.
   std::uint32_t view_index = 0;  // Of the object in Client::get_view, after this frame.
+  Tick previous_tick{};          // Of the object before this update; 0 for an entry.
 };
 
 struct ShardPosition {
@@ -58,6 +59,8 @@ struct ViewFrame {
   std::span<const ObjectUpdate> updates;
   // The log indexes of the other shards that the view depends on.
   std::span<const ShardPosition> positions;
+  // The last states of the removed objects; with is_reset, of the whole previous view.
+  std::span<const ViewObject> discarded_objects;
 };
 
 struct HeldItem {

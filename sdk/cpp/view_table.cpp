@@ -18,7 +18,7 @@ bool has_same_details(const ObjectDetails& details, const proto::ObjectRecord& r
 
 std::optional<std::string> ViewTable::apply_frame(const proto::Frame& frame, ViewChanges& changes) {
   if (!frame.has_welcome()) return apply_changes(frame, changes);
-  const std::vector<ViewObject> previous_objects = std::exchange(objects_, {});
+  std::vector<ViewObject> previous_objects = std::exchange(objects_, {});
   object_handles_.clear();
   indexes_.clear();
   indexes_by_id_.clear();
@@ -26,6 +26,7 @@ std::optional<std::string> ViewTable::apply_frame(const proto::Frame& frame, Vie
   for (const ViewObject& object : previous_objects) {
     if (!indexes_by_id_.contains(object.id)) changes.removals.push_back(object.id);
   }
+  changes.discarded_objects = std::move(previous_objects);
   return error;
 }
 
@@ -75,6 +76,7 @@ bool ViewTable::vacate_handle(ViewHandle handle, std::int32_t destination, ViewC
     indexes_[object_handles_[index]] = index;
     indexes_by_id_[objects_[index].id] = index;
     indexes_by_id_.erase(id);
+    changes.discarded_objects.push_back(std::move(objects_.back()));
     objects_.pop_back();
     object_handles_.pop_back();
   }
@@ -82,17 +84,34 @@ bool ViewTable::vacate_handle(ViewHandle handle, std::int32_t destination, ViewC
   return true;
 }
 
+// With many clients in one process no view stays in the cache, so a first pass over the records
+// and over the rows starts all loads. Unless this function is inlined, GCC drops the call.
+[[gnu::always_inline]] inline void ViewTable::prefetch_object(std::uint32_t index) const {
+  __builtin_prefetch(&objects_[index].id, 1);
+  __builtin_prefetch(&objects_[index].last_action_sequence, 1);
+}
+
 bool ViewTable::apply_records(std::string_view records, ViewChanges& changes) {
+  struct LocatedRecord {
+    std::string_view bytes;
+    ViewHandle handle = 0;
+  };
+  std::vector<LocatedRecord> located_records;
+  located_records.reserve(records.size() / (2 * row_byte_count));
   for (VarintReader reader(records); reader.get_remaining_byte_count() > 0;) {
     const std::uint64_t handle = reader.read_varint();
     const std::string_view bytes = reader.read_bytes(reader.read_varint());
-    if (reader.has_failed() || handle >= handle_limit ||
-        !record_.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
-        !apply_record(static_cast<ViewHandle>(handle), changes)) {
-      return false;
+    if (reader.has_failed() || handle >= handle_limit) return false;
+    if (const std::uint32_t index = find_index(handle); index != no_index) {
+      prefetch_object(index);
+      __builtin_prefetch(&objects_[index].details);
     }
+    located_records.push_back({bytes, static_cast<ViewHandle>(handle)});
   }
-  return true;
+  return std::ranges::all_of(located_records, [&](const LocatedRecord& record) {
+    return record_.ParseFromArray(record.bytes.data(), static_cast<int>(record.bytes.size())) &&
+           apply_record(record.handle, changes);
+  });
 }
 
 bool ViewTable::apply_record(ViewHandle handle, ViewChanges& changes) {
@@ -101,26 +120,26 @@ bool ViewTable::apply_record(ViewHandle handle, ViewChanges& changes) {
   if (is_entry) {
     const auto index = static_cast<std::uint32_t>(objects_.size());
     if (!indexes_by_id_.emplace(id, index).second) return false;
-    objects_.push_back({{.id = id}, proto::KIND_UNKNOWN, empty_details_});
+    objects_.push_back({{.id = id}, proto::KIND_UNKNOWN, intern_details()});
     object_handles_.emplace_back();
     if (!assign_handle(handle, index)) return false;
   }
   ViewObject& object = objects_[indexes_[handle]];
   if (object.id != id) return false;
-  object.tick = Tick{record_.tick()};
+  const Tick previous_tick = std::exchange(object.tick, Tick{record_.tick()});
   object.position = {from_view_units(record_.x()), from_view_units(record_.y()),
                      from_view_units(record_.z())};
   object.heading = static_cast<std::uint16_t>(record_.heading() << 8U);
   object.last_move_sequence = record_.last_move_sequence();
   object.last_action_sequence = record_.last_action_sequence();
   object.kind = static_cast<proto::Kind>(record_.kind());
-  const bool has_new_details = is_entry || !has_same_details(*object.details, record_);
-  if (has_new_details) object.details = parse_details();
-  changes.updates.push_back({object, is_entry, has_new_details, indexes_[handle]});
+  const bool has_changed_details = !is_entry && !has_same_details(*object.details, record_);
+  if (has_changed_details) object.details = intern_details();
+  changes.updates.push_back(
+      {object, is_entry, is_entry || has_changed_details, indexes_[handle], previous_tick});
   return true;
 }
 
-// With many clients in one process no view stays in the cache. The first pass starts all loads.
 bool ViewTable::apply_rows(std::string_view rows, ViewChanges& changes) {
   struct LocatedRow {
     const char* bytes = nullptr;
@@ -140,8 +159,7 @@ bool ViewTable::apply_rows(std::string_view rows, ViewChanges& changes) {
       const std::uint32_t index =
           find_index(block_number * block_element_count + std::countr_zero(mask));
       if (index == no_index) return false;
-      __builtin_prefetch(&objects_[index].id, 1);
-      __builtin_prefetch(&objects_[index].last_action_sequence, 1);
+      prefetch_object(index);
       located_rows.push_back({bytes, index});
     }
   }
@@ -154,19 +172,22 @@ bool ViewTable::apply_rows(std::string_view rows, ViewChanges& changes) {
                             row.get_heading(),
                             row.restore_move_sequence(object.last_move_sequence),
                             object.last_action_sequence};
+    changes.updates.push_back({state, false, false, index, object.tick});
     object = state;
-    changes.updates.push_back({state, false, false, index});
   }
   return true;
 }
 
 // The log treats the public state as opaque, so one that does not parse is shown as empty.
-std::shared_ptr<const ObjectDetails> ViewTable::parse_details() const {
-  if (record_.public_state().empty() && record_.links().empty()) return empty_details_;
+std::shared_ptr<const ObjectDetails> ViewTable::intern_details() {
+  std::shared_ptr<const ObjectDetails>& cached_details =
+      details_cache_[std::hash<std::string>()(record_.public_state()) % details_cache_size];
+  if (cached_details && has_same_details(*cached_details, record_)) return cached_details;
   auto details = std::make_shared<ObjectDetails>();
   if (!details->public_state.ParseFromString(record_.public_state())) details->public_state.Clear();
   details->serialized_public_state = record_.public_state();
   for (const std::uint64_t link : record_.links()) details->links.push_back(ObjectId{link});
+  if (details->links.empty()) cached_details = details;
   return details;
 }
 

@@ -1,6 +1,7 @@
 // The client's copy of the objects in view.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 #include <vector>
@@ -17,6 +18,7 @@ namespace nimbara::sdk {
 struct ViewChanges {
   std::vector<ObjectId> removals;
   std::vector<ObjectUpdate> updates;
+  std::vector<ViewObject> discarded_objects;
 };
 
 class ViewTable {
@@ -30,6 +32,7 @@ class ViewTable {
 
  private:
   static constexpr std::uint32_t no_index = UINT32_MAX;
+  static constexpr std::size_t details_cache_size = 64;
 
   [[nodiscard]] std::uint32_t find_index(std::uint32_t handle) const {
     return handle < indexes_.size() ? indexes_[handle] : no_index;
@@ -43,14 +46,17 @@ class ViewTable {
   [[nodiscard]] bool apply_records(std::string_view records, ViewChanges& changes);
   [[nodiscard]] bool apply_record(ViewHandle handle, ViewChanges& changes);
   [[nodiscard]] bool apply_rows(std::string_view rows, ViewChanges& changes);
-  [[nodiscard]] std::shared_ptr<const ObjectDetails> parse_details() const;
+  void prefetch_object(std::uint32_t index) const;
+  // Returns the details of record_.
+  [[nodiscard]] std::shared_ptr<const ObjectDetails> intern_details();
 
   std::vector<ViewObject> objects_;
   std::vector<ViewHandle> object_handles_;  // Parallel to objects_.
   std::vector<std::uint32_t> indexes_;      // Into objects_, by handle.
   HashMap<ObjectId, std::uint32_t> indexes_by_id_;
   proto::ObjectRecord record_;  // The record that is being applied.
-  std::shared_ptr<const ObjectDetails> empty_details_ = std::make_shared<ObjectDetails>();
+  // By the hash of the public state. Most objects of a crowd have equal details, and share them.
+  std::array<std::shared_ptr<const ObjectDetails>, details_cache_size> details_cache_;
 };
 
 }  // namespace nimbara::sdk

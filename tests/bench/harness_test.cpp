@@ -35,9 +35,9 @@ TEST(LinkProxyTest, ListsOnlyRequestedPeersAndDirection) {
   const ProcessId gateway{Role::gateway, 0};
   const Fault fault{.peers = PartitionPeers::log_replicas,
                     .direction = PartitionDirection::inbound};
-  EXPECT_THAT(list_blocked_links(fault, {leader}, {leader, follower, gateway}),
+  EXPECT_THAT(list_affected_links(fault, {leader}, {leader, follower, gateway}),
               ElementsAre(DirectedLink{follower, leader}));
-  EXPECT_THAT(list_blocked_links({}, {leader, follower}, {leader, follower, gateway}),
+  EXPECT_THAT(list_affected_links({}, {leader, follower}, {leader, follower, gateway}),
               testing::SizeIs(4));
 }
 

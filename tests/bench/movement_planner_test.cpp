@@ -61,6 +61,45 @@ TEST(MovementPlannerTest, RestsForIdleFraction) {
   EXPECT_NEAR(get_path_length(trace_player(workload, 1'000)) / (2 * 1'000), 0.75, 0.04);
 }
 
+TEST(MovementPlannerTest, StrollsInZoneWithGradualTurnsStopsAndStarts) {
+  const Workload workload(make_phase_scenario(
+      R"(pattern = "stroll", zone = "square", speed_mps = [0.6, 2], idle_fraction = 0.3)"));
+  const std::vector<Point> positions = trace_player(workload, 1'000);
+  const Zone& zone = *find_by_name(workload.get_scenario().zones, "square");
+  double idle_count = 0;
+  double steering_count = 0;
+  int stop_count = 0;
+  Point previous_velocity_mps;
+  for (std::size_t index = 1; index < positions.size(); ++index) {
+    const Point velocity_mps = (positions[index] - positions[index - 1]) * (1 / step_s);
+    ASSERT_LT(get_length(positions[index] - zone.center_m), zone.radius_m + 2);
+    ASSERT_NEAR(get_length(velocity_mps), get_length(previous_velocity_mps), 0.101);
+    const bool is_steering = get_length(velocity_mps - previous_velocity_mps) > 0.01;
+    const bool is_idle = get_length(velocity_mps) == 0;
+    steering_count += is_steering ? 1 : 0;
+    idle_count += is_idle ? 1 : 0;
+    stop_count += is_idle && is_steering ? 1 : 0;
+    previous_velocity_mps = velocity_mps;
+  }
+  EXPECT_NEAR(idle_count / positions.size(), 0.3, 0.1);
+  EXPECT_GT(steering_count / positions.size(), 0.2);
+  EXPECT_GT(stop_count, 30);
+}
+
+TEST(MovementPlannerTest, WeavesInEveryMoveAtCommandedSpeed) {
+  const Workload workload(make_phase_scenario(
+      R"(pattern = "travel", zone = "park", speed_mps = [6, 6])", "weave_degrees = 6"));
+  const std::vector<Point> positions = trace_player(workload, 200);
+  EXPECT_TRUE(workload.get_zones().contains("park", positions.back()));
+  EXPECT_NEAR(get_path_length(positions), 6 * 200, 1);
+  int straight_count = 0;
+  for (std::size_t index = 2; index < positions.size(); ++index) {
+    const Point change = positions[index] - positions[index - 1] * 2 + positions[index - 2];
+    straight_count += to_quanta(get_length(change)) == 0 ? 1 : 0;
+  }
+  EXPECT_EQ(straight_count, 0);
+}
+
 TEST(MovementPlannerTest, StopsAtEndOfPath) {
   const Workload workload(
       make_phase_scenario(R"(pattern = "follow_path", path = "street", speed_mps = [5, 5])"));
