@@ -1,1 +1,1 @@
-nimbara_add_tests(shard nimbara_log)
+nimbara_add_tests(shard nimbara_log nimbara_simulation)

@@ -12,7 +12,7 @@ testing::Matcher<const proto::FromReplica&> has_fields(const std::string& text) 
   });
 }
 
-ShardTest::ShardTest() {
+ShardTest::ShardTest(ShardServiceOptions service_options) : options(std::move(service_options)) {
   change_term();
   west = connect_peer(Role::simulation);
   east = connect_peer(Role::simulation);

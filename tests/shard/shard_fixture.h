@@ -62,7 +62,7 @@ testing::Matcher<const proto::FromReplica&> has_fields(const std::string& text);
 // The world of AuthorityTest, led by this replica. `west` is attached to session 2 and `east` to 3.
 class ShardTest : public AuthorityTest {
  protected:
-  ShardTest();
+  explicit ShardTest(ShardServiceOptions service_options = {});
 
   ConnectionId connect_peer(Role role, const std::string& credential_name = "");
   void send_message(ConnectionId connection, const proto::ToReplica& message);
