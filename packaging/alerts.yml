@@ -27,6 +27,10 @@ groups:
         expr: max by (shard) (increase(nimbara_log_rejected_batches_total[10m])) > 0
       - alert: NimbaraOutboxStalled
         expr: nimbara_log_outbox_wait_seconds > 10
+      - alert: NimbaraGrowthRestricted
+        expr: avg_over_time(nimbara_log_growth_restricted[5m]) > 0.2
+      - alert: NimbaraUndeliverableGoods
+        expr: nimbara_log_recovery_accounts > 0
       - alert: NimbaraClockSlow
         expr: nimbara_log_lowest_clock_rate < 0.9
         for: 2m
