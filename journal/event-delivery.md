@@ -61,4 +61,38 @@ could join a channel, resume at position 0 and read the 15 s before its join. Si
 would not help, since the client can keep an old signature. Each membership now has the world time of
 its join, and a channel event that of its transaction. The gateway allows 250 ms between the clocks
 of the two nodes, so that an honest member misses nothing. The same cure for area events needs each
-character's past positions at a gateway that has not seen them, so that part remains a stated limit.
+character's past positions at a gateway that has not seen them, so that part was a stated limit in 0.2.0.
+
+A second way to the same leak needs no switch: a client that stops acknowledging gets no frames, walks
+somewhere, and reads its backlog there.
+
+| Option for area events | Why not |
+|---|---|
+| A signed position with the pose at that time | An old signature is as good as a new one, and says nothing about when the character arrived. |
+| Deliver only if the character can't have arrived since, at its top speed | Vehicles, portals and teleports make every event doubtful. |
+| Allow a rewind only to the last saved move | Passengers and portals move without one, and the slack is the leak. |
+| The replica lists an event's listeners when it applies it | Exact on one shard, but it doesn't know the listeners across a border. |
+| A coarse trail in the character's saved state | A state write every few metres for every player. |
+| The standby gateway mirrors the character | Twice the private feeds, and a reconnection without a standby has nothing. |
+| Replicas keep trails in memory, and a gateway asks for a delayed event (kept) | |
+
+The applied record already lists every moved player, so a sample costs a lookup and 40 bytes, or 16 KB
+for a player who moves for the whole 20 s. Sampling once per metre was dropped on paper: a listener that
+stops at 19.5 m, with its last sample at 20.3 m, would lose the chat. A client that reads every round never causes
+a request. A trail ends at an import and names the source shard, and the next request asks only for lower
+epochs, so the chain ends also for a character that went back and forth.
+
+## Events lost without a gap
+
+The audit saw one lost channel event in 26 short runs. The suspected cause, a gap that was suppressed while
+the cursor was 0, was real, but reading the whole path found four more.
+
+| Cause | Fix |
+|---|---|
+| No gap while the cursor is 0 | A gap has the age of its newest lost event, and counts if that is after the login. Reporting it always would flag every login. |
+| The relay sent nothing while its window had no event, so a gap never left its shard | Gaps are relayed. Shard 0 therefore keeps its links open. |
+| A batch was dropped on a full link, or by a receiver between two leaderships, and the next batch moved the receiver past it | The relay waits for room. A batch names its predecessor, and is ignored without it. |
+| Ages came from the world clock, which jumps after an outage. An event could look older than a later login. | Own windows advance by the smaller of the world clock's and the wall clock's steps; relayed ones use the monotonic clock. |
+| A script's area event far from its shard reached only that shard's gateways | It travels in the city stream. |
+
+The last three were found by reading, and never seen in a run.
