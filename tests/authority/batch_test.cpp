@@ -111,10 +111,21 @@ INSTANTIATE_TEST_SUITE_P(
         InvalidOperation{"item_sent_twice",
                          "send_message { id: 536870999 sender: 1 target: 5 items: [11, 11] }"},
         InvalidOperation{"action_gap", "record_result { character: 1 result { sequence: 2 } }"},
-        InvalidOperation{"oversized_state",
+        InvalidOperation{"oversized_server_state",
                          fmt::format("update {{ object: 1 server_state: '{}' }}",
+                                     std::string(max_server_section_byte_count + 1, 'x')),
+                         proto::VERDICT_LIMIT_EXCEEDED},
+        InvalidOperation{"oversized_state",
+                         fmt::format("update {{ object: 1 public_state: '{}' }}",
                                      std::string(max_state_section_byte_count + 1, 'x')),
                          proto::VERDICT_LIMIT_EXCEEDED}));
+
+TEST(SectionSizeTest, LargerServerSectionNeedsRulesVersion3) {
+  proto::ObjectData data;
+  data.set_server_state(std::string(max_state_section_byte_count + 1, 'x'));
+  EXPECT_THROW(check_section_sizes(ObjectId{1}, data, 2), Rejection);
+  EXPECT_NO_THROW(check_section_sizes(ObjectId{1}, data, 3));
+}
 
 TEST_F(AuthorityTest, ResultsStayUntilAcknowledged) {
   apply_batch(2,

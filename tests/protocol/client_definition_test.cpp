@@ -13,6 +13,8 @@ TEST(ClientDefinitionTest, KeepsGeometryAndHidesServerData) {
   content.add_placement_keys("secret");
   proto::TypeDefinition& type = *content.add_types();
   type.add_fields()->set_name("secret");
+  type.add_retired_fields()->mutable_field()->set_name("secret");
+  content.add_retired_types()->set_name("secret");
   proto::FieldDefinition& public_field = *type.add_fields();
   public_field.set_name("color");
   public_field.set_visibility(proto::FieldDefinition::VISIBILITY_PUBLIC);

@@ -105,6 +105,19 @@ TEST_F(TransactionTest, ActionOptionsGuardTheHandler) {
   EXPECT_EQ(get_code("help"), proto::RESULT_OK);
 }
 
+TEST_F(TransactionTest, LockedTargetRefusesAnActionUnlessItAllowsThat) {
+  load_script(R"(
+    nimbara.define_action('lock', function(_, _, door) door.is_locked = true end)
+    nimbara.define_action('pick', function(_, _, door) door.is_locked = false end, {allows_locked_target = true}))");
+  const auto get_code = [&](const char* name) {
+    return perform_action(make_script_action(name, game::door)).result.code();
+  };
+  ASSERT_EQ(get_code("lock"), proto::RESULT_OK);
+  EXPECT_EQ(get_code("lock"), proto::RESULT_LOCKED);
+  EXPECT_EQ(get_code("pick"), proto::RESULT_OK);
+  EXPECT_EQ(get_code("lock"), proto::RESULT_OK);
+}
+
 TEST_F(TransactionTest, HooksShareTheTransactionOfTheirAction) {
   load_script(R"(
     nimbara.before_action('buy', function(actor, action)

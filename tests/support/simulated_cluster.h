@@ -88,7 +88,11 @@ class SimulatedHost final : public Environment {
   void run_in_background(WorkQueue queue, std::function<void()> work,
                          std::function<void()> completion) override;
   void consume_cpu(Duration duration) override;
+  void record_script_instructions(std::int64_t instruction_count) override {
+    consume_cpu(script_instruction_duration * instruction_count);
+  }
 
+  Duration script_instruction_duration{};
   DurationRange background_delay{200us, 2ms};  // Duration of one background job.
   DurationRange network_delay{50us, 500us};    // Added to each message that this host sends.
 
