@@ -1,6 +1,7 @@
 #include "game/privileged_actions.h"
 
 #include "game/coupling.h"
+#include "game/motion.h"
 #include "game/objects.h"
 #include "game/route.h"
 #include "game/terrain.h"
@@ -93,7 +94,7 @@ void teleport(Transaction& transaction, const Object& target, const Pose& destin
     pose.position = pose.position + offset;
     pose.heading = destination.heading;
     require_in_bounds(transaction, pose.position);
-    transaction.set_pose(id, pose);
+    reposition_root(transaction, id, pose);
   }
 }
 

@@ -1,7 +1,9 @@
 #include "game/route.h"
 
+#include <algorithm>
 #include <numbers>
 #include <optional>
+#include <ranges>
 
 #include "game/speed.h"
 #include "protocol/conversions.h"
@@ -11,7 +13,9 @@ namespace {
 
 constexpr int max_waypoint_attempt_count = 32;
 constexpr std::uint32_t obstructed_wait_step_count = 20;
-// The rounding error of a velocity accumulates over a leg, to at most 5 cm.
+// A velocity is rounded to whole quanta, which changes it by less than this.
+constexpr double max_rounding_error = 0.9;
+constexpr double negligible_miss_distance = 0.03 * quanta_per_meter;
 constexpr std::uint32_t base_leg_step_count = 128;
 constexpr double max_leg_length = 128.0 * quanta_per_meter;  // Bounds the building query.
 constexpr double full_turn = 2 * std::numbers::pi;
@@ -58,17 +62,42 @@ std::uint16_t get_heading(Vector3 direction) {
       std::lround(std::atan2(direction.y, direction.x) * units_per_radian));
 }
 
-// Returns a leg with step_count 0 if the first step is obstructed.
+// Returns whether `velocity` leads to the waypoint at `offset` about as well as a new aim would.
+// Once false, it stays false for further steps with that velocity.
+bool is_on_course(Vector3 offset, Vector3 velocity, double step_length) {
+  const double distance = get_distance({}, offset);
+  const double speed = get_distance({}, velocity);
+  if (distance < step_length || std::abs(speed - step_length) > max_rounding_error) return false;
+  const double x = offset.x;
+  const double y = offset.y;
+  const double z = offset.z;
+  const double miss_distance =
+      std::hypot(y * velocity.z - z * velocity.y, z * velocity.x - x * velocity.z,
+                 x * velocity.y - y * velocity.x) /
+      speed;
+  return x * velocity.x + y * velocity.y + z * velocity.z > 0 &&
+         miss_distance <= std::max(distance / step_length * max_rounding_error,
+                                   std::min(step_length / 4, negligible_miss_distance));
+}
+
+// Returns a leg with step_count 0 if the first step is obstructed. It keeps a velocity that is on
+// course, so a new owner that plans in the middle of a leg continues that leg exactly.
 Leg aim_at(const Terrain& terrain, const Object& npc, Vector3 waypoint, double step_length) {
-  const double distance = get_distance(npc.pose.position, waypoint);
   const Vector3 offset = waypoint - npc.pose.position;
+  const Vector3 velocity =
+      is_on_course(offset, npc.pose.velocity, step_length)
+          ? npc.pose.velocity
+          : scale_vector(offset, std::min(1.0, step_length / get_distance({}, offset)));
   // The id spreads the next planning of NPCs that were adopted together over many steps.
-  const double max_step_count =
+  const auto max_step_count = static_cast<std::uint32_t>(
       std::min(max_leg_length / step_length,
-               static_cast<double>(base_leg_step_count + to_number(npc.id) % base_leg_step_count));
-  Leg leg{
-      scale_vector(offset, std::min(1.0, step_length / distance)), get_heading(offset),
-      static_cast<std::uint32_t>(std::max(1.0, std::min(distance / step_length, max_step_count)))};
+               static_cast<double>(base_leg_step_count + to_number(npc.id) % base_leg_step_count)));
+  const auto later_steps = std::views::iota(1U, std::max(1U, max_step_count));
+  const auto first_off_course = std::ranges::partition_point(later_steps, [&](std::uint32_t step) {
+    return is_on_course(offset - scale_vector(velocity, step), velocity, step_length);
+  });
+  Leg leg{velocity, get_heading(velocity),
+          1 + static_cast<std::uint32_t>(first_off_course - later_steps.begin())};
   while (leg.step_count > 0 &&
          !terrain.is_path_clear(npc.pose, scale_vector(leg.velocity, leg.step_count))) {
     leg.step_count /= 2;

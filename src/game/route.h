@@ -20,6 +20,7 @@ struct Leg {
 void advance_route(proto::Route& route);
 
 // Plans the next leg of `npc`, and advances `route` past each reached or obstructed waypoint.
+// After any step of a leg with a velocity, a new plan has the same velocity and heading.
 [[nodiscard]] Leg plan_leg(const Terrain& terrain, std::uint32_t tick_hz, const Object& npc,
                            proto::Route& route);
 

@@ -5,6 +5,10 @@ export function formatResult({ sequence, code = 0, object = "0", detail = "" }) 
   return { sequence: Number(sequence), code, object, detail };
 }
 
+export function formatMotionState({ counters = "0", offset = "0" } = {}) {
+  return { counters, offset };
+}
+
 // Flattens an Object message, with every default value filled in.
 export function flattenObject(message) {
   const { data = {} } = message;
@@ -27,6 +31,7 @@ export function flattenObject(message) {
     heading,
     layers: message.layers ?? 0,
     last_move_sequence: Number(message.last_move_sequence ?? 0),
+    motion_state: formatMotionState(message.motion_state),
     holder: message.holder ?? "0",
     kind: data.kind,
     unique_key: data.unique_key ?? "",

@@ -1,6 +1,6 @@
 // The objects and messages of the whole city, and the operations of a transaction on them.
 import { Loans } from "./loans.js";
-import { compareIds, flattenObject, formatResult, getAssetName } from "./object_state.js";
+import { compareIds, flattenObject, formatMotionState, formatResult, getAssetName } from "./object_state.js";
 import { decodeMessage } from "./schema.js";
 import { getOrInsert } from "./support.js";
 
@@ -158,6 +158,7 @@ export class ObjectTable {
           break;
         }
         delete sections.state_version;
+        sections.motion_state &&= formatMotionState(sections.motion_state);
         if (pose || sections.layers) change(object).jumpSlot = batch.slot;
         Object.assign(change(object), sections);
         if (!pose) break;

@@ -7,6 +7,7 @@ import { Kind, QUANTA_PER_METER, decodeMessage } from "./schema.js";
 import { getOrInsert } from "./support.js";
 
 const GENESIS_SESSION = 1;
+const MOMENTUM_STEP_COUNT_SHIFT = 14;
 const STEPS_PER_SECOND = 20;
 const MAX_USUAL_STEP_INTERVAL_MS = 200;
 
@@ -212,7 +213,7 @@ export class Replay extends ObjectTable {
     return object;
   }
 
-  #applyBatch(session, { header, fences = [], transactions = [], slices = [] }) {
+  #applyBatch(session, { header, fences = [], transactions = [], slices = [], motion_states = [] }) {
     const batch = {
       shard: this.shard,
       session,
@@ -241,11 +242,21 @@ export class Replay extends ObjectTable {
         this.observer.handleChange(object, false);
       }
     }
+    this.#applyMotionStates(session, motion_states);
     for (const object of movedMembers) this.#checkGroupMovement(object, movedMembers);
     for (const object of batch.changedObjects) {
       this.#advanceTick(object, batch.tick);
       this.#checkGroupOwner(object);
       if (object.holder === "0") this.observer.handleChange(object, true);
+    }
+  }
+
+  #applyMotionStates(session, values) {
+    let id = 0n;
+    for (let index = 0; index < values.length; index += 4) {
+      const [difference, epoch, counters, offset] = values.slice(index, index + 4);
+      id = BigInt.asUintN(64, id + BigInt(difference));
+      this.#checkFence(session, { object: String(id), epoch }).motion_state = { counters, offset };
     }
   }
 
@@ -286,10 +297,13 @@ export class Replay extends ObjectTable {
     return object;
   }
 
-  #checkSpeed({ id, kind, links, vx, vy, vz, server_state }) {
+  #checkSpeed({ id, kind, links, vx, vy, vz, server_state, motion_state }) {
     const speed = ((Math.hypot(vx, vy, vz) - 1) * STEPS_PER_SECOND) / QUANTA_PER_METER;
     const isWalking = kind === Kind.KIND_PLAYER_CHARACTER && links.length === 0;
-    const momentum = isWalking && decodeMessage("ServerState", server_state).momentum_mm_per_s;
+    const hasMomentum = isWalking && Number(motion_state.counters) >> MOMENTUM_STEP_COUNT_SHIFT > 0;
+    const momentum = hasMomentum && decodeMessage("ServerState", server_state).momentum_mm_per_s;
+    if (vz > 0 && kind === Kind.KIND_PLAYER_CHARACTER && !this.definition.flight_ceiling_m)
+      this.observer.report("P3", `character ${id} flies`);
     if (speed > (isWalking ? Math.max(8, (momentum || 0) / 1000) : 60)) {
       this.observer.report("P3", `object ${id} moves at ${speed} m/s`);
     }
