@@ -21,7 +21,9 @@ void append_number(std::string& bytes, Number number) {
 std::string encode_snapshot(proto::Status status) {
   const proto::Status::Objects objects = std::move(*status.mutable_objects());
   status.clear_objects();
+  const std::uint64_t version = status.definition().version();
   status.clear_definition();
+  status.mutable_definition()->set_version(version);
   std::string json = format_json(status);
   json.resize((json.size() + 7) / 8 * 8, ' ');
 

@@ -3,8 +3,8 @@
 // /world is the WorldDefinition in JSON. /snapshot is little-endian:
 //
 //   u32 json_byte_count (a multiple of 8), u32 object_count
-//   the Status in JSON without its objects and definition, padded with spaces
-//   columns of object_count values: u64 id, f32 x in meters, f32 y, u32 session, u8 kind
+//   the Status in JSON without its objects and with only the version of its definition, padded with
+//   spaces columns of object_count values: u64 id, f32 x in meters, f32 y, u32 session, u8 kind
 #pragma once
 
 #include <functional>

@@ -47,6 +47,8 @@ TEST_F(MapSiteTest, SharesOneStatusAmongRequestsUntilItExpires) {
 TEST_F(MapSiteTest, EncodesStatusAndColumns) {
   const std::string node_name = "<b>\"node\"</b>";
   status_->add_nodes()->set_node_name(node_name);
+  status_->mutable_definition()->set_version(4);
+  status_->mutable_definition()->add_buildings();
   proto::Status::Objects& objects = *status_->mutable_objects();
   objects.add_ids((1ULL << 60U) + 1);
   objects.add_x(to_quanta(1.5));
@@ -60,8 +62,10 @@ TEST_F(MapSiteTest, EncodesStatusAndColumns) {
   const auto json_byte_count = take_number<std::uint32_t>(bytes);
   EXPECT_EQ(json_byte_count % 8, 0U);
   EXPECT_EQ(take_number<std::uint32_t>(bytes), 1U);
-  EXPECT_EQ(nlohmann::json::parse(bytes.substr(0, json_byte_count))["nodes"][0]["node_name"],
-            node_name);
+  const nlohmann::json json = nlohmann::json::parse(bytes.substr(0, json_byte_count));
+  EXPECT_EQ(json["nodes"][0]["node_name"], node_name);
+  EXPECT_EQ(json["definition"]["version"], "4");
+  EXPECT_TRUE(json["definition"]["buildings"].empty());
   bytes.remove_prefix(json_byte_count);
   EXPECT_EQ(take_number<std::uint64_t>(bytes), (1ULL << 60U) + 1);
   EXPECT_EQ(take_number<float>(bytes), 1.5F);

@@ -33,10 +33,10 @@ export function showMapPage(main, _values, signal) {
     createElement("aside", totals, createElement("h2", "Latest events"), events)));
 
   const view = new LiveView(canvas);
-  view.setWorld(session.world);
   const showTotals = bindContent(totals, createFacts);
   pollServer(signal, pollIntervalMs, async () => {
     view.addSnapshot(await fetchSnapshot());
+    await view.updateWorld(async () => (session.world = await fetchJson("world")));
     const { partitions, object_count } = view.snapshots.at(-1).status;
     showTotals({
       "Players online": formatNumber(partitions.reduce((sum, { player_count }) => sum + player_count, 0)),

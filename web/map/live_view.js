@@ -12,15 +12,21 @@ export class LiveView {
   snapshots = []; // The latest rateSampleCount, oldest first.
   camera;
   #renderer;
+  #worldVersion;
 
   constructor(canvas) {
     this.camera = new Camera(canvas);
     this.#renderer = new Renderer(canvas, this.camera);
   }
 
-  setWorld(world) {
-    this.world = world;
-    this.fitCity();
+  // Calls `fetchWorld` if the latest snapshot has another version of the world than the drawn one.
+  async updateWorld(fetchWorld) {
+    const { version } = this.snapshots.at(-1).status.definition;
+    if (version === this.#worldVersion) return;
+    const isFirstWorld = !this.world;
+    this.world = await fetchWorld();
+    this.#worldVersion = version;
+    if (isFirstWorld) this.fitCity();
   }
 
   fitCity() {
@@ -41,7 +47,7 @@ export class LiveView {
 
   drawFrame(now) {
     const snapshot = this.snapshots.at(-1);
-    if (!snapshot) return;
+    if (!this.world) return;
     const progress = Math.min(1, Math.max(0, now - snapshot.time) / pollIntervalMs);
     this.#renderer.drawFrame(this.world, snapshot, progress, now);
   }

@@ -13,8 +13,8 @@ async function fetchResource(path) {
 }
 
 async function updateSnapshot() {
-  if (!view.world) view.setWorld(await (await fetchResource("world")).json());
   view.addSnapshot(await (await fetchResource("snapshot")).arrayBuffer());
+  await view.updateWorld(async () => (await fetchResource("world")).json());
   updatePanel(view.snapshots.at(-1), view.snapshots[0]);
 }
 
