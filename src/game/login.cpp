@@ -3,8 +3,21 @@
 #include "game/coupling.h"
 #include "game/motion.h"
 #include "game/objects.h"
+#include "protocol/accounts.h"
 
 namespace nimbara::game {
+namespace {
+
+// Any other account's name may be private, so only a script publishes it.
+void set_guest_name(Transaction& transaction, const Object& character) {
+  const std::string prefix = make_account_key(std::string{guest_account_prefix});
+  proto::PublicState state = get_public_state(*character.data);
+  if (!state.name().empty() || !character.data->unique_key().starts_with(prefix)) return;
+  state.set_name(character.data->unique_key().substr(prefix.size()));
+  transaction.set_state(character.id, state);
+}
+
+}  // namespace
 
 void log_in(Transaction& transaction, std::uint64_t nonce, bool is_service) {
   const Object character = transaction.get_actor();
@@ -12,6 +25,7 @@ void log_in(Transaction& transaction, std::uint64_t nonce, bool is_service) {
   if (character.motion_state != MotionState{} || character.pose.velocity != Vector3{}) {
     transaction.set_pose(character.id, character.pose, encode_motion({}, character.pose));
   }
+  set_guest_name(transaction, character);
   if (!is_service) return transaction.set_layers(character.id, online_character_layers);
   proto::ControllerState state = get_controller_state(*character.data);
   state.mutable_access()->set_is_service(true);

@@ -6,6 +6,7 @@
 #include "core/geometry.h"
 #include "map/assets.h"
 #include "net/address.h"
+#include "protocol/accounts.h"
 
 namespace nimbara {
 namespace {
@@ -90,7 +91,8 @@ HttpResponse PlaySite::admit_guest(const std::string& name) const {
             .body = "name must have 1 to 64 ASCII letters, digits, underscores or hyphens\n"};
   }
   return make_json_response(
-      {{"gateways", demo_.gateway_addresses}, {"token", demo_.issue_token("guest:" + name)}});
+      {{"gateways", demo_.gateway_addresses},
+       {"token", demo_.issue_token(std::string{guest_account_prefix} + name)}});
 }
 
 HttpResponse PlaySite::kill_node(const std::string& node_name) const {

@@ -6,6 +6,7 @@
 namespace nimbara {
 
 inline constexpr std::string_view account_key_prefix = "account:";
+inline constexpr std::string_view guest_account_prefix = "guest:";  // Of the play page.
 
 // Returns the unique key of the account's character.
 [[nodiscard]] inline std::string make_account_key(const std::string& account) {
