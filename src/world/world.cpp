@@ -100,6 +100,8 @@ class WorldParser {
     definition.set_tick_hz(root.read_integer("tick_hz", {1, 200}).value_or(20));
     definition.set_interaction_radius_m(
         root.read_number("interaction_radius_m", {0.1, 100}).value_or(10));
+    definition.set_flight_ceiling_m(
+        root.read_number("flight_ceiling_m", {0, game::max_altitude_m}).value_or(0));
     world_.content.set_is_allowlist_required(
         root.read_boolean("is_allowlist_required").value_or(false));
     visit_settings("view", [&](Section& view) { read_view(view, *definition.mutable_view()); });
