@@ -54,7 +54,15 @@ void judge_dismount(ActionJudge& judge) {
 
 void judge_grapple(ActionJudge& judge) {
   judge.require_target_in_range({proto::KIND_PLAYER_CHARACTER});
-  judge.require(get_parent(*judge.target.details) == ObjectId{} &&
+  const ObjectId parent = get_parent(*judge.target.details);
+  const bool pulls_rider = is_incapacitated(*judge.target.details) &&
+                           judge.get_details(parent).has_kind(proto::KIND_PLAYER_VEHICLE);
+  if (pulls_rider) {
+    judge.require(!judge.get_details(parent).public_state.is_locked(), RESULT_LOCKED,
+                  "the target's vehicle is locked");
+    judge.ruling.effects.removed_links.insert(make_link(judge.target_id, parent));
+  }
+  judge.require((parent == ObjectId{} || pulls_rider) &&
                     get_parent(*judge.actor.details) != judge.target_id && !is_mounted(judge) &&
                     find_grappled_character(judge) == ObjectId{},
                 RESULT_ALREADY_COUPLED, "the actor or the target is coupled");

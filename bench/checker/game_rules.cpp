@@ -11,6 +11,8 @@ namespace {
 using enum proto::ResultCode;
 using Action = proto::Action;
 
+constexpr std::size_t max_scripted_offer_count = 64;  // Per buyer, as in trade.lua.
+
 Ruling judge_built_in_action(ObjectId actor, const Action& action, const RuleContext& context) {
   ActionJudge judge(actor, action, context);
   judge.require(judge.actor.details->is_visible(), RESULT_NOT_PERMITTED, "the actor is hidden");
@@ -52,7 +54,11 @@ Ruling judge_example_script(ObjectId actor, const Action& action, const RuleCont
   }
   Ruling ruling = offer ? judge_built_in_action(actor, *offer, context)
                         : judge_scripted_acceptance(actor, action, context);
-  ruling.permits_any_refusal = !ruling.refusal_codes.empty();
+  const SavedDetails& buyer = *context.find_snapshot(ObjectId{action.target()}).details;
+  ruling.permits_any_refusal =
+      !ruling.refusal_codes.empty() ||
+      (offer &&
+       list_scripted_offers(buyer.parse_controller_state()).size() >= max_scripted_offer_count);
   return ruling;
 }
 

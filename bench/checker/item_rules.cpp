@@ -10,6 +10,13 @@ namespace {
 using enum proto::ResultCode;
 using Action = proto::Action;
 
+// From docs/limits.md.
+constexpr std::size_t max_offer_count = 64;
+constexpr std::size_t max_sender_offer_count = 8;
+constexpr std::size_t max_offer_byte_count = 7'168;
+constexpr std::size_t max_sender_offer_byte_count = 3'072;
+constexpr std::size_t max_offer_header_byte_count = 40;
+
 std::int64_t get_max_stack_size(const ActionJudge& judge, const SavedDetails& item) {
   const auto& types = judge.context.content.types();
   const auto type =
@@ -67,12 +74,56 @@ void delete_with_contents(ActionJudge& judge, ObjectId id) {
 void judge_sale(ActionJudge& judge, const Action::Item& units, ObjectId seller, ObjectId buyer) {
   judge.require_target_in_range({proto::KIND_SHOP});
   move_units(judge, units, seller, buyer);
+  const proto::PublicState& state = judge.get_details(ObjectId{units.item()}).public_state;
+  judge.require(!units.has_expected() || units.expected().price() == state.price(),
+                RESULT_TERMS_CHANGED, "the price is not the expected one");
+  for (const proto::Field& field : units.expected().fields()) {
+    const auto saved = std::ranges::find(state.fields(), field.name(), &proto::Field::name);
+    judge.allow_refusal(
+        saved == state.fields().end() || saved->SerializeAsString() != field.SerializeAsString(),
+        RESULT_TERMS_CHANGED);
+  }
   std::int64_t total_price = 0;
-  if (__builtin_mul_overflow(judge.get_details(ObjectId{units.item()}).public_state.price(),
-                             get_unit_count(units.quantity()), &total_price)) {
+  if (__builtin_mul_overflow(state.price(), get_unit_count(units.quantity()), &total_price)) {
     total_price = INT64_MAX;
   }
   move_cash(judge, total_price, buyer, seller);
+}
+
+void judge_offer_limits(ActionJudge& judge, const proto::TradeTerms& terms) {
+  const proto::ControllerState state = judge.target.details->parse_controller_state();
+  const std::size_t offer_count = state.trade_offers().size();
+  const std::size_t own_count = std::ranges::count(state.trade_offers(), to_number(judge.actor_id),
+                                                   &proto::ControllerState::TradeOffer::offerer);
+  judge.require(offer_count < max_offer_count || own_count > 0, RESULT_LIMIT_EXCEEDED,
+                "the recipient has no room for another sender's offer");
+  std::size_t byte_count =
+      max_offer_header_byte_count + terms.ByteSizeLong() +
+      describe_offered_item(judge.context.find_snapshot, ObjectId{terms.offered_item()},
+                            terms.offered_quantity())
+          .ByteSizeLong();
+  judge.allow_refusal(byte_count > max_sender_offer_byte_count, RESULT_LIMIT_EXCEEDED);
+  for (const auto& offer : state.trade_offers()) byte_count += offer.ByteSizeLong();
+  judge.allow_refusal(byte_count > max_offer_byte_count ||
+                          (offer_count >= max_offer_count && own_count < max_sender_offer_count),
+                      RESULT_LIMIT_EXCEEDED);
+}
+
+void require_unchanged_goods(ActionJudge& judge, const proto::ControllerState::TradeOffer& offer) {
+  const RuleContext& context = judge.context;
+  const proto::TradeTerms& terms = offer.terms();
+  if (terms.offered_item() != 0) {
+    const proto::OfferedItem item = describe_offered_item(
+        context.find_snapshot, ObjectId{terms.offered_item()}, terms.offered_quantity());
+    judge.require(item.SerializeAsString() == offer.offered_item().SerializeAsString(),
+                  RESULT_TERMS_CHANGED, "the offer shows other goods");
+  }
+  if (context.offer_states == nullptr) return;
+  const auto state = context.offer_states->find({judge.target_id, offer.offer_sequence()});
+  judge.require(state == context.offer_states->end() ||
+                    state->second == describe_trade_state(context.find_snapshot, terms,
+                                                          judge.target_id, judge.actor_id),
+                RESULT_TERMS_CHANGED, "the goods have changed since the offer");
 }
 
 // An offer moves nothing, and only the offerer's side must be available.
@@ -88,6 +139,7 @@ void judge_offer(ActionJudge& judge) {
                   judge.actor_id);
   }
   require_cash(judge, terms.offered_cash(), judge.actor_id);
+  judge_offer_limits(judge, terms);
 }
 
 void judge_acceptance(ActionJudge& judge) {
@@ -104,6 +156,7 @@ void judge_acceptance(ActionJudge& judge) {
   judge.allow_refusal(offer->expiry_world_time_us() <= judge.context.max_world_time_us,
                       RESULT_NO_SUCH_OFFER);
   exchange_goods(judge, offer->terms());
+  require_unchanged_goods(judge, *offer);
 }
 
 void judge_consumption(ActionJudge& judge) {

@@ -237,6 +237,7 @@ class Replay {
   std::vector<ReplayedShard> shards_;
   std::uint64_t highest_slot_ = 0;
   std::uint64_t action_count_ = 0;
+  OfferStates offer_states_;
   HashMap<PartitionId, std::uint64_t> partition_slots_;  // Of the latest batch.
 
   // The current entry.

@@ -182,7 +182,7 @@ Ruling Replay::make_ruling(ObjectId actor, const proto::Action& action) const {
       actor, action,
       {shard_->definition, shard_->content, timeline_.scripted_trades, make_snapshot_lookup(),
        std::max<std::int64_t>(min_time_us - world_clock_tolerance_us, 0),
-       max_time_us + world_clock_tolerance_us});
+       max_time_us + world_clock_tolerance_us, &offer_states_});
   // A node that can't load the scripts refuses every action.
   if (has_scripts && !timeline_.scripted_trades)
     ruling.refusal_codes.insert(proto::RESULT_SCRIPT_ERROR);
@@ -217,6 +217,10 @@ void Replay::check_action(const proto::Transaction& transaction, const Effects& 
     saved.moved_items.push_back(item);
   }
   if (!has_succeeded) return;
+  if (action.has_offer_trade()) {
+    offer_states_[{actor, result->sequence()}] = describe_trade_state(
+        make_snapshot_lookup(), action.offer_trade(), actor, ObjectId{action.target()});
+  }
   if (timeline_.scripted_trades &&
       !timeline_.scripted_trades->record_success(actor, result->sequence(), action)) {
     report({no_duplicate}, "action {} of character {} accepts a scripted offer a second time",

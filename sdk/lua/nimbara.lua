@@ -40,13 +40,13 @@
 ---@field holder Object? The object that holds this item.
 ---@field items Object[] The items that it holds directly.
 ---@field parent Object? The object that it is coupled to.
----@field riders Object[] Of a vehicle. The first one steers.
+---@field riders Object[] Of a vehicle. The first one that has health steers.
 ---@field is_open boolean Of a door. Writable.
 ---@field is_locked boolean Writable.
 ---@field lock_name string Its lock, or the lock that an item is a key of. Writable.
 ---@field account string? The account name of a character.
 ---@field is_online boolean Of a character.
----@field is_frozen boolean A frozen character can't move or act. Writable.
+---@field is_frozen boolean A frozen object stops its group, and a frozen character can't act. Writable.
 ---@field health integer Of a character.
 ---@field max_health integer Of a character.
 ---@field channels string[] The channels that a character is a member of.
@@ -278,6 +278,14 @@ function nimbara.mint_item(holder, type, quantity, options) end
 ---@param holder Object
 ---@param quantity? integer The whole stack by default.
 function nimbara.burn_item(item, holder, quantity) end
+
+---Returns a number that changes with any field, content or cash that `transfer_item` would move.
+---Save it with an offer, in a server field, and compare it at the acceptance.
+---@param item Object
+---@param holder Object
+---@param quantity? integer The whole stack by default.
+---@return integer
+function nimbara.digest_item(item, holder, quantity) end
 
 ---Returns the first item of a type that `holder` holds directly.
 ---@param holder Object

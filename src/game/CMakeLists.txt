@@ -1,1 +1,1 @@
-nimbara_add_library(game nimbara_authority)
+nimbara_add_library(game nimbara_authority OpenSSL::Crypto)

@@ -10,6 +10,7 @@
 #include "game/objects.h"
 #include "game/privileged_actions.h"
 #include "game/staff.h"
+#include "game/trade.h"
 #include "protocol/conversions.h"
 
 namespace nimbara::game {

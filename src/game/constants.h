@@ -19,7 +19,6 @@ inline constexpr std::uint32_t default_seat_count = 4;
 inline constexpr std::uint32_t max_seat_count = 256;
 inline constexpr std::size_t max_name_byte_count = 128;
 inline constexpr std::size_t max_waypoint_count = 512;
-inline constexpr std::size_t max_trade_offer_count = 64;  // Per recipient; the oldest is dropped.
 inline constexpr std::size_t max_action_byte_count = 16'384;
 inline constexpr std::int64_t max_cash_amount = 1'000'000'000'000;  // A created price or balance.
 inline constexpr std::uint32_t max_script_cost_us = 1'000'000;
@@ -27,6 +26,14 @@ inline constexpr std::size_t max_chat_byte_count = 512;  // Also of an announcem
 inline constexpr std::size_t max_membership_count = 32;  // Channels per character.
 inline constexpr std::uint32_t chat_radius_m = 20;
 inline constexpr std::uint32_t default_max_health = 100;
+
+struct OfferLimit {
+  std::size_t offer_count = 0;
+  std::size_t byte_count = 0;
+};
+// It leaves room in the controller state for the custom fields.
+inline constexpr OfferLimit recipient_offer_limit{64, 7'168};
+inline constexpr OfferLimit sender_offer_limit{8, 3'072};  // For one recipient.
 
 inline constexpr Duration chat_interval = 1s;
 inline constexpr int chat_burst_count = 5;

@@ -8,6 +8,11 @@ namespace nimbara::game {
 
 using ItemUnits = proto::Action::Item;
 
+// In an action, quantity 0 means 1.
+[[nodiscard]] constexpr std::int64_t get_quantity(std::int64_t quantity) {
+  return quantity == 0 ? 1 : quantity;
+}
+
 void require_cash(const Transaction& transaction, ObjectId payer, std::int64_t amount);
 
 // give, take and store.
@@ -19,8 +24,6 @@ ObjectId split_own_stack(Transaction& transaction, const ItemUnits& units);
 void merge_own_stacks(Transaction& transaction, ObjectId source, ObjectId destination);
 // buy and sell, at the item's price for each unit.
 void sell_item(Transaction& transaction, const ItemUnits& units, ObjectId seller, ObjectId buyer);
-void offer_trade(Transaction& transaction, const Object& partner, const proto::TradeTerms& terms);
-void accept_trade(Transaction& transaction, ObjectId offerer, std::uint64_t offer_sequence);
 void send_cash(Transaction& transaction, ObjectId recipient, std::int64_t amount);
 void send_item(Transaction& transaction, ObjectId recipient, const ItemUnits& units);
 

@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include "game/doors.h"
+#include "game/goods.h"
 #include "game/objects.h"
 #include "game/privileged_actions.h"
 #include "game/stacks.h"
@@ -90,6 +91,19 @@ int burn_item(lua_State* state, Invocation& invocation) {
   return 0;
 }
 
+int digest_item(lua_State* state, Invocation& invocation) {
+  const ObjectStore& store = invocation.get_transaction().get_store();
+  const Object item = read_held_item(state, invocation, 1, invocation.read_object(2).id);
+  const game::Goods goods{item.id, read_quantity(state, 3, game::get_unit_count(item))};
+  std::vector<ObjectId> ids = store.collect_contents(item.id);
+  ids.push_back(item.id);
+  for (const ObjectId id : ids) {
+    Sandbox::get(state).charge(held_item_cost + store.get(id).data->ByteSizeLong());
+  }
+  lua_pushinteger(state, static_cast<lua_Integer>(game::digest_goods(store, {&goods, 1})));
+  return 1;
+}
+
 int find_item(lua_State* state, Invocation& invocation) {
   const ObjectStore& store = invocation.get_transaction().get_store();
   const ObjectId holder = invocation.read_object(1).id;
@@ -148,6 +162,7 @@ void open_item_functions(lua_State* state) {
       {"transfer_item", bind<transfer_item>},
       {"mint_item", bind<mint_item>},
       {"burn_item", bind<burn_item>},
+      {"digest_item", bind<digest_item>},
       {"find_item", bind<find_item>},
       {"split_stack", bind<split_stack>},
       {"merge_stacks", bind<merge_stacks>},

@@ -1,4 +1,5 @@
 // The rules of docs/game.md and docs/roleplay.md for the actions that the workload sends.
+import { isDeepStrictEqual } from "node:util";
 import { getAssetName, getDistanceInMeters, getPublicState } from "./object_state.js";
 import { Kind, convertValue, decodeMessage } from "./schema.js";
 import { listScriptExchanges, listScriptRefusals } from "./script_rules.js";
@@ -35,6 +36,15 @@ export function listChannels({ controller_state }) {
 function findOffer(actor, { target, fields }) {
   return decodeMessage("ControllerState", actor.controller_state).trade_offers?.find(
     (offer) => offer.offerer === target && offer.offer_sequence === fields.offer_sequence,
+  );
+}
+
+// The workload's items have no contents.
+function isOfferedAsShown(replay, { terms, offered_item: shown }) {
+  return (
+    shown?.id === terms.offered_item &&
+    Number(shown.quantity) === Number(terms.offered_quantity ?? 1) &&
+    isDeepStrictEqual(shown.public_state, getPublicState(replay.objects.get(shown.id)))
   );
 }
 
@@ -107,6 +117,7 @@ export function listRefusals(replay, actor, action) {
     RESULT_NOT_A_MEMBER:
       type === "chat" && fields.channel && !listChannels(actor).includes(fields.channel),
     RESULT_NO_SUCH_OFFER: type === "accept_trade" && !offer,
+    RESULT_TERMS_CHANGED: offer && offer.terms.offered_item && !isOfferedAsShown(replay, offer),
     RESULT_NO_FREE_SEAT: type === "mount" && riders.length >= seat_count,
     RESULT_ALREADY_COUPLED:
       (type === "mount" && actor.links.length > 0) ||

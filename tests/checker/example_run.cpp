@@ -199,6 +199,9 @@ class RunBuilder {
     offer.set_offer_sequence(1);
     offer.set_expiry_world_time_us(INT64_MAX);
     *offer.mutable_terms() = action.offer_trade();
+    offer.mutable_offered_item()->set_id(to_number(offered_item_id));
+    offer.mutable_offered_item()->set_quantity(1);
+    offer.mutable_offered_item()->mutable_public_state()->set_price(5);
     add_offers(add_action(batch, walker_id, action), offers);
   }
 

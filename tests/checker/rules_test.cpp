@@ -28,6 +28,7 @@ constexpr auto valid_actions = std::to_array<ActionCase>({
     {distant_id, "remote_give { item: 8 quantity: 2 }"},
     {shop_id, "buy { item: 13 quantity: 3 }"},
     {shop_id, "sell { item: 8 quantity: 3 }"},
+    {shop_id, "buy { item: 13 expected { price: 2 } }"},
     {{}, "consume { item: 12 quantity: 2 }", neighbor_id},
     {{}, "split_stack { item: 8 quantity: 2 }"},
     {{}, "merge_stacks { source: 8 destination: 9 }"},
@@ -45,6 +46,7 @@ constexpr auto invalid_actions = std::to_array<ActionCase>({
     {neighbor_id, "give { item: 8 quantity: 6 }", actor_id, RESULT_ITEM_NOT_HELD},
     {neighbor_id, "give { item: 8 quantity: -1 }", actor_id, RESULT_MALFORMED},
     {distant_id, "give { item: 8 }", actor_id, RESULT_OUT_OF_RANGE},
+    {shop_id, "buy { item: 13 expected { price: 1 } }", actor_id, RESULT_TERMS_CHANGED},
     {locked_container_id, "store { item: 8 }", actor_id, RESULT_LOCKED},
     {{}, "split_stack { item: 8 quantity: 5 }", actor_id, RESULT_MALFORMED},
     {{}, "merge_stacks { source: 8 destination: 10 }", actor_id, RESULT_WRONG_KIND},
@@ -104,6 +106,18 @@ TEST(RulesTest, DetectsSuccessOfInvalidAction) {
     transaction.mutable_operations(0)->mutable_record_result()->mutable_result()->clear_code();
     EXPECT_THAT(run.list_safety_violations(), Contains(HasSubstr("succeeded, but")));
   }
+}
+
+TEST(RulesTest, DetectsAcceptanceOfGoodsThatChangedSinceTheOffer) {
+  GameRun run;
+  run.run_action(actor_id, neighbor_id, "offer_trade { offered_item: 8 requested_item: 10 }");
+  run.run_action(actor_id, neighbor_id, "give { item: 10 }");
+  proto::Transaction& acceptance =
+      run.run_action(neighbor_id, actor_id, "accept_trade { offer_sequence: 1 }");
+  EXPECT_EQ(acceptance.result(), RESULT_TERMS_CHANGED);
+  EXPECT_THAT(run.list_safety_violations(), IsEmpty());
+  acceptance.mutable_operations(0)->mutable_record_result()->mutable_result()->clear_code();
+  EXPECT_THAT(run.list_safety_violations(), Contains(HasSubstr("changed since the offer")));
 }
 
 TEST(RulesTest, DetectsWrongUnitCount) {

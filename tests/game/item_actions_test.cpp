@@ -90,14 +90,6 @@ TEST_F(ItemActionsTest, TradeOfferExpires) {
   EXPECT_EQ(run_as(bob, acceptance), proto::RESULT_NO_SUCH_OFFER);
 }
 
-TEST_F(ItemActionsTest, NewOfferEvictsTheOldestAtTheLimit) {
-  const proto::Action oldest = offer_to_bob(0);
-  const proto::Action second = offer_to_bob(0);
-  for (std::size_t count = 1; count < max_trade_offer_count; ++count) offer_to_bob(0);
-  EXPECT_EQ(run_as(bob, oldest), proto::RESULT_NO_SUCH_OFFER);
-  EXPECT_EQ(run_as(bob, second), proto::RESULT_OK);
-}
-
 TEST_F(ItemActionsTest, NegativeAmountsAreMalformed) {
   for (const char* text : {"remote_pay { amount: -1 }", "offer_trade { offered_cash: -1 }",
                            "offer_trade { requested_cash: -1 }"}) {

@@ -53,6 +53,11 @@ TEST_F(ApiTest, OnlyMintingAndBurningChangeTotals) {
     assert(half.fields.notes[1] == 'cold')
     local given = nimbara.transfer_item(half, alice, bob, 1)
     assert(given.holder == bob and nimbara.find_item(bob, 'water') == given)
+    local digest = nimbara.digest_item(given, bob)
+    assert(nimbara.digest_item(given, bob) == digest)
+    given.price = given.price + 1
+    assert(nimbara.digest_item(given, bob) ~= digest)
+    given.price = given.price - 1
     nimbara.merge_stacks(half, water)
     assert(not half.exists and water.quantity == 7)
     nimbara.burn_item(water, alice, 2)

@@ -5,6 +5,7 @@ local MAX_AMOUNT = 1000
 
 local function find_account(player, atm)
   check.require_target(player, atm, "atm")
+  check.require_uncuffed(player)
   return nimbara.find_by_key("faction:" .. player.fields.job) or nimbara.refuse("get a job first")
 end
 

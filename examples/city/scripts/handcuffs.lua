@@ -16,7 +16,7 @@ end
 nimbara.define_action("cuff", function(officer, _, suspect)
   check.require_job(officer, "police")
   check.require_target(officer, suspect, "character")
-  if officer.fields.is_cuffed then nimbara.refuse("you are in handcuffs") end
+  check.require_uncuffed(officer)
   nimbara.couple(suspect, officer)
   suspect.fields.is_cuffed = true
   nimbara.set_timer(suspect, "cuff_timeout", MAX_CUFF_DURATION_S)
@@ -26,14 +26,22 @@ end)
 nimbara.define_action("uncuff", function(officer, _, suspect)
   check.require_job(officer, "police")
   check.require_target(officer, suspect, "character")
+  check.require_uncuffed(officer)
   remove_cuffs(suspect)
 end)
 
 nimbara.on_timer("cuff_timeout", remove_cuffs)
 
--- Without this hook the built-in `release` would let the suspect break free.
-for _, name in ipairs({"release", "grapple", "mount", "attack", "take"}) do
-  nimbara.before_action(name, function(player)
-    if player.fields.is_cuffed then nimbara.refuse("you are in handcuffs") end
-  end)
+-- Without these hooks the suspect could break free with `release`, or send evidence away.
+local BLOCKED_ACTIONS = {
+  "release", "grapple", "mount", "attack", "treat", "lock", "unlock", "consume",
+  "give", "take", "store", "buy", "sell", "offer_trade", "accept_trade", "remote_pay", "remote_give",
+}
+for _, name in ipairs(BLOCKED_ACTIONS) do
+  nimbara.before_action(name, check.require_uncuffed)
 end
+
+-- An accomplice may have an offer from before the arrest.
+nimbara.before_action("accept_trade", function(_, action)
+  if action.target.fields.is_cuffed then nimbara.refuse("the seller is in handcuffs") end
+end)

@@ -32,4 +32,8 @@ function check.require_job(player, job)
   if player.fields.job ~= job then nimbara.refuse("this needs the job " .. job) end
 end
 
+function check.require_uncuffed(player)
+  if player.fields.is_cuffed then nimbara.refuse("you are in handcuffs") end
+end
+
 return check

@@ -1,0 +1,108 @@
+#include "game/goods.h"
+
+#include <openssl/sha.h>
+
+#include <algorithm>
+#include <array>
+#include <numeric>
+
+#include "game/objects.h"
+#include "game/stacks.h"
+
+namespace nimbara::game {
+namespace {
+
+const proto::FieldDefinition* find_public_field(const proto::TypeDefinition* type,
+                                                const std::string& name) {
+  const proto::FieldDefinition* field = type == nullptr ? nullptr : find_field(*type, name);
+  return field != nullptr && field->visibility() == proto::FieldDefinition::VISIBILITY_PUBLIC
+             ? field
+             : nullptr;
+}
+
+proto::OfferedItem describe_units(const Transaction& transaction, const Object& item,
+                                  std::int64_t quantity, std::size_t& remaining_byte_count) {
+  proto::OfferedItem description;
+  description.set_id(to_number(item.id));
+  description.set_quantity(quantity);
+  *description.mutable_public_state() = get_public_state(*item.data);
+  // A field that is no longer public may not have left its section yet.
+  const proto::TypeDefinition* type = transaction.get_content().find_type(item);
+  auto& fields = *description.mutable_public_state()->mutable_fields();
+  const auto is_private = [&](const proto::Field& field) {
+    return find_public_field(type, field.name()) == nullptr;
+  };
+  fields.erase(std::remove_if(fields.begin(), fields.end(), is_private), fields.end());
+  const std::size_t byte_count = description.ByteSizeLong();
+  require(byte_count <= remaining_byte_count, proto::RESULT_LIMIT_EXCEEDED);
+  remaining_byte_count -= byte_count;
+  if (quantity < get_unit_count(item)) return description;
+
+  description.set_balance(item.data->balance());
+  for (const ObjectId id : transaction.get_store().get_held_ids(item.id)) {
+    const Object& held = transaction.get_store().get(id);
+    *description.add_contents() =
+        describe_units(transaction, held, get_unit_count(held), remaining_byte_count);
+  }
+  return description;
+}
+
+void append_units(const ObjectStore& store, const Object& item, std::int64_t quantity,
+                  std::string& bytes) {
+  const bool is_whole = quantity >= get_unit_count(item);
+  proto::Object units;
+  units.set_id(to_number(item.id));
+  units.set_holder(to_number(item.holder));
+  proto::ObjectData& data = *units.mutable_data() = *item.data;
+  data.set_quantity(quantity);
+  if (!is_whole) {
+    data.clear_balance();
+    data.clear_unique_key();
+  }
+  // The rest of the section is the engine's bookkeeping.
+  proto::ServerState server_state;
+  *server_state.mutable_fields() = get_server_state(data).fields();
+  data.set_server_state(server_state.SerializeAsString());
+  units.AppendToString(&bytes);
+  if (!is_whole) return;
+  for (const ObjectId id : store.get_held_ids(item.id)) {
+    append_units(store, store.get(id), get_unit_count(store.get(id)), bytes);
+  }
+}
+
+}  // namespace
+
+proto::OfferedItem describe_goods(const Transaction& transaction, Goods goods,
+                                  std::size_t max_byte_count) {
+  return describe_units(transaction, transaction.get_object(goods.item), goods.quantity,
+                        max_byte_count);
+}
+
+std::uint64_t digest_goods(const ObjectStore& store, std::span<const Goods> goods) {
+  std::string bytes;
+  for (const auto& [item, quantity] : goods) append_units(store, store.get(item), quantity, bytes);
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> hash{};
+  SHA256(reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(), hash.data());
+  return std::accumulate(
+      hash.begin(), hash.begin() + sizeof(std::uint64_t), std::uint64_t{0},
+      [](std::uint64_t digest, unsigned char byte) { return digest << 8U | byte; });
+}
+
+void require_terms(const Transaction& transaction, const Object& item,
+                   const proto::Action::ItemTerms& expected) {
+  const proto::PublicState state = get_public_state(*item.data);
+  const proto::TypeDefinition* type = transaction.get_content().find_type(item);
+  const auto is_unchanged = [&](const proto::Field& field) {
+    const proto::FieldDefinition* definition = find_public_field(type, field.name());
+    const auto saved = std::ranges::find(state.fields(), field.name(), &proto::Field::name);
+    // A field that is not public has no effect, so that no client can probe its value.
+    if (definition == nullptr) return true;
+    const proto::Value& value =
+        saved == state.fields().end() ? definition->default_value() : saved->value();
+    return value.SerializeAsString() == field.value().SerializeAsString();
+  };
+  require(state.price() == expected.price() && std::ranges::all_of(expected.fields(), is_unchanged),
+          proto::RESULT_TERMS_CHANGED);
+}
+
+}  // namespace nimbara::game

@@ -1,0 +1,25 @@
+// What a player is shown of an item, and whether the item is still that.
+#pragma once
+
+#include "game/transaction.h"
+
+namespace nimbara::game {
+
+// Units of a stack. Only a whole stack brings its contents, cash and unique key.
+struct Goods {
+  ObjectId item{};
+  std::int64_t quantity = 0;
+};
+
+// Returns the public state of `goods` and their contents. Throws Refusal if it has more than about
+// max_byte_count bytes.
+[[nodiscard]] proto::OfferedItem describe_goods(const Transaction& transaction, Goods goods,
+                                                std::size_t max_byte_count);
+// Changes with any state of the goods or their contents, so no client may see it.
+[[nodiscard]] std::uint64_t digest_goods(const ObjectStore& store, std::span<const Goods> goods);
+
+// Throws Refusal unless `item` has the price and the public fields in `expected`.
+void require_terms(const Transaction& transaction, const Object& item,
+                   const proto::Action::ItemTerms& expected);
+
+}  // namespace nimbara::game

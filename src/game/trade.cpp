@@ -1,0 +1,171 @@
+#include "game/trade.h"
+
+#include <algorithm>
+
+#include "game/goods.h"
+#include "game/item_actions.h"
+#include "game/objects.h"
+#include "game/stacks.h"
+
+namespace nimbara::game {
+namespace {
+
+struct Offer {
+  proto::ControllerState::TradeOffer shown;
+  std::uint64_t digest = 0;
+};
+
+// An offer that an earlier release saved has no digest, and counts as expired.
+std::vector<Offer> read_current_offers(const Transaction& transaction, const Object& character) {
+  proto::ControllerState state = get_controller_state(*character.data);
+  const proto::ServerState server_state = get_server_state(*character.data);
+  std::vector<Offer> offers;
+  if (server_state.trade_offer_digests_size() != state.trade_offers_size()) return offers;
+  for (int index = 0; index < state.trade_offers_size(); ++index) {
+    if (state.trade_offers(index).expiry_world_time_us() <= transaction.get_world_time_us())
+      continue;
+    offers.push_back(
+        {std::move(*state.mutable_trade_offers(index)), server_state.trade_offer_digests(index)});
+  }
+  return offers;
+}
+
+void save_offers(Transaction& transaction, ObjectId id, std::vector<Offer> offers) {
+  const Object character = transaction.get_object(id);
+  proto::ControllerState state = get_controller_state(*character.data);
+  proto::ServerState server_state = get_server_state(*character.data);
+  state.clear_trade_offers();
+  server_state.clear_trade_offer_digests();
+  for (Offer& offer : offers) {
+    *state.add_trade_offers() = std::move(offer.shown);
+    server_state.add_trade_offer_digests(offer.digest);
+  }
+  transaction.set_state(id, state);
+  transaction.set_state(id, server_state);
+}
+
+// Considers only the offers of `offerer`, or all of them for 0.
+bool are_within_limit(const std::vector<Offer>& offers, std::uint64_t offerer, OfferLimit limit) {
+  OfferLimit total;
+  for (const Offer& offer : offers) {
+    if (offerer != 0 && offer.shown.offerer() != offerer) continue;
+    ++total.offer_count;
+    total.byte_count += offer.shown.ByteSizeLong();
+  }
+  return total.offer_count <= limit.offer_count && total.byte_count <= limit.byte_count;
+}
+
+// An offer displaces only older offers of its own sender.
+void add_offer(std::vector<Offer>& offers, Offer offer) {
+  const std::uint64_t offerer = offer.shown.offerer();
+  require(offer.shown.ByteSizeLong() <= sender_offer_limit.byte_count,
+          proto::RESULT_LIMIT_EXCEEDED);
+  offers.push_back(std::move(offer));
+  while (!are_within_limit(offers, offerer, sender_offer_limit)) {
+    offers.erase(std::ranges::find_if(
+        offers, [&](const Offer& other) { return other.shown.offerer() == offerer; }));
+  }
+  require(are_within_limit(offers, 0, recipient_offer_limit), proto::RESULT_LIMIT_EXCEEDED);
+}
+
+Goods get_offered_goods(const proto::TradeTerms& terms) {
+  return {ObjectId{terms.offered_item()}, get_quantity(terms.offered_quantity())};
+}
+
+Goods get_requested_goods(const proto::TradeTerms& terms) {
+  return {ObjectId{terms.requested_item()}, get_quantity(terms.requested_quantity())};
+}
+
+void require_goods(const Transaction& transaction, Goods goods, ObjectId holder) {
+  if (goods.item != ObjectId{}) require_units(transaction, goods.item, goods.quantity, holder);
+}
+
+void transfer_goods(Transaction& transaction, Goods goods, ObjectId source, ObjectId destination) {
+  if (goods.item == ObjectId{}) return;
+  transfer_units(transaction, goods.item, goods.quantity, source, destination);
+}
+
+// Omits an item that its side does not hold.
+std::uint64_t digest_terms(const ObjectStore& store, const proto::TradeTerms& terms,
+                           ObjectId offerer, ObjectId partner) {
+  std::vector<Goods> held_goods;
+  for (const auto& [goods, holder] :
+       {std::pair{get_offered_goods(terms), offerer}, {get_requested_goods(terms), partner}}) {
+    const Object* item = store.find(goods.item);
+    if (item != nullptr && item->holder == holder) held_goods.push_back(goods);
+  }
+  return digest_goods(store, held_goods);
+}
+
+void exchange_goods(Transaction& transaction, const Offer& offer) {
+  const proto::TradeTerms& terms = offer.shown.terms();
+  const ObjectId offerer{offer.shown.offerer()};
+  const ObjectId partner = transaction.get_actor_id();
+  // Each side must have its goods before it receives the other's.
+  require_goods(transaction, get_offered_goods(terms), offerer);
+  require_goods(transaction, get_requested_goods(terms), partner);
+  require(digest_terms(transaction.get_store(), terms, offerer, partner) == offer.digest,
+          proto::RESULT_TERMS_CHANGED);
+  transfer_goods(transaction, get_offered_goods(terms), offerer, partner);
+  transfer_goods(transaction, get_requested_goods(terms), partner, offerer);
+  require_cash(transaction, offerer, terms.offered_cash());
+  require_cash(transaction, partner, terms.requested_cash());
+  transaction.transfer_cash(offerer, partner, terms.offered_cash());
+  transaction.transfer_cash(partner, offerer, terms.requested_cash());
+}
+
+}  // namespace
+
+void offer_trade(Transaction& transaction, const Object& partner, const proto::TradeTerms& terms) {
+  const bool has_goods = terms.offered_item() != 0 || terms.offered_cash() != 0 ||
+                         terms.requested_item() != 0 || terms.requested_cash() != 0;
+  require(has_goods && terms.requested_cash() >= 0 && terms.requested_quantity() >= 0,
+          proto::RESULT_MALFORMED);
+  // The partner's goods are private, so only accept_trade checks them.
+  const ObjectId offerer = transaction.get_actor_id();
+  require_goods(transaction, get_offered_goods(terms), offerer);
+  require_cash(transaction, offerer, terms.offered_cash());
+
+  Offer offer{.digest = digest_terms(transaction.get_store(), terms, offerer, partner.id)};
+  offer.shown.set_offerer(to_number(offerer));
+  offer.shown.set_offer_sequence(transaction.get_record().action_sequence());
+  *offer.shown.mutable_terms() = terms;
+  offer.shown.mutable_terms()->DiscardUnknownFields();
+  offer.shown.set_expiry_world_time_us(transaction.get_world_time_us() +
+                                       to_microseconds(trade_offer_timeout));
+  if (terms.offered_item() != 0) {
+    *offer.shown.mutable_offered_item() =
+        describe_goods(transaction, get_offered_goods(terms), sender_offer_limit.byte_count);
+  }
+  std::vector<Offer> offers = read_current_offers(transaction, partner);
+  add_offer(offers, std::move(offer));
+  save_offers(transaction, partner.id, std::move(offers));
+}
+
+void accept_trade(Transaction& transaction, ObjectId offerer, std::uint64_t offer_sequence) {
+  std::vector<Offer> offers = read_current_offers(transaction, transaction.get_actor());
+  const auto offer = std::ranges::find_if(offers, [&](const Offer& candidate) {
+    return ObjectId{candidate.shown.offerer()} == offerer &&
+           candidate.shown.offer_sequence() == offer_sequence;
+  });
+  require(offer != offers.end(), proto::RESULT_NO_SUCH_OFFER);
+  exchange_goods(transaction, *offer);
+  offers.erase(offer);
+  save_offers(transaction, transaction.get_actor_id(), std::move(offers));
+}
+
+Duration find_offer_expiry(const Object& character) {
+  Duration expiry = Duration::max();
+  const proto::ControllerState state = get_controller_state(*character.data);
+  for (const auto& offer : state.trade_offers()) {
+    expiry = std::min<Duration>(expiry, std::chrono::microseconds{offer.expiry_world_time_us()});
+  }
+  return expiry;
+}
+
+void remove_expired_offers(Transaction& transaction) {
+  save_offers(transaction, transaction.get_actor_id(),
+              read_current_offers(transaction, transaction.get_actor()));
+}
+
+}  // namespace nimbara::game

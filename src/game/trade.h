@@ -1,0 +1,20 @@
+// Trades between two players. An acceptance applies only to the goods as they were at the offer.
+// The functions that take a Transaction& throw Refusal.
+#pragma once
+
+#include "core/time.h"
+#include "game/transaction.h"
+
+namespace nimbara::game {
+
+// The rules of the actions with the same names. The caller has checked the partner's kind and
+// range.
+void offer_trade(Transaction& transaction, const Object& partner, const proto::TradeTerms& terms);
+void accept_trade(Transaction& transaction, ObjectId offerer, std::uint64_t offer_sequence);
+
+// Returns the world time at which the character's first offer expires, or Duration::max().
+[[nodiscard]] Duration find_offer_expiry(const Object& character);
+// Removes the actor's expired offers.
+void remove_expired_offers(Transaction& transaction);
+
+}  // namespace nimbara::game
