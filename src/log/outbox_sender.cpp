@@ -1,6 +1,7 @@
 #include "log/outbox_sender.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "core/planted_bugs.h"
 
@@ -10,6 +11,7 @@ namespace {
 // An import ends with the entry that takes it past this size.
 constexpr std::size_t import_byte_count = std::size_t{256} << 10U;
 constexpr std::size_t max_unacknowledged_import_count = 16;
+constexpr std::size_t max_unacknowledged_byte_count = std::size_t{4} << 20U;
 // Nothing waits for a release, so many acknowledgments share one record.
 constexpr Duration release_interval = 100ms;
 constexpr Duration planted_unseal_timeout = 500ms;
@@ -27,6 +29,12 @@ proto::Release make_release(const proto::Import& import) {
     release.set_message_sequence(forwarded.sequence());
   }
   return release;
+}
+
+bool OutboxSender::Destination::has_window() const {
+  return unacknowledged_byte_counts.size() < max_unacknowledged_import_count &&
+         std::reduce(unacknowledged_byte_counts.begin(), unacknowledged_byte_counts.end()) <
+             max_unacknowledged_byte_count;
 }
 
 OutboxSender::OutboxSender(const Authority& authority, ShardLinks& links, RecordProposer& proposer)
@@ -56,7 +64,7 @@ void OutboxSender::restart_destination(ShardId shard) {
   std::ranges::sort(keys_by_slot);
 
   Destination& destination = destinations_[shard];
-  destination.unacknowledged_import_count = 0;
+  destination.unacknowledged_byte_counts.clear();
   destination.unsent_entries.clear();
   for (const auto& [slot, key] : keys_by_slot) destination.unsent_entries.emplace_back(key);
   const auto& messages = transfers_.forwarded_messages;
@@ -68,7 +76,9 @@ void OutboxSender::restart_destination(ShardId shard) {
 
 void OutboxSender::handle_acknowledgment(ShardId shard, const proto::Release& imported) {
   Destination& destination = destinations_[shard];
-  if (destination.unacknowledged_import_count > 0) --destination.unacknowledged_import_count;
+  if (!destination.unacknowledged_byte_counts.empty()) {
+    destination.unacknowledged_byte_counts.pop_front();
+  }
   destination.wait_start_time = destination.planted_unseal_time = Instant::max();
   proto::Release& release =
       destination.release ? *destination.release : destination.release.emplace();
@@ -106,14 +116,13 @@ Duration OutboxSender::get_longest_wait(Instant now) const {
 void OutboxSender::send_imports(ShardId shard, Destination& destination, Instant now) {
   if (destination.is_idle()) return;
   if (!links_.request_link(shard)) return;
-  while (!destination.unsent_entries.empty() &&
-         destination.unacknowledged_import_count < max_unacknowledged_import_count) {
+  while (!destination.unsent_entries.empty() && destination.has_window()) {
     proto::ShardMessage message;
     const proto::Import& import = *message.mutable_import_entries() = take_import(destination);
     if (import.groups().empty() && import.messages().empty()) return;
     if (is_bug_planted("outbox_dropped_before_import"))
       propose_release(shard, make_release(import));
-    ++destination.unacknowledged_import_count;
+    destination.unacknowledged_byte_counts.push_back(import.ByteSizeLong());
     destination.planted_unseal_time =
         std::min(destination.planted_unseal_time, now + planted_unseal_timeout);
     links_.send(shard, std::move(message));

@@ -27,15 +27,16 @@ class OutboxSender {
   struct Destination {
     // In the order of sealing, so that a message does not arrive before its target.
     std::deque<EntryKey> unsent_entries;
-    std::size_t unacknowledged_import_count = 0;
-    std::optional<proto::Release> release;  // Acknowledged, and not proposed yet.
+    std::deque<std::size_t> unacknowledged_byte_counts;  // Of each import in flight.
+    std::optional<proto::Release> release;               // Acknowledged, and not proposed yet.
     Instant next_release_time;
     Instant wait_start_time = Instant::max();
     Instant planted_unseal_time = Instant::max();  // See core/planted_bugs.h.
 
     [[nodiscard]] bool is_idle() const {
-      return unsent_entries.empty() && unacknowledged_import_count == 0;
+      return unsent_entries.empty() && unacknowledged_byte_counts.empty();
     }
+    [[nodiscard]] bool has_window() const;
   };
 
   void send_imports(ShardId shard, Destination& destination, Instant now);
