@@ -40,9 +40,7 @@ bool has_earlier_cause(const Timeline& timeline, ObjectId actor, const proto::Ac
 
 }  // namespace
 
-bool is_timeout_code(std::uint32_t code) {
-  return code == proto::RESULT_LIMIT_EXCEEDED || code == proto::RESULT_UNAVAILABLE;
-}
+bool is_timeout_code(std::uint32_t code) { return code == proto::RESULT_UNAVAILABLE; }
 
 ObjectId get_other_party(const Timeline& timeline, ObjectId actor, const proto::Action& action) {
   const TradeLedger::Offer* offer =

@@ -61,6 +61,7 @@ void Replay::apply_entry(ShardId shard, const proto::DumpEntry& entry, Instant t
     apply_rejection(entry);
   }
   check_departures(entry);
+  check_margins();
   timeline_.batches.back().byte_count += entry.record().ByteSizeLong();
 }
 
@@ -207,6 +208,9 @@ void Replay::change_definition(const proto::DumpEntry& entry) {
 
 void Replay::install_definition(const proto::WorldDefinition& definition) {
   shard_->definition = definition;
+  for (const proto::District& district : definition.districts()) {
+    if (ShardId{district.shard()} == shard_->id) shard_->area = read_rectangle(district.area());
+  }
   if (!shard_->content.ParseFromString(definition.content())) shard_->content.Clear();
   shard_->has_action_hooks =
       std::ranges::any_of(shard_->content.scripts(), [](const proto::Script& script) {
@@ -293,9 +297,14 @@ void Replay::apply_session_record(const proto::DumpEntry& entry) {
     }
     session->second.set_last_sequence(record.sequence());
   }
-  if (record.has_handoff()) return apply_handoff(entry);
-  apply_batch(record.batch(), id);
-  apply_grants(entry, {});
+  if (record.has_handoff()) {
+    apply_handoff(entry, record.handoff());
+  } else {
+    apply_batch(record.batch(), id);
+    apply_grants(entry, {});
+    for (const proto::Handoff& seal : record.batch().seals()) apply_handoff(entry, seal);
+  }
+  if (!record.batch().transactions().empty() || !sealed_roots_.empty()) route_messages();
 }
 
 ObjectNumber Replay::declare_object(ObjectId id) {

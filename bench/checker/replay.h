@@ -62,6 +62,19 @@ class Replay {
     ReplayedObject before;
   };
 
+  // A root whose copy from a loan replaces it during the current transaction.
+  struct BorrowedRoot {
+    ReplayedObject lent_object;
+    SavedDetails details;  // Of the copy.
+    bool was_fenced = false;
+  };
+
+  // The pose of a root in the loan that the current transaction restores.
+  struct RestoredPose {
+    proto::Pose pose;
+    bool is_required = false;  // The borrower has teleported the root.
+  };
+
   // A group that a record must grant. An absent `destination` is not checked.
   struct ExpectedGrant {
     std::vector<ObjectNumber> members;  // The anchor first.
@@ -83,6 +96,7 @@ class Replay {
     ShardId id{};
     bool is_created = false;
     proto::WorldDefinition definition;
+    Rectangle area{INT32_MIN, INT32_MIN, INT32_MAX, INT32_MAX};  // Of its district.
     proto::Content content;
     bool has_action_hooks = false;  // A script may refuse or extend the built-in actions.
     std::map<SessionId, proto::Session> open_sessions;  // By the id of the timeline.
@@ -151,7 +165,7 @@ class Replay {
 
   // replay_grants.cpp
   void install_map(const proto::PartitionMap& map);
-  void apply_handoff(const proto::DumpEntry& entry);
+  void apply_handoff(const proto::DumpEntry& entry, const proto::Handoff& handoff);
   void apply_takeover(const proto::DumpEntry& entry);
   void apply_wake(const proto::DumpEntry& entry);
   void apply_grants(const proto::DumpEntry& entry, const std::vector<ExpectedGrant>& expected);
@@ -177,11 +191,28 @@ class Replay {
   void import_message(const ReplayedShard& source, const proto::ForwardedMessage& forwarded);
   void apply_release(const proto::Release& release);
   void route_messages();
-  [[nodiscard]] std::optional<ShardId> find_forwarding_shard(ObjectId target) const;
+  [[nodiscard]] std::optional<ShardId> find_forwarding_shard(const proto::Message& message) const;
   void append_to_outbox(ShardId destination, proto::ForwardedMessage forwarded);
   void record_remote_key(ObjectId id, const std::string& key);
   void record_deletion(ObjectNumber number, bool is_claiming_key);
   void send_deletion_notices();
+
+  // replay_loans.cpp
+  void lend_group(const Operation::Lend& lend);
+  void pack_lent_root(ObjectNumber number, proto::Message& message);
+  void unpack_lent_items(const proto::Message& message);
+  void open_loans(const proto::Transaction& transaction);
+  void close_loans();
+  void consume_loan(proto::Message& pending, bool is_refused);
+  [[nodiscard]] bool is_restored_pose(ObjectNumber number, const proto::Pose& pose) const;
+  void check_restored_poses();
+  void attribute_pending_links(const proto::Transaction& transaction, Effects& effects) const;
+  // Call it for each root that the current entry places or moves.
+  void note_position(ObjectNumber number) {
+    if (!shard_->area.contains(objects_[number].position)) outside_objects_.push_back(number);
+  }
+  void check_margin(ObjectNumber number, const ReplayedShard& shard);
+  void check_margins();
 
   // replay_batch.cpp
   void apply_batch(const proto::Batch& batch, SessionId session);
@@ -210,6 +241,7 @@ class Replay {
   void apply_operation(const Operation& operation);
   SavedDetails& copy_details(ObjectNumber number);
   SavedDetails& edit_object(std::uint64_t id);
+  SavedDetails& touch_object(std::uint64_t id);
   void claim_id(std::uint64_t id);
   void create_object(const proto::Object& message);
   void delete_object(std::uint64_t id, bool is_claiming_key);
@@ -244,6 +276,7 @@ class Replay {
   ReplayedShard* shard_ = nullptr;
   std::uint64_t index_ = 0;
   std::vector<ObjectId> sealed_roots_;
+  std::vector<ObjectNumber> outside_objects_;  // Outside the district.
   Instant time_;
   std::int64_t world_time_us_ = 0;
 
@@ -263,6 +296,9 @@ class Replay {
   std::vector<ObjectNumber> row_objects_;
   proto::Action action_;       // Of the current transaction, if that is a successful action.
   bool may_teleport_ = false;  // The current transaction.
+  std::vector<proto::Message> open_loans_;
+  std::map<ObjectNumber, BorrowedRoot> borrowed_roots_;
+  std::map<ObjectNumber, RestoredPose> restored_poses_;
 };
 
 // Swaps the sender and the target.

@@ -70,7 +70,6 @@ void Replay::apply_batch(const proto::Batch& batch, SessionId session) {
   for (const proto::Transaction& transaction : batch.transactions()) apply_transaction(transaction);
   record_events(batch);
   send_deletion_notices();
-  if (!batch.transactions().empty()) route_messages();
   if (!batch.slices().empty() && !timeline_.batches.back().is_step) {
     report({exact_replay}, "a BATCH_ACTIONS batch has movement");
   }
@@ -126,9 +125,11 @@ bool Replay::is_modelled(const proto::Transaction& transaction) const {
 }
 
 void Replay::apply_transaction(const proto::Transaction& transaction) {
+  open_loans(transaction);
   action_.Clear();
   may_teleport_ = !is_modelled(transaction);
   Effects effects = summarize_effects(transaction, make_snapshot_lookup());
+  attribute_pending_links(transaction, effects);
   findings_.add_coverage(Coverage::item_transfer, !effects.stacks.item_destinations.empty());
   findings_.add_coverage(Coverage::deletion, !effects.stacks.deleted_ids.empty());
   if (transaction.action_sequence() != 0) {
@@ -150,6 +151,8 @@ void Replay::apply_transaction(const proto::Transaction& transaction) {
              transaction.actor(), error.reason);
     }
   }
+  check_restored_poses();
+  close_loans();
 }
 
 void Replay::record_events(const proto::Batch& batch) {
@@ -269,6 +272,7 @@ void Replay::apply_row(const DecodedRow& row, ObjectNumber number) {
   object.heading = row.heading.value_or(object.heading);
   object.last_move_sequence += row.move_sequence_increase;
   object.move_batch = get_batch_number();
+  note_position(number);
   if (get_squared_length(object.velocity) > object.max_step_squared) check_speed(number);
   if (object.has_links && object.velocity != Vector3{}) moved_group_members_.push_back(number);
   if (object.touch_batch == get_batch_number()) return;  // finish_object adds its version.
@@ -386,6 +390,7 @@ void Replay::finish_object(const TouchedObject& touched) {
   SavedBatch& batch = timeline_.batches.back();
   object.tick = batch.tick;
   refresh_cached_fields(object);
+  note_position(touched.number);
   const bool has_moved =
       object.position != before.position || object.last_move_sequence != before.last_move_sequence;
   batch.state_change_count += has_moved || object.velocity != before.velocity ||

@@ -97,6 +97,7 @@ void Replay::seal_group(ExpectedGrant grant, const proto::Handoff::Group& reques
     root.partition = {};
     root.grant_index = 0;
     seal_object(member, group);
+    check_margin(member, shards_[to_number(destination)]);
     sealed_roots_.push_back(get_id(member));
     proto::Tombstone& tombstone = shard_->tombstones[get_id(member)];
     tombstone.set_object(to_number(get_id(member)));
@@ -228,7 +229,11 @@ void Replay::apply_release(const proto::Release& release) {
 }
 
 // Returns the shard to try next for a target that the current one doesn't have.
-std::optional<ShardId> Replay::find_forwarding_shard(ObjectId target) const {
+std::optional<ShardId> Replay::find_forwarding_shard(const proto::Message& message) const {
+  if (message.loan().has_next_shard() && is_other_shard(message.loan().next_shard())) {
+    return ShardId{message.loan().next_shard()};
+  }
+  const ObjectId target{message.target()};
   const auto tombstone = shard_->tombstones.find(target);
   if (tombstone != shard_->tombstones.end()) {
     if (!tombstone->second.has_destination_shard()) return std::nullopt;
@@ -246,11 +251,12 @@ void Replay::route_messages() {
     const bool is_deliverable =
         target != no_object && objects_[target].details->holder == ObjectId{};
     const std::optional<ShardId> destination =
-        target == no_object ? find_forwarding_shard(ObjectId{message.target()}) : std::nullopt;
+        target == no_object ? find_forwarding_shard(message) : std::nullopt;
     if (destination) {
       for (const proto::Object& item : message.items()) {
         record_remote_key(ObjectId{item.id()}, item.data().unique_key());
       }
+      if (message.has_loan()) message.mutable_loan()->clear_next_shard();
       proto::ForwardedMessage forwarded;
       *forwarded.mutable_message() = std::move(message);
       append_to_outbox(*destination, std::move(forwarded));

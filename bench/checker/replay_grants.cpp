@@ -90,10 +90,10 @@ GrantCause Replay::classify_handoff(const ExpectedGrant& grant) const {
   return is_repartition ? GrantCause::repartition : GrantCause::boundary;
 }
 
-void Replay::apply_handoff(const proto::DumpEntry& entry) {
+void Replay::apply_handoff(const proto::DumpEntry& entry, const proto::Handoff& handoff) {
   const proto::SessionRecord& record = entry.record().session_record();
   std::vector<ExpectedGrant> expected;
-  for (const proto::Handoff::Group& group : record.handoff().groups()) {
+  for (const proto::Handoff::Group& group : handoff.groups()) {
     std::vector<ObjectNumber> named_members;
     for (const proto::Fence& fence : group.members()) {
       const ObjectNumber number = find_present_object(fence.object());
@@ -111,7 +111,7 @@ void Replay::apply_handoff(const proto::DumpEntry& entry) {
              named_members.size(), get_id(named_members[0]), grant.members.size());
     }
     if (group.has_destination_shard()) {
-      seal_group(std::move(grant), group, record.handoff().covered_slot());
+      seal_group(std::move(grant), group, handoff.covered_slot());
       expected.pop_back();
       findings_.add_coverage(Coverage::handoff);
       continue;
@@ -120,7 +120,6 @@ void Replay::apply_handoff(const proto::DumpEntry& entry) {
     grant.cause = classify_handoff(grant);
     findings_.add_coverage(Coverage::handoff, grant.cause != GrantCause::dormancy);
   }
-  if (!sealed_roots_.empty()) route_messages();
   apply_grants(entry, expected);
 }
 

@@ -19,6 +19,7 @@ void return_message(proto::Message& message) {
   message.set_sender(message.target());
   message.set_target(sender);
   message.set_is_returned(true);
+  if (message.has_loan()) message.mutable_loan()->set_next_shard(message.loan().lender_shard());
 }
 
 void Replay::apply_operation(const Operation& operation) {
@@ -51,6 +52,8 @@ void Replay::apply_operation(const Operation& operation) {
       return set_link(operation.unlink(), false);
     case Operation::kSendMessage:
       return send_message(operation.send_message());
+    case Operation::kLend:
+      return lend_group(operation.lend());
     case Operation::kConsumeMessage:
       return consume_message(operation.consume_message());
     case Operation::kChangeLogin: {
@@ -75,8 +78,14 @@ SavedDetails& Replay::copy_details(ObjectNumber number) {
   return *object.details;
 }
 
-// Also touches the object's root, which the batch must have fenced.
 SavedDetails& Replay::edit_object(std::uint64_t id) {
+  SavedDetails& details = touch_object(id);
+  if (details.data.borrower() != 0) report({write_fencing}, "lent object {} is changed", id);
+  return details;
+}
+
+// Also touches the object's root, which the batch must have fenced.
+SavedDetails& Replay::touch_object(std::uint64_t id) {
   const ObjectNumber number = find_present_object(id);
   if (number == no_object) {
     throw InvalidOperation{exact_replay, fmt::format("object {} does not exist", id)};
@@ -125,6 +134,10 @@ void Replay::delete_object(std::uint64_t id, bool is_claiming_key) {
                            fmt::format("deleted object {} has contents or links", id)};
   }
   const ObjectNumber number = find_present_object(id);
+  if (borrowed_roots_.contains(number)) {
+    details = {};  // The restore deletes the root itself.
+    return;
+  }
   record_deletion(number, is_claiming_key);
   if (details.holder != ObjectId{}) {
     detach_item(id, to_number(details.holder));
@@ -136,7 +149,11 @@ void Replay::delete_object(std::uint64_t id, bool is_claiming_key) {
 }
 
 void Replay::update_object(const Operation::Update& update) {
-  SavedDetails& details = edit_object(update.object());
+  const bool is_server_only = !update.has_pose() && !update.has_layers() &&
+                              !update.has_state_version() && !update.has_public_state() &&
+                              !update.has_controller_state();
+  SavedDetails& details =
+      is_server_only ? touch_object(update.object()) : edit_object(update.object());
   if (update.has_pose()) update_pose(find_present_object(update.object()), update.pose());
   if (update.has_pose() && update.has_motion_state()) {
     objects_[find_present_object(update.object())].motion_state = from_proto(update.motion_state());
@@ -155,7 +172,7 @@ void Replay::update_pose(ObjectNumber number, const proto::Pose& pose) {
   const double distance_m = to_meters(get_distance(object.position, position));
   const double max_distance_m =
       action_.has_mount() ? shard_->definition.interaction_radius_m() + 1 : 0;
-  if (may_teleport_) {
+  if (may_teleport_ || is_restored_pose(number, pose)) {
     teleported_objects_.insert(number);
   } else if (distance_m > max_distance_m ||
              InstanceId{pose.instance()} != object.details->instance) {
@@ -257,6 +274,7 @@ void Replay::consume_message(const Operation::ConsumeMessage& consume) {
   if (entry == shard_->messages.end()) {
     throw InvalidOperation{no_duplicate, fmt::format("message {} is not in transit", consume.id())};
   }
+  if (entry->second.has_loan()) return consume_loan(entry->second, consume.is_refused());
   edit_object(entry->second.target());
   if (consume.is_refused()) {
     if (entry->second.is_returned()) {

@@ -47,7 +47,7 @@ void apply_transactions(const proto::Batch& batch, StoreEditor& editor, const Ob
       if (observer) observer(transaction, operation, store);
       check(editor.apply(operation));
     }
-    check(editor.close_loans(transaction));
+    check(editor.close_loans());
   }
   check_roots_are_fenced(batch, editor);
   if (editor.get_highest_tick() >= Tick{batch.header().tick()} && !batch.transactions().empty()) {
@@ -130,7 +130,6 @@ void Authority::apply_batch(proto::Session& session, const proto::Batch& batch,
   }
   if (!sealed_groups.empty()) erase_repeated_changes(result);
   commit_messages(editor, result);
-  forward_messages_of_departures(result);
 }
 
 std::vector<Authority::HandoffGroups> Authority::check_seals(SessionId session,

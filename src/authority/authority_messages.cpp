@@ -13,6 +13,15 @@ void insert_queue(const ObjectStore& store, ObjectId target, std::set<MessageId>
   for (const auto& queued : store.get_message_table().collect_queue(target)) ids.insert(queued.id);
 }
 
+std::set<MessageId> collect_messages_of_departures(const ObjectStore& store,
+                                                   const ApplyResult& result) {
+  std::set<MessageId> ids;
+  for (const proto::Tombstone& departure : result.departures) {
+    insert_queue(store, ObjectId{departure.object()}, ids);
+  }
+  return ids;
+}
+
 // A loan locks its lender, so it avoids the detour through the shards that the target was once in.
 std::optional<ShardId> find_next_shard(const Authority& authority, const proto::Message& message) {
   const proto::WorldDefinition& definition = *authority.get_metadata().definition;
@@ -33,9 +42,9 @@ void Authority::insert_message(const proto::Message& message) {
   }
 }
 
-// Routes the sent and refused messages, and those whose target is deleted.
+// Routes the sent and refused messages, and those whose target is deleted or sealed.
 void Authority::commit_messages(const StoreEditor& editor, ApplyResult& result) {
-  std::set<MessageId> ids;
+  std::set<MessageId> ids = collect_messages_of_departures(store_, result);
   for (const StoreEditor::TouchedMessage& touched : editor.get_touched_messages()) {
     if (store_.get_messages().contains(touched.id)) ids.insert(touched.id);
   }
@@ -48,11 +57,8 @@ void Authority::commit_messages(const StoreEditor& editor, ApplyResult& result) 
 }
 
 void Authority::forward_messages_of_departures(ApplyResult& result) {
-  std::set<MessageId> ids;
-  for (const proto::Tombstone& departure : result.departures) {
-    insert_queue(store_, ObjectId{departure.object()}, ids);
-  }
-  for (const MessageId id : ids) route_message(id, result);
+  for (const MessageId id : collect_messages_of_departures(store_, result))
+    route_message(id, result);
 }
 
 void Authority::route_message(MessageId id, ApplyResult& result) {

@@ -66,21 +66,41 @@ Epoch MergedStore::get_known_epoch(ObjectId id) const {
 void MergedStore::merge_upserts(ShardId shard, const FeedSubscription& subscription,
                                 const proto::FeedUpdate& update) {
   std::vector<ObjectId> arrived_ids;
+  std::vector<ObjectId> restored_ids;
   for (const proto::Object& message : update.upserts()) {
     const ObjectId id{message.id()};
     if (message.holder() != 0 || Epoch{message.epoch()} < get_known_epoch(id)) continue;
     const bool is_arrival = find_object(id, shard) == nullptr;
     if (is_arrival) arrived_ids.push_back(id);
     if (is_arrival || update.is_reset()) taken_items_.erase(id);
-    put_object(message, shard, subscription.is_topic_ready({.holder = id}));
+    const bool is_lent = message.data().borrower() != 0;
+    const Object* stored = get_store().find(id);
+    if (!is_lent && stored != nullptr && stored->is_lent()) restored_ids.push_back(id);
+    const bool is_departing =
+        std::ranges::count(update.departures(), message.id(), &proto::Tombstone::object) > 0;
+    put_object(message, shard,
+               subscription.is_topic_ready({.holder = id}) && !is_departing &&
+                   (!is_lent || can_keep_private_state(message)));
+    if (is_lent) retain_contents(id);
   }
   for (const proto::Object& message : update.upserts()) {
     if (message.holder() != 0) merge_item(shard, message);
   }
+  for (const ObjectId id : restored_ids) remove_contents(id, shard);
   for (const ObjectId id : arrived_ids) {
     remove_contents(id, shard);
     listener_.handle_arrival(id, shard);
   }
+}
+
+// The stored contents are a saved state only together with the stored private sections.
+bool MergedStore::can_keep_private_state(const proto::Object& lent_root) const {
+  const Object* stored = get_store().find(ObjectId{lent_root.id()});
+  const proto::ObjectData& data = lent_root.data();
+  return stored != nullptr && has_private_state(*stored) &&
+         stored->data->balance() == data.balance() &&
+         stored->data->controller_state() == data.controller_state() &&
+         stored->data->input().last_action_sequence() == data.input().last_action_sequence();
 }
 
 void MergedStore::merge_item(ShardId shard, const proto::Object& message) {
@@ -97,7 +117,10 @@ void MergedStore::merge_item(ShardId shard, const proto::Object& message) {
     if (stored->holder != holder) taken_items_.emplace(holder, id);
     return;
   }
-  if (stored != nullptr && !stored->is_root() && find_object(stored->holder, shard) == nullptr) {
+  const Object* old_holder = stored != nullptr ? get_store().find(stored->holder) : nullptr;
+  if (old_holder != nullptr && old_holder->is_lent()) {
+    origins_[get_store().get_index(*old_holder)].has_private_state = false;
+  } else if (old_holder != nullptr && find_object(stored->holder, shard) == nullptr) {
     taken_items_.emplace(stored->holder, id);
   }
   put_object(message, shard, true);
@@ -118,12 +141,6 @@ void MergedStore::merge_removals(ShardId shard, const proto::FeedUpdate& update)
   }
   std::vector<ObjectId> absent_ids;
   if (update.is_reset()) absent_ids = store_.collect_absent_ids(update);
-  for (const std::uint64_t id : update.removals()) {
-    const Object* object = find_object(ObjectId{id}, shard);
-    if (object != nullptr && object->is_root() && listener_.should_retain_root(*object, shard)) {
-      absent_ids.push_back(object->id);
-    }
-  }
   // A snapshot doesn't tell whether a root was sealed since the previous update, nor what it traded
   // before that.
   for (const ObjectId id : absent_ids) {
@@ -148,10 +165,15 @@ void MergedStore::put_object(const proto::Object& message, ShardId shard, bool h
 // The stored epoch need not rise: a feed never sends a state of a stay after that stay's end.
 void MergedStore::retain_root(const Object& root, ShardId destination, Epoch epoch) {
   origins_[get_store().get_index(root)].source = no_source;
-  for (const ObjectId id : get_store().get_held_ids(root.id)) {
+  retain_contents(root.id);
+  listener_.handle_departure(root.id, destination, epoch);
+}
+
+// Without a source they ignore the removals that follow.
+void MergedStore::retain_contents(ObjectId holder) {
+  for (const ObjectId id : get_store().get_held_ids(holder)) {
     origins_[get_store().get_index(get_store().get(id))].source = no_source;
   }
-  listener_.handle_departure(root.id, destination, epoch);
 }
 
 void MergedStore::remove_object(const Object& object) {

@@ -26,8 +26,6 @@ class MergedStore {
     // drop_object. It has reached, or will reach, `shard` at `epoch` or above.
     virtual void handle_departure(ObjectId id, ShardId shard, Epoch epoch) = 0;
     virtual void handle_removal(ObjectId id) = 0;
-    // Called before `shard` removes `root`. Returns whether the removal counts as a departure.
-    [[nodiscard]] virtual bool should_retain_root(const Object& root, ShardId shard) const = 0;
   };
 
   MergedStore(MirrorObserver& observer, Listener& listener)
@@ -51,7 +49,8 @@ class MergedStore {
   // Returns false while a followed holder has only the copy from a cell topic of its new shard.
   // That copy lacks the controller sections, and its contents are unspecified. Also false while
   // another shard's feed has taken an item from it, and its own feed hasn't reported that yet, and
-  // after a snapshot that lacks it.
+  // after a snapshot that lacks it. A lent root keeps the contents that it had before the loan, if
+  // the store had them.
   [[nodiscard]] bool has_private_state(const Object& holder) const;
 
  private:
@@ -65,11 +64,13 @@ class MergedStore {
   [[nodiscard]] Epoch get_known_epoch(ObjectId id) const;
   void merge_upserts(ShardId shard, const FeedSubscription& subscription,
                      const proto::FeedUpdate& update);
+  [[nodiscard]] bool can_keep_private_state(const proto::Object& lent_root) const;
   void merge_item(ShardId shard, const proto::Object& message);
   void settle_taken_item(ShardId shard, ObjectId item);
   void merge_removals(ShardId shard, const proto::FeedUpdate& update);
   void put_object(const proto::Object& message, ShardId shard, bool has_private_state);
   void retain_root(const Object& root, ShardId destination, Epoch epoch);
+  void retain_contents(ObjectId holder);
   void remove_object(const Object& object);
   void remove_contents(ObjectId holder, std::optional<ShardId> kept_source);
 

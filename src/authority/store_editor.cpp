@@ -69,9 +69,9 @@ std::optional<Rejection> StoreEditor::open_loans(std::span<const std::uint64_t> 
   return catch_rejection([&] { insert_loans(message_ids); });
 }
 
-std::optional<Rejection> StoreEditor::close_loans(const proto::Transaction& transaction) {
+std::optional<Rejection> StoreEditor::close_loans() {
   if (open_loans_.empty()) return std::nullopt;
-  return catch_rejection([&] { extract_loans(transaction); });
+  return catch_rejection([&] { extract_loans(); });
 }
 
 void StoreEditor::roll_back() {

@@ -44,7 +44,7 @@ class StoreEditor {
   // These two surround the operations of a transaction with loans, and reject like apply. In
   // between the store has the borrowed roots, which never count as touched.
   [[nodiscard]] std::optional<Rejection> open_loans(std::span<const std::uint64_t> message_ids);
-  [[nodiscard]] std::optional<Rejection> close_loans(const proto::Transaction& transaction);
+  [[nodiscard]] std::optional<Rejection> close_loans();
   void roll_back();
 
   // Every changed object and its root. Each with a `before` that is a root needs a Fence.
@@ -83,7 +83,7 @@ class StoreEditor {
   // store_editor_loans.cpp
   void lend_group(const Operation::Lend& lend);
   void insert_loans(std::span<const std::uint64_t> message_ids);
-  void extract_loans(const proto::Transaction& transaction);
+  void extract_loans();
   void remove_borrowed_roots();
   void consume_loan(const proto::Message& message, bool is_refused);
   void update_lent_root(Operation::Update update);

@@ -1,7 +1,6 @@
 // Lends the state of a group, uses it in a distant transaction, and restores it. docs/districts.md
 // has the protocol.
 #include <algorithm>
-#include <set>
 
 #include "authority/store_editor.h"
 #include "core/planted_bugs.h"
@@ -55,7 +54,7 @@ void StoreEditor::lend_group(const Operation::Lend& lend) {
   for (const ObjectId id : members) {
     *loan.add_roots() = make_lent_copy(store_.get(id));
     pack_contents(id, *message);
-    edit_data(id).set_borrower(is_bug_planted("loan_without_lock") ? 0 : lend.borrower());
+    edit_data(id).set_borrower(lend.borrower());
   }
   *loan.mutable_lent_roots() = loan.roots();
   remember_message(MessageId{lend.id()});
@@ -89,23 +88,16 @@ void StoreEditor::insert_loans(std::span<const std::uint64_t> message_ids) {
   }
 }
 
-void StoreEditor::extract_loans(const proto::Transaction& transaction) {
-  std::set<std::uint64_t> repositioned_ids;
-  for (const Operation& operation : transaction.operations()) {
-    if (operation.update().has_pose()) repositioned_ids.insert(operation.update().object());
-  }
+void StoreEditor::extract_loans() {
   for (const auto& opened : open_loans_) {
     auto message = std::make_shared<proto::Message>(*opened);
     proto::Loan& loan = *message->mutable_loan();
-    repositioned_ids.insert(loan.repositioned_roots().begin(), loan.repositioned_roots().end());
     message->clear_items();
     loan.clear_roots();
-    loan.clear_repositioned_roots();
     for (const proto::Object& copy : opened->loan().roots()) {
       const Object* root = store_.find(ObjectId{copy.id()});
       if (root == nullptr) continue;
       *loan.add_roots() = make_lent_copy(*root);
-      if (repositioned_ids.contains(copy.id())) loan.add_repositioned_roots(copy.id());
       pack_contents(root->id, *message);
     }
     check_links(loan);
@@ -148,12 +140,8 @@ void StoreEditor::consume_loan(const proto::Message& message, bool is_refused) {
     auto data = std::make_shared<proto::ObjectData>(copy->data());
     if (root.data->has_input()) *data->mutable_input() = root.data->input();
     if (is_bug_planted("loan_restores_old_balance")) data->set_balance(root.data->balance());
-    const Object restored = from_proto(*copy++, std::move(data));
-    root.data = restored.data;
-    if (std::ranges::binary_search(loan.repositioned_roots(), lent_copy.id())) {
-      root.pose = restored.pose;
-      root.motion_state = restored.motion_state;
-    }
+    root.data = std::move(data);
+    ++copy;
   }
   unpack_contents(message);
 }

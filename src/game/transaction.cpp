@@ -170,6 +170,16 @@ void Transaction::consume_message(MessageId id, bool is_refused) {
   apply_operation(std::move(operation));
 }
 
+void Transaction::lend_group(ObjectId borrower, ShardId borrower_shard) {
+  proto::Operation operation;
+  proto::Operation::Lend& lend = *operation.mutable_lend();
+  lend.set_id(to_number(get_next_id()));
+  lend.set_root(record_.actor());
+  lend.set_borrower(to_number(borrower));
+  lend.set_borrower_shard(to_number(borrower_shard));
+  apply_operation(std::move(operation));
+}
+
 void Transaction::change_login(std::uint64_t nonce) {
   proto::Operation operation;
   operation.mutable_change_login()->set_character(record_.actor());

@@ -89,6 +89,8 @@ class Transaction {
                     std::span<const ObjectId> items, const proto::MessagePayload& payload);
   void emit_event(proto::Event event);
   void consume_message(MessageId id, bool is_refused);
+  // Lends the group of the actor.
+  void lend_group(ObjectId borrower, ShardId borrower_shard);
   void change_login(std::uint64_t nonce);
   void record_result(const proto::ActionResult& result, std::uint64_t acknowledged_sequence);
 

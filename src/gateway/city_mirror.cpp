@@ -8,12 +8,6 @@ namespace {
 
 // A move between shards normally ends sooner, so most departures cost no request.
 constexpr Duration locate_interval = 150ms;
-// After a teleport or a script's pull, an object is briefly in a shard that its cell is not
-// subscribed at. It stays in view, unchanged, for at most this long.
-constexpr Duration stray_timeout = 2s;
-// Frames wait at most this long for a new member of a stray group, and at most half of the time.
-constexpr Duration member_timeout = 50ms;
-constexpr Duration release_interval = 250ms;
 // Longer than a deposed leader serves its feed.
 constexpr Duration removal_memory = 30s;
 
@@ -62,16 +56,6 @@ ShardId CityMirror::get_holder_shard(ObjectId holder) const {
   return links_.has_districts() ? holders_.at(holder).shard : ShardId{};
 }
 
-std::optional<ShardId> CityMirror::get_object_location(ObjectIndex index) const {
-  if (const std::optional<ShardId> source = store_.get_source(index)) return source;
-  const ObjectId id = get_store().get_elements()[index].id;
-  const auto search = searches_.find(id);
-  if (search == searches_.end()) return std::nullopt;
-  const ShardId shard = search->second.shard;
-  return holders_.contains(id) || is_cell_subscribed(id, shard) ? std::optional(shard)
-                                                                : std::nullopt;
-}
-
 bool CityMirror::has_departure(Instant earliest_time, Instant latest_time) const {
   return std::ranges::any_of(searches_, [&](const auto& entry) {
     const Instant time = entry.second.departure_time;
@@ -86,9 +70,7 @@ Instant CityMirror::get_departure_time(ObjectId id) const {
 
 bool CityMirror::apply_update(ShardFeed& feed, const proto::FeedUpdate& update) {
   if (links_.has_districts()) store_.enable_merging();
-  if (!store_.apply_update(feed.shard, feed.subscription, update)) return false;
-  if (!searches_.empty()) follow_retained_members(feed, update);
-  return true;
+  return store_.apply_update(feed.shard, feed.subscription, update);
 }
 
 // The reply follows every update that the shard sent before it. So if the shard has the object and
@@ -115,14 +97,14 @@ void CityMirror::handle_locate_reply(ShardId shard, const proto::LocateReply& re
 void CityMirror::poll(Instant now) {
   now_ = now;
   if (now >= forget_time_) check_removal_memory(now);
-  if (now >= release_time_) release_unneeded_members();
   if (now < search_time_) return;
   search_time_ = Instant::max();
   std::vector<ObjectId> abandoned_ids;
   for (auto& [id, search] : searches_) {
     if (now >= search.request_time) {
       search.request_time = now + locate_interval;
-      is_search_needed(id, search) ? send_locate_requests(id, search) : abandoned_ids.push_back(id);
+      is_search_needed(id, search.shard) ? send_locate_requests(id, search)
+                                         : abandoned_ids.push_back(id);
     }
     search_time_ = std::min(search_time_, search.request_time);
   }
@@ -134,27 +116,18 @@ void CityMirror::poll(Instant now) {
 
 void CityMirror::handle_arrival(ObjectId id, ShardId shard) {
   searches_.erase(id);
-  pending_members_.erase(id);
   if (!holders_.contains(id)) return;
   route_holder(id, shard);
   arrivals_.insert(id);
 }
 
 void CityMirror::handle_departure(ObjectId id, ShardId shard, Epoch epoch) {
+  if (!is_search_needed(id, shard)) return store_.drop_object(id);
   const bool is_sealed = epoch != Epoch{};
   start_search(id, {shard, epoch, is_sealed ? now_ + locate_interval : now_, now_});
-  follow_stray_group(id, shard);
-  if (is_sealed) redirect_member_searches(id, shard);
-}
-
-// The end of a holder topic removes a stray root from the feed, though it is still in its cell.
-bool CityMirror::should_retain_root(const Object& root, ShardId shard) const {
-  return !holders_.contains(root.id) && is_stray(root, shard) &&
-         !is_cell_subscribed(root.id, shard) && is_cell_subscribed(root.id, std::nullopt);
 }
 
 void CityMirror::handle_removal(ObjectId id) {
-  release_stray_member(id);
   const auto route = holders_.find(id);
   if (route == holders_.end()) {
     searches_.erase(id);
@@ -179,90 +152,6 @@ void CityMirror::add_holder(ObjectId holder, std::optional<ShardId> likely_shard
   links_.add_topic(route.shard, {.holder = holder});
 }
 
-// No cell topic reports a stray group. If one member is followed, all must be, or a view would show
-// its changes without theirs.
-void CityMirror::follow_stray_group(ObjectId id, ShardId shard) {
-  if (stray_members_.contains(id) || !is_stray(get_store().get(id), shard) ||
-      !is_group_followed(id))
-    return;
-  stray_members_.insert(id);
-  add_holder(id, shard);
-}
-
-// A root may be coupled, or its partner first followed, after its departure.
-void CityMirror::follow_retained_members(const ShardFeed& feed, const proto::FeedUpdate& update) {
-  const ShardId shard = feed.shard;
-  for (const proto::Object& message : update.upserts()) {
-    const ObjectId id{message.id()};
-    if (!holders_.contains(id) || searches_.contains(id) || !is_group_followed(id)) continue;
-    for (const ObjectId member : collect_members(id)) {
-      const Object* root = get_store().find(member);
-      if (root == nullptr || !searches_.contains(member) || !is_stray(*root, shard)) continue;
-      if (!stray_members_.insert(member).second) continue;
-      add_holder(member, shard);
-      if (feed.message_time >= member_deadline_ + member_timeout) {
-        member_deadline_ = feed.message_time + member_timeout;
-        pending_members_.clear();
-      }
-      pending_members_.insert(member);
-    }
-  }
-}
-
-// A group is sealed as a whole, but no feed reports the seal of a member that has no source.
-void CityMirror::redirect_member_searches(ObjectId id, ShardId shard) {
-  for (const ObjectId member : collect_members(id)) {
-    const auto entry = searches_.find(member);
-    if (entry == searches_.end() || entry->second.shard == shard) continue;
-    Search search = entry->second;
-    search.shard = shard;
-    start_search(member, search);
-  }
-}
-
-// Returns `id` and the objects that stored links connect to it, or nothing if `id` has no links.
-std::vector<ObjectId> CityMirror::collect_members(ObjectId id) const {
-  const Object* root = get_store().find(id);
-  if (root == nullptr || root->data->links().empty()) return {};
-  std::vector<ObjectId> members{id};
-  for (std::size_t index = 0; index < members.size(); ++index) {
-    const Object* member = get_store().find(members[index]);
-    if (member == nullptr) continue;
-    for (const std::uint64_t link : member->data->links()) {
-      if (std::ranges::count(members, ObjectId{link}) == 0) members.push_back(ObjectId{link});
-    }
-  }
-  return members;
-}
-
-// The references of stray_members_ don't count.
-bool CityMirror::is_group_followed(ObjectId id) const {
-  return std::ranges::any_of(collect_members(id), [&](ObjectId member) {
-    const auto route = holders_.find(member);
-    return route != holders_.end() && route->second.reference_count > stray_members_.count(member);
-  });
-}
-
-// After a teleport a member arrives before its cell is subscribed, and still needs its holder
-// topic.
-void CityMirror::release_unneeded_members() {
-  for (const ObjectId id : std::vector(stray_members_.begin(), stray_members_.end())) {
-    const bool is_in_cell = !searches_.contains(id) && is_cell_subscribed(id, get_holder_shard(id));
-    if (is_in_cell || !is_group_followed(id)) release_stray_member(id);
-  }
-  release_time_ = now_ + release_interval;
-}
-
-void CityMirror::release_stray_member(ObjectId id) {
-  if (stray_members_.erase(id) > 0) remove_topic({.holder = id});
-}
-
-bool CityMirror::is_stray(const Object& root, ShardId shard) const {
-  return links_.has_shard(shard) && root.has_pose &&
-         !from_proto(links_.get_layout().districts(static_cast<int>(shard)).area())
-              .contains(root.pose.position, district_margin);
-}
-
 void CityMirror::route_holder(ObjectId id, ShardId shard) {
   const auto route = holders_.find(id);
   if (route == holders_.end() || route->second.shard == shard) return;
@@ -277,21 +166,20 @@ void CityMirror::start_search(ObjectId id, const Search& search) {
   route_holder(id, stored.shard);
 }
 
-bool CityMirror::is_cell_subscribed(ObjectId id, std::optional<ShardId> shard) const {
+bool CityMirror::is_cell_subscribed(ObjectId id, ShardId shard) const {
   const Object* object = get_store().find(id);
   if (object == nullptr) return false;
   const auto has_cell = [&](proto::Layer layer, int shift) {
     const auto route = cells_.find({layer, get_cell(object->pose, shift)});
     return (object->layers & layer) != 0 && route != cells_.end() &&
-           (!shard || std::ranges::binary_search(route->second.shards, *shard));
+           std::ranges::binary_search(route->second.shards, shard);
   };
   return has_cell(proto::LAYER_FINE, fine_cell_shift) ||
          has_cell(proto::LAYER_COARSE, coarse_cell_shift);
 }
 
-bool CityMirror::is_search_needed(ObjectId id, const Search& search) const {
-  return holders_.contains(id) || is_cell_subscribed(id, search.shard) ||
-         (now_ - search.departure_time < stray_timeout && is_cell_subscribed(id, std::nullopt));
+bool CityMirror::is_search_needed(ObjectId id, ShardId shard) const {
+  return holders_.contains(id) || is_cell_subscribed(id, shard);
 }
 
 // The trail of a holder may lead through a shard that is down, so a repetition asks every link.

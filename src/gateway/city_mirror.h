@@ -26,17 +26,10 @@ class CityMirror final : private MergedStore::Listener {
   [[nodiscard]] std::span<const ShardId> get_cell_shards(const Topic& cell) const;
   // Returns the shard at which an added holder topic is subscribed.
   [[nodiscard]] ShardId get_holder_shard(ObjectId holder) const;
-  // Returns the shard that has a stored root, or that is receiving it. Returns nothing if no topic
-  // there would report its changes.
-  [[nodiscard]] std::optional<ShardId> get_object_location(ObjectIndex index) const;
   // Returns whether a stored root has had no source since a time in this closed interval.
   [[nodiscard]] bool has_departure(Instant earliest_time, Instant latest_time) const;
   // For a root without a source.
   [[nodiscard]] Instant get_departure_time(ObjectId id) const;
-  // Before this time, a frame would show a stray group with an outdated member.
-  [[nodiscard]] Instant get_earliest_frame_time() const {
-    return pending_members_.empty() ? Instant::min() : member_deadline_;
-  }
   // Returns the followed holders that have appeared in another shard since the previous call.
   [[nodiscard]] std::set<ObjectId> take_arrived_holders() { return std::exchange(arrivals_, {}); }
 
@@ -71,22 +64,12 @@ class CityMirror final : private MergedStore::Listener {
   void handle_arrival(ObjectId id, ShardId shard) override;
   void handle_departure(ObjectId id, ShardId shard, Epoch epoch) override;
   void handle_removal(ObjectId id) override;
-  [[nodiscard]] bool should_retain_root(const Object& root, ShardId shard) const override;
 
   void add_holder(ObjectId holder, std::optional<ShardId> likely_shard);
-  void follow_stray_group(ObjectId id, ShardId shard);
-  void follow_retained_members(const ShardFeed& feed, const proto::FeedUpdate& update);
-  void redirect_member_searches(ObjectId id, ShardId shard);
-  [[nodiscard]] std::vector<ObjectId> collect_members(ObjectId id) const;
-  [[nodiscard]] bool is_group_followed(ObjectId id) const;
-  void release_unneeded_members();
-  void release_stray_member(ObjectId id);
-  [[nodiscard]] bool is_stray(const Object& root, ShardId shard) const;
   void route_holder(ObjectId id, ShardId shard);
   void start_search(ObjectId id, const Search& search);
-  // Without `shard`, returns whether it is subscribed anywhere.
-  [[nodiscard]] bool is_cell_subscribed(ObjectId id, std::optional<ShardId> shard) const;
-  [[nodiscard]] bool is_search_needed(ObjectId id, const Search& search) const;
+  [[nodiscard]] bool is_cell_subscribed(ObjectId id, ShardId shard) const;
+  [[nodiscard]] bool is_search_needed(ObjectId id, ShardId shard) const;
   void send_locate_requests(ObjectId id, Search& search);
   void check_removal_memory(Instant now);
 
@@ -97,13 +80,9 @@ class CityMirror final : private MergedStore::Listener {
   HashMap<ObjectId, HolderRoute> holders_;
   std::map<ObjectId, Search> searches_;
   std::set<ObjectId> arrivals_;
-  std::set<ObjectId> stray_members_;  // Each has one reference in holders_.
-  Instant now_;                       // Of the latest poll.
+  Instant now_;  // Of the latest poll.
   Instant search_time_ = Instant::max();
   Instant forget_time_;
-  Instant release_time_;
-  std::set<ObjectId> pending_members_;  // Their holder topics are due by member_deadline_.
-  Instant member_deadline_;
 };
 
 }  // namespace nimbara::gateway

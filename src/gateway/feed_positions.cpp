@@ -37,8 +37,7 @@ bool FeedPositions::can_start_view(std::span<const ShardId> shards, Instant now)
 }
 
 // An object without a source may be in any shard that is not current.
-void FeedPositions::withhold_objects(ObjectId character, std::span<const ShardId> shards,
-                                     ClientView& view, Instant now) {
+void FeedPositions::withhold_objects(ObjectId character, ClientView& view, Instant now) {
   std::erase_if(minimum_indexes_, [&](const auto& entry) { return is_reached(entry.first); });
   if (!links_.has_districts() && minimum_indexes_.empty()) return;
   const bool are_feeds_current = check_feeds(now);
@@ -50,9 +49,7 @@ void FeedPositions::withhold_objects(ObjectId character, std::span<const ShardId
       const bool is_recent =
           source ? is_current(*source)
                  : are_feeds_current && mirror_.get_departure_time(id) > confirmation_time_;
-      const std::optional<ShardId> location = mirror_.get_object_location(index);
-      const bool is_tracked = location && std::ranges::binary_search(shards, *location);
-      if (!(is_recent && is_tracked) && id != character) viewed.selected &= ~to_mask(element);
+      if (!is_recent && id != character) viewed.selected &= ~to_mask(element);
     });
   }
 }

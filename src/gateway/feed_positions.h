@@ -22,11 +22,9 @@ class FeedPositions {
   // Returns whether each of the linked `shards` is current or stalled, and no object that would be
   // withheld is about to arrive.
   [[nodiscard]] bool can_start_view(std::span<const ShardId> shards, Instant now);
-  // Keeps objects from entering the view while their copies may be outdated, or their shard is none
-  // of the ascending `shards`: no position tells what the client has seen of those. The session has
+  // Keeps objects from entering the view while their copies may be outdated. The session has
   // checked the tick of `character`.
-  void withhold_objects(ObjectId character, std::span<const ShardId> shards, ClientView& view,
-                        Instant now);
+  void withhold_objects(ObjectId character, ClientView& view, Instant now);
   // Sets `index`, `positions` and `is_view_stalled`, for a view that depends on `shards`.
   void write_positions(std::span<const ShardId> shards, proto::Frame& frame) const;
 

@@ -98,10 +98,9 @@ class Gateway::Server {
     }
     resend_after_arrivals(now);
     if (std::exchange(can_joining_advance_, false)) advance_joining_sessions(now);
-    const Instant earliest_time = context_.world.get_mirror().get_earliest_frame_time();
-    if (now >= std::max(earliest_time, context_.scheduler.get_deadline())) {
+    if (now >= context_.scheduler.get_deadline()) {
       publish_round(context_.scheduler.start_round(now), now);
-    } else if (now >= std::max(earliest_time, get_join_round_time())) {
+    } else if (now >= get_join_round_time()) {
       publish_round(std::nullopt, now);
     }
     if (now >= timer_time_) check_timers(now);
@@ -109,7 +108,7 @@ class Gateway::Server {
     is_finished_ = finish_time_ && now >= *finish_time_;
     const Instant link_time = context_.links.poll();
     const Instant round_time = std::min(get_join_round_time(), context_.scheduler.get_deadline());
-    return std::min({link_time, timer_time_, std::max(earliest_time, round_time)});
+    return std::min({link_time, timer_time_, round_time});
   }
 
   void request_shutdown() {
@@ -185,8 +184,7 @@ class Gateway::Server {
     }
     feed.monitor.record_update(now);
     context_.scheduler.set_lagging(feed.shard, feed.monitor.is_lagging(now));
-    if (now >= context_.world.get_mirror().get_earliest_frame_time() &&
-        context_.scheduler.is_round_due_before(feed.shard, update.batch(), now)) {
+    if (context_.scheduler.is_round_due_before(feed.shard, update.batch(), now)) {
       publish_round(context_.scheduler.start_round(now), now);
     }
     if (!context_.world.apply_update(feed, update)) return;

@@ -317,7 +317,7 @@ void PlayerSession::send_frame(const FramePlan& plan, const Object& character, F
     *frame.mutable_definition() = *context_.definition;
   }
   worker.selector.select_objects(view_, *viewpoint_, plan);
-  positions_.withhold_objects(character.id, subscription_.get_shards(), view_, now);
+  positions_.withhold_objects(character.id, view_, now);
   view_.write_frame(worker.workspace, frame);
   private_view_.write_character(character, plan.is_throttled, frame);
   if (!plan.is_throttled) private_view_.write_inspection(frame);

@@ -6,7 +6,6 @@
 #include <boost/container/small_vector.hpp>
 
 #include "coordinator/failure_detector.h"
-#include "protocol/districts.h"
 
 namespace nimbara::shard {
 namespace {
@@ -87,7 +86,7 @@ void Feed::handle_applied(const proto::Record& record, const ApplyResult& result
   if (result.has_definition_changed) {
     *header.mutable_definition() = *authority_.get_metadata().definition;
   }
-  add_changes(result);
+  add_changes(result, header.has_batch());
   const PartitionId partition{header.batch().partition()};
   for (auto& [connection, subscriber] : subscribers_) {
     std::optional<PartitionInterest>& interest = subscriber.interest;
@@ -211,18 +210,28 @@ void Feed::add_slices(const proto::Batch& batch) {
   }
 }
 
-void Feed::add_changes(const ApplyResult& result) {
-  HashMap<ObjectId, const proto::Tombstone*> departures;
-  for (const proto::Tombstone& departure : result.departures) {
-    departures[ObjectId{departure.object()}] = &departure;
+void Feed::add_changes(const ApplyResult& result, bool is_batch) {
+  HashMap<ObjectId, Departure> departures;
+  for (const proto::Tombstone& tombstone : result.departures) {
+    departures[ObjectId{tombstone.object()}].tombstone = tombstone.SerializeAsString();
+  }
+  // A batch has moved what it seals. The new position tells a subscriber whether the destination's
+  // feed will report the root.
+  for (const SealedGroupKey& key : result.sealed_groups) {
+    for (const proto::Object& object :
+         authority_.get_metadata().transfers.sealed_groups.at(key)->objects()) {
+      if (!is_batch || object.holder() != 0) continue;
+      encoder_.encode_object(from_proto(object), Access::public_sections,
+                             departures[ObjectId{object.id()}].upsert);
+    }
   }
   for (const ApplyResult::Change& change : result.changes) {
     const auto departure = departures.empty() ? departures.end() : departures.find(change.id);
-    add_change(change, departure == departures.end() ? nullptr : departure->second);
+    add_change(change, departure == departures.end() ? nullptr : &departure->second);
   }
 }
 
-void Feed::add_change(const ApplyResult::Change& change, const proto::Tombstone* departure) {
+void Feed::add_change(const ApplyResult::Change& change, const Departure* departure) {
   const Object* object = authority_.get_store().find(change.id);
   const TopicList old_topics =
       change.before ? collect_topics(change.id, *change.before) : TopicList{};
@@ -258,11 +267,10 @@ void Feed::add_change(const ApplyResult::Change& change, const proto::Tombstone*
     if (!subscriber->is_synchronized) continue;
     if (object == nullptr || access == Access::none) {
       subscriber->update.add_number(Update::kRemovalsFieldNumber, to_number(change.id));
-      if (departure != nullptr) {
-        subscriber->update.add_bytes(Update::kDeparturesFieldNumber,
-                                     departure->SerializeAsString());
-      } else if (object != nullptr && subscriber->interest) {
-        add_stray_object(*subscriber, *object);
+      if (departure == nullptr) continue;
+      subscriber->update.add_bytes(Update::kDeparturesFieldNumber, departure->tombstone);
+      if (!departure->upsert.empty()) {
+        subscriber->update.add_bytes(Update::kUpsertsFieldNumber, departure->upsert);
       }
       continue;
     }
@@ -275,22 +283,6 @@ void Feed::add_change(const ApplyResult::Change& change, const proto::Tombstone*
     if (encoding.empty()) encoder_.encode_object(*object, access, encoding);
     subscriber->update.add_bytes(Update::kUpsertsFieldNumber, encoding);
   }
-}
-
-// A gateway subscribes to the object's new cell only at other shards, so it may still be in view.
-void Feed::add_stray_object(Subscriber& subscriber, const Object& object) {
-  const proto::WorldDefinition& definition = *authority_.get_metadata().definition;
-  if (get_placement(object).layers == 0 ||
-      get_own_area(definition).contains(object.pose.position, district_margin))
-    return;
-  std::string encoding;
-  encoder_.encode_object(object, Access::public_sections, encoding);
-  subscriber.update.add_bytes(Update::kUpsertsFieldNumber, encoding);
-  proto::Tombstone departure;
-  departure.set_object(to_number(object.id));
-  departure.set_epoch(to_number(object.epoch));
-  departure.set_destination_shard(definition.shard());
-  subscriber.update.add_bytes(Update::kDeparturesFieldNumber, departure.SerializeAsString());
 }
 
 std::span<Feed::Subscriber* const> Feed::get_subscribers(const Topic& topic) const {

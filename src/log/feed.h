@@ -28,6 +28,11 @@ class Feed {
   [[nodiscard]] Instant poll(Instant now);
 
  private:
+  // Serialized elements of a FeedUpdate.
+  struct Departure {
+    std::string tombstone;
+    std::string upsert;  // Empty unless the sealing record has also changed the root.
+  };
   struct Subscriber {
     ConnectionId connection{};
     std::optional<PartitionInterest> interest;  // Only a gateway has one.
@@ -51,9 +56,8 @@ class Feed {
                    bool are_upserts_needed);
 
   void add_slices(const proto::Batch& batch);
-  void add_changes(const ApplyResult& result);
-  void add_change(const ApplyResult::Change& change, const proto::Tombstone* departure);
-  void add_stray_object(Subscriber& subscriber, const Object& object);
+  void add_changes(const ApplyResult& result, bool is_batch);
+  void add_change(const ApplyResult::Change& change, const Departure* departure);
   [[nodiscard]] std::span<Subscriber* const> get_subscribers(const Topic& topic) const;
 
   void send_update(Subscriber& subscriber, proto::FeedUpdate& header);

@@ -1,5 +1,6 @@
 #include "log/target_resolver.h"
 
+#include "authority/group_extent.h"
 #include "protocol/conversions.h"
 #include "protocol/districts.h"
 #include "protocol/partition_map.h"
@@ -12,9 +13,10 @@ constexpr double range_slack = 2.0 * quanta_per_meter;
 constexpr double range_slack_step_count = 2;
 // A request follows tombstones only after this time, since a neighbour usually has the target.
 constexpr Duration probe_duration = 25ms;
-// The tombstones may lead through a shard that is down, so an action with a range then also asks
-// the nearby districts in turn. This outlasts a visit of the target to a far shard.
-constexpr Duration search_delay = 1s;
+// The tombstones may lead through a shard that is down. So a request probes every shard during the
+// last city_probe_duration of each city_probe_interval of its wait.
+constexpr Duration city_probe_interval = 250ms;
+constexpr Duration city_probe_duration = 25ms;
 
 bool is_in_range(const proto::TargetParty& actor, const Object& target,
                  std::uint32_t max_distance) {
@@ -32,16 +34,34 @@ bool should_stay(const proto::TargetParty& first, const proto::TargetParty& seco
          std::tuple{second.is_mapped(), second.anchor_rank(), first.anchor()};
 }
 
-std::optional<proto::TargetResolution> order_colocation(const proto::TargetRequest& request,
+bool can_visit(const proto::WorldDefinition& definition, const proto::TargetParty& visitor,
+               const proto::TargetParty& host) {
+  return visitor.shard() == host.shard() || !visitor.has_extent() ||
+         is_within_margin(from_proto(visitor.extent()),
+                          get_district_area(definition, ShardId{host.shard()}), visit_margin);
+}
+
+// An actor changes its shard only for a nearby target.
+bool must_actor_stay(const proto::WorldDefinition& definition, const proto::TargetRequest& request,
+                     const proto::TargetParty& actor, const proto::TargetParty& target) {
+  return request.pulls_target() ||
+         (request.borrower() != 0 && actor.shard() != target.shard() &&
+          (request.max_distance() == 0 || !can_visit(definition, actor, target)));
+}
+
+std::optional<proto::TargetResolution> order_colocation(const proto::WorldDefinition& definition,
+                                                        const proto::TargetRequest& request,
                                                         const proto::TargetParty& actor,
                                                         const proto::TargetParty& target) {
   if (actor.shard() == target.shard() && actor.partition() == target.partition()) {
     return std::nullopt;
   }
-  const proto::TargetParty& staying =
-      request.pulls_target() || should_stay(actor, target) ? actor : target;
+  const bool is_pull = must_actor_stay(definition, request, actor, target);
+  const proto::TargetParty& staying = is_pull || should_stay(actor, target) ? actor : target;
   const proto::TargetParty& moving = &staying == &actor ? target : actor;
-  if (request.pulls_target() && !actor.is_mapped()) return std::nullopt;  // The actor leaves first.
+  const bool is_loan = !can_visit(definition, moving, staying);
+  if (is_pull && !actor.is_mapped()) return std::nullopt;  // The actor leaves first.
+  if (is_loan && request.borrower() == 0) return std::nullopt;
   // If neither partition is in the map, the repeated request moves the other group after this one.
   const std::uint32_t destination =
       staying.is_mapped() ? staying.partition() : staying.home_partition();
@@ -55,6 +75,7 @@ std::optional<proto::TargetResolution> order_colocation(const proto::TargetReque
   order.set_epoch(moving.anchor_epoch());
   order.set_destination(destination);
   if (moving.shard() != staying.shard()) order.set_destination_shard(staying.shard());
+  if (is_loan) order.set_borrower(request.borrower());
   order.set_priority(request.priority());
   order.set_actor(request.actor());
   return resolution;
@@ -73,18 +94,15 @@ void TargetResolver::handle_request(SessionId requester, const proto::TargetRequ
   const ObjectId target{request.target()};
   const bool is_elsewhere = store.find(target) == nullptr && authority_.locate_object(target).shard;
   if (is_elsewhere) {
-    const auto has_waited = [&](Duration duration) {
-      return request.priority() <= proposer_.get_world_time_us() - to_microseconds(duration);
-    };
+    const std::int64_t now_us = proposer_.get_world_time_us();
+    const std::chrono::microseconds age{now_us -
+                                        std::clamp(request.priority(), -max_world_time_us, now_us)};
     const std::vector<ShardId> neighbours = find_neighbours(*actor);
-    proto::TargetQuery probe = query;
-    probe.set_is_probe(true);
-    for (const ShardId shard : neighbours) send_query(shard, probe);
-    if (!neighbours.empty() && request.needs_colocation() && !has_waited(probe_duration)) return;
-    if (request.max_distance() != 0 && has_waited(search_delay)) {
-      for (const ShardId shard : neighbours) probe.add_search_shards(to_number(shard));
-      continue_search(probe);
-    }
+    const bool probes_city = age % city_probe_interval >= city_probe_interval - city_probe_duration;
+    send_probes(query, probes_city ? find_nearby_districts(*authority_.get_metadata().definition,
+                                                           whole_area, 0)
+                                   : neighbours);
+    if (!neighbours.empty() && request.needs_colocation() && age < probe_duration) return;
   }
   handle_query(std::move(query));
 }
@@ -92,10 +110,6 @@ void TargetResolver::handle_request(SessionId requester, const proto::TargetRequ
 void TargetResolver::handle_query(proto::TargetQuery query) {
   const ObjectId id{query.request().target()};
   if (const Object* target = authority_.get_store().find(id)) return resolve_query(query, *target);
-  if (!query.search_shards().empty()) {
-    query.mutable_search_shards()->erase(query.search_shards().begin());
-    return continue_search(query);
-  }
   if (query.is_probe()) return;
   const ObjectLocation location = authority_.locate_object(id);
   const bool is_deleted = !location.shard && location.epoch != Epoch{};
@@ -122,7 +136,8 @@ void TargetResolver::deliver_resolution(const proto::TargetResolution& resolutio
 
 proto::TargetParty TargetResolver::describe_party(const Object& root) const {
   const ShardMetadata& metadata = authority_.get_metadata();
-  const Object& anchor = authority_.get_store().get_anchor(root);
+  const ObjectStore& store = authority_.get_store();
+  const Object& anchor = store.get_anchor(root);
   proto::TargetParty party;
   party.set_shard(metadata.definition->shard());
   party.set_session(to_number(root.session));
@@ -132,6 +147,9 @@ proto::TargetParty TargetResolver::describe_party(const Object& root) const {
     party.set_home_partition(home->id());
   }
   if (root.has_pose) *party.mutable_pose() = to_proto(root.pose);
+  if (const auto extent = find_visible_extent(store, store.collect_group(root))) {
+    *party.mutable_extent() = to_proto(*extent);
+  }
   party.set_anchor(to_number(anchor.id));
   party.set_anchor_rank(anchor.data->anchor_rank());
   party.set_anchor_epoch(to_number(anchor.epoch));
@@ -149,42 +167,61 @@ std::vector<ShardId> TargetResolver::find_neighbours(const Object& actor) const 
   return shards;
 }
 
-// This shard lacks the target. The search ends without an answer if the target may be in transit.
-void TargetResolver::continue_search(const proto::TargetQuery& query) {
-  const ShardMetadata& metadata = authority_.get_metadata();
-  for (const auto& [key, group] : metadata.transfers.sealed_groups) {
-    if (std::ranges::count(group->objects(), query.request().target(), &proto::Object::id) > 0)
-      return;
-  }
-  if (query.search_shards().empty()) {
-    send_reply(query, proto::TargetReply::STATUS_OUT_OF_RANGE, nullptr);
-  } else if (query.search_shards(0) < get_shard_count(*metadata.definition)) {
-    send_query(ShardId{query.search_shards(0)}, query);
+void TargetResolver::send_probes(proto::TargetQuery query, std::span<const ShardId> shards) {
+  query.set_is_probe(true);
+  for (const ShardId shard : shards) {
+    if (shard != ShardId{query.actor().shard()}) send_query(shard, query);
   }
 }
 
 void TargetResolver::resolve_query(const proto::TargetQuery& query, const Object& target) {
+  if (query.recalled_root() != 0) return order_return(query, target);
   const proto::TargetRequest& request = query.request();
   const bool is_hidden =
       request.needs_colocation() && target.layers == 0 && !request.pulls_target();
   if (!target.is_root() || is_hidden) {
     return send_reply(query, proto::TargetReply::STATUS_MISSING, nullptr);
   }
-  if (!is_in_range(query.actor(), target, request.max_distance())) {
+  // A loan may hold a saved teleport, so only the rule can tell the distance to a lent target.
+  if (!target.is_lent() && !is_in_range(query.actor(), target, request.max_distance())) {
     return send_reply(query, proto::TargetReply::STATUS_OUT_OF_RANGE, &target);
   }
   if (!request.needs_colocation()) {
     return send_reply(query, proto::TargetReply::STATUS_FOUND, &target);
   }
+  if (target.is_lent()) {
+    if (target.data->borrower() == request.borrower()) return;
+    recall_loan(query, target);
+  }
   waker_.wake_if_dormant(target);
   if (authority_.find_open_session(target.session) == nullptr) return;
-  if (const auto order = order_colocation(request, query.actor(), describe_party(target))) {
+  if (const auto order = order_colocation(*authority_.get_metadata().definition, request,
+                                          query.actor(), describe_party(target))) {
     deliver_resolution(*order);
   }
 }
 
+void TargetResolver::recall_loan(proto::TargetQuery query, const Object& target) {
+  query.set_recalled_root(to_number(target.id));
+  query.mutable_request()->set_target(target.data->borrower());
+  query.clear_is_probe();
+  query.clear_tombstone_epoch();
+  handle_query(std::move(query));
+}
+
+void TargetResolver::order_return(const proto::TargetQuery& query, const Object& borrower) {
+  proto::FromReplica message;
+  proto::HandoffOrder& order = *message.mutable_handoff_order();
+  order.set_object(to_number(borrower.id));
+  order.set_recalled_root(query.recalled_root());
+  order.set_priority(query.request().priority());
+  order.set_actor(query.request().actor());
+  sessions_.send(borrower.session, message);
+}
+
 void TargetResolver::send_reply(const proto::TargetQuery& query, proto::TargetReply::Status status,
                                 const Object* target) {
+  if (query.recalled_root() != 0) return;
   proto::TargetResolution resolution;
   resolution.set_shard(query.actor().shard());
   resolution.set_session(query.actor().session());
@@ -192,7 +229,14 @@ void TargetResolver::send_reply(const proto::TargetQuery& query, proto::TargetRe
   reply.set_actor(query.request().actor());
   reply.set_action_sequence(query.request().action_sequence());
   reply.set_status(status);
-  if (target != nullptr) reply.set_kind(target->data->kind());
+  if (target != nullptr) {
+    reply.set_kind(target->data->kind());
+    reply.set_is_lent(target->is_lent());
+    if (status == proto::TargetReply::STATUS_OUT_OF_RANGE &&
+        query.actor().shard() != authority_.get_metadata().definition->shard()) {
+      *reply.mutable_target_pose() = to_proto(target->pose);
+    }
+  }
   deliver_resolution(resolution);
 }
 

@@ -29,8 +29,11 @@ class TargetResolver {
   [[nodiscard]] proto::TargetParty describe_party(const Object& root) const;
   // Returns the other shards that may have an object near `actor`.
   [[nodiscard]] std::vector<ShardId> find_neighbours(const Object& actor) const;
-  void continue_search(const proto::TargetQuery& query);
+  void send_probes(proto::TargetQuery query, std::span<const ShardId> shards);
   void resolve_query(const proto::TargetQuery& query, const Object& target);
+  // Asks the borrower of `target` to return it, if the query's request is older than its own.
+  void recall_loan(proto::TargetQuery query, const Object& target);
+  void order_return(const proto::TargetQuery& query, const Object& borrower);
   void send_reply(const proto::TargetQuery& query, proto::TargetReply::Status status,
                   const Object* target);
   void send_query(ShardId shard, const proto::TargetQuery& query);

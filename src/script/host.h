@@ -14,6 +14,8 @@ class Host {
  public:
   virtual ~Host() = default;
 
+  // Returns whether a root of the store must be requested like an absent one.
+  [[nodiscard]] virtual bool is_locked(const Object& root) const { return root.is_lent(); }
   // Returns false if the log has answered that `id` is not a root.
   [[nodiscard]] virtual bool request_object(ObjectId id) = 0;
   // Returns id 0 for a free key. With a `claimant`, claims the key first.

@@ -100,8 +100,9 @@ const Object* Invocation::find_object(ObjectId id) {
                         &StoreEditor::TouchedObject::id);
   if (touched != touched_objects.end() && (object == nullptr || !touched->before)) return object;
   add_party(id);
-  if (object == nullptr && host_->request_object(id)) wait_for_rerun();
-  return object != nullptr && object->is_root() ? object : nullptr;
+  const bool is_absent = object == nullptr || (object->is_root() && host_->is_locked(*object));
+  if (is_absent && host_->request_object(id)) wait_for_rerun();
+  return !is_absent && object->is_root() ? object : nullptr;
 }
 
 Object Invocation::get_object(ObjectId id) {

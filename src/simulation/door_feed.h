@@ -67,9 +67,6 @@ class DoorFeed final : private MirrorObserver, private MergedStore::Listener {
   void handle_arrival(ObjectId id, ShardId /*shard*/) override { arrival_deadlines_.erase(id); }
   void handle_departure(ObjectId id, ShardId shard, Epoch epoch) override;
   void handle_removal(ObjectId /*id*/) override {}
-  [[nodiscard]] bool should_retain_root(const Object& /*root*/, ShardId /*shard*/) const override {
-    return false;
-  }
 
   Environment& environment_;
   ShardId own_shard_{};

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "authority/group_extent.h"
 #include "protocol/conversions.h"
 #include "protocol/partition_map.h"
 
@@ -19,9 +20,13 @@ constexpr int max_deferral_slot_count = 2;
 }  // namespace
 
 HandoffPlanner::HandoffPlanner(SessionContext& context, PartitionId partition,
-                               const ObjectStore& store, InputProcessor& inputs,
+                               const PartitionWriter& writer, InputProcessor& inputs,
                                const ScriptSystem& scripts)
-    : context_(context), partition_(partition), store_(store), inputs_(inputs), scripts_(scripts) {
+    : context_(context),
+      partition_(partition),
+      writer_(writer),
+      inputs_(inputs),
+      scripts_(scripts) {
   update_area();
 }
 
@@ -43,19 +48,18 @@ void HandoffPlanner::adopt_root(const Object& root) {
   adoption_times_[root.id] = context_.environment.get_time();
 }
 
-bool HandoffPlanner::is_stray(std::span<const ObjectId> members) const {
-  return std::ranges::any_of(members, [&](ObjectId id) {
-    const Object& member = store_.get(id);
-    return member.layers != 0 && !own_area_.contains(member.pose.position, district_margin);
-  });
+bool HandoffPlanner::is_near_district(std::span<const ObjectId> members, ShardId shard,
+                                      std::int32_t margin) const {
+  return is_within_margin(find_visible_extent(store_, members),
+                          get_district_area(context_.definition, shard), margin);
 }
 
-void HandoffPlanner::release_party(ObjectId id) {
-  const Object* root = store_.find(id);
-  if (root == nullptr || !adoption_times_.contains(id)) return;
-  const std::vector<ObjectId> members = store_.collect_group(*root);
-  if (!is_stray(members)) return;
-  for (const ObjectId member : members) adoption_times_.erase(member);
+bool HandoffPlanner::can_postpone_departure(std::span<const ObjectId> members) const {
+  const bool is_needed =
+      (is_in_map_ && scripts_.is_pinned(members)) ||
+      std::ranges::any_of(members, [&](ObjectId id) { return adoption_times_.contains(id); });
+  return is_needed &&
+         is_near_district(members, ShardId{context_.definition.shard()}, eviction_margin);
 }
 
 std::vector<PlannedHandoff> HandoffPlanner::plan_departures() {
@@ -72,15 +76,17 @@ std::vector<PlannedHandoff> HandoffPlanner::plan_departures() {
   std::vector<ObjectId> postponed_ids;
   std::size_t root_count = 0;
   for (const ObjectId id : candidate_ids) {
-    if (root_count >= max_departure_count_per_step) break;
     const Object* root = store_.find(id);
+    if (root_count >= max_departure_count_per_step &&
+        (root == nullptr || root->layers == 0 ||
+         own_area_.contains(root->pose.position, eviction_margin))) {
+      continue;
+    }
     if (outside_ids_.erase(id) == 0 || root == nullptr) continue;
     std::optional<PlannedHandoff> handoff = plan_departure(*root);
     if (!handoff) continue;
     if ((handoff->destination == PartitionId{} && !handoff->destination_shard) ||
-        (is_in_map_ && scripts_.is_pinned(handoff->members)) ||
-        std::ranges::any_of(handoff->members,
-                            [&](ObjectId member) { return adoption_times_.contains(member); })) {
+        can_postpone_departure(handoff->members)) {
       postponed_ids.push_back(id);
       continue;
     }
@@ -114,12 +120,19 @@ std::optional<PlannedHandoff> HandoffPlanner::take_due_order() {
       continue;
     }
     std::vector<ObjectId> members = store_.collect_group(*root);
-    if (is_in_map_ && scripts_.is_pinned(members, &order)) {
+    const bool is_loan = order.borrower() != 0;
+    const bool is_overdue = context_.environment.get_time() >= deadline;
+    // The order of a locked group waits, so that the oldest request gets the next loan.
+    const bool is_deferred = is_loan ? writer_.is_locked(*root)
+                                     : !is_overdue && inputs_.has_older_request(members, order);
+    if (!can_obey(order, *root, members) || (is_deferred && is_overdue)) {
       entry = orders_.erase(entry);  // Its requester asks again.
       continue;
     }
-    if (context_.environment.get_time() >= deadline || !inputs_.has_older_request(members, order)) {
-      PlannedHandoff handoff{std::move(members), destination};
+    if (!is_deferred) {
+      PlannedHandoff handoff{.members = std::move(members),
+                             .destination = destination,
+                             .borrower = ObjectId{order.borrower()}};
       if (order.has_destination_shard())
         handoff.destination_shard = ShardId{order.destination_shard()};
       orders_.erase(entry);
@@ -130,13 +143,22 @@ std::optional<PlannedHandoff> HandoffPlanner::take_due_order() {
   return std::nullopt;
 }
 
+bool HandoffPlanner::can_obey(const proto::HandoffOrder& order, const Object& root,
+                              std::span<const ObjectId> members) const {
+  if (is_in_map_ && scripts_.is_pinned(members, &order)) return false;
+  if (order.borrower() != 0) {
+    return order.borrower() != root.data->borrower() && !inputs_.is_pinned(members, order);
+  }
+  return !order.has_destination_shard() ||
+         is_near_district(members, ShardId{order.destination_shard()}, visit_margin);
+}
+
 Instant HandoffPlanner::get_order_deadline() const {
   Instant deadline = Instant::max();
   for (const auto& [id, pending] : orders_) deadline = std::min(deadline, pending.deadline);
   return deadline;
 }
 
-// Returns nothing if the group's anchor is in the area, and destination 0 if the map is empty.
 std::optional<PlannedHandoff> HandoffPlanner::plan_departure(const Object& root) {
   PlannedHandoff handoff{store_.collect_group(root)};
   for (const ObjectId member : handoff.members) outside_ids_.erase(member);

@@ -13,11 +13,12 @@ struct PlannedHandoff {
   std::vector<ObjectId> members;
   PartitionId destination{};  // 0 makes the group dormant, unless it goes to another shard.
   std::optional<ShardId> destination_shard;
+  ObjectId borrower{};  // If set, the group stays, and is lent to this root of destination_shard.
 };
 
 class HandoffPlanner {
  public:
-  HandoffPlanner(SessionContext& context, PartitionId partition, const ObjectStore& store,
+  HandoffPlanner(SessionContext& context, PartitionId partition, const PartitionWriter& writer,
                  InputProcessor& inputs, const ScriptSystem& scripts);
 
   // Reads the partition's area from the session's map.
@@ -30,14 +31,10 @@ class HandoffPlanner {
     }
   }
   void adopt_root(const Object& root);
-  // Returns whether a visible member of a group is beyond district_margin from this
-  // shard. Gateways don't mirror that position here, so its neighbours see it stand still.
-  [[nodiscard]] bool is_stray(std::span<const ObjectId> members) const;
-  // Call it when a handler no longer needs `id`, and after a teleport. A stray group then leaves
-  // after the next step.
-  void release_party(ObjectId id);
   // Call it once per step. Returns groups whose anchor has left the area.
   [[nodiscard]] std::vector<PlannedHandoff> plan_departures();
+  // Returns nothing if the group's anchor is in the area, and destination 0 if the map is empty.
+  [[nodiscard]] std::optional<PlannedHandoff> plan_departure(const Object& root);
 
   void add_order(const proto::HandoffOrder& order);
   // Returns the next order that is valid and not deferred. Carry it out before the next call.
@@ -56,11 +53,16 @@ class HandoffPlanner {
     return is_in_map_ && (district_area_.contains(root.pose.position, margin) ||
                           (!root.has_pose && area_.contains(root.pose.position, margin)));
   }
-  [[nodiscard]] std::optional<PlannedHandoff> plan_departure(const Object& root);
+  [[nodiscard]] bool is_near_district(std::span<const ObjectId> members, ShardId shard,
+                                      std::int32_t margin) const;
+  [[nodiscard]] bool can_postpone_departure(std::span<const ObjectId> members) const;
+  [[nodiscard]] bool can_obey(const proto::HandoffOrder& order, const Object& root,
+                              std::span<const ObjectId> members) const;
 
   SessionContext& context_;
   PartitionId partition_;
-  const ObjectStore& store_;
+  const PartitionWriter& writer_;
+  const ObjectStore& store_ = writer_.get_store();
   InputProcessor& inputs_;
   const ScriptSystem& scripts_;
   Rectangle area_;

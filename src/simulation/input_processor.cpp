@@ -48,6 +48,8 @@ void InputProcessor::release_character(ObjectId id) {
   Controller& controller = entry->second;
   if (controller.unapplied_move)
     context_.outbox.return_input(std::move(*controller.unapplied_move));
+  if (controller.deferred_login)
+    context_.outbox.return_input(std::move(*controller.deferred_login));
   for (auto& [sequence, input] : controller.actions) context_.outbox.return_input(std::move(input));
   waits_.erase(id);
   controllers_.erase(entry);
@@ -67,6 +69,8 @@ bool InputProcessor::handle_input(proto::Input& input) {
     accept_move(character, controller, input);
   } else if (input.has_action()) {
     accept_action(character, controller, input);
+  } else if (!input.has_keep_alive() && writer_.is_locked(character)) {
+    controller.deferred_login = std::move(input);
   } else if (input.has_login()) {
     change_login(id, controller, nonce, input.login().is_service());
   } else if (input.has_logout()) {
@@ -85,7 +89,7 @@ std::vector<ObjectId> InputProcessor::expire_characters() {
       if (character.data->links().empty() && now - controller.last_input_time >= dormancy_delay) {
         idle_ids.push_back(id);
       }
-    } else if (!controller.has_new_input &&
+    } else if (!controller.has_new_input && !writer_.is_locked(character) &&
                1s * game::decode_motion(character).silent_second_count > game::input_timeout) {
       change_login(id, controller, 0);
     }

@@ -31,6 +31,12 @@ class InputProcessor {
   // Returns whether a member's action has waited longer than the action behind `order`.
   [[nodiscard]] bool has_older_request(std::span<const ObjectId> members,
                                        const proto::HandoffOrder& order) const;
+  // Returns whether a waiting action needs a member, and is older than the one behind `order`.
+  [[nodiscard]] bool is_pinned(std::span<const ObjectId> members,
+                               const proto::HandoffOrder& order) const;
+  void append_pins(std::vector<PartyPin*>& pins);
+  // Runs the actions of a character that was locked. Returns its deferred login or logout.
+  [[nodiscard]] std::optional<proto::Input> resume_character(ObjectId id);
 
   // Call it once per step. Logs out silent characters, and returns those that can become dormant.
   [[nodiscard]] std::vector<ObjectId> expire_characters();
@@ -40,10 +46,14 @@ class InputProcessor {
  private:
   // The next action waits for a party that is in another partition.
   struct TargetWait {
-    ObjectId requester{};       // TargetRequest.actor.
-    std::int64_t priority = 0;  // The world time at which the action began to wait.
+    PartyPin pin;          // Its priority is the world time at which the action began to wait.
+    ObjectId requester{};  // TargetRequest.actor.
+    ObjectId target{};
     Instant start_time;
     Instant next_request_time;
+    Pose actor_pose;
+    double actor_path_length = 0;    // In quanta, since start_time.
+    bool needs_exact_range = false;  // A reply could not tell whether the target is in range.
   };
 
   void change_login(ObjectId id, Controller& controller, std::uint64_t nonce,
@@ -55,10 +65,14 @@ class InputProcessor {
   // Returns false if the action must wait for a party.
   bool resolve_parties(ObjectId id, const Controller& controller, game::ParsedAction& parsed,
                        const proto::TargetReply* reply);
-  // Returns true if the action has waited too long, and has been prepared to run without a reply.
-  bool expire_wait(ObjectId id, game::ParsedAction& parsed) const;
+  [[nodiscard]] bool is_party_missing(const game::ParsedAction& parsed, ObjectId party) const;
+  // Returns true if the reply decides the action, and has prepared `parsed` accordingly.
+  bool apply_reply(const proto::TargetReply& reply, TargetWait& wait,
+                   game::ParsedAction& parsed) const;
+  TargetWait& update_wait(ObjectId id, const game::ParsedAction& parsed);
+  void suspend_wait(ObjectId id);
   void request_party(ObjectId id, const Controller& controller, const game::ParsedAction& parsed,
-                     ObjectId party);
+                     TargetWait& wait);
   [[nodiscard]] ObjectId choose_requester(ObjectId id, const game::ParsedAction& parsed) const;
   // Returns false if a script's handler waits.
   bool execute_action(ObjectId id, const proto::Input::Action& input,

@@ -4,15 +4,14 @@
 #include "core/limits.h"
 #include "core/planted_bugs.h"
 #include "game/objects.h"
+#include "protocol/conversions.h"
 #include "simulation/input_processor.h"
 
 namespace nimbara::simulation {
 namespace {
 
 constexpr Duration request_interval = 10ms;
-// With districts, the shard that knows the target may be down. A one-sided action then goes ahead
-// after the first timeout, and any other is refused after the second.
-constexpr Duration remote_lookup_timeout = 250ms;
+// With districts, the shard that has the target may be down.
 constexpr Duration party_timeout = 20s;
 
 // The leader adds slack for the age of saved positions; the rule decides on the current ones.
@@ -20,6 +19,16 @@ std::uint32_t get_max_request_distance(const proto::WorldDefinition& definition)
   constexpr double max_distance = std::numeric_limits<std::uint32_t>::max();
   return static_cast<std::uint32_t>(
       std::clamp(definition.interaction_radius_m() * quanta_per_meter, 1.0, max_distance));
+}
+
+double measure_distance(const Pose& first, const Pose& second) {
+  return first.instance == second.instance ? get_distance(first.position, second.position)
+                                           : HUGE_VAL;
+}
+
+// A loan may hold the saved deletion of any other root.
+bool is_existence_certain(proto::Kind kind, bool is_lent) {
+  return !is_lent || kind == proto::KIND_PLAYER_CHARACTER;
 }
 
 }  // namespace
@@ -55,9 +64,27 @@ bool InputProcessor::has_older_request(std::span<const ObjectId> members,
   return std::ranges::any_of(members, [&](ObjectId member) {
     const auto entry = waits_.find(member);
     if (entry == waits_.end() || entry->second.requester == order_requester) return false;
-    return std::pair{entry->second.priority, entry->second.requester} <
+    return std::pair{entry->second.pin.priority, entry->second.requester} <
            std::pair{order.priority(), order_requester};
   });
+}
+
+bool InputProcessor::is_pinned(std::span<const ObjectId> members,
+                               const proto::HandoffOrder& order) const {
+  return std::ranges::any_of(waits_, [&](const auto& entry) {
+    return entry.second.pin.is_pinning(members, &order, context_.environment.get_time());
+  });
+}
+
+void InputProcessor::append_pins(std::vector<PartyPin*>& pins) {
+  for (auto& [id, wait] : waits_) pins.push_back(&wait.pin);
+}
+
+std::optional<proto::Input> InputProcessor::resume_character(ObjectId id) {
+  const auto entry = controllers_.find(id);
+  if (entry == controllers_.end()) return std::nullopt;
+  run_actions(id, entry->second, nullptr);
+  return std::exchange(entry->second.deferred_login, {});
 }
 
 void InputProcessor::accept_action(const Object& character, Controller& controller,
@@ -87,6 +114,7 @@ void InputProcessor::run_actions(ObjectId id, Controller& controller,
     const proto::Input::Action& action = controller.actions.begin()->second.action();
     const Object& character = writer_.get_store().get(id);
     if (action.sequence() != character.data->input().last_action_sequence() + 1) return;
+    if (writer_.is_locked(character)) return suspend_wait(id);
     game::ParsedAction parsed = game::parse_action(id, action.action(), action.is_privileged());
     const bool is_scripted = scripts_.prepare_action(id, action.is_privileged(), parsed);
     if (!resolve_parties(id, controller, parsed, reply)) return;
@@ -103,43 +131,77 @@ void InputProcessor::run_actions(ObjectId id, Controller& controller,
 bool InputProcessor::resolve_parties(ObjectId id, const Controller& controller,
                                      game::ParsedAction& parsed, const proto::TargetReply* reply) {
   const auto party = std::ranges::find_if(
-      parsed.parties, [&](ObjectId other) { return writer_.get_store().find(other) == nullptr; });
+      parsed.parties, [&](ObjectId other) { return is_party_missing(parsed, other); });
   if (parsed.refusal != proto::RESULT_OK || party == parsed.parties.end()) return true;
-  if (reply != nullptr && reply->status() != proto::TargetReply::STATUS_FOUND) {
-    parsed.refusal = reply->status() == proto::TargetReply::STATUS_OUT_OF_RANGE
-                         ? proto::RESULT_OUT_OF_RANGE
-                         : proto::RESULT_UNKNOWN_TARGET;
+  TargetWait& wait = update_wait(id, parsed);
+  if (reply != nullptr && apply_reply(*reply, wait, parsed)) return true;
+  if (!context_.definition.districts().empty() &&
+      context_.environment.get_time() - wait.start_time >= party_timeout) {
+    parsed.refusal = proto::RESULT_UNAVAILABLE;
     return true;
   }
-  if (reply != nullptr && parsed.reach == game::Reach::remote) {
-    parsed.remote_kind = game::to_kind(reply->kind());
-    return true;
-  }
-  if (expire_wait(id, parsed)) return true;
-  request_party(id, controller, parsed, *party);
+  // While one party is unreachable, the other is not borrowed again.
+  if (wait.target == ObjectId{} || !is_party_missing(parsed, wait.target)) wait.target = *party;
+  request_party(id, controller, parsed, wait);
   return false;
 }
 
-// A message returns if its target is missing or no character. Spectating sends none.
-bool InputProcessor::expire_wait(ObjectId id, game::ParsedAction& parsed) const {
-  const auto wait = waits_.find(id);
-  if (wait == waits_.end() || context_.definition.districts().empty()) return false;
-  const Duration duration = context_.environment.get_time() - wait->second.start_time;
-  if (parsed.reach == game::Reach::remote && !parsed.action.staff().has_spectate() &&
-      duration >= remote_lookup_timeout) {
-    parsed.remote_kind = proto::KIND_PLAYER_CHARACTER;
-    return true;
+bool InputProcessor::is_party_missing(const game::ParsedAction& parsed, ObjectId party) const {
+  if (parsed.reach != game::Reach::remote) return !writer_.is_available(party);
+  const Object* object = writer_.get_store().find(party);
+  return object == nullptr || !is_existence_certain(game::get_kind(*object), object->is_lent());
+}
+
+bool InputProcessor::apply_reply(const proto::TargetReply& reply, TargetWait& wait,
+                                 game::ParsedAction& parsed) const {
+  if (reply.status() == proto::TargetReply::STATUS_FOUND) {
+    parsed.remote_kind = game::to_kind(reply.kind());
+    return parsed.reach == game::Reach::remote &&
+           is_existence_certain(parsed.remote_kind, reply.is_lent());
   }
-  if (duration < party_timeout) return false;
-  parsed.refusal = proto::RESULT_LIMIT_EXCEEDED;
+  // The target had that pose at an unknown time of the wait.
+  if (reply.has_target_pose() &&
+      measure_distance(wait.actor_pose, from_proto(reply.target_pose())) <=
+          get_max_request_distance(context_.definition) + wait.actor_path_length) {
+    wait.needs_exact_range = true;
+    return false;
+  }
+  parsed.refusal = reply.status() == proto::TargetReply::STATUS_OUT_OF_RANGE
+                       ? proto::RESULT_OUT_OF_RANGE
+                       : proto::RESULT_UNKNOWN_TARGET;
   return true;
 }
 
-void InputProcessor::request_party(ObjectId id, const Controller& controller,
-                                   const game::ParsedAction& parsed, ObjectId party) {
+InputProcessor::TargetWait& InputProcessor::update_wait(ObjectId id,
+                                                        const game::ParsedAction& parsed) {
+  const Pose& pose = writer_.get_store().get(id).pose;
+  const auto [entry, is_new] = waits_.try_emplace(id);
+  TargetWait& wait = entry->second;
+  if (is_new) {
+    const Instant now = context_.environment.get_time();
+    wait = {.pin = {id, to_microseconds(context_.get_world_time()), parsed.parties},
+            .start_time = now,
+            .next_request_time = now,
+            .actor_pose = pose};
+    wait.pin.parties.push_back(id);
+    if (parsed.reach == game::Reach::remote) wait.pin.parties.clear();
+    wait.pin.record_progress(now);
+  }
+  wait.actor_path_length += measure_distance(std::exchange(wait.actor_pose, pose), pose);
+  return wait;
+}
+
+void InputProcessor::suspend_wait(ObjectId id) {
+  const auto entry = waits_.find(id);
+  if (entry == waits_.end()) return;
   const Instant now = context_.environment.get_time();
-  const TargetWait first_wait{{}, to_microseconds(context_.get_world_time()), now, now};
-  TargetWait& wait = waits_.try_emplace(id, first_wait).first->second;
+  entry->second.next_request_time = now + request_interval;
+  entry->second.pin.postpone_expiry(now);
+}
+
+void InputProcessor::request_party(ObjectId id, const Controller& controller,
+                                   const game::ParsedAction& parsed, TargetWait& wait) {
+  const Instant now = context_.environment.get_time();
   if (now < wait.next_request_time) return;
   wait.next_request_time = now + request_interval;
   wait.requester = choose_requester(id, parsed);
@@ -148,12 +210,14 @@ void InputProcessor::request_party(ObjectId id, const Controller& controller,
   proto::TargetRequest& request = *message.mutable_target_request();
   request.set_actor(to_number(wait.requester));
   request.set_action_sequence(controller.actions.begin()->first);
-  request.set_target(to_number(party));
+  request.set_target(to_number(wait.target));
+  request.set_borrower(to_number(id));
   request.set_needs_colocation(parsed.reach != game::Reach::remote);
-  if (parsed.reach == game::Reach::nearby && controller.reposition_step_count == 0) {
+  if (parsed.reach == game::Reach::nearby && controller.reposition_step_count == 0 &&
+      !wait.needs_exact_range) {
     request.set_max_distance(get_max_request_distance(context_.definition));
   }
-  request.set_priority(wait.priority);
+  request.set_priority(wait.pin.priority);
   context_.outbox.send_request(message);
 }
 
@@ -185,10 +249,11 @@ bool InputProcessor::execute_action(ObjectId id, const proto::Input::Action& inp
   if (is_scripted && parsed.refusal == proto::RESULT_OK) {
     return scripts_.run_action(id, input, parsed, record_result);
   }
-  writer_.run_transaction(id, "", [&](game::Transaction& transaction) {
+  const auto rule = [&](game::Transaction& transaction) {
     transaction.get_record().set_action_sequence(input.sequence());
     record_result(transaction, game::run_action(transaction, parsed));
-  });
+  };
+  writer_.run_with_loans(parsed.parties, [&] { return writer_.run_transaction(id, "", rule); });
   return true;
 }
 

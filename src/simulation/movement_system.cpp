@@ -248,7 +248,6 @@ bool MovementSystem::step_group(const Object& member, Slot slot) {
 }
 
 bool MovementSystem::must_suspend(const game::Steering& steering) {
-  if (members_.size() > 1 && planner_.is_stray(members_)) return true;
   const Object* driver = store_.find(steering.driver);
   if (driver == nullptr || game::is_npc(game::get_kind(*driver))) return false;
   bool& has_doors = get_state(*driver).has_doors;
@@ -268,8 +267,9 @@ game::CharacterMotion MovementSystem::get_motion(const Object& character,
 }
 
 MovementSystem::Motion MovementSystem::steer_group(const game::Steering& steering) {
-  if (std::ranges::any_of(members_,
-                          [&](ObjectId id) { return get_state(store_.get(id)).is_frozen; })) {
+  if (std::ranges::any_of(members_, [&](ObjectId id) {
+        return get_state(store_.get(id)).is_frozen || writer_.get_joining_ids().contains(id);
+      })) {
     return {.has_route_ended = members_.size() == 1};
   }
   return game::is_npc(game::get_kind(store_.get(steering.root))) ? steer_by_route(steering.root)

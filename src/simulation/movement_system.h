@@ -20,9 +20,8 @@ class MovementSystem {
 
   // The root takes no step up to `covered_slot`, which its previous owner has simulated.
   void adopt_root(const Object& root, Slot covered_slot);
-  // A coupled group takes no step while it is stray: a gateway may follow only some of its members
-  // in this shard, and would show them apart from the others. Neither does a group that a player
-  // steers, until the doors around it are loaded. `root` is the group's steering root.
+  // A group that a player steers takes no step until the doors around it are loaded. `root` is the
+  // group's steering root.
   [[nodiscard]] bool is_suspended(const Object& root) const {
     return suspended_ids_.contains(root.id);
   }

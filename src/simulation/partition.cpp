@@ -123,13 +123,20 @@ void Partition::handle_key_reply(const proto::KeyReply& reply) {
 }
 
 void Partition::handle_message(const proto::Message& message) {
-  if (scripts_.queue_message(message)) return;
+  if (message.has_loan()) {
+    loans_.receive_loan(message);
+    resume_unlocked_roots();
+    return retry_handlers();
+  }
+  if (scripts_.queue_message(message) || loans_.defer_message(message)) return;
   writer_.receive_message(message);
   refresh_changed_roots();
 }
 
 // poll obeys it, after the inputs and grants that have arrived together with it.
-void Partition::handle_order(const proto::HandoffOrder& order) { planner_.add_order(order); }
+void Partition::handle_order(const proto::HandoffOrder& order) {
+  order.recalled_root() != 0 ? loans_.handle_recall(order) : planner_.add_order(order);
+}
 
 Instant Partition::poll() {
   const Instant now = context_.environment.get_time();
@@ -150,14 +157,16 @@ Instant Partition::poll() {
   const bool awaits_handlers = scripts_.has_due_handlers() && scheduler_.can_delay_step(now);
   if (scheduler_.is_step_running() && !has_script_work() && !awaits_handlers) finish_step();
   obey_orders();
+  loans_.poll();
+  resume_unlocked_roots();
   if (now >= get_early_step_time() && scheduler_.get_covered_slot() == current_slot) step_early();
 
   if (scheduler_.is_step_running() || (scripts_.has_due_handlers() && can_start_step())) return now;
   const Instant step_time =
       can_start_step() ? context_.get_start_time(get_successor(scheduler_.get_covered_slot()))
                        : Instant::max();
-  return std::min(
-      {step_time, get_early_step_time(), inputs_.get_retry_time(), planner_.get_order_deadline()});
+  return std::min({step_time, get_early_step_time(), inputs_.get_retry_time(),
+                   planner_.get_order_deadline(), loans_.get_poll_time()});
 }
 
 bool Partition::has_script_work() const {
@@ -173,20 +182,38 @@ void Partition::retry_handlers() {
   refresh_changed_roots();
 }
 
+// What has waited for a root runs before the root is lent again. Each part may seal or delete it.
+void Partition::resume_unlocked_roots() {
+  refresh_changed_roots();
+  for (const ObjectId id : loans_.take_unlocked_roots()) {
+    if (!has_object(id)) continue;
+    movement_.refresh_root(store_.get(id));
+    refresh_scripts(store_.get(id));
+    scripts_.adopt_root(id);
+    for (const proto::Message& message : loans_.take_deferred_messages(id)) {
+      if (has_object(id)) handle_message(message);
+    }
+    std::optional<proto::Input> login = inputs_.resume_character(id);
+    if (login) handle_input(*login);
+    refresh_changed_roots();
+  }
+}
+
 void Partition::refresh_changed_roots() {
+  for (const ObjectId id : std::exchange(sealed_ids_, {})) remove_root(id);
   for (const PartitionWriter::ChangedRoot& changed : writer_.take_changed_roots()) {
     update_script_cost(changed.id);
     const Object* root = store_.find(changed.id);
     if (root == nullptr) {
       movement_.release_root(changed.id);
       scripts_.release_root(changed.id);
+      loans_.release_root(changed.id);
       account_change_times_.erase(changed.id);
       continue;
     }
     inputs_.refresh_character(*root, changed.is_repositioned);
     movement_.refresh_root(*root);
     planner_.check_position(*root);
-    if (changed.is_repositioned) planner_.release_party(changed.id);
     refresh_scripts(*root);
   }
 }
@@ -290,7 +317,6 @@ void Partition::finish_step() {
   refresh_changed_roots();
 
   make_dormant(std::move(idle_ids));
-  for (const ObjectId id : scripts_.take_released_parties()) planner_.release_party(id);
   hand_off(planner_.plan_departures());
 }
 
@@ -313,29 +339,55 @@ void Partition::make_dormant(std::vector<ObjectId> idle_ids) {
 
 void Partition::obey_orders() {
   while (const std::optional<PlannedHandoff> handoff = planner_.take_due_order()) {
-    hand_off({&*handoff, 1});
+    handoff->borrower != ObjectId{} ? loans_.lend_group(*handoff) : hand_off({&*handoff, 1});
   }
 }
 
 void Partition::hand_off(std::span<const PlannedHandoff> handoffs) {
-  std::map<Slot, proto::SessionRecord> records;  // By covered slot; nearly always one.
-  for (const PlannedHandoff& planned : handoffs) {
-    for (const ObjectId id : planned.members) scripts_.save_timers(id);
-  }
-  for (const PlannedHandoff& planned : handoffs) {
-    if (std::ranges::any_of(planned.members,
-                            [&](ObjectId id) { return writer_.has_unsent_changes(id); })) {
-      writer_.flush_transactions();
-    }
-    add_group(store_, planned, *records[get_covered_slot(planned)].mutable_handoff());
-  }
-  for (auto& [slot, record] : records) {
-    record.mutable_handoff()->set_covered_slot(to_number(slot));
+  std::map<Slot, proto::Handoff> records = prepare_handoffs(handoffs);
+  for (const PlannedHandoff& planned : handoffs) writer_.flush_changes(planned.members);
+  for (auto& [slot, handoff] : records) {
+    proto::SessionRecord record;
+    *record.mutable_handoff() = std::move(handoff);
     context_.outbox.send_record(std::move(record));
   }
   for (const PlannedHandoff& planned : handoffs) {
     for (const ObjectId id : planned.members) remove_root(id);
   }
+}
+
+void Partition::seal_groups(std::span<const ObjectId> root_ids) {
+  std::vector<PlannedHandoff> handoffs;
+  HashSet<ObjectId> planned_ids;
+  for (const ObjectId id : root_ids) {
+    if (planned_ids.contains(id)) continue;
+    std::optional<PlannedHandoff> planned = planner_.plan_departure(store_.get(id));
+    if (!planned || !planned->destination_shard) continue;
+    planned_ids.insert(planned->members.begin(), planned->members.end());
+    handoffs.push_back(std::move(*planned));
+  }
+  for (auto& [slot, handoff] : prepare_handoffs(handoffs)) {
+    *writer_.get_batch().add_seals() = std::move(handoff);
+  }
+  writer_.flush_transactions();
+  for (const PlannedHandoff& planned : handoffs) {
+    for (const ObjectId id : planned.members) store_.get(sealed_ids_.emplace_back(id)).session = {};
+  }
+}
+
+std::map<Slot, proto::Handoff> Partition::prepare_handoffs(
+    std::span<const PlannedHandoff> handoffs) {
+  std::map<Slot, proto::Handoff> records;
+  for (const PlannedHandoff& planned : handoffs) {
+    for (const ObjectId id : planned.members) {
+      scripts_.save_timers(id);
+      loans_.return_loans(id);
+    }
+    const Slot slot = get_covered_slot(planned);
+    records[slot].set_covered_slot(to_number(slot));
+    add_group(store_, planned, records[slot]);
+  }
+  return records;
 }
 
 Slot Partition::get_covered_slot(const PlannedHandoff& handoff) {
@@ -353,6 +405,7 @@ void Partition::remove_root(ObjectId id) {
   inputs_.release_character(id);
   movement_.release_root(id);
   scripts_.release_root(id);
+  loans_.release_root(id);
   account_change_times_.erase(id);
   update_script_cost(id);
 }

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "simulation/loan_system.h"
 #include "simulation/movement_system.h"
 
 namespace nimbara::simulation {
@@ -53,19 +54,27 @@ class Partition {
   void make_dormant(std::vector<ObjectId> idle_ids);
   void obey_orders();
   void hand_off(std::span<const PlannedHandoff> handoffs);
+  void seal_groups(std::span<const ObjectId> root_ids);
+  // Saves what must precede the handoffs, and returns their records by covered slot.
+  [[nodiscard]] std::map<Slot, proto::Handoff> prepare_handoffs(
+      std::span<const PlannedHandoff> handoffs);
+  void resume_unlocked_roots();
   [[nodiscard]] Slot get_covered_slot(const PlannedHandoff& handoff);
   void remove_root(ObjectId id);
 
   SessionContext& context_;
   PartitionId id_;
-  PartitionWriter writer_{context_, id_};
+  PartitionWriter writer_{context_, id_, std::bind_front(&Partition::seal_groups, this)};
   ObjectStore& store_ = writer_.get_store();
   ScriptSystem scripts_{context_, writer_};
   InputProcessor inputs_{context_, writer_, scripts_};
-  HandoffPlanner planner_{context_, id_, store_, inputs_, scripts_};
+  LoanSystem loans_{context_, writer_, inputs_, scripts_};
+  HandoffPlanner planner_{context_, id_, writer_, inputs_, scripts_};
   MovementSystem movement_{context_, writer_, inputs_.get_controllers(), planner_};
   StepScheduler scheduler_;
   std::deque<Sequence> unsaved_steps_;
+  // They stay in the store, locked, until the caller of their last transaction has returned.
+  std::vector<ObjectId> sealed_ids_;
   std::map<ObjectId, Duration> script_costs_;  // Only those above zero.
   Duration total_script_cost_{};
   Duration early_step_cost_{};  // Since the latest finish_step.

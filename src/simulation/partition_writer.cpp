@@ -1,6 +1,9 @@
 #include "simulation/partition_writer.h"
 
+#include "core/check.h"
+#include "core/planted_bugs.h"
 #include "game/custom_fields.h"
+#include "game/loans.h"
 #include "game/messages.h"
 
 namespace nimbara::simulation {
@@ -9,11 +12,56 @@ namespace {
 // Leaves most of max_session_record_byte_count for the last transaction and the movement.
 constexpr std::size_t max_unsent_transaction_byte_count = std::size_t{1} << 20U;
 
+void check_accepted(const std::optional<Rejection>& rejection) {
+  NIMBARA_CHECK(!rejection, "a loan is invalid: {}", rejection.value_or(Rejection{}).detail);
+}
+
 }  // namespace
 
 void PartitionWriter::adopt_object(Object object) {
   highest_tick_ = std::max(highest_tick_, object.tick);
-  store_.put(std::move(object));
+  const Object& adopted = store_.put(std::move(object));
+  if (adopted.layers != 0 && !context_.definition.districts().empty())
+    index_pending_links(adopted.id);
+}
+
+bool PartitionWriter::is_locked(const Object& root) const {
+  const auto is_joining = [&](ObjectId id) { return joining_ids_.contains(id); };
+  return root.is_lent() || root.session == SessionId{} ||
+         (!joining_ids_.empty() && std::ranges::any_of(store_.collect_group(root), is_joining));
+}
+
+bool PartitionWriter::is_available(ObjectId id) const {
+  const Object* object = store_.find(id);
+  return (object != nullptr && !is_locked(store_.get_root(*object))) ||
+         loans_.find_loan(id) != MessageId{};
+}
+
+void PartitionWriter::index_pending_links(ObjectId id) {
+  const Object* root = store_.find(id);
+  if (root != nullptr && game::has_pending_links(*root->data)) {
+    joining_ids_.insert(id);
+  } else {
+    joining_ids_.erase(id);
+  }
+}
+
+bool PartitionWriter::run_with_loans(std::span<const ObjectId> parties,
+                                     const std::function<bool()>& commit) {
+  for (const ObjectId party : parties) {
+    const MessageId id = loans_.find_loan(party);
+    if (id == MessageId{} || find_open_loan(party) == id) continue;
+    open_loan_ids_.push_back(to_number(id));
+    store_.put_message(loans_.get_entries().at(id).message);
+  }
+  if (open_loan_ids_.empty()) return commit();
+  check_accepted(loan_editor_.emplace(store_, make_writer()).open_loans(open_loan_ids_));
+  const bool is_committed = commit();
+  if (loan_editor_) loan_editor_->roll_back();
+  loan_editor_.reset();
+  for (const std::uint64_t id : std::exchange(open_loan_ids_, {}))
+    store_.erase_message(MessageId{id});
+  return is_committed;
 }
 
 void PartitionWriter::receive_message(const proto::Message& message) {
@@ -94,10 +142,19 @@ void PartitionWriter::flush_transactions() {
   if (has_unsent_changes()) send_batch(proto::BATCH_ACTIONS, context_.get_current_slot());
 }
 
+void PartitionWriter::flush_changes(std::span<const ObjectId> roots) {
+  if (std::ranges::any_of(roots, [&](ObjectId id) { return unsent_roots_.contains(id); })) {
+    flush_transactions();
+  }
+}
+
+Writer PartitionWriter::make_writer() const {
+  return {ShardId{context_.definition.shard()}, context_.session, partition_, context_.last_counter,
+          !context_.definition.districts().empty()};
+}
+
 game::Transaction PartitionWriter::begin_transaction(ObjectId actor, const char* name) {
-  const Writer writer{ShardId{context_.definition.shard()}, context_.session, partition_,
-                      context_.last_counter, !context_.definition.districts().empty()};
-  game::Transaction transaction(store_, writer, context_.definition, context_.content,
+  game::Transaction transaction(store_, make_writer(), context_.definition, context_.content,
                                 to_microseconds(context_.get_world_time()), actor);
   transaction.get_record().set_action(name);
   transaction.set_restrictions(context_.restrictions);
@@ -113,15 +170,63 @@ void PartitionWriter::commit_transaction(game::Transaction& transaction) {
   const StoreEditor& editor = transaction.get_editor();
   claim_ids(editor.get_last_counter());
   highest_tick_ = std::max(highest_tick_, editor.get_highest_tick());
+  std::vector<ObjectId> distant_ids;
   for (const StoreEditor::TouchedObject& touched : editor.get_touched_objects()) {
+    if (loan_editor_ && find_open_loan(touched.id) != MessageId{}) continue;
     note_changed_root(touched);
+    if (needs_seal(touched)) distant_ids.push_back(touched.id);
   }
+  transaction.get_record().mutable_loans()->Add(open_loan_ids_.begin(), open_loan_ids_.end());
+  close_loans(transaction.get_record());
+  // The log returns the loans of a deleted root.
+  if (!loans_.get_entries().empty()) loans_.erase_loans_without_borrower(store_);
   for (const StoreEditor::TouchedMessage& touched : editor.get_touched_messages()) {
     store_.erase_message(touched.id);
   }
   transaction_byte_count_ += transaction.get_record().ByteSizeLong();
   *batch_.add_transactions() = std::move(transaction.get_record());
+  if (!distant_ids.empty() && !is_bug_planted("teleport_without_seal")) {
+    transaction_byte_count_ = 0;  // So that the transactions that prepare the seal join this batch.
+    seal_roots_(distant_ids);
+  }
   if (transaction_byte_count_ > max_unsent_transaction_byte_count) flush_transactions();
+}
+
+MessageId PartitionWriter::find_open_loan(ObjectId root) const {
+  const MessageId id = loans_.find_loan(root);
+  return std::ranges::count(open_loan_ids_, to_number(id)) > 0 ? id : MessageId{};
+}
+
+void PartitionWriter::defer_links(game::Transaction& transaction) const {
+  game::defer_links(transaction, std::bind_front(&PartitionWriter::find_open_loan, this));
+}
+
+void PartitionWriter::close_loans(const proto::Transaction& record) {
+  if (!loan_editor_) return;
+  check_accepted(loan_editor_->close_loans());
+  highest_tick_ = std::max(highest_tick_, loan_editor_->get_highest_tick());
+  for (const StoreEditor::TouchedObject& touched : loan_editor_->get_touched_objects()) {
+    note_changed_root(touched);
+  }
+  loan_editor_.reset();
+  for (const std::uint64_t id : std::exchange(open_loan_ids_, {})) {
+    loans_.put_loan(store_.get_messages().at(MessageId{id}));
+    store_.erase_message(MessageId{id});
+  }
+  for (const proto::Operation& operation : record.operations()) {
+    if (!operation.has_link()) continue;
+    index_pending_links(ObjectId{operation.link().first()});
+    index_pending_links(ObjectId{operation.link().second()});
+  }
+}
+
+// A root that movement or an earlier release has put there leaves after the step.
+bool PartitionWriter::needs_seal(const StoreEditor::TouchedObject& touched) const {
+  const Object* root = store_.find(touched.id);
+  return root != nullptr && root->layers != 0 &&
+         !district_area_.contains(root->pose.position, eviction_margin) &&
+         (!touched.before || touched.before->layers == 0 ||
+          touched.before->pose.position != root->pose.position);
 }
 
 void PartitionWriter::claim_ids(std::uint32_t last_counter) {

@@ -1,7 +1,11 @@
 // The objects of one partition, and the batch that collects their changes.
 #pragma once
 
+#include <set>
+
 #include "game/transaction.h"
+#include "protocol/districts.h"
+#include "simulation/loan_table.h"
 #include "simulation/session_context.h"
 
 namespace nimbara::simulation {
@@ -14,14 +18,30 @@ class PartitionWriter {
     bool is_repositioned = false;
   };
 
-  PartitionWriter(SessionContext& context, PartitionId partition)
-      : context_(context), partition_(partition) {}
+  // Called after a transaction has put these visible roots beyond eviction_margin. It must seal
+  // them in the same batch.
+  using SealHandler = std::function<void(std::span<const ObjectId>)>;
+
+  PartitionWriter(SessionContext& context, PartitionId partition, SealHandler seal_roots)
+      : context_(context), partition_(partition), seal_roots_(std::move(seal_roots)) {}
   PartitionWriter(const PartitionWriter&) = delete;
   PartitionWriter& operator=(const PartitionWriter&) = delete;
 
   [[nodiscard]] ObjectStore& get_store() { return store_; }
   [[nodiscard]] const ObjectStore& get_store() const { return store_; }
   void adopt_object(Object object);
+
+  // No transaction may read a root that is lent or sealed, or whose group has a pending link.
+  [[nodiscard]] bool is_locked(const Object& root) const;
+  // Returns whether the object is borrowed, or in the store and not locked.
+  [[nodiscard]] bool is_available(ObjectId id) const;
+  [[nodiscard]] LoanTable& get_loans() { return loans_; }
+  // The roots with pending links.
+  [[nodiscard]] const std::set<ObjectId>& get_joining_ids() const { return joining_ids_; }
+  void index_pending_links(ObjectId id);
+  // Returns the result of `commit`, whose one transaction finds the borrowed `parties` in the
+  // store.
+  bool run_with_loans(std::span<const ObjectId> parties, const std::function<bool()>& commit);
 
   using Rule = std::function<void(game::Transaction&)>;
   // Runs `rule(game::Transaction&)` and adds the transaction to the batch. Returns false, with
@@ -32,6 +52,7 @@ class PartitionWriter {
     const auto run_rule = [&] {
       rule(transaction);
       update_moved_items(transaction);
+      if (loan_editor_) defer_links(transaction);
     };
     if (transaction.attempt(run_rule) != proto::RESULT_OK) return false;
     commit_transaction(transaction);
@@ -54,9 +75,6 @@ class PartitionWriter {
   }
 
   [[nodiscard]] bool has_unsent_changes() const { return !batch_.transactions().empty(); }
-  [[nodiscard]] bool has_unsent_changes(ObjectId root) const {
-    return unsent_roots_.contains(root);
-  }
   [[nodiscard]] proto::Batch& get_batch() { return batch_; }
   void set_clock_rate(std::uint32_t permille) { clock_rate_permille_ = permille; }
   Sequence send_batch(proto::BatchType type, Slot slot);
@@ -67,23 +85,39 @@ class PartitionWriter {
   [[nodiscard]] bool can_change_early(ObjectId root) const;
   // Sends the collected transactions, if any, as BATCH_ACTIONS.
   void flush_transactions();
+  // Like flush_transactions, if one of `roots` has unsent changes.
+  void flush_changes(std::span<const ObjectId> roots);
 
  private:
+  [[nodiscard]] Writer make_writer() const;
   [[nodiscard]] game::Transaction begin_transaction(ObjectId actor, const char* name);
   [[nodiscard]] proto::SessionRecord take_record(proto::BatchType type, Slot slot, Tick tick);
   void update_moved_items(game::Transaction& transaction);
   void commit_transaction(game::Transaction& transaction);
+  // Returns 0 unless `root` is a copy of the running transaction.
+  [[nodiscard]] MessageId find_open_loan(ObjectId root) const;
+  void defer_links(game::Transaction& transaction) const;
+  void close_loans(const proto::Transaction& record);
+  [[nodiscard]] bool needs_seal(const StoreEditor::TouchedObject& touched) const;
   void claim_ids(std::uint32_t last_counter);
   void note_changed_root(const StoreEditor::TouchedObject& touched);
 
   SessionContext& context_;
   PartitionId partition_;
+  SealHandler seal_roots_;
+  Rectangle district_area_ = get_own_area(context_.definition);
   ObjectStore store_;
   Tick highest_tick_{};
   Tick early_tick_{};  // Of the latest BATCH_EARLY_STEP. The next batch may share it.
   std::uint32_t clock_rate_permille_ = 1000;
   std::vector<ChangedRoot> changed_roots_;
   std::vector<ObjectId> outdated_items_;
+
+  LoanTable loans_;
+  std::set<ObjectId> joining_ids_;
+  // From run_with_loans until the commit.
+  std::optional<StoreEditor> loan_editor_;
+  std::vector<std::uint64_t> open_loan_ids_;
 
   proto::Batch batch_;
   std::size_t transaction_byte_count_ = 0;

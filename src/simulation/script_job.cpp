@@ -9,7 +9,6 @@ namespace {
 
 constexpr Duration poll_interval = 10ms;
 constexpr Duration key_request_interval = 100ms;
-constexpr Duration pin_duration = 1s;
 constexpr Duration timeout = 20s;
 // Above every action sequence, which the requests of built-in actions have in the same field.
 constexpr std::uint64_t first_request_number = std::uint64_t{1} << 63U;
@@ -20,9 +19,8 @@ ScriptJob::ScriptJob(SessionContext& context, PartitionWriter& writer, ObjectId 
                      Duration priority_advance)
     : context_(context),
       writer_(writer),
-      root_(root),
       start_time_(context.environment.get_time()),
-      priority_(to_microseconds(context.clock.get_world_time(start_time_) - priority_advance)) {}
+      pin_{root, to_microseconds(context.clock.get_world_time(start_time_) - priority_advance)} {}
 
 bool ScriptJob::request_object(ObjectId id) {
   if (missing_ids_.contains(id)) return false;
@@ -54,10 +52,10 @@ std::uint64_t ScriptJob::get_random_seed() {
 }
 
 void ScriptJob::start_waiting(std::vector<ObjectId> parties) {
-  parties_ = std::move(parties);
+  pin_.parties = std::move(parties);
   request_time_ = context_.environment.get_time();
   poll_time_ = request_time_ + poll_interval;
-  pin_expiry_time_ = request_time_ + pin_duration;
+  pin_.record_progress(request_time_);
   request_number_ = first_request_number + ++context_.script_request_count;
   // The log must have an object before it can take a key.
   const auto* key_request = std::get_if<KeyRequest>(&request_);
@@ -70,6 +68,11 @@ void ScriptJob::start_waiting(std::vector<ObjectId> parties) {
 bool ScriptJob::poll() {
   const Instant now = context_.environment.get_time();
   if (now >= poll_time_) poll_time_ = now + poll_interval;
+  if (const Object* root = writer_.get_store().find(pin_.root);
+      root != nullptr && is_locked(*root)) {
+    pin_.postpone_expiry(now);
+    return false;
+  }
   if (is_answered()) return true;
   if (now >= request_time_) send_request();
   return false;
@@ -94,17 +97,6 @@ bool ScriptJob::handle_key_reply(const proto::KeyReply& reply) {
   return true;
 }
 
-bool ScriptJob::is_pinning(std::span<const ObjectId> members,
-                           const proto::HandoffOrder* order) const {
-  if (context_.environment.get_time() >= pin_expiry_time_) return false;
-  if (order != nullptr &&
-      (ObjectId{order->actor()} == root_ ||
-       std::pair{order->priority(), ObjectId{order->actor()}} < std::pair{priority_, root_})) {
-    return false;
-  }
-  return std::ranges::find_first_of(members, parties_) != members.end();
-}
-
 bool ScriptJob::are_ghosts_ready(const GhostRequest& request) {
   const auto& [center, radius] = request;
   const Vector3 extent{radius, radius, 0};
@@ -127,7 +119,7 @@ bool ScriptJob::is_answered() {
   if (const auto* request = std::get_if<KeyRequest>(&request_))
     return key_owners_.contains(*request);
   const ObjectId target = std::get<ObjectId>(request_);
-  return missing_ids_.contains(target) || writer_.get_store().find(target) != nullptr;
+  return missing_ids_.contains(target) || writer_.is_available(target);
 }
 
 void ScriptJob::send_request() {
@@ -139,12 +131,13 @@ void ScriptJob::send_request() {
     request_time_ = context_.environment.get_time() + key_request_interval;
   } else if (const auto* target = std::get_if<ObjectId>(&request_)) {
     proto::TargetRequest& request = *message.mutable_target_request();
-    request.set_actor(to_number(root_));
+    request.set_actor(to_number(pin_.root));
+    request.set_borrower(to_number(pin_.root));
     request.set_action_sequence(request_number_);
     request.set_target(to_number(*target));
     request.set_needs_colocation(true);
     request.set_pulls_target(true);
-    request.set_priority(priority_);
+    request.set_priority(pin_.priority);
     request_time_ = poll_time_;
   } else {
     return;

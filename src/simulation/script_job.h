@@ -7,6 +7,7 @@
 #include <variant>
 
 #include "simulation/partition_writer.h"
+#include "simulation/party_pin.h"
 
 namespace nimbara::simulation {
 
@@ -16,6 +17,9 @@ class ScriptJob final : public script::Host {
   ScriptJob(SessionContext& context, PartitionWriter& writer, ObjectId root,
             Duration priority_advance);
 
+  [[nodiscard]] bool is_locked(const Object& root) const override {
+    return writer_.is_locked(root);
+  }
   bool request_object(ObjectId id) override;
   std::optional<ObjectId> request_key_owner(const std::string& key, ObjectId claimant) override;
   const ObjectStore* request_ghosts(const Pose& center, std::int32_t radius) override;
@@ -36,10 +40,8 @@ class ScriptJob final : public script::Host {
   bool handle_target_reply(const proto::TargetReply& reply);
   bool handle_key_reply(const proto::KeyReply& reply);
 
-  // The parties stay for as long as the job makes progress, unless `order` is for an older job.
-  // The oldest job therefore always gets all of its parties.
-  [[nodiscard]] bool is_pinning(std::span<const ObjectId> members,
-                                const proto::HandoffOrder* order) const;
+  [[nodiscard]] PartyPin& get_pin() { return pin_; }
+  [[nodiscard]] const PartyPin& get_pin() const { return pin_; }
 
  private:
   using KeyRequest = std::pair<std::string, ObjectId>;
@@ -58,9 +60,8 @@ class ScriptJob final : public script::Host {
 
   SessionContext& context_;
   PartitionWriter& writer_;
-  ObjectId root_;
   Instant start_time_;
-  std::int64_t priority_;  // As in TargetRequest.
+  PartyPin pin_;
   std::optional<std::uint64_t> random_seed_;
   std::set<ObjectId> missing_ids_;
   std::map<KeyRequest, ObjectId> key_owners_;
@@ -70,8 +71,6 @@ class ScriptJob final : public script::Host {
   Sequence required_sequence_{};      // The request waits until this record is saved.
   Instant request_time_;              // Of the next repetition.
   Instant poll_time_;
-  std::vector<ObjectId> parties_;
-  Instant pin_expiry_time_;
 };
 
 }  // namespace nimbara::simulation

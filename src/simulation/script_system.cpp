@@ -122,6 +122,7 @@ void ScriptSystem::run_slice() {
 // An earlier handler may have changed or deleted the root since its refresh_root.
 bool ScriptSystem::run_next_handler(ObjectId id) {
   const Object* root = writer_.get_store().find(id);
+  if (root != nullptr && writer_.is_locked(*root)) return false;
   const auto job = other_jobs_.find(id);
   const bool is_waiting = job != other_jobs_.end() && !job->second.poll();
   script::Runtime* runtime = context_.scripts.get_runtime();

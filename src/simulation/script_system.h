@@ -51,10 +51,7 @@ class ScriptSystem {
   // Without an order, returns whether any waiting handler needs a member.
   [[nodiscard]] bool is_pinned(std::span<const ObjectId> members,
                                const proto::HandoffOrder* order = nullptr) const;
-  // Returns the parties of the handlers that have waited, and have finished since the last call.
-  [[nodiscard]] std::vector<ObjectId> take_released_parties() {
-    return std::exchange(released_parties_, {});
-  }
+  void append_pins(std::vector<PartyPin*>& pins);
   [[nodiscard]] bool has_work(ObjectId id) const;
   [[nodiscard]] bool has_timers(ObjectId id) const { return timers_.has_timers(id); }
 
@@ -86,8 +83,9 @@ class ScriptSystem {
     std::int64_t clearance = 0;
   };
 
-  // Returns false if the handler waits, or if `commit` fails.
-  bool run_job(Jobs& jobs, ObjectId id, const Handler& handler, const Committer& commit);
+  // Returns false if the handler waits, or if `commit` fails. `parties` are those of an action.
+  bool run_job(Jobs& jobs, ObjectId id, const Handler& handler, const Committer& commit,
+               std::vector<ObjectId> parties = {});
   bool run_transaction(ObjectId id, const char* name, const Handler& handler);
   bool run_message(ObjectId id);
   // Counts the time since `start_time` as spent in handlers, and returns it.
@@ -99,8 +97,7 @@ class ScriptSystem {
   SessionContext& context_;
   PartitionWriter& writer_;
   Jobs action_jobs_;
-  Jobs other_jobs_;  // A root runs its other handlers one at a time.
-  std::vector<ObjectId> released_parties_;
+  Jobs other_jobs_;                     // A root runs its other handlers one at a time.
   std::set<ObjectId> deferred_actors_;  // By must_yield.
   Instant deferral_time_;
   ObjectId last_actor_{};

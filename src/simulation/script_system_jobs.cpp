@@ -29,7 +29,7 @@ bool ScriptSystem::prepare_action(ObjectId actor, bool is_privileged, game::Pars
   if (runtime == nullptr) return false;
   if (const auto job = action_jobs_.find(actor);
       job != action_jobs_.end() && job->second.has_timed_out()) {
-    parsed.refusal = proto::RESULT_LIMIT_EXCEEDED;
+    parsed.refusal = proto::RESULT_UNAVAILABLE;
   }
   runtime->prepare_action(actor, is_privileged, parsed);
   return runtime->is_scripted(parsed);
@@ -53,8 +53,9 @@ bool ScriptSystem::run_action(ObjectId actor, const proto::Input::Action& input,
     if (!outcome.must_rerun) record_result(transaction, outcome.result);
     return outcome;
   };
-  run_job(action_jobs_, actor, handler,
-          [&](const auto& rule) { return writer_.run_transaction(actor, "", rule); });
+  run_job(
+      action_jobs_, actor, handler,
+      [&](const auto& rule) { return writer_.run_transaction(actor, "", rule); }, parsed.parties);
   return !action_jobs_.contains(actor);
 }
 
@@ -99,32 +100,38 @@ Instant ScriptSystem::get_poll_time() const {
 bool ScriptSystem::is_pinned(std::span<const ObjectId> members,
                              const proto::HandoffOrder* order) const {
   const auto is_pinning = [&](const auto& entry) {
-    return entry.second.is_pinning(members, order);
+    return entry.second.get_pin().is_pinning(members, order, context_.environment.get_time());
   };
   return std::ranges::any_of(action_jobs_, is_pinning) ||
          std::ranges::any_of(other_jobs_, is_pinning);
 }
 
-bool ScriptSystem::run_job(Jobs& jobs, ObjectId id, const Handler& handler,
-                           const Committer& commit) {
+void ScriptSystem::append_pins(std::vector<PartyPin*>& pins) {
+  for (Jobs* jobs : {&action_jobs_, &other_jobs_}) {
+    for (auto& [id, job] : *jobs) pins.push_back(&job.get_pin());
+  }
+}
+
+bool ScriptSystem::run_job(Jobs& jobs, ObjectId id, const Handler& handler, const Committer& commit,
+                           std::vector<ObjectId> parties) {
   const Instant start_time = context_.environment.get_time();
   Duration priority_advance{};
   if (&jobs == &other_jobs_) {
     priority_advance =
         writer_.get_store().get(id).has_pose ? handler_priority_advance : account_priority_advance;
   }
-  const auto [entry, is_first_run] = jobs.try_emplace(id, context_, writer_, id, priority_advance);
-  ScriptJob& job = entry->second;
+  ScriptJob& job = jobs.try_emplace(id, context_, writer_, id, priority_advance).first->second;
+  std::ranges::copy(job.get_pin().parties, std::back_inserter(parties));
   script::Outcome outcome;
-  const bool is_committed = commit([&](game::Transaction& transaction) {
+  const auto rule = [&](game::Transaction& transaction) {
     outcome = handler(transaction, job);
     if (outcome.must_rerun) throw game::Refusal{};
-  });
+  };
+  const bool is_committed = writer_.run_with_loans(parties, [&] { return commit(rule); });
   if (outcome.must_rerun) {
     job.start_waiting(std::move(outcome.parties));
   } else {
     jobs.erase(id);
-    if (!is_first_run) std::ranges::copy(outcome.parties, std::back_inserter(released_parties_));
   }
   if (!outcome.error.empty()) context_.scripts.report_error(outcome.error, start_time);
   context_.environment.record_script_instructions(outcome.instruction_count);

@@ -12,6 +12,4 @@ if(NOT NIMBARA_SANITIZERS)
   add_audit_test(KeepsPromisesUnderFaults)
   add_audit_test(ScriptedWorldIsSafeUnderFaults --scripted --safety-only)
   add_audit_test(DistrictsAreSafeUnderFaults --shard-count 4 --safety-only)
-  # It fails now and then on the defects that docs/promises.md lists. Enable it once they are fixed.
-  set_tests_properties(AuditTest.DistrictsAreSafeUnderFaults PROPERTIES DISABLED TRUE)
 endif()

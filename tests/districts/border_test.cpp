@@ -101,44 +101,58 @@ TEST_F(BorderTest, AShardThatWasDownStallsOnlyArrivalsAndRegainsTheClockPhase) {
   for (const auto& [shard, origin] : origins) EXPECT_LT(abs(origin - origins[0]), 3ms) << shard;
 }
 
-TEST_F(BorderTest, APaymentToADownShardDoesNotBlockThePayer) {
-  const ObjectId payer = add_character(1, make_pose(1500, 500));
+TEST_F(BorderTest, ActionsOnTargetsInADownShardGetTheirTrueResultsOnceItReturns) {
+  const ObjectId actor = add_character(3, make_pose(1500, 1005));
   const ObjectId payee = add_character(0, make_pose(500, 500));
   const ObjectId shop =
       add_object(0, [](ObjectId id) { return game::make_shop(id, make_pose(500, 500), 0); });
   const ObjectId missing = make_object_id(ShardId{0}, {}, 99);
   start_city();
+
+  for (const auto& [target, text, expected_result] :
+       {std::tuple{payee, "remote_pay { amount: 10 }", proto::RESULT_OK},
+        {shop, "remote_pay { amount: 10 }", proto::RESULT_WRONG_KIND},
+        {missing, "grapple {}", proto::RESULT_UNKNOWN_TARGET},
+        {payee, "grapple {}", proto::RESULT_OUT_OF_RANGE}}) {
+    stop_shard(0);
+    cluster.get_scheduler().schedule(get_time() + 2s, [&] { restart_shard(0); });
+    EXPECT_EQ(run_action(actor, target, text), expected_result) << text;
+  }
+
+  EXPECT_EQ(get_balance(actor), 90);
+  EXPECT_EQ(get_balance(payee), 110);
+}
+
+TEST_F(BorderTest, APayeeIsFoundWhileTheShardInItsIdIsDown) {
+  const ObjectId payer = add_character(1, make_pose(1500, 500));
+  const ObjectId payee = add_character(0, make_pose(500, 1500));
+  start_city();
   stop_shard(0);
   const Instant start_time = get_time();
 
-  for (const ObjectId target : {payee, shop, missing}) {
-    EXPECT_EQ(run_action(payer, target, "remote_pay { amount: 10 }"), proto::RESULT_OK);
-  }
+  EXPECT_EQ(run_action(payer, payee, "remote_pay { amount: 10 }"), proto::RESULT_OK);
 
-  EXPECT_LT(get_time() - start_time, 1500ms);
+  EXPECT_LT(get_time() - start_time, 700ms);
   cluster.run_for(2s);
-  EXPECT_EQ(get_leader_metric(1, "log_outbox_entries"), 3);
+  EXPECT_EQ(get_leader_metric(1, "log_outbox_entries"), 1);
   EXPECT_GE(get_leader_metric(1, "log_outbox_wait_seconds"), 2);
   restart_shard(0);
   cluster.run_for(3s);
-  EXPECT_EQ(get_balance(payer), 90);
   EXPECT_EQ(get_balance(payee), 110);
-  EXPECT_EQ(get_balance(shop), 0);
   EXPECT_EQ(get_leader_metric(1, "log_outbox_wait_seconds"), 0);
 }
 
-TEST_F(BorderTest, ADistantTargetIsOutOfRangeWhileItsShardIsDown) {
-  const ObjectId in_center = add_character(3, make_pose(1500, 1500));
-  const ObjectId on_border = add_character(3, make_pose(1500, 1005));
-  const ObjectId target = add_character(0, make_pose(500, 500));
+// The query has the actor's pose of a second before the target's.
+TEST_F(BorderTest, ADelayedQueryDoesNotRefuseATargetThatWalksBesideTheActor) {
+  const ObjectId actor = add_character(3, make_pose(1500, 1001));
+  const ObjectId target = add_character(1, make_pose(1500, 999));
   start_city();
-  stop_shard(0);
+  for (const ObjectId id : {actor, target}) get_driver().set_velocity(id, {8'000, 0, 0});
+  cluster.run_for(1s);
+  cluster.get_network().block(*find_leader(3)->host, *find_leader(1)->host);
+  cluster.get_scheduler().schedule(get_time() + 900ms, [&] { cluster.get_network().heal(); });
 
-  for (const ObjectId actor : {in_center, on_border}) {
-    const Instant start_time = get_time();
-    EXPECT_EQ(run_action(actor, target, "grapple {}"), proto::RESULT_OUT_OF_RANGE);
-    EXPECT_LT(get_time() - start_time, 1500ms);
-  }
+  EXPECT_EQ(run_action(actor, target, "grapple {}"), proto::RESULT_OK);
 }
 
 TEST_F(BorderTest, AnActionOnANeighbourInADownShardWaitsForALimitedTime) {
@@ -154,7 +168,7 @@ TEST_F(BorderTest, AnActionOnANeighbourInADownShardWaitsForALimitedTime) {
   cluster.run_for(19s);
   EXPECT_THAT(get_driver().get_results(actor), IsEmpty());
   cluster.run_for(2s);
-  EXPECT_THAT(get_driver().get_results(actor), testing::ElementsAre(proto::RESULT_LIMIT_EXCEEDED));
+  EXPECT_THAT(get_driver().get_results(actor), testing::ElementsAre(proto::RESULT_UNAVAILABLE));
 }
 
 TEST_F(BorderTest, EveryPairOnACornerTradesAtOnceWithoutLivelock) {

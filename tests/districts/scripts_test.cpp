@@ -149,17 +149,6 @@ TEST_P(ScriptsTest, TimersOfAHotAccountDoNotStarve) {
   EXPECT_GE(get_count(bank), 500);
 }
 
-// Its neighbours' gateways don't mirror the reader's shard there, so they see it stand still.
-TEST_P(ScriptsTest, CharacterFromBeyondTheMarginReturnsAtOnce) {
-  const ObjectId far_character = characters_[7];
-  ASSERT_EQ(
-      run_script(characters_[4], "rotate",
-                 fmt::format("list {{ elements {{ object: {} }} }}", to_number(far_character))),
-      proto::RESULT_OK);
-  cluster.run_for(100ms);
-  EXPECT_EQ(find_shard(far_character), 3U);
-}
-
 TEST_P(ScriptsTest, CoupledGroupFromBeyondTheMarginMovesOnlyInItsDistrict) {
   const ObjectId driver = characters_[7];
   const std::string parties =
@@ -183,7 +172,6 @@ TEST_P(ScriptsTest, CoupledGroupFromBeyondTheMarginMovesOnlyInItsDistrict) {
 
   observe_record = {};
   EXPECT_EQ(far_slice_count, 0U);
-  // Its district makes up for the steps.
   EXPECT_NEAR(to_meters(get_object(driver).pose.position.x - start_x),
               5 * to_seconds(cluster.get_scheduler().get_time() - start_time), 0.5);
 }

@@ -101,96 +101,7 @@ TEST_F(DistrictTest, ObjectThatNoFeedReportsAfterItsSealLeavesView) {
   EXPECT_EQ(player.get_client().find_object(prop), nullptr);
 }
 
-TEST_F(DistrictTest, ObjectThatVisitsFarShardStaysInViewForLimitedTime) {
-  add_gateway();
-  const ObjectId prop = get_log().add_object(proto::KIND_PROP, make_pose(-1, 0));
-  Player& player = log_in_at("a", make_pose(-5, 0), 0);
-  place_object(prop, 2);
-  cluster_.run_for(600ms);
-  get_log().import_group(get_shard(2).seal_group(prop, ShardId{0}));
-  cluster_.run_for(3s);
-  EXPECT_THAT(player.removal_counts, IsEmpty());
-  EXPECT_EQ(get_shard(2).get_connection_count(), 0U);
-  place_object(prop, 2);
-  cluster_.run_for(3s);
-  EXPECT_EQ(player.get_client().find_object(prop), nullptr);
-}
-
-// The client may have seen a newer state through a gateway that follows the object there.
-TEST_F(DistrictTest, ObjectThatVisitsFarShardEntersNoViewUntilItReturns) {
-  add_gateway();
-  log_in_at("a", make_pose(-3'000, 0), 0);
-  const ObjectId prop =
-      place_object(get_log().add_object(proto::KIND_PROP, make_pose(-2'990, 0)), 0);
-  cluster_.run_for(200ms);
-  get_shard(2).import_group(get_shard(0).seal_group(prop, ShardId{2}));
-  Player& newcomer = log_in_at("b", make_pose(-3'000, 0), 0);
-  EXPECT_EQ(newcomer.get_client().find_object(prop), nullptr);
-  get_shard(0).import_group(get_shard(2).seal_group(prop, ShardId{0}));
-  cluster_.run_for(200ms);
-  EXPECT_NE(newcomer.get_client().find_object(prop), nullptr);
-}
-
-TEST_F(DistrictTest, GroupOfCharacterIsFollowedIntoFarShardAndBack) {
-  add_gateway();
-  Player& player = log_in_at("a", make_pose(-5, 0), 0);
-  const ObjectId character = player.get_client().get_character();
-  const ObjectId vehicle = get_log().add_object(proto::KIND_PLAYER_VEHICLE, make_pose(-5, 0));
-  get_log().link_objects(vehicle, character);
-  cluster_.run_for(200ms);
-  get_shard(2).import_group(get_shard(0).seal_group(character, ShardId{2}));
-  cluster_.run_for(200ms);
-  get_shard(2).edit_object(
-      vehicle, [](Object& object, proto::ObjectData&) { object.pose = make_pose(-9, 0); });
-  cluster_.run_for(200ms);
-  ASSERT_NE(player.get_client().find_object(vehicle), nullptr);
-  EXPECT_EQ(player.get_client().find_object(vehicle)->position, make_pose(-9, 0).position);
-
-  get_shard(0).import_group(get_shard(2).seal_group(character, ShardId{0}));
-  cluster_.run_for(15s);
-  EXPECT_THAT(player.removal_counts, IsEmpty());
-  EXPECT_EQ(get_shard(2).get_connection_count(), 0U);
-}
-
-TEST_F(DistrictTest, CharacterInFarShardStaysInViewAfterItsClientDisconnects) {
-  add_gateway();
-  Player& observer = log_in_at("observer", make_pose(-5, 0), 0);
-  Player& visitor = log_in_at("visitor", make_pose(-6, 0), 0);
-  const ObjectId character = visitor.get_client().get_character();
-  cluster_.run_for(500ms);
-  place_object(character, 2);
-  cluster_.run_for(100ms);
-  visitor.host->kill();
-  cluster_.run_for(1s);
-  EXPECT_THAT(observer.removal_counts, IsEmpty());
-  cluster_.run_for(2s);
-  EXPECT_EQ(observer.get_client().find_object(character), nullptr);
-}
-
-TEST_F(DistrictTest, ObjectThatIsCoupledToCharacterInFarShardIsFollowed) {
-  add_gateway();
-  Player& player = log_in_at("a", make_pose(-5, 0), 0);
-  const ObjectId character = player.get_client().get_character();
-  const ObjectId vehicle = get_log().add_object(proto::KIND_PLAYER_VEHICLE, make_pose(-5, 0));
-  cluster_.run_for(500ms);
-  place_object(vehicle, 2);
-  place_object(character, 2);
-  cluster_.run_for(200ms);
-  get_shard(2).link_objects(vehicle, character);
-  get_shard(2).edit_object(
-      vehicle, [](Object& object, proto::ObjectData&) { object.pose = make_pose(-9, 0); });
-  get_shard(2).edit_object(
-      character, [](Object& object, proto::ObjectData&) { object.pose = make_pose(-9, 0); });
-  const auto has_character_moved = [&] {
-    return player.get_client().find_object(character)->position == make_pose(-9, 0).position;
-  };
-  ASSERT_TRUE(cluster_.run_until(has_character_moved, 150ms));
-  ASSERT_NE(player.get_client().find_object(vehicle), nullptr);
-  EXPECT_EQ(player.get_client().find_object(vehicle)->position, make_pose(-9, 0).position);
-}
-
-// The seal precedes the subscription to the vehicle's holder topic in the old shard.
-TEST_F(DistrictTest, GroupThatIsSealedRightAfterTeleportIsUpdatedTogether) {
+TEST_F(DistrictTest, GroupThatIsSealedByItsTeleportIsUpdatedTogether) {
   add_gateway();
   Player& player = log_in_at("a", make_pose(-3'000, 0), 0);
   const ObjectId character = player.get_client().get_character();
@@ -198,7 +109,7 @@ TEST_F(DistrictTest, GroupThatIsSealedRightAfterTeleportIsUpdatedTogether) {
   get_log().link_objects(vehicle, character);
   const auto is_inconsistent = [&] {
     const Client& client = player.get_client();
-    return client.find_object(vehicle) == nullptr ||
+    return client.find_object(vehicle) != nullptr &&
            client.find_object(vehicle)->position != client.find_object(character)->position;
   };
   cluster_.run_for(200ms);
@@ -207,12 +118,14 @@ TEST_F(DistrictTest, GroupThatIsSealedRightAfterTeleportIsUpdatedTogether) {
     FakeLog& source = get_shard(iteration % 2 == 0 ? 0 : 2);
     const ShardId destination{iteration % 2 == 0 ? 2U : 0U};
     const Pose pose = make_pose(iteration % 2 == 0 ? 7'000 : -3'000, 0, 2);
-    source.teleport_objects({character, vehicle}, pose);
-    get_shard(to_number(destination)).import_group(source.seal_group(character, destination));
+    get_shard(to_number(destination))
+        .import_group(source.teleport_group({character, vehicle}, pose, destination));
     ASSERT_FALSE(cluster_.run_until(is_inconsistent, 603ms)) << "iteration " << iteration;
+    ASSERT_NE(player.get_client().find_object(vehicle), nullptr);
     EXPECT_GT(player.get_client().find_object(vehicle)->position.x, pose.position.x);
   }
-  EXPECT_THAT(player.removal_counts, IsEmpty());
+  // As with one shard, the vehicle is absent until its new cell is subscribed.
+  EXPECT_THAT(player.removal_counts, testing::ElementsAre(std::pair(vehicle, 20)));
 }
 
 TEST_F(DistrictTest, LateFeedDoesNotBringBackRemovedObject) {

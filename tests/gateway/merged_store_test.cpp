@@ -31,6 +31,7 @@ class MergedStoreTest : public testing::Test, public MirrorObserver, public Merg
     root.set_id(holder);
     root.set_epoch(1 + shard);
     root.set_tick(tick);
+    if (holder == sender_id && is_sender_lent_) root.mutable_data()->set_borrower(receiver_id);
     if (has_item) {
       proto::Object& item = *update.add_upserts();
       item.set_id(item_id);
@@ -60,14 +61,12 @@ class MergedStoreTest : public testing::Test, public MirrorObserver, public Merg
   void handle_arrival(ObjectId /*id*/, ShardId /*shard*/) override {}
   void handle_departure(ObjectId /*id*/, ShardId /*shard*/, Epoch /*epoch*/) override {}
   void handle_removal(ObjectId /*id*/) override {}
-  [[nodiscard]] bool should_retain_root(const Object& /*root*/, ShardId /*shard*/) const override {
-    return false;
-  }
 
   shard::RecordingEnvironment environment_;
   LogLink link_{environment_, {"log:1"}};
   FeedSubscription subscription_{link_};
   MergedStore store_{*this, *this};
+  bool is_sender_lent_ = false;
 };
 
 TEST_F(MergedStoreTest, WithholdsInventoryThatLostItemAheadOfItsOwnFeed) {
@@ -96,6 +95,33 @@ TEST_F(MergedStoreTest, RemovesItemThatWentToHolderWithLaterStayElsewhere) {
   report_holder(1, receiver_id, 9, /*has_item=*/false);
   report_holder(0, receiver_id, 6, /*has_item=*/true);
   EXPECT_THAT(store_.get_store().get_held_ids(ObjectId{sender_id}), testing::IsEmpty());
+}
+
+TEST_F(MergedStoreTest, KeepsInventoryOfLentRootUntilItsLoanIsBack) {
+  report_holder(0, sender_id, 5, /*has_item=*/true);
+  is_sender_lent_ = true;
+  report_holder(0, sender_id, 6, /*has_item=*/false);
+  EXPECT_TRUE(has_private_state(sender_id));
+  EXPECT_THAT(store_.get_store().get_held_ids(ObjectId{sender_id}), testing::SizeIs(1));
+  is_sender_lent_ = false;
+  report_holder(0, sender_id, 7, /*has_item=*/false);
+  EXPECT_TRUE(has_private_state(sender_id));
+  EXPECT_EQ(store_.get_store().find(ObjectId{item_id}), nullptr);
+}
+
+TEST_F(MergedStoreTest, WithholdsInventoryOfLentRootOnceItsBorrowerHasAnItem) {
+  report_holder(0, sender_id, 5, /*has_item=*/true);
+  is_sender_lent_ = true;
+  report_holder(0, sender_id, 6, /*has_item=*/false);
+  report_holder(1, receiver_id, 7, /*has_item=*/true);
+  report_holder(0, sender_id, 7, /*has_item=*/false);
+  EXPECT_FALSE(has_private_state(sender_id));
+}
+
+TEST_F(MergedStoreTest, WithholdsInventoryOfRootThatIsFirstReportedAsLent) {
+  is_sender_lent_ = true;
+  report_holder(0, sender_id, 6, /*has_item=*/false);
+  EXPECT_FALSE(has_private_state(sender_id));
 }
 
 }  // namespace

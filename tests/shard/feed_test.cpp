@@ -81,10 +81,12 @@ class DistrictFeedTest : public FeedTest {
     take_replies(gateway);
   }
 
-  proto::FeedUpdate teleport_object(std::int32_t x) {
+  proto::FeedUpdate teleport_object(std::int32_t x, const std::string& seals = "") {
     const std::string update =
         fmt::format("update {{ object: 1 pose {{ position {{ x: {} }} }} }}", x);
-    EXPECT_EQ(commit_record(make_batch(2, {update})).verdict, proto::VERDICT_ACCEPTED);
+    proto::Record record = make_batch(2, {update});
+    record.mutable_session_record()->mutable_batch()->MergeFrom(parse_text<proto::Batch>(seals));
+    EXPECT_EQ(commit_record(record).verdict, proto::VERDICT_ACCEPTED);
     return take_update(gateway);
   }
 };
@@ -96,11 +98,13 @@ TEST_F(DistrictFeedTest, TeleportWithinMarginIsPlainRemoval) {
 }
 
 TEST_F(DistrictFeedTest, TeleportBeyondMarginIsDepartureWithNewState) {
-  const proto::FeedUpdate update = teleport_object(3'000'000);
+  const proto::FeedUpdate update = teleport_object(
+      3'000'000, "seals { groups { members { object: 1 epoch: 2 } destination_shard: 1 } }");
   ASSERT_EQ(update.departures_size(), 1);
-  EXPECT_EQ(update.departures(0).destination_shard(), 0U);
+  EXPECT_EQ(update.departures(0).destination_shard(), 1U);
   ASSERT_EQ(update.upserts_size(), 1);
   EXPECT_EQ(update.upserts(0).pose().position().x(), 3'000'000);
+  EXPECT_EQ(update.upserts(0).data().balance(), 0);
 }
 
 TEST_F(FeedTest, RejectedBatchReachesNoSubscriber) {

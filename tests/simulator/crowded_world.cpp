@@ -50,6 +50,12 @@ constexpr const char* script_source = R"(
   nimbara.on_key_claim(function(sign, _, is_claimed)
     if not is_claimed then nimbara.delete_object(sign) end
   end)
+  define_action('summon', function(actor, partner, number)
+    count(partner, 'summon_effect')
+    if partner.parent then nimbara.uncouple(partner) end
+    nimbara.teleport(partner, actor)
+    if number < 2 then nimbara.couple(partner, actor) end
+  end)
   define_action('delete_sign', function(actor, _, number)
     count(actor, 'delete_sign_effect')
     nimbara.delete_object(nimbara.find_by_key('sign' .. number) or nimbara.refuse())
@@ -90,7 +96,7 @@ CrowdedWorld::CrowdedWorld(std::uint64_t seed, std::size_t shard_count) {
   std::mt19937_64 random(seed);
   // A group changes its shard 16 m past the border, so the narrower crowd stays where it started.
   if (shard_count > 1 && random() % 2 == 0) crowd_side_m_ = 44;
-  if (shard_count > 1 && random() % 3 == 0) city_side_m_ = 1'024;
+  if (shard_count > 1 && random() % 3 != 1) city_side_m_ = 1'024;
   WorldBuilder builder(static_cast<double>(city_side_m_));
   std::vector<ObjectId> holders;
   for (std::uint64_t count = 4 + random() % 6; count > 0; --count) {
@@ -117,7 +123,15 @@ Pose CrowdedWorld::make_crowd_pose(std::uint64_t random_number) const {
   return make_centered_pose(random_number, crowd_side_m_);
 }
 
+// Most are in a corner of the city, from where a large city's other districts are too far to visit.
 Pose CrowdedWorld::make_outlying_pose(std::uint64_t random_number) const {
+  const auto to_corner_coordinate = [&](std::uint64_t number) {
+    return static_cast<double>((number >> 8U) % 2 * (city_side_m_ - 30) + 10 + number % 8);
+  };
+  if (random_number % 5 != 0) {
+    return make_pose(to_corner_coordinate(random_number),
+                     to_corner_coordinate(random_number >> 32U));
+  }
   return make_centered_pose(random_number, city_side_m_);
 }
 

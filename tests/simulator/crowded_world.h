@@ -12,8 +12,8 @@ namespace nimbara {
 inline constexpr const char* stack_type_name = "water";
 // Each takes {a character, an integer from 0 to 3, x, y}, and counts its successes in the actor's
 // field of the same name.
-inline constexpr std::array script_action_names{"trade", "send_gift", "start_timer", "create_sign",
-                                                "delete_sign"};
+inline constexpr std::array script_action_names{"trade",       "send_gift",   "start_timer",
+                                                "create_sign", "delete_sign", "summon"};
 // The keys that create_sign claims.
 inline constexpr std::array sign_keys{"sign0", "sign1", "sign2", "sign3"};
 

@@ -58,7 +58,8 @@ TEST_P(RandomFaultsTest, ViolateNoPromise) {
                                  "claim_key"};
   if (GetParam() > 1) {
     names.insert(names.end(), {"seal", "sealing_wake", "imported_root", "imported_coupling",
-                               "repeated_import", "imported_message"});
+                               "repeated_import", "imported_message", "lend", "link",
+                               "sealing_batch", "transaction_with_two_loans"});
   }
   for (const std::string& name : names) {
     EXPECT_GT(event_counts[name], 0U) << name << " is not exercised";
@@ -110,6 +111,8 @@ INSTANTIATE_TEST_SUITE_P(
         PlantedBug{"no_input_deduplication", "P14: "},
         PlantedBug{"checkpoint_cuts_a_trade", "P3: "},
         PlantedBug{"hand_off_half_a_group", "P11: |is not in the store"},
+        PlantedBug{"loan_restores_old_balance", "P3: .*balance|P13: ", 2},
+        PlantedBug{"teleport_without_seal", "P23: .*over 256 m", 2},
         PlantedBug{"unseal_on_timeout", "P12: .*(released before its import|never sealed)", 2},
         PlantedBug{"forgotten_tombstone", "P14: |P3: .*tombstones", 2},
         PlantedBug{"outbox_dropped_before_import", "P13: .*released before its import", 2},

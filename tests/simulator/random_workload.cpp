@@ -15,6 +15,11 @@ RandomWorkload::RandomWorkload(SimulatedCity& city, const CrowdedWorld& world)
     if (object.data().kind() == proto::KIND_ITEM && !has_stack_type(object.data())) {
       items_.push_back(object.id());
     }
+    if (object.has_pose()) roots_.push_back(object.id());
+    if (object.data().kind() == proto::KIND_PLAYER_VEHICLE ||
+        object.data().kind() == proto::KIND_CONTAINER) {
+      carriers_.push_back(object.id());
+    }
     if (object.data().kind() != proto::KIND_PLAYER_CHARACTER) continue;
     characters_.push_back(object.id());
     schedule_input(city.add_player(ObjectId{object.id()}));
@@ -36,6 +41,8 @@ void RandomWorkload::schedule_input(const SimulatedCity::Player& player) {
 void RandomWorkload::send_input(SimulatedPlayer& player) {
   if (player.get_client().is_finished()) return player.log_in();
   if (is_stopped_ || !player.is_active()) return;
+  const bool has_districts = !world_.get_record().definition().districts().empty();
+  if (has_districts && draw_below(12) == 0) return send_distant_action(player);
   const std::uint64_t choice = draw_below(340);
   if (choice >= 320) return send_script_action(player);
   if (choice >= 300) return send_stack_action(player);
@@ -170,6 +177,33 @@ void RandomWorkload::send_privileged_action(SimulatedPlayer& player) {
       action.mutable_create_object()->set_kind(kind);
       *action.mutable_create_object()->mutable_pose() =
           to_proto(world_.make_crowd_pose(scheduler_.draw_number()));
+      break;
+  }
+  player.send_action(action);
+}
+
+// Leaves the crowd, or edits objects that the player need not see.
+void RandomWorkload::send_distant_action(SimulatedPlayer& player) {
+  proto::Action action;
+  action.set_target(carriers_[draw_below(carriers_.size())]);
+  switch (draw_below(8)) {
+    case 0:
+    case 1:
+      action.mutable_attach_object()->set_parent(carriers_[draw_below(carriers_.size())]);
+      break;
+    case 2:
+      draw_below(8) == 0 ? action.mutable_delete_object() : action.mutable_detach_object();
+      break;
+    case 3:
+      action.mutable_create_object()->set_kind(proto::KIND_ITEM);
+      break;
+    case 4:
+      action.set_target(roots_[draw_below(roots_.size())]);
+      *action.mutable_teleport() = to_proto(draw_destination());
+      break;
+    default:
+      action.clear_target();
+      *action.mutable_teleport() = to_proto(world_.make_outlying_pose(scheduler_.draw_number()));
       break;
   }
   player.send_action(action);

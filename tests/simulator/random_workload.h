@@ -19,6 +19,7 @@ class RandomWorkload {
   void send_move(SimulatedPlayer& player);
   void send_action(SimulatedPlayer& player);
   void send_privileged_action(SimulatedPlayer& player);
+  void send_distant_action(SimulatedPlayer& player);
   void send_stack_action(SimulatedPlayer& player);
   void send_script_action(SimulatedPlayer& player);
   [[nodiscard]] Pose draw_destination();
@@ -31,6 +32,8 @@ class RandomWorkload {
   WorkloadAccounting accounting_;
   std::vector<std::uint64_t> characters_;
   std::vector<std::uint64_t> items_;
+  std::vector<std::uint64_t> roots_;
+  std::vector<std::uint64_t> carriers_;  // Vehicles and containers.
   bool is_stopped_ = false;
 };
 

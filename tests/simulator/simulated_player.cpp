@@ -12,8 +12,8 @@ SimulatedPlayer::SimulatedPlayer(Environment& environment, ObjectId character,
 }
 
 void SimulatedPlayer::send_move(Vector3 velocity_mm_per_s) {
-  recorder_.record_move(client_->send_move(velocity_mm_per_s, 0), environment_.get_time(),
-                        velocity_mm_per_s);
+  const Instant now = environment_.get_time();
+  recorder_.record_move({client_->send_move(velocity_mm_per_s, 0), now, now, velocity_mm_per_s});
 }
 
 std::uint64_t SimulatedPlayer::send_action(const proto::Action& action) {

@@ -104,11 +104,10 @@ void FakeLog::link_objects(ObjectId first, ObjectId second) {
   edit_object(second, [=](Object&, proto::ObjectData& data) { data.add_links(to_number(first)); });
 }
 
-FakeTransit FakeLog::seal_group(ObjectId root, ShardId destination) {
+FakeTransit FakeLog::seal_group(ObjectId root, ShardId destination, proto::FeedUpdate update) {
   std::set<ObjectId> members{root};
   for (const std::uint64_t link : objects_.at(root).data->links()) members.insert(ObjectId{link});
   FakeTransit transit{destination};
-  proto::FeedUpdate update;
   std::erase_if(objects_, [&](const auto& entry) {
     if (!members.contains(entry.first) && !members.contains(entry.second.holder)) return false;
     Object& object = transit.objects.emplace_back(entry.second);
@@ -136,24 +135,15 @@ void FakeLog::import_group(const FakeTransit& transit) {
   broadcast_update({});
 }
 
-void FakeLog::teleport_objects(const std::vector<ObjectId>& ids, const Pose& pose) {
-  ++extra_index_;
+FakeTransit FakeLog::teleport_group(const std::vector<ObjectId>& ids, const Pose& pose,
+                                    ShardId destination) {
+  proto::FeedUpdate update;
   for (const ObjectId id : ids) {
     objects_.at(id).pose = pose;
     objects_.at(id).tick = Tick{slot_};
+    *update.add_upserts() = to_proto(objects_.at(id));
   }
-  for (const auto& [connection, subscriber] : subscribers_) {
-    proto::FeedUpdate update;
-    for (const ObjectId id : ids) {
-      *update.add_upserts() = to_proto(objects_.at(id));
-      if (subscriber.topics.contains({.holder = id})) continue;
-      proto::Tombstone& departure = *update.add_departures();
-      departure.set_object(to_number(id));
-      departure.set_epoch(to_number(objects_.at(id).epoch));
-      departure.set_destination_shard(definition.shard());
-    }
-    if (subscriber.request != 0) send_update(connection, std::move(update));
-  }
+  return seal_group(ids.front(), destination, std::move(update));
 }
 
 void FakeLog::send_directory(const proto::GatewayDirectory& directory) {

@@ -36,10 +36,12 @@ class FakeLog final : public Process {
   void link_objects(ObjectId first, ObjectId second);
   void delete_object(ObjectId id) { objects_.erase(id); }
   // Both are saved at once. `root` has no links but to the other roots of its group.
-  [[nodiscard]] FakeTransit seal_group(ObjectId root, ShardId destination);
+  [[nodiscard]] FakeTransit seal_group(ObjectId root, ShardId destination,
+                                       proto::FeedUpdate update = {});
   void import_group(const FakeTransit& transit);
-  // Saved at once, as a far teleport: each root that leaves a feed is reported as a departure.
-  void teleport_objects(const std::vector<ObjectId>& ids, const Pose& pose);
+  // Moves the group `ids` and seals it, in one record.
+  FakeTransit teleport_group(const std::vector<ObjectId>& ids, const Pose& pose,
+                             ShardId destination);
   // Sends it to every gateway, as the answer to its reports.
   void send_directory(const proto::GatewayDirectory& directory);
   // Reports a new term, as a new leader would; subscriptions end.

@@ -1,0 +1,118 @@
+# Loans: a distant transaction borrows state, not bodies
+
+## Problem
+
+A transaction locked an object by moving it to its own shard. Views are routed by position: a gateway
+subscribes to a cell only at the shards within 256 m of it. So a fetched object dropped out of its
+neighbours' feeds. Eleven special cases and nine timing constants compensated (`script-ownership.md`,
+`merged-feeds.md`), and the audit on four shards still found objects that left views, coupled pairs a
+step apart, queues that took 18 s to drain, and refusals without a cause.
+
+The invariant to build: **after every record, each visible root is in a shard whose district is within
+256 m of it, or in an outbox entry for such a shard.** Accounts and offline characters are in no view,
+so they may still move anywhere.
+
+## Options
+
+All but the last were only reasoned about.
+
+| Option | Why not |
+|---|---|
+| Run the handler where the far object is | The actor is then the far object. |
+| Split each object for good into a body and a ledger | Every local action would touch two objects, and all of 0.2.0's data would need a migration. |
+| Read without a lock, and validate at commit | Validation in two shards is two-phase commit, with an abort that needs a timeout. |
+| Seal a proxy root, which lives in the borrower's store | Takeover, checkpoints, the feed, tombstones, dormancy and the census would each have to tell a proxy from its body, and both can be in one store when the body walks in. |
+| Lock the state at home, and send a copy | No gateway change at all. But an item that the borrower takes exists twice until the return is consumed, and the two copies can meet in one store, where an import "can't be refused". |
+| **Send the state as a message, and put it in the store only during a transaction** | Chosen. |
+
+A message already is saved, delivered exactly once, redelivered after a takeover, forwarded after its
+target, returned when its target is deleted, and ordered in a backup's cut. A loan needs exactly
+these. It adds no record type, no outbox entry type, no epoch and no tombstone.
+
+## Protocol
+
+| Step | Where | Saved as | Effect |
+|---|---|---|---|
+| Lend | The lender's owner | `Operation.Lend` | Sets `borrower` in each root of the group. A message to the waiting root takes copies of the roots, and their contents. |
+| Use | The owner of the waiting root | `Transaction.loans` | The transaction acts on the copies. The message keeps the outcome. Any number of the partition's transactions may use it. |
+| Return | The same | `ConsumeMessage` with `is_refused` | The message turns round. |
+| Restore | The lender's current owner | `ConsumeMessage` | The roots take the state, contents, new poses and deletions of the loan. `borrower` is cleared. |
+
+Between lend and restore the log refuses every operation on a member but two: it may refuse a loan to
+itself, and update its server section. An NPC saves its next waypoint there. The owner merges that
+section at the restore, field by field: what the borrower has changed wins.
+
+## Safety
+
+1. **One writable copy.** From the lend to the restore the state at home is locked by the log, and the
+   message is in exactly one shard's table or outbox. Only the owner of its target can use or return
+   it, in a fenced batch. A returned message can't be used. So the writes to a group's state are in one
+   order: home, the transactions that name the loan, home.
+2. **Atomicity.** The using transaction is one part of one batch, which saves the local changes and the
+   changed message together. That commit is the decision. The return can't be refused, and its target
+   can't be deleted while it is lent, so the restore follows. There is no abort and no timeout.
+3. **Isolation.** Whatever reads a lent group waits: actions, handlers, messages, logins, and the
+   leader's range check, since the loan may hold a teleport. This is two-phase locking.
+4. **Conservation.** Items are in the message and nowhere else. The balance of a lent root is a locked
+   copy, and the one in the message counts.
+5. **The invariant.** A visible group changes its shard or its position in three ways. An order moves it
+   only to a shard within 192 m of every member. Movement beyond 224 m makes it leave in the same step,
+   whatever pins it. A transaction that leaves it beyond 224 m, by a teleport, a creation, a restore or
+   a login during a visit, ends its batch, and the batch seals it (`Batch.seals`).
+
+No step reads a clock. Timers decide only when a loan goes back unused.
+
+| Event during a loan | Outcome |
+|---|---|
+| Takeover or handoff of the lender, also across a border | `borrower` is part of the root. The return follows the tombstones. |
+| Takeover of the borrower | The log delivers the message again, as of its last saved use. Unless a handler waits for it, it goes back. |
+| The borrower is deleted | The log returns the message. |
+| The body enters the borrower's shard or partition | The copy replaces it for the length of a transaction. |
+| The lender logs in, logs out, acts or gets a message | That waits for the restore. Its moves don't. |
+| A backup or a power loss | The lock and the message are state, and a consistent cut has the message once. |
+
+## Liveness
+
+Waiting actions and handlers are ordered by age, as before (wound-wait).
+
+- A waiting root is not lent, and keeps its loans, unless an older request wants them.
+- A request for a lent group goes on to its borrower, as a recall.
+- A locked root keeps no loan. So two roots that are lent to each other both come back.
+- A loan is kept only for requests that are older than its arrival, so new ones can't keep it for ever.
+- A request that makes no progress for 1 s keeps nothing, so a dead district blocks only those who need it.
+- After a restore the lender's own actions run first, and then the oldest waiting order is served.
+
+## Links between a borrowed root and another group
+
+A script may teleport a far car to its player and couple the two. The bodies have different owners, and
+a link needs one.
+
+| Option (reasoned about) | Why not |
+|---|---|
+| Refuse it | Scripts would see the districts. |
+| Send a message that couples them later, if it still can | `attach_object` followed by `detach_object` could answer `NOT_COUPLED`, and a teleport could leave a trailer behind. |
+| Let the copy become the body | Two bodies with racing epochs. |
+| **Save the link as pending in both roots** | Chosen. |
+
+Both groups take the poses that the transaction saw, stand still and stay locked until they are in one
+partition, where the link is made. It can't fail: the log has accepted that very geometry, so they are
+within 160 m and one may move to the other. The cost is a stop of a step or two.
+
+## What the lender's client sees
+
+Its items leave the shard, so the feed removes them. Withholding private state while a root is lent
+would starve a root that is lent again at once, and would delay a result that was saved before the
+lend. The gateway instead keeps the contents that it has, as it does for a sealed root. A lend is
+always a batch of its own, so those contents are a saved state.
+
+## No guessed answers
+
+| Before | Now |
+|---|---|
+| After 250 ms a one-sided action succeeded without knowing its target. | It waits. |
+| After 1 s the nearby districts were asked in turn, and "not found" became `OUT_OF_RANGE`. A target that crossed against the order of the search was missed. | Only the shard that has the target answers. |
+| That shard compared the target with the actor's pose from the query, which a partition can delay by seconds. | It sends the target's pose. The node accepts the refusal only if the actor can't have been in range at any time of the wait. Otherwise it fetches or borrows the target, and the rule decides. |
+| After 20 s, `LIMIT_EXCEEDED` | `UNAVAILABLE` |
+
+The first guess had hidden that every far payment needs shard 0, where the characters' ids lead. A
+request that has waited 250 ms now also probes every shard. That changes only who is asked.

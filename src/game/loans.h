@@ -1,0 +1,22 @@
+// The part of a loan that depends on the game: poses, links and the server section.
+#pragma once
+
+#include <functional>
+
+#include "game/transaction.h"
+
+namespace nimbara::game {
+
+[[nodiscard]] bool has_pending_links(const proto::ObjectData& data);
+
+// Call it last in a transaction with loans. Replaces each new link between two loans, or between a
+// loan and a root that is not borrowed, with a pending one. `find_loan` returns 0 for the latter.
+void defer_links(Transaction& transaction, const std::function<MessageId(ObjectId)>& find_loan);
+
+// Makes the link that is pending between the actor and `other`.
+void complete_link(Transaction& transaction, ObjectId other);
+
+// Consumes a returned loan, and repeats on the roots what the borrower has done to their poses.
+void restore_loan(Transaction& transaction, const proto::Message& message);
+
+}  // namespace nimbara::game

@@ -1,0 +1,43 @@
+// Keeps the parties of a waiting action or handler in its partition, by wound-wait: it yields only
+// to an older request, so the oldest one always gets all of its parties.
+#pragma once
+
+#include <algorithm>
+#include <span>
+#include <vector>
+
+#include "core/ids.h"
+#include "core/time.h"
+#include "protocol/peer.pb.h"
+
+namespace nimbara::simulation {
+
+struct PartyPin {
+  // From the latest progress, so that a party in an unreachable shard does not block the others.
+  static constexpr Duration duration = 1s;
+
+  ObjectId root{};            // The waiting root.
+  std::int64_t priority = 0;  // As in TargetRequest.
+  std::vector<ObjectId> parties;
+  Instant expiry_time;
+
+  void record_progress(Instant now) { expiry_time = now + duration; }
+  // For the time in which `root` is locked, and can't ask for its parties.
+  void postpone_expiry(Instant now) {
+    if (now < expiry_time) record_progress(now);
+  }
+  [[nodiscard]] bool has_party(std::span<const ObjectId> members) const {
+    return std::ranges::find_first_of(members, parties) != members.end();
+  }
+  // Without an order, returns whether it needs a member.
+  [[nodiscard]] bool is_pinning(std::span<const ObjectId> members, const proto::HandoffOrder* order,
+                                Instant now) const {
+    const bool must_yield =
+        order != nullptr &&
+        (ObjectId{order->actor()} == root ||
+         std::pair{order->priority(), ObjectId{order->actor()}} < std::pair{priority, root});
+    return now < expiry_time && !must_yield && has_party(members);
+  }
+};
+
+}  // namespace nimbara::simulation
