@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <iostream>
 
@@ -21,6 +22,10 @@ void run_backup(const BackupArguments& arguments) {
                                 .timeout = from_seconds(arguments.timeout_s)};
   options.console_database =
       console::get_database_file(console::get_console_directory(arguments.cluster.directory));
+  if (!std::filesystem::exists(options.console_database)) {
+    spdlog::warn("{} does not exist, so the backup has no staff members or idempotency keys",
+                 options.console_database.string());
+  }
   if (!arguments.omits_history) {
     options.history_database =
         history::get_database_file(history::get_history_directory(arguments.cluster.directory));

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "console/api_error.h"
 #include "history/unit_tracer.h"
 #include "protocol/accounts.h"
@@ -25,19 +27,30 @@ std::string get_object_name(const proto::Object& object) {
   return fmt::format("{} {}", get_kind_name(object.data().kind()), object.id());
 }
 
+std::int64_t count_units(const proto::Object& item) {
+  return std::max<std::int64_t>(item.data().quantity(), 1);
+}
+
 std::string describe_source(const ReturnSource& source) {
   std::string goods = source.item
                           ? fmt::format("{} x {}", source.count, get_object_name(*source.item))
                           : fmt::format("{} cash", source.count);
-  if (source.content_count != 0) goods += fmt::format(" (items inside: {})", source.content_count);
+  constexpr std::size_t max_listed_count = 10;
+  std::vector<std::string> contents;
+  for (const proto::Object& item : source.contents | std::views::take(max_listed_count)) {
+    contents.push_back(fmt::format("{} x {}", count_units(item), get_object_name(item)));
+  }
+  if (source.contents.size() > max_listed_count) {
+    contents.push_back(fmt::format("{} more", source.contents.size() - max_listed_count));
+  }
+  if (!contents.empty()) goods += fmt::format(" (with {})", fmt::join(contents, ", "));
   return fmt::format("{} from {}", goods, get_object_name(source.root));
 }
 
 // Returns all units of the item.
 ReturnSource make_item_source(const history::ObjectState& item) {
   if (item.holders.empty()) refuse_return("object {} is not held by anything", item.object.id());
-  return {item.holders.back(), item.object, item.contents.size(),
-          std::max<std::int64_t>(item.object.data().quantity(), 1)};
+  return {item.holders.back(), item.object, item.contents, count_units(item.object)};
 }
 
 void check_returnable(const Backend& backend, const Entry& transfer, ObjectId owner) {

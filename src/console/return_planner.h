@@ -9,9 +9,9 @@ namespace nimbara::console {
 // What one staff command takes.
 struct ReturnSource {
   proto::Object root;
-  std::optional<proto::Object> item;  // Absent for cash.
-  std::size_t content_count = 0;      // Of the item, which moves with its contents.
-  std::int64_t count = 0;             // Units or cash.
+  std::optional<proto::Object> item;    // Absent for cash.
+  std::vector<proto::Object> contents;  // Of the item, which moves with its contents.
+  std::int64_t count = 0;               // Units or cash.
 };
 
 // The counts are units or cash.

@@ -107,6 +107,9 @@ WebhookOptions read_webhook(const toml::node& node, const fs::path& directory) {
       webhook.secret = read_secret(directory / read_string(value));
     } else if (key == "events") {
       webhook.event_names = read_names(value);
+    } else if (key == "includes_private_text") {
+      if (!value.is_boolean()) throw std::invalid_argument("expected true or false");
+      webhook.includes_private_text = value.value_or(false);
     } else if (key == "authority_file") {
       webhook.authority_file = fs::canonical(directory / read_string(value));
     } else {

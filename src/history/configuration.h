@@ -26,6 +26,7 @@ struct WebhookOptions {
   std::string secret;
   std::vector<std::string> event_names;  // As FeedQuery::names.
   std::filesystem::path authority_file;  // Trusted certificates; empty for the system's.
+  bool includes_private_text = false;    // See FeedQuery::omits_private_text.
 };
 
 struct Configuration {

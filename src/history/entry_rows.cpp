@@ -11,13 +11,14 @@ Party KeyLookup::make_party(ObjectId id) {
   return {id, id != ObjectId{} && statement_.bind(id).step() ? statement_.get_bytes(0) : ""};
 }
 
-std::vector<Entry> read_entries(Database& database, Statement& rows) {
+std::vector<Entry> read_entries(Database& database, Statement& rows,
+                                const std::function<bool(const Entry&)>& has_room) {
   KeyLookup keys(database);
   const auto get_party = [&](int column) {
     return keys.make_party(rows.get_integer<ObjectId>(column));
   };
   std::vector<Entry> entries;
-  while (rows.step()) {
+  while ((entries.empty() || !has_room || has_room(entries.back())) && rows.step()) {
     entries.push_back({.sequence = rows.get_integer<std::uint64_t>(0),
                        .shard = rows.get_integer<ShardId>(1),
                        .log_id = rows.get_integer<std::uint64_t>(2),
@@ -44,7 +45,8 @@ std::vector<Entry> read_entries(Database& database, Statement& rows) {
     if (rows.get_column_count() > 26) {
       entries.back().stack_offset = rows.get_integer(26);
       for (const auto& pair : nlohmann::json::parse(rows.is_null(27) ? "[]" : rows.get_bytes(27))) {
-        entries.back().depositors.push_back({keys.make_party(pair.at(0).get<ObjectId>()), pair.at(1)});
+        entries.back().depositors.push_back(
+            {keys.make_party(pair.at(0).get<ObjectId>()), pair.at(1)});
       }
     }
     if (rows.is_null(8)) continue;

@@ -1,6 +1,8 @@
 // The parts of queries that read whole entries.
 #pragma once
 
+#include <functional>
+
 #include "history/queries.h"
 #include "history/sqlite.h"
 
@@ -15,8 +17,10 @@ class KeyLookup {
   Statement statement_;
 };
 
-// Reads the remaining rows of a statement that selects every column of `entries`.
-[[nodiscard]] std::vector<Entry> read_entries(Database& database, Statement& rows);
+// Reads the remaining rows of a statement that selects every column of `entries`. It stops once
+// `has_room`, which gets each entry that is read, returns false.
+[[nodiscard]] std::vector<Entry> read_entries(
+    Database& database, Statement& rows, const std::function<bool(const Entry&)>& has_room = {});
 // Returns the value of the column `depositors`: [[ID, QUANTITY], ...], or NULL for none.
 [[nodiscard]] std::optional<std::string> format_depositors(const std::vector<Deposit>& deposits);
 [[nodiscard]] std::vector<Gap> read_gap_rows(Database& database);

@@ -92,6 +92,7 @@ void Indexer::consume_entry(ShardId shard, const StreamElement& element,
   ShardCursor& cursor = cursors_[shard];
   CityState::Shard& state = state_.get_shard(shard);
   MovementRecorder& movement = shards_[shard].movement;
+  if (element.index == cursor.log_index) check_last_record(shard, record);
   const bool is_new = element.index > cursor.log_index;
   state.authority.set_operation_observer(
       is_new ? std::bind_front(&EntryExtractor::observe_operation, &extractor_)
@@ -167,6 +168,16 @@ void Indexer::install_state(ShardId shard, LogIndex index, std::string_view byte
   CityState::Shard& state = state_.get_shard(shard);
   state.install_state(index, bytes);
   shards_[shard].movement.handle_state(state.authority.get_store());
+}
+
+// The cursor has the time of its record, unless a gap ends there.
+void Indexer::check_last_record(ShardId shard, const proto::Record& record) {
+  const ShardCursor& cursor = cursors_[shard];
+  if (record.wall_time_us() == 0 || record.wall_time_us() == cursor.time_us) return;
+  for (const Gap& gap : HistoryReader(get_database_file(directory_)).read_gaps()) {
+    if (gap.shard == shard && gap.last_index == cursor.log_index) return;
+  }
+  throw_lost_entry(cursor.log_index);
 }
 
 void Indexer::write_entries(ShardId shard, const proto::Record& record) {

@@ -45,6 +45,7 @@ class Indexer final : public LogConsumer {
 
   [[nodiscard]] std::filesystem::path get_checkpoint_file(ShardId shard) const;
   void install_state(ShardId shard, LogIndex index, std::string_view bytes);
+  void check_last_record(ShardId shard, const proto::Record& record);
   void write_entries(ShardId shard, const proto::Record& record);
   void write_keys(const proto::Record& record, const Authority& authority);
   void write_gap(const Gap& gap);

@@ -156,13 +156,19 @@ FeedPage HistoryReader::read_feed(const FeedQuery& query) const {
       "iif(?3 = '[]', NOT is_transfer, EXISTS (SELECT 1 FROM patterns WHERE name GLOB value)) AND "
       "(NOT ?5 OR audience IS NULL OR audience ->> 'radius_m' IS NOT NULL OR "
       "audience ->> 'channel' = '*') ORDER BY sequence LIMIT ?4");
-  page.entries = read_entries(
-      database, rows.bind(query.after_sequence, page.next_after_sequence,
-                          make_name_patterns(query.names), query.limit, query.omits_private_text));
+  rows.bind(query.after_sequence, page.next_after_sequence, make_name_patterns(query.names),
+            query.limit, query.omits_private_text);
+  std::size_t byte_count = 0;
+  page.entries = read_entries(database, rows, [&](const Entry& entry) {
+    byte_count += entry.payload.size() + entry.arguments.size();
+    return byte_count < query.max_text_byte_count;
+  });
   if (query.omits_private_text) {
     for (Entry& entry : page.entries) entry.arguments = remove_player_input(entry.arguments);
   }
-  if (page.entries.size() == query.limit) page.next_after_sequence = page.entries.back().sequence;
+  if (page.entries.size() == query.limit || byte_count >= query.max_text_byte_count) {
+    page.next_after_sequence = page.entries.back().sequence;
+  }
   page.has_more = page.next_after_sequence < last_sequence;
   return page;
 }

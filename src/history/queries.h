@@ -30,6 +30,8 @@ struct FeedQuery {
   std::size_t limit = 100;
   // Omits the events for a character or a channel's members, and the arguments of every action.
   bool omits_private_text = false;
+  // The page ends with the entry at which the payloads and arguments reach this size.
+  std::size_t max_text_byte_count = std::size_t{8} << 20U;
 };
 
 struct FeedPage {

@@ -31,6 +31,13 @@ std::size_t get_byte_count(const StreamElement& element) {
 
 }  // namespace
 
+void throw_lost_entry(LogIndex index) {
+  throw std::runtime_error(fmt::format(
+      "entry {} of the log is not the one that was read before, so a recovery has lost records; "
+      "move the history directory away, or start a new backup",
+      to_number(index)));
+}
+
 StreamClient::StreamClient(Environment& environment, std::vector<std::string> replica_addresses,
                            std::optional<LogIndex> last_index, std::uint64_t log_id)
     : environment_(environment),
@@ -80,6 +87,7 @@ Instant StreamClient::poll() {
   } else if (connection_ == ConnectionId{}) {
     connection_ = environment_.dial(addresses_[address_index_]);
     member_addresses_.clear();
+    is_checking_last_entry_ = last_entry_hash_.has_value();
     is_awaiting_reply_ = true;
     next_action_time_ = now + connect_timeout;
   } else if (is_on_leader_ && addresses_.size() > 1 && now >= leader_exit_time_ &&
@@ -131,12 +139,20 @@ void StreamClient::handle_reply(const proto::StreamReply& reply) {
   if (initial_replica_index_ == LogIndex{}) initial_replica_index_ = replica_index_;
   if (reply.has_entries()) return handle_entries(reply.entries(), LogIndex{reply.applied_index()});
   if (reply.has_chunk()) return handle_chunk(reply.chunk());
+  // The replica may have trimmed only the entry that was to be checked.
+  if (std::exchange(is_checking_last_entry_, false)) return;
   if (!needs_state_) handle_missing_entry();
   switch_replica(redial_delay);
 }
 
 void StreamClient::handle_entries(const proto::EntryBlock& block, LogIndex applied_index) {
   const Instant now = environment_.get_time();
+  if (std::exchange(is_checking_last_entry_, false)) {
+    if (block.records().empty()) return switch_replica(redial_delay);  // It is behind.
+    if (std::hash<std::string>()(block.records(0)) != last_entry_hash_)
+      throw_lost_entry(last_index_);
+    return;
+  }
   if (LogIndex{block.first_index()} != get_successor(last_index_) ||
       (block.records().empty() && now - progress_time_ > progress_timeout)) {
     return switch_replica(redial_delay);
@@ -172,6 +188,9 @@ void StreamClient::handle_missing_entry() {
 
 void StreamClient::add_element(StreamElement element) {
   last_index_ = element.index;
+  last_entry_hash_ =
+      element.is_state ? std::nullopt : std::optional(std::hash<std::string>()(element.bytes));
+  is_checking_last_entry_ = false;
   progress_time_ = environment_.get_time();
   addresses_without_entry_.clear();
   buffered_byte_count_ += get_byte_count(element);
@@ -183,7 +202,7 @@ void StreamClient::send_request() {
   if (needs_state_) {
     request.set_state_offset(partial_state_.size());
   } else {
-    request.set_first_index(to_number(last_index_) + 1);
+    request.set_first_index(to_number(last_index_) + (is_checking_last_entry_ ? 0 : 1));
   }
   proto::ToReplica message;
   message.set_stream_request(request.SerializeAsString());

@@ -25,6 +25,9 @@ struct StreamElement {
   bool is_state = false;
 };
 
+// For a log whose entry `index` is not the one that was read, as after a forced recovery.
+[[noreturn]] void throw_lost_entry(LogIndex index);
+
 // Reads from one replica at a time, a follower if possible, and from the next one when it fails or
 // falls silent. It skips to a state only if no replica has the next entry.
 class StreamClient {
@@ -35,7 +38,8 @@ class StreamClient {
 
   [[nodiscard]] bool owns_connection(ConnectionId id) const { return id == connection_; }
   void handle_connect(const PeerIdentity& peer);
-  // Throws std::runtime_error if the replica serves another log than `log_id`.
+  // Throws std::runtime_error if the replica serves another log than `log_id`, or has lost an entry
+  // that this reader has got.
   void handle_message(std::string_view bytes);
   void handle_disconnect();
   [[nodiscard]] Instant poll();
@@ -70,6 +74,9 @@ class StreamClient {
 
   std::uint64_t log_id_;
   LogIndex last_index_;  // Of the latest element.
+  // Of the latest element, if it is an entry. A new connection reads that entry again.
+  std::optional<std::size_t> last_entry_hash_;
+  bool is_checking_last_entry_ = false;
   LogIndex replica_index_{};
   LogIndex initial_replica_index_{};  // The first that a replica reported.
   bool needs_state_;

@@ -12,6 +12,8 @@ namespace nimbara::history {
 namespace {
 
 constexpr std::size_t max_batch_entry_count = 100;
+// A receiver that refuses a large body would get it again without end.
+constexpr std::size_t max_batch_text_byte_count = std::size_t{16} << 10U;
 constexpr Duration first_retry_delay = 250ms;
 constexpr Duration max_retry_delay = 60s;
 constexpr long request_timeout_ms = 15'000;
@@ -116,7 +118,8 @@ void WebhookSender::run_deliveries(const std::stop_token& stop) {
   while (condition_.wait(lock, stop, [&] { return has_unread_entries_; }) &&
          !stop.stop_requested()) {
     has_unread_entries_ = false;
-    const FeedQuery query{status_.delivered_sequence, options_.event_names, max_batch_entry_count};
+    const FeedQuery query{status_.delivered_sequence, options_.event_names, max_batch_entry_count,
+                          !options_.includes_private_text, max_batch_text_byte_count};
     lock.unlock();
     try {
       const FeedPage page = reader_.read_feed(query);

@@ -28,7 +28,7 @@ export class WebhookReceiver {
     const url = `http://127.0.0.1:${this.#server.address().port}/`;
     fs.appendFileSync(
       path.join(cityDirectory, "cluster.toml"),
-      `\n[[webhooks]]\nname = "audit"\nurl = "${url}"\nsecret_file = "webhook.secret"\nevents = ["*"]\n`,
+      `\n[[webhooks]]\nname = "audit"\nurl = "${url}"\nsecret_file = "webhook.secret"\nevents = ["*"]\nincludes_private_text = true\n`,
     );
   }
 

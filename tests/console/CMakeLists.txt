@@ -1,4 +1,4 @@
-nimbara_add_tests(console nimbara_console)
+nimbara_add_tests(console nimbara_backup nimbara_console)
 add_dependencies(console_tests nimbara nimbara_typescript)
 file(GLOB test_files CONFIGURE_DEPENDS *_test.js)
 foreach(test_file ${test_files})

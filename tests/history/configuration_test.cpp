@@ -33,6 +33,7 @@ TEST_F(ConfigurationTest, ReadsAFileWithAByteOrderMarkAndCrlf) {
       webhook);
   EXPECT_EQ(configuration.retention.movement_duration, 90min);
   EXPECT_EQ(configuration.retention.movement_byte_count, 500'000'000);
+  EXPECT_FALSE(configuration.webhooks.at(0).includes_private_text);
   EXPECT_EQ(configuration.webhooks.at(0).secret, "0123456789abcdef");
 }
 

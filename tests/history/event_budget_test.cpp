@@ -90,6 +90,14 @@ TEST_F(EventBudgetTest, KeepsEveryTransferOfABagButNotEveryRowOfItsContents) {
   EXPECT_LT(reader.read_object_history({.object = ObjectId{51}, .limit = 3'000}).size(), 1'100);
 }
 
+TEST_F(EventBudgetTest, AFeedPageEndsAtItsSizeAndTheNextContinues) {
+  repeat_and_commit(500, [&](int) { add_event(flooder, "sms"); });
+  const FeedPage page = reader.read_feed({.max_text_byte_count = 1'200});
+  EXPECT_THAT(page.entries, SizeIs(3));
+  EXPECT_TRUE(page.has_more);
+  EXPECT_EQ(page.next_after_sequence, page.entries.back().sequence);
+}
+
 TEST(ActionJsonTest, TruncatesLongArgumentsAndKeepsTheName) {
   for (const char* unit : {"\x01", "\"", "é"}) {
     proto::Action action;

@@ -140,6 +140,13 @@ TEST_F(IndexerTest, HasEachEntryAndSampleOnceAfterCrashes) {
   }
 }
 
+TEST_F(IndexerTest, RefusesALogThatHasLostAnIndexedRecord) {
+  save_batch(2, {"transfer { source: 1 destination: 2 balance: 1 }"});
+  indexer->commit();
+  log.rbegin()->second.set_wall_time_us(time_us + 1);
+  EXPECT_THAT([&] { restart_indexer(); }, throws_error_containing("a recovery has lost records"));
+}
+
 TEST_F(IndexerTest, DropsTheOldestMovementBeyondEitherLimit) {
   retention.movement_duration = 20s;
   restart_indexer();

@@ -44,6 +44,14 @@ function createHistoryTables({ shards, gaps, webhooks }) {
   ];
 }
 
+// Returns the status.
+export async function updateHealthIndicator() {
+  const status = await fetchStatus();
+  const className = status.isUnknown ? "failure" : status.problems.length > 0 ? "warning" : "good";
+  Object.assign(document.getElementById("health-indicator"), { className, title: status.problems.join("\n") });
+  return status;
+}
+
 export function showHealthPage(main, _values, signal) {
   const [problems, nodes, replicas, gateways, history] = Array.from({ length: 5 }, () => createElement("div"));
   const cards = [
@@ -58,7 +66,7 @@ export function showHealthPage(main, _values, signal) {
   const showGateways = bindContent(gateways, createGatewayTable);
   const showHistory = bindContent(history, createHistoryTables);
   pollServer(signal, 2000, async () => {
-    const status = await fetchStatus();
+    const status = await updateHealthIndicator();
     showProblems(status.problems);
     for (const card of cards) card.hidden = status.isUnknown === true;
     if (status.isUnknown) return;

@@ -1,9 +1,9 @@
 // Logs the staff member in, and shows the page that the URL's fragment names.
 
-import { fetchJson, fetchStatus, isTokenReplaced, loadToken, pollServer, removeToken, saveToken, session } from "./api.js";
+import { fetchJson, isTokenReplaced, loadToken, pollServer, removeToken, saveToken, session } from "./api.js";
 import { createElement, setChildren } from "./dom.js";
 import { makeRoute } from "./format.js";
-import { showHealthPage } from "./health_page.js";
+import { showHealthPage, updateHealthIndicator } from "./health_page.js";
 import { showEventsPage, showLogPage, showPlayersPage, showSearchPage } from "./list_pages.js";
 import { showMapPage } from "./map_page.js";
 import { showObjectPage } from "./object_page.js";
@@ -66,11 +66,7 @@ function showApplication() {
   getElement("member-name").textContent = session.name;
   getElement("member-role").textContent = session.role;
   setChildren(getElement("global-actions"), createOperationButton("Announce…", "announce"));
-  pollServer(sessionController.signal, 5000, async () => {
-    const { problems, isUnknown } = await fetchStatus();
-    const className = isUnknown ? "failure" : problems.length > 0 ? "warning" : "good";
-    Object.assign(getElement("health-indicator"), { className, title: problems.join("\n") });
-  });
+  pollServer(sessionController.signal, 5000, updateHealthIndicator);
   showPage();
 }
 

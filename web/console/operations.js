@@ -65,7 +65,7 @@ export function openOperationDialog(endpoint, title, fixed = {}, initial = {}, {
         result === "OK" ? "good" : "warning");
       dialog.close();
     } else {
-      message.textContent = `Refused with ${result}${detailText}`;
+      message.textContent = `Refused${result === "REFUSED" ? "" : ` with ${result}`}${detailText}`;
     }
   }
 

@@ -8,8 +8,8 @@ import { openOperationDialog } from "./operations.js";
 const returnableNames = new Set(["transfer.move", "transfer.units", "transfer.cash", "transfer.deliver"]);
 
 // Returns the accounts that lost goods. Storing goods loses none, and taking them out does.
-function listVictims({ name, source_root, destination_root, depositors }) {
-  if (!returnableNames.has(name) || !source_root || !destination_root) return [];
+function listVictims({ name, source_root, destination_root, depositors, payload }) {
+  if (!returnableNames.has(name) || !source_root || !destination_root || payload?.returned_transfer) return [];
   const owners = depositors?.filter(({ id }) => id !== source_root.id) ?? [source_root];
   return owners.filter(({ id }) => id !== destination_root.id).map(getAccountName).filter(Boolean);
 }
