@@ -221,7 +221,9 @@ void Feed::add_changes(const ApplyResult& result, bool is_batch) {
     for (const proto::Object& object :
          authority_.get_metadata().transfers.sealed_groups.at(key)->objects()) {
       if (!is_batch || object.holder() != 0) continue;
-      encoder_.encode_object(from_proto(object), Access::public_sections,
+      Object root = from_proto(object);
+      root.epoch = Epoch{object.epoch() - 1};  // The sealed epoch belongs to the destination.
+      encoder_.encode_object(root, Access::public_sections,
                              departures[ObjectId{object.id()}].upsert);
     }
   }

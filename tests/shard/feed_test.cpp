@@ -105,6 +105,7 @@ TEST_F(DistrictFeedTest, TeleportBeyondMarginIsDepartureWithNewState) {
   ASSERT_EQ(update.upserts_size(), 1);
   EXPECT_EQ(update.upserts(0).pose().position().x(), 3'000'000);
   EXPECT_EQ(update.upserts(0).data().balance(), 0);
+  EXPECT_LT(update.upserts(0).epoch(), update.departures(0).epoch());
 }
 
 TEST_F(FeedTest, RejectedBatchReachesNoSubscriber) {
