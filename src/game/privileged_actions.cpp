@@ -1,6 +1,7 @@
 #include "game/privileged_actions.h"
 
 #include "game/coupling.h"
+#include "game/custom_fields.h"
 #include "game/motion.h"
 #include "game/objects.h"
 #include "game/route.h"
@@ -123,6 +124,7 @@ ObjectId create_object(Transaction& transaction, const Object& holder,
   data.set_balance(request.balance());
   data.set_public_state(make_public_state(transaction, request, *type).SerializeAsString());
   if (type != &plain_type) data.set_state_version(type->version());
+  initialize_fields(*type, data);
   return transaction.create_object(std::move(object));
 }
 

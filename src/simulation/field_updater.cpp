@@ -11,7 +11,6 @@ constexpr int max_slice_object_count = 4'096;
 
 void FieldUpdater::queue_all_objects() {
   queued_ids_.clear();
-  locked_ids_.clear();
   for (const Object& object : writer_.get_store().get_elements()) {
     if (object.id != ObjectId{}) queued_ids_.push_back(object.id);
   }
@@ -24,7 +23,6 @@ void FieldUpdater::queue_with_contents(ObjectId root) {
 
 void FieldUpdater::start_step() {
   std::ranges::copy(writer_.take_outdated_items(), std::back_inserter(queued_ids_));
-  std::ranges::copy(std::exchange(locked_ids_, {}), std::back_inserter(queued_ids_));
 }
 
 void FieldUpdater::update_queued_objects(Instant deadline) {
@@ -49,7 +47,7 @@ void FieldUpdater::update_object(ObjectId id, bool may_migrate) {
       may_migrate && runtime != nullptr && game::needs_migration(context_.content, *object);
   if (!is_migrated_now && !game::needs_field_relocation(context_.content, *object)) return;
   const Object& root = writer_.get_store().get_root(*object);
-  if (root.data->borrower() != 0) return locked_ids_.push_back(id);
+  if (writer_.is_locked(root)) return;  // It is queued again when it is unlocked.
   writer_.run_transaction(root.id, "update_fields", [&](game::Transaction& transaction) {
     if (is_migrated_now) {
       const script::Outcome outcome = runtime->run_migration(transaction, id);

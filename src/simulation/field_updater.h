@@ -16,7 +16,7 @@ class FieldUpdater {
 
   void queue_all_objects();
   void queue_with_contents(ObjectId root);
-  // Queues the outdated items that have arrived, and the objects that were locked.
+  // Queues the outdated items that have arrived.
   void start_step();
   [[nodiscard]] bool has_queued_objects() const { return !queued_ids_.empty(); }
   // Updates at least one queued object, if any, and stops at `deadline`.
@@ -32,7 +32,6 @@ class FieldUpdater {
   SessionContext& context_;
   PartitionWriter& writer_;
   std::deque<ObjectId> queued_ids_;
-  std::vector<ObjectId> locked_ids_;
 };
 
 }  // namespace nimbara::simulation

@@ -69,6 +69,7 @@ std::vector<Pose> Partition::collect_player_poses() {
 }
 
 void Partition::handle_scripts() {
+  scripts_.handle_reload();
   for (const Object& object : store_.get_elements()) {
     if (object.id != ObjectId{} && object.is_root()) refresh_scripts(object);
   }
@@ -99,6 +100,8 @@ void Partition::adopt_objects(std::vector<Object> objects, Slot covered_slot) {
 
 bool Partition::handle_input(proto::Input& input) {
   const ObjectId login_character{input.has_login() ? input.character() : 0};
+  if (login_character != ObjectId{} && has_object(login_character))
+    scripts_.prepare_login(login_character);
   if (!inputs_.handle_input(input)) return false;
   // The login's handlers precede its first action.
   while (login_character != ObjectId{} && !scripts_.must_yield() &&
@@ -154,7 +157,8 @@ Instant Partition::poll() {
     scripts_.run_slice();
     refresh_changed_roots();
   }
-  const bool awaits_handlers = scripts_.has_due_handlers() && scheduler_.can_delay_step(now);
+  const bool awaits_handlers = scripts_.has_due_handlers() &&
+                               scheduler_.can_await_next_poll(context_.environment.get_time());
   if (scheduler_.is_step_running() && !has_script_work() && !awaits_handlers) finish_step();
   obey_orders();
   loans_.poll();
@@ -243,15 +247,22 @@ void Partition::update_script_cost(ObjectId id) {
 }
 
 std::pair<ObjectId, Duration> Partition::find_costliest_group() const {
+  std::map<ObjectId, Duration> costs = script_costs_;
+  // The coordinator cuts by script cost if there is any, which helps only if that is the load.
+  if (scripts_.get_costs().get_total_cost() > scheduler_.get_step_cost() / 2) {
+    for (const auto& [id, cost] : scripts_.get_costs().get_root_costs()) {
+      if (has_object(id)) costs[id] += cost;
+    }
+  }
   std::pair<ObjectId, Duration> costliest{};
   HashSet<ObjectId> visited_ids;
-  for (const auto& [id, own_cost] : script_costs_) {
+  for (const auto& [id, own_cost] : costs) {
     if (visited_ids.contains(id)) continue;
     Duration group_cost{};
     for (const ObjectId member : store_.collect_group(store_.get(id))) {
       visited_ids.insert(member);
-      const auto entry = script_costs_.find(member);
-      if (entry != script_costs_.end()) group_cost += entry->second;
+      const auto entry = costs.find(member);
+      if (entry != costs.end()) group_cost += entry->second;
     }
     if (group_cost > costliest.second) costliest = {id, group_cost};
   }

@@ -1,6 +1,7 @@
 #include "simulation/step_scheduler.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace nimbara::simulation {
 namespace {
@@ -23,8 +24,16 @@ void StepScheduler::follow_clock(Slot current_slot) {
 
 void StepScheduler::start_step(Instant now, Duration script_cost) {
   start_time_ = now;
+  last_poll_time_ = now;
+  previous_max_poll_interval_ = std::exchange(max_poll_interval_, {});
   script_cost_ = script_cost;
   remaining_script_cost_ = script_cost;
+}
+
+bool StepScheduler::can_await_next_poll(Instant now) {
+  if (!is_step_running()) return false;
+  max_poll_interval_ = std::max(max_poll_interval_, now - std::exchange(last_poll_time_, now));
+  return can_delay_step(now + std::max(max_poll_interval_, previous_max_poll_interval_));
 }
 
 bool StepScheduler::can_delay_step(Instant now) const {

@@ -30,8 +30,9 @@ class StepScheduler {
 
   [[nodiscard]] bool is_step_running() const { return start_time_.has_value(); }
   void start_step(Instant now, Duration script_cost);
-  // False once a later end of the step would take the clock rate below the floor.
-  [[nodiscard]] bool can_delay_step(Instant now) const;
+  // Call it at the end of each poll that leaves handlers due. A handler can't be interrupted, so it
+  // is false once a poll as long as a recent one would take the clock rate below the floor.
+  [[nodiscard]] bool can_await_next_poll(Instant now);
   // False once the script time is spent, or the step can't be delayed.
   [[nodiscard]] bool has_script_work(Instant now) const;
   // Returns the CPU time to spend now.
@@ -47,6 +48,8 @@ class StepScheduler {
   [[nodiscard]] bool is_shedding() const { return is_shedding_; }
 
  private:
+  // False once a later end of the step would take the clock rate below the floor.
+  [[nodiscard]] bool can_delay_step(Instant now) const;
   void discount_stall(std::uint64_t slot_count);
 
   Duration step_duration_;
@@ -54,6 +57,10 @@ class StepScheduler {
   std::deque<Slot> recent_slots_;  // Of the latest steps.
   std::optional<Instant> start_time_;
   Instant last_finish_time_;
+  Instant last_poll_time_;
+  // The longest time between two polls, in this step and in the previous one.
+  Duration max_poll_interval_{};
+  Duration previous_max_poll_interval_{};
   Duration script_cost_{};
   Duration remaining_script_cost_{};
   Duration movement_cost_{};  // Smoothed.

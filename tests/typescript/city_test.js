@@ -151,8 +151,11 @@ const cases = {
       color: "red",
     });
     const types = path.join(city.directory, "world/types.toml");
+    const previousWorld = client.world;
     fs.writeFileSync(types, fs.readFileSync(types, "utf8").replace("unemployed", "tourist"));
-    await waitUntil("the new default has arrived", () => client.self.fields.job === "tourist");
+    await waitUntil("the new definition has arrived", () => client.world !== previousWorld);
+    assert.equal((await connectPlayer("newcomer")).self.fields.job, "tourist");
+    assert.equal(client.self.fields.job, "unemployed");
   },
 
   async "receives each chat message once across a gateway kill"() {
