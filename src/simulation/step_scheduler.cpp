@@ -33,7 +33,10 @@ void StepScheduler::start_step(Instant now, Duration script_cost) {
 bool StepScheduler::can_await_next_poll(Instant now) {
   if (!is_step_running()) return false;
   max_poll_interval_ = std::max(max_poll_interval_, now - std::exchange(last_poll_time_, now));
-  return can_delay_step(now + std::max(max_poll_interval_, previous_max_poll_interval_));
+  // The slack above the promised rate absorbs half a slot.
+  const Duration overshoot =
+      std::max(max_poll_interval_, previous_max_poll_interval_) - step_duration_ / 2;
+  return can_delay_step(now + std::max(overshoot, Duration{}));
 }
 
 bool StepScheduler::can_delay_step(Instant now) const {
