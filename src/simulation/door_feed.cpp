@@ -6,7 +6,7 @@ namespace nimbara::simulation {
 namespace {
 
 constexpr std::int32_t request_radius = 64 * quanta_per_meter;  // One second of driving.
-// A shard that is down must not stall the scripts of its neighbours.
+// A shard that is down must not stall the movement in its neighbours.
 constexpr Duration neighbour_timeout = 250ms;
 constexpr ShardLinkTimeouts link_timeouts{.idle_timeout = subscription_timeout,
                                           .silence_timeout = 3s};
@@ -89,7 +89,8 @@ bool DoorFeed::request_topic(const Topic& topic, const Rectangle& area, Instant 
     if (shard == own_shard_) continue;
     ShardFeed& feed = neighbours_.open_link(shard).feed;
     const bool has_timed_out = now - feed.request_topic(topic, now) >= neighbour_timeout;
-    is_ready = is_ready && (has_timed_out || feed.get_subscription().is_topic_ready(topic));
+    const bool is_optional = has_timed_out && topic.layer == proto::LAYER_OBSTACLE;
+    is_ready = is_ready && (is_optional || feed.get_subscription().is_topic_ready(topic));
   }
   return is_ready;
 }

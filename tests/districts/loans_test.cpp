@@ -161,6 +161,33 @@ TEST_F(LoansTest, CrossingBorrowersAllFinishOverSlowLinks) {
   }
 }
 
+TEST_F(LoansTest, ContendedLenderServesEveryBorrowerAndRunsItsOwnActions) {
+  const std::vector borrowers{borrower_, add_character(0, make_pose(500, 500)),
+                              add_character(0, make_pose(501, 500))};
+  start_city();
+  for (SimulatedHost* node : nodes) node->network_delay = {10ms, 20ms};
+
+  for (int round = 0; round < 500; ++round) {
+    for (const ObjectId id : borrowers) queue_action(id, lender_, "set_script_cost { cost_us: 1 }");
+    queue_action(lender_, {}, "set_script_cost { cost_us: 2 }");
+  }
+  cluster.run_for(5s);
+
+  for (const ObjectId id : borrowers) EXPECT_GE(get_driver().get_results(id).size(), 10U);
+  EXPECT_GE(get_driver().get_results(lender_).size(), 10U);
+}
+
+// Release 0.2.0 fetched groups into any shard, and may have stopped during such a visit.
+TEST_F(LoansTest, GroupThatStartsInDistantShardMovesToItsDistrict) {
+  const ObjectId container = add_root(proto::KIND_CONTAINER, make_pose(100, 100));
+  const ObjectId content = add_item(container);
+  start_city();
+  wait_until_settled();
+
+  EXPECT_EQ(find_shard(container), 0U);
+  EXPECT_EQ(get_object(content).holder, container);
+}
+
 TEST_F(LoansTest, OlderRequestRecallsLoanBeforeItsPinExpires) {
   const ObjectId rival = add_character(0, make_pose(500, 500));
   const ObjectId first = add_root(proto::KIND_PROP, make_pose(1500, 1500));

@@ -193,6 +193,13 @@ TEST_P(ScriptsTest, NearbyObjectsIncludeOtherDistricts) {
   }
 }
 
+TEST_P(ScriptsTest, NearbyObjectsIncludeADistrictThatWasDownAtTheFirstRun) {
+  stop_shard(1);
+  Scheduler& scheduler = cluster.get_scheduler();
+  scheduler.schedule(scheduler.get_time() + 2s, [&] { restart_shard(1); });
+  EXPECT_EQ(run_script(characters_[0], "expect_nearby", "integer: 3"), proto::RESULT_OK);
+}
+
 TEST_P(ScriptsTest, HandlersThatNeedEachOthersPartiesAllFinish) {
   for (int round = 0; round < 5; ++round) {
     for (std::size_t index = 0; index < characters_.size(); ++index) {
