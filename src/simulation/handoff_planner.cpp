@@ -10,6 +10,7 @@ namespace nimbara::simulation {
 namespace {
 
 constexpr std::size_t max_departure_count_per_step = 500;  // Roots.
+constexpr std::size_t max_departure_byte_count_per_step = std::size_t{4} << 20U;
 // A group that was pulled here for an action stays until that action, and often a reply to it, has
 // run. A partition that has left the map waits only for the action.
 // These count slots, not steps, so that a dilated partition does not keep its visitors for longer.
@@ -75,9 +76,11 @@ std::vector<PlannedHandoff> HandoffPlanner::plan_departures() {
   std::vector<PlannedHandoff> handoffs;
   std::vector<ObjectId> postponed_ids;
   std::size_t root_count = 0;
+  std::size_t byte_count = 0;
   for (const ObjectId id : candidate_ids) {
     const Object* root = store_.find(id);
-    if (root_count >= max_departure_count_per_step &&
+    if ((root_count >= max_departure_count_per_step ||
+         byte_count >= max_departure_byte_count_per_step) &&
         (root == nullptr || root->layers == 0 ||
          own_area_.contains(root->pose.position, eviction_margin))) {
       continue;
@@ -91,6 +94,9 @@ std::vector<PlannedHandoff> HandoffPlanner::plan_departures() {
       continue;
     }
     root_count += handoff->members.size();
+    for (const ObjectId member : handoff->members) {
+      byte_count += game::measure_with_contents(store_, member);
+    }
     handoffs.push_back(std::move(*handoff));
   }
   outside_ids_.insert(postponed_ids.begin(), postponed_ids.end());

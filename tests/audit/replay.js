@@ -59,6 +59,8 @@ export class Replay extends ObjectTable {
     if (record.open_session) this.#sessions.set(++this.#shardState.lastSession, 0);
     if (record.claim_key && !record.claim_key.object) this.#registerCharacter(record.claim_key.key);
     if (record.change_definition) this.#changeDefinition(record.change_definition);
+    if (record.recover_messages)
+      this.observer.report("P13", "a message is undeliverable, but the workload deletes no sender");
     const changedRoots = [...grants, ...departures];
     if (record.session_record) this.#applySessionRecord(record.session_record, changedRoots);
     if (record.takeover) this.#applyTakeover(record.takeover, grants);

@@ -110,6 +110,19 @@ TEST_F(AuthorityTest, RandomBatchesConserveAmountsAndSurviveCheckpoints) {
                            messages.empty() ? 0 : to_number(messages.begin()->first), item == 11);
     }
   };
+  // As the leader and staff would, so that the goods stay in circulation.
+  std::uint32_t staff_counter = 0;
+  const auto recover_message = [&](MessageId id) {
+    const std::uint64_t item = authority.get_store().get_messages().at(id)->items(0).id();
+    apply_text(fmt::format("recover_messages {{ messages: {} new_account {{}} }}", to_number(id)));
+    const std::uint64_t account = to_number(authority.get_metadata().recovery_accounts.back());
+    apply_text(fmt::format("wake {{ object: {} }}", account));
+    return apply_batch(
+               3, {fmt::format("consume_message {{ id: {} }}", to_number(id)),
+                   fmt::format("send_message {{ id: {} sender: {} target: 1 amount: 3 items: {} }}",
+                               make_id(3, ++staff_counter), account, item)})
+        .verdict;
+  };
   const auto expected_amounts = sum_amounts(authority.take_snapshot().to_proto());
   int accepted_count = 0;
   for (int round = 0; round < 5000; ++round) {
@@ -127,6 +140,10 @@ TEST_F(AuthorityTest, RandomBatchesConserveAmountsAndSurviveCheckpoints) {
     Authority restored(state_before);
     restored.apply(authority.get_metadata().index, record);
     ASSERT_EQ(restored.take_snapshot().to_proto().DebugString(), state.DebugString());
+    for (const auto& queued : authority.get_store().get_message_table().collect_queue({})) {
+      ASSERT_EQ(recover_message(queued.id), proto::VERDICT_ACCEPTED);
+      apply_batch(2, {fmt::format("consume_message {{ id: {} }}", make_id(3, staff_counter))});
+    }
   }
   EXPECT_GT(accepted_count, 100);
 }
