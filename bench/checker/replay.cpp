@@ -104,6 +104,9 @@ void Replay::apply_record(const proto::DumpEntry& entry) {
     case proto::Record::kChangeMap:
       install_map(record.change_map());
       break;
+    case proto::Record::kActivateRules:
+      shard_->rules_version = std::max(shard_->rules_version, record.activate_rules().version());
+      break;
     case proto::Record::kClaimKey:
       claim_key(record.claim_key());
       break;

@@ -2,6 +2,7 @@
 // record that its rules reject. It has every shard of the city, so an object is in at most one.
 #pragma once
 
+#include <set>
 #include <span>
 
 #include "bench/checker/findings.h"
@@ -91,10 +92,17 @@ class Replay {
   };
   using OutboxKey = std::tuple<ShardId, ObjectId, Epoch>;  // With the group's first object.
 
+  struct GroupSequences {
+    std::uint64_t last_sealed = 0;
+    std::uint64_t last_imported = 0;  // Without a gap.
+    std::set<std::uint64_t> later_imported;
+  };
+
   // The state of one shard, apart from its objects.
   struct ReplayedShard {
     ShardId id{};
     bool is_created = false;
+    std::uint32_t rules_version = 1;
     proto::WorldDefinition definition;
     Rectangle area{INT32_MIN, INT32_MIN, INT32_MAX, INT32_MAX};  // Of its district.
     proto::Content content;
@@ -112,9 +120,11 @@ class Replay {
     std::map<std::pair<ShardId, std::uint64_t>, proto::ForwardedMessage> forwarded_messages;
     std::map<ObjectId, proto::Tombstone> tombstones;
     std::map<ObjectId, std::string> remote_keys;
+    std::set<std::uint64_t> open_key_claims;
     // By the other shard.
     std::vector<std::uint64_t> last_forwarded_sequences;
     std::vector<std::uint64_t> last_imported_sequences;
+    std::map<ShardId, GroupSequences> group_sequences;
   };
 
   // Thrown by an operation that can't be applied.
@@ -195,7 +205,19 @@ class Replay {
   void append_to_outbox(ShardId destination, proto::ForwardedMessage forwarded);
   void record_remote_key(ObjectId id, const std::string& key);
   void record_deletion(ObjectNumber number, bool is_claiming_key);
+  void record_import(ShardId source, const proto::SealedGroup& group);
+  // Returns the shards that get a deletion notice.
+  std::set<ShardId> retire_tombstone(ObjectId id);
   void send_deletion_notices();
+  void notify_shards(ObjectId deleted_id, const std::set<ShardId>& shards);
+
+  // replay_keys.cpp
+  void begin_key_claim(const Operation::BeginKeyClaim& begin);
+  void finish_key_claim(const Operation::FinishKeyClaim& finish);
+  void send_claim_notice(std::uint64_t claim, std::uint64_t claimant, const std::string& key,
+                         bool releases_key = false);
+  void receive_claim_notice(const proto::KeyClaimNotice& notice);
+  [[nodiscard]] bool is_claim_refused(const proto::KeyClaimNotice& notice) const;
 
   // replay_loans.cpp
   void lend_group(const Operation::Lend& lend);
@@ -287,7 +309,7 @@ class Replay {
   HashMap<PartitionId, std::vector<BatchNumber>> early_steps_;
   HashSet<ObjectNumber> fenced_objects_;
   std::vector<TouchedObject> touched_objects_;
-  HashSet<ObjectNumber> deleted_key_owners_;  // Of the current batch.
+  HashMap<ObjectNumber, std::set<ShardId>> notified_shards_;  // By deleted object.
   HashSet<ObjectNumber> teleported_objects_;
   std::vector<ObjectNumber> moved_group_members_;
   // The objects that use momentum in this batch, with their remaining steps of it before the batch.

@@ -50,6 +50,7 @@ proto::ShardState select_metadata(const proto::ShardState& checkpoint) {
   *state.mutable_tombstones() = checkpoint.tombstones();
   *state.mutable_shard_sequences() = checkpoint.shard_sequences();
   *state.mutable_remote_keys() = checkpoint.remote_keys();
+  *state.mutable_open_key_claims() = checkpoint.open_key_claims();
   return state;
 }
 
@@ -132,10 +133,16 @@ proto::ShardState Replay::describe_metadata() const {
     proto::ShardSequences sequences;
     sequences.set_last_forwarded(shard_->last_forwarded_sequences[other]);
     sequences.set_last_imported(shard_->last_imported_sequences[other]);
+    const GroupSequences& groups = shard_->group_sequences[ShardId{other}];
+    sequences.set_last_sealed_group(groups.last_sealed);
+    sequences.set_last_imported_group(groups.last_imported);
+    sequences.mutable_later_imported_groups()->Assign(groups.later_imported.begin(),
+                                                      groups.later_imported.end());
     if (sequences.ByteSizeLong() == 0) continue;
     sequences.set_shard(other);
     *state.add_shard_sequences() = sequences;
   }
+  for (const std::uint64_t claim : shard_->open_key_claims) state.add_open_key_claims(claim);
   for (const auto& [id, key] : shard_->remote_keys) {
     proto::ClaimKey& claim = *state.add_remote_keys();
     claim.set_key(key);

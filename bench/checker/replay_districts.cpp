@@ -90,6 +90,8 @@ void Replay::seal_group(ExpectedGrant grant, const proto::Handoff::Group& reques
   group.set_destination_shard(request.destination_shard());
   group.set_destination_partition(request.destination());
   group.set_covered_slot(covered_slot);
+  if (shard_->rules_version >= 3)
+    group.set_sequence(++shard_->group_sequences[destination].last_sealed);
   for (const ObjectNumber member : members) {
     ReplayedObject& root = objects_[member];
     root.epoch = get_successor(root.epoch);
@@ -100,6 +102,10 @@ void Replay::seal_group(ExpectedGrant grant, const proto::Handoff::Group& reques
     check_margin(member, shards_[to_number(destination)]);
     sealed_roots_.push_back(get_id(member));
     proto::Tombstone& tombstone = shard_->tombstones[get_id(member)];
+    if (tombstone.object() == 0) {
+      tombstone.set_is_removable(group.sequence() != 0 &&
+                                 get_allocating_shard(get_id(member)) == shard_->id);
+    }
     tombstone.set_object(to_number(get_id(member)));
     tombstone.set_epoch(to_number(root.epoch));
     tombstone.set_destination_shard(request.destination_shard());
@@ -170,6 +176,7 @@ std::optional<Replay::ExpectedGrant> Replay::import_group(ReplayedShard& source,
            first.id());
   }
   sealed.is_imported = true;
+  if (sealed.group.sequence() != 0) record_import(source.id, sealed.group);
   timeline_.group_transits[sealed.transit_index].period.end = time_;
   for (const proto::Object& object : sealed.group.objects()) {
     objects_[timeline_.find_object(ObjectId{object.id()})].shard = shard_->id;
@@ -186,6 +193,25 @@ std::optional<Replay::ExpectedGrant> Replay::import_group(ReplayedShard& source,
   return grant;
 }
 
+void Replay::record_import(ShardId source, const proto::SealedGroup& group) {
+  GroupSequences& sequences = shard_->group_sequences[source];
+  sequences.later_imported.insert(group.sequence());
+  while (sequences.later_imported.erase(sequences.last_imported + 1) > 0) ++sequences.last_imported;
+  for (const proto::Object& object : group.objects()) {
+    if (object.holder() != 0) continue;
+    proto::Tombstone& tombstone = shard_->tombstones[ObjectId{object.id()}];
+    if (tombstone.object() == 0) {
+      tombstone.set_object(object.id());
+      tombstone.set_epoch(object.epoch());
+      tombstone.set_is_removable(true);
+    }
+    std::set<std::uint32_t> shards(tombstone.source_shards().begin(),
+                                   tombstone.source_shards().end());
+    shards.insert(to_number(source));
+    tombstone.mutable_source_shards()->Assign(shards.begin(), shards.end());
+  }
+}
+
 void Replay::import_message(const ReplayedShard& source, const proto::ForwardedMessage& forwarded) {
   std::uint64_t& last_sequence = shard_->last_imported_sequences[to_number(source.id)];
   if (forwarded.sequence() != last_sequence + 1) return;
@@ -194,6 +220,12 @@ void Replay::import_message(const ReplayedShard& source, const proto::ForwardedM
     report({item_conservation, no_duplicate},
            "imported message {} of shard {} is not in its outbox, or differs", last_sequence,
            source.id);
+  }
+  if (forwarded.has_key_claim()) return receive_claim_notice(forwarded.key_claim());
+  if (const ObjectId id{forwarded.deleted_object()}; id != ObjectId{}) {
+    std::set<ShardId> shards = retire_tombstone(id);
+    shards.erase(source.id);
+    return notify_shards(id, shards);
   }
   if (!forwarded.has_message()) {
     const ObjectId id{forwarded.deleted_key_owner()};
@@ -285,26 +317,59 @@ void Replay::record_remote_key(ObjectId id, const std::string& key) {
 void Replay::record_deletion(ObjectNumber number, bool is_claiming_key) {
   const ObjectId id = get_id(number);
   const SavedDetails& details = *objects_[number].details;
-  if (details.holder == ObjectId{} &&
-      (get_allocating_shard(id) != shard_->id || shard_->tombstones.contains(id))) {
-    proto::Tombstone& tombstone = shard_->tombstones[id] = {};
-    tombstone.set_object(to_number(id));
-    tombstone.set_epoch(to_number(objects_[number].epoch));
+  const auto earlier = shard_->tombstones.find(id);
+  const bool is_permanent = earlier == shard_->tombstones.end()
+                                ? get_allocating_shard(id) != shard_->id
+                                : !earlier->second.is_removable();
+  std::set<ShardId>& shards = notified_shards_[number] = retire_tombstone(id);
+  if (details.holder == ObjectId{} && is_permanent) {
+    shard_->tombstones[id].set_object(to_number(id));
+    shard_->tombstones[id].set_epoch(to_number(objects_[number].epoch));
   }
-  shard_->remote_keys.erase(id);
-  if (shard_->id != ShardId{} && (is_claiming_key || !details.data.unique_key().empty())) {
-    deleted_key_owners_.insert(number);
+  record_remote_key(id, details.data.unique_key());
+  for (const proto::KeyClaim& claim : details.data.key_claims()) {
+    send_claim_notice(claim.id(), to_number(id), {}, details.data.unique_key().empty());
   }
+  if (is_claiming_key || !details.data.unique_key().empty()) {
+    shards.insert(ShardId{});
+  }
+}
+
+std::set<ShardId> Replay::retire_tombstone(ObjectId id) {
+  std::set<ShardId> shards;
+  const auto entry = shard_->tombstones.find(id);
+  if (entry == shard_->tombstones.end()) return shards;
+  for (const std::uint32_t shard : entry->second.source_shards()) shards.insert(ShardId{shard});
+  entry->second.clear_source_shards();
+  entry->second.clear_destination_shard();
+  if (entry->second.is_removable()) {
+    shard_->tombstones.erase(entry);
+    shards.insert(get_allocating_shard(id));
+  }
+  return shards;
 }
 
 // In the order in which the batch first touched the objects.
 void Replay::send_deletion_notices() {
-  if (deleted_key_owners_.empty()) return;
+  if (notified_shards_.empty()) return;
   for (const TouchedObject& touched : touched_objects_) {
-    if (deleted_key_owners_.erase(touched.number) == 0) continue;
-    proto::ForwardedMessage notice;
-    notice.set_deleted_key_owner(to_number(get_id(touched.number)));
-    append_to_outbox(ShardId{}, std::move(notice));
+    const auto entry = notified_shards_.find(touched.number);
+    if (entry != notified_shards_.end()) notify_shards(get_id(touched.number), entry->second);
+  }
+  notified_shards_.clear();
+}
+
+// Also frees the object's key.
+void Replay::notify_shards(ObjectId deleted_id, const std::set<ShardId>& shards) {
+  shard_->remote_keys.erase(deleted_id);
+  proto::ForwardedMessage notice;
+  if (shard_->rules_version >= 3) {
+    notice.set_deleted_object(to_number(deleted_id));
+  } else {
+    notice.set_deleted_key_owner(to_number(deleted_id));
+  }
+  for (const ShardId shard : shards) {
+    if (is_other_shard(to_number(shard))) append_to_outbox(shard, notice);
   }
 }
 

@@ -61,6 +61,10 @@ void Replay::apply_operation(const Operation& operation) {
       input.set_login_epoch(input.login_epoch() + 1);
       return input.set_login_nonce(operation.change_login().nonce());
     }
+    case Operation::kBeginKeyClaim:
+      return begin_key_claim(operation.begin_key_claim());
+    case Operation::kFinishKeyClaim:
+      return finish_key_claim(operation.finish_key_claim());
     case Operation::kRecordResult:
       return record_result(operation.record_result());
     default:

@@ -193,6 +193,10 @@ class Authority {
   void recover_messages(const proto::RecoverMessages& recovery, ApplyResult& result);
   void open_recovery_account(const proto::ObjectData& data, ApplyResult& result);
 
+  // authority_keys.cpp
+  void commit_key_claims(const StoreEditor& editor, ApplyResult& result);
+  void apply_claim_notice(const proto::KeyClaimNotice& notice);
+
   // authority_transfers.cpp
   void seal_group(std::span<const ObjectId> members, ShardId destination, PartitionId partition,
                   std::uint64_t covered_slot, ApplyResult& result);
@@ -200,6 +204,9 @@ class Authority {
                         ApplyResult& result);
   void record_deletion(ObjectId id, const std::optional<Object>& before, bool is_claiming_key,
                        ApplyResult& result);
+  void record_departure(const Object& root, ShardId destination, ApplyResult& result);
+  // Skips this shard.
+  void send_deletion_notices(ObjectId id, const std::set<ShardId>& shards, ApplyResult& result);
   void export_key(ObjectId id);
   [[nodiscard]] bool has_key_directory() const;
   void claim_remote_key(const proto::ClaimKey& claim);

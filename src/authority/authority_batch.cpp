@@ -124,6 +124,7 @@ void Authority::apply_batch(proto::Session& session, const proto::Batch& batch,
   }
   session.set_last_counter(editor.get_last_counter());
   for (const MotionStateRow& row : motion_rows) store_.get(row.id).motion_state = row.state;
+  commit_key_claims(editor, result);
   commit_transactions(editor, tick, result);
   for (int index = 0; const HandoffGroups& groups : sealed_groups) {
     move_groups(writer.session, batch.seals(index++), groups, result);

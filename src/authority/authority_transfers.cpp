@@ -37,6 +37,11 @@ void Authority::seal_group(std::span<const ObjectId> members, ShardId destinatio
   group->set_destination_shard(to_number(destination));
   group->set_destination_partition(to_number(partition));
   group->set_covered_slot(covered_slot);
+  if (metadata_.rules_version >= 3) {
+    proto::ShardSequences& sequences = metadata_.transfers.edit_sequences(destination);
+    sequences.set_last_sealed_group(sequences.last_sealed_group() + 1);
+    group->set_sequence(sequences.last_sealed_group());
+  }
   for (const ObjectId id : members) {
     Object root = store_.get(id);
     root.epoch = get_successor(root.epoch);
@@ -47,9 +52,7 @@ void Authority::seal_group(std::span<const ObjectId> members, ShardId destinatio
     for (const ObjectId content : store_.collect_contents(id)) {
       *group->add_objects() = to_proto(store_.get(content));
     }
-    const Tombstone tombstone{root.epoch, destination};
-    metadata_.transfers.tombstones.put(id, tombstone);
-    result.departures.push_back(to_proto(id, tombstone));
+    record_departure(root, destination, result);
   }
   for (const proto::Object& object : group->objects()) {
     const ObjectId id{object.id()};
@@ -62,6 +65,21 @@ void Authority::seal_group(std::span<const ObjectId> members, ShardId destinatio
   const SealedGroupKey key = get_outbox_key(*group);
   metadata_.transfers.sealed_groups[key] = std::move(group);
   result.sealed_groups.push_back(key);
+}
+
+void Authority::record_departure(const Object& root, ShardId destination, ApplyResult& result) {
+  Tombstone tombstone;
+  if (const Tombstone* earlier = metadata_.transfers.tombstones.find(root.id)) {
+    tombstone = *earlier;
+  } else {
+    // A root with another shard's id and no tombstone was imported without a sequence.
+    tombstone.is_removable = metadata_.rules_version >= 3 &&
+                             get_object_shard(root.id) == ShardId{metadata_.definition->shard()};
+  }
+  tombstone.epoch = root.epoch;
+  tombstone.destination = destination;
+  result.departures.push_back(to_proto(root.id, tombstone));
+  metadata_.transfers.tombstones.put(root.id, std::move(tombstone));
 }
 
 void Authority::append_to_outbox(ShardId destination, proto::ForwardedMessage forwarded,
@@ -80,17 +98,37 @@ void Authority::append_to_outbox(ShardId destination, proto::ForwardedMessage fo
 void Authority::record_deletion(ObjectId id, const std::optional<Object>& before,
                                 bool is_claiming_key, ApplyResult& result) {
   const ShardId own_shard{metadata_.definition->shard()};
-  if (before && before->is_root() &&
-      (get_object_shard(id) != own_shard || metadata_.transfers.tombstones.find(id) != nullptr)) {
-    metadata_.transfers.tombstones.put(id, {before->epoch});
+  SharedIdMap<Tombstone>& tombstones = metadata_.transfers.tombstones;
+  const bool is_removable = tombstones.find(id) != nullptr && tombstones.find(id)->is_removable;
+  std::set<ShardId> shards = metadata_.transfers.retire_tombstone(id);
+  if (before && before->is_root() && !is_removable &&
+      (get_object_shard(id) != own_shard || tombstones.find(id) != nullptr)) {
+    tombstones.put(id, {before->epoch});
   }
   if (own_shard != directory_shard && !metadata_.definition->districts().empty() &&
       (keys_.contains(id) || is_claiming_key)) {
-    proto::ForwardedMessage notice;
-    notice.set_deleted_key_owner(to_number(id));
-    append_to_outbox(directory_shard, std::move(notice), result);
+    if (metadata_.rules_version >= 3) {
+      shards.insert(directory_shard);
+    } else {
+      proto::ForwardedMessage notice;
+      notice.set_deleted_key_owner(to_number(id));
+      append_to_outbox(directory_shard, std::move(notice), result);
+    }
   }
+  send_deletion_notices(id, shards, result);
   release_key(id);
+}
+
+void Authority::send_deletion_notices(ObjectId id, const std::set<ShardId>& shards,
+                                      ApplyResult& result) {
+  const proto::WorldDefinition& definition = *metadata_.definition;
+  for (const ShardId shard : shards) {
+    if (shard == ShardId{definition.shard()} || to_number(shard) >= get_shard_count(definition))
+      continue;
+    proto::ForwardedMessage notice;
+    notice.set_deleted_object(to_number(id));
+    append_to_outbox(shard, std::move(notice), result);
+  }
 }
 
 // The directory keeps the key of an object that leaves; the other shards forget it.
@@ -126,7 +164,10 @@ void Authority::apply_import(const proto::Import& import, ApplyResult& result) {
   for (const proto::ForwardedMessage& forwarded : import.messages()) {
     check_forwarded_message(forwarded);
   }
-  for (const proto::SealedGroup* group : select_new_groups(import)) import_group(*group, result);
+  for (const proto::SealedGroup* group : select_new_groups(import)) {
+    metadata_.transfers.record_import(ShardId{import.source_shard()}, *group);
+    import_group(*group, result);
+  }
   for (const proto::ForwardedMessage& forwarded : import.messages()) {
     import_message(ShardId{import.source_shard()}, forwarded, result);
   }
@@ -142,7 +183,10 @@ std::vector<const proto::SealedGroup*> Authority::select_new_groups(
   HashSet<ObjectId> new_ids;
   for (const proto::SealedGroup& group : import.groups()) {
     check_sealed_group(group);
-    if (!std::ranges::all_of(group.objects(), is_new)) continue;
+    const bool is_repeated =
+        group.sequence() != 0 &&
+        metadata_.transfers.has_imported_group(ShardId{import.source_shard()}, group.sequence());
+    if (is_repeated || !std::ranges::all_of(group.objects(), is_new)) continue;
     for (const proto::Object& object : group.objects()) {
       const ObjectId id{object.id()};
       if (store_.find(id) != nullptr || !new_ids.insert(id).second) {
@@ -175,8 +219,15 @@ void Authority::import_message(ShardId source, const proto::ForwardedMessage& fo
                                ApplyResult& result) {
   if (forwarded.sequence() != metadata_.transfers.get_last_imported_sequence(source) + 1) return;
   metadata_.transfers.edit_sequences(source).set_last_imported(forwarded.sequence());
+  if (forwarded.key_claim().object() != 0) return apply_claim_notice(forwarded.key_claim());
+  if (const ObjectId id{forwarded.deleted_object()}; id != ObjectId{}) {
+    std::set<ShardId> shards = metadata_.transfers.retire_tombstone(id);
+    shards.erase(source);
+    send_deletion_notices(id, shards, result);
+    return release_key(id);
+  }
   if (!forwarded.has_message()) {
-    // The tombstone refuses a late repetition of the claim.
+    // Sent before rules version 3, where the tombstone refuses a late repetition of the ClaimKey.
     const ObjectId id{forwarded.deleted_key_owner()};
     metadata_.transfers.tombstones.put(id, {std::max(locate_object(id).epoch, Epoch{1})});
     return release_key(id);

@@ -119,6 +119,10 @@ void StoreEditor::dispatch(const Operation& operation) {
       return send_message(operation.send_message());
     case Operation::kConsumeMessage:
       return consume_message(operation.consume_message());
+    case Operation::kBeginKeyClaim:
+      return begin_key_claim(operation.begin_key_claim());
+    case Operation::kFinishKeyClaim:
+      return finish_key_claim(operation.finish_key_claim());
     case Operation::kChangeLogin:
       return change_login(operation.change_login());
     case Operation::kRecordResult:
@@ -133,9 +137,10 @@ void StoreEditor::dispatch(const Operation& operation) {
 
 void StoreEditor::create_object(const proto::Object& message) {
   check_new_object(message, writer_.rules_version);
-  if (!message.data().links().empty() || !message.data().unique_key().empty()) {
-    throw_rejection(proto::VERDICT_INVALID_OPERATION, "new object {} has links or a unique_key",
-                    message.id());
+  if (!message.data().links().empty() || !message.data().unique_key().empty() ||
+      !message.data().key_claims().empty()) {
+    throw_rejection(proto::VERDICT_INVALID_OPERATION,
+                    "new object {} has links, a unique_key or key_claims", message.id());
   }
   claim_id(message.id());
   Object object = from_proto(message);
@@ -155,6 +160,7 @@ void StoreEditor::delete_object(const Operation::Delete& deletion) {
     throw_rejection(proto::VERDICT_INVALID_OPERATION, "deleted object {} has links or contents",
                     to_number(id));
   }
+  cancel_key_claims(store_.get(id));
   store_.erase(id);
   if (deletion.is_claiming_key()) deleted_claimants_.push_back(id);
 }

@@ -49,6 +49,14 @@ class StoreEditor {
 
   // Every changed object and its root. Each with a `before` that is a root needs a Fence.
   [[nodiscard]] const std::vector<TouchedObject>& get_touched_objects() const { return objects_; }
+  // For the key directory, in the order of the operations.
+  [[nodiscard]] const std::vector<proto::KeyClaimNotice>& get_claim_notices() const {
+    return claim_notices_;
+  }
+  // The keys that FinishKeyClaim has written.
+  [[nodiscard]] const std::vector<proto::ClaimKey>& get_granted_keys() const {
+    return granted_keys_;
+  }
   // The objects that were deleted with Delete.is_claiming_key.
   [[nodiscard]] const std::vector<ObjectId>& get_deleted_claimants() const {
     return deleted_claimants_;
@@ -77,6 +85,10 @@ class StoreEditor {
   void unlink_objects(ObjectId first, ObjectId second);
   void send_message(const Operation::SendMessage& send);
   void consume_message(const Operation::ConsumeMessage& consume);
+  void begin_key_claim(const Operation::BeginKeyClaim& begin);
+  void finish_key_claim(const Operation::FinishKeyClaim& finish);
+  void cancel_key_claims(const Object& deleted);
+  void add_claim_notice(std::uint64_t claim, ObjectId claimant, const std::string& key);
   void change_login(const Operation::ChangeLogin& change);
   void record_result(const Operation::RecordResult& record);
 
@@ -100,6 +112,8 @@ class StoreEditor {
 
   ObjectStore& store_;
   Writer writer_;
+  std::vector<proto::KeyClaimNotice> claim_notices_;
+  std::vector<proto::ClaimKey> granted_keys_;
   std::vector<ObjectId> deleted_claimants_;
   std::vector<TouchedObject> objects_;
   HashSet<ObjectId> touched_ids_;

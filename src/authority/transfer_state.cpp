@@ -1,6 +1,7 @@
 #include "authority/transfer_state.h"
 
 #include <algorithm>
+#include <array>
 
 #include "authority/initial_world.h"
 #include "authority/rejection.h"
@@ -57,6 +58,54 @@ proto::ShardSequences& TransferState::edit_sequences(ShardId shard) {
   return entry;
 }
 
+bool TransferState::has_imported_group(ShardId source, std::uint64_t sequence) const {
+  const auto entry = sequences.find(source);
+  return entry != sequences.end() &&
+         (sequence <= entry->second.last_imported_group() ||
+          std::ranges::binary_search(entry->second.later_imported_groups(), sequence));
+}
+
+void TransferState::record_import(ShardId source, const proto::SealedGroup& group) {
+  if (group.sequence() == 0) return;
+  proto::ShardSequences& entry = edit_sequences(source);
+  auto& later_sequences = *entry.mutable_later_imported_groups();
+  later_sequences.Add(group.sequence());
+  std::inplace_merge(later_sequences.begin(), later_sequences.end() - 1, later_sequences.end());
+  auto gap = later_sequences.begin();
+  while (gap != later_sequences.end() && *gap <= entry.last_imported_group() + 1) {
+    entry.set_last_imported_group(*gap++);
+  }
+  later_sequences.erase(later_sequences.begin(), gap);
+
+  for (const proto::Object& object : group.objects()) {
+    if (object.holder() != 0) continue;
+    const ObjectId id{object.id()};
+    const Tombstone* earlier = tombstones.find(id);
+    Tombstone tombstone = earlier != nullptr
+                              ? *earlier
+                              : Tombstone{.epoch = Epoch{object.epoch()}, .is_removable = true};
+    std::vector<ShardId>& shards = tombstone.source_shards;
+    if (std::ranges::binary_search(shards, source)) continue;
+    shards.insert(std::ranges::lower_bound(shards, source), source);
+    tombstones.put(id, std::move(tombstone));
+  }
+}
+
+std::set<ShardId> TransferState::retire_tombstone(ObjectId id) {
+  const Tombstone* tombstone = tombstones.find(id);
+  if (tombstone == nullptr) return {};
+  std::set<ShardId> shards(tombstone->source_shards.begin(), tombstone->source_shards.end());
+  if (!tombstone->is_removable) {
+    tombstones.put(id, {tombstone->epoch});
+    return shards;
+  }
+  tombstones.erase(id);
+  // Messages for the object now go to the shard in its id. The notice precedes them in the outbox,
+  // so that shard never sends them back.
+  shards.insert(get_object_shard(id));
+  return shards;
+}
+
 SealedGroupKey get_outbox_key(const proto::SealedGroup& group) {
   return {ShardId{group.destination_shard()}, ObjectId{group.objects(0).id()},
           Epoch{group.objects(0).epoch()}};
@@ -93,10 +142,11 @@ void check_sealed_group(const proto::SealedGroup& group) {
 }
 
 void check_forwarded_message(const proto::ForwardedMessage& forwarded) {
-  if (forwarded.has_message() == (forwarded.deleted_key_owner() != 0) ||
-      forwarded.message().amount() < 0) {
+  const std::array has_parts{forwarded.has_message(), forwarded.deleted_key_owner() != 0,
+                             forwarded.deleted_object() != 0, forwarded.key_claim().object() != 0};
+  if (std::ranges::count(has_parts, true) != 1 || forwarded.message().amount() < 0) {
     throw_rejection(proto::VERDICT_MALFORMED,
-                    "forwarded message {} needs either a deleted_key_owner or a message whose "
+                    "forwarded message {} needs either one notice or a message whose "
                     "amount is not negative",
                     forwarded.sequence());
   }
@@ -115,8 +165,14 @@ TransferState load_transfer_state(const proto::ShardState& state) {
       check_other_shard(state.definition(), message.destination_shard());
       tombstone.destination = ShardId{message.destination_shard()};
     }
-    transfers.tombstones.put(ObjectId{message.object()}, tombstone);
+    tombstone.is_removable = message.is_removable();
+    for (const std::uint32_t shard : message.source_shards()) {
+      check_other_shard(state.definition(), shard);
+      tombstone.source_shards.push_back(ShardId{shard});
+    }
+    transfers.tombstones.put(ObjectId{message.object()}, std::move(tombstone));
   }
+  transfers.open_key_claims = {state.open_key_claims().begin(), state.open_key_claims().end()};
   for (const proto::ClaimKey& claim : state.remote_keys()) {
     transfers.remote_keys.put(ObjectId{claim.object()}, claim.key());
   }
@@ -130,8 +186,12 @@ void store_transfer_state(const TransferState& transfers, proto::ShardState& sta
     *state.add_forwarded_messages() = *forwarded;
   }
   for (const ObjectId id : transfers.tombstones.collect_sorted_ids()) {
-    *state.add_tombstones() = to_proto(id, *transfers.tombstones.find(id));
+    const Tombstone& tombstone = *transfers.tombstones.find(id);
+    proto::Tombstone& message = *state.add_tombstones() = to_proto(id, tombstone);
+    message.set_is_removable(tombstone.is_removable);
+    for (const ShardId shard : tombstone.source_shards) message.add_source_shards(to_number(shard));
   }
+  for (const std::uint64_t claim : transfers.open_key_claims) state.add_open_key_claims(claim);
   for (const auto& [shard, sequences] : transfers.sequences) {
     *state.add_shard_sequences() = sequences;
   }

@@ -5,7 +5,9 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
+#include <vector>
 
 #include "authority/shared_id_map.h"
 #include "protocol/record.pb.h"
@@ -29,20 +31,33 @@ struct ForwardedMessageKey {
 struct Tombstone {
   Epoch epoch{};
   std::optional<ShardId> destination;  // Absent if the root was deleted.
+  // False if the root entered or left this shard in a group without a sequence, whose repetition
+  // only `epoch` refuses.
+  bool is_removable = false;
+  std::vector<ShardId> source_shards;  // Those whose tombstone may name this shard; ascending.
 };
 
 // Empty in a city with one shard.
 struct TransferState {
   std::map<SealedGroupKey, std::shared_ptr<const proto::SealedGroup>> sealed_groups;
   std::map<ForwardedMessageKey, std::shared_ptr<const proto::ForwardedMessage>> forwarded_messages;
-  // An import keeps the tombstone, which is then outdated while the store has the root.
+  // The epoch and the destination of a tombstone are outdated while the store has the root.
   SharedIdMap<Tombstone> tombstones;
   std::map<ShardId, proto::ShardSequences> sequences;
-  SharedIdMap<std::string> remote_keys;  // ShardState.remote_keys.
+  SharedIdMap<std::string> remote_keys;     // ShardState.remote_keys.
+  std::set<std::uint64_t> open_key_claims;  // ShardState.open_key_claims.
 
   [[nodiscard]] std::uint64_t get_last_imported_sequence(ShardId source) const;
   // Creates the entry, which the caller must advance.
   [[nodiscard]] proto::ShardSequences& edit_sequences(ShardId shard);
+
+  // `sequence` is a nonzero SealedGroup.sequence.
+  [[nodiscard]] bool has_imported_group(ShardId source, std::uint64_t sequence) const;
+  // Records the sequence of a new group, and `source` in the tombstones of its roots.
+  void record_import(ShardId source, const proto::SealedGroup& group);
+  // Removes the tombstone of a deleted object, or clears its destination if it is not removable.
+  // Returns the shards that must do the same, which may include this one.
+  [[nodiscard]] std::set<ShardId> retire_tombstone(ObjectId id);
 };
 
 [[nodiscard]] SealedGroupKey get_outbox_key(const proto::SealedGroup& group);

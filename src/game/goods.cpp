@@ -58,6 +58,7 @@ void append_units(const ObjectStore& store, const Object& item, std::int64_t qua
   if (!is_whole) {
     data.clear_balance();
     data.clear_unique_key();
+    data.clear_key_claims();
   }
   // The rest of the section is the engine's bookkeeping.
   proto::ServerState server_state;

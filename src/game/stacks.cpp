@@ -19,7 +19,8 @@ bool have_equal_state(const Object& first, const Object& second) {
 // Whether the item has only units, so that a merge may delete it.
 bool is_fungible(const ObjectStore& store, const Object& item) {
   return item.data->quantity() > 0 && item.data->balance() == 0 &&
-         item.data->unique_key().empty() && store.get_held_ids(item.id).empty();
+         item.data->unique_key().empty() && item.data->key_claims().empty() &&
+         store.get_held_ids(item.id).empty();
 }
 
 void move_quantity(Transaction& transaction, const Object& source, ObjectId destination,
@@ -74,6 +75,7 @@ ObjectId split_stack(Transaction& transaction, ObjectId item, std::int64_t quant
   data.clear_quantity();
   data.clear_balance();
   data.clear_unique_key();
+  data.clear_key_claims();
   const ObjectId id = transaction.create_object(std::move(stack));
   transaction.transfer_quantity(item, id, quantity);
   return id;

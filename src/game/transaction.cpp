@@ -40,7 +40,7 @@ void Transaction::delete_with_contents(ObjectId id) {
   std::vector<ObjectId> deleted_ids = store_.collect_contents(id);
   std::ranges::reverse(deleted_ids);
   deleted_ids.push_back(id);
-  // Only a trigger that claims a key has a subject.
+  // Release 0.2.0 saved a claim as a trigger of the root. No other trigger has a subject.
   const proto::ScriptState script =
       get_server_state(*store_.get_root(get_object(id)).data).script();
   for (const ObjectId deleted_id : deleted_ids) {
@@ -154,6 +154,23 @@ void Transaction::send_message(ObjectId sender, ObjectId target, std::int64_t am
   message.set_amount(amount);
   for (const ObjectId item : items) message.add_items(to_number(item));
   message.set_payload(payload.SerializeAsString());
+  apply_operation(std::move(operation));
+}
+
+void Transaction::begin_key_claim(ObjectId id, const std::string& key) {
+  proto::Operation operation;
+  proto::Operation::BeginKeyClaim& begin = *operation.mutable_begin_key_claim();
+  begin.set_object(to_number(id));
+  begin.mutable_claim()->set_id(to_number(get_next_id()));
+  begin.mutable_claim()->set_key(key);
+  apply_operation(std::move(operation));
+}
+
+void Transaction::finish_key_claim(ObjectId id, bool is_granted) {
+  proto::Operation operation;
+  proto::Operation::FinishKeyClaim& finish = *operation.mutable_finish_key_claim();
+  finish.set_object(to_number(id));
+  if (is_granted) finish.set_granted_key(get_object(id).data->key_claims(0).key());
   apply_operation(std::move(operation));
 }
 

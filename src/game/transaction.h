@@ -87,6 +87,9 @@ class Transaction {
   // `sender` is a root that holds `items` directly.
   void send_message(ObjectId sender, ObjectId target, std::int64_t amount,
                     std::span<const ObjectId> items, const proto::MessagePayload& payload);
+  void begin_key_claim(ObjectId id, const std::string& key);
+  // Ends the object's oldest claim.
+  void finish_key_claim(ObjectId id, bool is_granted);
   void emit_event(proto::Event event);
   void consume_message(MessageId id, bool is_refused);
   // Lends the group of the actor.

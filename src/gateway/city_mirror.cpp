@@ -70,6 +70,7 @@ Instant CityMirror::get_departure_time(ObjectId id) const {
 
 bool CityMirror::apply_update(ShardFeed& feed, const proto::FeedUpdate& update) {
   if (links_.has_districts()) store_.enable_merging();
+  updated_shard_ = feed.shard;
   return store_.apply_update(feed.shard, feed.subscription, update);
 }
 
@@ -85,9 +86,13 @@ void CityMirror::handle_locate_reply(ShardId shard, const proto::LocateReply& re
   const ShardId named_shard{reply.shard()};
   const bool is_present = reply.has_shard() && named_shard == shard;
   const bool is_guess = epoch == Epoch{} && !is_present;
+  // The destination can't tell a root that has yet to arrive from one whose tombstone is removed.
+  if (shard == search.former_shard && (is_guess || !reply.has_shard()))
+    return store_.drop_object(id);
   if (epoch < search.epoch || (is_guess && shard != search.shard)) return;
   if (reply.has_shard() && named_shard != search.shard) {
-    start_search(id, {named_shard, epoch, now_, search.departure_time});
+    start_search(id, {named_shard, epoch, now_, search.departure_time,
+                      is_guess ? search.former_shard : shard});
   } else if (!reply.has_shard() ||
              (is_present && !holders_.contains(id) && is_cell_subscribed(id, shard))) {
     store_.drop_object(id);
@@ -124,7 +129,7 @@ void CityMirror::handle_arrival(ObjectId id, ShardId shard) {
 void CityMirror::handle_departure(ObjectId id, ShardId shard, Epoch epoch) {
   if (!is_search_needed(id, shard)) return store_.drop_object(id);
   const bool is_sealed = epoch != Epoch{};
-  start_search(id, {shard, epoch, is_sealed ? now_ + locate_interval : now_, now_});
+  start_search(id, {shard, epoch, is_sealed ? now_ + locate_interval : now_, now_, updated_shard_});
 }
 
 void CityMirror::handle_removal(ObjectId id) {
@@ -191,9 +196,11 @@ void CityMirror::send_locate_requests(ObjectId id, Search& search) {
   }
   proto::ToReplica message;
   message.mutable_locate_request()->set_object(to_number(id));
-  const bool asks_all = std::exchange(search.is_repeated, true) && holders_.contains(id);
+  const bool is_repeated = std::exchange(search.is_repeated, true);
   for (auto& [shard, feed] : links_.get_feeds()) {
-    if ((shard != search.shard && !asks_all) || !feed.subscription.is_synchronized()) continue;
+    const bool is_asked = shard == search.shard ||
+                          (is_repeated && (shard == search.former_shard || holders_.contains(id)));
+    if (!is_asked || !feed.subscription.is_synchronized()) continue;
     feed.subscription.flush_subscriptions();
     feed.link.send(message);
   }

@@ -58,6 +58,7 @@ class CityMirror final : private MergedStore::Listener {
     Epoch epoch{};
     Instant request_time = Instant::min();
     Instant departure_time;
+    std::optional<ShardId> former_shard;  // It has the root or its tombstone until the deletion.
     bool is_repeated = false;
   };
 
@@ -80,7 +81,8 @@ class CityMirror final : private MergedStore::Listener {
   HashMap<ObjectId, HolderRoute> holders_;
   std::map<ObjectId, Search> searches_;
   std::set<ObjectId> arrivals_;
-  Instant now_;  // Of the latest poll.
+  ShardId updated_shard_{};  // Of the latest update.
+  Instant now_;              // Of the latest poll.
   Instant search_time_ = Instant::max();
   Instant forget_time_;
 };

@@ -33,9 +33,10 @@ const proto::WorldDefinition* CityState::find_definition() const {
 
 std::vector<const proto::SealedGroup*> CityState::list_groups_in_transit() const {
   std::vector<const proto::SealedGroup*> groups;
-  for (const Shard& shard : shards_) {
-    for (const auto& [key, group] : shard.authority.get_metadata().transfers.sealed_groups) {
-      if (get_recorded_epoch(to_number(key.destination), to_number(key.first_object)) < key.epoch) {
+  for (std::uint32_t shard = 0; shard < shards_.size(); ++shard) {
+    for (const auto& [key, group] :
+         shards_[shard].authority.get_metadata().transfers.sealed_groups) {
+      if (!is_group_imported(ShardId{shard}, key, group->sequence())) {
         groups.push_back(group.get());
       }
     }
@@ -85,6 +86,9 @@ bool CityState::has_dependencies_applied(ShardId shard, const proto::Record& rec
   if (record.has_import_entries()) {
     const proto::Import& import = record.import_entries();
     const auto is_sealed = [&](const proto::SealedGroup& group) {
+      if (group.sequence() != 0) {
+        return get_sequences(import.source_shard(), shard).last_sealed_group() >= group.sequence();
+      }
       return group.objects().empty() ||
              get_recorded_epoch(import.source_shard(), group.objects(0).id()) >=
                  Epoch{group.objects(0).epoch()};
@@ -98,14 +102,31 @@ bool CityState::has_dependencies_applied(ShardId shard, const proto::Record& rec
   if (!record.has_release_entries()) return true;
   const proto::Release& release = record.release_entries();
   const auto is_imported = [&](const proto::Fence& group) {
-    return get_recorded_epoch(release.destination_shard(), group.object()) >= Epoch{group.epoch()};
+    if (to_number(shard) >= shards_.size()) return false;
+    const auto& outbox = shards_[to_number(shard)].authority.get_metadata().transfers.sealed_groups;
+    const auto entry = outbox.find(
+        {ShardId{release.destination_shard()}, ObjectId{group.object()}, Epoch{group.epoch()}});
+    // A repeated release changes nothing.
+    return entry == outbox.end() ||
+           is_group_imported(shard, entry->first, entry->second->sequence());
   };
   return std::ranges::all_of(release.groups(), is_imported) &&
          get_sequences(release.destination_shard(), shard).last_imported() >=
              release.message_sequence();
 }
 
-// It never decreases: a root that leaves a shard, or is deleted after an import, has a tombstone.
+bool CityState::is_group_imported(ShardId source, const SealedGroupKey& key,
+                                  std::uint64_t sequence) const {
+  const std::uint32_t destination = to_number(key.destination);
+  if (sequence == 0)
+    return get_recorded_epoch(destination, to_number(key.first_object)) >= key.epoch;
+  return destination < shards_.size() &&
+         shards_[destination].authority.get_metadata().transfers.has_imported_group(source,
+                                                                                    sequence);
+}
+
+// It never decreases in the two shards of a group without a sequence, whose tombstones are
+// permanent.
 Epoch CityState::get_recorded_epoch(std::uint32_t shard, std::uint64_t root) const {
   if (shard >= shards_.size()) return {};
   const Authority& authority = shards_[shard].authority;

@@ -43,6 +43,9 @@ class CityState {
   [[nodiscard]] bool has_dependencies_applied(ShardId shard, const proto::Record& record) const;
 
  private:
+  // `sequence` is that of the SealedGroup.
+  [[nodiscard]] bool is_group_imported(ShardId source, const SealedGroupKey& key,
+                                       std::uint64_t sequence) const;
   [[nodiscard]] Epoch get_recorded_epoch(std::uint32_t shard, std::uint64_t root) const;
   [[nodiscard]] proto::ShardSequences get_sequences(std::uint32_t shard, ShardId other) const;
 

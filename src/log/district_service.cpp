@@ -18,7 +18,7 @@ DistrictService::DistrictService(Environment& environment, const Authority& auth
       definitions_(authority, log, links_, proposer),
       outbox_(authority, links_, proposer),
       targets_(authority, sessions, waker, links_, proposer),
-      keys_(authority, peers, links_, proposer),
+      keys_(authority, peers, links_),
       pool_(environment, authority, peers, links_, sessions, coordinator),
       relay_(authority, events, links_) {}
 
@@ -61,7 +61,6 @@ void DistrictService::handle_applied(const proto::Record& record, const ApplyRes
   if (result.has_definition_changed) links_.handle_definition_change();
   definitions_.handle_applied(record);
   outbox_.handle_applied(result);
-  keys_.handle_applied(record);
   pool_.handle_applied(record, result);
 }
 

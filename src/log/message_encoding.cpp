@@ -67,7 +67,10 @@ void ObjectEncoder::encode_object(const Object& object, Access access, std::stri
   }
   proto::ObjectData& data = *message_.mutable_data();
   data = *object.data;
-  if (!is_owner) data.clear_server_state();
+  if (!is_owner) {
+    data.clear_server_state();
+    data.clear_key_claims();
+  }
   if (access < Access::controller_sections) clear_controller_sections(data);
   message_.SerializeToString(&bytes);
 }

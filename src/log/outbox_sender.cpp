@@ -172,6 +172,7 @@ void OutboxSender::unseal_groups(ShardId shard) {
   }
   propose_release(shard, make_release(import));
   for (proto::SealedGroup& group : *import.mutable_groups()) {
+    group.clear_sequence();
     for (proto::Object& object : *group.mutable_objects()) {
       if (object.holder() == 0) object.set_epoch(object.epoch() + 1);
     }

@@ -29,7 +29,7 @@ int get_object(lua_State* state, Invocation& /*invocation*/) {
 int find_by_key(lua_State* state, Invocation& invocation) {
   Sandbox::get(state).charge(key_lookup_cost);
   const std::optional<ObjectId> owner =
-      invocation.get_host().request_key_owner(read_name(state, 1), {});
+      invocation.get_host().request_key_owner(read_name(state, 1));
   if (!owner) invocation.wait_for_rerun();
   push_object(state, *owner);
   return 1;
@@ -39,10 +39,7 @@ int claim_key(lua_State* state, Invocation& invocation) {
   const Object object = invocation.read_object(1);
   const std::string key = read_name(state, 2);
   luaL_argcheck(state, !key.starts_with("account:"), 2, "the prefix 'account:' is reserved");
-  const Object root = invocation.get_transaction().get_store().get_root(object);
-  proto::ScriptState script_state = get_script_state(root);
-  add_trigger(script_state, Trigger::TYPE_KEY_CLAIM, key, object.id);
-  set_script_state(invocation.get_transaction(), root.id, std::move(script_state));
+  invocation.get_transaction().begin_key_claim(object.id, key);
   return 0;
 }
 

@@ -18,9 +18,8 @@ class Host {
   [[nodiscard]] virtual bool is_locked(const Object& root) const { return root.is_lent(); }
   // Returns false if the log has answered that `id` is not a root.
   [[nodiscard]] virtual bool request_object(ObjectId id) = 0;
-  // Returns id 0 for a free key. With a `claimant`, claims the key first.
-  [[nodiscard]] virtual std::optional<ObjectId> request_key_owner(const std::string& key,
-                                                                  ObjectId claimant) = 0;
+  // Returns id 0 for a free key.
+  [[nodiscard]] virtual std::optional<ObjectId> request_key_owner(const std::string& key) = 0;
   // Returns saved copies of at least the visible objects within `radius`, or nullptr.
   [[nodiscard]] virtual const ObjectStore* request_ghosts(const Pose& center,
                                                           std::int32_t radius) = 0;

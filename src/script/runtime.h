@@ -58,6 +58,9 @@ class Runtime {
   [[nodiscard]] Outcome run_initialization(game::Transaction& transaction, Host& host);
   // Runs the actor's oldest trigger.
   [[nodiscard]] Outcome run_trigger(game::Transaction& transaction, Host& host);
+  // Ends the oldest key claim of `claimant`, which is the actor or one of its contents.
+  [[nodiscard]] Outcome run_claim_outcome(game::Transaction& transaction, Host& host,
+                                          ObjectId claimant, bool is_granted);
   // `due_time_us` is that of `timer` after any postponement.
   [[nodiscard]] Outcome run_timer(game::Transaction& transaction, Host& host, const Timer& timer,
                                   std::int64_t due_time_us);

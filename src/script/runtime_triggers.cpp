@@ -45,6 +45,12 @@ void replace_timer(game::Transaction& transaction, const Timer& timer,
   set_script_state(transaction, transaction.get_actor_id(), std::move(state));
 }
 
+Call make_claim_call(ObjectId claimant, const std::string& key, bool is_granted) {
+  return make_call(HandlerType::key_claim, "",
+                   {game::make_object_value(claimant), game::make_text_value(key),
+                    game::make_boolean_value(is_granted)});
+}
+
 }  // namespace
 
 bool Runtime::needs_initialization(const Object& root, const proto::ScriptState& state) const {
@@ -69,23 +75,32 @@ Outcome Runtime::run_trigger(game::Transaction& transaction, Host& host) {
   const HandlerType type = get_handler_type(trigger.type());
   const ObjectId subject{trigger.subject()};
   std::optional<ObjectId> key_owner;
-  if (type == HandlerType::key_claim) {
-    key_owner = host.request_key_owner(trigger.name(), subject);
+  // Release 0.2.0 saved a claim as a trigger. It becomes a KeyClaim unless its subject has left.
+  if (type == HandlerType::key_claim && !transaction.get_store().contains(subject)) {
+    key_owner = host.request_key_owner(trigger.name());
     if (!key_owner) return {.must_rerun = true, .parties = {root}};
   }
   script_state.mutable_triggers()->DeleteSubrange(0, 1);
   erase_superseded_calls(script_state, type, trigger.name());
   set_script_state(transaction, root, std::move(script_state));
   if (key_owner) {
-    return run_call(
-        transaction, host,
-        make_call(type, "",
-                  {game::make_object_value(subject), game::make_text_value(trigger.name()),
-                   game::make_boolean_value(*key_owner == subject)}));
+    return run_call(transaction, host,
+                    make_claim_call(subject, trigger.name(), *key_owner == subject));
+  }
+  if (type == HandlerType::key_claim) {
+    transaction.begin_key_claim(subject, trigger.name());
+    return {};
   }
   Call call = make_call(type, trigger.name(), {game::make_object_value(root)});
   if (!trigger.name().empty()) call.add_arguments()->set_text(trigger.name());
   return run_call(transaction, host, std::move(call));
+}
+
+Outcome Runtime::run_claim_outcome(game::Transaction& transaction, Host& host, ObjectId claimant,
+                                   bool is_granted) {
+  const std::string key = transaction.get_object(claimant).data->key_claims(0).key();
+  transaction.finish_key_claim(claimant, is_granted);
+  return run_call(transaction, host, make_claim_call(claimant, key, is_granted));
 }
 
 Outcome Runtime::run_timer(game::Transaction& transaction, Host& host, const Timer& timer,

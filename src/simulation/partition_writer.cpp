@@ -21,6 +21,7 @@ void check_accepted(const std::optional<Rejection>& rejection) {
 void PartitionWriter::adopt_object(Object object) {
   highest_tick_ = std::max(highest_tick_, object.tick);
   const Object& adopted = store_.put(std::move(object));
+  key_claims_.track_object(adopted);
   if (adopted.layers != 0 && !context_.definition.districts().empty())
     index_pending_links(adopted.id);
 }
@@ -174,6 +175,7 @@ void PartitionWriter::commit_transaction(game::Transaction& transaction) {
   for (const StoreEditor::TouchedObject& touched : editor.get_touched_objects()) {
     if (loan_editor_ && find_open_loan(touched.id) != MessageId{}) continue;
     note_changed_root(touched);
+    if (const Object* object = store_.find(touched.id)) key_claims_.track_object(*object);
     if (needs_seal(touched)) distant_ids.push_back(touched.id);
   }
   transaction.get_record().mutable_loans()->Add(open_loan_ids_.begin(), open_loan_ids_.end());

@@ -5,6 +5,7 @@
 
 #include "game/transaction.h"
 #include "protocol/districts.h"
+#include "simulation/key_claim_tracker.h"
 #include "simulation/loan_table.h"
 #include "simulation/session_context.h"
 
@@ -29,6 +30,7 @@ class PartitionWriter {
 
   [[nodiscard]] ObjectStore& get_store() { return store_; }
   [[nodiscard]] const ObjectStore& get_store() const { return store_; }
+  [[nodiscard]] KeyClaimTracker& get_key_claims() { return key_claims_; }
   void adopt_object(Object object);
 
   // No transaction may read a root that is lent or sealed, or whose group has a pending link.
@@ -107,6 +109,7 @@ class PartitionWriter {
   SealHandler seal_roots_;
   Rectangle district_area_ = get_own_area(context_.definition);
   ObjectStore store_;
+  KeyClaimTracker key_claims_{store_};
   Tick highest_tick_{};
   Tick early_tick_{};  // Of the latest BATCH_EARLY_STEP. The next batch may share it.
   std::uint32_t clock_rate_permille_ = 1000;

@@ -28,14 +28,11 @@ bool ScriptJob::request_object(ObjectId id) {
   return true;
 }
 
-std::optional<ObjectId> ScriptJob::request_key_owner(const std::string& key, ObjectId claimant) {
-  const KeyRequest request{key, claimant};
-  if (const auto entry = key_owners_.find(request); entry != key_owners_.end())
-    return entry->second;
-  // Only the leader's answer to a claim shows that the claimant carries the key.
+std::optional<ObjectId> ScriptJob::request_key_owner(const std::string& key) {
+  if (const auto entry = key_owners_.find(key); entry != key_owners_.end()) return entry->second;
   const Object* owner = writer_.get_store().find(context_.scripts.get_key_owner(key));
-  if (owner != nullptr && owner->id != claimant) return owner->id;
-  request_ = request;
+  if (owner != nullptr) return owner->id;
+  request_ = key;
   return std::nullopt;
 }
 
@@ -57,11 +54,6 @@ void ScriptJob::start_waiting(std::vector<ObjectId> parties) {
   poll_time_ = request_time_ + poll_interval;
   pin_.record_progress(request_time_);
   request_number_ = first_request_number + ++context_.script_request_count;
-  // The log must have an object before it can take a key.
-  const auto* key_request = std::get_if<KeyRequest>(&request_);
-  if (key_request != nullptr && key_request->second != ObjectId{}) {
-    required_sequence_ = writer_.send_batch(proto::BATCH_ACTIONS, context_.get_current_slot());
-  }
   send_request();
 }
 
@@ -91,8 +83,7 @@ bool ScriptJob::handle_target_reply(const proto::TargetReply& reply) {
 
 bool ScriptJob::handle_key_reply(const proto::KeyReply& reply) {
   const auto* request = std::get_if<KeyRequest>(&request_);
-  if (request == nullptr || *request != KeyRequest{reply.key(), ObjectId{reply.claimant()}})
-    return false;
+  if (request == nullptr || *request != reply.key() || reply.claim() != 0) return false;
   key_owners_.emplace(*request, ObjectId{reply.object()});
   return true;
 }
@@ -123,11 +114,9 @@ bool ScriptJob::is_answered() {
 }
 
 void ScriptJob::send_request() {
-  if (context_.outbox.get_saved_sequence() < required_sequence_) return;
   proto::ToReplica message;
   if (const auto* key = std::get_if<KeyRequest>(&request_)) {
-    message.mutable_key_request()->set_key(key->first);
-    message.mutable_key_request()->set_object(to_number(key->second));
+    message.mutable_key_request()->set_key(*key);
     request_time_ = context_.environment.get_time() + key_request_interval;
   } else if (const auto* target = std::get_if<ObjectId>(&request_)) {
     proto::TargetRequest& request = *message.mutable_target_request();

@@ -21,7 +21,7 @@ class ScriptJob final : public script::Host {
     return writer_.is_locked(root);
   }
   bool request_object(ObjectId id) override;
-  std::optional<ObjectId> request_key_owner(const std::string& key, ObjectId claimant) override;
+  std::optional<ObjectId> request_key_owner(const std::string& key) override;
   const ObjectStore* request_ghosts(const Pose& center, std::int32_t radius) override;
   void request_later_definition() override {
     request_ = DefinitionRequest{context_.scripts.get_definition_version()};
@@ -44,7 +44,7 @@ class ScriptJob final : public script::Host {
   [[nodiscard]] const PartyPin& get_pin() const { return pin_; }
 
  private:
-  using KeyRequest = std::pair<std::string, ObjectId>;
+  using KeyRequest = std::string;
   struct GhostRequest {
     Pose center;
     std::int32_t radius = 0;
@@ -68,7 +68,6 @@ class ScriptJob final : public script::Host {
 
   std::variant<ObjectId, KeyRequest, GhostRequest, DefinitionRequest> request_;
   std::uint64_t request_number_ = 0;  // TargetRequest.action_sequence.
-  Sequence required_sequence_{};      // The request waits until this record is saved.
   Instant request_time_;              // Of the next repetition.
   Instant poll_time_;
 };

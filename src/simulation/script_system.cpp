@@ -79,12 +79,14 @@ bool ScriptSystem::queue_message(const proto::Message& message) {
 
 bool ScriptSystem::has_work(ObjectId id) const {
   return due_ids_.contains(id) || new_ids_.contains(id) || other_jobs_.contains(id) ||
-         is_pinned({&id, 1});
+         writer_.get_key_claims().find_claim(id) || is_pinned({&id, 1});
 }
 
 void ScriptSystem::start_step(Slot slot) {
   fields_.start_step();
   due_ids_.merge(std::exchange(new_ids_, {}));
+  for (const ObjectId id : writer_.get_key_claims().poll_claims(context_.outbox))
+    due_ids_.insert(id);
   const Duration world_time = context_.step_duration * static_cast<std::int64_t>(to_number(slot));
   for (const ObjectId id : timers_.advance(world_time, context_.environment.get_wall_time()))
     due_ids_.insert(id);
@@ -143,6 +145,14 @@ bool ScriptSystem::run_next_handler(ObjectId id) {
     if (!state.triggers().empty()) {
       return run_transaction(id, "script_trigger",
                              std::bind_front(&script::Runtime::run_trigger, runtime));
+    }
+    if (const auto claim = writer_.get_key_claims().find_claim(id);
+        claim && claim->is_granted.has_value()) {
+      return run_transaction(id, "script_trigger",
+                             [&](game::Transaction& transaction, script::Host& host) {
+                               return runtime->run_claim_outcome(transaction, host, claim->claimant,
+                                                                 *claim->is_granted);
+                             });
     }
     std::optional<TimerQueue::DueTimer> due = timers_.find_due_timer(id, state);
     if (const script::Timer* failed = script::find_timer_to_retry(state, version))

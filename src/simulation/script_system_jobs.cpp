@@ -67,6 +67,9 @@ bool ScriptSystem::handle_target_reply(const proto::TargetReply& reply) {
 }
 
 bool ScriptSystem::handle_key_reply(const proto::KeyReply& reply) {
+  if (const std::optional<ObjectId> root = writer_.get_key_claims().handle_reply(reply)) {
+    due_ids_.insert(*root);
+  }
   bool is_awaited = false;
   for (Jobs* jobs : {&action_jobs_, &other_jobs_}) {
     for (auto& [id, job] : *jobs) is_awaited = job.handle_key_reply(reply) || is_awaited;

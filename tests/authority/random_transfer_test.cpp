@@ -1,4 +1,4 @@
-// Seals and messages while imports and releases are lost, repeated and reordered.
+// Seals, messages and a deletion while imports and releases are lost, repeated and reordered.
 #include <random>
 
 #include "tests/authority/transfer_fixture.h"
@@ -10,18 +10,22 @@ namespace {
 
 class RandomTransfers : private TestCity {
  public:
-  explicit RandomTransfers(std::uint64_t seed) : random_(seed) {}
+  // The steps before `activation_step` run under rules version 1.
+  RandomTransfers(std::uint64_t seed, int activation_step)
+      : random_(seed), activation_step_(activation_step) {}
 
   // Returns the first violation, or an empty string.
   std::string run_steps(int step_count) {
-    const CityInventory expected = count_inventory();
+    CityInventory expected = count_inventory();
     for (int step = 0; step < step_count && violation_.empty(); ++step) {
+      if (step == activation_step_) activate_newest_rules();
+      if (step >= step_count * 2 / 3) delete_root(expected);
       take_step();
       if (count_inventory() != expected) violation_ = fmt::format("step {} changed a total", step);
     }
-    for (std::uint32_t index = 0; index < 9 * 20; ++index) {
-      if (index % 3 != index / 3 % 3) deliver_outbox(index % 3, index / 3 % 3);
-    }
+    drain_outboxes();
+    for (std::uint64_t root = 1; root <= 4; ++root)
+      check_routes(root, expected.copy_counts.contains(root));
     for (TestShard& shard : shards) {
       const proto::ShardState& state = shard.get_state();
       if (!state.sealed_groups().empty() || !state.forwarded_messages().empty()) {
@@ -46,6 +50,34 @@ class RandomTransfers : private TestCity {
 
   void expect_accepted(const ApplyResult& result) {
     if (result.verdict != proto::VERDICT_ACCEPTED) violation_ = result.rejection_detail;
+  }
+
+  // Does nothing while root 2 is in transit, and after its deletion.
+  void delete_root(CityInventory& expected) {
+    for (TestShard& shard : shards) {
+      if (shard.find_object(2) == nullptr || expected.copy_counts.erase(2) == 0) continue;
+      expected.balance -= shard.find_object(2)->data->balance();
+      expect_accepted(shard.apply_operation("delete_object { object: 2 }"));
+    }
+  }
+
+  void check_routes(std::uint64_t root, bool is_expected) {
+    for (std::uint32_t start = 0; start < shards.size(); ++start) {
+      std::optional shard{ShardId{start}};
+      for (std::size_t count = 0; shard && count < shards.size(); ++count) {
+        shard = shards[to_number(*shard)].authority.locate_object(ObjectId{root}).shard;
+      }
+      if (is_expected ? !shard || shards[to_number(*shard)].find_object(root) == nullptr
+                      : shard.has_value()) {
+        violation_ = fmt::format("shard {} has a wrong route to root {}", start, root);
+      }
+      const Tombstone* tombstone =
+          shards[start].authority.get_metadata().transfers.tombstones.find(ObjectId{root});
+      if (!is_expected && tombstone != nullptr &&
+          (activation_step_ == 0 || tombstone->is_removable)) {
+        violation_ = fmt::format("shard {} keeps a tombstone of the deleted root {}", start, root);
+      }
+    }
   }
 
   void take_step() {
@@ -82,8 +114,12 @@ class RandomTransfers : private TestCity {
   }
 
   void consume_message(TestShard& shard) {
-    if (shard.get_store().get_messages().empty()) return;
-    const proto::Message message = *shard.get_store().get_messages().begin()->second;
+    const auto& messages = shard.get_store().get_messages();
+    const auto entry = std::ranges::find_if(messages, [&](const auto& pending) {
+      return shard.find_object(pending.second->target()) != nullptr;
+    });
+    if (entry == messages.end()) return;
+    const proto::Message message = *entry->second;
     expect_accepted(
         shard.apply_operation(fmt::format("consume_message {{ id: {} is_refused: {} }}",
                                           message.id(), !message.is_returned() && draw(4) == 0)));
@@ -102,6 +138,7 @@ class RandomTransfers : private TestCity {
   }
 
   std::mt19937_64 random_;
+  int activation_step_;
   std::vector<Packet> packets_;
   std::string violation_;
 };
@@ -111,7 +148,10 @@ constexpr int step_count = 500;
 
 TEST(RandomTransferTest, ConservesEveryObjectAndAllMoneyAtEveryCut) {
   for (std::uint64_t seed = 1; seed <= seed_count; ++seed) {
-    EXPECT_EQ(RandomTransfers(seed).run_steps(step_count), "") << "seed " << seed;
+    for (const int activation_step : {0, step_count * 3 / 5}) {
+      EXPECT_EQ(RandomTransfers(seed, activation_step).run_steps(step_count), "")
+          << "seed " << seed << ", activation_step " << activation_step;
+    }
   }
 }
 
@@ -120,7 +160,7 @@ TEST(RandomTransferTest, DetectsThePlantedBugs) {
   for (const char* bug : {"forgotten_tombstone", "release_ignores_epoch"}) {
     const raft::PlantedBugScope scope(bug);
     std::uint64_t seed = 1;
-    while (seed <= seed_count && RandomTransfers(seed).run_steps(step_count).empty()) ++seed;
+    while (seed <= seed_count && RandomTransfers(seed, 0).run_steps(step_count).empty()) ++seed;
     EXPECT_LE(seed, seed_count) << bug;
   }
 }

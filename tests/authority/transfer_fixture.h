@@ -64,6 +64,12 @@ class TestShard {
                     sender, target, fields));
   }
 
+  ApplyResult begin_key_claim(std::uint64_t object, const std::string& key) {
+    return apply_operation(fmt::format(
+        "begin_key_claim {{ object: {} claim {{ id: {} key: '{}' }} }}", object,
+        to_number(make_object_id(ShardId{shard_}, SessionId{2}, ++last_counter_)), key));
+  }
+
   // Returns the import of everything that the outbox has for `destination`.
   [[nodiscard]] proto::Record make_import(std::uint32_t destination) {
     proto::Record record;
@@ -131,6 +137,16 @@ struct TestCity {
     ApplyResult result = shards[destination].apply_record(import);
     shards[source].apply_record(shards[destination].make_release(import));
     return result;
+  }
+  void drain_outboxes() {
+    for (std::uint32_t index = 0; index < 9 * 20; ++index) {
+      if (index % 3 != index / 3 % 3) deliver_outbox(index % 3, index / 3 % 3);
+    }
+  }
+  void activate_newest_rules() {
+    for (TestShard& shard : shards) {
+      shard.apply_text(fmt::format("activate_rules {{ version: {} }}", newest_rules_version));
+    }
   }
   void move_group(std::uint64_t root, std::uint32_t source, std::uint32_t destination) {
     shards[source].seal_group(root, destination);

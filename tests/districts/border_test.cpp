@@ -282,27 +282,5 @@ TEST_F(BorderTest, NewLeadersAndNodesFindAShardWhoseReplicasWereAllReplaced) {
             find_authority(0)->get_metadata().definition->districts(0).DebugString());
 }
 
-TEST_F(BorderTest, AKeyIsUniqueInTheCityUntilItsObjectIsDeleted) {
-  const ObjectId owner = add_character(1, make_pose(1500, 500));
-  const ObjectId first = add_item(owner);
-  const ObjectId second = add_item(add_character(2, make_pose(500, 1500)));
-  start_city();
-  const auto claim_key = [&](std::uint32_t shard, const std::string& key, ObjectId id) {
-    return ObjectId{
-        ask_shard(shard, fmt::format("key_request {{ key: '{}' object: {} }}", key, to_number(id)))
-            .key_reply()
-            .object()};
-  };
-
-  EXPECT_EQ(claim_key(1, "account:ada", first), ObjectId{});
-  EXPECT_EQ(claim_key(1, "phone:1", first), first);
-  EXPECT_EQ(claim_key(2, "phone:1", second), first);
-  EXPECT_EQ(claim_key(3, "phone:1", ObjectId{}), first);
-  ASSERT_EQ(run_action(owner, {}, fmt::format("consume {{ item: {} }}", to_number(first))),
-            proto::RESULT_OK);
-  wait_until([&] { return are_outboxes_empty(); });
-  EXPECT_EQ(claim_key(2, "phone:1", second), second);
-}
-
 }  // namespace
 }  // namespace nimbara

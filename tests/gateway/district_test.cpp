@@ -145,6 +145,20 @@ TEST_F(DistrictTest, LateFeedDoesNotBringBackRemovedObject) {
   EXPECT_EQ(player.updates[prop].size(), update_count);
 }
 
+TEST_F(DistrictTest, SealedObjectLeavesViewWhenItsTombstonesAreRemoved) {
+  add_gateway();
+  const ObjectId prop = get_log().add_object(proto::KIND_PROP, make_pose(1, 0));
+  Player& player = log_in_at("a", make_pose(-5, 0), 0);
+  std::ignore = get_log().seal_group(prop, ShardId{1});
+  cluster_.run_for(1s);
+  ASSERT_NE(player.get_client().find_object(prop), nullptr);
+
+  get_log().remove_tombstone(prop);
+  cluster_.run_for(500ms);
+
+  EXPECT_EQ(player.get_client().find_object(prop), nullptr);
+}
+
 TEST_F(DistrictTest, SilentShardStallsOnlyItsOwnObjects) {
   add_gateway();
   add_gateway();

@@ -43,6 +43,7 @@ TEST_F(CityStateTest, ReleaseWaitsForItsImport) {
   const std::string group =
       "release_entries { destination_shard: 1 groups { object: 7 epoch: 5 } }";
   const std::string message = "release_entries { destination_shard: 1 message_sequence: 3 }";
+  set_state(0, "sealed_groups { destination_shard: 1 objects { id: 7 epoch: 5 } }");
   set_state(1,
             "tombstones { object: 7 epoch: 3 destination_shard: 0 } shard_sequences { shard: 0 "
             "last_forwarded: 9 last_imported: 2 }");
@@ -51,6 +52,25 @@ TEST_F(CityStateTest, ReleaseWaitsForItsImport) {
   set_state(1, "objects { id: 7 epoch: 5 } shard_sequences { shard: 0 last_imported: 3 }");
   EXPECT_TRUE(is_ready(0, group));
   EXPECT_TRUE(is_ready(0, message));
+}
+
+TEST_F(CityStateTest, OrdersAGroupByItsSequenceAfterItsTombstonesAreRemoved) {
+  const std::string group = "{ destination_shard: 1 sequence: 3 objects { id: 7 epoch: 5 } }";
+  const std::string import = "import_entries { groups " + group + " }";
+  const std::string release =
+      "release_entries { destination_shard: 1 groups { object: 7 epoch: 5 } }";
+  set_state(0, "shard_sequences { shard: 1 last_sealed_group: 2 }");
+  EXPECT_FALSE(is_ready(1, import));
+
+  set_state(0, "shard_sequences { shard: 1 last_sealed_group: 4 } sealed_groups " + group);
+  set_state(1, "shard_sequences { last_imported_group: 2 later_imported_groups: 4 }");
+  EXPECT_TRUE(is_ready(1, import));
+  EXPECT_FALSE(is_ready(0, release));
+  EXPECT_EQ(state.list_groups_in_transit().size(), 1U);
+
+  set_state(1, "shard_sequences { last_imported_group: 1 later_imported_groups: 3 }");
+  EXPECT_TRUE(is_ready(0, release));
+  EXPECT_EQ(state.list_groups_in_transit().size(), 0U);
 }
 
 }  // namespace

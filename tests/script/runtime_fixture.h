@@ -18,8 +18,7 @@ using testing::HasSubstr;
 class RuntimeFixture : public game::RulesFixture, public Host {
  protected:
   bool request_object(ObjectId id) override { return remote_ids_.contains(id); }
-  std::optional<ObjectId> request_key_owner(const std::string& key,
-                                            ObjectId /*claimant*/) override {
+  std::optional<ObjectId> request_key_owner(const std::string& key) override {
     return key == "pending" ? std::nullopt : std::optional{key == "shop" ? game::shop : ObjectId{}};
   }
   const ObjectStore* request_ghosts(const Pose& /*center*/, std::int32_t /*radius*/) override {

@@ -24,16 +24,22 @@ TEST_F(ShardTest, RefusesAShardMessageOfAnotherRoleOrForAnotherShard) {
 }
 
 TEST_F(ShardTest, AnswersAClaimOnceItIsSavedAndALookupAtOnce) {
-  send_text(west, "key_request { key: 'phone:1' object: 11 }");
-  send_text(east, "key_request { key: 'phone:1' object: 5 }");
+  const std::uint64_t claim = to_number(make_object_id({}, SessionId{2}, 1));
+  const std::string request = fmt::format("key_request {{ key: 'phone:1' claim: {} }}", claim);
+  send_text(west, request);
   send_text(gateway, "key_request { key: 'plate:2' }");
   EXPECT_THAT(take_replies(gateway), ElementsAre(has_fields("key_reply { object: 2 }")));
   EXPECT_THAT(take_replies(west), IsEmpty());
+  EXPECT_THAT(log.proposals, IsEmpty());
 
-  commit_proposals();
+  commit_record(make_batch(
+      2,
+      {fmt::format("begin_key_claim {{ object: 11 claim {{ id: {} key: 'phone:1' }} }}", claim)}));
+  take_replies(west);
+  send_text(west, request);
 
-  EXPECT_THAT(take_replies(west), ElementsAre(has_fields("key_reply { object: 11 claimant: 11 }")));
-  EXPECT_THAT(take_replies(east), ElementsAre(has_fields("key_reply { object: 11 claimant: 5 }")));
+  EXPECT_THAT(take_replies(west),
+              ElementsAre(has_fields(fmt::format("key_reply {{ object: 11 claim: {} }}", claim))));
 }
 
 TEST_F(ShardTest, WakesAPulledTargetAndOrdersItToTheActor) {

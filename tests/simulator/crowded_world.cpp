@@ -47,14 +47,12 @@ constexpr const char* script_source = R"(
     count(actor, 'create_sign_effect')
     nimbara.claim_key(nimbara.create_object('sign', {position = {x = x, y = y}}), 'sign' .. number)
   end)
-  nimbara.on_key_claim(function(sign, _, is_claimed)
-    if not is_claimed then nimbara.delete_object(sign) end
+  define_action('tag_item', function(actor, _, number)
+    count(actor, 'tag_item_effect')
+    nimbara.claim_key(nimbara.mint_item(actor, 'tag'), 'tag' .. number)
   end)
-  define_action('summon', function(actor, partner, number)
-    count(partner, 'summon_effect')
-    if partner.parent then nimbara.uncouple(partner) end
-    nimbara.teleport(partner, actor)
-    if number < 2 then nimbara.couple(partner, actor) end
+  nimbara.on_key_claim(function(claimant, _, is_claimed)
+    if not is_claimed then nimbara.delete_object(claimant) end
   end)
   define_action('delete_sign', function(actor, _, number)
     count(actor, 'delete_sign_effect')
@@ -79,6 +77,10 @@ proto::Content make_content() {
     field.set_type(proto::FieldDefinition::TYPE_INTEGER);
   }
   add_type(content, "sign", proto::KIND_PROP);
+  add_type(content, "tag", proto::KIND_ITEM);
+  auto& channel = *content.add_channels();
+  channel.set_name(open_channel_name);
+  channel.set_is_open(true);
   add_type(content, stack_type_name, proto::KIND_ITEM).set_max_stack_size(10);
   proto::Script& script = *content.add_scripts();
   script.set_name("scripts/main.lua");

@@ -12,10 +12,12 @@ namespace nimbara {
 inline constexpr const char* stack_type_name = "water";
 // Each takes {a character, an integer from 0 to 3, x, y}, and counts its successes in the actor's
 // field of the same name.
-inline constexpr std::array script_action_names{"trade",       "send_gift",   "start_timer",
-                                                "create_sign", "delete_sign", "summon"};
-// The keys that create_sign claims.
-inline constexpr std::array sign_keys{"sign0", "sign1", "sign2", "sign3"};
+inline constexpr std::array script_action_names{
+    "trade", "send_gift", "start_timer", "create_sign", "delete_sign", "summon", "tag_item"};
+// The keys that create_sign and tag_item claim.
+inline constexpr std::array claimed_keys{"sign0", "sign1", "sign2", "sign3",
+                                         "tag0",  "tag1",  "tag2",  "tag3"};
+inline constexpr const char* open_channel_name = "radio";
 
 [[nodiscard]] bool has_stack_type(const proto::ObjectData& data);
 

@@ -38,7 +38,6 @@ void count_events(const std::vector<proto::DumpEntry>& dump,
     if (entry.record().has_takeover()) ++counts["takeover"];
     if (entry.record().has_change_map()) ++counts["change_map"];
     if (entry.record().has_wake()) ++counts["wake"];
-    if (entry.record().has_claim_key()) ++counts["claim_key"];
     if (entry.record().has_change_definition()) ++counts["change_definition"];
     if (!entry.departures().empty()) ++counts[entry.record().has_wake() ? "sealing_wake" : "seal"];
     const proto::Import& import = entry.record().import_entries();
@@ -46,12 +45,17 @@ void count_events(const std::vector<proto::DumpEntry>& dump,
       ++counts[group.objects(0).data().links().empty() ? "imported_root" : "imported_coupling"];
     }
     if (!import.groups().empty() && entry.grants().empty()) ++counts["repeated_import"];
-    if (!import.messages().empty()) ++counts["imported_message"];
+    for (const proto::ForwardedMessage& forwarded : import.messages()) {
+      if (forwarded.has_message()) ++counts["imported_message"];
+      if (forwarded.deleted_object() != 0) ++counts["deletion_notice"];
+    }
     if (!record.batch().seals().empty()) ++counts["sealing_batch"];
     if (record.has_batch()) ++counts[proto::BatchType_Name(record.batch().header().type())];
     for (const proto::Transaction& transaction : record.batch().transactions()) {
       if (transaction.loans_size() > 1) ++counts["transaction_with_two_loans"];
       if (transaction.result() == proto::RESULT_OK) ++counts[transaction.action()];
+      counts["claim_key"] +=
+          std::ranges::count_if(transaction.operations(), &proto::Operation::has_begin_key_claim);
     }
   }
 }

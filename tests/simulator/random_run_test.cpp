@@ -55,11 +55,12 @@ TEST_P(RandomFaultsTest, ViolateNoPromise) {
                                  "merge_stacks",
                                  "script",
                                  "script_timer",
+                                 "chat",
                                  "claim_key"};
   if (GetParam() > 1) {
     names.insert(names.end(), {"seal", "sealing_wake", "imported_root", "imported_coupling",
-                               "repeated_import", "imported_message", "lend", "link",
-                               "sealing_batch", "transaction_with_two_loans"});
+                               "repeated_import", "deletion_notice", "imported_message", "lend",
+                               "link", "sealing_batch", "transaction_with_two_loans"});
   }
   for (const std::string& name : names) {
     EXPECT_GT(event_counts[name], 0U) << name << " is not exercised";

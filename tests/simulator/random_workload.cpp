@@ -43,7 +43,8 @@ void RandomWorkload::send_input(SimulatedPlayer& player) {
   if (is_stopped_ || !player.is_active()) return;
   const bool has_districts = !world_.get_record().definition().districts().empty();
   if (has_districts && draw_below(12) == 0) return send_distant_action(player);
-  const std::uint64_t choice = draw_below(340);
+  const std::uint64_t choice = draw_below(360);
+  if (choice >= 340) return send_chat_action(player);
   if (choice >= 320) return send_script_action(player);
   if (choice >= 300) return send_stack_action(player);
   if (choice < 140) return send_move(player);
@@ -242,6 +243,22 @@ void RandomWorkload::send_stack_action(SimulatedPlayer& player) {
       action.mutable_offer_trade()->set_offered_quantity(units.quantity());
       action.mutable_offer_trade()->set_requested_cash(5);
       break;
+  }
+  player.send_action(action);
+}
+
+void RandomWorkload::send_chat_action(SimulatedPlayer& player) {
+  const bool is_member =
+      !player.get_client().get_private_state().controller_state.channels().empty();
+  const std::uint64_t choice = draw_below(20);
+  proto::Action action;
+  if (!is_member && choice < 14) {
+    action.mutable_join_channel()->set_name(open_channel_name);
+  } else if (choice == 0) {
+    action.mutable_leave_channel()->set_name(open_channel_name);
+  } else {
+    action.mutable_chat()->set_text(std::to_string(scheduler_.draw_number()));
+    if (choice < 10) action.mutable_chat()->set_channel(open_channel_name);
   }
   player.send_action(action);
 }

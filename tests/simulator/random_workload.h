@@ -20,6 +20,7 @@ class RandomWorkload {
   void send_action(SimulatedPlayer& player);
   void send_privileged_action(SimulatedPlayer& player);
   void send_distant_action(SimulatedPlayer& player);
+  void send_chat_action(SimulatedPlayer& player);
   void send_stack_action(SimulatedPlayer& player);
   void send_script_action(SimulatedPlayer& player);
   [[nodiscard]] Pose draw_destination();

@@ -46,8 +46,24 @@ std::string WorkloadAccounting::describe_imbalance() const {
                          expected_count, field_totals[name], field_totals[name + "_effect"]);
     }
   }
-  for (const std::string key : sign_keys) {
-    const ObjectId owner = city_.get_leader_state(directory_shard).find_key_owner(key);
+  const Authority& directory = city_.get_leader_state(directory_shard);
+  if (!directory.get_metadata().transfers.open_key_claims.empty()) return "a key claim is open";
+  for (const auto& [id, key] : keys) {
+    if (!key.empty() && directory.find_key_owner(key) != id) {
+      return fmt::format("object {} carries key {}, which the directory has not given to it",
+                         to_number(id), key);
+    }
+  }
+  for (const ShardId shard : city_.list_shards()) {
+    for (const ObjectId id :
+         city_.get_leader_state(shard).get_metadata().transfers.tombstones.collect_sorted_ids()) {
+      if (keys.contains(id)) continue;
+      return fmt::format("shard {} has a tombstone of object {}, which is in no shard",
+                         to_number(shard), to_number(id));
+    }
+  }
+  for (const std::string key : claimed_keys) {
+    const ObjectId owner = directory.find_key_owner(key);
     if (owner != ObjectId{} && keys[owner] != key) {
       return fmt::format("the directory gives key {} to object {}, which is deleted or lacks it",
                          key, to_number(owner));

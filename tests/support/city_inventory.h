@@ -1,6 +1,7 @@
 // Counts the objects and the money in a cut through the states of all shards.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <span>
 
@@ -17,12 +18,14 @@ class CityInventory {
       for (const proto::Object& object : state.objects()) add_object(object);
       for (const proto::Message& message : state.messages()) add_message(message);
       for (const proto::SealedGroup& group : state.sealed_groups()) {
-        if (has_imported(states[group.destination_shard()], group.objects(0))) continue;
+        if (has_imported(states[group.destination_shard()], state.definition().shard(), group))
+          continue;
         for (const proto::Object& object : group.objects()) add_object(object);
       }
       for (const proto::ForwardedMessage& forwarded : state.forwarded_messages()) {
         const std::uint64_t last_imported =
-            get_last_imported(states[forwarded.destination_shard()], state.definition().shard());
+            get_sequences(states[forwarded.destination_shard()], state.definition().shard())
+                .last_imported();
         if (forwarded.sequence() > last_imported) add_message(forwarded.message());
       }
     }
@@ -34,7 +37,14 @@ class CityInventory {
   std::int64_t balance = 0;
 
  private:
-  static bool has_imported(const proto::ShardState& state, const proto::Object& root) {
+  static bool has_imported(const proto::ShardState& state, std::uint32_t source,
+                           const proto::SealedGroup& group) {
+    if (group.sequence() != 0) {
+      const proto::ShardSequences sequences = get_sequences(state, source);
+      return group.sequence() <= sequences.last_imported_group() ||
+             std::ranges::count(sequences.later_imported_groups(), group.sequence()) > 0;
+    }
+    const proto::Object& root = group.objects(0);
     for (const proto::Object& object : state.objects()) {
       if (object.id() == root.id()) return object.epoch() >= root.epoch();
     }
@@ -44,11 +54,11 @@ class CityInventory {
     return false;
   }
 
-  static std::uint64_t get_last_imported(const proto::ShardState& state, std::uint32_t source) {
+  static proto::ShardSequences get_sequences(const proto::ShardState& state, std::uint32_t source) {
     for (const proto::ShardSequences& sequences : state.shard_sequences()) {
-      if (sequences.shard() == source) return sequences.last_imported();
+      if (sequences.shard() == source) return sequences;
     }
-    return 0;
+    return {};
   }
 
   void add_object(const proto::Object& object) {

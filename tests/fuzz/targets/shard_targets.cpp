@@ -349,7 +349,7 @@ std::vector<Input> make_shard_message_seeds() {
            "target_query { request { target: 3 needs_colocation: true } actor { partition: 1 } }",
            "target_query { request { target: 9 } actor { shard: 1 } search_shards: [0, 2] }",
            "target_resolution { session: 2 message { handoff_order { object: 3 } } }",
-           "key_request { key: 'a' object: 80 }", "definition_report { replica_addresses: 'a:1' }",
+           "key_request { key: 'a' claim: 80 }", "definition_report { replica_addresses: 'a:1' }",
            "district_report {}", "placement_request {}", "events {}"}) {
     seeds.push_back({make_step<proto::ShardMessage>(short_delay_bits, "source_shard: 1 " + text)});
   }

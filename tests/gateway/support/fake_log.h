@@ -34,6 +34,7 @@ class FakeLog final : public Process {
   // These are saved with the next step.
   void edit_object(ObjectId id, const std::function<void(Object&, proto::ObjectData&)>& edit);
   void link_objects(ObjectId first, ObjectId second);
+  void remove_tombstone(ObjectId id) { tombstones_.erase(id); }
   void delete_object(ObjectId id) { objects_.erase(id); }
   // Both are saved at once. `root` has no links but to the other roots of its group.
   [[nodiscard]] FakeTransit seal_group(ObjectId root, ShardId destination,

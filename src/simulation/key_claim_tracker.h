@@ -1,0 +1,37 @@
+// Asks the key directory for the outcomes of the claims that a partition's objects carry.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "authority/object_store.h"
+#include "simulation/outbox.h"
+
+namespace nimbara::simulation {
+
+// The claims are saved in their objects, so this is only an index and a cache.
+class KeyClaimTracker {
+ public:
+  struct Claim {
+    ObjectId claimant{};
+    std::optional<bool> is_granted;  // Absent until the directory has answered.
+  };
+
+  explicit KeyClaimTracker(const ObjectStore& store) : store_(store) {}
+
+  // Call it for each adopted or changed object.
+  void track_object(const Object& object);
+  // Call it once per step. Returns roots for which find_claim has an outcome.
+  [[nodiscard]] std::vector<ObjectId> poll_claims(Outbox& outbox);
+  // Returns the root of the claimant, if the reply is the outcome of a tracked claim.
+  [[nodiscard]] std::optional<ObjectId> handle_reply(const proto::KeyReply& reply);
+  // Returns the oldest claim of `root` or of one of its contents, preferring one with an outcome.
+  [[nodiscard]] std::optional<Claim> find_claim(ObjectId root) const;
+
+ private:
+  const ObjectStore& store_;
+  std::map<std::uint64_t, Claim> claims_;  // By KeyClaim.id.
+  std::uint64_t last_polled_id_ = 0;
+};
+
+}  // namespace nimbara::simulation
