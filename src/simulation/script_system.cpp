@@ -48,6 +48,7 @@ void ScriptSystem::release_root(ObjectId id) {
   finish_action(id);
   other_jobs_.erase(id);
   due_ids_.erase(id);
+  action_id_counts_.erase(id);
   new_ids_.erase(id);
   costs_.remove_root(id);
   timers_.remove_root(id);
@@ -101,7 +102,17 @@ void ScriptSystem::start_step(Slot slot) {
 Duration ScriptSystem::finish_step(Duration skipped_time) {
   timers_.postpone_game_timers(skipped_time);
   costs_.finish_step();
+  handler_id_count_ = 0;
+  for (const auto& [actor, id_count] : std::exchange(action_id_counts_, {})) {
+    if (id_count < max_action_id_count) continue;
+    deferred_actors_.insert(actor);
+    deferral_time_ = context_.environment.get_time();
+  }
   return std::exchange(spent_time_, {});
+}
+
+bool ScriptSystem::can_run_due_handler() const {
+  return !due_ids_.empty() && handler_id_count_ < max_handler_id_count;
 }
 
 // Roots take turns, so that none starves in an overload.
@@ -113,7 +124,7 @@ void ScriptSystem::run_slice() {
     record_spent_time(start_time);
   }
   for (int count = 0; count < max_slice_handler_count &&
-                      (count == 0 || spent_time_ < spent_time_limit) && !due_ids_.empty();
+                      (count == 0 || spent_time_ < spent_time_limit) && can_run_due_handler();
        ++count) {
     const auto next = due_ids_.upper_bound(last_run_id_);
     last_run_id_ = next == due_ids_.end() ? *due_ids_.begin() : *next;

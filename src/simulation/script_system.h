@@ -67,13 +67,18 @@ class ScriptSystem {
   [[nodiscard]] const HandlerCosts& get_costs() const { return costs_; }
   // These concern every handler but those of actions.
   [[nodiscard]] bool has_due_handlers() const {
-    return !due_ids_.empty() || fields_.has_queued_objects();
+    return can_run_due_handler() || fields_.has_queued_objects();
   }
   void run_slice();
   // Returns false if the root has no handler that can run now.
   bool run_next_handler(ObjectId id);
 
  private:
+  // A message or an object costs the log more than the handler that creates it. Handlers past these
+  // counts wait for the next step, so that they don't queue work ahead of other players' actions.
+  static constexpr std::uint32_t max_action_id_count = 1'024;
+  static constexpr std::uint32_t max_handler_id_count = 2'048;
+
   using Jobs = std::map<ObjectId, ScriptJob>;  // By root.
   using Handler = std::function<script::Outcome(game::Transaction&, script::Host&)>;
   using Committer = std::function<bool(const PartitionWriter::Rule&)>;
@@ -83,6 +88,7 @@ class ScriptSystem {
     std::int64_t clearance = 0;
   };
 
+  [[nodiscard]] bool can_run_due_handler() const;
   // Returns false if the handler waits, or if `commit` fails. `parties` are those of an action.
   bool run_job(Jobs& jobs, ObjectId id, const Handler& handler, const Committer& commit,
                std::vector<ObjectId> parties = {});
@@ -111,6 +117,9 @@ class ScriptSystem {
   HashMap<ObjectId, std::deque<proto::Message>> messages_;  // By target.
   std::set<MessageKey> message_keys_;
   Duration spent_time_{};
+  // The objects and messages created since the last step: by each actor, and by the other handlers.
+  std::map<ObjectId, std::uint32_t> action_id_counts_;
+  std::uint32_t handler_id_count_ = 0;
   HandlerCosts costs_;
   FieldUpdater fields_{context_, writer_};
 };

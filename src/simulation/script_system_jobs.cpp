@@ -40,6 +40,8 @@ bool ScriptSystem::run_action(ObjectId actor, const proto::Input::Action& input,
                               const ResultRecorder& record_result) {
   if (const auto job = action_jobs_.find(actor); job != action_jobs_.end() && !job->second.poll())
     return false;
+  const auto id_count = action_id_counts_.find(actor);
+  if (id_count != action_id_counts_.end() && id_count->second >= max_action_id_count) return false;
   if (must_yield()) {
     deferred_actors_.insert(actor);
     deferral_time_ = context_.environment.get_time();
@@ -125,6 +127,7 @@ bool ScriptSystem::run_job(Jobs& jobs, ObjectId id, const Handler& handler, cons
   }
   ScriptJob& job = jobs.try_emplace(id, context_, writer_, id, priority_advance).first->second;
   std::ranges::copy(job.get_pin().parties, std::back_inserter(parties));
+  const std::uint32_t previous_counter = context_.last_counter;
   script::Outcome outcome;
   const auto rule = [&](game::Transaction& transaction) {
     outcome = handler(transaction, job);
@@ -135,6 +138,9 @@ bool ScriptSystem::run_job(Jobs& jobs, ObjectId id, const Handler& handler, cons
     job.start_waiting(std::move(outcome.parties));
   } else {
     jobs.erase(id);
+  }
+  if (const std::uint32_t id_count = context_.last_counter - previous_counter; id_count != 0) {
+    (&jobs == &action_jobs_ ? action_id_counts_[id] : handler_id_count_) += id_count;
   }
   if (!outcome.error.empty()) context_.scripts.report_error(outcome.error, start_time);
   context_.environment.record_script_instructions(outcome.instruction_count);
