@@ -12,3 +12,6 @@ target_link_libraries(script_benchmark PRIVATE nimbara_simulation)
 
 add_executable(history_benchmark history_benchmark.cpp)
 target_link_libraries(history_benchmark PRIVATE nimbara_history_service)
+
+add_executable(checker_benchmark checker_benchmark.cpp)
+target_link_libraries(checker_benchmark PRIVATE nimbara_checker nimbara_game CLI11::CLI11)
