@@ -8,6 +8,7 @@
 #include "bench/checker/client_checks.h"
 #include "bench/checker/criteria.h"
 #include "bench/checker/event_check.h"
+#include "bench/checker/load_samples.h"
 #include "bench/checker/log_merge.h"
 #include "bench/checker/motion_audit.h"
 #include "bench/checker/partition_audit.h"
@@ -18,7 +19,7 @@
 namespace nimbara::bench {
 namespace {
 
-constexpr unsigned max_thread_count = 16;
+constexpr unsigned max_thread_count = 64;
 
 // Runs one stage's jobs on several threads, and gathers their samples.
 class StageRunner {
@@ -61,6 +62,7 @@ SampleSet collect_samples(const RunContext& context, const ProgressCallback& rep
   runner.run_stage("clients", clients.size(), [&](std::size_t index, SampleSet& samples) {
     check_client(*clients[index].history, context.timeline, true, context.findings);
     event_check.audit_client(context, clients[index]);
+    collect_generator_lags(context, clients[index], samples);
     observable_inputs[index] = audit_inputs(context, clients[index], samples);
   });
   const MotionAudit motion_audit(context);
@@ -68,6 +70,8 @@ SampleSet collect_samples(const RunContext& context, const ProgressCallback& rep
   runner.run_stage("objects", context.timeline.objects.size(),
                    [&](std::size_t object, SampleSet& samples) {
                      motion_audit.audit_object(object, samples);
+                     collect_object_samples(context, object, samples);
+                     collect_steering_steps(context, object, samples);
                      proximity_index.index_object(object);
                    });
   runner.run_stage("blocks", proximity_index.get_block_count(),
@@ -77,6 +81,7 @@ SampleSet collect_samples(const RunContext& context, const ProgressCallback& rep
   });
   runner.run_stage("partitions", context.timeline.get_shard_count(),
                    [&](std::size_t shard, SampleSet&) { audit_partitions(context, shard); });
+  if (report_progress) report_progress("metrics", 0);
   collect_world_samples(context, all_samples);
   return all_samples;
 }

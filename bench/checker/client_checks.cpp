@@ -66,18 +66,21 @@ class ClientChecker {
       return;
     }
     findings_.add_coverage(Coverage::sampled_view, client_.view_update_count > 0);
-    std::vector<std::optional<VersionCursor>> cursors;
     FrameCheck frame_check(client_.character, findings_);
     ViewLogReader reader(client_.view_chunks);
     while (const std::optional<ViewEvent> event = reader.read_event()) {
+      if (event->type == ViewEvent::Type::update) {
+        if (event->object_number >= view_cursors_.size())
+          view_cursors_.resize(event->object_number + 1);
+        pending_updates_.emplace_back(event->object_number, *event->state);
+        continue;
+      }
+      check_pending_updates(frame_check);
       if (event->type == ViewEvent::Type::frame) frame_check.finish_frame();
       if (event->type == ViewEvent::Type::reset) frame_check.reset_view();
       if (event->type == ViewEvent::Type::removal) frame_check.add_removal(event->state->id);
-      if (event->type != ViewEvent::Type::update) continue;
-      if (event->object_number >= cursors.size()) cursors.resize(event->object_number + 1);
-      std::optional<VersionCursor>& cursor = cursors[event->object_number];
-      if (check_state(*event->state, cursor)) frame_check.add_update(event->state->id, *cursor);
     }
+    check_pending_updates(frame_check);
     frame_check.finish_frame();
   }
 
@@ -152,7 +155,8 @@ class ClientChecker {
  private:
   static bool is_equal(const PrivateUpdate& update, const SavedDetails& details) {
     return update.balance == details.data.balance() &&
-           std::ranges::is_permutation(update.items, details.held_ids);
+           std::ranges::is_permutation(
+               update.items, details.data.borrower() != 0 ? details.lent_ids : details.held_ids);
   }
 
   [[nodiscard]] bool is_session_open() const {
@@ -202,12 +206,30 @@ class ClientChecker {
     return false;
   }
 
+  // Checking a frame's updates together lets their cache misses overlap.
+  void check_pending_updates(FrameCheck& frame_check) {
+    constexpr std::size_t prefetch_distance = 6;
+    for (std::size_t index = 0; index < pending_updates_.size(); ++index) {
+      if (index + prefetch_distance < pending_updates_.size()) {
+        const auto& later_cursor = view_cursors_[pending_updates_[index + prefetch_distance].first];
+        if (later_cursor) later_cursor->prefetch_versions();
+      }
+      const auto& [number, state] = pending_updates_[index];
+      std::optional<VersionCursor>& cursor = view_cursors_[number];
+      if (check_state(state, cursor)) frame_check.add_update(state.id, *cursor);
+    }
+    pending_updates_.clear();
+  }
+
   void check_saved_action(const SavedAction& saved) {
     const auto sent =
         std::ranges::lower_bound(client_.actions, saved.sequence, {}, &ActionInput::sequence);
-    const bool is_oversized = saved.code == proto::RESULT_LIMIT_EXCEEDED && saved.arguments.empty();
+    // The log omits the arguments of an action that is too large or above the rate limit.
+    const bool is_omitted =
+        saved.arguments.empty() &&
+        (saved.code == proto::RESULT_LIMIT_EXCEEDED || saved.code == proto::RESULT_RATE_LIMITED);
     if (sent == client_.actions.end() || sent->sequence != saved.sequence ||
-        (sent->action != saved.arguments && !is_oversized)) {
+        (sent->action != saved.arguments && !is_omitted)) {
       findings_.add_violation({exact_replay}, "the log has an action {} that client {} never sent",
                               saved.sequence, client_.character);
     } else if (sent->is_intended_invalid && saved.code == proto::RESULT_OK) {
@@ -220,6 +242,9 @@ class ClientChecker {
   const Timeline& timeline_;
   Findings& findings_;
   ObjectNumber character_;
+  // Both use the view log's object numbers.
+  std::vector<std::optional<VersionCursor>> view_cursors_;
+  std::vector<std::pair<std::uint32_t, ObservedState>> pending_updates_;
 };
 
 struct ItemTransfer {

@@ -7,11 +7,12 @@
 namespace nimbara::bench {
 namespace {
 
-// From docs/limits.md.
-constexpr Duration action_interval = 100ms;
-constexpr int action_burst_count = 128;
+// A gateway delays actions above this rate. Below it, it refuses the excess at once.
+constexpr Duration action_interval = 5ms;
+constexpr int action_burst_count = 1'024;
 // The 65,536 unacknowledged bytes at which a gateway stops sending, and one more message.
 constexpr double max_backlog_byte_count = 2 * 65'536;
+constexpr double link_bytes_per_message_byte = 1.1;  // With WebSocket framing.
 // The view contract's 250 kB/s fill those 65,536 bytes, less the 16,384 between two
 // acknowledgements, in this round trip.
 constexpr Duration min_coalescing_round_trip = 196ms;
@@ -32,17 +33,17 @@ std::vector<Duration> compute_rate_limit_delays(const ClientHistory& client) {
   return delays;
 }
 
-// Includes the whole first and last second.
-double count_received_bytes(const ClientHistory& client, const Period& period) {
+// Includes the whole first and last second, and the message that is arriving at the end.
+double count_link_bytes(const ClientHistory& client, const Period& period) {
   const std::vector<std::uint32_t>& byte_counts = client.downlink_bytes_per_second;
   double byte_count = 0;
   for (std::int64_t second =
            std::max<std::int64_t>((period.start - client.downlink_start_time) / 1s, 0);
-       second < std::ssize(byte_counts) && client.downlink_start_time + second * 1s <= period.end;
-       ++second) {
+       second < std::ssize(byte_counts); ++second) {
     byte_count += byte_counts[second];
+    if (client.downlink_start_time + second * 1s > period.end && byte_counts[second] > 0) break;
   }
-  return byte_count;
+  return byte_count * link_bytes_per_message_byte;
 }
 
 }  // namespace
@@ -87,7 +88,7 @@ Duration ClientFacts::get_round_trip_delay(const Period& wait) const {
                       std::min(wait.end, impaired_period.end + delay)};
   if (period.end <= period.start) return {};
   if (impairment.downlink_limit_bytes_per_s > 0) {
-    delay += from_seconds(std::min(count_received_bytes(*history, period), max_backlog_byte_count) /
+    delay += from_seconds(std::min(count_link_bytes(*history, period), max_backlog_byte_count) /
                           static_cast<double>(impairment.downlink_limit_bytes_per_s));
   }
   return std::min(delay, period.get_duration());

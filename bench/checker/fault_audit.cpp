@@ -271,11 +271,7 @@ void check_message_transits(const RunContext& context) {
     if (!is_unresolved(context, transit.period, {})) continue;
     Dependencies dependencies;
     for (const ObjectId party : {transit.sender, transit.target}) {
-      const ObjectNumber number = dependencies.objects.emplace_back(timeline.find_object(party));
-      dependencies.shards.push_back(get_allocating_shard(party));
-      if (number == no_object) continue;
-      std::ranges::copy(timeline.objects[number].list_shards({Instant::min(), transit.period.end}),
-                        std::back_inserter(dependencies.shards));
+      dependencies.add_lookup(timeline, party, transit.period.end);
     }
     if (!is_unresolved(context, transit.period, dependencies)) continue;
     context.findings.add_violation({item_conservation},

@@ -28,6 +28,7 @@ struct TimedInput {
   BatchNumber batch = no_batch;
   ObjectNumber target = no_object;
   Duration rate_limit_delay{};
+  ObjectId refused_target{};  // The target's id, unless the action succeeded.
 };
 
 class InputAuditor {
@@ -113,14 +114,21 @@ class InputAuditor {
     }
   }
 
+  // Only the shards that have had a target can tell that it is missing or far away.
+  void add_target_dependencies(const TimedInput& action, Dependencies& dependencies) const {
+    if (action.refused_target == ObjectId{}) return dependencies.objects.push_back(action.target);
+    dependencies.add_lookup(timeline_, action.refused_target, action.result_time);
+  }
+
   // An action also waits for the targets of the earlier actions that had no result at its send.
   [[nodiscard]] Dependencies list_dependencies(const TimedInput& input) const {
-    Dependencies dependencies{{client_.character, input.target}};
+    Dependencies dependencies{{client_.character}};
     if (input.category == move_category) return dependencies;
+    add_target_dependencies(input, dependencies);
     for (auto earlier = audited_actions_.rbegin();
          earlier != audited_actions_.rend() && earlier->result_time > input.scheduled_time;
          ++earlier) {
-      dependencies.objects.push_back(earlier->target);
+      add_target_dependencies(*earlier, dependencies);
     }
     return dependencies;
   }
@@ -190,9 +198,10 @@ class InputAuditor {
 
   // Returns whether the client's rate, or a shard that did not answer, explains the refusal.
   [[nodiscard]] bool has_timed_cause(const TimedInput& input, const SavedAction& saved) const {
-    if (saved.code == proto::RESULT_RATE_LIMITED) return input.rate_limit_delay > Duration{};
-    return is_timeout_code(saved.code) && input.target != no_object &&
-           context_.is_in_multiple_failure(input.target, timeline_.batches[saved.batch].time);
+    if (is_above_rate_limit(history_, timeline_, saved, input.send_time)) return true;
+    return is_timeout_code(saved.code) &&
+           context_.get_deadline(input.send_time, list_dependencies(input)) >
+               input.send_time + max_failover_delay;
   }
 
   void count_transaction(const TimedInput& input, const proto::Action& action,
@@ -231,6 +240,7 @@ class InputAuditor {
       if (!action.ParseFromString(input.action)) action.Clear();
       const SavedAction* saved = timeline_.find_action(history_.character, input.sequence);
       const auto result = results.find(input.sequence);
+      const ObjectId target = get_other_party(timeline_, history_.character, action);
       const TimedInput timed{
           static_cast<std::uint8_t>(get_category(action)),
           input.sequence,
@@ -238,8 +248,9 @@ class InputAuditor {
           input.send_time,
           result == results.end() ? Instant::max() : result->second.time,
           saved == nullptr ? no_batch : saved->batch,
-          timeline_.find_object(get_other_party(timeline_, history_.character, action)),
-          client_.rate_limit_delays[audited_actions_.size()]};
+          timeline_.find_object(target),
+          client_.rate_limit_delays[audited_actions_.size()],
+          saved != nullptr && saved->code == proto::RESULT_OK ? ObjectId{} : target};
       const Sample sample = audit_input(timed);
       audited_actions_.push_back(timed);
       context_.findings.add_coverage(

@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration steering_period = 5s;
 
+}  // namespace
+
 void collect_generator_lags(const RunContext& context, const ClientFacts& client,
                             SampleSet& samples) {
   const auto add_lag = [&](Series series, Instant time, Duration lag) {
@@ -26,39 +28,28 @@ void collect_generator_lags(const RunContext& context, const ClientFacts& client
   }
 }
 
-// A sample covers the runs that start in one steering_period. Only a run's first step can steer.
+// Each sample covers one steering_period.
 void collect_steering_steps(const RunContext& context, ObjectNumber object, SampleSet& samples) {
-  const std::vector<SavedBatch>& batches = context.timeline.batches;
-  const auto& runs = context.timeline.objects[object].runs;
-  auto run = runs.begin();
-  Vector3 previous_velocity;
+  const Timeline& timeline = context.timeline;
+  VersionCursor version(timeline, object, timeline.find_batch(context.load.start - 1ns));
+  Vector3 previous_velocity = version.get_velocity();
   for (Instant time = context.load.start; time < context.load.end; time += steering_period) {
     const Period period{time, std::min(time + steering_period, context.load.end)};
     Sample sample = make_sample(context, period, 0, object);
     sample.weight = 0;
-    for (; run != runs.end() && batches[run->first_batch].time < period.end; ++run) {
-      if (!run->has_movement_row) continue;
-      const bool steers = std::exchange(previous_velocity, run->velocity) != run->velocity;
-      if (run->velocity == Vector3{}) continue;
-      if (steers && batches[run->first_batch].time >= period.start) ++sample.value;
-      for (BatchNumber batch = run->first_batch; batch <= run->last_batch;
-           batch = batches[batch].next_step) {
-        if (context.load.contains(batches[batch].time)) ++sample.weight;
-      }
+    for (const BatchNumber last_batch = timeline.find_batch(period.end - 1ns);
+         version.get_next_batch() <= last_batch;) {
+      version.advance();
+      if (!version.get_run().has_movement_row) continue;
+      const Vector3 velocity = version.get_velocity();
+      const bool steers = std::exchange(previous_velocity, velocity) != velocity;
+      if (velocity == Vector3{}) continue;
+      sample.value += steers ? 1 : 0;
+      ++sample.weight;
     }
     if (sample.weight == 0) continue;
     sample.is_steady = !context.overlaps_fault_window(period);
     samples.add_sample(Series::steering_steps, sample);
-  }
-}
-
-}  // namespace
-
-void collect_load_samples(const RunContext& context, SampleSet& samples) {
-  for (const ClientFacts& client : context.clients)
-    collect_generator_lags(context, client, samples);
-  for (ObjectNumber object = 0; object < context.timeline.objects.size(); ++object) {
-    collect_steering_steps(context, object, samples);
   }
 }
 

@@ -5,7 +5,9 @@
 
 namespace nimbara::bench {
 
-// Adds the generator's lags and the steering steps.
-void collect_load_samples(const RunContext& context, SampleSet& samples);
+// Calls of both for different clients or objects may run concurrently.
+void collect_generator_lags(const RunContext& context, const ClientFacts& client,
+                            SampleSet& samples);
+void collect_steering_steps(const RunContext& context, ObjectNumber object, SampleSet& samples);
 
 }  // namespace nimbara::bench

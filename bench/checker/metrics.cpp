@@ -353,10 +353,13 @@ std::optional<double> Metrics::evaluate_partition_ratio(const Criterion& query) 
 
 void Metrics::summarize_run(Report& report) const {
   for (const SampledMetric& metric : sampled_metrics) {
-    const Criterion query{.metric = std::string(metric.name),
-                          .scope = metric.summary_scope,
-                          .per_action_class = metric.name.ends_with("latency_p99_ms")};
+    Criterion query{.metric = std::string(metric.name),
+                    .scope = metric.summary_scope,
+                    .per_action_class = metric.name.ends_with("latency_p99_ms")};
     add_metric(report.metrics, query.metric, evaluate_metric(query));
+    if (metric.reduction != Reduction::p99 || query.scope != Scope::steady) continue;
+    query.scope = Scope::all;
+    add_metric(report.metrics, query.metric + "_all_samples", evaluate_metric(query));
   }
   for (const std::string name : {"generator_lag_p99_ms", "object_recovery_max_ms",
                                  "replica_rebuild_s", "gateway_memory_growth_mib"}) {

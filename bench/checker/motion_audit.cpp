@@ -26,12 +26,14 @@ double get_length(Vector3 vector) { return get_distance({}, vector); }
 MotionAudit::MotionAudit(const RunContext& context)
     : context_(context), timeline_(context.timeline) {
   for (ObjectNumber object = 0; object < timeline_.objects.size(); ++object) {
-    if (std::ranges::any_of(timeline_.objects[object].runs, [](const VersionRun& run) {
-          return run.details->has_kind(proto::KIND_DOOR);
-        })) {
-      doors_.push_back(object);
+    const std::vector<VersionRun>& runs = timeline_.objects[object].runs;
+    const auto first_present =
+        std::ranges::find_if(runs, [](const VersionRun& run) { return run.details->is_present; });
+    if (first_present != runs.end() && first_present->details->has_kind(proto::KIND_DOOR)) {
+      door_positions_.push_back(runs.back().position);
     }
   }
+  std::ranges::sort(door_positions_, {}, &Vector3::x);
 }
 
 void MotionAudit::audit_object(ObjectNumber object, SampleSet& samples) const {
@@ -41,7 +43,7 @@ void MotionAudit::audit_object(ObjectNumber object, SampleSet& samples) const {
   bool is_overloaded = false;  // In any version since step_time.
   while (version.get_next_batch() != no_batch && step_time <= context_.load.end) {
     const bool was_moving = version.is_moving();
-    const Vector3 previous_velocity = version.get_run().velocity;
+    const Vector3 previous_velocity = version.get_velocity();
     is_overloaded = is_overloaded || context_.is_batch_overloaded[version.get_batch_number()];
     version.advance();
     if (was_moving && version.is_moving() && !version.get_run().has_movement_row) continue;
@@ -130,10 +132,12 @@ bool MotionAudit::is_obstructed(ObjectNumber object, const VersionCursor& versio
   const double reach = to_quanta(door_reach_m) + commanded_length;
   return std::ranges::any_of(timeline_.collect_group(object, batch), [&](ObjectNumber member) {
     const Vector3 position = VersionCursor(timeline_, member, batch).get_position();
+    const auto find_door = [&](double x) {
+      return std::ranges::lower_bound(door_positions_, x, {}, &Vector3::x);
+    };
     return !city.contains(position, -static_cast<std::int64_t>(reach)) ||
-           std::ranges::any_of(doors_, [&](ObjectNumber door) {
-             return get_distance(timeline_.objects[door].runs.back().position, position) <= reach;
-           });
+           std::any_of(find_door(position.x - reach), find_door(position.x + reach + 1),
+                       [&](Vector3 door) { return get_distance(door, position) <= reach; });
   });
 }
 
@@ -141,7 +145,7 @@ void MotionAudit::add_step(ObjectNumber object, const VersionCursor& version,
                            Vector3 previous_velocity, Interval& interval) const {
   ++interval.step_count;
   if (interval.has_unknown_command) return;
-  const Vector3 velocity = version.get_run().velocity;
+  const Vector3 velocity = version.get_velocity();
   const double length = get_length(velocity);
   const double commanded_length =
       get_commanded_speed_mps(object, version) * quanta_per_meter / timeline_.definition.tick_hz();

@@ -36,7 +36,7 @@ class MotionAudit {
 
   const RunContext& context_;
   const Timeline& timeline_;
-  std::vector<ObjectNumber> doors_;
+  std::vector<Vector3> door_positions_;  // In ascending order of x.
 };
 
 }  // namespace nimbara::bench

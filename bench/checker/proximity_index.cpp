@@ -6,6 +6,7 @@ namespace nimbara::bench {
 namespace {
 
 constexpr std::int64_t max_narrow_width = std::int64_t{128} * quanta_per_meter;
+constexpr unsigned band_shift = 20;  // 256 m.
 
 }  // namespace
 
@@ -19,6 +20,10 @@ void ProximityIndex::Bounds::include(Vector3 position) {
   min_y = std::min(min_y, position.y);
   max_x = std::max(max_x, position.x);
   max_y = std::max(max_y, position.y);
+}
+
+std::pair<std::int64_t, std::int64_t> ProximityIndex::Bounds::get_sort_key() const {
+  return {min_y >> band_shift, min_x};
 }
 
 ProximityIndex::ProximityIndex(const Timeline& timeline)
@@ -47,43 +52,48 @@ void ProximityIndex::index_object(ObjectNumber object) {
 }
 
 void ProximityIndex::sort_block(std::size_t block) {
-  auto& [bounds, narrow_objects, wide_objects] = blocks_[block];
-  std::vector<std::pair<std::int32_t, ObjectNumber>> edges;
-  for (ObjectNumber object = 0; object < bounds.size(); ++object) {
-    const std::int64_t width = std::int64_t{bounds[object].max_x} - bounds[object].min_x;
+  Block& objects = blocks_[block];
+  std::vector<std::pair<std::pair<std::int32_t, std::int32_t>, ObjectNumber>> corners;
+  for (ObjectNumber object = 0; object < objects.bounds.size(); ++object) {
+    const Bounds& bounds = objects.bounds[object];
+    const std::int64_t width = std::max(std::int64_t{bounds.max_x} - bounds.min_x,
+                                        std::int64_t{bounds.max_y} - bounds.min_y);
     if (width > max_narrow_width) {
-      wide_objects.push_back(object);
+      objects.wide_objects.push_back(object);
     } else if (width >= 0) {
-      edges.emplace_back(bounds[object].min_x, object);
+      corners.emplace_back(bounds.get_sort_key(), object);
     }
   }
-  std::ranges::sort(edges);
-  narrow_objects.reserve(edges.size());
-  for (const auto& [min_x, object] : edges) narrow_objects.push_back(object);
+  std::ranges::sort(corners);
+  objects.narrow_objects.reserve(corners.size());
+  for (const auto& [key, object] : corners) objects.narrow_objects.push_back(object);
 }
 
-std::vector<ObjectNumber> ProximityIndex::find_candidates(ObjectNumber observer,
-                                                          std::size_t block) const {
+std::vector<ObjectNumber> ProximityIndex::find_candidates(ObjectNumber observer, std::size_t block,
+                                                          double max_radius_m) const {
   const std::vector<Bounds>& bounds = blocks_[block].bounds;
   const Bounds& own = bounds[observer];
+  const std::int64_t reach = to_quanta(max_radius_m);
   std::vector<ObjectNumber> candidates;
   const auto add_if_near = [&](ObjectNumber object) {
     const Bounds& other = bounds[object];
     const std::int64_t gap =
         std::max({std::int64_t{other.min_x} - own.max_x, std::int64_t{own.min_x} - other.max_x,
                   std::int64_t{other.min_y} - own.max_y, std::int64_t{own.min_y} - other.max_y});
-    if (gap <= view_radii_[object]) candidates.push_back(object);
+    if (gap <= reach && gap <= view_radii_[object]) candidates.push_back(object);
   };
   std::ranges::for_each(blocks_[block].wide_objects, add_if_near);
-  const proto::ViewContract& view = timeline_.definition.view();
-  const std::int64_t reach =
-      to_quanta(std::max({view.near_radius_m(), view.mid_radius_m(), view.far_radius_m()}));
   const std::vector<ObjectNumber>& sorted = blocks_[block].narrow_objects;
-  const auto get_min_x = [&](ObjectNumber object) { return std::int64_t{bounds[object].min_x}; };
-  for (auto object =
-           std::ranges::lower_bound(sorted, own.min_x - reach - max_narrow_width, {}, get_min_x);
-       object != sorted.end() && get_min_x(*object) <= own.max_x + reach; ++object) {
-    add_if_near(*object);
+  const auto get_key = [&](ObjectNumber object) { return bounds[object].get_sort_key(); };
+  const std::int64_t margin = reach + max_narrow_width;
+  for (std::int64_t band = (own.min_y - margin) >> band_shift;
+       band <= (own.max_y + reach) >> band_shift; ++band) {
+    for (auto object =
+             std::ranges::lower_bound(sorted, std::pair{band, own.min_x - margin}, {}, get_key);
+         object != sorted.end() && get_key(*object) <= std::pair{band, own.max_x + reach};
+         ++object) {
+      add_if_near(*object);
+    }
   }
   std::ranges::sort(candidates);
   return candidates;

@@ -19,9 +19,9 @@ class ProximityIndex {
   [[nodiscard]] std::size_t get_block_count() const { return blocks_.size(); }
 
   // Returns, in ascending order, a superset of the objects that the view contract puts in the view
-  // of `observer` in any round of the block, apart from its group.
-  [[nodiscard]] std::vector<ObjectNumber> find_candidates(ObjectNumber observer,
-                                                          std::size_t block) const;
+  // of `observer`, within max_radius_m, in any round of the block, apart from its group.
+  [[nodiscard]] std::vector<ObjectNumber> find_candidates(ObjectNumber observer, std::size_t block,
+                                                          double max_radius_m) const;
 
  private:
   // The horizontal extent of an object's visible positions in one block; empty if it has none.
@@ -31,11 +31,13 @@ class ProximityIndex {
     std::int32_t max_x = INT32_MIN;
     std::int32_t max_y = INT32_MIN;
     void include(Vector3 position);
+    // The band of min_y, then min_x.
+    [[nodiscard]] std::pair<std::int64_t, std::int64_t> get_sort_key() const;
   };
 
   struct Block {
     std::vector<Bounds> bounds;  // Per object.
-    // The visible objects, apart from those that teleport, in ascending order of min_x.
+    // The visible objects, apart from those that teleport, in ascending order of get_sort_key.
     std::vector<ObjectNumber> narrow_objects;
     std::vector<ObjectNumber> wide_objects;
   };

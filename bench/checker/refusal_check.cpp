@@ -8,6 +8,9 @@
 namespace nimbara::bench {
 namespace {
 
+constexpr Duration action_interval = 100ms;
+constexpr std::int64_t action_burst_count = 128;
+
 // The shard's leader answers with these codes from the saved state. A node decides the others on
 // the objects that it owns, whose state the replay has exactly.
 bool is_lookup_code(std::uint32_t code) {
@@ -39,6 +42,28 @@ bool has_earlier_cause(const Timeline& timeline, ObjectId actor, const proto::Ac
 }
 
 }  // namespace
+
+bool is_above_rate_limit(const ClientHistory& client, const Timeline& timeline,
+                         const SavedAction& saved, Instant send_time) {
+  const auto is_limited = [](const SavedAction& action) {
+    return action.code == proto::RESULT_RATE_LIMITED && action.arguments.empty();
+  };
+  if (!is_limited(saved)) return false;
+  const std::vector<SavedAction>& actions = timeline.actions.at(client.character);
+  std::int64_t admitted_count = 0;
+  for (const SavedAction* earlier = &saved; earlier != actions.data();) {
+    --earlier;
+    if (is_limited(*earlier)) continue;
+    if (++admitted_count < action_burst_count) continue;
+    const auto result =
+        std::ranges::lower_bound(client.results, earlier->sequence, {}, &ReceivedResult::sequence);
+    if (result == client.results.end() ||
+        send_time - result->time <= (admitted_count - action_burst_count + 1) * action_interval) {
+      return true;
+    }
+  }
+  return false;
+}
 
 bool is_timeout_code(std::uint32_t code) { return code == proto::RESULT_UNAVAILABLE; }
 
@@ -77,11 +102,14 @@ void check_untimed_refusals(const ClientHistory& client, const Timeline& timelin
   if (actor == no_object) return;
   for (const ActionInput& input : client.actions) {
     const SavedAction* saved = timeline.find_action(client.character, input.sequence);
-    if (saved == nullptr || saved->code == proto::RESULT_OK) continue;
+    if (saved == nullptr || saved->code == proto::RESULT_OK ||
+        is_above_rate_limit(client, timeline, *saved, input.send_time) ||
+        (is_timeout_code(saved->code) && timeline.get_shard_count() > 1)) {
+      continue;
+    }
     const BatchNumber send_batch = find_shown_batch(client, timeline, input.send_time);
     const ObjectNumber target = timeline.find_object(ObjectId{parse_arguments(*saved).target()});
-    if (timeline.get_shard_count() > 1 && target != no_object &&
-        (is_lookup_code(saved->code) || is_timeout_code(saved->code))) {
+    if (timeline.get_shard_count() > 1 && target != no_object && is_lookup_code(saved->code)) {
       const Period period{timeline.batches[send_batch].time, timeline.batches[saved->batch].time};
       const std::vector<ShardId> shards = timeline.objects[actor].list_shards(period);
       if (shards.size() > 1 || shards != timeline.objects[target].list_shards(period)) continue;

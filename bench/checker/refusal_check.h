@@ -18,6 +18,12 @@ bool check_refusal(const Timeline& timeline, ObjectId actor, const SavedAction& 
 void check_untimed_refusals(const ClientHistory& client, const Timeline& timeline,
                             Findings& findings);
 
+// Returns whether `saved` is a refusal by the gateway's rate limit, and the client's earlier
+// actions can have used all of that limit. Each reached the gateway between its send and its
+// result.
+[[nodiscard]] bool is_above_rate_limit(const ClientHistory& client, const Timeline& timeline,
+                                       const SavedAction& saved, Instant send_time);
+
 // Returns whether the code can end the wait for a shard that does not answer.
 [[nodiscard]] bool is_timeout_code(std::uint32_t code);
 

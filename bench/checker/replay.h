@@ -45,7 +45,8 @@ class Replay {
     std::uint64_t last_move_sequence = 0;
     SavedDetails* details = nullptr;
     std::uint64_t grant_index = 0;
-    // The last VersionRun, while uniform motion may extend it. close_run stores its end.
+    // The last VersionRun, while a step may extend it. close_run stores its end.
+    VelocityBlock* run_velocities = nullptr;
     BatchNumber run_last_batch = no_batch;
     std::uint16_t run_version_count = 0;  // 0 if the run is closed.
     std::uint16_t heading = 0;
@@ -250,6 +251,7 @@ class Replay {
   void check_speed(ObjectNumber number);
   void apply_motion_states(const proto::Batch& batch, SessionId session);
   void check_group_movement();
+  [[nodiscard]] bool extend_run(ObjectNumber number, const DecodedRow& row);
   void append_run(ObjectNumber number, bool is_public_change);
   void close_run(ObjectNumber number);
   void finish_touched_objects();

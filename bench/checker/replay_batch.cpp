@@ -244,6 +244,7 @@ void Replay::apply_slice(const proto::MovementSlice& slice) {
     const ObjectNumber number = row_objects_.emplace_back(timeline_.find_object(row.id));
     if (number == no_object) continue;
     __builtin_prefetch(&objects_[number].epoch);
+    __builtin_prefetch(&objects_[number].details);
     __builtin_prefetch(&objects_[number].max_step_squared);
   }
   for (std::size_t index = 0; index < rows_.size(); ++index) {
@@ -281,12 +282,7 @@ void Replay::apply_row(const DecodedRow& row, ObjectNumber number) {
   const bool is_public_change = object.velocity != Vector3{} || row.move_sequence_increase != 0;
   batch.state_change_count += is_public_change || has_turned || row.velocity_change != Vector3{};
   object.tick = batch.tick;
-  const bool is_uniform = row.velocity_change == Vector3{} && row.move_sequence_increase == 0 &&
-                          object.velocity != Vector3{};
-  if (!is_uniform || object.run_last_batch != previous_step_ || object.run_version_count == 0 ||
-      object.run_version_count == max_run_version_count) {
-    append_run(number, is_public_change);
-  }
+  if (!extend_run(number, row)) append_run(number, is_public_change);
   object.run_last_batch = get_batch_number();
   ++object.run_version_count;
 }
@@ -361,17 +357,43 @@ void Replay::check_group_movement() {
   moved_group_members_.clear();
 }
 
+// Returns false if the version that `row` has produced needs a new run.
+bool Replay::extend_run(ObjectNumber number, const DecodedRow& row) {
+  ReplayedObject& object = objects_[number];
+  if (object.run_version_count == 0 || object.run_last_batch != previous_step_ ||
+      row.move_sequence_increase != 0 || object.velocity == Vector3{}) {
+    return false;
+  }
+  if (object.run_velocities == nullptr && row.velocity_change == Vector3{}) {
+    return object.run_version_count < max_run_version_count;
+  }
+  const HorizontalVelocity velocity{static_cast<std::int16_t>(object.velocity.x),
+                                    static_cast<std::int16_t>(object.velocity.y)};
+  if (velocity.x != object.velocity.x || velocity.y != object.velocity.y ||
+      row.velocity_change.z != 0)
+    return false;
+  if (object.run_velocities == nullptr) {
+    if (object.run_version_count > 1) return false;
+    object.run_velocities = &timeline_.add_velocity_block();
+    timeline_.objects[number].runs.back().later_velocities = object.run_velocities;
+  }
+  if (object.run_version_count > object.run_velocities->size()) return false;
+  (*object.run_velocities)[object.run_version_count - 1] = velocity;
+  return true;
+}
+
 void Replay::append_run(ObjectNumber number, bool is_public_change) {
   close_run(number);
   const ReplayedObject& object = objects_[number];
   timeline_.objects[number].runs.push_back(
       {get_batch_number(), get_batch_number(), object.position, object.velocity,
-       object.last_move_sequence, object.details, object.move_batch == get_batch_number(),
+       object.last_move_sequence, object.details, nullptr, object.move_batch == get_batch_number(),
        is_public_change, teleported_objects_.contains(number)});
 }
 
 void Replay::close_run(ObjectNumber number) {
   ReplayedObject& object = objects_[number];
+  object.run_velocities = nullptr;
   if (std::exchange(object.run_version_count, 0) > 1) {
     timeline_.objects[number].runs.back().last_batch = object.run_last_batch;
   }

@@ -39,6 +39,7 @@ void Replay::lend_group(const Operation::Lend& lend) {
   std::ranges::sort(members, {}, [&](ObjectNumber member) { return get_id(member); });
   for (const ObjectNumber member : members) {
     SavedDetails& details = edit_object(to_number(get_id(member)));
+    details.lent_ids = details.held_ids;
     pack_lent_root(member, message);
     details.data.set_borrower(lend.borrower());
   }
@@ -140,6 +141,7 @@ void Replay::consume_loan(proto::Message& pending, bool is_refused) {
   timeline_.message_transits[message.id()].period.end = time_;
   for (const proto::Object& lent_copy : message.loan().lent_roots()) {
     SavedDetails& details = touch_object(lent_copy.id());
+    details.lent_ids.clear();
     const proto::Object* copy = find_copy(message.loan().roots(), lent_copy.id());
     if (copy == nullptr) {
       details.data.clear_borrower();

@@ -162,6 +162,14 @@ void mark_overloaded_batches(const OverloadRecord& overload, RunContext& context
 
 }  // namespace
 
+void Dependencies::add_lookup(const Timeline& timeline, ObjectId id, Instant end_time) {
+  const ObjectNumber number = objects.emplace_back(timeline.find_object(id));
+  shards.push_back(get_allocating_shard(id));
+  if (number == no_object) return;
+  std::ranges::copy(timeline.objects[number].list_shards({Instant::min(), end_time}),
+                    std::back_inserter(shards));
+}
+
 bool FaultSpan::has_session(SessionId session) const {
   return std::ranges::find(sessions, session) != sessions.end();
 }

@@ -36,6 +36,9 @@ struct FaultSpan {
 struct Dependencies {
   std::vector<ObjectNumber> objects;  // no_object is ignored.
   std::vector<ShardId> shards;
+
+  // Adds the object, and the shards whose tombstones lead to it until `end_time`.
+  void add_lookup(const Timeline& timeline, ObjectId id, Instant end_time);
 };
 
 struct RunContext {

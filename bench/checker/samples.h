@@ -101,7 +101,7 @@ class SampleSet {
 // Returns the part of a wait in which a fault can explain it. A fault that starts later than this
 // does not excuse a wait that was too long already.
 [[nodiscard]] inline Period get_excusable_period(Instant start_time, Instant end_time) {
-  return {start_time, std::min(end_time, start_time + 1s)};
+  return {start_time, std::min(end_time, start_time + max_fault_onset_delay)};
 }
 
 // Instant::max() as `end_time` is a missing result.

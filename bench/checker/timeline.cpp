@@ -35,6 +35,13 @@ bool ObjectTimeline::is_planned_handoff(std::size_t index) const {
   return grant.cause > GrantCause::dormancy && grant.session != grants[index - 1].session;
 }
 
+VelocityBlock& Timeline::add_velocity_block() {
+  const std::size_t index =
+      velocity_block_count++ % std::tuple_size_v<decltype(velocity_blocks)::value_type>;
+  if (index == 0) velocity_blocks.emplace_back();
+  return velocity_blocks.back()[index];
+}
+
 ObjectNumber Timeline::find_object(ObjectId id) const {
   const std::uint32_t counter = get_object_counter(id);
   if (counter - 1 < initial_id_shards.size() &&

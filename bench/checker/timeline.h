@@ -72,6 +72,8 @@ struct SavedDetails {
   InstanceId instance{};
   ObjectId holder{};
   std::vector<ObjectId> held_ids;  // Ascending.
+  // Of a lent root: held_ids before the loan, which clients still see.
+  std::vector<ObjectId> lent_ids;
   proto::ObjectData data;
   // Decoded from `data`.
   proto::PublicState public_state;
@@ -89,14 +91,23 @@ struct SavedDetails {
   [[nodiscard]] proto::ServerState parse_server_state() const;
 };
 
-// One version, or versions in consecutive steps of one partition with uniform motion.
+struct HorizontalVelocity {
+  std::int16_t x = 0;
+  std::int16_t y = 0;
+};
+
+// The velocities of a steering run's versions after its first.
+using VelocityBlock = std::array<HorizontalVelocity, 48>;
+
+// One version, or versions in consecutive steps of one partition that only move the object.
 struct VersionRun {
   BatchNumber first_batch = 0;
   BatchNumber last_batch = 0;
-  Vector3 position;  // Of the first version.
+  Vector3 position;  // Of the first version, as is `velocity`.
   Vector3 velocity;
   std::uint64_t last_move_sequence = 0;
   const SavedDetails* details = nullptr;
+  const VelocityBlock* later_velocities = nullptr;  // Null for uniform motion.
   bool has_movement_row = false;
   bool is_public_change = false;  // An observer can tell it from the previous version.
   bool is_teleport = false;
@@ -212,6 +223,8 @@ struct Timeline {
   // find_object needs no hash lookup for them.
   std::vector<std::uint8_t> initial_id_shards;
   std::deque<SavedDetails> details;  // Stable addresses; element 0 is an absent object.
+  std::deque<std::array<VelocityBlock, 1024>> velocity_blocks;  // Stable addresses.
+  std::size_t velocity_block_count = 0;
   HashMap<ObjectId, std::vector<SavedAction>> actions;  // Per actor, in log order.
   std::map<SessionId, SavedSession> sessions;
   HashMap<PartitionId, std::vector<BatchNumber>> partition_steps;  // BATCH_STEP only.
@@ -225,6 +238,7 @@ struct Timeline {
   std::optional<TradeLedger> scripted_trades;  // Present if the scenario uses them.
 
   [[nodiscard]] std::size_t get_shard_count() const { return shard_maps.size(); }
+  [[nodiscard]] VelocityBlock& add_velocity_block();
   // Returns no_object if `id` never existed.
   [[nodiscard]] ObjectNumber find_object(ObjectId id) const;
   // Returns the last batch that is not after `time`, or batch 0.
@@ -250,10 +264,11 @@ class VersionCursor {
   [[nodiscard]] const VersionRun& get_run() const { return *run_; }
   [[nodiscard]] const SavedDetails& get_details() const { return *run_->details; }
   [[nodiscard]] Vector3 get_position() const { return position_; }
+  [[nodiscard]] Vector3 get_velocity() const { return velocity_; }
   [[nodiscard]] BatchNumber get_batch_number() const { return batch_; }
   [[nodiscard]] const SavedBatch& get_batch() const { return batches_[batch_]; }
   [[nodiscard]] bool is_moving() const {
-    return run_->velocity != Vector3{} && run_->details->is_visible();
+    return velocity_ != Vector3{} && run_->details->is_visible();
   }
 
   // Returns no_batch at the last version.
@@ -265,7 +280,19 @@ class VersionCursor {
   void advance() {
     if (batch_ == run_->last_batch) return enter_run(run_ + 1);
     batch_ = batches_[batch_].next_step;
-    position_ = position_ + run_->velocity;
+    if (run_->later_velocities != nullptr) {
+      const HorizontalVelocity velocity = (*run_->later_velocities)[step_index_++];
+      velocity_ = {velocity.x, velocity.y, velocity_.z};
+    }
+    position_ = position_ + velocity_;
+  }
+  // Starts loading what the next few calls of advance read.
+  [[gnu::always_inline]] void prefetch_versions() const {
+    __builtin_prefetch(run_);
+    for (std::ptrdiff_t offset = std::min<std::ptrdiff_t>(last_run_ - run_, 5); offset > 0;
+         --offset) {
+      __builtin_prefetch(run_ + offset);
+    }
   }
   // Both stop at the last version that is not after the argument.
   void seek_batch(BatchNumber batch);
@@ -276,6 +303,8 @@ class VersionCursor {
     run_ = run;
     batch_ = run->first_batch;
     position_ = run->position;
+    velocity_ = run->velocity;
+    step_index_ = 0;
   }
   template <typename Predicate>
   void seek_while(Predicate is_batch_included);
@@ -285,6 +314,8 @@ class VersionCursor {
   const VersionRun* last_run_;
   BatchNumber batch_ = 0;
   Vector3 position_;
+  Vector3 velocity_;
+  std::uint32_t step_index_ = 0;  // Into the later_velocities of run_.
 };
 
 }  // namespace nimbara::bench

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "bench/checker/required_view.h"
 #include "bench/checker/view_receipts.h"
 
 namespace nimbara::bench {
@@ -21,10 +22,8 @@ struct TrackedObject {
   std::span<const ObservableInput> inputs;  // Those of the current round and later ones.
 
   // The current round.
-  double distance = 0;
   bool has_changed = false;
-  std::uint32_t interval_step_count = 0;  // 0 outside the view.
-  bool is_near = false;
+  Tier tier;
 
   // The current stay in the required view.
   std::optional<Instant> entry_time;
@@ -47,6 +46,15 @@ struct RoundTotals {
   double max_age_ms = 0;
 };
 
+struct RoundAudit {
+  const ObserverRound* round = nullptr;
+  Period period;
+  Instant grace_end_time;
+  bool is_in_fault_window = false;
+  bool is_observer_affected = false;
+  std::array<RoundTotals, 2> totals;  // Affected, then steady.
+};
+
 class ViewAuditor {
  public:
   ViewAuditor(const RunContext& context, const ProximityIndex& proximity_index,
@@ -54,7 +62,6 @@ class ViewAuditor {
               const ClientFacts& observer, SampleSet& samples)
       : context_(context),
         timeline_(context.timeline),
-        view_(context.timeline.definition.view()),
         proximity_index_(proximity_index),
         observable_inputs_(observable_inputs),
         observer_(observer),
@@ -72,15 +79,15 @@ class ViewAuditor {
     const std::size_t first_round =
         timeline_.find_round(timeline_.find_batch(std::max(session.start, context_.load.start))) +
         1;
-    for (round_ = first_round;
-         round_ < timeline_.rounds.size() && timeline_.rounds[round_].time <= end_time; ++round_) {
-      time_ = timeline_.rounds[round_].time;
-      group_ = timeline_.collect_group(observer_.character, timeline_.rounds[round_].last_batch);
-      std::ranges::sort(group_);
-      if (round_ == first_round || round_ % rounds_per_block == 0 || lacks_group_member()) {
-        select_candidates();
-      }
-      audit_round();
+    const auto end_round = static_cast<std::size_t>(
+        std::ranges::upper_bound(timeline_.rounds, end_time, {}, &Round::time) -
+        timeline_.rounds.begin());
+    for (std::size_t round = first_round; round < end_round;) {
+      const std::size_t block_end =
+          std::min((round / rounds_per_block + 1) * rounds_per_block, end_round);
+      const RequiredView view(timeline_, proximity_index_, observer_.character, round, block_end);
+      audit_block(view);
+      round = block_end;
     }
   }
 
@@ -129,17 +136,6 @@ class ViewAuditor {
         to_milliseconds(wait.get_duration()), context_.get_run_time_s(wait.start));
   }
 
-  [[nodiscard]] TrackedObject* find_tracked(ObjectNumber number) {
-    const auto object =
-        std::ranges::lower_bound(tracked_objects_, number, {}, &TrackedObject::number);
-    return object != tracked_objects_.end() && object->number == number ? &*object : nullptr;
-  }
-
-  [[nodiscard]] bool lacks_group_member() {
-    return std::ranges::any_of(
-        group_, [&](ObjectNumber member) { return find_tracked(member) == nullptr; });
-  }
-
   [[nodiscard]] TrackedObject start_tracking(ObjectNumber number) const {
     const VersionCursor version(timeline_, number, timeline_.rounds[round_ - 1].last_batch);
     const auto receipts = receipts_.find(timeline_.objects[number].id);
@@ -155,99 +151,78 @@ class ViewAuditor {
     return object;
   }
 
-  void select_candidates() {
-    std::vector<ObjectNumber> numbers;
-    std::ranges::set_union(
-        proximity_index_.find_candidates(observer_.character, round_ / rounds_per_block), group_,
-        std::back_inserter(numbers));
+  void track_candidates(const std::vector<ObjectNumber>& numbers) {
     std::vector<TrackedObject> objects;
     objects.reserve(numbers.size());
+    auto tracked = tracked_objects_.begin();
     for (const ObjectNumber number : numbers) {
-      const TrackedObject* tracked = find_tracked(number);
-      objects.push_back(tracked != nullptr ? *tracked : start_tracking(number));
+      while (tracked != tracked_objects_.end() && tracked->number < number) ++tracked;
+      const bool is_tracked = tracked != tracked_objects_.end() && tracked->number == number;
+      objects.push_back(is_tracked ? *tracked : start_tracking(number));
     }
     tracked_objects_ = std::move(objects);
   }
 
-  void advance_object(TrackedObject& object) {
+  static void advance_object(TrackedObject& object, BatchNumber last_batch) {
     object.round_start = object.version;
     object.has_changed = false;
-    while (object.version.get_next_batch() <= timeline_.rounds[round_].last_batch) {
+    while (object.version.get_next_batch() <= last_batch) {
       object.version.advance();
       const VersionRun& run = object.version.get_run();
       object.has_changed = object.has_changed || run.is_public_change;
       // A logout and the next login may fall into one round.
       if (!run.details->is_visible()) object.entry_time.reset();
-      if (run.is_teleport && object.number == observer_.character) {
-        grace_end_time_ = time_ + login_grace;
-      }
     }
   }
 
-  // Sets each object's interval_step_count and is_near.
-  void assign_tiers(const VersionCursor& own) {
-    near_candidates_.clear();
+  // Takes one object through all rounds at a time, which reads its versions and receipts in order.
+  void audit_block(const RequiredView& view) {
+    std::vector<RoundAudit> audits;
+    for (const ObserverRound& round : view.get_rounds()) {
+      if (round.has_teleported) grace_end_time_ = round.time + login_grace;
+      const Period period{round.time, round.time + entry_grace};
+      audits.push_back({&round, period, grace_end_time_, context_.overlaps_fault_window(period),
+                        context_.is_affected(observer_.character, period)});
+    }
+    round_ = view.get_rounds().front().number;
+    track_candidates(view.get_candidates());
     for (TrackedObject& object : tracked_objects_) {
-      const SavedDetails& details = object.version.get_details();
-      object.interval_step_count = 0;
-      object.is_near = false;
-      if (!details.is_visible() || details.instance != own.get_details().instance) continue;
-      object.distance = to_meters(get_distance(own.get_position(), object.version.get_position()));
-      if (object.distance <= view_.mid_radius_m()) {
-        object.interval_step_count = view_.mid_interval_ticks();
-      } else if (object.distance <= view_.far_radius_m() && is_visible_from_far(details)) {
-        object.interval_step_count = view_.far_interval_ticks();
-      }
-      if (object.has_changed && object.distance <= view_.near_radius_m() &&
-          !std::ranges::binary_search(group_, object.number)) {
-        near_candidates_.push_back(&object);
-      }
+      for (RoundAudit& audit : audits) audit_round(view, audit, object);
     }
-    if (near_candidates_.size() > view_.near_object_count()) {
-      std::ranges::nth_element(near_candidates_,
-                               near_candidates_.begin() + view_.near_object_count(), {},
-                               &TrackedObject::distance);
-      near_candidates_.resize(view_.near_object_count());
-    }
-    for (const ObjectNumber member : group_) near_candidates_.push_back(find_tracked(member));
-    for (TrackedObject* object : near_candidates_) {
-      object->is_near = true;
-      object->interval_step_count = 1;
-    }
+    for (const RoundAudit& audit : audits) add_round_samples(audit);
   }
 
-  void audit_round() {
-    for (TrackedObject& object : tracked_objects_) advance_object(object);
-    const VersionCursor& own = find_tracked(observer_.character)->version;
-    assign_tiers(own);
-    const Period period{time_, time_ + entry_grace};
-    const bool is_in_fault_window = context_.overlaps_fault_window(period);
-    const bool is_observer_affected = context_.is_affected(observer_.character, period);
-    std::array<RoundTotals, 2> totals;  // Affected, then steady.
-    for (TrackedObject& object : tracked_objects_) {
-      measure_observer_latency(object);
-      const bool is_steady = !is_in_fault_window || (!is_observer_affected &&
-                                                     !context_.is_affected(object.number, period));
-      if (!own.get_details().is_visible()) object.interval_step_count = 0;
-      audit_object(object, is_steady, totals[is_steady]);
-    }
+  void audit_round(const RequiredView& view, RoundAudit& audit, TrackedObject& object) {
+    round_ = audit.round->number;
+    time_ = audit.round->time;
+    advance_object(object, audit.round->last_batch);
+    object.tier = view.get_tier(*audit.round, object.number, object.version, object.has_changed);
+    measure_observer_latency(object);
+    const bool is_steady =
+        !audit.is_in_fault_window ||
+        (!audit.is_observer_affected && !context_.is_affected(object.number, audit.period));
+    audit_object(object, audit.grace_end_time, is_steady, audit.totals[is_steady]);
+  }
+
+  void add_round_samples(const RoundAudit& audit) {
     for (const bool is_steady : {false, true}) {
-      if (totals[is_steady].required_count == 0) continue;
-      Sample sample =
-          make_sample(context_, period, totals[is_steady].max_age_ms, observer_.character);
+      const RoundTotals& totals = audit.totals[is_steady];
+      if (totals.required_count == 0) continue;
+      Sample sample = make_sample(context_, audit.period, totals.max_age_ms, observer_.character);
       sample.is_steady = is_steady;
       samples_.add_sample(Series::view_age, sample);
-      sample.value = static_cast<float>(totals[is_steady].missed_count);
-      sample.weight = static_cast<float>(totals[is_steady].required_count);
+      sample.value = static_cast<float>(totals.missed_count);
+      sample.weight = static_cast<float>(totals.required_count);
       samples_.add_sample(Series::view_misses, sample);
     }
   }
 
   void measure_observer_latency(TrackedObject& actor) {
+    if (!actor.tier.is_near) return;
     for (; !actor.inputs.empty() && actor.inputs.front().round <= round_;
          actor.inputs = actor.inputs.subspan(1)) {
       const ObservableInput& input = actor.inputs.front();
-      if (!actor.is_near) continue;
+      if (input.round < round_) continue;
       const Receipt* receipt = actor.receipts.find_update(input.tick);
       const Instant time = receipt == nullptr ? Instant::max() : receipt->time;
       const Period period = get_excusable_period(input.scheduled_time, time);
@@ -262,8 +237,9 @@ class ViewAuditor {
     }
   }
 
-  void audit_object(TrackedObject& object, bool is_steady, RoundTotals& totals) {
-    if (object.interval_step_count == 0) {
+  void audit_object(TrackedObject& object, Instant grace_end_time, bool is_steady,
+                    RoundTotals& totals) {
+    if (object.tier.interval_step_count == 0) {
       object.entry_time.reset();
     } else if (!object.entry_time) {
       object.entry_time = time_;
@@ -272,7 +248,7 @@ class ViewAuditor {
       object.absence_start_time.reset();
     }
     const bool is_required =
-        object.entry_time && time_ >= std::max(*object.entry_time + entry_grace, grace_end_time_);
+        object.entry_time && time_ >= std::max(*object.entry_time + entry_grace, grace_end_time);
     if (is_required) {
       audit_presence(object, is_steady, totals);
       audit_updates(object, totals);
@@ -312,7 +288,8 @@ class ViewAuditor {
       context_.findings.add_violation(
           {Promise::seamless_city}, "object {} {} the view of client {} at {:.3f} s, {:.1f} m away",
           timeline_.objects[object.number].id, has_flickered ? "left" : "is missing from",
-          observer_.history->character, context_.get_run_time_s(time_), object.distance);
+          observer_.history->character, context_.get_run_time_s(time_),
+          to_meters(std::sqrt(object.tier.squared_distance)));
     }
   }
 
@@ -340,7 +317,7 @@ class ViewAuditor {
       if (version.get_run().is_public_change) {
         object.change_tick = version.get_batch().tick;
         if (!std::exchange(object.is_change_pending, true)) object.waited_step_count = 0;
-        if (object.is_near) measure_age(object, version.get_batch(), totals);
+        if (object.tier.is_near) measure_age(object, version.get_batch(), totals);
       }
       if (version.get_batch().is_step) audit_step(object, version, totals);
     }
@@ -368,7 +345,7 @@ class ViewAuditor {
   void audit_step(TrackedObject& object, const VersionCursor& version, RoundTotals& totals) const {
     if (!object.is_change_pending) return;
     // A move to a faster tier starts that tier's interval; a move to a slower one extends the wait.
-    const std::uint32_t interval = object.interval_step_count;
+    const std::uint32_t interval = object.tier.interval_step_count;
     object.allowed_step_count =
         object.waited_step_count == 0 || interval > object.previous_interval_step_count
             ? interval
@@ -385,15 +362,12 @@ class ViewAuditor {
 
   const RunContext& context_;
   const Timeline& timeline_;
-  const proto::ViewContract& view_;
   const ProximityIndex& proximity_index_;
   const std::vector<std::vector<ObservableInput>>& observable_inputs_;
   const ClientFacts& observer_;
   SampleSet& samples_;
   HashMap<ObjectId, std::vector<Receipt>> receipts_;
   std::vector<TrackedObject> tracked_objects_;  // In ascending number order.
-  std::vector<TrackedObject*> near_candidates_;
-  std::vector<ObjectNumber> group_;  // Ascending; includes the observer.
   std::size_t round_ = 0;
   Instant time_;
   Instant grace_end_time_;

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "bench/checker/client_checks.h"
-#include "bench/checker/load_samples.h"
 
 namespace nimbara::bench {
 namespace {
@@ -83,7 +82,6 @@ void collect_writing_nodes(const RunContext& context, SampleSet& samples) {
 
 void collect_online_seconds(const RunContext& context, const ClientFacts& client,
                             SampleSet& samples) {
-  if (client.character == no_object) return;
   for (Instant time = context.load.start; time < context.load.end; time += 1s) {
     const BatchNumber batch = context.timeline.find_batch(time);
     if (!VersionCursor(context.timeline, client.character, batch).get_details().is_visible())
@@ -192,19 +190,19 @@ void collect_resources(const RunContext& context, SampleSet& samples) {
 
 }  // namespace
 
+void collect_object_samples(const RunContext& context, ObjectNumber object, SampleSet& samples) {
+  collect_handoffs(context, object, samples);
+  collect_group_sizes(context, object, samples);
+  if (const ClientFacts* client = context.find_client(object))
+    collect_online_seconds(context, *client, samples);
+}
+
 void collect_world_samples(const RunContext& context, SampleSet& samples) {
   collect_throughput(context, samples);
-  for (ObjectNumber object = 0; object < context.timeline.objects.size(); ++object) {
-    collect_handoffs(context, object, samples);
-    collect_group_sizes(context, object, samples);
-  }
-  for (const ClientFacts& client : context.clients)
-    collect_online_seconds(context, client, samples);
   collect_district_crossings(context, samples);
   collect_writing_nodes(context, samples);
   collect_burst_mismatches(context, samples);
   collect_resources(context, samples);
-  collect_load_samples(context, samples);
   collect_operation_usage(context, generator_process_name, Series::generator_cpu_seconds,
                           Series::generator_memory, samples);
   collect_operation_usage(context, history_process_name, Series::history_cpu_seconds,

@@ -5,6 +5,8 @@
 
 namespace nimbara::bench {
 
+// Calls for different objects may run concurrently.
+void collect_object_samples(const RunContext& context, ObjectNumber object, SampleSet& samples);
 void collect_world_samples(const RunContext& context, SampleSet& samples);
 
 }  // namespace nimbara::bench

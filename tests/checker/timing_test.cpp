@@ -51,6 +51,13 @@ TEST(TimingTest, MeasuresCorrectRun) {
   EXPECT_EQ(report.faults.at(0).metrics.at("object_recovery_max_ms"), 340);
 }
 
+// Of the 320 moves of the load, six wait for the takeover: from 325 ms down to 75 ms.
+TEST(TimingTest, ReportsPercentileWithFaultWindows) {
+  const MetricValues metrics = make_example_run().check_all().metrics;
+  EXPECT_EQ(metrics.at("move_latency_p99_ms_all_samples"), 175);
+  EXPECT_EQ(metrics.at("observer_latency_p99_ms_all_samples"), 175);
+}
+
 TEST(TimingTest, ReportsUnmetCoverage) {
   const Report report = make_example_run().check_all();
   EXPECT_EQ(report.promises[7].status, PromiseStatus::held);
