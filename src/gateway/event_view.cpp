@@ -63,11 +63,16 @@ void EventView::write_events(const Object& character, const Object& viewpoint,
                               std::exchange(has_written_, true) ? arrival_time : Instant::min()};
   for (const ShardId shard : shards) cursors_.try_emplace(get_area_stream(shard), new_cursor);
   awaited_time_.reset();
+  // A shard's city stream follows its area stream, and waits with it to keep the log's order.
+  std::optional<LogIndex> waiting_index;
+  EventStream waiting_stream{};
   for (const auto& [stream, window] : store_.get_windows()) {
     Cursor& cursor = cursors_[stream];
     const LogIndex earlier_index = cursor.index;
     if (is_city_stream(stream) || std::ranges::count(shards, stream, get_area_stream) > 0) {
-      write_stream(window, cursor, character, viewpoint, frame);
+      if (!is_city_stream(stream) || stream != get_successor(waiting_stream)) waiting_index.reset();
+      waiting_index = write_stream(window, cursor, waiting_index, character, viewpoint, frame);
+      waiting_stream = stream;
     } else {
       cursor.index = std::max(cursor.index, window.get_last_index());
       cursor.start_time = arrival_time;
@@ -79,9 +84,11 @@ void EventView::write_events(const Object& character, const Object& viewpoint,
   sort_events(frame);
 }
 
-void EventView::write_stream(const EventWindow& window, Cursor& cursor, const Object& character,
-                             const Object& viewpoint, proto::Frame& frame) {
-  if (cursor.index >= window.get_last_index()) return;
+std::optional<LogIndex> EventView::write_stream(const EventWindow& window, Cursor& cursor,
+                                                std::optional<LogIndex> end_index,
+                                                const Object& character, const Object& viewpoint,
+                                                proto::Frame& frame) {
+  if (cursor.index >= window.get_last_index()) return std::nullopt;
   if (cursor.index < window.get_dropped_index() &&
       Instant{window.get_dropped_time()} >= std::max(start_time_, cursor.start_time)) {
     frame.set_has_event_gap(true);
@@ -93,7 +100,8 @@ void EventView::write_stream(const EventWindow& window, Cursor& cursor, const Ob
   for (const EventWindow::Entry& entry : window.get_events_after(cursor.index)) {
     const LogIndex index{entry.event.index()};
     if (index != cursor.index) {
-      if (byte_count >= max_frame_byte_count) return;
+      if (byte_count >= max_frame_byte_count || (end_index && index >= *end_index))
+        return std::nullopt;
       complete_index = std::exchange(cursor.index, index);
       complete_count = frame.events_size();
     }
@@ -101,7 +109,7 @@ void EventView::write_stream(const EventWindow& window, Cursor& cursor, const Ob
     if (decision == Decision::wait) {
       cursor.index = complete_index;
       frame.mutable_events()->DeleteSubrange(complete_count, frame.events_size() - complete_count);
-      return;
+      return index;
     }
     if (decision == Decision::report_gap) frame.set_has_event_gap(true);
     if (decision != Decision::send) continue;
@@ -109,6 +117,7 @@ void EventView::write_stream(const EventWindow& window, Cursor& cursor, const Ob
     byte_count += entry.byte_count;
   }
   cursor.index = window.get_last_index();
+  return std::nullopt;
 }
 
 void EventView::write_positions(proto::Frame& frame) {

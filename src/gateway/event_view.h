@@ -43,8 +43,10 @@ class EventView {
 
   enum class Decision : std::uint8_t { send, skip, wait, report_gap };
 
-  void write_stream(const EventWindow& window, Cursor& cursor, const Object& character,
-                    const Object& viewpoint, proto::Frame& frame);
+  // Stops before `end_index`. Returns the index of the event that waits for a trail, if one does.
+  std::optional<LogIndex> write_stream(const EventWindow& window, Cursor& cursor,
+                                       std::optional<LogIndex> end_index, const Object& character,
+                                       const Object& viewpoint, proto::Frame& frame);
   [[nodiscard]] Decision judge_event(const EventWindow::Entry& entry, const Object& character,
                                      const Object& viewpoint);
   [[nodiscard]] Decision judge_area_event(const EventWindow::Entry& entry, const Object& viewpoint);

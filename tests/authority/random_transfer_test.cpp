@@ -52,10 +52,12 @@ class RandomTransfers : private TestCity {
     if (result.verdict != proto::VERDICT_ACCEPTED) violation_ = result.rejection_detail;
   }
 
-  // Does nothing while root 2 is in transit, and after its deletion.
+  // Does nothing while root 2 is in transit or holds an item, and after its deletion.
   void delete_root(CityInventory& expected) {
     for (TestShard& shard : shards) {
-      if (shard.find_object(2) == nullptr || expected.copy_counts.erase(2) == 0) continue;
+      if (shard.find_object(2) == nullptr || !shard.get_store().get_held_ids(ObjectId{2}).empty() ||
+          expected.copy_counts.erase(2) == 0)
+        continue;
       expected.balance -= shard.find_object(2)->data->balance();
       expect_accepted(shard.apply_operation("delete_object { object: 2 }"));
     }

@@ -48,8 +48,14 @@ class SimulatedPlayer final : public Process, private ClientObserver {
   void handle_frame(const ViewFrame& frame) override { recorder_.record_frame(frame, *client_); }
   void handle_result(const proto::ActionResult& result) override;
   void handle_private_state(const PrivateState& state) override;
-  void handle_game_event(const GameEvent& event) override { game_events_.push_back(event); }
-  void handle_event_gap() override { ++event_gap_count_; }
+  void handle_game_event(const GameEvent& event) override {
+    recorder_.record_game_event(event);
+    game_events_.push_back(event);
+  }
+  void handle_event_gap() override {
+    recorder_.record_event_gap();
+    ++event_gap_count_;
+  }
   void handle_connection_event(const ConnectionEvent& event) override;
 
   Environment& environment_;
