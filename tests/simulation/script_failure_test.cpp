@@ -1,0 +1,187 @@
+// Handlers that fail or are slow, and the reloads that correct them.
+#include "script/saved_state.h"
+#include "tests/simulation/script_fixture.h"
+
+namespace nimbara::simulation {
+namespace {
+
+class ScriptFailureTest : public ScriptFixture {
+ protected:
+  // `source` may call `check()`, which fails until repair_script.
+  void start_with_broken_script(const std::string& source) {
+    source_ = source;
+    start_with_script("local function check() error('broken') end " + source_);
+  }
+  void repair_script() { reload_script("local function check() end " + source_); }
+
+  [[nodiscard]] std::int64_t count_events(const std::string& name) const {
+    return std::ranges::count(collect_event_names(), name);
+  }
+  [[nodiscard]] std::int64_t get_balance(ObjectId id) const {
+    return get_object(id).data->balance();
+  }
+
+ private:
+  std::string source_;
+};
+
+TEST_F(ScriptFailureTest, RefusedOperationInPcallCausesNoRejection) {
+  start_with_script(R"(
+    nimbara.on_timer('expire', function(bag, owner)
+      local pocket = owner
+      while pocket.items[1] do pocket = pocket.items[1] end
+      assert(not pcall(nimbara.transfer_item, bag.items[1], bag, pocket))
+      nimbara.delete_object(bag)
+      nimbara.emit_event('expired')
+    end)
+    nimbara.define_action('drop', function(actor)
+      local pocket, bag = actor, nimbara.create_object('container', {position = actor})
+      for _ = 1, 8 do pocket = nimbara.mint_item(pocket, 'water') end
+      nimbara.mint_item(bag, 'water')
+      nimbara.set_timer(bag, 'expire', 0.1, {arguments = actor})
+    end))");
+  ASSERT_EQ(run_action(alice_, make_script_action("drop")), proto::RESULT_OK);
+  cluster_.run_for(500ms);
+  EXPECT_THAT(collect_event_names(), ElementsAre("expired"));
+}
+
+constexpr const char* crafting_source = R"(
+  nimbara.on_timer('craft', function(actor, amount) check() nimbara.mint_money(actor, amount) end)
+  nimbara.define_action('craft', function(actor, interval)
+    nimbara.set_timer(actor, 'craft', 0.5, {arguments = 7, interval = interval})
+  end))";
+
+TEST_F(ScriptFailureTest, FailedTimerRunsOnceAfterAReloadAlsoOnAnotherNode) {
+  start_with_broken_script(crafting_source);
+  ASSERT_EQ(run_action(bob_, make_script_action("craft")), proto::RESULT_OK);
+  ASSERT_EQ(run_action(alice_, make_script_action("craft", {}, "integer: 30")), proto::RESULT_OK);
+  cluster_.run_for(9s);
+  take_over_east();
+  repair_script();
+  EXPECT_EQ(get_balance(bob_), 107);
+  EXPECT_EQ(get_balance(alice_), 107);
+  EXPECT_TRUE(script::get_script_state(get_object(bob_)).timers().empty());
+
+  // The repetition at 30.5 s keeps its time.
+  for (int second = 0; second < 22; ++second) {
+    EXPECT_EQ(get_balance(alice_), 107);
+    send_move(alice_, {});
+    cluster_.run_for(1s);
+  }
+  EXPECT_EQ(get_balance(alice_), 114);
+}
+
+TEST_F(ScriptFailureTest, TimerThatMeetsALimitRunsAgainWithoutAReload) {
+  start_with_script(R"(
+    local function find_pocket(actor)
+      while actor.items[1] do actor = actor.items[1] end
+      return actor
+    end
+    nimbara.on_timer('craft', function(actor) nimbara.mint_item(find_pocket(actor), 'water') nimbara.emit_event('crafted') end)
+    nimbara.define_action('craft', function(actor)
+      for _ = 1, 8 do nimbara.mint_item(find_pocket(actor), 'water') end
+      nimbara.set_timer(actor, 'craft', 0)
+    end)
+    nimbara.define_action('drop', function(actor) nimbara.delete_object(actor.items[1]) end))");
+  ASSERT_EQ(run_action(alice_, make_script_action("craft")), proto::RESULT_OK);
+  cluster_.run_for(2s);
+  ASSERT_EQ(run_action(alice_, make_script_action("drop")), proto::RESULT_OK);
+  cluster_.run_for(2s);
+  EXPECT_THAT(collect_event_names(), ElementsAre("crafted"));
+}
+
+TEST_F(ScriptFailureTest, FailingTimersBackOffAndSaveFewErrors) {
+  start_with_broken_script(R"(
+    nimbara.on_timer('update', check)
+    nimbara.define_action('start', function(actor)
+      nimbara.set_timer(actor, 'update', 0, {interval = 0.05})
+      for _ = 1, 100 do
+        nimbara.set_timer(nimbara.create_object('sign', {position = actor}), 'update', 0, {interval = 0.05})
+      end
+    end))");
+  ASSERT_EQ(run_action(alice_, make_script_action("start")), proto::RESULT_OK);
+  cluster_.run_for(10s);
+  EXPECT_EQ(script::get_script_state(get_object(alice_)).timers(0).error_count(), 4U);
+  EXPECT_EQ(count_events("script_error"), 11);
+}
+
+TEST_F(ScriptFailureTest, OtherFailedHandlersRunOnceAfterAReloadUnlessSuperseded) {
+  start_with_broken_script(R"(
+    local function record(name)
+      return function(character) if character.id == 1 then check() nimbara.emit_event(name) end end
+    end
+    nimbara.on_create('character', record('create'))
+    nimbara.on_login(record('login'))
+    nimbara.on_zone_enter('plaza', record('enter'))
+    nimbara.on_zone_leave('plaza', record('leave'))
+    nimbara.on_message('gift', function() nimbara.refuse() end)
+    nimbara.on_message_return('gift', function(_, message) check() nimbara.emit_event(message.arguments .. message.money) end)
+    nimbara.define_action('send', function(actor)
+      nimbara.send_message(actor, nimbara.get_object(2), 'gift', {money = 5, arguments = 'returned '})
+    end))");
+  for (const double x_m : {495, 480}) {
+    ASSERT_EQ(run_action(alice_, game::make_teleport_action({}, make_pose(x_m, 100))),
+              proto::RESULT_OK);
+    cluster_.run_for(200ms);
+  }
+  ASSERT_EQ(run_action(alice_, make_script_action("send")), proto::RESULT_OK);
+  cluster_.run_for(500ms);
+  ASSERT_EQ(count_events("script_error"), 5);
+
+  repair_script();
+  repair_script();
+  std::vector<std::string> names = collect_event_names();
+  names.erase(names.begin(), names.begin() + 5);
+  EXPECT_THAT(names, ElementsAre("create", "login", "leave", "returned 5"));
+  EXPECT_EQ(get_balance(alice_), 100);
+}
+
+TEST_F(ScriptFailureTest, QuarantinedHandlerWaitsForAReload) {
+  const std::string source = std::string("local function check() end") + crafting_source;
+  start_with_script(source);
+  run_on_leader([session = get_session("west")](FakeLeader& leader) {
+    leader.send_to_session(session,
+                           script::parse_text<proto::FromReplica>(
+                               R"pb(quarantine { entries { handler: "on_timer('craft')" } })pb"));
+  });
+  ASSERT_EQ(run_action(alice_, make_script_action("craft")), proto::RESULT_OK);
+  cluster_.run_for(1s);
+  EXPECT_EQ(get_balance(alice_), 100);
+  EXPECT_EQ(count_events("script_error"), 1);
+  reload_script(source);
+  EXPECT_EQ(get_balance(alice_), 107);
+}
+
+TEST_F(ScriptFailureTest, PreviousVersionServesDuringASlowLoad) {
+  start_with_script("nimbara.define_action('old', function() end)");
+  west_host_.background_delay = {2s, 2s};
+  reload_script("nimbara.define_action('skipped', function() end)");
+  reload_script("nimbara.define_action('new', function() end)");
+  EXPECT_EQ(run_action(alice_, make_script_action("old")), proto::RESULT_OK);
+  cluster_.run_for(4s);
+  EXPECT_EQ(run_action(alice_, make_script_action("new")), proto::RESULT_OK);
+}
+
+TEST_F(ScriptFailureTest, HeartbeatNamesTheRootWithTheCostliestHandlers) {
+  const ObjectId carol = add_character(100, 100);
+  start_with_script(R"(
+    nimbara.on_timer('spin', function(_, count) for _ = 1, count do end end)
+    nimbara.define_action('start', function(actor, count) nimbara.set_timer(actor, 'spin', 0, {interval = 0, arguments = count}) end)
+    nimbara.define_action('stop', function(actor) nimbara.cancel_timer(actor, 'spin') end))");
+  west_host_.script_instruction_duration = 10us;
+  ASSERT_EQ(run_action(alice_, make_script_action("start", {}, "integer: 500")), proto::RESULT_OK);
+  ASSERT_EQ(run_action(carol, make_script_action("start", {}, "integer: 3000")), proto::RESULT_OK);
+  cluster_.run_for(3s);
+  const auto get_load = [&] {
+    return get_leader().get_heartbeats().at(get_session("west")).loads(0);
+  };
+  EXPECT_EQ(ObjectId{get_load().costliest_object()}, carol);
+  EXPECT_NEAR(get_load().costliest_group_cost_us(), 31'000, 1'000);
+
+  ASSERT_EQ(run_action(carol, make_script_action("stop")), proto::RESULT_OK);
+  cluster_.run_for(2s);
+  EXPECT_EQ(ObjectId{get_load().costliest_object()}, alice_);
+}
+
+}  // namespace
+}  // namespace nimbara::simulation
