@@ -88,3 +88,27 @@ The limit alone fixed one action, and not 60 pipelined ones: none had a result a
 node ran its whole queue before it sent anything. Now actions and login handlers yield after 50 ms,
 and characters take turns. The 60 finished in 7.9 s, and a bystander's action waited at most 521 ms
 (one run, busy machine). `runaway_script_test.js` times out after 180 s without these changes.
+
+## Costs that can't be known before a call
+
+`table.insert` was charged by `__len`, and then called `__len` again, which could answer 2^60. The
+same kind: `table.concat` with an explicit range and a C function as `__index`, and `table.move`,
+`table.unpack` or `gsub` over a long `__index` chain. Writing these functions in Lua would count every
+step, but multiply the cost of ordinary calls. Instead a table with a metatable is passed as a proxy
+that charges per access, and every charge checks the CPU time, not only the hook.
+
+From reading Lua's source: after an abort it still calls each pending `__close` function, for up to
+100 slow instructions each. Those calls are now skipped.
+
+`next` searched all keys at each call, so a traversal of about 700 keys used the whole budget. It now
+sorts once per traversal. `next(t)` alone still examines every key of a writable table, because Lua
+reports no writes by which a least key could be kept.
+
+## Loading
+
+A load of 1.7 s on the node's only thread outlasted the failure timeout. A lower limit would refuse
+worlds that work today, and a load can't yield inside `require` or a metamethod that a library calls.
+It now runs on another thread while the previous version serves. For a new session, the first design
+queued its grants until the load had ended. Not granting it anything is simpler, and stops nobody: the
+heartbeat says that it is loading. Nodes also get 15 times the CPU limit of `validate`, since a slower
+machine would otherwise refuse every action.

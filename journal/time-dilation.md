@@ -43,3 +43,15 @@ On the simulated clock, by an NPC's displacement over 5 s (`tests/simulation/tim
 On real processes, once: `scenarios/smoke.toml` for 32 s without its faults, with 100 ms of script
 time per member of five three-member groups, on a machine with a load average above 50. The lowest
 clock rate was 0.110, the longest stall 494 ms, and there was no false takeover.
+
+## Real handlers
+
+All of the above used the synthetic cost, which can be sliced. Measured handler time fed the step's
+cost but named no object, so the coordinator never isolated a region for it. Each root now has a
+smoothed cost. It is reported only if handlers are more than half of the step, because any reported
+cost makes the coordinator cut by players instead of by weight.
+
+The simulator's clock can now advance by a handler's instruction count. The first test with it broke
+the floor: with handlers of 100 ms the rate was 0.080. The deadline was compared with the time before
+the slice, and a handler can't be interrupted. A step now ends once a poll as long as a recent one
+would pass 9.5 slots. With 9 slots, handlers of 50 ms gave 0.126 and shed more than necessary.

@@ -56,6 +56,7 @@
 ---@field is_privileged? boolean Only a privileged token may call it.
 ---@field allows_remote_target? boolean The target may be far away, offline or without a position.
 ---@field allows_restrained_actor? boolean A frozen or incapacitated character may call it.
+---@field allows_locked_target? boolean The target may be locked, as for a lockpick.
 
 ---A built-in action. It also has the fields of the action's message in game.proto, such as `item`.
 ---@class BuiltInAction
@@ -169,7 +170,7 @@ function nimbara.on_message_return(name, handler) end
 ---@param handler fun(object: Object, key: string, is_claimed: boolean)
 function nimbara.on_key_claim(handler) end
 
----Edits the saved fields of an object whose version is below `version`, before a script reads it.
+---Edits the saved fields of an object whose version is below `version`. Each version needs one.
 ---@param type string
 ---@param version integer
 ---@param migrate fun(fields: table<string, any>)
