@@ -34,6 +34,7 @@ class MergedStore {
   // Call it before the first update of a city with several shards. Otherwise the store only
   // copies the feed, and the listener gets no calls.
   void enable_merging() { is_merging_ = true; }
+  [[nodiscard]] bool is_merging() const { return is_merging_; }
   // Returns false if `subscription` rejects the update.
   bool apply_update(ShardId shard, FeedSubscription& subscription, const proto::FeedUpdate& update);
   // Removes a root that has no source, and its contents.

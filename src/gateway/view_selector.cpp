@@ -38,7 +38,7 @@ void ViewSelector::select_objects(ClientView& view, const Object& character,
     }
   }
   if (plan.has_near_set) select_near_set(view, plan.slot, policy_.near_object_count + own_count);
-  select_coupled_objects(view);
+  select_coupled_objects(view, character);
 }
 
 // Returns the number of members.
@@ -125,7 +125,7 @@ float ViewSelector::compute_near_radius(std::span<const NearBlock> blocks,
 }
 
 // Brings the other members in view of each outgoing group to the same log index.
-void ViewSelector::select_coupled_objects(ClientView& view) {
+void ViewSelector::select_coupled_objects(ClientView& view, const Object& character) {
   const GroupTable& groups = world_.get_groups();
   group_frame_numbers_.resize(groups.get_number_limit());
   ++frame_number_;
@@ -138,11 +138,53 @@ void ViewSelector::select_coupled_objects(ClientView& view) {
         viewed->selected |= to_mask(location.element) & viewed->in_view;
       }
     }
+    withhold_divided_group(view, groups.get_group(number), character);
   };
   for (const ViewedBlock& viewed : view.get_blocks()) {
     if (viewed.selected == 0) continue;
     visit_elements(viewed.get_outgoing() & viewed.block->coupled,
                    [&](std::uint32_t element) { select_group(viewed.block->indexes[element]); });
+  }
+}
+
+// A group is in one shard. So if a member's copy is linked to one from another feed, one of the two
+// is outdated, and that member's part of the group waits. The client's own part can't wait, so the
+// other copy leaves the view instead.
+void ViewSelector::withhold_divided_group(ClientView& view, const MirroredGroup& group,
+                                          const Object& character) {
+  const MergedStore& merged = world_.get_mirror().get_merged_store();
+  if (!merged.is_merging()) return;
+  const ObjectStore& store = merged.get_store();
+  const auto find_element = [&](ObjectIndex index) {
+    const BlockLocation location = world_.get_location(index);
+    return std::pair{view.find_block(location.block, workspace_), to_mask(location.element)};
+  };
+  const ObjectIndex own_index = store.get_index(character);
+  const bool is_own_group =
+      !character.data->links().empty() && std::ranges::count(group.indexes, own_index) > 0;
+  std::vector<std::optional<ShardId>> waiting_sources;
+  for (const ObjectIndex member : group.indexes) {
+    const std::optional<ShardId> source = merged.get_source(member);
+    for (const std::uint64_t link : store.get_elements()[member].data->links()) {
+      const Object* other = store.find(ObjectId{link});
+      if (other == nullptr || merged.get_source(store.get_index(*other)) == source) continue;
+      const auto [viewed, mask] = find_element(store.get_index(*other));
+      if (viewed == nullptr || ((viewed->in_view | viewed->selected) & mask) == 0) continue;
+      if (is_own_group && source == merged.get_source(own_index)) {
+        view.remove_objects(*viewed, viewed->in_view & mask);
+        viewed->selected &= ~mask;
+      } else if (std::ranges::count(waiting_sources, source) == 0) {
+        waiting_sources.push_back(source);
+      }
+    }
+  }
+  if (waiting_sources.empty()) return;
+  for (const ObjectIndex member : group.indexes) {
+    const auto [viewed, mask] = find_element(member);
+    if (viewed != nullptr && member != own_index &&
+        std::ranges::count(waiting_sources, merged.get_source(member)) > 0) {
+      viewed->selected &= ~mask;
+    }
   }
 }
 

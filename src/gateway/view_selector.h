@@ -54,7 +54,9 @@ class ViewSelector {
   void select_near_set(ClientView& view, Slot slot, std::size_t required_count);
   [[nodiscard]] float compute_near_radius(std::span<const NearBlock> blocks,
                                           std::size_t required_count) const;
-  void select_coupled_objects(ClientView& view);
+  void select_coupled_objects(ClientView& view, const Object& character);
+  void withhold_divided_group(ClientView& view, const MirroredGroup& group,
+                              const Object& character);
 
   const MirroredWorld& world_;
   const ViewPolicy& policy_;

@@ -87,6 +87,7 @@ void Feed::handle_applied(const proto::Record& record, const ApplyResult& result
     *header.mutable_definition() = *authority_.get_metadata().definition;
   }
   add_changes(result, header.has_batch());
+  if (!record.session_record().batch().slices().empty()) add_holder_movement(header.batch());
   const PartitionId partition{header.batch().partition()};
   for (auto& [connection, subscriber] : subscribers_) {
     std::optional<PartitionInterest>& interest = subscriber.interest;
@@ -164,6 +165,7 @@ void Feed::add_topic(Subscriber& subscriber, const Topic& topic) {
   subscriber.topics.insert(topic);
   if (subscriber.interest) subscriber.interest->count_topic(topic, 1);
   topic_subscribers_[topic].push_back(&subscriber);
+  if (is_holder_topic(topic)) note_holder(topic.holder);
 }
 
 void Feed::remove_topic(Subscriber& subscriber, const Topic& topic) {
@@ -210,6 +212,26 @@ void Feed::add_slices(const proto::Batch& batch) {
   }
 }
 
+void Feed::note_holder(ObjectId id) {
+  if (get_subscribers({.holder = id}).empty()) return;
+  const Object* object = authority_.get_store().find(id);
+  if (object != nullptr && object->layers == proto::LAYER_FINE) fine_holder_ids_.insert(id);
+}
+
+void Feed::add_holder_movement(const proto::BatchHeader& batch) {
+  const ObjectStore& store = authority_.get_store();
+  std::erase_if(fine_holder_ids_, [&](ObjectId id) {
+    return !store.contains(id) || get_subscribers({.holder = id}).empty();
+  });
+  for (const ObjectId id : fine_holder_ids_) {
+    const Object& root = store.get(id);
+    if (root.partition == PartitionId{batch.partition()} && root.tick == Tick{batch.tick()} &&
+        root.pose.velocity != Vector3{}) {
+      add_change({id, get_placement(root), /*is_movement_only=*/true}, nullptr);
+    }
+  }
+}
+
 void Feed::add_changes(const ApplyResult& result, bool is_batch) {
   HashMap<ObjectId, Departure> departures;
   for (const proto::Tombstone& tombstone : result.departures) {
@@ -240,6 +262,7 @@ void Feed::add_change(const ApplyResult::Change& change, const Departure* depart
   const TopicList new_topics =
       object != nullptr ? collect_topics(change.id, get_placement(*object)) : TopicList{};
   index_.move_object(change.id, old_topics, new_topics);
+  if (!change.is_movement_only) note_holder(change.id);
 
   struct Recipient {
     Subscriber* subscriber = nullptr;

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "core/limits.h"
 #include "log/feed_interest.h"
@@ -56,6 +57,8 @@ class Feed {
                    bool are_upserts_needed);
 
   void add_slices(const proto::Batch& batch);
+  void note_holder(ObjectId id);
+  void add_holder_movement(const proto::BatchHeader& batch);
   void add_changes(const ApplyResult& result, bool is_batch);
   void add_change(const ApplyResult::Change& change, const Departure* departure);
   [[nodiscard]] std::span<Subscriber* const> get_subscribers(const Topic& topic) const;
@@ -72,6 +75,8 @@ class Feed {
   std::map<ConnectionId, Subscriber> subscribers_;
   TopicMap<std::vector<Subscriber*>> topic_subscribers_;
   Instant slot_end_time_;
+  // Includes each root with a holder topic whose movement ApplyResult.changes may omit.
+  std::set<ObjectId> fine_holder_ids_;
 };
 
 }  // namespace nimbara::shard

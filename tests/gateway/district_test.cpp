@@ -128,6 +128,28 @@ TEST_F(DistrictTest, GroupThatIsSealedByItsTeleportIsUpdatedTogether) {
   EXPECT_THAT(player.removal_counts, testing::ElementsAre(std::pair(vehicle, 20)));
 }
 
+// Shard 1 reports only the vehicle, because the trailer is beyond the subscribed cells by then.
+TEST_F(DistrictTest, MemberWaitsWhileItsPartnerHasACopyFromALateFeed) {
+  const SimulatedHost& gateway = add_gateway();
+  Player& player = log_in_at("a", make_pose(5, 0), 1);
+  const ObjectId vehicle = get_log().add_object(proto::KIND_PLAYER_VEHICLE, make_pose(-5, 0));
+  const ObjectId trailer = get_log().add_object(proto::KIND_CONTAINER, make_pose(-9, 0));
+  get_log().link_objects(vehicle, trailer);
+  cluster_.run_for(500ms);
+  cluster_.get_network().block(log_host_, gateway);
+  FakeTransit transit = get_log().teleport_group({vehicle, trailer}, make_pose(20, 0), ShardId{1});
+  transit.objects.back().pose = make_pose(3'000, 0);
+  get_shard(1).import_group(transit);
+  get_shard(1).edit_object(vehicle, [](Object&, proto::ObjectData&) {});
+
+  cluster_.run_for(500ms);
+  EXPECT_EQ(player.get_client().find_object(vehicle)->position, make_pose(-5, 0).position);
+  cluster_.get_network().heal();
+  cluster_.run_for(1s);
+  EXPECT_EQ(player.get_client().find_object(vehicle)->position, make_pose(20, 0).position);
+  EXPECT_EQ(player.get_client().find_object(trailer), nullptr);
+}
+
 TEST_F(DistrictTest, LateFeedDoesNotBringBackRemovedObject) {
   const SimulatedHost& gateway = add_gateway();
   Player& player = log_in_at("a", make_pose(5, 0), 1);

@@ -42,6 +42,15 @@ TEST_F(FeedTest, MovementInASubscribedCellIsOnlyASlice) {
   EXPECT_THAT(update.upserts(), IsEmpty());
 }
 
+TEST_F(FeedTest, HolderTopicReportsMovementOutsideTheSubscribedCells) {
+  send_text(gateway, "subscribe { request: 1 is_reset: true added { holder: 2 } }");
+  take_replies(gateway);
+  commit_move(2, {-5, 0, 0});
+  const proto::FeedUpdate update = take_update(gateway);
+  ASSERT_EQ(update.upserts_size(), 1);
+  EXPECT_EQ(update.upserts(0).pose().position().x(), -205);
+}
+
 TEST_F(FeedTest, OnlyGatewaysHearOfUnrelatedBatchesAndOnlyOfNearbyPartitions) {
   const ConnectionId node = connect_peer(Role::simulation);
   for (const ConnectionId connection : {gateway, node}) {
