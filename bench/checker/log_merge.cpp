@@ -1,6 +1,7 @@
 #include "bench/checker/log_merge.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "bench/checker/replay.h"
 #include "bench/checker/saved_log.h"
@@ -66,7 +67,7 @@ class ShardReader {
   // Returns nullptr at the end.
   const TimedEntry* get_head() {
     if (head_index_ == chunk_.size() && next_chunk_.valid()) {
-      chunk_ = next_chunk_.get();
+      used_chunk_ = std::exchange(chunk_, next_chunk_.get());
       head_index_ = 0;
       if (!is_at_end_) start_read();
     }
@@ -79,6 +80,7 @@ class ShardReader {
   void start_read() { next_chunk_ = std::async(read_policy_, &ShardReader::read_chunk, this); }
 
   std::vector<TimedEntry> read_chunk() {
+    used_chunk_.clear();
     std::vector<TimedEntry> entries;
     while (!is_at_end_ && entries.size() < entries_per_chunk) {
       std::optional<proto::DumpEntry> entry = log_.read_entry();
@@ -96,6 +98,7 @@ class ShardReader {
   Instant time_;
   bool is_at_end_ = false;
   std::vector<TimedEntry> chunk_;
+  std::vector<TimedEntry> used_chunk_;  // The reading thread frees it.
   std::size_t head_index_ = 0;
   std::future<std::vector<TimedEntry>> next_chunk_;  // Last, so that its thread ends first.
 };

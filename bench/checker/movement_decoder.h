@@ -17,8 +17,7 @@ struct DecodedRow {
   std::uint64_t move_sequence_increase = 0;
 };
 
-// Replaces the contents of `rows`, a buffer that callers reuse. Returns false if `bytes` is
-// malformed.
-[[nodiscard]] bool decode_slice(std::string_view bytes, std::vector<DecodedRow>& rows);
+// Returns false, and appends nothing, if `bytes` is malformed.
+bool append_slice_rows(std::string_view bytes, std::vector<DecodedRow>& rows);
 
 }  // namespace nimbara::bench

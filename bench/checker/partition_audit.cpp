@@ -34,6 +34,11 @@ Rectangle intersect_areas(const Rectangle& first, const Rectangle& second) {
           std::min(first.max_x, second.max_x), std::min(first.max_y, second.max_y)};
 }
 
+bool has_overlap(const Rectangle& first, const Rectangle& second) {
+  const Rectangle common = intersect_areas(first, second);
+  return common.min_x < common.max_x && common.min_y < common.max_y;
+}
+
 // The partitions of a shard tile the whole coordinate range, but serve only this part.
 Rectangle get_served_area(const Timeline& timeline, std::size_t shard) {
   const Rectangle city = read_rectangle(timeline.definition.bounds());
@@ -101,6 +106,7 @@ bool has_held_crowd(const std::vector<Census>& censuses, const Rectangle& first,
   return std::ranges::any_of(censuses, [&](const Census& census) {
     std::size_t player_count = 0;
     for (const PopulatedArea& area : census) {
+      if (!has_overlap(area.area, first) && !has_overlap(area.area, second)) continue;
       player_count += std::ranges::count_if(area.players, [&](Vector3 position) {
         return first.contains(position) || second.contains(position);
       });
@@ -152,7 +158,8 @@ bool keeps_balance(const Weights& weights, const PopulatedArea& moved, const Pop
 // Sparse neighbours on two nodes may exist for balance, and each node keeps a partition. They must
 // merge if a crowd has left them, and one can move without unbalancing either node.
 bool needs_merge(const RunContext& context, const std::vector<Census>& censuses,
-                 const PopulatedArea& first, const PopulatedArea& second, Instant time) {
+                 const PopulatedArea& first, const PopulatedArea& second, Instant time,
+                 std::optional<Weights>& cached_weights) {
   if (!is_sparse_rectangle(first, second)) return false;
   if (first.session == second.session) return true;
   const auto has_other_partition = [&](const PopulatedArea& area) {
@@ -162,7 +169,8 @@ bool needs_merge(const RunContext& context, const std::vector<Census>& censuses,
       !has_held_crowd(censuses, first.area, second.area)) {
     return false;
   }
-  const Weights weights = measure_weights(context, censuses.back(), time);
+  if (!cached_weights) cached_weights = measure_weights(context, censuses.back(), time);
+  const Weights& weights = *cached_weights;
   if (censuses.back().size() > max_partitions_per_node * weights.sessions.size()) return true;
   return (has_other_partition(first) && keeps_balance(weights, first, second)) ||
          (has_other_partition(second) && keeps_balance(weights, second, first));
@@ -178,11 +186,12 @@ std::vector<ConditionTimes::key_type> list_due_changes(const RunContext& context
         return Period{overload.start_time, overload.end_time + max_failover_delay}.contains(time);
       });
   std::vector<ConditionTimes::key_type> changes;
+  std::optional<Weights> weights;
   for (const PopulatedArea& area : censuses.back()) {
     if (needs_split(area)) changes.emplace_back(area.partition, 0);
     if (is_overloaded) continue;  // An overload justifies more partitions.
     for (const PopulatedArea& other : censuses.back()) {
-      if (needs_merge(context, censuses, area, other, time)) {
+      if (needs_merge(context, censuses, area, other, time, weights)) {
         changes.emplace_back(area.partition, other.partition);
       }
     }

@@ -35,13 +35,28 @@ Replay::Replay(const proto::CreateWorld& expected_world, std::span<const proto::
       shard.final_read = &final_reads[number];
     }
   }
-  for (const proto::Object& object : expected_world.objects()) {
+  declare_initial_objects();
+}
+
+// Numbers them in the order of their cells, so that a slice or a view reads adjacent memory.
+void Replay::declare_initial_objects() {
+  constexpr std::size_t max_count = 1U << 24U;
+  std::vector<std::tuple<std::int32_t, std::int32_t, ObjectId>> cells;
+  for (const proto::Object& object : expected_world_.objects()) {
     const ObjectId id{object.id()};
-    const auto shard = static_cast<std::uint8_t>(get_allocating_shard(id));
-    if (id != make_object_id(ShardId{shard}, {}, objects_.size() + 1)) break;
-    declare_object(id);
-    timeline_.initial_id_shards.push_back(shard);
+    const ShardId shard{static_cast<std::uint8_t>(get_allocating_shard(id))};
+    if (cells.size() == max_count || id != make_object_id(shard, {}, cells.size() + 1)) break;
+    const Cell cell =
+        get_cell({.position = read_vector(object.pose().position())}, fine_cell_shift);
+    cells.emplace_back(cell.x, cell.y, id);
   }
+  std::ranges::sort(cells);
+  std::vector<Timeline::InitialObject> initial_objects(cells.size());
+  for (const auto& [x, y, id] : cells) {
+    initial_objects[get_object_counter(id) - 1] = {declare_object(id),
+                                                   to_number(get_allocating_shard(id))};
+  }
+  timeline_.initial_objects = std::move(initial_objects);
 }
 
 void Replay::apply_entry(ShardId shard, const proto::DumpEntry& entry, Instant time) {
@@ -134,11 +149,11 @@ void Replay::apply_rejection(const proto::DumpEntry& entry) {
   }
   findings_.add_coverage(Coverage::stale_write_rejected,
                          !is_open || entry.verdict() == proto::VERDICT_STALE_EPOCH);
-  for (const proto::MovementSlice& slice : record.batch().slices()) {
-    if (!decode_slice(slice.rows(), rows_)) continue;
-    for (const DecodedRow& row : rows_) {
-      timeline_.rejected_versions.emplace(row.id, Tick{record.batch().header().tick()});
-    }
+  rows_.clear();
+  for (const proto::MovementSlice& slice : record.batch().slices())
+    append_slice_rows(slice.rows(), rows_);
+  for (const DecodedRow& row : rows_) {
+    timeline_.rejected_versions.emplace(row.id, Tick{record.batch().header().tick()});
   }
   if (!is_open) return;
   timeline_.rejections.push_back(

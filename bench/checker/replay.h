@@ -153,6 +153,7 @@ class Replay {
   void close_session(SessionId id);
   void claim_key(const proto::ClaimKey& claim);
   void apply_session_record(const proto::DumpEntry& entry);
+  void declare_initial_objects();
   ObjectNumber declare_object(ObjectId id);
   ObjectNumber load_object(const proto::Object& message);
   void begin_batch(const proto::BatchHeader& header, SessionId session);
@@ -246,7 +247,8 @@ class Replay {
   void record_events(const proto::Batch& batch);
   [[nodiscard]] Ruling make_ruling(ObjectId actor, const proto::Action& action) const;
   void check_action(const proto::Transaction& transaction, const Effects& effects);
-  void apply_slice(const proto::MovementSlice& slice);
+  void apply_slices(const proto::Batch& batch);
+  void check_and_apply_row(std::size_t index, const Cell& cell);
   void apply_row(const DecodedRow& row, ObjectNumber number);
   void check_speed(ObjectNumber number);
   void apply_motion_states(const proto::Batch& batch, SessionId session);

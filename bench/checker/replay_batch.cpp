@@ -8,6 +8,7 @@ namespace nimbara::bench {
 namespace {
 
 constexpr std::uint16_t max_run_version_count = 128;  // Bounds the cost of a seek.
+constexpr std::size_t prefetch_row_count = 12;
 constexpr double step_rounding_quanta = 2;
 // A node corrects its estimate of the world clock, so a step may slightly precede its slot.
 constexpr std::int64_t momentum_clock_tolerance_us = 100'000;
@@ -75,7 +76,7 @@ void Replay::apply_batch(const proto::Batch& batch, SessionId session) {
   }
   for (const TouchedObject& touched : touched_objects_)
     refresh_cached_fields(objects_[touched.number]);
-  for (const proto::MovementSlice& slice : batch.slices()) apply_slice(slice);
+  apply_slices(batch);
   apply_motion_states(batch, session);
   check_group_movement();
   finish_touched_objects();
@@ -233,36 +234,52 @@ void Replay::check_action(const proto::Transaction& transaction, const Effects& 
   action_ = std::move(action);
 }
 
-void Replay::apply_slice(const proto::MovementSlice& slice) {
-  if (!decode_slice(slice.rows(), rows_)) return report({complete_log}, "a slice is malformed");
-  SavedBatch& batch = timeline_.batches.back();
-  batch.movement_row_count += rows_.size();
-  const Cell cell{InstanceId{slice.instance()}, slice.cell_x(), slice.cell_y()};
-  // A separate pass lets the cache misses of a slice's rows overlap.
-  row_objects_.clear();
-  for (const DecodedRow& row : rows_) {
-    const ObjectNumber number = row_objects_.emplace_back(timeline_.find_object(row.id));
-    if (number == no_object) continue;
-    __builtin_prefetch(&objects_[number].epoch);
-    __builtin_prefetch(&objects_[number].details);
-    __builtin_prefetch(&objects_[number].max_step_squared);
+// Separate passes over the whole batch let the cache misses of its rows overlap.
+void Replay::apply_slices(const proto::Batch& batch) {
+  rows_.clear();
+  std::vector<std::pair<Cell, std::size_t>> slice_ends;
+  for (const proto::MovementSlice& slice : batch.slices()) {
+    if (!append_slice_rows(slice.rows(), rows_)) report({complete_log}, "a slice is malformed");
+    slice_ends.emplace_back(Cell{InstanceId{slice.instance()}, slice.cell_x(), slice.cell_y()},
+                            rows_.size());
   }
-  for (std::size_t index = 0; index < rows_.size(); ++index) {
-    const DecodedRow& row = rows_[index];
-    const ObjectNumber number = row_objects_[index];
-    if (number == no_object || !objects_[number].can_move ||
-        objects_[number].move_batch == get_batch_number()) {
-      report({complete_log}, "object {} has no pose, or moves twice in one batch", row.id);
-      continue;
-    }
-    const ReplayedObject& object = objects_[number];
-    check_grant(number, batch.session, row.epoch);
-    check_tick(number);
-    if (get_cell({object.instance, object.position}, fine_cell_shift) != cell) {
-      report({complete_log}, "object {} is not in the cell of its slice", row.id);
-    }
-    apply_row(row, number);
+  timeline_.batches.back().movement_row_count = rows_.size();
+  row_objects_.resize(rows_.size());
+  std::ranges::transform(rows_, row_objects_.begin(),
+                         [&](const DecodedRow& row) { return timeline_.find_object(row.id); });
+  std::size_t index = 0;
+  for (const auto& [cell, end_index] : slice_ends) {
+    for (; index < end_index; ++index) check_and_apply_row(index, cell);
   }
+}
+
+void Replay::check_and_apply_row(std::size_t index, const Cell& cell) {
+  const auto find_later_object = [&](std::size_t distance) -> const ReplayedObject* {
+    const ObjectNumber later = row_objects_[std::min(index + distance, rows_.size() - 1)];
+    return later == no_object ? nullptr : &objects_[later];
+  };
+  if (const ReplayedObject* later = find_later_object(2 * prefetch_row_count)) {
+    __builtin_prefetch(&later->epoch);
+    __builtin_prefetch(&later->details);
+    __builtin_prefetch(&later->max_step_squared);
+  }
+  if (const ReplayedObject* later = find_later_object(prefetch_row_count);
+      later != nullptr && later->run_velocities != nullptr) {
+    __builtin_prefetch(later->run_velocities->data() + (later->run_version_count - 1));
+  }
+  const DecodedRow& row = rows_[index];
+  const ObjectNumber number = row_objects_[index];
+  if (number == no_object || !objects_[number].can_move ||
+      objects_[number].move_batch == get_batch_number()) {
+    return report({complete_log}, "object {} has no pose, or moves twice in one batch", row.id);
+  }
+  const ReplayedObject& object = objects_[number];
+  check_grant(number, timeline_.batches.back().session, row.epoch);
+  check_tick(number);
+  if (get_cell({object.instance, object.position}, fine_cell_shift) != cell) {
+    report({complete_log}, "object {} is not in the cell of its slice", row.id);
+  }
+  apply_row(row, number);
 }
 
 void Replay::apply_row(const DecodedRow& row, ObjectNumber number) {

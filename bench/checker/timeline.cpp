@@ -42,16 +42,6 @@ VelocityBlock& Timeline::add_velocity_block() {
   return velocity_blocks.back()[index];
 }
 
-ObjectNumber Timeline::find_object(ObjectId id) const {
-  const std::uint32_t counter = get_object_counter(id);
-  if (counter - 1 < initial_id_shards.size() &&
-      id == make_object_id(ShardId{initial_id_shards[counter - 1]}, {}, counter)) {
-    return counter - 1;
-  }
-  const auto entry = object_numbers.find(id);
-  return entry == object_numbers.end() ? no_object : entry->second;
-}
-
 BatchNumber Timeline::find_batch(Instant time) const {
   const auto next = std::ranges::upper_bound(batches, time, {}, &SavedBatch::time);
   return std::max<std::ptrdiff_t>(next - batches.begin() - 1, 0);

@@ -219,9 +219,12 @@ struct Timeline {
   std::vector<Round> rounds;
   std::vector<ObjectTimeline> objects;
   HashMap<ObjectId, ObjectNumber> object_numbers;
-  // The shard in the id of each of the first objects, which have the counters 1, 2 and so on.
-  // find_object needs no hash lookup for them.
-  std::vector<std::uint8_t> initial_id_shards;
+  // The first objects, which have the counters 1, 2 and so on. find_object needs no hash lookup.
+  struct InitialObject {
+    ObjectNumber number : 24;
+    std::uint32_t id_shard : 8;
+  };
+  std::vector<InitialObject> initial_objects;
   std::deque<SavedDetails> details;  // Stable addresses; element 0 is an absent object.
   std::deque<std::array<VelocityBlock, 1024>> velocity_blocks;  // Stable addresses.
   std::size_t velocity_block_count = 0;
@@ -240,7 +243,15 @@ struct Timeline {
   [[nodiscard]] std::size_t get_shard_count() const { return shard_maps.size(); }
   [[nodiscard]] VelocityBlock& add_velocity_block();
   // Returns no_object if `id` never existed.
-  [[nodiscard]] ObjectNumber find_object(ObjectId id) const;
+  [[nodiscard]] ObjectNumber find_object(ObjectId id) const {
+    if (const std::uint32_t counter = get_object_counter(id);
+        counter - 1 < initial_objects.size()) {
+      const InitialObject object = initial_objects[counter - 1];
+      if (id == make_object_id(ShardId{object.id_shard}, {}, counter)) return object.number;
+    }
+    const auto entry = object_numbers.find(id);
+    return entry == object_numbers.end() ? no_object : entry->second;
+  }
   // Returns the last batch that is not after `time`, or batch 0.
   [[nodiscard]] BatchNumber find_batch(Instant time) const;
   [[nodiscard]] std::size_t find_round(BatchNumber batch) const;
