@@ -66,7 +66,7 @@ Epoch MergedStore::get_known_epoch(ObjectId id) const {
 void MergedStore::merge_upserts(ShardId shard, const FeedSubscription& subscription,
                                 const proto::FeedUpdate& update) {
   std::vector<ObjectId> arrived_ids;
-  std::vector<ObjectId> restored_ids;
+  std::vector<ObjectId> refilled_ids;  // The update has all their contents.
   for (const proto::Object& message : update.upserts()) {
     const ObjectId id{message.id()};
     if (message.holder() != 0 || Epoch{message.epoch()} < get_known_epoch(id)) continue;
@@ -75,7 +75,8 @@ void MergedStore::merge_upserts(ShardId shard, const FeedSubscription& subscript
     if (is_arrival || update.is_reset()) taken_items_.erase(id);
     const bool is_lent = message.data().borrower() != 0;
     const Object* stored = get_store().find(id);
-    if (!is_lent && stored != nullptr && stored->is_lent()) restored_ids.push_back(id);
+    if (!is_lent && stored != nullptr && (is_arrival || stored->is_lent()))
+      refilled_ids.push_back(id);
     const bool is_departing =
         std::ranges::count(update.departures(), message.id(), &proto::Tombstone::object) > 0;
     put_object(message, shard,
@@ -86,11 +87,8 @@ void MergedStore::merge_upserts(ShardId shard, const FeedSubscription& subscript
   for (const proto::Object& message : update.upserts()) {
     if (message.holder() != 0) merge_item(shard, message);
   }
-  for (const ObjectId id : restored_ids) remove_contents(id, shard);
-  for (const ObjectId id : arrived_ids) {
-    remove_contents(id, shard);
-    listener_.handle_arrival(id, shard);
-  }
+  for (const ObjectId id : refilled_ids) remove_contents(id, shard);
+  for (const ObjectId id : arrived_ids) listener_.handle_arrival(id, shard);
 }
 
 // The stored contents are a saved state only together with the stored private sections.

@@ -101,10 +101,11 @@ TEST_F(MergedStoreTest, KeepsInventoryOfLentRootUntilItsLoanIsBack) {
   report_holder(0, sender_id, 5, /*has_item=*/true);
   is_sender_lent_ = true;
   report_holder(0, sender_id, 6, /*has_item=*/false);
+  report_holder(1, sender_id, 6, /*has_item=*/false);  // It crosses a border while lent.
   EXPECT_TRUE(has_private_state(sender_id));
   EXPECT_THAT(store_.get_store().get_held_ids(ObjectId{sender_id}), testing::SizeIs(1));
   is_sender_lent_ = false;
-  report_holder(0, sender_id, 7, /*has_item=*/false);
+  report_holder(1, sender_id, 7, /*has_item=*/false);
   EXPECT_TRUE(has_private_state(sender_id));
   EXPECT_EQ(store_.get_store().find(ObjectId{item_id}), nullptr);
 }
