@@ -74,7 +74,7 @@ TEST(MovementDecoderTest, ReadsProductionEncoding) {
   }
   const std::string bytes = encode_movement(rows);
   std::vector<DecodedRow> decoded_rows;
-  ASSERT_TRUE(decode_slice(bytes, decoded_rows));
+  ASSERT_TRUE(append_slice_rows(bytes, decoded_rows));
   std::vector<MovementRow> restored_rows;
   restored_rows.reserve(decoded_rows.size());
   for (const DecodedRow& row : decoded_rows) {
@@ -82,9 +82,9 @@ TEST(MovementDecoderTest, ReadsProductionEncoding) {
         {row.id, row.epoch, row.velocity_change, row.heading, row.move_sequence_increase});
   }
   EXPECT_EQ(restored_rows, rows);
-  EXPECT_FALSE(decode_slice(bytes + '\0', decoded_rows));
+  EXPECT_FALSE(append_slice_rows(bytes + '\0', decoded_rows));
   for (std::size_t size = 0; size < bytes.size(); ++size) {
-    ASSERT_FALSE(decode_slice(std::string_view(bytes).substr(0, size), decoded_rows)) << size;
+    ASSERT_FALSE(append_slice_rows(std::string_view(bytes).substr(0, size), decoded_rows)) << size;
   }
 }
 
