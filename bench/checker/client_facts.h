@@ -23,7 +23,7 @@ struct ClientFacts {
   ObjectNumber character;
   std::vector<Period> sessions;  // The last one ends with the drain.
   Period impaired_period;
-  // Per element of history->actions: how long it waits for the limit of 10 actions per second.
+  // Per element of history->actions: how long it waits for the limit of 200 refusals per second.
   std::vector<Duration> rate_limit_delays;
 };
 

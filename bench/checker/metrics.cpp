@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <future>
 
 #include "bench/checker/game_rules.h"
 #include "bench/checker/partition_audit.h"
@@ -352,25 +353,28 @@ std::optional<double> Metrics::evaluate_partition_ratio(const Criterion& query) 
 }
 
 void Metrics::summarize_run(Report& report) const {
+  std::map<std::string, std::future<std::optional<double>>> values;
+  const auto start_query = [&](const std::string& name, Criterion query) {
+    values[name] =
+        std::async(std::launch::async, &Metrics::evaluate_metric, this, std::move(query));
+  };
   for (const SampledMetric& metric : sampled_metrics) {
     Criterion query{.metric = std::string(metric.name),
                     .scope = metric.summary_scope,
                     .per_action_class = metric.name.ends_with("latency_p99_ms")};
-    add_metric(report.metrics, query.metric, evaluate_metric(query));
+    start_query(query.metric, query);
     if (metric.reduction != Reduction::p99 || query.scope != Scope::steady) continue;
     query.scope = Scope::all;
-    add_metric(report.metrics, query.metric + "_all_samples", evaluate_metric(query));
+    start_query(query.metric + "_all_samples", query);
   }
   for (const std::string name : {"generator_lag_p99_ms", "object_recovery_max_ms",
                                  "replica_rebuild_s", "gateway_memory_growth_mib"}) {
-    add_metric(report.metrics, name, evaluate_metric({.metric = name}));
+    start_query(name, {.metric = name});
   }
-  add_metric(report.metrics, "steady_stall_max_ms",
-             evaluate_metric({.metric = "stall_max_ms", .scope = Scope::steady}));
+  start_query("steady_stall_max_ms", {.metric = "stall_max_ms", .scope = Scope::steady});
   for (const auto& [zone, circles] : context_.harness.zones) {
     for (const std::string name : {"client_downlink_mean_bytes_per_s", "peak_zone_player_count"}) {
-      add_metric(report.metrics, fmt::format("{}:{}", name, zone),
-                 evaluate_metric({.metric = name, .zone = zone}));
+      start_query(fmt::format("{}:{}", name, zone), {.metric = name, .zone = zone});
     }
   }
   double& switch_count = report.metrics["gateway_switch_count"];
@@ -384,6 +388,7 @@ void Metrics::summarize_run(Report& report) const {
   summarize_checkpoints(report);
   summarize_faults(report);
   summarize_resources(report);
+  for (auto& [name, value] : values) add_metric(report.metrics, name, value.get());
 }
 
 void Metrics::summarize_resources(Report& report) const {
