@@ -129,8 +129,10 @@ uint64_t nimbara_report_pose(nimbara_client* client, const nimbara_pose* pose, u
 
 uint64_t nimbara_send_action(nimbara_client* client, const char* action_json) {
   return catch_errors([&] {
-    return require_login(client).send_action(
+    const std::uint64_t sequence = require_login(client).send_action(
         nimbara::parse_action(require_pointer(action_json, "action_json")));
+    if (sequence == 0) throw std::runtime_error("too many actions have no result yet");
+    return sequence;
   });
 }
 

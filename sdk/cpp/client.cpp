@@ -189,6 +189,9 @@ class Client::Session final : private sdk::GatewayPair::Listener {
     }
     state_ = State::logged_in;
     character_ = ObjectId{welcome.character()};
+    if (welcome.max_pending_action_count() != 0) {
+      max_action_count_ = welcome.max_pending_action_count();
+    }
     move_.set_sequence(welcome.last_move_sequence());
     return std::nullopt;
   }
@@ -267,6 +270,7 @@ class Client::Session final : private sdk::GatewayPair::Listener {
   std::deque<proto::Action> actions_;  // Without a result, from first_sequence_ on.
   std::uint64_t first_sequence_;
   std::uint64_t unsent_sequence_ = 0;
+  std::uint64_t max_action_count_ = UINT64_MAX;
   Inspection inspection_;
   std::uint64_t inspection_request_ = 0;
   bool is_inspection_pending_ = false;
@@ -296,6 +300,7 @@ std::uint64_t Client::report_pose(const Pose& pose) {
 
 std::uint64_t Client::send_action(const proto::Action& action) {
   session_->check_login();
+  if (session_->actions_.size() >= session_->max_action_count_) return 0;
   session_->actions_.push_back(action);
   session_->send_new_actions();
   return session_->first_sequence_ + session_->actions_.size() - 1;

@@ -54,7 +54,8 @@ class Client final : public Process {
   // A move for a game with its own physics: the server takes the character toward `pose`, as far as
   // speed and collision allow. pose.velocity is ignored.
   std::uint64_t report_pose(const Pose& pose);
-  // Returns the action's sequence. Actions beyond max_action_window wait in a queue.
+  // Returns the action's sequence. Actions beyond max_action_window wait in a queue. If that is
+  // full, it returns 0 and drops the action.
   std::uint64_t send_action(const proto::Action& action);
   // Sends the latest move, or an earlier action, again with its original sequence.
   void repeat_move();

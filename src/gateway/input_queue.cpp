@@ -8,6 +8,9 @@
 namespace nimbara::gateway {
 namespace {
 
+constexpr double refusals_per_second = 200;
+constexpr double max_pending_action_count = 1'024;
+
 RateLimiter make_limiter(double rate, double burst, double factor, Instant now) {
   return {rate * factor, burst * factor, now};
 }
@@ -23,10 +26,17 @@ proto::Input& InputWriter::add_input() const {
 
 InputQueue::InputQueue(const GatewayLimits& limits, bool is_privileged, Instant now)
     : is_privileged_(is_privileged),
-      move_limiter_(make_limiter(limits.moves_per_second, limits.moves_per_second,
-                                 is_privileged ? limits.privileged_rate_factor : 1, now)),
-      action_limiter_(make_limiter(limits.actions_per_second, 2 * max_action_window,
-                                   is_privileged ? limits.privileged_rate_factor : 1, now)) {}
+      rate_factor_(is_privileged ? limits.privileged_rate_factor : 1),
+      move_limiter_(
+          make_limiter(limits.moves_per_second, limits.moves_per_second, rate_factor_, now)),
+      action_limiter_(
+          make_limiter(limits.actions_per_second, 2 * max_action_window, rate_factor_, now)),
+      refusal_limiter_(
+          make_limiter(refusals_per_second, max_pending_action_count, rate_factor_, now)) {}
+
+std::uint64_t InputQueue::get_max_pending_action_count() const {
+  return static_cast<std::uint64_t>(max_pending_action_count * rate_factor_);
+}
 
 void InputQueue::add_move(const proto::ToGateway::Move& move) {
   if (move.sequence() <= move_.sequence()) return;
@@ -64,11 +74,14 @@ void InputQueue::forward_inputs(const Object& character, Instant now, const Inpu
   std::uint64_t expected_sequence = applied_sequence + 1;
   for (auto& [sequence, pending] : actions_) {
     if (sequence != expected_sequence++) break;  // An action after a gap can't apply.
-    if (!try_send(pending.delivery, action_limiter_, now)) continue;
+    if (!pending.delivery.send_time) pending.is_rate_limited = !action_limiter_.has_capacity(now);
+    RateLimiter& limiter = pending.is_rate_limited ? refusal_limiter_ : action_limiter_;
+    if (!try_send(pending.delivery, limiter, now)) continue;
     proto::Input::Action& action = *writer.add_input().mutable_action();
     action.set_sequence(sequence);
     action.set_acknowledged_sequence(std::min(acknowledged_sequence_, applied_sequence));
-    action.set_action(pending.action);
+    if (!pending.is_rate_limited) action.set_action(pending.action);
+    action.set_is_rate_limited(pending.is_rate_limited);
     action.set_is_privileged(is_privileged_);
   }
 }
@@ -82,11 +95,9 @@ bool InputQueue::try_send(Delivery& delivery, RateLimiter& limiter, Instant now)
   return is_due;
 }
 
-// A saved move is still repeated while it has a velocity, because its owner times it out. A saved
-// report is repeated until the character stops, because a new owner knows only its velocity.
+// A saved move is still repeated while it has a velocity, because its owner times it out.
 void InputQueue::forward_move(const Object& character, Instant now, const InputWriter& writer) {
-  const Vector3 velocity =
-      move_.has_position() ? character.pose.velocity : from_proto(move_.velocity_mm_per_s());
+  const Vector3 velocity = move_.has_position() ? Vector3{} : from_proto(move_.velocity_mm_per_s());
   const bool is_obsolete =
       move_.sequence() < character.last_move_sequence ||
       (move_.sequence() == character.last_move_sequence && velocity == Vector3{});

@@ -25,7 +25,9 @@ struct InputWriter {
   [[nodiscard]] proto::Input& add_input() const;
 };
 
-// An input above the rate limit waits; a waiting move is replaced by a later one.
+// A move above the rate limit waits, or is replaced by a later one. An action above it is refused.
+// The log must save that result too, so refusals have a rate limit of their own, above which the
+// actions of the window wait.
 class InputQueue {
  public:
   InputQueue(const GatewayLimits& limits, bool is_privileged, Instant now);
@@ -33,6 +35,8 @@ class InputQueue {
   void add_move(const proto::ToGateway::Move& move);
   // Returns the cause if the action violates the protocol.
   [[nodiscard]] std::optional<std::string> add_action(const proto::ToGateway::Action& action);
+  // The client refuses further actions itself.
+  [[nodiscard]] std::uint64_t get_max_pending_action_count() const;
   [[nodiscard]] bool has_actions() const { return !actions_.empty(); }
 
   // Forgets the actions that `character` has applied, and appends the inputs that are due.
@@ -48,14 +52,17 @@ class InputQueue {
   struct PendingAction {
     std::string action;
     Delivery delivery;
+    bool is_rate_limited = false;
   };
 
   [[nodiscard]] bool try_send(Delivery& delivery, RateLimiter& limiter, Instant now) const;
   void forward_move(const Object& character, Instant now, const InputWriter& writer);
 
   bool is_privileged_;
+  double rate_factor_;
   RateLimiter move_limiter_;
   RateLimiter action_limiter_;
+  RateLimiter refusal_limiter_;
   std::uint64_t expiry_count_ = 0;
   proto::Input::Move move_;  // The latest; its sequence is 0 before the first.
   Delivery move_delivery_;

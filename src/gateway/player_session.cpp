@@ -348,6 +348,7 @@ void PlayerSession::write_welcome(const Object& character, proto::Frame::Welcome
   *welcome.mutable_session() = *proof_;
   welcome.set_last_move_sequence(character.last_move_sequence);
   welcome.set_last_action_sequence(character.data->input().last_action_sequence());
+  welcome.set_max_pending_action_count(inputs_.get_max_pending_action_count());
   *welcome.mutable_definition() = *context_.definition;
 }
 

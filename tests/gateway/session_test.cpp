@@ -74,17 +74,35 @@ TEST_F(SessionTest, ResendsLostInputs) {
   EXPECT_EQ(player.get_client().get_private_state().last_move_sequence, 1U);
 }
 
-TEST_F(SessionTest, DelaysActionsAboveWindowAndRateLimit) {
+TEST_F(SessionTest, RefusesActionsAboveRateLimitAtOnce) {
   const Player& player = log_in("ada");
   send_actions(player, 200);
-  cluster_.run_for(2s);
-  EXPECT_THAT(player.result_sequences.size(),
-              testing::AllOf(testing::Gt(2 * max_action_window), testing::Le(148U)));
-  cluster_.run_for(6s);
+  cluster_.run_for(400ms);
   ASSERT_EQ(player.result_sequences.size(), 200U);
   for (std::size_t index = 0; index < 200; ++index) {
     EXPECT_EQ(player.result_sequences[index], index + 1);
   }
+  std::set<std::uint64_t> admitted_sequences;
+  for (const proto::Input& input : get_log().received_inputs) {
+    if (!input.has_action() || input.action().is_rate_limited()) continue;
+    admitted_sequences.insert(input.action().sequence());
+  }
+  EXPECT_THAT(admitted_sequences.size(), testing::AllOf(testing::Ge(128U), testing::Le(132U)));
+}
+
+TEST_F(SessionTest, BoundsThePendingActionsAndTheSavedRefusalsOfAFlood) {
+  const Player& player = log_in("ada");
+  for (int second = 0; second < 10; ++second) {
+    send_actions(player, 1'100);
+    player.post_command([](Client& client) {
+      EXPECT_EQ(client.export_actions().actions.size(), 1'024U);
+      EXPECT_EQ(client.send_action({}), 0U);
+    });
+    cluster_.run_for(1s);
+  }
+  constexpr std::size_t max_result_count = 128 + 1'024 + 10 * (10 + 200);
+  EXPECT_LE(player.result_sequences.size(), max_result_count);
+  EXPECT_GE(player.result_sequences.size(), max_result_count - max_action_window);
 }
 
 TEST_F(SessionTest, ForwardsLatestMoveAboveRateLimit) {

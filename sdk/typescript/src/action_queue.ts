@@ -14,6 +14,7 @@ export type ResultCode = WithoutPrefix<keyof typeof proto.ResultCode> | "unknown
 
 /** The saved outcome of an action. A refused action has changed nothing. */
 export interface ActionResult {
+  /** 0 if the client had too many actions without a result, and did not send this one. */
   sequence: number;
   isOk: boolean;
   code: ResultCode;
@@ -37,6 +38,7 @@ interface PendingAction {
 
 const WINDOW_SIZE = 64;
 const MAX_ACTION_BYTE_COUNT = 16_384;
+const UNSENT_RESULT = create(proto.ActionResultSchema, { code: proto.ResultCode.RESULT_RATE_LIMITED });
 
 function decodeResult({ sequence, code, object, detail }: proto.ActionResult): ActionResult {
   const name = (proto.ResultCode[code]?.replace("RESULT_", "").toLowerCase() ??
@@ -55,6 +57,7 @@ export class ActionQueue {
   readonly #actions: PendingAction[]; // From #firstSequence on.
   #firstSequence: number;
   #unsentSequence = 0;
+  #maxCount = Infinity;
   #endError?: Error;
 
   constructor(sendRequest: (request: Request) => void, backlog?: ActionBacklog) {
@@ -84,6 +87,7 @@ export class ActionQueue {
     }
     const result = new Promise<ActionResult>((resolve, reject) => {
       if (this.#endError) reject(this.#endError);
+      else if (this.#actions.length >= this.#maxCount) resolve(decodeResult(UNSENT_RESULT));
       else this.#actions.push({ bytes, resolve, reject });
     });
     // The caller may ignore the result: the end of the session is reported by an event too.
@@ -113,6 +117,7 @@ export class ActionQueue {
 
   /** Removes the actions that the frame shows as applied, and returns the results that are new. */
   acceptResults(frame: proto.Frame): ActionResult[] {
+    if (frame.welcome) this.#maxCount = Number(frame.welcome.maxPendingActionCount) || Infinity;
     const results = [];
     let appliedSequence = Number(frame.welcome?.lastActionSequence ?? 0);
     for (const result of frame.results.map(decodeResult)) {
