@@ -52,6 +52,11 @@ void ActionJudge::require_target_in_range(std::initializer_list<proto::Kind> kin
   require(details.instance == actor.details->instance && excess_m <= range_tolerance_m,
           RESULT_OUT_OF_RANGE, "the target is out of range");
   allow_refusal(excess_m > -range_tolerance_m, RESULT_OUT_OF_RANGE);
+  if (!radius_m && excess_m <= range_tolerance_m && context.find_obstruction) {
+    const Obstruction obstruction = context.find_obstruction(actor_id, target_id);
+    require(obstruction != Obstruction::certain, RESULT_OBSTRUCTED, "an obstacle hides the target");
+    allow_refusal(obstruction == Obstruction::uncertain, RESULT_OBSTRUCTED);
+  }
   require(!details.public_state.is_locked() || action.has_lock() || action.has_unlock(),
           RESULT_LOCKED, "the target is locked");
 }

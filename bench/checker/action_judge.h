@@ -14,7 +14,7 @@ struct ActionJudge {
   void allow_refusal(bool condition, proto::ResultCode code);
 
   void require_unrestrained_actor();
-  // The default of radius_m is the interaction radius.
+  // The default of radius_m is the interaction radius, which also needs a line of sight.
   void require_target_in_range(std::initializer_list<proto::Kind> kinds,
                                std::optional<double> radius_m = {});
   void require_remote_target();

@@ -1,6 +1,7 @@
 // The checker's own statement of the built-in game's rules: docs/game.md and docs/roleplay.md.
 #pragma once
 
+#include "bench/checker/line_of_sight.h"
 #include "bench/checker/offered_goods.h"
 #include "protocol/content.pb.h"
 
@@ -18,8 +19,9 @@ struct RuleContext {
   // The bounds of the node's world clock, whose reading the log does not have.
   std::int64_t min_world_time_us = 0;
   std::int64_t max_world_time_us = 0;
-  // Absent if only the target's visibility and distance are judged.
+  // Both are absent if only the target's visibility and distance are judged.
   const OfferStates* offer_states = nullptr;
+  std::function<Obstruction(ObjectId actor, ObjectId target)> find_obstruction;
 };
 
 // How much of Ruling::effects a successful action must have.

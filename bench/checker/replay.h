@@ -53,6 +53,7 @@ class Replay {
     // Cached from `details`, so that a movement row does not read it.
     bool can_move = false;
     bool has_links = false;
+    bool is_door = false;
     InstanceId instance{};
     float max_step_squared = 0;
     ShardId shard{};  // in_transit from a seal until the import.
@@ -263,6 +264,11 @@ class Replay {
   [[nodiscard]] float get_max_step_squared(double speed_mps) const;
   [[nodiscard]] SnapshotLookup make_snapshot_lookup() const;
 
+  // replay_obstacles.cpp
+  [[nodiscard]] Obstruction find_obstruction(ObjectId actor, ObjectId target) const;
+  [[nodiscard]] Obstruction judge_door(const SightLine& line, ObjectNumber number) const;
+  void check_climb(ObjectNumber number);
+
   // replay_operations.cpp
   void apply_operation(const Operation& operation);
   SavedDetails& copy_details(ObjectNumber number);
@@ -296,6 +302,7 @@ class Replay {
   std::uint64_t highest_slot_ = 0;
   std::uint64_t action_count_ = 0;
   OfferStates offer_states_;
+  DoorIndex doors_;
   HashMap<PartitionId, std::uint64_t> partition_slots_;  // Of the latest batch.
 
   // The current entry.

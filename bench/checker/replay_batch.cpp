@@ -186,7 +186,8 @@ Ruling Replay::make_ruling(ObjectId actor, const proto::Action& action) const {
       actor, action,
       {shard_->definition, shard_->content, timeline_.scripted_trades, make_snapshot_lookup(),
        std::max<std::int64_t>(min_time_us - world_clock_tolerance_us, 0),
-       max_time_us + world_clock_tolerance_us, &offer_states_});
+       max_time_us + world_clock_tolerance_us, &offer_states_,
+       std::bind_front(&Replay::find_obstruction, this)});
   // A node that can't load the scripts refuses every action.
   if (has_scripts && !timeline_.scripted_trades)
     ruling.refusal_codes.insert(proto::RESULT_SCRIPT_ERROR);
@@ -292,6 +293,7 @@ void Replay::apply_row(const DecodedRow& row, ObjectNumber number) {
   object.move_batch = get_batch_number();
   note_position(number);
   if (get_squared_length(object.velocity) > object.max_step_squared) check_speed(number);
+  if (object.velocity.z > 0) check_climb(number);
   if (object.has_links && object.velocity != Vector3{}) moved_group_members_.push_back(number);
   if (object.touch_batch == get_batch_number()) return;  // finish_object adds its version.
 
@@ -402,6 +404,7 @@ bool Replay::extend_run(ObjectNumber number, const DecodedRow& row) {
 void Replay::append_run(ObjectNumber number, bool is_public_change) {
   close_run(number);
   const ReplayedObject& object = objects_[number];
+  if (object.is_door) doors_.add_door(get_id(number), object.position);
   timeline_.objects[number].runs.push_back(
       {get_batch_number(), get_batch_number(), object.position, object.velocity,
        object.last_move_sequence, object.details, nullptr, object.move_batch == get_batch_number(),
@@ -446,6 +449,7 @@ void Replay::refresh_cached_fields(ReplayedObject& object) const {
   const SavedDetails& details = *object.details;
   object.instance = details.instance;
   object.can_move = details.is_present && details.has_pose;
+  object.is_door = object.details->has_kind(proto::KIND_DOOR);
   object.has_links = !details.data.links().empty();
   object.max_step_squared = get_max_step_squared(get_speed_limit_mps(details));
 }

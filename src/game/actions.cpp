@@ -9,6 +9,7 @@
 #include "game/item_actions.h"
 #include "game/objects.h"
 #include "game/privileged_actions.h"
+#include "game/reach.h"
 #include "game/staff.h"
 #include "game/trade.h"
 #include "protocol/conversions.h"
@@ -110,14 +111,6 @@ Object get_visible_object(const Transaction& transaction, ObjectId id) {
 void require_target_kind(const Action& action, proto::Kind kind) {
   const std::vector<proto::Kind> kinds = get_signature(action).target_kinds;
   require(kinds.empty() || std::ranges::count(kinds, kind) > 0, proto::RESULT_WRONG_KIND);
-}
-
-void require_in_range(const Transaction& transaction, const Object& target) {
-  const Pose pose = transaction.get_actor().pose;
-  const double distance_m = to_meters(get_distance(pose.position, target.pose.position));
-  require(pose.instance == target.pose.instance &&
-              distance_m <= transaction.get_definition().interaction_radius_m(),
-          proto::RESULT_OUT_OF_RANGE);
 }
 
 // A service character is hidden. A restrained character can still talk.
@@ -254,7 +247,7 @@ ObjectId run_rule(Transaction& transaction, const ParsedAction& parsed) {
   } else if (parsed.parties.empty()) {
     run_untargeted_rule(transaction, action);
   } else {
-    require_in_range(transaction, target);
+    require_in_reach(transaction, target);
     require_target_kind(action, get_kind(target));
     run_nearby_rule(transaction, action, target);
   }

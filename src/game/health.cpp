@@ -7,6 +7,7 @@
 #include "game/objects.h"
 #include "game/privileged_actions.h"
 #include "game/rate_limit.h"
+#include "game/reach.h"
 #include "game/stacks.h"
 #include "protocol/conversions.h"
 
@@ -19,13 +20,13 @@ void start_respawn_delay(Transaction& transaction, const Object& character) {
   transaction.set_state(character.id, state);
 }
 
-bool is_hit(const Object& target, const proto::MessagePayload::HealthChange& change) {
+}  // namespace
+
+bool is_in_weapon_range(const Object& target, const proto::MessagePayload::HealthChange& change) {
   const Pose origin = from_proto(change.origin());
   return target.layers != 0 && target.pose.instance == origin.instance &&
          1000 * to_meters(get_distance(origin.position, target.pose.position)) <= change.range_mm();
 }
-
-}  // namespace
 
 std::uint32_t get_max_health(const proto::PublicState& state) {
   return state.max_health() == 0 ? default_max_health : state.max_health();
@@ -66,7 +67,8 @@ void restore_health(Transaction& transaction, ObjectId character) {
 void receive_health_change(Transaction& transaction, ObjectId sender,
                            const proto::MessagePayload::HealthChange& change) {
   const Object target = transaction.get_actor();
-  require(!change.has_origin() || is_hit(target, change), proto::RESULT_OUT_OF_RANGE);
+  require(!change.has_origin() || is_in_weapon_range(target, change), proto::RESULT_OUT_OF_RANGE);
+  if (change.has_origin()) require_line_of_sight(transaction, from_proto(change.origin()), target);
   change_health(transaction, target.id, change.amount(), sender);
 }
 

@@ -15,6 +15,8 @@ namespace nimbara::game {
 void change_health(Transaction& transaction, ObjectId character, std::int64_t amount,
                    ObjectId cause);
 void restore_health(Transaction& transaction, ObjectId character);
+[[nodiscard]] bool is_in_weapon_range(const Object& target,
+                                      const proto::MessagePayload::HealthChange& change);
 // Applies the message of an attack to the actor.
 void receive_health_change(Transaction& transaction, ObjectId sender,
                            const proto::MessagePayload::HealthChange& change);

@@ -40,6 +40,23 @@ std::optional<Hit> find_hit(Vector3 displacement, const Box& box) {
 
 }  // namespace
 
+bool Box::contains(Vector3 point) const {
+  return std::ranges::all_of(
+      axes, [&](Axis axis) { return min.*axis < point.*axis && point.*axis < max.*axis; });
+}
+
+Vector3 Box::find_nearest_point(Vector3 point) const {
+  for (const Axis axis : axes) point.*axis = std::max(min.*axis, std::min(point.*axis, max.*axis));
+  return point;
+}
+
+// Like a building, a door includes its minimum faces, so no line fits between it and its wall.
+Box make_door_box(Vector3 position) {
+  const std::int32_t half_width = to_quanta(door_width_m / 2);
+  return {position - Vector3{half_width + 1, half_width + 1, 1},
+          position + Vector3{half_width, half_width, to_quanta(door_height_m)}};
+}
+
 Vector3 clip_displacement(Vector3 displacement, std::span<const Box> boxes) {
   for (int slide_count = 0; slide_count < max_slide_count; ++slide_count) {
     std::optional<Hit> first_hit;
@@ -77,11 +94,7 @@ void ObstacleGrid::update_door(const Object& object) {
     erase(object.id);
     return;
   }
-  const std::int32_t half_width = to_quanta(door_width_m / 2);
-  const Vector3 position = object.pose.position;
-  put(object.id, object.pose.instance,
-      {position - Vector3{half_width, half_width, 1},
-       position + Vector3{half_width, half_width, to_quanta(door_height_m)}});
+  put(object.id, object.pose.instance, make_door_box(object.pose.position));
 }
 
 }  // namespace nimbara::game

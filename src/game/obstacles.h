@@ -14,7 +14,12 @@ namespace nimbara::game {
 struct Box {
   Vector3 min;
   Vector3 max;
+
+  [[nodiscard]] bool contains(Vector3 point) const;
+  [[nodiscard]] Vector3 find_nearest_point(Vector3 point) const;
 };
+
+[[nodiscard]] Box make_door_box(Vector3 position);
 
 // Returns the part of `displacement` that a point at the origin can travel. It slides along the
 // faces that it hits. A box that contains the origin is ignored, so nothing is trapped.

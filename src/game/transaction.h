@@ -9,6 +9,8 @@
 
 namespace nimbara::game {
 
+class ObstacleMap;
+
 // Keeps a batch below max_session_record_byte_count, above which the log would never take it.
 inline constexpr std::size_t max_transaction_byte_count = std::size_t{2} << 20U;
 
@@ -32,6 +34,10 @@ class Transaction {
   void set_restrictions(const proto::GrowthRestrictions& restrictions) {
     growth_guard_.set_restrictions(restrictions);
   }
+
+  // Without obstacles, nothing blocks an action's reach.
+  void set_obstacles(const ObstacleMap& obstacles) { obstacles_ = &obstacles; }
+  [[nodiscard]] const ObstacleMap* get_obstacles() const { return obstacles_; }
 
   struct Savepoint {
     int operation_count = 0;
@@ -69,7 +75,7 @@ class Transaction {
   ObjectId create_object(proto::Object object);
   void delete_with_contents(ObjectId id);
   // Rules call it through game/motion.h, which derives `motion_state`.
-  void set_pose(ObjectId id, const Pose& pose, MotionState motion_state = {});
+  void set_pose(ObjectId id, const Pose& pose, MotionState motion_state);
   void set_layers(ObjectId id, std::uint8_t layers);
   void set_state(ObjectId id, const proto::PublicState& state);
   void set_state(ObjectId id, const proto::ControllerState& state);
@@ -109,6 +115,7 @@ class Transaction {
   Writer writer_;
   const proto::WorldDefinition& definition_;
   const Content& content_;
+  const ObstacleMap* obstacles_ = nullptr;
   std::int64_t world_time_us_;
   std::unique_ptr<StoreEditor> editor_;
   GrowthGuard growth_guard_{store_};

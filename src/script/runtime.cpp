@@ -8,6 +8,7 @@
 #include "game/health.h"
 #include "game/objects.h"
 #include "game/rate_limit.h"
+#include "game/reach.h"
 #include "script/api.h"
 #include "script/freezing.h"
 #include "script/loader.h"
@@ -31,11 +32,7 @@ std::string sanitize_error(std::string text) {
 void require_nearby(const game::Transaction& transaction, ObjectId target_id) {
   const Object target = transaction.get_object(target_id);
   game::require(target.layers != 0, proto::RESULT_UNKNOWN_TARGET);
-  const Pose pose = transaction.get_actor().pose;
-  game::require(pose.instance == target.pose.instance &&
-                    to_meters(get_distance(pose.position, target.pose.position)) <=
-                        transaction.get_definition().interaction_radius_m(),
-                proto::RESULT_OUT_OF_RANGE);
+  game::require_in_reach(transaction, target);
 }
 
 }  // namespace

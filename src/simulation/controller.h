@@ -16,7 +16,8 @@ struct Controller {
 
   // Copies of saved state.
   std::uint32_t momentum_mm_per_s = 0;
-  bool is_restrained = false;  // Frozen or incapacitated.
+  bool is_restrained = false;                          // Frozen or incapacitated.
+  Duration offer_expiry_world_time = Duration::max();  // The earliest.
 
   std::map<std::uint64_t, proto::Input> actions;  // By sequence; none has been applied.
   std::optional<proto::Input> deferred_login;     // Or a logout, while the character is locked.

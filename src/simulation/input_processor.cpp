@@ -5,6 +5,7 @@
 #include "game/login.h"
 #include "game/motion.h"
 #include "game/objects.h"
+#include "game/trade.h"
 
 namespace nimbara::simulation {
 namespace {
@@ -14,6 +15,7 @@ constexpr Duration dormancy_delay = 2s;
 
 void copy_saved_state(const Object& character, Controller& controller) {
   controller.momentum_mm_per_s = game::get_server_state(*character.data).momentum_mm_per_s();
+  controller.offer_expiry_world_time = game::find_offer_expiry(character);
   controller.is_restrained =
       game::find_restraint(game::get_public_state(*character.data)) != proto::RESULT_OK;
 }
@@ -81,10 +83,14 @@ bool InputProcessor::handle_input(proto::Input& input) {
 
 std::vector<ObjectId> InputProcessor::expire_characters() {
   const Instant now = context_.environment.get_time();
+  const Duration world_time = context_.get_world_time();
   std::vector<ObjectId> idle_ids;
   for (auto& [id, controller] : controllers_) {
     if (controller.reposition_step_count > 0) --controller.reposition_step_count;
     const Object& character = writer_.get_store().get(id);
+    if (world_time >= controller.offer_expiry_world_time && !writer_.is_locked(character)) {
+      writer_.run_transaction(id, "offer_expiry", game::remove_expired_offers);
+    }
     if (game::is_logged_out(character)) {
       if (character.data->links().empty() && now - controller.last_input_time >= dormancy_delay) {
         idle_ids.push_back(id);

@@ -38,7 +38,8 @@ class InputProcessor {
   // Runs the actions of a character that was locked. Returns its deferred login or logout.
   [[nodiscard]] std::optional<proto::Input> resume_character(ObjectId id);
 
-  // Call it once per step. Logs out silent characters, and returns those that can become dormant.
+  // Call it once per step. Removes expired offers, logs out silent characters, and returns those
+  // that can become dormant.
   [[nodiscard]] std::vector<ObjectId> expire_characters();
   // For a period in which inputs could not arrive.
   void restart_input_timers();
@@ -65,6 +66,8 @@ class InputProcessor {
   // Returns false if the action must wait for a party.
   bool resolve_parties(ObjectId id, const Controller& controller, game::ParsedAction& parsed,
                        const proto::TargetReply* reply);
+  // Returns false if the action must wait for the doors that may block its reach.
+  bool load_doors(ObjectId id, const game::ParsedAction& parsed);
   [[nodiscard]] bool is_party_missing(const game::ParsedAction& parsed, ObjectId party) const;
   // Returns true if the reply decides the action, and has prepared `parsed` accordingly.
   bool apply_reply(const proto::TargetReply& reply, TargetWait& wait,

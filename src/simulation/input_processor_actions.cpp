@@ -5,6 +5,7 @@
 #include "core/planted_bugs.h"
 #include "game/objects.h"
 #include "protocol/conversions.h"
+#include "simulation/door_feed.h"
 #include "simulation/input_processor.h"
 
 namespace nimbara::simulation {
@@ -115,9 +116,12 @@ void InputProcessor::run_actions(ObjectId id, Controller& controller,
     const Object& character = writer_.get_store().get(id);
     if (action.sequence() != character.data->input().last_action_sequence() + 1) return;
     if (writer_.is_locked(character)) return suspend_wait(id);
-    game::ParsedAction parsed = game::parse_action(id, action.action(), action.is_privileged());
+    game::ParsedAction parsed =
+        action.is_rate_limited()
+            ? game::ParsedAction{.name = "rate_limited", .refusal = proto::RESULT_RATE_LIMITED}
+            : game::parse_action(id, action.action(), action.is_privileged());
     const bool is_scripted = scripts_.prepare_action(id, action.is_privileged(), parsed);
-    if (!resolve_parties(id, controller, parsed, reply)) return;
+    if (!resolve_parties(id, controller, parsed, reply) || !load_doors(id, parsed)) return;
     const Pose previous_pose = character.pose;
     waits_.erase(id);
     if (!execute_action(id, action, parsed, is_scripted)) return;
@@ -143,6 +147,22 @@ bool InputProcessor::resolve_parties(ObjectId id, const Controller& controller,
   // While one party is unreachable, the other is not borrowed again.
   if (wait.target == ObjectId{} || !is_party_missing(parsed, wait.target)) wait.target = *party;
   request_party(id, controller, parsed, wait);
+  return false;
+}
+
+bool InputProcessor::load_doors(ObjectId id, const game::ParsedAction& parsed) {
+  if (parsed.refusal != proto::RESULT_OK || parsed.reach != game::Reach::nearby ||
+      parsed.parties.empty()) {
+    return true;
+  }
+  const Pose& pose = writer_.get_store().get(id).pose;
+  const Object* target = writer_.get_store().find(parsed.parties.front());
+  const bool is_near = target != nullptr && measure_distance(pose, target->pose) <=
+                                                get_max_request_distance(context_.definition);
+  if (context_.door_feed.load_doors(pose, is_near ? target->pose.position : pose.position))
+    return true;
+  update_wait(id, parsed);
+  suspend_wait(id);
   return false;
 }
 

@@ -54,7 +54,6 @@ void MovementSystem::refresh_root(const Object& root) {
   get_state(root).has_doors = false;
   get_state(root).is_frozen = game::get_public_state(*root.data).is_frozen();
   const proto::Kind kind = game::get_kind(root);
-  if (kind == proto::KIND_DOOR) doors_.update_door(root);
   if (game::is_npc(kind)) {
     add_npc(root);
   } else if (kind != proto::KIND_PLAYER_CHARACTER && root.pose.velocity != Vector3{}) {
@@ -63,7 +62,7 @@ void MovementSystem::refresh_root(const Object& root) {
 }
 
 void MovementSystem::release_root(ObjectId id) {
-  doors_.erase(id);
+  writer_.get_obstacles().refresh_root(id);
   suspended_ids_.erase(id);
 }
 
@@ -336,11 +335,7 @@ Vector3 MovementSystem::clip_motion(Vector3 displacement, bool is_blocked_by_doo
     const Pose& pose = store_.get(id).pose;
     displacement = context_.terrain.clip_to_bounds(pose.position, displacement);
     context_.terrain.get_buildings().visit_boxes(pose, displacement, add_box);
-    if (!is_blocked_by_doors) continue;
-    doors_.visit_boxes(pose, displacement, add_box);
-    context_.saved_doors.visit_boxes(pose, displacement, [&](ObjectId door, const game::Box& box) {
-      if (store_.find(door) == nullptr) boxes_.push_back(box);
-    });
+    if (is_blocked_by_doors) writer_.get_obstacles().visit_doors(pose, displacement, add_box);
   }
   return game::clip_displacement(displacement, boxes_);
 }

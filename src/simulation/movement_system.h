@@ -97,7 +97,6 @@ class MovementSystem {
   ObjectStore& store_;
   ControllerTable& controllers_;
   HandoffPlanner& planner_;
-  game::ObstacleGrid doors_;  // This partition's, which are newer than the saved ones.
   SliceBuilder slices_;
   std::vector<MotionStateRow> motion_rows_;
 

@@ -132,6 +132,7 @@ void Partition::handle_message(const proto::Message& message) {
     return retry_handlers();
   }
   if (scripts_.queue_message(message) || loans_.defer_message(message)) return;
+  if (attacks_.defer_message(message)) return;
   writer_.receive_message(message);
   refresh_changed_roots();
 }
@@ -145,6 +146,9 @@ Instant Partition::poll() {
   const Instant now = context_.environment.get_time();
   scripts_.start_poll();
   if (now >= inputs_.get_retry_time()) retry_handlers();
+  for (const auto& [id, message] : attacks_.take_messages()) {
+    if (has_object(ObjectId{message.target()})) handle_message(message);
+  }
   const Slot current_slot = context_.get_current_slot();
   scheduler_.follow_clock(current_slot);
   for (const auto& [slot, root_ids] : movement_.take_resumed_roots()) catch_up(root_ids, slot);

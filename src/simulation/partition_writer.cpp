@@ -22,6 +22,7 @@ void PartitionWriter::adopt_object(Object object) {
   highest_tick_ = std::max(highest_tick_, object.tick);
   const Object& adopted = store_.put(std::move(object));
   key_claims_.track_object(adopted);
+  if (adopted.has_pose) obstacles_.refresh_root(adopted.id);
   if (adopted.layers != 0 && !context_.definition.districts().empty())
     index_pending_links(adopted.id);
 }
@@ -109,7 +110,7 @@ void PartitionWriter::send_early_batch(Slot slot, const std::function<void(Tick)
 
   early_tick_ = std::max(Tick{to_number(slot)}, get_successor(highest_tick_));
   add_changes(early_tick_);
-  if (!batch_.slices().empty() || has_unsent_changes()) {
+  if (!batch_.slices().empty() || !batch_.motion_states().empty() || has_unsent_changes()) {
     context_.outbox.send_record(take_record(proto::BATCH_EARLY_STEP, slot, early_tick_));
   }
 
@@ -159,6 +160,7 @@ game::Transaction PartitionWriter::begin_transaction(ObjectId actor, const char*
                                 to_microseconds(context_.get_world_time()), actor);
   transaction.get_record().set_action(name);
   transaction.set_restrictions(context_.restrictions);
+  transaction.set_obstacles(obstacles_);
   return transaction;
 }
 
@@ -243,6 +245,7 @@ void PartitionWriter::note_changed_root(const StoreEditor::TouchedObject& touche
   const Object* after = store_.find(touched.id);
   const Object* object = touched.before ? &*touched.before : after;
   if (object == nullptr || !object->is_root()) return;
+  obstacles_.refresh_root(touched.id);
   changed_roots_.push_back(
       {touched.id, after != nullptr && (after->pose.position != object->pose.position ||
                                         after->pose.instance != object->pose.instance)});

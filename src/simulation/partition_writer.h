@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "game/obstacle_map.h"
 #include "game/transaction.h"
 #include "protocol/districts.h"
 #include "simulation/key_claim_tracker.h"
@@ -31,6 +32,7 @@ class PartitionWriter {
   [[nodiscard]] ObjectStore& get_store() { return store_; }
   [[nodiscard]] const ObjectStore& get_store() const { return store_; }
   [[nodiscard]] KeyClaimTracker& get_key_claims() { return key_claims_; }
+  [[nodiscard]] game::ObstacleMap& get_obstacles() { return obstacles_; }
   void adopt_object(Object object);
 
   // No transaction may read a root that is lent or sealed, or whose group has a pending link.
@@ -109,6 +111,7 @@ class PartitionWriter {
   SealHandler seal_roots_;
   Rectangle district_area_ = get_own_area(context_.definition);
   ObjectStore store_;
+  game::ObstacleMap obstacles_{context_.terrain, context_.saved_doors, store_};
   KeyClaimTracker key_claims_{store_};
   Tick highest_tick_{};
   Tick early_tick_{};  // Of the latest BATCH_EARLY_STEP. The next batch may share it.

@@ -1,4 +1,5 @@
 // Compares each saved transaction with what a client sent, and with the game's rules.
+import { mayBeObstructed } from "./doors.js";
 import {
   describeChanges,
   findTargetRefusal,
@@ -23,6 +24,7 @@ export class ActionChecks {
   // By "CHARACTER:SEQUENCE": the saved arguments and result.
   savedActions = new Map();
   #unsentActions;
+  #toggleTimes = new Map(); // By door.
   #sentActions = new Set();
 
   constructor({ sessions, shardCount }, replay, { report, count }) {
@@ -123,6 +125,7 @@ export class ActionChecks {
     const resultName = RESULT_NAMES[code];
     if (code === ResultCode.RESULT_OK) {
       this.count(action.type);
+      if (action.type === "toggle_door") this.#toggleTimes.set(action.target, this.replay.wallTime);
       if (action.target && this.replay.crossings.hasJustArrived(actor, action.target))
         this.count(`${action.type} across a border`);
       if (refusals.length > 0) this.report("P14", `${description} succeeds despite ${refusals}`);
@@ -132,9 +135,13 @@ export class ActionChecks {
     const hasEvent = transaction.events?.some(({ name }) => name !== "script_error");
     if (operations.length > 1 || hasEvent)
       this.report("P3", `the refused ${description} has effects`);
+    const wasJustToggled = ({ id }) => this.#toggleTimes.get(id) >= sent?.time - MAX_APPLY_LAG_MS;
+    if (resultName === "RESULT_OBSTRUCTED") this.count("obstruction");
     const isJustified =
       refusals.includes(resultName) ||
       sent?.targetRefusals.has(resultName) ||
+      (resultName === "RESULT_OBSTRUCTED" &&
+        mayBeObstructed(this.replay, actor, this.replay.objects.get(action.target), wasJustToggled)) ||
       (resultName === "RESULT_RATE_LIMITED" && action.type === "chat") ||
       (resultName === "RESULT_UNAVAILABLE" &&
         this.replay.wallTime - sent?.time > OBJECT_WAIT_TIMEOUT_MS) ||

@@ -1,5 +1,6 @@
 // The rules of docs/game.md and docs/roleplay.md for the actions that the workload sends.
 import { isDeepStrictEqual } from "node:util";
+import { isObstructed } from "./doors.js";
 import { getAssetName, getDistanceInMeters, getPublicState } from "./object_state.js";
 import { Kind, convertValue, decodeMessage } from "./schema.js";
 import { listScriptExchanges, listScriptRefusals } from "./script_rules.js";
@@ -118,6 +119,7 @@ export function listRefusals(replay, actor, action) {
       type === "chat" && fields.channel && !listChannels(actor).includes(fields.channel),
     RESULT_NO_SUCH_OFFER: type === "accept_trade" && !offer,
     RESULT_TERMS_CHANGED: offer && offer.terms.offered_item && !isOfferedAsShown(replay, offer),
+    RESULT_OBSTRUCTED: isRangedAction(action) && isObstructed(replay, actor, target),
     RESULT_NO_FREE_SEAT: type === "mount" && riders.length >= seat_count,
     RESULT_ALREADY_COUPLED:
       (type === "mount" && actor.links.length > 0) ||

@@ -1,5 +1,6 @@
 #include "tests/checker/game_run.h"
 
+#include "game/obstacle_map.h"
 #include "protocol/partition_map.h"
 #include "tests/game/action_builders.h"
 #include "tests/support/world_definition.h"
@@ -55,6 +56,9 @@ proto::CreateWorld make_world() {
   add_item(actor_id, "lock_name: 'home'", 1);
   add_item(neighbor_id, bread, 5);
   add_item(shop_id, bread, 5);
+  game::add_building(*world.mutable_definition(), make_pose(103, 90), make_pose(104, 110, 3));
+  add_object(game::make_container(walled_container_id, make_pose(106, 100)), "");
+  add_object(game::make_container(inner_container_id, make_pose(100, 106)), "");
   return world;
 }
 
@@ -117,6 +121,11 @@ proto::Transaction& GameRun::run_action(ObjectId actor, ObjectId target, const s
   const game::Content content(definition);
   game::Transaction transaction(store_, writer_, definition, content, to_microseconds(step_ * 50ms),
                                 actor);
+  const game::Terrain terrain(definition);
+  const game::ObstacleGrid saved_doors;
+  game::ObstacleMap obstacles(terrain, saved_doors, store_);
+  obstacles.refresh_root(portal_id);
+  transaction.set_obstacles(obstacles);
   transaction.get_record().set_action_sequence(sequence);
   game::ParsedAction parsed = game::parse_action(actor, arguments, /*is_privileged=*/false);
   if (refusal != proto::RESULT_OK) parsed.refusal = refusal;

@@ -16,6 +16,8 @@ inline constexpr ObjectId shop_id{6};
 inline constexpr ObjectId locked_container_id{7};
 // The actor holds 8 and 9 (five units of bread each), 10 (a pistol) and 11 (the key of both locks).
 // The neighbor holds bread 12, and the shop bread 13.
+inline constexpr ObjectId walled_container_id{14};  // Behind a building.
+inline constexpr ObjectId inner_container_id{15};   // Behind the portal.
 
 class GameRun {
  public:

@@ -47,6 +47,7 @@ constexpr auto invalid_actions = std::to_array<ActionCase>({
     {neighbor_id, "give { item: 8 quantity: -1 }", actor_id, RESULT_MALFORMED},
     {distant_id, "give { item: 8 }", actor_id, RESULT_OUT_OF_RANGE},
     {shop_id, "buy { item: 13 expected { price: 1 } }", actor_id, RESULT_TERMS_CHANGED},
+    {walled_container_id, "store { item: 8 }", actor_id, RESULT_OBSTRUCTED},
     {locked_container_id, "store { item: 8 }", actor_id, RESULT_LOCKED},
     {{}, "split_stack { item: 8 quantity: 5 }", actor_id, RESULT_MALFORMED},
     {{}, "merge_stacks { source: 8 destination: 10 }", actor_id, RESULT_WRONG_KIND},
@@ -75,7 +76,8 @@ TEST(RulesTest, RequiresEffectsOfValidAction) {
 TEST(RulesTest, DetectsRefusalOfValidActionUnderOneOwner) {
   for (const ActionCase& action : valid_actions) {
     for (const proto::ResultCode code :
-         {RESULT_OUT_OF_RANGE, RESULT_ITEM_NOT_HELD, RESULT_LIMIT_EXCEEDED, RESULT_RATE_LIMITED}) {
+         {RESULT_OUT_OF_RANGE, RESULT_ITEM_NOT_HELD, RESULT_LIMIT_EXCEEDED, RESULT_RATE_LIMITED,
+          RESULT_OBSTRUCTED, RESULT_TERMS_CHANGED}) {
       SCOPED_TRACE(fmt::format("{}: {}", action.text, proto::ResultCode_Name(code)));
       GameRun run;
       run.run_action(action.actor, action.target, action.text, code);
@@ -118,6 +120,17 @@ TEST(RulesTest, DetectsAcceptanceOfGoodsThatChangedSinceTheOffer) {
   EXPECT_THAT(run.list_safety_violations(), IsEmpty());
   acceptance.mutable_operations(0)->mutable_record_result()->mutable_result()->clear_code();
   EXPECT_THAT(run.list_safety_violations(), Contains(HasSubstr("changed since the offer")));
+}
+
+TEST(RulesTest, DetectsReachThroughAClosedDoor) {
+  GameRun run;
+  run.run_action(actor_id, portal_id, "toggle_door {}");
+  proto::Transaction& transaction =
+      run.run_action(actor_id, inner_container_id, "store { item: 8 }");
+  EXPECT_EQ(transaction.result(), RESULT_OBSTRUCTED);
+  EXPECT_THAT(run.list_safety_violations(), IsEmpty());
+  transaction.mutable_operations(0)->mutable_record_result()->mutable_result()->clear_code();
+  EXPECT_THAT(run.list_safety_violations(), Contains(HasSubstr("an obstacle hides the target")));
 }
 
 TEST(RulesTest, DetectsWrongUnitCount) {

@@ -1,6 +1,7 @@
 // Each test corrupts the correct example once, and expects check_safety to name the promise.
 #include <gmock/gmock.h>
 
+#include "protocol/motion_state.h"
 #include "protocol/movement.h"
 #include "tests/checker/example_run.h"
 
@@ -154,6 +155,17 @@ TEST_F(SafetyTest, PermitsMomentumOnlyShortlyBeforeItsExpiry) {
     });
     EXPECT_EQ(find_violations().empty(), is_permitted) << "remaining_us " << remaining_us;
   }
+}
+
+TEST_F(SafetyTest, DetectsFlight) {
+  edit_row(last_step, walker_id, [](MovementRow& row) { row.velocity_change.z = 1; });
+  EXPECT_THAT(find_violations(), ElementsAre(3));
+}
+
+TEST_F(SafetyTest, DetectsStaleMotionStateAndMomentumWithoutADismount) {
+  *run_.find_batch(last_step).mutable_motion_states() =
+      encode_motion_states({{walker_id, Epoch{1}, {.counters = 1U << 14U}}});
+  EXPECT_THAT(find_violations(), testing::IsSupersetOf({3, 4}));
 }
 
 TEST_F(SafetyTest, DetectsDecreasedTickInLog) {

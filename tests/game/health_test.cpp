@@ -1,5 +1,6 @@
 #include "game/health.h"
 
+#include "game/motion.h"
 #include "tests/game/roleplay_fixture.h"
 
 namespace nimbara::game {
@@ -38,12 +39,13 @@ TEST_F(HealthTest, AttackMissesATargetThatIsOutOfRangeInAnotherInstanceOrOffline
     EXPECT_EQ(get_bob_health(), 100U);
   };
   const Pose pose = store_.get(bob).pose;
-  expect_miss([](Transaction& transaction) { transaction.set_pose(bob, make_pose(131, 100)); });
+  expect_miss(
+      [](Transaction& transaction) { reposition_root(transaction, bob, make_pose(131, 100)); });
   expect_miss([&](Transaction& transaction) {
-    transaction.set_pose(bob, {InstanceId{1}, pose.position});
+    reposition_root(transaction, bob, {InstanceId{1}, pose.position});
   });
   expect_miss([&](Transaction& transaction) {
-    transaction.set_pose(bob, pose);
+    reposition_root(transaction, bob, pose);
     transaction.set_layers(bob, 0);
   });
 }

@@ -135,6 +135,24 @@ TEST_F(InputTest, OfflineCharacterBecomesDormantAndStillReceivesAGift) {
   EXPECT_EQ(get_object(bob_).session, SessionId{});
 }
 
+TEST_F(InputTest, RateLimitedActionSavesOnlyItsRefusal) {
+  proto::Input input = make_action_input(alice_, 1, {});
+  input.mutable_action()->set_is_rate_limited(true);
+  send_input(input);
+  cluster_.run_for(100ms);
+  ASSERT_EQ(get_last_action_sequence(alice_), 1U);
+  EXPECT_EQ(get_object(alice_).data->input().results(0).code(), proto::RESULT_RATE_LIMITED);
+}
+
+TEST_F(InputTest, ExpiredOfferLeavesTheSavedState) {
+  ASSERT_EQ(run_action(alice_, make_action(bob_, "offer_trade { offered_cash: 1 }")),
+            proto::RESULT_OK);
+  cluster_.run_for(game::trade_offer_timeout - 200ms);
+  EXPECT_NE(get_object(bob_).data->controller_state(), "");
+  cluster_.run_for(400ms);
+  EXPECT_EQ(get_object(bob_).data->controller_state(), "");
+}
+
 TEST_F(InputTest, OnlyASilentCharacterIsLoggedOut) {
   cluster_.run_for(game::input_timeout / 2);
   proto::Input keep_alive = make_input(alice_);

@@ -82,7 +82,7 @@ TEST_F(MovementTest, ClosedDoorOfAnotherOwnerStopsAFastVehicleUntilItOpens) {
   ASSERT_EQ(run_action(driver, make_action(car, "mount {}")), proto::RESULT_OK);
   send_move(driver, {60'000, 0, 0});
   cluster_.run_for(2s);
-  EXPECT_EQ(get_x_m(car), 505.5);
+  EXPECT_EQ(get_object(car).pose.position.x, to_quanta(505.5) - 1);
   EXPECT_NE(get_object(car).partition, get_object(door).partition);
 
   ASSERT_EQ(run_action(doorman, make_action(door, "toggle_door {}")), proto::RESULT_OK);

@@ -1,0 +1,66 @@
+// The rules that keep a character behind walls: line of sight, and the flight ceiling.
+#include <algorithm>
+#include <ranges>
+
+#include "bench/checker/replay.h"
+
+namespace nimbara::bench {
+namespace {
+
+// A partition runs at most 8 steps ahead of what the log has confirmed to it, and its feed of doors
+// comes from the same leader. The rest is for the new snapshot after a leader change.
+constexpr std::size_t max_door_age_step_count = 20;
+
+}  // namespace
+
+Obstruction Replay::find_obstruction(ObjectId actor, ObjectId target) const {
+  const SnapshotLookup find_snapshot = make_snapshot_lookup();
+  const SightLine line(find_snapshot(actor), find_snapshot(target));
+  if (std::ranges::any_of(shard_->definition.buildings(),
+                          [&](const auto& building) { return line.crosses_building(building); })) {
+    return Obstruction::certain;
+  }
+  Obstruction obstruction = Obstruction::none;
+  for (const ObjectId door :
+       doors_.find_doors(find_snapshot(actor).position, find_snapshot(target).position)) {
+    obstruction = std::max(obstruction, judge_door(line, timeline_.find_object(door)));
+  }
+  return obstruction;
+}
+
+Obstruction Replay::judge_door(const SightLine& line, ObjectNumber number) const {
+  const ReplayedObject& door = objects_[number];
+  const PartitionId partition = timeline_.batches.back().partition;
+  const bool is_crossed = line.crosses_closed_door({door.details, door.position});
+  const Obstruction current = is_crossed ? Obstruction::certain : Obstruction::none;
+  if (door.partition == partition && is_in_shard(door)) return current;
+
+  // The feed of another shard may be down for any time.
+  if (door.shard != shard_->id && is_crossed) return Obstruction::uncertain;
+  BatchNumber known_batch = 0;
+  if (const auto steps = timeline_.partition_steps.find(partition);
+      door.shard == shard_->id && steps != timeline_.partition_steps.end() &&
+      steps->second.size() > max_door_age_step_count) {
+    known_batch = steps->second[steps->second.size() - 1 - max_door_age_step_count];
+  }
+  for (const VersionRun& run : std::views::reverse(timeline_.objects[number].runs)) {
+    if (line.crosses_closed_door({run.details, run.position}) != is_crossed)
+      return Obstruction::uncertain;
+    if (run.first_batch <= known_batch) break;
+  }
+  return current;
+}
+
+void Replay::check_climb(ObjectNumber number) {
+  const double altitude_m = to_meters(objects_[number].position.z - 1);
+  if (altitude_m < shard_->definition.flight_ceiling_m() ||
+      std::ranges::any_of(collect_group(number), [&](ObjectNumber member) {
+        return objects_[member].details->is_npc();
+      })) {
+    return;
+  }
+  report({Promise::exact_replay}, "object {} climbs to {:.2f} m; the flight ceiling is {} m",
+         get_id(number), altitude_m, shard_->definition.flight_ceiling_m());
+}
+
+}  // namespace nimbara::bench
