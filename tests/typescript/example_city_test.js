@@ -213,6 +213,37 @@ const cases = {
     assert.ok(!suspect.client.self.parent);
   },
 
+  async "cuffs a suspect who is flooded with offers, and keeps the suspect's goods in place"(logIn) {
+    const [officer, suspect, accomplice] = await Promise.all(["sergeant", "thief", "accomplice"].map(logIn));
+    await officer.takeJob(STATION, "Police:");
+    await suspect.takeJob(DEPOT, "Depot:");
+    for (const player of [suspect, accomplice]) await player.buyItem("Café", "coffee", 1);
+    for (const player of [officer, suspect, accomplice]) await player.teleport(PLAZA_ATM);
+    const { actions, self } = suspect.client;
+    const partner = accomplice.client.self;
+    const [item] = suspect.state.inventory;
+    const terms = { item: "coffee", price: 0 };
+    const scriptedOffer = await suspect.callAction("offer", terms, partner);
+    const builtInOffer = await actions.offerTrade(partner, { item }, {});
+    await Promise.all(Array.from({ length: 140 }, () => accomplice.callAction("offer", terms, self)));
+
+    await officer.callAction("cuff", {}, self);
+
+    const results = await Promise.all([
+      actions.remoteGive(partner, item),
+      actions.remotePay(partner, 1),
+      actions.give(partner, item),
+      actions.consume(item),
+      actions.offerTrade(partner, { item }, {}),
+      actions.call("offer", terms, partner),
+      actions.call("deposit", { amount: 1 }, await suspect.findObject("ATM")),
+      accomplice.client.actions.call("accept", { offer: scriptedOffer }),
+      accomplice.client.actions.acceptTrade({ offerer: self.id, sequence: builtInOffer.sequence }),
+    ]);
+    for (const { detail } of results) assert.match(String(detail), /in handcuffs/);
+    assert.equal(Object.keys(suspect.state.fields.offers).length, 8);
+  },
+
   async "sells one unit to one of two buyers, and nothing to a buyer who can't pay"(logIn) {
     const [seller, ...buyers] = await Promise.all(["seller", "west", "east"].map(logIn));
     await seller.buyItem("Pawn shop", "guitar", 1);

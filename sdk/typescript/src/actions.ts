@@ -1,6 +1,8 @@
 // The built-in actions, which docs/game.md describes, and the actions of scripts.
 import type { ActionMessage, ActionResult } from "./action_queue.js";
 import { encodeLocation, type LocationInput } from "./geometry.js";
+import { findTerms } from "./item_terms.js";
+import type { Item } from "./objects.js";
 import type { TradeOffer } from "./private_state.js";
 import { encodeValue, type ObjectId, type Value } from "./values.js";
 
@@ -22,7 +24,10 @@ export function getId(reference: Reference | undefined): ObjectId {
 }
 
 /** Each method throws RangeError for a quantity or an amount that is not an integer. */
-export function createActions(sendAction: (action: ActionMessage) => Promise<ActionResult>) {
+export function createActions(
+  sendAction: (action: ActionMessage) => Promise<ActionResult>,
+  findItem: (id: ObjectId) => Item | undefined,
+) {
   const send = (type: Type, target?: Reference) => sendAction({ target: getId(target), type });
   const selectUnits = (item: Reference, quantity = 1) => {
     // On the wire 0 means 1.
@@ -34,9 +39,13 @@ export function createActions(sendAction: (action: ActionMessage) => Promise<Act
     (target: Reference) =>
       send({ case: name, value: {} }, target);
   const withItem =
-    (name: "give" | "take" | "store" | "buy" | "sell" | "remoteGive" | "attack" | "treat") =>
+    (name: "give" | "take" | "store" | "remoteGive" | "attack" | "treat") =>
     (target: Reference, item: Reference, quantity?: number) =>
       send({ case: name, value: selectUnits(item, quantity) }, target);
+  const withTerms = (name: "buy" | "sell") => (shop: Reference, item: Reference, quantity?: number) => {
+    const expected = findTerms(item) ?? findTerms(findItem(getId(item)));
+    return send({ case: name, value: { ...selectUnits(item, quantity), expected } }, shop);
+  };
   return {
     /** Runs an action that a script defines. */
     call: (name: string, values?: Value, target?: Reference) =>
@@ -52,8 +61,9 @@ export function createActions(sendAction: (action: ActionMessage) => Promise<Act
     give: withItem("give"),
     take: withItem("take"),
     store: withItem("store"),
-    buy: withItem("buy"),
-    sell: withItem("sell"),
+    /** Like `sell`, it gets "terms_changed" if the price or a public field is no longer that of `item`. */
+    buy: withTerms("buy"),
+    sell: withTerms("sell"),
     remoteGive: withItem("remoteGive"),
     attack: withItem("attack"),
     treat: withItem("treat"),

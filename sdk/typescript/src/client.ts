@@ -76,7 +76,10 @@ export class Client extends Emitter<ClientEvents> {
   readonly ready: Promise<void>;
   /** Resolves with the cause when the session has ended. */
   readonly ended: Promise<SessionEndedError>;
-  readonly actions: Actions = createActions((action) => this.sendAction(action));
+  readonly actions: Actions = createActions(
+    (action) => this.sendAction(action),
+    (id) => [...(this.inspection?.contents ?? []), ...this.privateState.inventory].find((item) => item.id === id),
+  );
 
   readonly #sendRequest = (request: Request) => this.#gateways.sendRequest(request);
   readonly #gateways: GatewayPair;
@@ -218,6 +221,25 @@ export class Client extends Emitter<ClientEvents> {
   reportPose(pose: LocationInput): void {
     this.#getLogin();
     this.#movement.reportPose(pose);
+  }
+
+  /**
+   * Sends the latest move again, and resolves when that is saved: the gateway, the log and the
+   * character's node then all work. The promise rejects if the session ends first.
+   */
+  async confirmMove(): Promise<void> {
+    this.#getLogin();
+    const sequence = this.#movement.repeatMove();
+    await new Promise<void>((resolve) => {
+      const checkProgress = () => {
+        if (!this.#hasEnded && this.self.lastMoveSequence < sequence) return;
+        subscriptions.forEach((unsubscribe) => unsubscribe());
+        resolve();
+      };
+      const subscriptions = [this.on("frame", checkProgress), this.on("end", checkProgress)];
+      checkProgress();
+    });
+    if (this.#hasEnded) throw await this.ended;
   }
 
   /** Sends any Action of game.proto. The promise rejects only if the session ends first. */

@@ -12,7 +12,6 @@ export interface Box {
 const AXES = ["x", "y", "z"] as const;
 const QUANTUM = 1 / QUANTA_PER_METER;
 const MAX_SLIDE_COUNT = 4;
-const MAX_ALTITUDE = 1000;
 const DOOR_HALF_WIDTH = 0.5;
 const DOOR_HEIGHT = 3;
 const CACHE_RADIUS = 128;
@@ -86,12 +85,13 @@ function findHit(from: Vector3, to: Vector3, { min, max }: Box) {
 }
 
 /** Returns the end of the path from `from` toward `target`. A box that contains `from` is ignored. */
-export function clipPath(from: Vector3, target: Vector3, boxes: Box[], { bounds }: World): Vector3 {
+export function clipPath(from: Vector3, target: Vector3, boxes: Box[], world: World): Vector3 {
+  const { bounds, definition } = world;
   const clamp = (value: number, min: number, max: number) => Math.max(min, Math.min(value, max));
   const to = {
     x: clamp(target.x, bounds.minX, bounds.maxX - QUANTUM),
     y: clamp(target.y, bounds.minY, bounds.maxY - QUANTUM),
-    z: clamp(target.z, 0, MAX_ALTITUDE),
+    z: clamp(target.z, 0, Math.max(from.z, definition.flightCeilingM)),
   };
   for (let slideCount = 0; slideCount < MAX_SLIDE_COUNT; ++slideCount) {
     let firstHit;

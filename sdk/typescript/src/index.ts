@@ -5,7 +5,7 @@ export type { ConnectionEvent } from "./gateway_pair.js";
 export { getDistance, getTurn } from "./geometry.js";
 export type { Location, LocationInput, Pose, Rectangle, Vector3, VectorInput } from "./geometry.js";
 export type { Details, Item, WorldObject } from "./objects.js";
-export type { Inspection, PrivateState, TradeOffer, TradeSide } from "./private_state.js";
+export type { Inspection, OfferedItem, PrivateState, TradeOffer, TradeSide } from "./private_state.js";
 export { SessionEndedError, type SessionEndReason } from "./session_end.js";
 export type { Fields, ObjectId, Value } from "./values.js";
 export type { WebSocketConstructor, WebSocketLike } from "./web_socket.js";

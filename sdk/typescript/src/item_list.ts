@@ -1,3 +1,4 @@
+import { rememberTerms } from "./item_terms.js";
 import { decodeControllerFields, decodeDetails, type Item, parseState } from "./objects.js";
 import * as proto from "./protocol.js";
 import type { ObjectId } from "./values.js";
@@ -41,6 +42,8 @@ export class ItemList {
       details.fields = { ...details.fields, ...ownFields };
     }
     this.#messages.set(id, message);
-    this.#items.set(id, { id, quantity: Number(quantity), ...details });
+    const item = { id, quantity: Number(quantity), ...details };
+    rememberTerms(item, publicState, world);
+    this.#items.set(id, item);
   }
 }

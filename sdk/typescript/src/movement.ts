@@ -40,6 +40,7 @@ export class Movement {
   #sequence = 0;
   #message?: MoveMessage;
   #repeatTimer?: ReturnType<typeof setTimeout>;
+  #repeatMove = () => this.setVelocity({ x: 0, y: 0 }, undefined);
   #isStopped = false;
 
   constructor(view: View, sendRequest: (request: Request) => void) {
@@ -70,10 +71,18 @@ export class Movement {
       if (this.#isStopped || (x === 0 && y === 0 && z === 0)) return;
       this.#repeatTimer = setTimeout(sendMove, REPEAT_STEP_COUNT * this.#stepDuration);
     };
+    this.#repeatMove = sendMove;
     sendMove();
   }
 
+  /** Sends the latest move with a new sequence, and returns that. */
+  repeatMove(): number {
+    this.#repeatMove();
+    return this.#sequence;
+  }
+
   reportPose(pose: LocationInput): void {
+    this.#repeatMove = () => this.reportPose(pose);
     this.#sendMove(encodeLocation({ instance: this.location.instance, ...pose }));
     const sendTime = performance.now();
     const velocity = { x: 0, y: 0, z: 0 };
@@ -156,8 +165,9 @@ export class Movement {
 
 // Returns 0 unless `group` follows the moves of `character`.
 function getMaxSpeed(character: WorldObject, group: WorldObject[]): number {
-  if (character.isFrozen || character.health === 0) return 0;
+  if (character.health === 0 || group.some(({ isFrozen }) => isFrozen)) return 0;
   const root = group.find(({ parent }) => parent === undefined);
   if (root === character) return MAX_WALKING_SPEED;
-  return root?.riders[0] === character.id ? MAX_DRIVING_SPEED : 0;
+  const driver = root?.riders.find((id) => group.some((member) => member.id === id && member.health > 0));
+  return driver === character.id ? MAX_DRIVING_SPEED : 0;
 }

@@ -18,7 +18,7 @@ export interface Details {
   price: number;
   isOpen: boolean;
   seatCount: number;
-  /** In boarding order. The first one steers. */
+  /** In boarding order. The first one that has health steers. */
   riders: readonly ObjectId[];
   /** The vehicle, grappler or carrier that it follows. */
   parent: ObjectId | undefined;
@@ -72,8 +72,13 @@ export function decodeControllerFields(
   return { ...world.types.get(typeName)?.controllerDefaults, ...decodeFields(state.fields) };
 }
 
-export function decodeDetails(kind: Kind, publicState: Uint8Array, world: World): Details {
-  const state = parseState(proto.PublicStateSchema, publicState);
+export function decodeDetails(
+  kind: Kind,
+  publicState: Uint8Array | proto.PublicState,
+  world: World,
+): Details {
+  const state =
+    "$typeName" in publicState ? publicState : parseState(proto.PublicStateSchema, publicState);
   const typeName = kind === "player_character" ? CHARACTER_TYPE_NAME : state.typeName;
   const maxHealth = state.maxHealth || DEFAULT_MAX_HEALTH;
   return {

@@ -1,7 +1,7 @@
 // What only the own player sees: its cash, inventory, offers and the inspected holder.
 import type { Request } from "./gateway_connection.js";
 import { ItemList } from "./item_list.js";
-import { decodeControllerFields, type Item, parseState } from "./objects.js";
+import { decodeControllerFields, decodeDetails, type Item, parseState } from "./objects.js";
 import * as proto from "./protocol.js";
 import type { Fields, ObjectId } from "./values.js";
 import { CHARACTER_TYPE_NAME, type World } from "./world.js";
@@ -12,11 +12,19 @@ export interface TradeSide {
   cash: number;
 }
 
+/** The units that an acceptance brings, with their public state. */
+export interface OfferedItem extends Item {
+  /** Cash inside the item. */
+  readonly balance: number;
+  readonly contents: readonly OfferedItem[];
+}
+
 export interface TradeOffer {
   offerer: ObjectId;
   sequence: number;
   offered: TradeSide;
   requested: TradeSide;
+  offeredItem: OfferedItem | undefined;
 }
 
 /** Immutable: each change makes a new one. */
@@ -49,16 +57,26 @@ function decodeSide(item = 0n, quantity = 0n, cash = 0n): TradeSide {
   };
 }
 
-function decodeOffer({
-  offerer,
-  offerSequence,
-  terms,
-}: proto.ControllerState_TradeOffer): TradeOffer {
+function decodeOfferedItem(message: proto.OfferedItem, world: World): OfferedItem {
+  return {
+    id: message.id,
+    quantity: Number(message.quantity),
+    ...decodeDetails("item", message.publicState ?? new Uint8Array(), world),
+    balance: Number(message.balance),
+    contents: message.contents.map((item) => decodeOfferedItem(item, world)),
+  };
+}
+
+function decodeOffer(
+  { offerer, offerSequence, terms, offeredItem }: proto.ControllerState_TradeOffer,
+  world: World,
+): TradeOffer {
   return {
     offerer,
     sequence: Number(offerSequence),
     offered: decodeSide(terms?.offeredItem, terms?.offeredQuantity, terms?.offeredCash),
     requested: decodeSide(terms?.requestedItem, terms?.requestedQuantity, terms?.requestedCash),
+    offeredItem: offeredItem && decodeOfferedItem(offeredItem, world),
   };
 }
 
@@ -80,7 +98,7 @@ export class PrivateStateTracker {
       balance: Number(balance),
       inventory: this.#inventory.listItems(),
       isInventoryComplete: this.#inventory.isComplete,
-      tradeOffers: state.tradeOffers.map(decodeOffer),
+      tradeOffers: state.tradeOffers.map((offer) => decodeOffer(offer, world)),
       channels: state.channels,
       fields: decodeControllerFields(state, CHARACTER_TYPE_NAME, world),
     };
