@@ -2,6 +2,8 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
+import fs from "node:fs";
+import path from "node:path";
 import { test } from "node:test";
 import { EXECUTABLE, LocalCity, waitUntil } from "../typescript/local_city.js";
 import { launchBrowser, PlayerPage } from "./player_page.js";
@@ -74,12 +76,110 @@ await test("a newcomer plays in the demo city", () => {
   });
 });
 
+await test("every key and command of docs/play.md works in the demo city", () => {
+  const options = { initOptions: ["--demo", "--simulation-node-count", "1"], upOptions: ["--bots", "0"] };
+  return runInCity(options, async (city, browser) => {
+    const ada = await new PlayerPage().open(browser, city, "ada");
+    const bob = await new PlayerPage().open(browser, city, "bob");
+    await ada.runCommand("/help", "/join CHANNEL");
+    await ada.runCommand("/dice", /\/dice: [1-6]/);
+    await ada.runCommand("/me waves", "You * waves");
+    await bob.waitForText("#messages", "ada * waves");
+    for (const player of [ada, bob]) await player.runCommand("/join radio", "/join: done");
+    await ada.runCommand("/to radio Over", "[radio] You: Over");
+    await bob.waitForText("#messages", "[radio] ada: Over");
+    await ada.runCommand("/leave radio", "/leave: done");
+    await ada.runCommand("/to radio Out", "Not a member");
+    await ada.runCommand('/echo amount=5 note="for you"', '{"amount":5,"note":"for you"}');
+    await ada.runCommand("/echo 5 word true #12", '[5,"word",true,"#12"]');
+    await ada.runCommand('/echo {"items": [1, 2]}', '{"items":[1,2]}');
+
+    await ada.walkTo(853, 1186);
+    await ada.waitForText("#contents", "Pizza");
+    for (const [key, name] of [["1", "Coffee"], ["2", "Pizza"]]) {
+      await ada.pressKey(key);
+      await ada.waitForText("#items", name);
+    }
+    await ada.walkTo(844, 1185); // Out of the shop's reach.
+    await ada.waitForText("#hints", "Offer Coffee to bob");
+    await ada.pressKey("t");
+    await ada.waitForText("#toasts", "Offered Coffee");
+    await ada.clickButton("#items", "Pizza", "Offer");
+    await bob.waitForText("#offers", "ada: Pizza for $9");
+    await bob.waitForText("#hints", "Accept from ada: Coffee for $3");
+    await bob.pressKey("y");
+    await bob.waitForText("#items", "Coffee");
+
+    await ada.walkTo(847, 1193);
+    await ada.waitForText("#hints", "Trunk");
+    await ada.pressKey("r");
+    await ada.clickButton("#items", "Pizza", "Store");
+    await ada.waitForText("#contents", "Pizza");
+    await ada.pressKey("1");
+    await ada.waitForText("#items", "Pizza");
+
+    await ada.page.keyboard.down("Shift");
+    await ada.holdKeyUntil("ArrowDown", (_, y) => y < 1190);
+    await ada.page.keyboard.up("Shift");
+    const { width, height } = bob.page.viewportSize();
+    await bob.page.mouse.move(width / 2, height / 2);
+    await bob.page.mouse.wheel(0, -500);
+    await bob.page.mouse.click(width / 2, height / 2);
+    await bob.runCommand("/echo", '"target":"bob"');
+
+    await bob.page.locator("#offer-card").waitFor({ state: "hidden" }); // The pizza's offer expires.
+    assert.deepEqual([...ada.errors, ...bob.errors], []);
+  });
+});
+
+await test("a key survives its use, an outage queues no purchase, and the map follows an edit", () => {
+  return runInCity({ initOptions: ["--simulation-node-count", "1"] }, async (city, browser) => {
+    const player = await new PlayerPage().open(browser, city, "ada");
+    await player.walkTo(191, 212);
+    await player.clickButton("#contents", "key", "Buy");
+    await player.waitForText("#items", "key");
+
+    const balance = await player.page.textContent("#balance");
+    const nodeProcessId = city.findProcess("simulate");
+    process.kill(nodeProcessId, "SIGSTOP");
+    try {
+      await player.waitForText("#notice", "not responding");
+      await player.clickButton("#contents", "Sandwich", "Buy");
+      await player.waitForText("#toasts", "Not sent");
+    } finally {
+      process.kill(nodeProcessId, "SIGCONT");
+    }
+    await player.page.locator("#notice").waitFor({ state: "hidden" });
+
+    await player.walkTo(219, 212);
+    await player.clickButton("#items", "key", "Use");
+    await player.waitForText("#hints", /LLock/);
+    assert.match(await player.page.textContent("#items"), /key/);
+    assert.equal(await player.page.textContent("#balance"), balance);
+    for (const hint of [/LUnlock/, /LLock/]) {
+      await player.pressKey("l");
+      await player.waitForText("#hints", hint);
+    }
+    await player.pressKey("e");
+    await player.waitForText("#hints", "Enter: Street");
+
+    const map = await browser.newPage();
+    map.on("pageerror", (error) => player.errors.push(error.message));
+    const countBuildings = async () => (await (await map.waitForResponse("**/world")).json()).buildings.length;
+    const [buildingCount] = await Promise.all([countBuildings(), map.goto(new URL("/", player.page.url()).href)]);
+    const editedCount = countBuildings();
+    fs.appendFileSync(path.join(city.directory, "world/map.toml"), "[[buildings]]\narea_m = [1, 1, 9, 9]\nheight_m = 5\n");
+    assert.equal(await editedCount, buildingCount + 1);
+    assert.deepEqual(player.errors, []);
+  });
+});
+
 await test("two players share the starter world", () => {
   const initOptions = ["--simulation-node-count", "1"];
   return runInCity({ initOptions }, async (city, browser) => {
     const first = await new PlayerPage().open(browser, city, "first");
     const second = await new PlayerPage().open(browser, city, "second");
-    await first.submitChat(MARKUP);
+    await first.runCommand(MARKUP, MARKUP);
     await second.waitForText("#messages", MARKUP);
     assert.equal(await second.page.locator("#messages img").count(), 0);
 
@@ -91,7 +191,7 @@ await test("two players share the starter world", () => {
 
     await first.waitForText("#hints", "Offer Coffee");
     await first.pressKey("t");
-    await second.waitForText("#hints", "an item for $3");
+    await second.waitForText("#hints", "Accept from first: Coffee for $3");
     await second.pressKey("y");
     await second.waitForText("#items", "Coffee");
     await first.waitForText("#balance", "$501");

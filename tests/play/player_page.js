@@ -39,6 +39,15 @@ export class PlayerPage {
     await this.pressKey("Enter");
   }
 
+  async runCommand(line, expectedMessage) {
+    await this.submitChat(line);
+    await this.waitForText("#messages", expectedMessage);
+  }
+
+  clickButton(listSelector, rowText, name) {
+    return this.page.locator(`${listSelector} li`, { hasText: rowText }).first().getByRole("button", { name }).click();
+  }
+
   async readPosition() {
     return (await this.page.textContent("#position")).split(", ").map(Number);
   }

@@ -1,6 +1,5 @@
 // Names, colors and texts, derived from the objects.
 import type { ActionResult, Details, ObjectId, Value } from "@nimbara/client";
-import { showToast } from "./dom.js";
 
 /** Returns a number in [0, 1) that depends only on the arguments. */
 export function hashNumbers(first: number, second = 0, third = 0): number {
@@ -54,13 +53,8 @@ export function describeRefusal({ code, detail }: ActionResult): string {
   );
 }
 
-/** Shows the cause if the action is refused, and otherwise `confirmation`. */
-export function reportResult(pending: Promise<ActionResult>, confirmation = ""): void {
-  pending.then(
-    (result) => {
-      if (!result.isOk) showToast(describeRefusal(result), "failure");
-      else if (confirmation) showToast(confirmation);
-    },
-    (error: Error) => showToast(error.message, "failure"),
-  );
+export function describeFields({ fields }: Details): string {
+  return Object.entries(fields)
+    .map(([name, value]) => `${name}: ${formatValue(value)}`)
+    .join(", ");
 }

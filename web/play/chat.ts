@@ -1,6 +1,7 @@
 // The chat box: local chat, channels, scripts' events and /commands.
 import type { ActionResult, Client, GameEvent } from "@nimbara/client";
 import { describeRefusal, formatValue, getName, getTextColor } from "./appearance.js";
+import type { Availability } from "./availability.js";
 import { parseArguments } from "./commands.js";
 import { isShortcut } from "./controls.js";
 import { createElement, getElement, type Tone } from "./dom.js";
@@ -25,10 +26,12 @@ function addMessage(tone: Tone, ...children: (Node | string)[]): void {
 export class Chat {
   readonly #client: Client;
   readonly #scene: Scene;
+  readonly #availability: Availability;
 
-  constructor(client: Client, scene: Scene) {
+  constructor(client: Client, scene: Scene, availability: Availability) {
     this.#client = client;
     this.#scene = scene;
+    this.#availability = availability;
     const input = getElement<HTMLInputElement>("chat-input");
     addEventListener("keydown", (event) => {
       if (event.key === "Escape") input.blur();
@@ -41,8 +44,8 @@ export class Chat {
       const line = input.value.trim();
       input.value = "";
       input.blur();
-      if (line)
-        this.#submitLine(line).catch((error: Error) => addMessage("failure", error.message));
+      if (!line) return;
+      this.#submitLine(line).catch((error: Error) => addMessage("failure", `${line}: ${error.message}`));
     });
     client.on("event", (event) => this.#showEvent(event));
     addMessage("muted", "Buy something, then press K and see that you still have it.");
@@ -51,7 +54,7 @@ export class Chat {
   async #submitLine(line: string): Promise<void> {
     const [, command, rest = ""] = /^\/(\S+)\s*(.*)$/.exec(line) ?? [];
     if (command === "help") return HELP_LINES.forEach((text) => addMessage("muted", text));
-    const result = await this.#sendLine(line, command, rest);
+    const result = await this.#availability.sendAction(() => this.#sendLine(line, command, rest));
     if (!result.isOk) addMessage("failure", `${line}: ${describeRefusal(result)}`);
     else if (command && command !== "me" && command !== "to") {
       addMessage("muted", `/${command}: ${formatValue(result.detail ?? "done")}`);

@@ -53,7 +53,8 @@ export class Controls {
     const right = isHeld("KeyD", "ArrowRight") - isHeld("KeyA", "ArrowLeft");
     const up = isHeld("KeyW", "ArrowUp") - isHeld("KeyS", "ArrowDown");
     const vehicle = findOwnVehicle(this.#client);
-    if (vehicle?.riders[0] === this.#client.self.id) {
+    const driver = vehicle?.riders.find((id) => this.#client.objects.get(id)?.health !== 0);
+    if (vehicle && driver === this.#client.self.id) {
       this.#driveVehicle(vehicle, up, right, elapsed);
       return;
     }

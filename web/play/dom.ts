@@ -15,6 +15,12 @@ export function createElement(tag: string, className: string, ...children: (Node
   return element;
 }
 
+export function createButton(label: string, run: () => void): HTMLElement {
+  const button = createElement("button", "", label);
+  button.addEventListener("click", run);
+  return button;
+}
+
 export function setText(id: string, text: string): void {
   const element = getElement(id);
   if (element.textContent !== text) element.textContent = text;

@@ -1,15 +1,10 @@
 // What the player can do where it stands, and the keys for that.
-import {
-  type Client,
-  getDistance,
-  type Item,
-  type Kind,
-  type TradeSide,
-  type WorldObject,
-} from "@nimbara/client";
-import { formatCash, getName, reportResult } from "./appearance.js";
+import { type Client, getDistance, type Item, type Kind, type WorldObject } from "@nimbara/client";
+import { formatCash, getName } from "./appearance.js";
+import type { Availability } from "./availability.js";
 import { findOwnVehicle, isShortcut } from "./controls.js";
 import { createElement, updateChildren } from "./dom.js";
+import type { Offers } from "./offers.js";
 
 interface Interaction {
   key: string;
@@ -20,41 +15,48 @@ interface Interaction {
 // The saved positions lag behind the displayed ones.
 const REACH_FRACTION = 0.9;
 
-/** Returns the nearest other object of one of `kinds` within the interaction radius. */
-export function findNearest(client: Client, ...kinds: Kind[]): WorldObject | undefined {
+/** Returns the nearest other object within the interaction radius for which `isMatch` holds. */
+export function findNearestWhere(client: Client, isMatch: (object: WorldObject) => boolean) {
   let nearest: WorldObject | undefined;
   let nearestDistance = client.world.interactionRadius * REACH_FRACTION;
   for (const object of client.objects.values()) {
-    if (!kinds.includes(object.kind) || object === client.self) continue;
+    if (!isMatch(object) || object === client.self) continue;
     const distance = getDistance(object, client.location);
     if (distance < nearestDistance) [nearest, nearestDistance] = [object, distance];
   }
   return nearest;
 }
 
-/** Offers one unit at its price to the nearest player. */
-export function offerItem(client: Client, item: Item): void {
-  const partner = findNearest(client, "player_character");
-  if (!partner) return;
-  const offer = client.actions.offerTrade(partner, { item }, { cash: item.price });
-  reportResult(offer, `Offered ${getName(item)} to ${getName(partner)}`);
+export function findNearest(client: Client, ...kinds: Kind[]): WorldObject | undefined {
+  return findNearestWhere(client, ({ kind }) => kinds.includes(kind));
 }
 
-function describeSide({ item, quantity, cash }: TradeSide, itemName = "an item"): string {
-  const parts = [
-    item && (quantity > 1 ? `${quantity} × ${itemName}` : itemName),
-    cash && formatCash(cash),
-  ];
-  return parts.filter(Boolean).join(" and ") || "nothing";
+/** Offers one unit at its price to the nearest player. */
+export function offerItem(client: Client, availability: Availability, item: Item): void {
+  const partner = findNearest(client, "player_character");
+  if (!partner) return;
+  availability.runAction(
+    () => client.actions.offerTrade(partner, { item }, { cash: item.price }),
+    `Offered ${getName(item)} to ${getName(partner)}`,
+  );
+}
+
+export function toggleLock({ actions }: Client, availability: Availability, object: WorldObject): void {
+  const [send, verb] = object.isLocked ? [actions.unlock, "Unlocked"] : [actions.lock, "Locked"];
+  availability.runAction(() => send(object), `${verb}: ${getName(object)}`);
 }
 
 export class Interactions {
   readonly #client: Client;
+  readonly #availability: Availability;
+  readonly #offers: Offers;
   #interactions: Interaction[] = [];
   #isTrunkOpen = false;
 
-  constructor(client: Client) {
+  constructor(client: Client, availability: Availability, offers: Offers) {
     this.#client = client;
+    this.#availability = availability;
+    this.#offers = offers;
     addEventListener("keydown", (event) => {
       if (!isShortcut(event) || event.repeat) return;
       this.#interactions.find(({ key }) => key === event.key.toUpperCase())?.run?.();
@@ -79,9 +81,10 @@ export class Interactions {
 
   #listInteractions(): Interaction[] {
     const client = this.#client;
+    const availability = this.#availability;
     const { actions, self } = client;
     if (self.health === 0)
-      return [{ key: "R", label: "Respawn", run: () => reportResult(actions.respawn()) }];
+      return [{ key: "R", label: "Respawn", run: () => availability.runAction(() => actions.respawn()) }];
     const ownVehicle = findOwnVehicle(client);
     const interactions: Interaction[] = [{ key: "WASD", label: ownVehicle ? "Drive" : "Walk" }];
     const add = (key: string, label: string, run: () => void) =>
@@ -89,49 +92,42 @@ export class Interactions {
 
     const vehicle = findNearest(client, "player_vehicle");
     if (ownVehicle) {
-      add("F", "Get out", () => reportResult(actions.dismount()));
+      add("F", "Get out", () => availability.runAction(() => actions.dismount()));
     } else if (self.parent) {
-      add("F", "Break free", () => reportResult(actions.release()));
+      add("F", "Break free", () => availability.runAction(() => actions.release()));
     } else if (vehicle) {
       add("F", `Get in: ${getName(vehicle)}`, () => {
         client.move({ x: 0, y: 0 }, vehicle.heading); // The vehicle takes its driver's heading.
-        reportResult(actions.mount(vehicle));
+        availability.runAction(() => actions.mount(vehicle));
       });
       add("R", "Trunk", () => (this.#isTrunkOpen = !this.#isTrunkOpen));
     }
 
     const fixture = findNearest(client, "door", "prop");
     if (fixture?.destination) {
-      add("E", `Enter: ${getName(fixture)}`, () => reportResult(actions.enter(fixture)));
+      add("E", `Enter: ${getName(fixture)}`, () => availability.runAction(() => actions.enter(fixture)));
     } else if (fixture?.kind === "door") {
       add("E", `${fixture.isOpen ? "Close" : "Open"}: ${getName(fixture)}`, () =>
-        reportResult(actions.toggleDoor(fixture)),
+        availability.runAction(() => actions.toggleDoor(fixture)),
       );
     } else if (fixture) {
       interactions.push({ key: "/", label: `Command for: ${getName(fixture)}` });
     }
-    const lockable = findNearest(client, "door", "prop", "player_vehicle", "container");
-    if (lockable?.lockName) {
-      const toggleLock = lockable.isLocked ? actions.unlock : actions.lock;
-      add("L", lockable.isLocked ? "Unlock" : "Lock", () => reportResult(toggleLock(lockable)));
+    const lockable = findNearestWhere(client, ({ lockName }) => lockName !== "");
+    if (lockable) {
+      add("L", lockable.isLocked ? "Unlock" : "Lock", () => toggleLock(client, availability, lockable));
     }
 
-    const { inventory, tradeOffers } = client.privateState;
     const partner = findNearest(client, "player_character");
-    const [item] = inventory;
+    const [item] = client.privateState.inventory;
     if (partner && item) {
       add("T", `Offer ${getName(item)} to ${getName(partner)} for ${formatCash(item.price)}`, () =>
-        offerItem(client, item),
+        offerItem(client, availability, item),
       );
     }
-    for (const offer of tradeOffers.slice(-1)) {
-      const offerer = client.objects.get(offer.offerer);
-      if (!offerer || getDistance(offerer, self) > client.world.interactionRadius) continue;
-      const requested = inventory.find(({ id }) => id === offer.requested.item);
-      const terms = `${describeSide(offer.offered)} for ${describeSide(offer.requested, requested && getName(requested))}`;
-      add("Y", `Accept from ${getName(offerer)}: ${terms}`, () =>
-        reportResult(actions.acceptTrade(offer)),
-      );
+    const offer = this.#offers.findFirstOffer();
+    if (offer) {
+      add("Y", `Accept from ${this.#offers.describeOffer(offer)}`, () => this.#offers.acceptOffer(offer));
     }
     return interactions;
   }

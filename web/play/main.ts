@@ -1,5 +1,6 @@
 // Logs a guest in, and runs the page. docs/play.md describes it.
 import { Client } from "@nimbara/client";
+import { Availability } from "./availability.js";
 import { Chat } from "./chat.js";
 import { Controls } from "./controls.js";
 import { setText, showToast } from "./dom.js";
@@ -8,6 +9,7 @@ import { Interactions } from "./interactions.js";
 import { requestLauncher } from "./launcher.js";
 import { createLayout } from "./layout.js";
 import { drawMinimap } from "./minimap.js";
+import { Offers } from "./offers.js";
 import { Panels } from "./panels.js";
 import { Scene } from "./scene.js";
 
@@ -37,10 +39,12 @@ function showStatus(client: Client): void {
 function runPage(client: Client): void {
   const scene = new Scene(client);
   const controls = new Controls(client);
-  const interactions = new Interactions(client);
-  const panels = new Panels(client);
+  const availability = new Availability(client);
+  const offers = new Offers(client, availability);
+  const interactions = new Interactions(client, availability, offers);
+  const panels = new Panels(client, availability);
   const failover = new Failover(client);
-  new Chat(client, scene);
+  new Chat(client, scene, availability);
   client.on("world", () => showToast("The world was updated"));
   client.on(
     "connection",
@@ -69,6 +73,8 @@ function runPage(client: Client): void {
     scene.draw(layout, frameTime, Math.abs(controls.speed), elapsed);
     if (frameTime < panelTime) return;
     panelTime = frameTime + PANEL_INTERVAL_MS;
+    availability.updateNotice();
+    offers.updatePanel();
     interactions.updateHints();
     panels.update(interactions.findHolder(), frameTime);
     drawMinimap(client, layout, failover.partitions);

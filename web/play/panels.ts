@@ -1,18 +1,13 @@
 // The inventory, and the contents of the shop or container in reach.
-import type { Client, Item, PrivateState, WorldObject } from "@nimbara/client";
-import { formatCash, formatValue, getName, getTextColor, reportResult } from "./appearance.js";
+import type { ActionResult, Client, Item, PrivateState, WorldObject } from "@nimbara/client";
+import { describeFields, formatCash, formatValue, getName, getTextColor } from "./appearance.js";
+import type { Availability } from "./availability.js";
 import { isShortcut } from "./controls.js";
-import { createElement, getElement, setText, showToast, updateChildren } from "./dom.js";
-import { findNearest, offerItem } from "./interactions.js";
+import { createButton, createElement, getElement, setText, showToast, updateChildren } from "./dom.js";
+import { findNearest, findNearestWhere, offerItem, toggleLock } from "./interactions.js";
 
 const MAX_ROW_COUNT = 200;
 const INSPECTION_RETRY_MS = 500;
-
-function createButton(label: string, run: () => void): HTMLElement {
-  const button = createElement("button", "", label);
-  button.addEventListener("click", run);
-  return button;
-}
 
 function createRows(
   items: readonly Item[],
@@ -28,7 +23,7 @@ function createRows(
       "li",
       "",
       icon,
-      createElement("span", "name", name, quantity),
+      createElement("span", "name", name, quantity, createElement("small", "muted", describeFields(item))),
       ...createControls(item, index),
     );
   });
@@ -48,7 +43,9 @@ function listContents({ inspection, world }: Client): Item[] {
 }
 
 function summarizeItems(items: readonly Item[]): string {
-  return items.map((item) => `${item.id} ${item.quantity} ${item.price} ${item.name}`).join();
+  return items
+    .map((item) => [item.id, item.quantity, item.price, item.name, item.lockName, describeFields(item)])
+    .join();
 }
 
 function announceChanges(previous: PrivateState, current: PrivateState): void {
@@ -72,11 +69,14 @@ function announceChanges(previous: PrivateState, current: PrivateState): void {
 
 export class Panels {
   readonly #client: Client;
+  readonly #availability: Availability;
   #holder?: WorldObject;
+  #contents: readonly Item[] = []; // As displayed.
   #inspectionTime = 0;
 
-  constructor(client: Client) {
+  constructor(client: Client, availability: Availability) {
     this.#client = client;
+    this.#availability = availability;
     let previous = client.privateState;
     client.on("privateState", (state) => {
       announceChanges(previous, state);
@@ -84,7 +84,7 @@ export class Panels {
     });
     addEventListener("keydown", (event) => {
       const index = Number(/^Digit([1-9])$/.exec(event.code)?.[1]) - 1;
-      const item = listContents(client)[index];
+      const item = this.#contents[index];
       if (item && isShortcut(event) && !event.repeat) this.#acquireItem(item);
     });
   }
@@ -102,8 +102,8 @@ export class Panels {
     const openHolder = client.inspection?.isAccessible ? holder : undefined;
     this.#updateInventory(openHolder);
     getElement("holder").hidden = !openHolder;
+    const contents = (this.#contents = listContents(client));
     if (!openHolder) return;
-    const contents = listContents(client);
     setText("holder-name", getName(openHolder));
     updateChildren("contents", `${openHolder.id} ${summarizeItems(contents)}`, () =>
       createRows(contents, (item, index) => [
@@ -117,18 +117,26 @@ export class Panels {
 
   #acquireItem(item: Item): void {
     const { buy, take } = this.#client.actions;
-    if (this.#holder) reportResult((this.#holder.kind === "shop" ? buy : take)(this.#holder, item));
+    const holder = this.#holder;
+    if (holder) this.#availability.runAction(() => (holder.kind === "shop" ? buy : take)(holder, item));
+  }
+
+  #useKey({ lockName }: Item): void {
+    const lockable = findNearestWhere(this.#client, (object) => object.lockName === lockName);
+    if (lockable) toggleLock(this.#client, this.#availability, lockable);
+    else showToast("This key fits no lock in reach", "failure");
   }
 
   #updateInventory(holder: WorldObject | undefined): void {
     const client = this.#client;
     const { actions, privateState, self } = client;
     const hasPartner = findNearest(client, "player_character") !== undefined;
+    const createActionButton = (label: string, send: () => Promise<ActionResult>) =>
+      createButton(label, () => this.#availability.runAction(send));
     const createTransferButton = (item: Item) => {
-      if (holder?.kind === "shop")
-        return [createButton("Sell", () => reportResult(actions.sell(holder, item)))];
-      if (holder) return [createButton("Store", () => reportResult(actions.store(holder, item)))];
-      return hasPartner ? [createButton("Offer", () => offerItem(client, item))] : [];
+      if (holder?.kind === "shop") return [createActionButton("Sell", () => actions.sell(holder, item))];
+      if (holder) return [createActionButton("Store", () => actions.store(holder, item))];
+      return hasPartner ? [createButton("Offer", () => offerItem(client, this.#availability, item))] : [];
     };
     setText("balance", formatCash(privateState.balance));
     Object.assign(getElement("health"), { max: self.maxHealth, value: self.health });
@@ -138,7 +146,9 @@ export class Panels {
       () =>
         createRows(privateState.inventory, (item) => [
           ...createTransferButton(item),
-          createButton("Use", () => reportResult(actions.consume(item))),
+          item.lockName
+            ? createButton("Use", () => this.#useKey(item))
+            : createActionButton("Use up", () => actions.consume(item)),
         ]),
     );
     const fields = { ...self.fields, ...privateState.fields };

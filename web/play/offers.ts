@@ -1,0 +1,93 @@
+// The trade offers that the player has received, oldest first.
+import type { Client, OfferedItem, TradeOffer } from "@nimbara/client";
+import { describeFields, formatCash, getName } from "./appearance.js";
+import type { Availability } from "./availability.js";
+import { createButton, createElement, getElement, updateChildren } from "./dom.js";
+
+// A click or a key that was meant for a vanished offer must not accept the next one.
+const ACCEPTANCE_DELAY_MS = 1000;
+
+function getKey({ offerer, sequence }: TradeOffer): string {
+  return `${offerer}:${sequence}`;
+}
+
+function describeUnits(name: string, quantity: number): string {
+  return quantity > 1 ? `${quantity} × ${name}` : name;
+}
+
+function describeItem(item: OfferedItem): string {
+  const details = [
+    describeFields(item),
+    item.balance && formatCash(item.balance),
+    ...item.contents.map(describeItem),
+  ].filter(Boolean);
+  const units = describeUnits(getName(item), item.quantity);
+  return details.length > 0 ? `${units} (${details.join(", ")})` : units;
+}
+
+function describeSide(item: string | undefined, cash: number): string {
+  return [item, cash && formatCash(cash)].filter(Boolean).join(" and ") || "nothing";
+}
+
+export class Offers {
+  readonly #client: Client;
+  readonly #availability: Availability;
+  #offers: readonly TradeOffer[] = []; // As displayed.
+  #declinedKeys = new Set<string>();
+  #acceptanceTime = 0;
+
+  constructor(client: Client, availability: Availability) {
+    this.#client = client;
+    this.#availability = availability;
+  }
+
+  /** The offer that the key Y accepts. */
+  findFirstOffer(): TradeOffer | undefined {
+    return performance.now() >= this.#acceptanceTime ? this.#offers[0] : undefined;
+  }
+
+  describeOffer({ offerer, offered, offeredItem, requested }: TradeOffer): string {
+    const { objects, privateState } = this.#client;
+    const sender = objects.get(offerer);
+    const ownItem = privateState.inventory.find(({ id }) => id === requested.item);
+    const requestedItem = requested.item
+      ? describeUnits(ownItem ? getName(ownItem) : "an item that you lack", requested.quantity)
+      : undefined;
+    const goods = describeSide(offeredItem && describeItem(offeredItem), offered.cash);
+    return `${sender ? getName(sender) : "Someone"}: ${goods} for ${describeSide(requestedItem, requested.cash)}`;
+  }
+
+  acceptOffer(offer: TradeOffer): void {
+    this.#availability.runAction(async () => {
+      const result = await this.#client.actions.acceptTrade(offer);
+      if (["terms_changed", "item_not_held", "unknown_target"].includes(result.code)) {
+        this.#declinedKeys.add(getKey(offer));
+      }
+      return result;
+    });
+  }
+
+  updatePanel(): void {
+    const { tradeOffers } = this.#client.privateState;
+    this.#declinedKeys = new Set(tradeOffers.map(getKey).filter((key) => this.#declinedKeys.has(key)));
+    const offers = tradeOffers.filter((offer) => !this.#declinedKeys.has(getKey(offer)));
+    const keys = offers.map(getKey);
+    if (this.#offers.some((offer) => !keys.includes(getKey(offer)))) {
+      this.#acceptanceTime = performance.now() + ACCEPTANCE_DELAY_MS;
+    }
+    this.#offers = offers;
+    const disabled = this.findFirstOffer() === undefined;
+    getElement("offer-card").hidden = offers.length === 0;
+    updateChildren("offers", `${disabled} ${keys.join()}`, () =>
+      offers.map((offer) =>
+        createElement(
+          "li",
+          "",
+          createElement("span", "", this.describeOffer(offer)),
+          Object.assign(createButton("Accept", () => this.acceptOffer(offer)), { disabled }),
+          createButton("Decline", () => this.#declinedKeys.add(getKey(offer))),
+        ),
+      ),
+    );
+  }
+}
