@@ -37,3 +37,21 @@ and a corner with a shop, a gate and parked cars.
 The gap between the character's frames shows nothing while it stands still. The page instead sends
 refused actions back to back, each of which the owner must save. On a loaded 32-core machine the
 longest wait across a kill was 109 ms, against 61 ms just before it (one run).
+
+## Outages
+With every node down the page looked playable, and five clicks on Buy were charged a minute later.
+
+| Signal of an outage | Why not |
+|---|---|
+| No active gateway, or `log_silence_ms` | Both are healthy when only the nodes are down. |
+| No frame | A quiet street has none either. |
+| The age of a pending action | It comes after the first purchase. |
+| The age of a repeated move, four times a second (kept) | It passes through every role, and costs a movement row, not a transaction. |
+
+The notice needs 1.5 s, which is three steps at the lowest clock rate. Clicks before it would still
+queue, so the page also sends only one action at a time. A sent action can't be withdrawn, and the
+notice says so.
+
+## Offers
+Y accepted the newest offer, so a second offer just before the key press changed what the player paid.
+Y now accepts the oldest, and nothing can be accepted for 1 s after an offer has left the list.

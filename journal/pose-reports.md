@@ -24,3 +24,4 @@ instead.
 plan saved a flag in the character. It turned out to be unnecessary: the gateway already repeats moves,
 and repeating a report while the character has a velocity brings it back. Repeating it until the
 character has arrived was rejected, because that would undo a short teleport of a standing player.
+Relying on the repetition was wrong: it ends with the client. [motion-state.md](motion-state.md) replaces it.

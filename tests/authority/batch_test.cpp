@@ -29,6 +29,27 @@ TEST_F(AuthorityTest, StaleEpochInOneRowRejectsTheWholeBatch) {
   expect_rejection(record, proto::VERDICT_STALE_EPOCH);
 }
 
+TEST_F(AuthorityTest, MotionStatesAreFencedAndSurviveACheckpoint) {
+  const auto make_record = [&](const std::vector<MotionStateRow>& rows) {
+    proto::Record record = make_batch(2, {});
+    *record.mutable_session_record()->mutable_batch()->mutable_motion_states() =
+        encode_motion_states(rows);
+    return record;
+  };
+  apply_record(make_record({{ObjectId{2}, Epoch{2}, {3, 4}}, {ObjectId{1}, Epoch{2}, {5, 6}}}));
+  reload_with_rules_version(newest_rules_version);
+  EXPECT_EQ(get_object(1).motion_state, (MotionState{5, 6}));
+  EXPECT_EQ(get_object(1).tick, Tick{});
+  expect_rejection(make_record({{ObjectId{1}, Epoch{2}, {}}, {ObjectId{2}, Epoch{1}, {}}}),
+                   proto::VERDICT_STALE_EPOCH);
+}
+
+TEST_F(AuthorityTest, RejectsAnIncompleteMotionStateRow) {
+  proto::Record record = make_batch(2, {});
+  record.mutable_session_record()->mutable_batch()->add_motion_states(1);
+  expect_rejection(record, proto::VERDICT_MALFORMED);
+}
+
 TEST_F(AuthorityTest, RejectsAFutureEpoch) {
   proto::Record record = make_batch(2, {});
   add_slice(record, -1, {{.id = ObjectId{1}, .epoch = Epoch{3}}});

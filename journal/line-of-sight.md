@@ -1,0 +1,27 @@
+# Keeping a character behind a wall
+
+**Problem.** Reach was a distance. A prisoner boarded a car 5 m away, or flew over the wall.
+
+Every nearby action and every attack now tests one straight line against the boxes that movement uses.
+Limiting it to `mount`, `take` and `attack` would have left `give`, `grapple`, `enter` and scripts.
+
+| Case | Decision |
+|---|---|
+| A door in a wall's gap | The line to its center crosses the wall from most directions, so it ends at the door's nearest point. |
+| A shop or a portal placed inside a building's footprint | A box that contains an end does not count, so existing worlds keep working. |
+| A node that has not loaded the doors yet | The action, the attack or the step waits for them. Without that, the first action after a handoff passes. |
+| Open a door and take, in one message | The partition's own doors were indexed after the whole input. They are now indexed at each commit. |
+
+**A seam.** A building included its minimum faces and a door did not, so a line exactly along the
+door's lower edge touched neither. A pose report can name that line. The door is now one quantum wider.
+
+**Flight.** A switch would force a game with jumps to allow flight over every wall. The world sets a
+ceiling instead, which is 0 by default. Gravity was rejected: the server knows no stairs or terrain.
+A move may always descend, so nobody is stuck where a teleport has put them.
+
+**An incapacitated driver.** Reordering `riders` at each change of health would keep "the first rider
+steers" for clients, but it makes damage write to the vehicle, and a revival must reorder again. The
+driver is derived instead: the first rider that has health.
+
+The checker has its own geometry. It demands the exact answer for a door of the actor's partition, and
+accepts either answer for another partition's door that has changed within 20 steps.
