@@ -224,7 +224,9 @@ void relocate_fields(Transaction& transaction, ObjectId id) {
   const std::optional<Sections> sections =
       plan_relocation(transaction.get_content(), transaction.get_object(id));
   if (!sections) return;
-  for (const Visibility visibility : visibilities) sections->save(transaction, id, visibility);
+  proto::Operation::Update update;
+  sections->serialize(update);
+  transaction.rearrange_state(id, std::move(update));
 }
 
 bool needs_field_relocation(const Content& content, const Object& object) {

@@ -86,6 +86,13 @@ void Transaction::set_state(ObjectId id, const proto::ServerState& state) {
   apply_update(id, std::move(update));
 }
 
+void Transaction::rearrange_state(ObjectId id, proto::Operation::Update update) {
+  proto::Operation operation;
+  *operation.mutable_update() = std::move(update);
+  operation.mutable_update()->set_object(to_number(id));
+  apply_admitted_operation(std::move(operation));
+}
+
 void Transaction::set_state_version(ObjectId id, std::uint32_t version) {
   proto::Operation::Update update;
   update.set_state_version(version);
@@ -215,6 +222,10 @@ void Transaction::record_result(const proto::ActionResult& result,
 
 void Transaction::apply_operation(proto::Operation operation) {
   require(growth_guard_.admit_operation(operation), proto::RESULT_LIMIT_EXCEEDED);
+  apply_admitted_operation(std::move(operation));
+}
+
+void Transaction::apply_admitted_operation(proto::Operation operation) {
   if (editor_->apply(operation)) {
     roll_back(get_savepoint());  // The editor may have applied a part of the operation.
     throw Refusal{proto::RESULT_LIMIT_EXCEEDED};

@@ -80,6 +80,8 @@ class Transaction {
   void set_state(ObjectId id, const proto::PublicState& state);
   void set_state(ObjectId id, const proto::ControllerState& state);
   void set_state(ObjectId id, const proto::ServerState& state);
+  // Replaces state sections between which bytes have only moved, whatever GrowthGuard would admit.
+  void rearrange_state(ObjectId id, proto::Operation::Update update);
   void set_state_version(ObjectId id, std::uint32_t version);
   void transfer_cash(ObjectId source, ObjectId destination, std::int64_t amount);
   void transfer_quantity(ObjectId source, ObjectId destination, std::int64_t quantity);
@@ -108,6 +110,7 @@ class Transaction {
 
  private:
   void apply_operation(proto::Operation operation);
+  void apply_admitted_operation(proto::Operation operation);
   void apply_update(ObjectId id, proto::Operation::Update update);
   [[nodiscard]] ObjectId get_next_id() const;
 
