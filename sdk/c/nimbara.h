@@ -45,8 +45,8 @@ enum nimbara_event_type {
   NIMBARA_EVENT_OBJECT_REMOVED = 4, /* object. */
   /* The object is new to the view, or its public state is. object; text: its PublicState. */
   NIMBARA_EVENT_OBJECT_STATE = 5,
-  NIMBARA_EVENT_PRIVATE_STATE = 6, /* text: {inventory, controller_state}. */
-  NIMBARA_EVENT_INSPECTION = 7,    /* object: the holder; text: {is_accessible, contents}. */
+  NIMBARA_EVENT_PRIVATE_STATE = 6, /* text: {inventory, controller_state, is_inventory_complete}. */
+  NIMBARA_EVENT_INSPECTION = 7, /* object: holder; text: {is_accessible, contents, is_complete}. */
   /* sequence; code: a ResultCode; object: the created one; text: the detail, a Value. */
   NIMBARA_EVENT_RESULT = 8,
   NIMBARA_EVENT_GAME = 9,      /* object: the actor; name; channel; text: the payload, a Value. */

@@ -95,14 +95,16 @@ void UpdateCollector::handle_result(const proto::ActionResult& result) {
 
 void UpdateCollector::handle_private_state(const PrivateState& state) {
   add_event({.type = NIMBARA_EVENT_PRIVATE_STATE},
-            fmt::format(R"({{"inventory":{},"controller_state":{}}})",
-                        format_items(state.inventory), format_json(state.controller_state)));
+            fmt::format(R"({{"inventory":{},"controller_state":{},"is_inventory_complete":{}}})",
+                        format_items(state.inventory), format_json(state.controller_state),
+                        state.is_inventory_complete));
 }
 
 void UpdateCollector::handle_inspection(const Inspection& inspection) {
   add_event({.type = NIMBARA_EVENT_INSPECTION, .object = to_number(inspection.holder)},
-            fmt::format(R"({{"is_accessible":{},"contents":{}}})", inspection.is_accessible,
-                        format_items(inspection.contents)));
+            fmt::format(R"({{"is_accessible":{},"contents":{},"is_complete":{}}})",
+                        inspection.is_accessible, format_items(inspection.contents),
+                        inspection.is_complete));
 }
 
 void UpdateCollector::handle_game_event(const GameEvent& event) {

@@ -222,6 +222,7 @@ class Client::Session final : private sdk::GatewayPair::Listener {
       private_state_.controller_state.Clear();
     }
     apply_item_changes(change.inventory(), private_state_.inventory);
+    private_state_.is_inventory_complete = !change.inventory().is_incomplete();
   }
 
   // Returns whether the inspection changed.
@@ -234,6 +235,7 @@ class Client::Session final : private sdk::GatewayPair::Listener {
     inspection_.is_accessible = change.is_accessible();
     inspection_.index = LogIndex{frame.index()};
     apply_item_changes(change.contents(), inspection_.contents);
+    inspection_.is_complete = !change.contents().is_incomplete();
     return true;
   }
 

@@ -79,6 +79,7 @@ struct PrivateState {
   std::int64_t balance = 0;
   std::vector<HeldItem> inventory;          // Ascending ids.
   proto::ControllerState controller_state;  // Has the received trade offers.
+  bool is_inventory_complete = true;  // False while the rest of a large inventory is on its way.
 };
 
 struct Inspection {
@@ -87,6 +88,7 @@ struct Inspection {
   bool is_accessible = false;
   LogIndex index{};
   std::vector<HeldItem> contents;  // Ascending ids.
+  bool is_complete = true;         // Like PrivateState::is_inventory_complete.
 };
 
 // A saved event for this player, such as a chat message.

@@ -1,0 +1,102 @@
+# Bounded work: messages, grants, snapshots and sizes
+
+All times are from a shared 32-core machine with 20 to 115 runnable threads, on loopback with three
+replicas. They show orders of magnitude only.
+
+## The problems
+
+Outside tests of 0.2.0 stopped a shard with ordinary use:
+
+| Case | Seen | Cause |
+|---|---|---|
+| A payday to 20,000 dormant accounts | No leader; a bystander waited 21 s | The leader woke every target at once. Each grant and each handoff scanned all pending messages and unpacked their dormant targets. Routing marked a dormant target writable, so every replica repacked it. The undo log searched a batch's messages linearly. |
+| A handler that sends two messages for each | Endless failovers past 256 MiB | No limit, and an attachment sent the whole backlog at once |
+| A node's restart with 289 MB of items | Never served again | One grant per record, above the transport's 256 MiB |
+| Gifts of 8 kB notes | The login timed out | One frame had the whole inventory |
+| 60 players with a view of 5 km | The gateway lost its feed for good | It exceeded the log's 262,144 topics at each attempt |
+| An escrow sends goods and deletes itself | Nobody had them | A returned message without a target stayed in the log |
+
+## Who enforces a limit
+
+A node can't know a shard's backlog at the index where its batch will apply, so a limit in the apply
+rules would reject live batches. Options, of which only the last was built:
+
+- The log accepts the batch and bounces the excess message. A returned message is pending too, so
+  that bounds nothing.
+- A credit saved in each sender. Consumption would have to change the sender, under another owner.
+- The leader measures, and tells the nodes what to refuse. The overshoot is what nodes send during one
+  commit. Old logs replay unchanged, and the checker needs no new rule.
+
+A flat limit per shard would let one script block every payment. One per sender must admit a payday
+of 100,000 (30 MB), and then a few senders fill the shard. So the sender's limit drops from 64 MiB to
+64 KiB when the shard is half full. A shard repeats its restrictions to the others, since their
+senders can fill it; declining imports instead would block the link for every sender.
+
+The size of a root is measured once per transaction that enlarges it. A running total in the store
+would save that, but would cost every mirror and replica a walk up the holders at each change, and
+has to survive the undo log's transient cycles. The limit itself bounds the walk at 65,536 objects.
+The first design had one limit of 16 MiB per group; gifts could then have filled a player so that no
+vehicle took them. Hence 8 MiB per root and 32 MiB per group.
+
+## Delivery
+
+A window per node that only consumption reopens was rejected: two targets whose handlers wait for a
+stopped shard would hold all of it. The window per target is reopened by consumption, and the credit
+per node by any saved batch. Wakes are paced by consumption, with an expiry for the same reason.
+
+With the leader's scans gone, a payday to 100,000 accounts kept its leader, but the bystander's worst
+wait was still 258 and 296 ms in two runs, all in the first second; later seconds had 50 to 118 ms. The
+guess that one more hot spot remained was wrong: no function had more than 7% of the samples of the
+leader or the nodes. The payer's 64 queued actions ran back to back, and put 32,000 messages ahead of
+the bystander in the log. A node now lets an actor's script actions use 1,024 new ids per step, and
+all other handlers of a partition 2,048.
+
+Waits of 400 to 940 ms remained after that, also on a RAM disk. They were the measuring script's own:
+it encoded the 200 actions in one turn of the event loop that also timed the bystanders (682 ms in
+one run), so the two figures above are suspect too. With that corrected, in alternating runs, the
+worst wait of five bystanders, whose idle wait is 50 ms, was:
+
+| | Runs |
+|---|---|
+| Without the limit per actor | 340, 372, 336 ms |
+| With it | 88, 102, 253 ms (82 runnable threads); 143, 85 and 73 ms in three other runs |
+
+The limit costs the payer time: its 200 actions take 3 s instead of 1 s.
+
+A backlog of 414 MB that 0.2.0 had built drained in about 25 s after the upgrade, while the bystander
+waited at most 57 ms.
+
+## Grants and snapshots
+
+A granted group can't change until its node has it, so the leader queues ids and encodes them as the
+connection drains. Verdicts and heartbeat replies overtake the queue. After a leader change the node
+reports an index and a root. That alone was not enough: an adopted group may have a member above that
+root, and may have been unlinked since, so the node also lists those members. The 289 MB takeover
+completed with one failover, and the bystander, on the surviving node, waited at most 99 ms.
+
+A snapshot must be the state at one index, so the leader copies the objects, which share their data,
+and later messages wait behind the parts. The subscriber applies it whole. Activating topics one by
+one would avoid that pause, but a mirror would then mix indexes during a reset. It was not built.
+
+## Views
+
+Clipping the cells to the world's bounds fixes the reported case, but not a large world, nor many
+players in instances of their own. A lower limit on the radius would break valid worlds and fix
+neither. So the gateway also counts its topics, and refuses the one view that exceeds them. Shrinking
+that view instead would break the view contract without a sign.
+
+## Undeliverable goods
+
+Redirecting inside the batch's apply would need a second path for what 0.2.0 left behind. A record of
+the leader covers both, in slices of 256. It only changes the target, so a node consumes the message
+as usual, and the history shows it. One account per message would be simpler, but a faulty script
+would leave staff with thousands. One per shard would grow without a limit. So an account is used
+until it refuses a message, which is why a returned message may now be refused.
+
+## Not bounded by a constant
+
+- Deleting or sealing a root reroutes all of its pending messages in that record.
+- A new leader, a takeover and a status request each pass once over the live objects, and a checkpoint
+  copies one pointer per pending message.
+- An import is never refused, so objects from other shards can take a full shard past its limit.
+- A group that an earlier release let grow past 256 MiB is granted in parts, but can't cross a border.
