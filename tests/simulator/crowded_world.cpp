@@ -54,6 +54,12 @@ constexpr const char* script_source = R"(
   nimbara.on_key_claim(function(claimant, _, is_claimed)
     if not is_claimed then nimbara.delete_object(claimant) end
   end)
+  define_action('summon', function(actor, partner, number)
+    count(partner, 'summon_effect')
+    if partner.parent then nimbara.uncouple(partner) end
+    nimbara.teleport(partner, actor)
+    if number < 2 then nimbara.couple(partner, actor) end
+  end)
   define_action('delete_sign', function(actor, _, number)
     count(actor, 'delete_sign_effect')
     nimbara.delete_object(nimbara.find_by_key('sign' .. number) or nimbara.refuse())
