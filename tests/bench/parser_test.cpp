@@ -33,6 +33,17 @@ TEST(ParserTest, SupportsEveryBundledScenario) {
   EXPECT_GE(file_count, 14);
 }
 
+// A bot acknowledges a frame after decoding it, so a backlog lowers the gateways' load.
+TEST(ParserTest, BundledScenarioThatLimitsGeneratorLagAlsoLimitsDecodeLag) {
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(SCENARIO_DIRECTORY)) {
+    if (entry.path().extension() != ".toml") continue;
+    const std::vector<Criterion> validity = load_scenario(entry.path()).pass.validity;
+    EXPECT_EQ(std::ranges::count(validity, "generator_lag_p99_ms", &Criterion::metric),
+              std::ranges::count(validity, "generator_decode_lag_p99_ms", &Criterion::metric))
+        << entry.path();
+  }
+}
+
 TEST(ParserTest, SupportsEveryGeneratedStallScenario) {
   const TemporaryDirectory directory;
   const std::filesystem::path output_directory = directory.get_path() / "scenarios";
