@@ -95,8 +95,21 @@ class ClientChecker {
         findings_.add_violation({crash_survival},
                                 "client {} has result code {} for action {}; the log has code {}",
                                 client_.character, result.code, result.sequence, saved->code);
+      } else if (result.code == proto::RESULT_UNAVAILABLE) {
+        check_timeout(result);
       }
     }
+  }
+
+  void check_timeout(const ReceivedResult& result) {
+    constexpr Duration object_wait_timeout = 20s;  // From docs/limits.md.
+    const auto sent =
+        std::ranges::lower_bound(client_.actions, result.sequence, {}, &ActionInput::sequence);
+    if (sent == client_.actions.end() || result.time >= sent->send_time + object_wait_timeout)
+      return;
+    findings_.add_violation(
+        {seamless_city}, "action {} of client {} got RESULT_UNAVAILABLE after only {:.0f} ms",
+        result.sequence, client_.character, to_milliseconds(result.time - sent->send_time));
   }
 
   void check_saved_inputs() {

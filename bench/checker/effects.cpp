@@ -72,6 +72,10 @@ class EffectSummarizer {
       const SavedDetails& before = *find_snapshot_(id).details;
       effects_.add_units(before.holder, before.data, -get_unit_count(before.data.quantity()));
       effects_.add_units(stack.holder, *stack.data, get_unit_count(stack.quantity));
+      const std::int64_t quantity_change = stack.quantity - before.data.quantity();
+      if (!before.is_present || quantity_change == 0) continue;
+      if (before.holder == ObjectId{}) effects_.changed_roots.insert(id);
+      if (stack.holder != ObjectId{}) effects_.stacks.quantity_changes[id] = quantity_change;
     }
     return std::move(effects_);
   }
@@ -97,6 +101,7 @@ class EffectSummarizer {
 
   void add_creation(const proto::Object& object) {
     ++effects_.stacks.created_count;
+    if (object.holder() == 0) effects_.has_created_root = true;
     effects_.add_balance(ObjectId{object.id()}, object.data().balance());
     stacks_[ObjectId{object.id()}] = {&object.data(), ObjectId{object.holder()},
                                       object.data().quantity()};
@@ -108,7 +113,7 @@ class EffectSummarizer {
     if (!data.unique_key().empty()) effects_.deleted_keys.insert(data.unique_key());
     effects_.balance_changes.erase(id);
     effects_.add_balance(id, -data.balance());
-    edit_stack(id).holder = {};
+    if (std::exchange(edit_stack(id).holder, {}) == ObjectId{}) effects_.changed_roots.insert(id);
   }
 
   void add_amounts(ObjectId id, std::int64_t balance, std::int64_t quantity) {

@@ -20,6 +20,7 @@ struct StackChanges {
   std::map<ObjectId, ObjectId> item_destinations;
   std::set<ObjectId> deleted_ids;
   std::size_t created_count = 0;
+  std::map<ObjectId, std::int64_t> quantity_changes;  // Of items that exist before and after.
   bool operator==(const StackChanges&) const = default;
 };
 
@@ -40,6 +41,8 @@ struct Effects {
   // By holder and by the item's state, so that a split or a merge changes nothing.
   std::map<std::pair<ObjectId, std::string>, std::int64_t> unit_changes;
   StackChanges stacks;
+  std::set<ObjectId> changed_roots;  // Those that are deleted, or get another quantity.
+  bool has_created_root = false;
   std::set<std::string> deleted_keys;
   std::set<std::pair<ObjectId, ObjectId>> added_links;  // The lower id first.
   std::set<std::pair<ObjectId, ObjectId>> removed_links;

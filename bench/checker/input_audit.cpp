@@ -28,8 +28,13 @@ struct TimedInput {
   BatchNumber batch = no_batch;
   ObjectNumber target = no_object;
   Duration rate_limit_delay{};
-  ObjectId refused_target{};  // The target's id, unless the action succeeded.
+  ObjectId refused_target{};  // The target's id, unless the result shows that it was found.
 };
+
+bool has_found_target(const SavedAction& saved) {
+  return saved.code != proto::RESULT_UNKNOWN_TARGET && saved.code != proto::RESULT_OUT_OF_RANGE &&
+         !is_timeout_code(saved.code);
+}
 
 class InputAuditor {
  public:
@@ -241,16 +246,15 @@ class InputAuditor {
       const SavedAction* saved = timeline_.find_action(history_.character, input.sequence);
       const auto result = results.find(input.sequence);
       const ObjectId target = get_other_party(timeline_, history_.character, action);
-      const TimedInput timed{
-          static_cast<std::uint8_t>(get_category(action)),
-          input.sequence,
-          input.scheduled_time,
-          input.send_time,
-          result == results.end() ? Instant::max() : result->second.time,
-          saved == nullptr ? no_batch : saved->batch,
-          timeline_.find_object(target),
-          client_.rate_limit_delays[audited_actions_.size()],
-          saved != nullptr && saved->code == proto::RESULT_OK ? ObjectId{} : target};
+      const TimedInput timed{static_cast<std::uint8_t>(get_category(action)),
+                             input.sequence,
+                             input.scheduled_time,
+                             input.send_time,
+                             result == results.end() ? Instant::max() : result->second.time,
+                             saved == nullptr ? no_batch : saved->batch,
+                             timeline_.find_object(target),
+                             client_.rate_limit_delays[audited_actions_.size()],
+                             saved != nullptr && has_found_target(*saved) ? ObjectId{} : target};
       const Sample sample = audit_input(timed);
       audited_actions_.push_back(timed);
       context_.findings.add_coverage(

@@ -174,6 +174,7 @@ void judge_split(ActionJudge& judge) {
                 "the split takes every unit");
   allow_full_holder(judge, judge.actor_id);
   judge.ruling.effects.stacks.created_count = 1;
+  if (unit_count > 0) judge.ruling.effects.stacks.quantity_changes[item] = -unit_count;
 }
 
 bool is_fungible(const SavedDetails& item) {
@@ -213,7 +214,13 @@ void judge_merge(ActionJudge& judge) {
   const std::int64_t free_count =
       get_max_stack_size(judge, destination) - destination.data.quantity();
   judge.require(free_count > 0, RESULT_LIMIT_EXCEEDED, "the destination is full");
-  if (free_count >= source.data.quantity()) judge.ruling.effects.stacks.deleted_ids = {source_id};
+  StackChanges& stacks = judge.ruling.effects.stacks;
+  stacks.quantity_changes[destination_id] = std::min(free_count, source.data.quantity());
+  if (free_count >= source.data.quantity()) {
+    stacks.deleted_ids = {source_id};
+  } else {
+    stacks.quantity_changes[source_id] = -free_count;
+  }
 }
 
 }  // namespace
@@ -230,7 +237,9 @@ void burn_units(ActionJudge& judge, ObjectId item, std::int64_t unit_count) {
   require_units(judge, item, unit_count, judge.actor_id);
   const proto::ObjectData& data = judge.get_details(item).data;
   if (unit_count == get_unit_count(data.quantity())) return delete_with_contents(judge, item);
-  if (unit_count > 0) judge.ruling.effects.add_units(judge.actor_id, data, -unit_count);
+  if (unit_count < 0) return;
+  judge.ruling.effects.add_units(judge.actor_id, data, -unit_count);
+  judge.ruling.effects.stacks.quantity_changes[item] = -unit_count;
 }
 
 // The target is the offerer.

@@ -137,7 +137,10 @@ void Replay::apply_transaction(const proto::Transaction& transaction) {
     check_action(transaction, effects);
   } else if (is_modelled(transaction)) {
     effects.removed_links.clear();  // A logout uncouples the character.
-    if (timeline_.scripted_trades) effects.stacks.created_count = 0;
+    if (timeline_.scripted_trades) {
+      effects.stacks.created_count = 0;
+      effects.has_created_root = false;
+    }
     if (effects != Effects{}) {
       report({exact_replay, item_conservation},
              "transaction '{}' of object {} changes cash, items or links without an action",
@@ -392,7 +395,9 @@ bool Replay::extend_run(ObjectNumber number, const DecodedRow& row) {
       row.velocity_change.z != 0)
     return false;
   if (object.run_velocities == nullptr) {
-    if (object.run_version_count > 1) return false;
+    // All versions of a run share its is_public_change, which a stop lacks.
+    const bool was_stopped = object.velocity == row.velocity_change;
+    if (object.run_version_count > 1 || was_stopped) return false;
     object.run_velocities = &timeline_.add_velocity_block();
     timeline_.objects[number].runs.back().later_velocities = object.run_velocities;
   }

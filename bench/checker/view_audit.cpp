@@ -124,11 +124,12 @@ class ViewAuditor {
     const Period wait{std::max(version.get_batch().time, update.time),
                       std::min(next_time, session->end)};
     // A gateway that is cut off from the object's shard shows it unchanged for the whole fault.
-    if (wait.get_duration() <= max_failover_delay + observer_.get_round_trip_delay(wait) ||
-        context_.is_affected(object, {wait.end, wait.end}) ||
-        context_.is_affected(observer_.character, {wait.end, wait.end})) {
-      return;
-    }
+    const auto is_affected = [&](Instant time) {
+      return context_.is_affected(object, {time, time}) ||
+             context_.is_affected(observer_.character, {time, time});
+    };
+    const Instant deadline = wait.start + max_failover_delay + observer_.get_round_trip_delay(wait);
+    if (wait.end <= deadline || (is_affected(deadline) && is_affected(wait.end))) return;
     context_.findings.add_violation(
         {Promise::seamless_city},
         "object {} is stale in the view of client {} for {:.0f} ms from {:.3f} s",

@@ -417,5 +417,52 @@ TEST_F(DistrictTest, AcceptsNewDefinitionWithObjects) {
   EXPECT_THAT(list_violations(check_logs()), IsEmpty());
 }
 
+class DistrictRefusalTest : public DistrictTest {
+ protected:
+  // After the traveler has crossed to the east, the payee's payment to it gets `code` after
+  // `delay`.
+  void refuse_payment(proto::ResultCode code, Duration delay) {
+    move_traveler(west);
+    history_.harness.load_start_time = time_ += 10ms;
+    proto::Action action;
+    action.set_target(to_number(traveler_id));
+    action.mutable_remote_pay()->set_amount(101);
+    history_.clients = {{.character = payee_id,
+                         .actions = {{1, time_, time_, action.SerializeAsString()}},
+                         .results = {{1, time_ + delay + 5ms, static_cast<std::uint32_t>(code)}},
+                         .connection_events = {{ConnectionEventType::login_scheduled, time_},
+                                               {ConnectionEventType::logged_in, time_}}}};
+    time_ += delay;
+    proto::Batch batch;
+    *batch.add_fences() = make_fence(east, payee_id);
+    proto::Transaction& transaction = *batch.add_transactions();
+    transaction.set_actor(to_number(payee_id));
+    transaction.set_action_sequence(1);
+    transaction.set_arguments(action.SerializeAsString());
+    auto& record = *transaction.add_operations()->mutable_record_result();
+    record.set_character(to_number(payee_id));
+    record.mutable_result()->set_sequence(1);
+    record.mutable_result()->set_code(code);
+    save_batch(east, batch);
+  }
+
+  [[nodiscard]] std::vector<std::string> list_safety_violations() const {
+    return list_violations(check_safety(history_, make_dumps(), /*is_drained=*/false));
+  }
+};
+
+TEST_F(DistrictRefusalTest, OutageOfTargetsFormerShardExcusesNoRefusalByGameRule) {
+  refuse_payment(proto::RESULT_INSUFFICIENT_FUNDS, 13s);
+  add_outage(west);
+  EXPECT_THAT(find_timed_violations(), Contains(8));
+}
+
+TEST_F(DistrictRefusalTest, DetectsUnavailableBeforeItsTimeout) {
+  refuse_payment(proto::RESULT_UNAVAILABLE, 20s);
+  EXPECT_THAT(list_safety_violations(), IsEmpty());
+  history_.clients[0].results[0].time -= 1s;
+  EXPECT_THAT(list_safety_violations(), Contains(HasSubstr("RESULT_UNAVAILABLE after only")));
+}
+
 }  // namespace
 }  // namespace nimbara::bench

@@ -1,6 +1,7 @@
 // Each excuse covers only the delay, the interval and the inputs that it explains.
 #include <gmock/gmock.h>
 
+#include "authority/authority.h"
 #include "tests/checker/example_run.h"
 
 namespace nimbara::bench {
@@ -175,6 +176,29 @@ TEST(FrameTest, DetectsStaleObjectOutsideRequiredView) {
     world->mutable_definition()->mutable_view()->set_mid_radius_m(40);
   }
   EXPECT_THAT(run.check_all().promises[22].violations, ElementsAre(HasSubstr("object 5 is stale")));
+
+  run.history.harness.faults.push_back({.type = FaultAction::pause,
+                                        .targets = {{Role::gateway, 0}},
+                                        .start_time = get_step_time(300),
+                                        .end_time = get_step_time(301)});
+  EXPECT_THAT(run.check_all().promises[22].violations, ElementsAre(HasSubstr("object 5 is stale")))
+      << "a later fault excuses the stale object";
+}
+
+TEST(FrameTest, RequiresUpdatesOfObjectThatStoppedForOneStep) {
+  constexpr int stop_step = 260;
+  constexpr std::int32_t step_length = 205;
+  ExampleRun run = make_example_run([](int step, ObservedState& state) {
+    if (state.id != npc_id || step < stop_step) return true;
+    state.position.x -= step_length;
+    return step > stop_step + 40;
+  });
+  for (const int step : {stop_step, stop_step + 1}) {
+    const MovementRow row{npc_id, Epoch{3}, {step == stop_step ? -step_length : step_length, 0, 0}};
+    run.find_batch(step).mutable_slices()->rbegin()->set_rows(encode_movement({&row, 1}));
+  }
+  EXPECT_THAT(run.check_all().promises[22].violations,
+              ElementsAre(HasSubstr("of the required view updates")));
 }
 
 }  // namespace
