@@ -5,6 +5,7 @@
 #include "bench/harness/dump_processes.h"
 #include "bench/harness/interruption.h"
 #include "bench/harness/local_run.h"
+#include "bench/harness/process_timings.h"
 #include "bench/harness/progress.h"
 #include "bench/harness/run_directory.h"
 #include "bench/harness/run_report.h"
@@ -36,6 +37,7 @@ Report check_outcome(const Scenario& scenario, const RunOutcome& outcome,
   }
   Report report = check_run_with_progress(scenario, outcome.history, std::move(dumps));
   throw_if_interrupted();
+  add_process_timings(outcome.history, outcome.timing_files, report);
   report.metrics["server_crash_count"] = static_cast<double>(outcome.crashes.size());
   if (!outcome.crashes.empty()) {
     report.verdict = RunVerdict::fail;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/message_fingerprint.h"
+
 namespace nimbara::bench {
 namespace {
 
@@ -71,8 +73,8 @@ void SessionRecorder::record_frame(const ViewFrame& frame, const Client& client)
   }
   instance_ = client.get_private_state().pose.instance;
   if (recorder_.is_sampled()) {
-    recorder_.record_frame_timing(
-        {time, stamp_lag_.value_or(Duration{}), environment_.get_time() - time});
+    recorder_.record_frame_timing({time, stamp_lag_.value_or(Duration{}),
+                                   environment_.get_time() - time, message_fingerprint_});
     for (const ObjectUpdate& update : frame.updates) recorder_.prefetch_object(update.view_index);
   }
   for (const ObjectUpdate& update : frame.updates) {
@@ -107,7 +109,9 @@ void SessionRecorder::record_discarded_objects(std::span<const ViewObject> objec
 void SessionRecorder::begin_event(const NetworkEvent& event) {
   event_time_ = std::max(event_time_, event.stamp.time);
   stamp_lag_ = event.stamp.max_lag + (event_time_ - event.stamp.time);
-  if (!event.message.empty()) recorder_.record_received_bytes(event_time_, event.message.size());
+  if (event.message.empty()) return;
+  recorder_.record_received_bytes(event_time_, event.message.size());
+  if (recorder_.is_sampled()) message_fingerprint_ = compute_message_fingerprint(event.message);
 }
 
 Instant SessionRecorder::stamp_event() {

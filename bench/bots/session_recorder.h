@@ -43,7 +43,8 @@ class SessionRecorder {
   std::vector<std::string> gateway_addresses_;
   Instant event_time_;                 // Of the latest event; it never decreases.
   std::optional<Duration> stamp_lag_;  // Of the current network event.
-  InstanceId instance_{};              // Of the latest frame.
+  std::uint64_t message_fingerprint_ = 0;
+  InstanceId instance_{};  // Of the latest frame.
 };
 
 }  // namespace nimbara::bench

@@ -104,6 +104,7 @@ std::string format_json(const Report& report) {
             {"faults", Json::array()},
             {"resources", Json::array()},
             {"action_classes", Json::object()},
+            {"processes", Json::object()},
             {"violations", Json::object()},
             {"unmet_coverage", Json::object()}};
   for (int number = 1; number <= promise_count; ++number) {
@@ -125,6 +126,9 @@ std::string format_json(const Report& report) {
   for (const auto& [name, values] : report.action_classes) {
     root["action_classes"][name] = add_values(Json::object(), values);
   }
+  for (const auto& [name, values] : report.processes) {
+    root["processes"][name] = add_values(Json::object(), values);
+  }
   for (const MetricValues& values : report.resources) {
     root["resources"].push_back(add_values(Json::object(), values));
   }
@@ -138,6 +142,10 @@ std::string format_table(const Report& report) {
   }
   if (!report.action_classes.empty()) text += "\nAction classes (steady)\n";
   for (const auto& [name, values] : report.action_classes) {
+    text += fmt::format("  {:<14}{}\n", name, format_values(values));
+  }
+  if (!report.processes.empty()) text += "\nProcesses\n";
+  for (const auto& [name, values] : report.processes) {
     text += fmt::format("  {:<14}{}\n", name, format_values(values));
   }
   if (!report.resources.empty()) text += "\nResources over time\n";

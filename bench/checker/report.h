@@ -45,6 +45,7 @@ struct Report {
   std::array<PromiseResult, promise_count> promises;  // Element 0 is P1.
   MetricValues metrics;
   std::map<std::string, MetricValues> action_classes;
+  std::map<std::string, MetricValues> processes;  // From the servers' timing files.
   std::vector<CriterionResult> criteria;
   std::vector<FaultResult> faults;
   std::vector<MetricValues> resources;  // Peak sizes and mean CPU use in consecutive periods.

@@ -3,14 +3,11 @@
 #include <fmt/core.h>
 #include <sys/resource.h>
 
-#include "bench/harness/core_plan.h"
 #include "bench/harness/downlink_limiter.h"
 
 namespace nimbara::bench {
 namespace {
 
-// Each thread wakes to read its sockets, so more threads than the bots need only cost CPU.
-constexpr std::size_t bots_per_thread = 128;
 constexpr std::size_t bots_per_sampled_observer = 10;
 
 // A bot has an active and a standby connection.
@@ -33,16 +30,12 @@ std::vector<bool> draw_sample(std::size_t bot_count) {
   return is_sampled;
 }
 
-// Two threads on one core would delay each other's sends by a time slice.
-std::size_t choose_thread_count(std::size_t bot_count) {
-  return std::min((bot_count + bots_per_thread - 1) / bots_per_thread, get_available_cpus().size());
-}
-
 }  // namespace
 
 BotFleet::BotFleet(Workload& workload, const FleetOptions& options)
     : gateway_count_(options.gateway_addresses.size()),
-      threads_(choose_thread_count(options.player_indexes.size())) {
+      cores_(divide_generator_cpus(options.cpus, options.player_indexes.size())),
+      threads_(cores_.bot_thread_cpus.size()) {
   const std::size_t bot_count = options.player_indexes.size();
   check_descriptor_limit(bot_count);
   const Scenario& scenario = workload.get_scenario();
@@ -67,7 +60,9 @@ BotFleet::BotFleet(Workload& workload, const FleetOptions& options)
                    options.is_talkative, gateway_links_.empty() ? nullptr : &gateway_links_}));
     thread.add_bot(host, *bots_.back());
   }
-  for (BotThread& thread : threads_) thread.start();
+  for (std::size_t index = 0; index < threads_.size(); ++index) {
+    threads_[index].start(cores_.bot_thread_cpus[index]);
+  }
 }
 
 BotFleet::~BotFleet() = default;

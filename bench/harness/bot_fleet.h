@@ -7,6 +7,7 @@
 #include "bench/bots/bot.h"
 #include "bench/demo_bots.h"
 #include "bench/harness/bot_thread.h"
+#include "bench/harness/core_plan.h"
 #include "bench/harness/tcp_proxy.h"
 
 namespace nimbara::bench {
@@ -17,11 +18,12 @@ struct FleetOptions {
   TokenIssuer issue_token;
   bool records_history = true;
   bool is_talkative = false;
+  std::vector<int> cpus = get_available_cpus();  // See divide_generator_cpus.
 };
 
 class BotFleet {
  public:
-  // Starts the bots. Their threads inherit the caller's CPU affinity.
+  // Starts the bots.
   BotFleet(Workload& workload, const FleetOptions& options);
   ~BotFleet();
 
@@ -44,6 +46,7 @@ class BotFleet {
   TcpProxy downlink_proxy_;
   ClientLinksByAddress gateway_links_;
   std::vector<std::unique_ptr<Bot>> bots_;
+  GeneratorCores cores_;
   std::vector<BotThread> threads_;  // Last, so that they end first.
 };
 

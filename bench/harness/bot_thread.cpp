@@ -2,6 +2,8 @@
 
 #include <thread>
 
+#include "bench/harness/core_plan.h"
+
 namespace nimbara::bench {
 namespace {
 
@@ -55,11 +57,12 @@ void BotThread::add_bot(net::Host& host, StampedProcess& bot) {
       *stampers_.emplace_back(std::make_unique<EventStamper>(*this, scheduler_.add_bot(bot))));
 }
 
-void BotThread::start() {
-  completion_ = std::async(std::launch::async, &BotThread::run_bots, this);
+void BotThread::start(std::vector<int> cpus) {
+  completion_ = std::async(std::launch::async, &BotThread::run_bots, this, std::move(cpus));
 }
 
-void BotThread::run_bots() {
+void BotThread::run_bots(const std::vector<int>& cpus) {
+  const ScopedAffinity affinity(cpus);
   bool is_shutting_down = false;
   while (!is_stop_requested_ && !(is_shutting_down && scheduler_.is_finished())) {
     if (!is_shutting_down && is_shutdown_requested_) {

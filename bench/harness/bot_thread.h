@@ -19,8 +19,7 @@ class BotThread {
   // Call both before start. `bot` uses `host`, and must exist until the thread has ended.
   [[nodiscard]] net::Host& add_host(net::HostOptions options);
   void add_bot(net::Host& host, StampedProcess& bot);
-  // The thread inherits the caller's CPU affinity.
-  void start();
+  void start(std::vector<int> cpus);
 
   // The thread ends when every bot has finished.
   void request_shutdown() { is_shutdown_requested_ = true; }
@@ -33,7 +32,7 @@ class BotThread {
  private:
   class EventStamper;
 
-  void run_bots();
+  void run_bots(const std::vector<int>& cpus);
   void read_sockets(Instant now);
 
   net::EventLoop loop_{{.is_timing_player_links = true}};

@@ -10,6 +10,9 @@
 namespace nimbara::bench {
 namespace {
 
+// Each thread wakes to read its sockets, so more threads than the bots need only cost CPU.
+constexpr std::size_t bots_per_thread = 160;
+
 bool set_affinity(const std::vector<int>& cpus) {
   cpu_set_t set{};
   for (const int cpu : cpus) CPU_SET(cpu, &set);
@@ -53,6 +56,19 @@ std::vector<int> CorePlan::get_process_cpus(ProcessId id) const {
     cpus.push_back(system_cpus_[(id.index * count + offset) % system_cpus_.size()]);
   }
   return cpus;
+}
+
+GeneratorCores divide_generator_cpus(const std::vector<int>& cpus, std::size_t bot_count) {
+  const std::size_t thread_count =
+      std::min((bot_count + bots_per_thread - 1) / bots_per_thread, cpus.size());
+  const auto cpus_per_thread = std::max<std::ptrdiff_t>(1, cpus.size() / (thread_count + 1));
+  GeneratorCores cores;
+  auto end = cpus.end();
+  for (std::size_t index = 0; index < thread_count; ++index, end -= cpus_per_thread) {
+    cores.bot_thread_cpus.emplace_back(end - cpus_per_thread, end);
+  }
+  cores.harness_cpus.assign(cpus.begin(), end == cpus.begin() ? cpus.end() : end);
+  return cores;
 }
 
 std::vector<int> get_available_cpus() {

@@ -24,6 +24,15 @@ class CorePlan {
   std::vector<int> generator_cpus_;
 };
 
+struct GeneratorCores {
+  std::vector<std::vector<int>> bot_thread_cpus;  // Disjoint; one element per thread.
+  std::vector<int> harness_cpus;  // For proxies and status requests. Shared only if none is left.
+};
+
+// Two threads on one core would delay each other by a time slice.
+[[nodiscard]] GeneratorCores divide_generator_cpus(const std::vector<int>& cpus,
+                                                   std::size_t bot_count);
+
 // Returns the CPUs on which the calling thread may run, with the hardware threads of each physical
 // core next to each other.
 [[nodiscard]] std::vector<int> get_available_cpus();

@@ -21,6 +21,10 @@ namespace {
 constexpr Duration sample_interval = 250ms;
 constexpr Duration progress_interval = 5s;
 
+std::filesystem::path get_timing_file(const ClusterDirectory& directory, ProcessId id) {
+  return directory.get_log_file(get_process_name(id)).replace_extension("timing");
+}
+
 class ClusterRun {
  public:
   ClusterRun(Workload& workload, const std::filesystem::path& executable,
@@ -29,7 +33,9 @@ class ClusterRun {
         initial_executable_(std::move(initial_executable)),
         scenario_(workload.get_scenario()),
         cores_(scenario_.deployment, get_available_cpus()),
-        affinity_(cores_.get_generator_cpus()),
+        affinity_(
+            divide_generator_cpus(cores_.get_generator_cpus(), workload.get_world().players.size())
+                .harness_cpus),
         proxy_(directory.load_deployment().replica_addresses, scenario_.seed),
         machines_(scenario_, directory),
         cluster_(
@@ -48,8 +54,9 @@ class ClusterRun {
     cluster_.start_all();
     initial_executable_.clear();
     monitor_.wait_for_nodes();
-    BotFleet fleet(workload_,
-                   monitor_.make_fleet_options(cluster_.get_deployment().gateway_addresses));
+    FleetOptions options = monitor_.make_fleet_options(cluster_.get_deployment().gateway_addresses);
+    options.cpus = cores_.get_generator_cpus();
+    BotFleet fleet(workload_, options);
     monitor_.wait_for_bots(fleet);
     workload_.start_load(Instant::clock::now() + load_start_delay);
     HarnessRecord& record = outcome_.history.harness = workload_.make_harness_record();
@@ -62,6 +69,10 @@ class ClusterRun {
                       std::back_inserter(outcome_.crashes));
     collect_crashes(&injector);
     cluster_.stop_all();
+    for (const ProcessId id : list_server_processes(cluster_)) {
+      const std::filesystem::path file = get_timing_file(cluster_.get_directory(), id);
+      if (std::filesystem::exists(file)) outcome_.timing_files.push_back(file);
+    }
     return std::move(outcome_);
   }
 
@@ -74,6 +85,9 @@ class ClusterRun {
     if (has_fault_action(scenario_, FaultAction::partition) ||
         has_fault_action(scenario_, FaultAction::degrade_network)) {
       options.dial_overrides = proxy_.get_dial_overrides(id);
+    }
+    if (initial_executable_.empty()) {  // An earlier release may lack the option.
+      options.extra_arguments = {"--timing-file", get_timing_file(cluster_.get_directory(), id)};
     }
     return options;
   }

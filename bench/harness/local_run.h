@@ -12,6 +12,7 @@ struct RunOutcome {
   History history;
   // One message per server process that exited although no fault asked for that.
   std::vector<std::string> crashes;
+  std::vector<std::filesystem::path> timing_files;
 };
 
 // Creates a cluster in `directory`, which must be absent or empty, and runs the workload on it.

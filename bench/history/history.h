@@ -93,9 +93,10 @@ struct PrivateUpdate {
 
 // What the load generator added to the receipt of one frame.
 struct FrameTiming {
-  Instant time;           // The timestamp of the frame and of its contents.
-  Duration stamp_lag{};   // The frame arrived at most this long before `time`.
-  Duration decode_lag{};  // From `time` until the bot's view had the frame.
+  Instant time;                           // The timestamp of the frame and of its contents.
+  Duration stamp_lag{};                   // The frame arrived at most this long before `time`.
+  Duration decode_lag{};                  // From `time` until the bot's view had the frame.
+  std::uint64_t message_fingerprint = 0;  // Of the message that completed the frame.
 };
 
 struct TickOrderViolation {

@@ -39,7 +39,7 @@ void visit_fields(Value& value, Visitor visit) {
   } else if constexpr (Is<Value, PrivateUpdate>) {
     visit(value.time, value.balance, value.items, value.tick);
   } else if constexpr (Is<Value, FrameTiming>) {
-    visit(value.time, value.stamp_lag, value.decode_lag);
+    visit(value.time, value.stamp_lag, value.decode_lag, value.message_fingerprint);
   } else if constexpr (Is<Value, TickOrderViolation>) {
     visit(value.time, value.id, value.previous_tick, value.tick);
   } else if constexpr (Is<Value, ReceivedEvent>) {

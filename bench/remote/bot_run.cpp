@@ -129,6 +129,8 @@ History run_bots(Workload& workload, const ClusterDirectory& directory,
   FleetOptions options = monitor.make_fleet_options(deployment.gateway_addresses);
   workload.set_local_players(player_indexes);
   options.player_indexes = std::move(player_indexes);
+  const ScopedAffinity affinity(
+      divide_generator_cpus(options.cpus, options.player_indexes.size()).harness_cpus);
   BotFleet fleet(workload, options);
   monitor.wait_for_bots(fleet);
   workload.start_load(choose_start_time(start_unix_time_s));

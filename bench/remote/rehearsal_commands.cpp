@@ -5,6 +5,7 @@
 #include <future>
 
 #include "bench/harness/interruption.h"
+#include "bench/harness/process_timings.h"
 #include "bench/harness/run_report.h"
 #include "bench/harness/support.h"
 #include "bench/harness/target_resolver.h"
@@ -185,6 +186,7 @@ int check_rehearsal(const CheckOptions& options) {
     dumps.push_back(align_dump(open_dump_file(file), offsets));
   }
   Report report = check_run_with_progress(scenario, history, std::move(dumps));
+  add_process_timings(history, options.timing_files, report);
   report.metrics["clock_error_max_ms"] = to_milliseconds(max_clock_error);
   return output_report(report, options.report_file);
 }

@@ -53,6 +53,7 @@ struct CheckOptions {
   std::vector<std::filesystem::path> dump_files;
   std::filesystem::path fault_file;   // Empty for no faults.
   std::filesystem::path report_file;  // Empty for none.
+  std::vector<std::filesystem::path> timing_files;
 };
 
 // Prints the report, and returns the exit code: 0 only for the verdict "pass".

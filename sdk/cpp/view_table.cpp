@@ -8,17 +8,14 @@ namespace nimbara::sdk {
 namespace {
 
 constexpr ViewHandle handle_limit = max_view_block_count * block_element_count;
-
-bool has_same_details(const ObjectDetails& details, const proto::ObjectRecord& record) {
-  return std::ranges::equal(details.links, record.links(), {}, to_number<ObjectId>) &&
-         details.serialized_public_state == record.public_state();
-}
+constexpr std::size_t prefetch_distance = 6;  // In records.
 
 }  // namespace
 
 std::optional<std::string> ViewTable::apply_frame(const proto::Frame& frame, ViewChanges& changes) {
   if (!frame.has_welcome()) return apply_changes(frame, changes);
   std::vector<ViewObject> previous_objects = std::exchange(objects_, {});
+  objects_.reserve(previous_objects.capacity());
   object_handles_.clear();
   indexes_.clear();
   indexes_by_id_.clear();
@@ -95,6 +92,7 @@ bool ViewTable::apply_records(std::string_view records, ViewChanges& changes) {
   struct LocatedRecord {
     std::string_view bytes;
     ViewHandle handle = 0;
+    std::uint32_t index = no_index;
   };
   std::vector<LocatedRecord> located_records;
   located_records.reserve(records.size() / (2 * row_byte_count));
@@ -102,39 +100,50 @@ bool ViewTable::apply_records(std::string_view records, ViewChanges& changes) {
     const std::uint64_t handle = reader.read_varint();
     const std::string_view bytes = reader.read_bytes(reader.read_varint());
     if (reader.has_failed() || handle >= handle_limit) return false;
-    if (const std::uint32_t index = find_index(handle); index != no_index) {
+    const std::uint32_t index = find_index(handle);
+    if (index != no_index) {
       prefetch_object(index);
       __builtin_prefetch(&objects_[index].details);
     }
-    located_records.push_back({bytes, static_cast<ViewHandle>(handle)});
+    located_records.push_back({bytes, static_cast<ViewHandle>(handle), index});
   }
-  return std::ranges::all_of(located_records, [&](const LocatedRecord& record) {
-    return record_.ParseFromArray(record.bytes.data(), static_cast<int>(record.bytes.size())) &&
-           apply_record(record.handle, changes);
-  });
+  const auto find_details = [&](std::size_t record_index) -> const ObjectDetails* {
+    if (record_index >= located_records.size()) return nullptr;
+    const std::uint32_t index = located_records[record_index].index;
+    return index == no_index ? nullptr : objects_[index].details.get();
+  };
+  for (std::size_t record_index = 0; record_index < located_records.size(); ++record_index) {
+    if (const ObjectDetails* details = find_details(record_index + 2 * prefetch_distance)) {
+      __builtin_prefetch(&details->links);
+      __builtin_prefetch(&details->serialized_public_state);
+    }
+    if (const ObjectDetails* details = find_details(record_index + prefetch_distance)) {
+      __builtin_prefetch(details->links.data());
+      __builtin_prefetch(details->serialized_public_state.data());
+    }
+    const LocatedRecord& record = located_records[record_index];
+    if (!record_.parse_bytes(record.bytes) || !apply_record(record.handle, changes)) return false;
+  }
+  return true;
 }
 
 bool ViewTable::apply_record(ViewHandle handle, ViewChanges& changes) {
-  const ObjectId id{record_.id()};
+  const ObjectId id = record_.state.id;
   const bool is_entry = find_index(handle) == no_index;
   if (is_entry) {
     const auto index = static_cast<std::uint32_t>(objects_.size());
     if (!indexes_by_id_.emplace(id, index).second) return false;
-    objects_.push_back({{.id = id}, proto::KIND_UNKNOWN, intern_details()});
+    objects_.push_back({{.id = id}, proto::KIND_UNKNOWN, record_.intern_details()});
     object_handles_.emplace_back();
     if (!assign_handle(handle, index)) return false;
   }
   ViewObject& object = objects_[indexes_[handle]];
   if (object.id != id) return false;
-  const Tick previous_tick = std::exchange(object.tick, Tick{record_.tick()});
-  object.position = {from_view_units(record_.x()), from_view_units(record_.y()),
-                     from_view_units(record_.z())};
-  object.heading = static_cast<std::uint16_t>(record_.heading() << 8U);
-  object.last_move_sequence = record_.last_move_sequence();
-  object.last_action_sequence = record_.last_action_sequence();
-  object.kind = static_cast<proto::Kind>(record_.kind());
-  const bool has_changed_details = !is_entry && !has_same_details(*object.details, record_);
-  if (has_changed_details) object.details = intern_details();
+  const Tick previous_tick = object.tick;
+  static_cast<ObjectState&>(object) = record_.state;
+  object.kind = record_.kind;
+  const bool has_changed_details = !is_entry && !record_.has_details(*object.details);
+  if (has_changed_details) object.details = record_.intern_details();
   changes.updates.push_back(
       {object, is_entry, is_entry || has_changed_details, indexes_[handle], previous_tick});
   return true;
@@ -176,19 +185,6 @@ bool ViewTable::apply_rows(std::string_view rows, ViewChanges& changes) {
     object = state;
   }
   return true;
-}
-
-// The log treats the public state as opaque, so one that does not parse is shown as empty.
-std::shared_ptr<const ObjectDetails> ViewTable::intern_details() {
-  std::shared_ptr<const ObjectDetails>& cached_details =
-      details_cache_[std::hash<std::string>()(record_.public_state()) % details_cache_size];
-  if (cached_details && has_same_details(*cached_details, record_)) return cached_details;
-  auto details = std::make_shared<ObjectDetails>();
-  if (!details->public_state.ParseFromString(record_.public_state())) details->public_state.Clear();
-  details->serialized_public_state = record_.public_state();
-  for (const std::uint64_t link : record_.links()) details->links.push_back(ObjectId{link});
-  if (details->links.empty()) cached_details = details;
-  return details;
 }
 
 }  // namespace nimbara::sdk

@@ -1,7 +1,6 @@
 // The client's copy of the objects in view.
 #pragma once
 
-#include <array>
 #include <optional>
 #include <string>
 #include <vector>
@@ -10,6 +9,7 @@
 #include "core/containers.h"
 #include "protocol/client.pb.h"
 #include "protocol/client_rows.h"
+#include "view_record.h"
 
 namespace nimbara::sdk {
 
@@ -32,7 +32,6 @@ class ViewTable {
 
  private:
   static constexpr std::uint32_t no_index = UINT32_MAX;
-  static constexpr std::size_t details_cache_size = 64;
 
   [[nodiscard]] std::uint32_t find_index(std::uint32_t handle) const {
     return handle < indexes_.size() ? indexes_[handle] : no_index;
@@ -47,16 +46,12 @@ class ViewTable {
   [[nodiscard]] bool apply_record(ViewHandle handle, ViewChanges& changes);
   [[nodiscard]] bool apply_rows(std::string_view rows, ViewChanges& changes);
   void prefetch_object(std::uint32_t index) const;
-  // Returns the details of record_.
-  [[nodiscard]] std::shared_ptr<const ObjectDetails> intern_details();
 
   std::vector<ViewObject> objects_;
   std::vector<ViewHandle> object_handles_;  // Parallel to objects_.
   std::vector<std::uint32_t> indexes_;      // Into objects_, by handle.
   HashMap<ObjectId, std::uint32_t> indexes_by_id_;
-  proto::ObjectRecord record_;  // The record that is being applied.
-  // By the hash of the public state. Most objects of a crowd have equal details, and share them.
-  std::array<std::shared_ptr<const ObjectDetails>, details_cache_size> details_cache_;
+  ViewRecord record_;  // The record that is being applied.
 };
 
 }  // namespace nimbara::sdk

@@ -88,6 +88,8 @@ void add_check_step(CLI::App& app) {
   add_list_option(parser, "--dumps", options.dump_files,
                   "One binary dump per replica, in their order")
       ->required();
+  add_list_option(parser, "--timings", options.timing_files, "The servers' timing files")
+      ->check(CLI::ExistingFile);
   parser.add_option("--faults", options.fault_file, "The TOML file of the injected faults");
   parser.add_option("--report", options.report_file, "Write the JSON report to this file");
 }

@@ -56,6 +56,9 @@ struct LogAccess {
   std::string join_token;  // Replaces the two above.
   std::map<std::string, std::string> dial_overrides;
   std::string metrics_address;  // Empty: no health and metrics endpoints.
+  // Empty: no TimingRecorder. It explains a benchmark's latency (journal/process-timings.md), and
+  // is off otherwise because its file grows without a limit.
+  std::filesystem::path timing_file;
 };
 
 struct LogArguments {

@@ -8,6 +8,7 @@
 #include "cli/commands.h"
 #include "launcher/join_token.h"
 #include "monitoring/metrics_server.h"
+#include "monitoring/timing_recorder.h"
 #include "net/address.h"
 #include "net/event_loop.h"
 #include "protocol/addresses.h"
@@ -55,9 +56,13 @@ std::string check_advertised_address(const std::string& text) {
 
 // Runs RoleProcess(host, arguments...) until it has finished. `data_directory` may be empty.
 template <typename RoleProcess, typename... Arguments>
-void run_process(const LogAccess& access, const std::filesystem::path& data_directory,
-                 const net::LoopOptions& loop_options, const net::HostOptions& host_options,
+void run_process(Role role, const LogAccess& access, const std::filesystem::path& data_directory,
+                 const net::LoopOptions& loop_options, net::HostOptions host_options,
                  Arguments&&... arguments) {
+  std::optional<TimingRecorder> timing_recorder;
+  if (!access.timing_file.empty()) {
+    host_options.observer = &timing_recorder.emplace(access.timing_file, role);
+  }
   net::EventLoop loop(loop_options);
   loop.handle_termination_signals();
   net::Host& host = loop.add_host(host_options);
@@ -96,14 +101,15 @@ void run_log(const LogArguments& arguments) {
           arguments.listen_address.empty() ? options.address : arguments.listen_address,
       .dial_overrides = arguments.access.dial_overrides};
   storage::PosixFileSystem file_system;
-  run_process<ReplicaProcess>(arguments.access, arguments.options.storage.data_directory, {},
-                              host_options, file_system, std::move(options));
+  run_process<ReplicaProcess>(Role::replica, arguments.access,
+                              arguments.options.storage.data_directory, {}, host_options,
+                              file_system, std::move(options));
 }
 
 void run_simulate(const SimulateArguments& arguments) {
   const JoinToken access = load_access(arguments.access, Role::simulation);
   run_process<SimulationNode>(
-      arguments.access, {}, {},
+      Role::simulation, arguments.access, {}, {},
       {.credentials = access.credentials, .dial_overrides = arguments.access.dial_overrides},
       SimulationNodeOptions{
           .replica_addresses = access.replica_addresses,
@@ -130,7 +136,7 @@ void run_gateway(const GatewayArguments& arguments) {
   const std::string advertised_address = check_advertised_address(arguments.advertised_address);
   const auto [replica_addresses, credentials] = load_access(arguments.access, Role::gateway);
   run_process<Gateway>(
-      arguments.access, {},
+      Role::gateway, arguments.access, {},
       {.worker_count = arguments.thread_count, .player_read_interval = gateway_read_interval},
       {.credentials = credentials,
        .listen_address = net::format_address(address),

@@ -11,6 +11,7 @@ void add_process_options(CLI::App& parser, LogAccess& access) {
       ->type_name("ADDRESS PROXY");
   add_address_option(parser, "--metrics", access.metrics_address,
                      "Serve /metrics, /healthz and /readyz here");
+  parser.add_option("--timing-file", access.timing_file, "Append timings for a rehearsal's report");
 }
 
 // For a role that has no durable state.

@@ -15,6 +15,7 @@
 
 #include "core/process.h"
 #include "net/credentials.h"
+#include "net/host_observer.h"
 #include "net/message_arrival.h"
 
 namespace nimbara::net {
@@ -31,6 +32,7 @@ struct HostOptions {
   Duration handshake_timeout = 5s;  // Until handle_connect, for dialled and accepted connections.
   // Dialling a key connects to its value instead, which puts a proxy or a tunnel into that link.
   std::map<std::string, std::string> dial_overrides;
+  HostObserver* observer = nullptr;
 };
 
 struct LoopOptions {

@@ -89,9 +89,14 @@ std::string SocketHost::get_listen_address() const {
 void SocketHost::poll() {
   is_poll_requested_ = false;
   if (process_ == nullptr) return;
+  if (is_timer_observed_ && get_time() >= next_poll_time_) {
+    options_.observer->observe_timer(get_time() - next_poll_time_);
+  }
+  const Instant start_time = options_.observer == nullptr ? Instant::max() : get_time();
   is_polling_ = true;
   next_poll_time_ = process_->poll();
   is_polling_ = false;
+  is_timer_observed_ = next_poll_time_ > start_time;
   flush_connections();
   if (process_ == nullptr || process_->is_finished()) return stop();
   schedule_poll();
@@ -170,6 +175,8 @@ std::optional<SocketHost::Link> SocketHost::remove_link(ConnectionId id) {
 void SocketHost::send(ConnectionId id, std::string message) {
   Link* link = find_established_link(id);
   if (link == nullptr) return;
+  if (options_.observer != nullptr && link->is_player)
+    options_.observer->observe_player_send(message);
   link->connection->enqueue(std::move(message));
   if (link->is_player && (is_running_tasks_ || loop_.poller.is_timing())) {
     return link->connection->flush();
@@ -254,6 +261,9 @@ void SocketHost::handle_established(ConnectionId id, const PeerIdentity& peer) {
 void SocketHost::handle_message(ConnectionId id, std::string_view message) {
   if (process_ == nullptr) return;
   request_poll();
+  if (options_.observer != nullptr && !links_.at(id).is_player) {
+    options_.observer->observe_peer_message(message);
+  }
   process_->handle_message(id, message);
 }
 

@@ -99,6 +99,7 @@ class SocketHost final : public Host, private ConnectionObserver {
   std::string last_warning_;
   bool is_poll_requested_ = false;
   bool is_polling_ = false;
+  bool is_timer_observed_ = false;  // next_poll_time_ was in the future, and there is an observer.
   bool is_running_tasks_ = false;
   Instant next_poll_time_ = Instant::max();
   Instant timer_expiry_ = Instant::max();

@@ -29,6 +29,15 @@ TEST(CorePlanTest, ScalesRequestedCountsDownToDisjointSets) {
   EXPECT_THAT(plan.get_process_cpus({Role::gateway, 1}), ElementsAre(4, 5, 6));
 }
 
+TEST(CorePlanTest, GivesEachBotThreadItsOwnCpusAndTheHarnessTheRest) {
+  const GeneratorCores cores = divide_generator_cpus({1, 2, 3, 4, 5, 6, 7}, 300);
+  EXPECT_THAT(cores.bot_thread_cpus, ElementsAre(ElementsAre(6, 7), ElementsAre(4, 5)));
+  EXPECT_THAT(cores.harness_cpus, ElementsAre(1, 2, 3));
+  const GeneratorCores shared_cores = divide_generator_cpus({1, 2}, 5'000);
+  EXPECT_THAT(shared_cores.bot_thread_cpus, ElementsAre(ElementsAre(2), ElementsAre(1)));
+  EXPECT_THAT(shared_cores.harness_cpus, ElementsAre(1, 2));
+}
+
 TEST(LinkProxyTest, ListsOnlyRequestedPeersAndDirection) {
   const ProcessId leader{Role::replica, 0};
   const ProcessId follower{Role::replica, 1};
@@ -152,6 +161,11 @@ TEST(BenchCommandTest, SmokeScenarioViolatesNoSafetyPromise) {
   const nlohmann::json report = nlohmann::json::parse(std::ifstream(report_file));
   expect_correct_smoke_run(report, exit_code);
   EXPECT_EQ(report.at("promises").at("P8"), "held");
+  for (const char* metric :
+       {"client_to_node_move_p50_ms", "client_to_node_action_p50_ms", "gateway_to_client_p50_ms"}) {
+    EXPECT_GT(report.at("metrics").at(metric), 0) << metric;
+  }
+  EXPECT_GT(report.at("processes").at("replica-0").at("timer_lateness_p99_ms"), 0);
   EXPECT_EQ(report.at("metrics").at("server_crash_count"), 0);
 }
 

@@ -5,6 +5,7 @@
 
 #include "bench/bots/player.h"
 #include "bench/harness/bot_thread.h"
+#include "bench/harness/core_plan.h"
 #include "protocol/client.pb.h"
 #include "tests/net/scripted_process.h"
 
@@ -106,7 +107,7 @@ TEST(BotThreadTest, StampLagCoversTheArrivalOfAMessageThatWasReadLate) {
   };
   thread.add_bot(host, bot);
   std::ignore = host.dial(server.host.get_listen_address());
-  thread.start();
+  thread.start(get_available_cpus());
   server_loop.run();
   thread.join();
 

@@ -1,0 +1,16 @@
+// Joins the servers' timing files (monitoring/timing_recorder.h) with the clients' history.
+#pragma once
+
+#include "bench/checker/report.h"
+#include "bench/history/history.h"
+
+namespace nimbara::bench {
+
+// Fills report.processes, by each file's stem, and adds the pooled transit times to report.metrics.
+// The files' times must be on the wall clock of `history`. No criterion can name these figures,
+// since the checker trusts no server. Throws std::runtime_error for an unreadable or malformed
+// file.
+void add_process_timings(const History& history, const std::vector<std::filesystem::path>& files,
+                         Report& report);
+
+}  // namespace nimbara::bench

@@ -1,0 +1,99 @@
+// Moves a rehearsal's files between its machines. The coordinator keeps them in one directory.
+import { createHash, timingSafeEqual } from "node:crypto";
+import { once } from "node:events";
+import fs from "node:fs";
+import http from "node:http";
+import path from "node:path";
+import { pipeline } from "node:stream/promises";
+import { setTimeout } from "node:timers/promises";
+
+const retryIntervalMs = 1000;
+
+function hashText(text) {
+  return createHash("sha256").update(text).digest();
+}
+
+// The file appears only when it is complete.
+async function saveStream(stream, file) {
+  await pipeline(stream, fs.createWriteStream(`${file}.partial`));
+  fs.renameSync(`${file}.partial`, file);
+}
+
+// Serves GET, HEAD and PUT of the files in `directory` to clients that have `secret`.
+export async function serveFiles({ host, port, secret }, directory) {
+  fs.mkdirSync(directory, { recursive: true });
+  async function handleRequest(request, response) {
+    const file = path.join(directory, request.url);
+    if (!timingSafeEqual(hashText(request.headers.authorization ?? ""), hashText(secret))) {
+      response.writeHead(403).end();
+    } else if (!/^\/\w[\w.-]*$/.test(request.url)) {
+      response.writeHead(400).end();
+    } else if (request.method === "PUT") {
+      await saveStream(request, file);
+      response.end();
+    } else if (fs.existsSync(file)) {
+      await pipeline(request.method === "GET" ? fs.createReadStream(file) : [], response);
+    } else {
+      response.writeHead(404).end();
+    }
+  }
+  const server = http.createServer({ requestTimeout: 0 }, (request, response) => {
+    handleRequest(request, response).catch((error) => {
+      console.error(`the transfer of ${request.url} failed: ${error.message}`);
+      response.destroy();
+    });
+  });
+  await once(server.listen(port, host), "listening");
+}
+
+// The methods retry until the coordinator is reachable and has the file, for at most timeoutS.
+export class FileExchange {
+  #server;
+  #directory;
+  #timeoutS;
+
+  constructor(server, directory, timeoutS) {
+    this.#server = server;
+    this.#directory = directory;
+    this.#timeoutS = timeoutS;
+  }
+
+  uploadFile(name) {
+    return this.#transferWithRetries("PUT", name);
+  }
+
+  downloadFile(name) {
+    return this.#transferWithRetries("GET", name);
+  }
+
+  waitForFile(name) {
+    return this.#transferWithRetries("HEAD", name);
+  }
+
+  // Returns the status code.
+  async #transferFile(method, name) {
+    const { host, port, secret } = this.#server;
+    const file = path.join(this.#directory, name);
+    const headers = { authorization: secret };
+    const request = http.request({ host, port, method, path: `/${name}`, headers, agent: false });
+    const [[response]] = await Promise.all([
+      once(request, "response"),
+      pipeline(method === "PUT" ? fs.createReadStream(file) : [], request),
+    ]);
+    if (method === "GET" && response.statusCode === 200) await saveStream(response, file);
+    return response.resume().statusCode;
+  }
+
+  async #transferWithRetries(method, name) {
+    const deadlineMs = Date.now() + this.#timeoutS * 1000;
+    for (;;) {
+      const outcome = await this.#transferFile(method, name).catch((error) => error.message);
+      if (outcome === 200) return;
+      if (outcome === 403) throw new Error("the coordinator has another NIMBARA_REHEARSAL_SECRET");
+      if (Date.now() > deadlineMs) {
+        throw new Error(`${method} ${name} exceeded --timeout-s ${this.#timeoutS}: ${outcome}`);
+      }
+      await setTimeout(retryIntervalMs);
+    }
+  }
+}

@@ -1,0 +1,122 @@
+#include "monitoring/timing_recorder.h"
+
+#include <fmt/core.h>
+#include <sched.h>
+
+#include <array>
+#include <numeric>
+#include <sstream>
+#include <utility>
+
+#include "protocol/message_fingerprint.h"
+#include "protocol/peer.pb.h"
+
+namespace nimbara {
+namespace {
+
+constexpr Duration write_interval = 233ms;  // Not a multiple of the tick.
+constexpr std::uint64_t sampling_divisor = 16;
+// While the file blocks, further entries are dropped.
+constexpr std::size_t max_queued_byte_count = std::size_t{16} << 20U;
+constexpr char inputs_tag = proto::FromReplica::kInputsFieldNumber << 3U | 2U;
+
+struct CpuTicks {
+  std::uint64_t stolen_count = 0;
+  std::uint64_t total_count = 0;
+};
+
+// Sums over the CPUs on which this thread may run.
+CpuTicks read_cpu_ticks() {
+  cpu_set_t cpus{};
+  ::sched_getaffinity(0, sizeof cpus, &cpus);
+  CpuTicks ticks;
+  std::ifstream file("/proc/stat");
+  constexpr std::string_view prefix = "cpu";
+  for (std::string line; std::getline(file, line) && line.starts_with(prefix);) {
+    if (line[prefix.size()] == ' ') continue;  // The sum of all CPUs.
+    std::istringstream fields(line.substr(prefix.size()));
+    int cpu = 0;
+    std::array<std::uint64_t, 8> counts{};  // From user to steal.
+    fields >> cpu;
+    for (std::uint64_t& count : counts) fields >> count;
+    if (!CPU_ISSET(cpu, &cpus)) continue;
+    ticks.stolen_count += counts.back();
+    ticks.total_count += std::reduce(counts.begin(), counts.end());
+  }
+  return ticks;
+}
+
+}  // namespace
+
+TimingRecorder::TimingRecorder(const std::filesystem::path& file, Role role)
+    : role_(role), file_(file, std::ios::app) {
+  if (!file_) {
+    throw std::system_error(errno, std::generic_category(), "cannot write " + file.string());
+  }
+  // A killed predecessor may have left a partial line, which this suffix invalidates.
+  file_ << "#\n";
+  thread_ = std::jthread(std::bind_front(&TimingRecorder::write_periodically, this));
+}
+
+void TimingRecorder::observe_timer(Duration lateness) {
+  queue_entry({"timer", static_cast<std::uint64_t>(to_microseconds(lateness))});
+}
+
+void TimingRecorder::observe_peer_message(std::string_view message) {
+  if (role_ != Role::simulation || !message.starts_with(inputs_tag)) return;
+  queue_entry({.peer_message = std::string(message)});
+}
+
+void TimingRecorder::observe_player_send(std::string_view message) {
+  const std::uint64_t fingerprint = compute_message_fingerprint(message);
+  if (fingerprint % sampling_divisor == 0) queue_entry({"message", fingerprint});
+}
+
+void TimingRecorder::queue_entry(Entry entry) {
+  const std::scoped_lock lock(mutex_);
+  if (queued_byte_count_ > max_queued_byte_count) return;
+  queued_byte_count_ += sizeof entry + entry.peer_message.size();
+  entries_.push_back(std::move(entry));
+}
+
+void TimingRecorder::write_periodically(const std::stop_token& stop_token) {
+  std::condition_variable_any stop_condition;
+  CpuTicks previous_ticks = read_cpu_ticks();
+  for (bool is_last_write = false; !is_last_write;) {
+    std::unique_lock lock(mutex_);
+    is_last_write = stop_condition.wait_for(lock, stop_token, write_interval,
+                                            [&] { return stop_token.stop_requested(); });
+    const std::vector<Entry> entries = std::exchange(entries_, {});
+    queued_byte_count_ = 0;
+    lock.unlock();
+    for (const Entry& entry : entries) entry.type.empty() ? write_inputs(entry) : write_line(entry);
+    const CpuTicks ticks = read_cpu_ticks();
+    if (ticks.total_count > previous_ticks.total_count) {
+      write_line({"steal", ticks.stolen_count - previous_ticks.stolen_count,
+                  ticks.total_count - previous_ticks.total_count});
+    }
+    previous_ticks = ticks;
+    file_.flush();
+  }
+}
+
+void TimingRecorder::write_inputs(const Entry& entry) {
+  proto::FromReplica message;
+  if (!message.ParseFromString(entry.peer_message)) return;
+  for (const proto::Input& input : message.inputs().inputs()) {
+    if (input.has_action()) {
+      write_line({"action", input.character(), input.action().sequence(), entry.time});
+    } else if (input.has_move() &&
+               (input.character() + input.move().sequence()) % sampling_divisor == 0) {
+      write_line({"move", input.character(), input.move().sequence(), entry.time});
+    }
+  }
+}
+
+void TimingRecorder::write_line(const Entry& entry) {
+  file_ << fmt::format("{} {} {} {}\n", entry.type,
+                       to_microseconds(entry.time.time_since_epoch() + wall_clock_offset_),
+                       entry.first_number, entry.second_number);
+}
+
+}  // namespace nimbara
