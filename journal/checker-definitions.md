@@ -54,3 +54,57 @@ and balancing would have undone 8 s later. The check was wrong, not the coordina
 the documented weights from its own replay, and demands the merge whenever either direction keeps both
 nodes within 43% of the mean. The remaining gap is real: a crowd's split that balance has come to rely
 on is never merged.
+
+## Excuses
+
+Three runs paused the only gateway for 8 s. One failed P8. The others passed, because the clients had
+a round trip of 1 ms, or because a follower was paused for 50 ms, 4.8 s into the stall, with
+`exceeds_single_failure`. Each excuse was a flag on a whole client or a whole wait. All three now fail,
+with 618 to 620 violations.
+
+| Rule for a multiple failure | Flaw |
+|---|---|
+| Any overlap excuses the wait (the old one) | The run above passes, and so does a wait that never ends |
+| Subtract the fault's window from the wait | The window lasts 5 s beyond the fault, so that run has 4.8 s left and passes |
+| Subtract only the fault's duration | Recovery from a blackout gets less than 5 s if the input was sent just before it |
+| Restart the 5 s after a fault in the wait's first second, and otherwise add its duration (chosen) | None found |
+
+Two of my first rules were too strict, as the existing scenarios showed:
+
+- In `district_faults`, an action on an id that never existed waited 9 s while shard 0 was down. Only
+  the shard that allocates an id can say that it is unknown, so that is a dependency.
+- In `slow_clients`, a reader of 2,000 bytes per second was 24 s behind, and four objects counted as
+  missing. The recorded bytes omit the framing and the message that is still arriving; both now count.
+
+The false P18 came from taking the end of a node's longest gap for its recovery, even if that gap was
+52 ms long and 7 s into a partition without effect. Recovery is now the length of the silence.
+
+## Checks that could not fail
+
+| Check | Why | Now |
+|---|---|---|
+| Every game rule in the simulator's random runs | Its world has scripts, which turned all rules off | Built-in actions are judged unless a script names a hook |
+| Refusals | Any unmet precondition, in any state since the send, excused any code. So did a stack, a typed item or a roleplay action. | Each precondition has its code |
+| Effects on stacks | Only cash had to be conserved | Units by holder and item state. Predicting the exact stack would only copy the production code. |
+| Locks, frozen and incapacitated actors | They permitted a refusal, but a success passed too | Preconditions |
+| A rejected record | Any fault in the city excused it | Only one of its node or leader |
+| An object outside the required view | It could stay in the view forever, even deleted | It must be updated or removed within 5 s |
+| A login that is never answered | It only entered a metric | P8 |
+| P11 in frames | Each object was compared with its own tick, so a rider could lag behind its vehicle | Linked objects of one frame must show the same step |
+
+The first 96 seeds with the new rules had 4 failures, all `OUT_OF_RANGE` on several shards. In the two
+that I traced the target had never existed: the leader's search guessed. Once the simulator had chat,
+3 of 320 seeds delivered local chat to a player who had teleported 700 m or more away before it was sent.
+
+## Bystanders of an overloaded group
+
+`overload.toml` with 800 swimmers in a radius of 80 m and 8 nodes reported two clock rates, 0.922 and
+0.955, under P9. Both objects had walked out of the slowed square. Each interval began at the object's
+last step there, and its first step on the healthy node followed after 446 and 281 ms, less than one
+slowed step. No later gap exceeded 70 ms. The checker was wrong: it marked an interval as overloaded by
+the batches that end its steps, and not by the one that starts it. P19 had the opposite error. It looked
+only at the batch before a gap, so the wait of up to 450 ms for the first step inside the square counted
+as a stall. That run had no checkpoint at such a gap; a test constructs one.
+
+Marking the whole interval would let one slowed step excuse 5 s at a rate of 0.1, which the old rule
+did too for every other crossing. The minimum is now weighted by the time of the slowed steps.
