@@ -217,6 +217,7 @@ class Replay {
   // replay_keys.cpp
   void begin_key_claim(const Operation::BeginKeyClaim& begin);
   void finish_key_claim(const Operation::FinishKeyClaim& finish);
+  void cancel_key_claims(std::uint64_t deleted_id);
   void send_claim_notice(std::uint64_t claim, std::uint64_t claimant, const std::string& key,
                          bool releases_key = false);
   void receive_claim_notice(const proto::KeyClaimNotice& notice);

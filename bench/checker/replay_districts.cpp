@@ -327,9 +327,6 @@ void Replay::record_deletion(ObjectNumber number, bool is_claiming_key) {
     shard_->tombstones[id].set_epoch(to_number(objects_[number].epoch));
   }
   record_remote_key(id, details.data.unique_key());
-  for (const proto::KeyClaim& claim : details.data.key_claims()) {
-    send_claim_notice(claim.id(), to_number(id), {}, details.data.unique_key().empty());
-  }
   if (is_claiming_key || !details.data.unique_key().empty()) {
     shards.insert(ShardId{});
   }

@@ -24,6 +24,13 @@ void Replay::finish_key_claim(const Operation::FinishKeyClaim& finish) {
   if (!key.empty()) data.set_unique_key(key);
 }
 
+void Replay::cancel_key_claims(std::uint64_t deleted_id) {
+  const proto::ObjectData& data = edit_object(deleted_id).data;
+  for (const proto::KeyClaim& claim : data.key_claims()) {
+    send_claim_notice(claim.id(), deleted_id, {}, /*releases_key=*/data.unique_key().empty());
+  }
+}
+
 void Replay::send_claim_notice(std::uint64_t claim, std::uint64_t claimant, const std::string& key,
                                bool releases_key) {
   proto::ForwardedMessage forwarded;

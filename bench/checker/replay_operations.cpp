@@ -27,6 +27,7 @@ void Replay::apply_operation(const Operation& operation) {
     case Operation::kCreate:
       return create_object(operation.create().object());
     case Operation::kDeleteObject:
+      cancel_key_claims(operation.delete_object().object());
       return delete_object(operation.delete_object().object(),
                            operation.delete_object().is_claiming_key());
     case Operation::kUpdate:

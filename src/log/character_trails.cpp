@@ -20,9 +20,7 @@ void CharacterTrails::handle_applied(const proto::Record& record, const ApplyRes
   for (const ApplyResult::Change& change : result.changes) {
     const Object* object = authority_.get_store().find(change.id);
     if (object == nullptr || !is_online_character(*object)) continue;
-    std::deque<Sample>& trail = trails_[change.id];
-    // A login: its session is entitled to no earlier event.
-    if (change.before && change.before->layers == 0) trail = {Sample{.epoch = object->epoch}};
+    std::deque<Sample>& trail = get_trail(change, object->epoch);
     Sample sample = make_sample(*object);
     if (!change.before && record.has_import_entries()) {
       sample.source_shard = ShardId{record.import_entries().source_shard()};
@@ -32,13 +30,7 @@ void CharacterTrails::handle_applied(const proto::Record& record, const ApplyRes
       trail.push_back(sample);
     }
   }
-  for (const proto::Tombstone& departure : result.departures) {
-    const auto entry = trails_.find(ObjectId{departure.object()});
-    if (entry == trails_.end()) continue;
-    // The retention of a trail starts at its last sample.
-    const Sample& last = entry->second.back();
-    entry->second.push_back({time_us, last.epoch, last.instance, last.position});
-  }
+  if (!result.sealed_groups.empty()) record_departures(result);
   if (time_us >= next_expiry_time_us_) expire_samples();
 }
 
@@ -73,6 +65,30 @@ proto::TrailReply CharacterTrails::answer_request(const proto::TrailRequest& req
 CharacterTrails::Sample CharacterTrails::make_sample(const Object& character) const {
   return {authority_.get_metadata().world_time_us, character.epoch, character.pose.instance,
           character.pose.position};
+}
+
+std::deque<CharacterTrails::Sample>& CharacterTrails::get_trail(const ApplyResult::Change& change,
+                                                                Epoch epoch) {
+  std::deque<Sample>& trail = trails_[change.id];
+  if (change.before && change.before->layers == 0) trail = {Sample{.epoch = epoch}};
+  return trail;
+}
+
+// A record may teleport a character and seal it. The sealed position holds until the import.
+void CharacterTrails::record_departures(const ApplyResult& result) {
+  HashMap<ObjectId, Sample> samples;
+  for (const SealedGroupKey& key : result.sealed_groups) {
+    for (const proto::Object& message :
+         authority_.get_metadata().transfers.sealed_groups.at(key)->objects()) {
+      if (message.layers() == 0 || !message.data().has_input()) continue;
+      Sample& sample = samples[ObjectId{message.id()}] = make_sample(from_proto(message));
+      sample.epoch = Epoch{message.epoch() - 1};  // The sealed epoch belongs to the next stay.
+    }
+  }
+  for (const ApplyResult::Change& change : result.changes) {
+    const auto entry = samples.find(change.id);
+    if (entry != samples.end()) get_trail(change, entry->second.epoch).push_back(entry->second);
+  }
 }
 
 void CharacterTrails::expire_samples() {

@@ -29,6 +29,9 @@ class CharacterTrails {
   };
 
   [[nodiscard]] Sample make_sample(const Object& character) const;
+  // Starts a new trail if `change` is a login.
+  [[nodiscard]] std::deque<Sample>& get_trail(const ApplyResult::Change& change, Epoch epoch);
+  void record_departures(const ApplyResult& result);
   void expire_samples();
 
   const Authority& authority_;
