@@ -122,6 +122,9 @@ void Replay::apply_record(const proto::DumpEntry& entry) {
     case proto::Record::kActivateRules:
       shard_->rules_version = std::max(shard_->rules_version, record.activate_rules().version());
       break;
+    case proto::Record::kRecoverMessages:
+      recover_messages(record.recover_messages());
+      break;
     case proto::Record::kClaimKey:
       claim_key(record.claim_key());
       break;

@@ -123,6 +123,7 @@ class Replay {
     std::map<ObjectId, proto::Tombstone> tombstones;
     std::map<ObjectId, std::string> remote_keys;
     std::set<std::uint64_t> open_key_claims;
+    std::vector<std::uint64_t> recovery_accounts;
     // By the other shard.
     std::vector<std::uint64_t> last_forwarded_sequences;
     std::vector<std::uint64_t> last_imported_sequences;
@@ -288,6 +289,10 @@ class Replay {
   void pack_object(std::uint64_t id, proto::Message& message);
   void consume_message(const Operation::ConsumeMessage& consume);
   void record_result(const Operation::RecordResult& record);
+
+  // replay_recovery.cpp
+  [[nodiscard]] bool may_exceed_target_limit(const proto::Message& message) const;
+  void recover_messages(const proto::RecoverMessages& recovery);
 
   // replay_checkpoint.cpp
   void check_checkpoint(const proto::ShardState& checkpoint);

@@ -50,6 +50,7 @@ proto::ShardState select_metadata(const proto::ShardState& checkpoint) {
   *state.mutable_tombstones() = checkpoint.tombstones();
   *state.mutable_shard_sequences() = checkpoint.shard_sequences();
   *state.mutable_remote_keys() = checkpoint.remote_keys();
+  *state.mutable_recovery_accounts() = checkpoint.recovery_accounts();
   *state.mutable_open_key_claims() = checkpoint.open_key_claims();
   return state;
 }
@@ -122,6 +123,7 @@ proto::ShardState Replay::describe_metadata() const {
   for (const auto& [id, session] : shard_->open_sessions) *state.add_sessions() = session;
   for (const auto& [id, message] : shard_->messages)
     *state.add_messages() = normalize_order(message);
+  for (const std::uint64_t id : shard_->recovery_accounts) state.add_recovery_accounts(id);
   for (const auto& [key, sealed] : shard_->sealed_groups) {
     *state.add_sealed_groups() = normalize_order(sealed.group);
   }

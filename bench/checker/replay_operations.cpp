@@ -17,7 +17,7 @@ using enum Promise;
 void return_message(proto::Message& message) {
   const std::uint64_t sender = message.sender();
   message.set_sender(message.target());
-  message.set_target(sender);
+  message.set_target(message.is_returned() ? 0 : sender);
   message.set_is_returned(true);
   if (message.has_loan()) message.mutable_loan()->set_next_shard(message.loan().lender_shard());
 }
@@ -282,8 +282,8 @@ void Replay::consume_message(const Operation::ConsumeMessage& consume) {
   if (entry->second.has_loan()) return consume_loan(entry->second, consume.is_refused());
   edit_object(entry->second.target());
   if (consume.is_refused()) {
-    if (entry->second.is_returned()) {
-      throw InvalidOperation{item_conservation, "a returned message is refused"};
+    if (entry->second.is_returned() && !may_exceed_target_limit(entry->second)) {
+      throw InvalidOperation{item_conservation, "a returned message is refused below every limit"};
     }
     return return_message(entry->second);
   }
