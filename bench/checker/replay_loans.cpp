@@ -177,6 +177,12 @@ void Replay::check_restored_poses() {
 // it.
 void Replay::attribute_pending_links(const proto::Transaction& transaction,
                                      Effects& effects) const {
+  // update_pose and check_restored_poses judge the poses of a restore.
+  if (!transaction.operations().empty()) {
+    const auto message = shard_->messages.find(transaction.operations(0).consume_message().id());
+    if (message != shard_->messages.end() && message->second.has_loan())
+      effects.actor_destination.reset();
+  }
   if (!transaction.loans().empty()) {
     for (const auto& link : effects.added_links) effects.removed_links.erase(link);
   }

@@ -267,7 +267,7 @@ void Replay::send_message(const Operation::SendMessage& send) {
 }
 
 void Replay::pack_object(std::uint64_t id, proto::Message& message) {
-  const ObjectNumber number = find_present_object(id);
+  const ObjectNumber number = timeline_.find_object(ObjectId{id});
   proto::Object& item = *message.add_items() = describe_object(number);
   item.set_tick(to_number(timeline_.batches.back().tick));
   const SavedDetails details = std::exchange(copy_details(number), {});

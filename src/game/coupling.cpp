@@ -107,10 +107,10 @@ void mount(Transaction& transaction, const Object& vehicle) {
   proto::PublicState state = get_public_state(*vehicle.data);
   require(static_cast<std::uint32_t>(state.riders_size()) < state.seat_count(),
           proto::RESULT_NO_FREE_SEAT);
+  reposition_root(transaction, rider.id, vehicle.pose);  // First, so that the link widens no group.
   couple_objects(transaction, rider, vehicle);
   state.add_riders(to_number(rider.id));
   transaction.set_state(vehicle.id, state);
-  reposition_root(transaction, rider.id, vehicle.pose);
 }
 
 void dismount(Transaction& transaction) {

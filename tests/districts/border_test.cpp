@@ -215,6 +215,21 @@ TEST_F(BorderTest, ARiderMountsAndDrivesAcrossBordersWithoutShard0) {
   EXPECT_EQ(find_object(rider)->pose.position, find_object(vehicle)->pose.position);
 }
 
+TEST_F(BorderTest, ARiderMountsTheEndOfAGroupOfTheMaximumWidth) {
+  const auto add_vehicle = [&](double x_m) {
+    return add_object(
+        0, [&](ObjectId id) { return game::make_player_vehicle(id, make_pose(x_m, 500)); });
+  };
+  const ObjectId head = add_vehicle(500);
+  const ObjectId tail = add_vehicle(660);
+  const ObjectId rider = add_character(0, make_pose(662, 500));
+  start_city();
+
+  EXPECT_EQ(run_action(rider, tail, fmt::format("attach_object {{ parent: {} }}", to_number(head))),
+            proto::RESULT_OK);
+  EXPECT_EQ(run_action(rider, tail, "mount {}"), proto::RESULT_OK);
+}
+
 TEST_F(BorderTest, ARemoteTargetIsFoundOutOfRangeOrMissing) {
   const ObjectId payer = add_character(1, make_pose(1500, 500));
   const ObjectId payee = add_character(0, make_pose(500, 1500));

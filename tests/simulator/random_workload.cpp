@@ -1,6 +1,7 @@
 #include "tests/simulator/random_workload.h"
 
 #include "protocol/conversions.h"
+#include "protocol/districts.h"
 
 namespace nimbara {
 namespace {
@@ -11,6 +12,9 @@ bool is_stack(const HeldItem& item) { return item.public_state.type_name() == st
 
 RandomWorkload::RandomWorkload(SimulatedCity& city, const CrowdedWorld& world)
     : scheduler_(city.cluster.get_scheduler()), world_(world), accounting_(city, world) {
+  const proto::WorldDefinition& definition = world.get_record().definition();
+  is_dispersed_ = !definition.districts().empty() &&
+                  definition.bounds().max_x() > 2 * district_margin && draw_below(4) != 0;
   for (const proto::Object& object : world.get_record().objects()) {
     if (object.data().kind() == proto::KIND_ITEM && !has_stack_type(object.data())) {
       items_.push_back(object.id());
@@ -41,8 +45,7 @@ void RandomWorkload::schedule_input(const SimulatedCity::Player& player) {
 void RandomWorkload::send_input(SimulatedPlayer& player) {
   if (player.get_client().is_finished()) return player.log_in();
   if (is_stopped_ || !player.is_active()) return;
-  const bool has_districts = !world_.get_record().definition().districts().empty();
-  if (has_districts && draw_below(12) == 0) return send_distant_action(player);
+  if (is_dispersed_ && draw_below(4) == 0) return send_distant_action(player);
   const std::uint64_t choice = draw_below(360);
   if (choice >= 340) return send_chat_action(player);
   if (choice >= 320) return send_script_action(player);
@@ -185,6 +188,7 @@ void RandomWorkload::send_privileged_action(SimulatedPlayer& player) {
 
 // Leaves the crowd, or edits objects that the player need not see.
 void RandomWorkload::send_distant_action(SimulatedPlayer& player) {
+  if (draw_below(2) == 0) return send_script_action(player);
   proto::Action action;
   action.set_target(carriers_[draw_below(carriers_.size())]);
   switch (draw_below(8)) {
@@ -278,7 +282,8 @@ void RandomWorkload::send_script_action(SimulatedPlayer& player) {
 
 Pose RandomWorkload::draw_destination() {
   const std::uint64_t number = scheduler_.draw_number();
-  return draw_below(4) == 0 ? world_.make_outlying_pose(number) : world_.make_crowd_pose(number);
+  return draw_below(4) < (is_dispersed_ ? 3 : 1) ? world_.make_outlying_pose(number)
+                                                 : world_.make_crowd_pose(number);
 }
 
 // Prefers an object in range, which other players may be about to use.

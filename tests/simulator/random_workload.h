@@ -35,6 +35,7 @@ class RandomWorkload {
   std::vector<std::uint64_t> items_;
   std::vector<std::uint64_t> roots_;
   std::vector<std::uint64_t> carriers_;  // Vehicles and containers.
+  bool is_dispersed_ = false;  // Players mostly leave the crowd, and act on distant objects.
   bool is_stopped_ = false;
 };
 
