@@ -73,7 +73,9 @@ void measure_action(const char* label, const proto::Action& pattern, const std::
   if (!scripts.empty()) definition.set_content(script::make_content(scripts).SerializeAsString());
   SessionContext context{environment,  clock,      door_feed.get_doors(),     door_feed,
                          SessionId{2}, definition, Outbox(link, SessionId{2})};
-  NIMBARA_CHECK(context.scripts.load(context.content), "the scripts of '{}' don't load", label);
+  context.scripts.start_load(environment, definition);
+  NIMBARA_CHECK(context.scripts.finish_load(environment).has_value(),
+                "the scripts of '{}' don't load", label);
   context.outbox.resume({});
   context.map.add_partitions()->set_id(1);
   *context.map.mutable_partitions(0)->mutable_area() = definition.bounds();

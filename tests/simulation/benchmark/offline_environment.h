@@ -18,8 +18,11 @@ class OfflineEnvironment final : public Environment {
   }
   void close(ConnectionId /*connection*/) override {}
   std::size_t get_queued_byte_count(ConnectionId /*connection*/) override { return 0; }
-  void run_in_background(WorkQueue /*queue*/, std::function<void()> /*work*/,
-                         std::function<void()> /*completion*/) override {}
+  void run_in_background(WorkQueue /*queue*/, std::function<void()> work,
+                         std::function<void()> completion) override {
+    work();
+    completion();
+  }
   void consume_cpu(Duration /*duration*/) override {}
 
   std::size_t sent_byte_count = 0;
