@@ -108,3 +108,27 @@ as a stall. That run had no checkpoint at such a gap; a test constructs one.
 
 Marking the whole interval would let one slowed step excuse 5 s at a rate of 0.1, which the old rule
 did too for every other crossing. The minimum is now weighted by the time of the slowed steps.
+
+## Review of the new checks
+
+A model that wrote none of these checks read them against the previous release, and corrupted a
+correct history for each suspicion. Each of these histories passed. Each is now a test, and fails.
+
+| Corruption | Why it passed | Now |
+|---|---|---|
+| An NPC stops for one step, and its next 40 steps reach no client | The stop began a steering run, and all versions of a run share `is_public_change`. This came with the faster replay. | The step after a stop begins a run. |
+| A gift also mints a quantity on a root, moves a unit between two stacks, or takes an item's quantity from 1 to 0 | Sums of units per holder had replaced the check of any quantity change. | Each object's change is compared too, except which stacks moved units join. |
+| A gift of part of a stack also deletes a container; a split takes another count | Only the sums were compared. | Roots and the split's count are compared. |
+| An object is stale for 14 s, and then its gateway pauses for 50 ms | Only the end of the wait had to be in a fault window. | Its deadline must be in one too. |
+| A refusal for lack of cash waits 13 s while the target's former shard is down | Every refusal counted as a lookup. Characters have ids of shard 0, so its outage excused the whole city. | Only the codes of a lookup do. |
+| `RESULT_UNAVAILABLE` after 19 s | No check knew its timeout. | It needs 20 s on the client's clock. |
+
+The review also found that a merge had dropped the simulator's `summon` script. The accounting compared
+0 successes with 0 effects, and passed.
+
+Found by reading, and left:
+- `check_safety` skips `OUT_OF_RANGE` and `UNKNOWN_TARGET` for a target in another shard, since it has
+  no common clock. Only benchmarks, the audit and `tests/districts` detect a guessed refusal there.
+- No benchmark scenario has chat, so only unit tests exercise the time limits of its events.
+- A login that has a result is no violation of P8, however late. Only its p99 shows it.
+- A multiple failure excuses a message's transit if either party has ever belonged to the shard.

@@ -63,3 +63,16 @@ Burst participants first repeated their inspection on every reaction until it wa
 request discards the answer to the previous one, so an answer that took over 50 ms never arrived,
 and a whole repetition of a race sent nothing. The test of burst outcomes passed at first and caught
 this after unrelated timing changes. A request is now repeated only after 500 ms.
+
+## Review of the arrival stamps
+
+A model that wrote none of the generator read the stamping and scheduling code. Nothing here was measured.
+
+- On loopback a stamp is never before the arrival. With real packet loss, a frame that waited for a
+  retransmission can be stamped early by up to the time between two reads, normally 0.5 ms.
+- A read takes at most 64 KiB. The rest is stamped up to one read late, and the lag omits that.
+- A bot acknowledges a frame after decoding it, so a decoding backlog can throttle the gateways. It used
+  to show as send lag. Only the five new scenarios limited `generator_decode_lag_p99_ms`; the twelve
+  others that limit the lag now do too.
+- Latencies no longer contain the bot's wake-up and decoding, and on loopback the gateways no longer pay
+  for waking the bots. Latency and server CPU are therefore comparable only under the same generator.
