@@ -68,7 +68,10 @@ void SentContents::write_changed_items(const ObjectStore& store, ObjectId holder
   for (const ObjectId id : store.get_held_ids(holder)) {
     const ItemData& data = items_.emplace_back(id, store.get(id).data).second;
     for (; known != known_items.end() && known->first < id; ++known) write_removal();
-    if (known != known_items.end() && known->first == id && (known++)->second == data) continue;
+    const bool is_known = known != known_items.end() && known->first == id;
+    const bool is_unchanged = is_known && known->second == data;
+    if (is_known) ++known;
+    if (is_unchanged) continue;
     if (byte_count < max_byte_count) {
       byte_count += write_item(id, *data, changes);
     } else {
