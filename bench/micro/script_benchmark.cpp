@@ -81,6 +81,11 @@ void measure_action(const char* label, const proto::Action& pattern, const std::
   *context.map.mutable_partitions(0)->mutable_area() = definition.bounds();
   Partition partition(context, PartitionId{1});
   partition.adopt_objects(make_objects(), {});
+  // Actions wait for the feed's answer about the doors around them.
+  std::ignore = door_feed.load_doors(game::make_pose(100, 100), game::make_pose(100, 102).position);
+  proto::FeedUpdate answer;
+  answer.set_request(std::numeric_limits<std::uint64_t>::max());
+  door_feed.apply_update(answer);
 
   int success_count = 0;
   std::clock_t check_clock_count = 0;
