@@ -98,7 +98,8 @@ bool ActionChooser::is_valid_target(ActionKind kind, const ViewObject& object,
                                     Point own_position) const {
   if (get_length(to_point(object.position) - own_position) >
           context_.get_scenario().city.interaction_radius_m ||
-      object.id == context_.get_identity().character) {
+      object.id == context_.get_identity().character ||
+      context_.workload.get_doors().has_door_between(own_position, to_point(object.position))) {
     return false;
   }
   const Workload& workload = context_.workload;

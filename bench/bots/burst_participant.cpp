@@ -101,10 +101,13 @@ std::optional<proto::Action> BurstParticipant::get_preparation() const {
   const double max_distance_m =
       context_.get_scenario().city.interaction_radius_m * (plan_.targets.empty() ? 0.45 : 0.9);
   const std::optional<Point> point = get_meeting_point();
-  if (point && get_length(*point - player.get_position()) > max_distance_m) {
+  const DoorMap& doors = context_.workload.get_doors();
+  if (point && (get_length(*point - player.get_position()) > max_distance_m ||
+                doors.has_door_between(player.get_position(), *point))) {
     // Beside the target, which may be a door.
     const double offset_m = std::min(DoorMap::clearance_m, max_distance_m / 2);
-    return make_teleport(context_.workload.get_zones().clamp_to_city(*point + Point{offset_m, 0}));
+    const Point side = context_.workload.get_zones().clamp_to_city(*point + Point{offset_m, 0});
+    return make_teleport(doors.has_door_between(side, *point) ? *point : side);
   }
   if (needs_own_item(burst_.action) && player.list_available_items().empty()) {
     return make_item_creation(std::llround(context_.get_scenario().inventory.price_range.min));

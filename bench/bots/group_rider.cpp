@@ -151,7 +151,8 @@ std::optional<proto::Action> GroupRider::get_boarding_action() const {
     position = workload.get_position(seat_.group->vehicles.front().rider_indexes.front());
   }
   if (get_length(position - player.get_position()) >
-      context_.get_scenario().city.interaction_radius_m) {
+          context_.get_scenario().city.interaction_radius_m ||
+      workload.get_doors().has_door_between(player.get_position(), position)) {
     if (!needs_privilege(context_.get_scenario(), seat_)) return std::nullopt;
     return make_teleport(position);
   }

@@ -7,6 +7,8 @@ namespace {
 
 constexpr int cell_shift = 17;  // 32 m.
 constexpr int turn_step_count = 12;
+constexpr double door_half_width_m = 0.5;
+constexpr double door_radius_m = 0.75;  // To its corners, rounded up.
 
 Cell get_door_cell(Point point) { return get_cell({.position = to_position(point)}, cell_shift); }
 
@@ -16,6 +18,19 @@ void DoorMap::add_door(Point position) { cells_[get_door_cell(position)].push_ba
 
 bool DoorMap::is_near_door(Point position) const {
   return !find_door_offsets(position, clearance_m).empty();
+}
+
+bool DoorMap::has_door_between(Point position, Point target) const {
+  const Point line = target - position;
+  const double length_m = get_length(line);
+  if (length_m == 0) return false;
+  return std::ranges::any_of(
+      find_door_offsets(position, length_m + door_radius_m), [&](Point offset) {
+        const double forward_m = (offset.x * line.x + offset.y * line.y) / length_m;
+        const double lateral_m = (offset.x * line.y - offset.y * line.x) / length_m;
+        return forward_m > 0 && std::abs(lateral_m) < door_radius_m &&
+               std::min(get_length(offset), get_length(offset - line)) >= door_half_width_m;
+      });
 }
 
 Point DoorMap::find_free_direction(Point position, Point direction, double lookahead_m) const {

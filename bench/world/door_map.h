@@ -1,4 +1,5 @@
-// The positions of a world's doors, which bots avoid because a closed one blocks movement.
+// The positions of a world's doors, which bots avoid because a closed one blocks movement and
+// reach.
 #pragma once
 
 #include <vector>
@@ -15,6 +16,8 @@ class DoorMap {
 
   void add_door(Point position);
   [[nodiscard]] bool is_near_door(Point position) const;
+  // Returns whether a door that is at neither point would, if closed, obstruct an action.
+  [[nodiscard]] bool has_door_between(Point position, Point target) const;
   // Returns the unit vector closest to `direction` along which `lookahead_m` are free of doors, or
   // `direction` if there is none.
   [[nodiscard]] Point find_free_direction(Point position, Point direction,

@@ -134,5 +134,14 @@ TEST(MovementPlannerTest, OscillatesAcrossOwnershipBoundary) {
   EXPECT_NEAR(east.x, 616, 1);
 }
 
+TEST(DoorMapTest, FindsOnlyADoorBetweenTwoPoints) {
+  DoorMap doors;
+  doors.add_door({10, 10});
+  EXPECT_TRUE(doors.has_door_between({7, 10}, {13, 10.5}));
+  EXPECT_FALSE(doors.has_door_between({7, 10}, {10, 10}));
+  EXPECT_FALSE(doors.has_door_between({7, 10}, {13, 14}));
+  EXPECT_FALSE(doors.has_door_between({7, 10}, {2, 10}));
+}
+
 }  // namespace
 }  // namespace nimbara::bench
