@@ -86,12 +86,12 @@ function findHit(from: Vector3, to: Vector3, { min, max }: Box) {
 
 /** Returns the end of the path from `from` toward `target`. A box that contains `from` is ignored. */
 export function clipPath(from: Vector3, target: Vector3, boxes: Box[], world: World): Vector3 {
-  const { bounds, definition } = world;
+  const { bounds, flightCeiling = 0 } = world;
   const clamp = (value: number, min: number, max: number) => Math.max(min, Math.min(value, max));
   const to = {
     x: clamp(target.x, bounds.minX, bounds.maxX - QUANTUM),
     y: clamp(target.y, bounds.minY, bounds.maxY - QUANTUM),
-    z: clamp(target.z, 0, Math.max(from.z, definition.flightCeilingM)),
+    z: clamp(target.z, 0, Math.max(from.z, flightCeiling)),
   };
   for (let slideCount = 0; slideCount < MAX_SLIDE_COUNT; ++slideCount) {
     let firstHit;

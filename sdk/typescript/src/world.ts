@@ -32,6 +32,8 @@ export interface World {
   bounds: Rectangle;
   stepDurationMs: number;
   interactionRadius: number;
+  /** No move gains height above it. */
+  flightCeiling: number;
   buildings: readonly Building[];
   zones: readonly Zone[];
   types: ReadonlyMap<string, ObjectType>;
@@ -72,6 +74,7 @@ export function decodeWorld(definition: proto.WorldDefinition): World {
     bounds: decodeRectangle(definition.bounds),
     stepDurationMs: 1000 / (definition.tickHz || 1),
     interactionRadius: definition.interactionRadiusM,
+    flightCeiling: definition.flightCeilingM,
     buildings: definition.buildings.map(({ instance, footprint, height }) => ({
       ...decodeRectangle(footprint),
       instance,
