@@ -1,5 +1,5 @@
 // Compares each saved transaction with what a client sent, and with the game's rules.
-import { mayBeObstructed } from "./doors.js";
+import { mayBeObstructed } from "./obstacles.js";
 import {
   describeChanges,
   findTargetRefusal,

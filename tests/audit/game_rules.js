@@ -1,6 +1,6 @@
 // The rules of docs/game.md and docs/roleplay.md for the actions that the workload sends.
 import { isDeepStrictEqual } from "node:util";
-import { isObstructed } from "./doors.js";
+import { isObstructed } from "./obstacles.js";
 import { getAssetName, getDistanceInMeters, getPublicState } from "./object_state.js";
 import { Kind, convertValue, decodeMessage } from "./schema.js";
 import { listScriptExchanges, listScriptRefusals } from "./script_rules.js";

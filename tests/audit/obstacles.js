@@ -1,12 +1,23 @@
-// Whether a door is between an actor and its target. The audit's cities are flat and have no buildings.
+// Whether a building or a door is between an actor and its target. Everything is on the ground.
 import { getPublicState } from "./object_state.js";
 import { Kind, QUANTA_PER_METER } from "./schema.js";
 
-function isOnLine(door, start, end) {
+function getDoorArea({ x, y }) {
+  const half = QUANTA_PER_METER / 2;
+  return { min_x: x - half, min_y: y - half, max_x: x + half, max_y: y + half };
+}
+
+// An area includes its minimum edges.
+function getEdges(area, axis) {
+  return [(area[`min_${axis}`] ?? 0) - 1, area[`max_${axis}`] ?? 0];
+}
+
+function isOnLine(area, actor, target) {
   let [entry, exit] = [-Infinity, Infinity];
   for (const axis of ["x", "y"]) {
-    const lower = door[axis] - QUANTA_PER_METER / 2 - 1 - start[axis];
-    const fractions = [lower, lower + QUANTA_PER_METER + 1].map((face) => face / (end[axis] - start[axis]));
+    const [lower, upper] = getEdges(getDoorArea(target), axis);
+    const end = target.kind === Kind.KIND_DOOR ? Math.max(lower, Math.min(actor[axis], upper)) : target[axis];
+    const fractions = getEdges(area, axis).map((edge) => (edge - actor[axis]) / (end - actor[axis]));
     [entry, exit] = [Math.max(entry, Math.min(...fractions)), Math.min(exit, Math.max(...fractions))];
   }
   return entry >= 0 && entry < exit && exit <= 1;
@@ -15,7 +26,7 @@ function isOnLine(door, start, end) {
 function listDoorsOnLine(replay, actor, target) {
   const doors = [];
   for (const object of target ? replay.objects.values() : []) {
-    if (object.kind === Kind.KIND_DOOR && isOnLine(object, actor, target)) doors.push(object);
+    if (object.kind === Kind.KIND_DOOR && isOnLine(getDoorArea(object), actor, target)) doors.push(object);
   }
   return doors;
 }
@@ -25,6 +36,7 @@ function haveOnePartition(first, second) {
 }
 
 export function isObstructed(replay, actor, target) {
+  if (target && replay.definition.buildings?.some(({ footprint }) => isOnLine(footprint, actor, target))) return true;
   return listDoorsOnLine(replay, actor, target).some(
     (door) => haveOnePartition(door, actor) && !getPublicState(door).is_open,
   );
