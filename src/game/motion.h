@@ -3,8 +3,6 @@
 //
 //   counters  bits 0-6 move_age, 7 is_report, 8-13 silent_second_count, 14-22 momentum_step_count
 //   offset    21 zigzag bits each for x, y and z: `vector`, minus pose.velocity unless is_report
-//
-// In an NPC, `counters` is the number of steps for which it still waits at an obstruction.
 #pragma once
 
 #include "game/transaction.h"

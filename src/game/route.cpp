@@ -12,7 +12,6 @@ namespace nimbara::game {
 namespace {
 
 constexpr int max_waypoint_attempt_count = 32;
-constexpr std::uint32_t obstructed_wait_step_count = 20;
 // A velocity is rounded to whole quanta, which changes it by less than this.
 constexpr double max_rounding_error = 0.9;
 constexpr double negligible_miss_distance = 0.03 * quanta_per_meter;
@@ -166,7 +165,7 @@ Leg plan_leg(const Terrain& terrain, std::uint32_t tick_hz, const Object& npc,
     }
     advance_route(route);
   }
-  return {{}, npc.pose.heading, obstructed_wait_step_count, /*has_route_changed=*/true};
+  return {{}, npc.pose.heading, /*step_count=*/1, /*has_route_changed=*/true};
 }
 
 }  // namespace nimbara::game

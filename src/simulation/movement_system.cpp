@@ -297,18 +297,12 @@ MovementSystem::Motion MovementSystem::steer_by_command(const game::Steering& st
 }
 
 MovementSystem::Motion MovementSystem::steer_by_route(ObjectId npc_id) {
-  Object& npc = store_.get(npc_id);
-  if (const std::uint64_t wait_step_count = npc.motion_state.counters; wait_step_count > 0) {
-    save_motion_state(npc, {.counters = wait_step_count - 1});
-    return {};
-  }
+  const Object& npc = store_.get(npc_id);
   proto::ServerState state = game::get_server_state(*npc.data);
   game::Leg leg =
       game::plan_leg(context_.terrain, context_.definition.tick_hz(), npc, *state.mutable_route());
   Motion motion{leg.velocity, leg.heading, leg.step_count == 0};
-  if (leg.velocity == Vector3{} && leg.step_count > 0) {
-    save_motion_state(npc, {.counters = leg.step_count - 1});
-  } else if (members_.size() == 1) {
+  if (members_.size() == 1) {
     get_state(npc).leg_step_count = std::max(leg.step_count, 1U) - 1;
   } else {
     // The leg is clear only for the NPC itself, so a group plans every step.
@@ -375,12 +369,9 @@ void MovementSystem::save_motion(Object& character, Controller& controller,
   } else if (to_number(slot) / tick_hz != to_number(previous_slot_) / tick_hz) {
     ++motion.silent_second_count;
   }
-  save_motion_state(character, game::encode_motion(motion, character.pose));
-}
-
-void MovementSystem::save_motion_state(Object& root, MotionState state) {
-  if (std::exchange(root.motion_state, state) != state) {
-    motion_rows_.push_back({root.id, root.epoch, state});
+  const MotionState state = game::encode_motion(motion, character.pose);
+  if (std::exchange(character.motion_state, state) != state) {
+    motion_rows_.push_back({character.id, character.epoch, state});
   }
 }
 

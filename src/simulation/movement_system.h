@@ -89,7 +89,6 @@ class MovementSystem {
                       bool is_driver, Slot slot);
   void save_motion(Object& character, Controller& controller, game::CharacterMotion motion,
                    Slot slot);
-  void save_motion_state(Object& root, MotionState state);
   void write_rows();
 
   SessionContext& context_;

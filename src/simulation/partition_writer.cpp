@@ -50,6 +50,7 @@ void PartitionWriter::index_pending_links(ObjectId id) {
 
 bool PartitionWriter::run_with_loans(std::span<const ObjectId> parties,
                                      const std::function<bool()>& commit) {
+  read_roots_.insert(parties.begin(), parties.end());
   for (const ObjectId party : parties) {
     const MessageId id = loans_.find_loan(party);
     if (id == MessageId{} || find_open_loan(party) == id) continue;
@@ -98,6 +99,7 @@ bool PartitionWriter::consume_message(const proto::Message& message, const Rule&
 Sequence PartitionWriter::send_batch(proto::BatchType type, Slot slot) {
   highest_tick_ = std::max({Tick{to_number(slot)}, get_successor(highest_tick_), early_tick_});
   if (context_.writer_with_unsent_ids == this) context_.writer_with_unsent_ids = nullptr;
+  read_roots_.clear();
   return context_.outbox.send_record(take_record(type, slot, highest_tick_),
                                      std::exchange(consumed_messages_, {}));
 }
@@ -110,7 +112,7 @@ void PartitionWriter::send_early_batch(Slot slot, const std::function<void(Tick)
 
   early_tick_ = std::max(Tick{to_number(slot)}, get_successor(highest_tick_));
   add_changes(early_tick_);
-  if (!batch_.slices().empty() || !batch_.motion_states().empty() || has_unsent_changes()) {
+  if (!batch_.slices().empty() || has_unsent_changes()) {
     context_.outbox.send_record(take_record(proto::BATCH_EARLY_STEP, slot, early_tick_));
   }
 
@@ -145,7 +147,9 @@ void PartitionWriter::flush_transactions() {
 }
 
 void PartitionWriter::flush_changes(std::span<const ObjectId> roots) {
-  if (std::ranges::any_of(roots, [&](ObjectId id) { return unsent_roots_.contains(id); })) {
+  if (std::ranges::any_of(roots, [&](ObjectId id) {
+        return unsent_roots_.contains(id) || read_roots_.contains(id);
+      })) {
     flush_transactions();
   }
 }

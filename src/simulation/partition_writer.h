@@ -89,7 +89,8 @@ class PartitionWriter {
   [[nodiscard]] bool can_change_early(ObjectId root) const;
   // Sends the collected transactions, if any, as BATCH_ACTIONS.
   void flush_transactions();
-  // Like flush_transactions, if one of `roots` has unsent changes.
+  // Like flush_transactions, if an unsent transaction has changed or read one of `roots`. A refusal
+  // is then saved before the state that caused it can change.
   void flush_changes(std::span<const ObjectId> roots);
 
  private:
@@ -128,6 +129,7 @@ class PartitionWriter {
   proto::Batch batch_;
   std::size_t transaction_byte_count_ = 0;
   HashSet<ObjectId> unsent_roots_;  // Fenced or created by batch_.
+  HashSet<ObjectId> read_roots_;    // The parties of its transactions.
   std::vector<MessageKey> consumed_messages_;
   HashSet<ObjectId> deferred_roots_;  // unsent_roots_, while batch_ is the early batch.
 };

@@ -112,24 +112,6 @@ TEST_P(OwnerChangeTest, DoorOfAnotherPartitionBlocksTheFirstStepOfANewOwner) {
   EXPECT_NEAR(get_x_m(car), 499.75, 0.001);
 }
 
-TEST_P(OwnerChangeTest, OnlyNpcOfAPartitionKeepsItsWaitAtAnObstruction) {
-  game::add_building(definition_, make_pose(100.01, 90), make_pose(110, 110, 10));
-  proto::Route route;
-  route.set_speed_mm_per_s(1000);
-  *route.mutable_wander_center() = to_proto(make_pose(105, 100).position);
-  route.set_wander_radius(to_quanta(1));
-  const ObjectId npc =
-      add_object(game::make_npc(proto::KIND_NPC_VEHICLE, {}, make_pose(100, 100), route));
-  start_three_nodes();
-  const MotionState initial_state = get_object(npc).motion_state;
-  ASSERT_NE(initial_state, MotionState{});
-  cluster_.run_for(500ms);
-  EXPECT_NE(get_object(npc).motion_state, initial_state);
-  change_owner(GetParam());
-  cluster_.run_for(500ms);  // It tries again every second.
-  EXPECT_EQ(get_object(npc).motion_state, initial_state);
-}
-
 INSTANTIATE_TEST_SUITE_P(Changes, OwnerChangeTest,
                          testing::Values(OwnerChange::none, OwnerChange::handoff,
                                          OwnerChange::takeover));
@@ -151,7 +133,7 @@ class SeededRun final : public OwnerChangeFixture {
     }
     vehicles_ = {add_object(game::make_player_vehicle({}, make_pose(491, 101))),
                  add_object(game::make_player_vehicle({}, make_pose(493, 99)))};
-    // All its waypoints are inside the building, so it waits most of the time.
+    // All its waypoints are inside the building, so it stands at the wall.
     proto::Route obstructed_route = draw_route();
     *obstructed_route.mutable_wander_center() = to_proto(make_pose(482, 100).position);
     obstructed_route.set_wander_radius(to_quanta(1));

@@ -42,6 +42,19 @@ TEST_F(OwnershipTest, GroupCrossesTheMarginWithOneOwnerAndKeepsItsVelocity) {
   EXPECT_EQ(get_x_m(members[2]), 546);
 }
 
+TEST_F(OwnershipTest, RefusalIsSavedBeforeTheHandoffOfItsTarget) {
+  const ObjectId actor = add_character(496, 100);
+  const ObjectId target = add_character(498, 100);
+  const ObjectId car = add_object(game::make_player_vehicle({}, make_pose(503, 100)));
+  start_cluster();
+  cluster_.run_for(55ms - leader_host_.get_time().time_since_epoch() % 50ms);  // Just after a step.
+  send_input(make_action_input(actor, 1, make_action(target, "give { item: 99 }")));
+  send_input(make_action_input(target, 1, make_action(car, "mount {}")));
+  ASSERT_TRUE(
+      cluster_.run_until([&] { return get_object(target).partition == east_partition; }, 1s));
+  EXPECT_EQ(get_last_action_sequence(actor), 1U);
+}
+
 TEST_F(OwnershipTest, PlantedBugHandsOffHalfAGroup) {
   if (!can_plant_bugs) GTEST_SKIP() << "needs NIMBARA_PLANTED_BUGS";
   const std::vector<ObjectId> members = start_with_moving_vehicle();
