@@ -16,6 +16,7 @@ bool MergedStore::apply_update(ShardId shard, FeedSubscription& subscription,
     }
   }
   store_.apply_rows(rows_, row_indexes_, Tick{update.batch().tick()});
+  ++update_count_;
   merge_upserts(shard, subscription, update);
   merge_removals(shard, update);
   return true;
@@ -41,6 +42,11 @@ std::optional<ShardId> MergedStore::get_source(ObjectIndex index) const {
   if (!is_merging_) return ShardId{};
   const std::uint16_t source = origins_[index].source;
   return source == no_source ? std::nullopt : std::optional(ShardId{source});
+}
+
+std::uint64_t MergedStore::get_origin_key(ObjectIndex index) const {
+  const std::uint16_t source = origins_[index].source;
+  return source == no_source ? no_source + departure_numbers_[index] : source;
 }
 
 bool MergedStore::has_private_state(const Object& holder) const {
@@ -162,7 +168,10 @@ void MergedStore::put_object(const proto::Object& message, ShardId shard, bool h
 
 // The stored epoch need not rise: a feed never sends a state of a stay after that stay's end.
 void MergedStore::retain_root(const Object& root, ShardId destination, Epoch epoch) {
-  origins_[get_store().get_index(root)].source = no_source;
+  const ObjectIndex index = get_store().get_index(root);
+  origins_[index].source = no_source;
+  departure_numbers_.resize(origins_.size());
+  departure_numbers_[index] = update_count_;
   retain_contents(root.id);
   listener_.handle_departure(root.id, destination, epoch);
 }

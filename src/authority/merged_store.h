@@ -47,6 +47,8 @@ class MergedStore {
 
   [[nodiscard]] const ObjectStore& get_store() const { return store_.get_store(); }
   [[nodiscard]] std::optional<ShardId> get_source(ObjectIndex index) const;
+  // Equal for two roots with the same source, or that lost their source in the same update.
+  [[nodiscard]] std::uint64_t get_origin_key(ObjectIndex index) const;
   // Returns false while a followed holder has only the copy from a cell topic of its new shard.
   // That copy lacks the controller sections, and its contents are unspecified. Also false while
   // another shard's feed has taken an item from it, and its own feed hasn't reported that yet, and
@@ -79,6 +81,9 @@ class MergedStore {
   Listener& listener_;
   bool is_merging_ = false;
   std::vector<Origin> origins_;  // By ObjectIndex.
+  // By ObjectIndex, for a root without a source: update_count_ when it lost it.
+  std::vector<std::uint64_t> departure_numbers_;
+  std::uint64_t update_count_ = 0;
   // The last epochs of removed roots, so that a late feed can't bring back an older state.
   HashMap<ObjectId, Epoch> removed_epochs_;
   HashMap<ObjectId, Epoch> old_removed_epochs_;

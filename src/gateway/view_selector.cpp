@@ -147,7 +147,7 @@ void ViewSelector::select_coupled_objects(ClientView& view, const Object& charac
   }
 }
 
-// A group is in one shard. So if a member's copy is linked to one from another feed, one of the two
+// A group is in one shard. So if a member's copy is linked to one of another origin, one of the two
 // is outdated, and that member's part of the group waits. The client's own part can't wait, so the
 // other copy leaves the view instead.
 void ViewSelector::withhold_divided_group(ClientView& view, const MirroredGroup& group,
@@ -162,27 +162,27 @@ void ViewSelector::withhold_divided_group(ClientView& view, const MirroredGroup&
   const ObjectIndex own_index = store.get_index(character);
   const bool is_own_group =
       !character.data->links().empty() && std::ranges::count(group.indexes, own_index) > 0;
-  std::vector<std::optional<ShardId>> waiting_sources;
+  std::vector<std::uint64_t> waiting_origins;
   for (const ObjectIndex member : group.indexes) {
-    const std::optional<ShardId> source = merged.get_source(member);
+    const std::uint64_t origin = merged.get_origin_key(member);
     for (const std::uint64_t link : store.get_elements()[member].data->links()) {
       const Object* other = store.find(ObjectId{link});
-      if (other == nullptr || merged.get_source(store.get_index(*other)) == source) continue;
+      if (other == nullptr || merged.get_origin_key(store.get_index(*other)) == origin) continue;
       const auto [viewed, mask] = find_element(store.get_index(*other));
       if (viewed == nullptr || ((viewed->in_view | viewed->selected) & mask) == 0) continue;
-      if (is_own_group && source == merged.get_source(own_index)) {
+      if (is_own_group && origin == merged.get_origin_key(own_index)) {
         view.remove_objects(*viewed, viewed->in_view & mask);
         viewed->selected &= ~mask;
-      } else if (std::ranges::count(waiting_sources, source) == 0) {
-        waiting_sources.push_back(source);
+      } else if (std::ranges::count(waiting_origins, origin) == 0) {
+        waiting_origins.push_back(origin);
       }
     }
   }
-  if (waiting_sources.empty()) return;
+  if (waiting_origins.empty()) return;
   for (const ObjectIndex member : group.indexes) {
     const auto [viewed, mask] = find_element(member);
     if (viewed != nullptr && member != own_index &&
-        std::ranges::count(waiting_sources, merged.get_source(member)) > 0) {
+        std::ranges::count(waiting_origins, merged.get_origin_key(member)) > 0) {
       viewed->selected &= ~mask;
     }
   }

@@ -52,7 +52,6 @@ void count_events(const std::vector<proto::DumpEntry>& dump,
     if (!record.batch().seals().empty()) ++counts["sealing_batch"];
     if (record.has_batch()) ++counts[proto::BatchType_Name(record.batch().header().type())];
     for (const proto::Transaction& transaction : record.batch().transactions()) {
-      if (transaction.loans_size() > 1) ++counts["transaction_with_two_loans"];
       if (transaction.result() == proto::RESULT_OK) ++counts[transaction.action()];
       counts["claim_key"] +=
           std::ranges::count_if(transaction.operations(), &proto::Operation::has_begin_key_claim);
