@@ -78,6 +78,12 @@ A snapshot must be the state at one index, so the leader copies the objects, whi
 and later messages wait behind the parts. The subscriber applies it whole. Activating topics one by
 one would avoid that pause, but a mirror would then mix indexes during a reset. It was not built.
 
+## Inventories
+
+The first frame had 256 KiB of items at first. The simulator's test of a full container then failed
+P13: 4,096 items with the longest names have about 600 kB, and their client saw a part of a saved
+inventory. With 768 KiB, only custom fields can make an inventory arrive in parts.
+
 ## Views
 
 Clipping the cells to the world's bounds fixes the reported case, but not a large world, nor many

@@ -6,14 +6,24 @@
 namespace nimbara::gateway {
 namespace {
 
-// Per frame, plus at most one item. Changed items accompany the results that explain them.
-constexpr std::size_t max_changed_byte_count = std::size_t{256} << 10U;
+// Contents up to this size, which fits any built-in items, equal a saved state in every frame. It
+// also limits one frame's changes of larger contents, plus at most one item.
+constexpr std::size_t max_changed_byte_count = std::size_t{768} << 10U;
 constexpr std::size_t max_throttled_changed_byte_count = std::size_t{16} << 10U;
 // The items that exceeded those limits leave a part of the downlink to the view.
 constexpr std::size_t max_deferred_byte_count = std::size_t{6} << 10U;
 
 bool is_empty(const proto::ItemChanges& changes) {
   return changes.upserts().empty() && changes.removals().empty();
+}
+
+bool has_large_contents(const ObjectStore& store, ObjectId holder) {
+  std::size_t byte_count = 0;
+  for (const ObjectId id : store.get_held_ids(holder)) {
+    const proto::ObjectData& data = *store.get(id).data;
+    byte_count += data.public_state().size() + data.controller_state().size();
+  }
+  return byte_count > max_changed_byte_count;
 }
 
 bool is_locked(const Object& holder) {
@@ -43,8 +53,9 @@ std::optional<proto::ItemChanges> SentContents::take_changes(const MirroredWorld
   if (!has_changed && (is_throttled || unsent_items_.empty())) return std::nullopt;
   proto::ItemChanges changes;
   if (has_changed) {
+    const bool is_limited = is_throttled && has_large_contents(world.get_store(), holder.id);
     write_changed_items(world.get_store(), holder.id,
-                        is_throttled ? max_throttled_changed_byte_count : max_changed_byte_count,
+                        is_limited ? max_throttled_changed_byte_count : max_changed_byte_count,
                         changes);
   }
   for (std::size_t byte_count = 0;

@@ -7,9 +7,9 @@ namespace {
 
 class GatewayLimitsTest : public GatewayFixture {
  protected:
-  static constexpr std::size_t large_item_count = 80;
+  static constexpr std::size_t large_item_count = 220;
 
-  // Returns the ids of 640 kB of items.
+  // Returns the ids of 1.8 MB of items.
   std::vector<ObjectId> add_large_items(ObjectId holder) {
     std::vector<ObjectId> ids(large_item_count);
     for (ObjectId& id : ids) id = get_log().add_item(holder, std::string(8'000, 'x'));
@@ -38,7 +38,7 @@ TEST_F(GatewayLimitsTest, LargeInventoryFollowsTheLoginAndItsChangesComeFirst) {
   EXPECT_FALSE(state.is_inventory_complete);
   EXPECT_EQ(state.inventory.back().id, gift);
 
-  ASSERT_TRUE(cluster_.run_until([&] { return state.is_inventory_complete; }, 10s));
+  ASSERT_TRUE(cluster_.run_until([&] { return state.is_inventory_complete; }, 20s));
   EXPECT_EQ(state.inventory.size(), large_item_count);
   EXPECT_EQ(std::ranges::count(state.inventory, items.back(), &HeldItem::id), 0);
 }
@@ -52,7 +52,7 @@ TEST_F(GatewayLimitsTest, LargeInspectionArrivesInParts) {
   cluster_.run_for(200ms);
   const Inspection& inspection = player.get_client().get_inspection();
   EXPECT_FALSE(inspection.is_complete);
-  ASSERT_TRUE(cluster_.run_until([&] { return inspection.is_complete; }, 10s));
+  ASSERT_TRUE(cluster_.run_until([&] { return inspection.is_complete; }, 20s));
   EXPECT_EQ(inspection.contents.size(), large_item_count);
 }
 

@@ -32,7 +32,7 @@ export interface PrivateState {
   balance: number;
   /** In ascending order of ids. */
   inventory: readonly Item[];
-  /** False while the rest of an inventory of more than 256 KiB is on its way. */
+  /** False while the rest of an inventory of more than 768 KiB is on its way. */
   isInventoryComplete: boolean;
   tradeOffers: readonly TradeOffer[];
   channels: readonly string[];
