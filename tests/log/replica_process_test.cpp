@@ -232,7 +232,8 @@ TEST(ReplicaProcessTest, StartupErrorsNameTheCause) {
   replica.options.address = "elsewhere:1";
   replica.host->restart();
   EXPECT_EQ(replica.host->get_failure(),
-            "/data belongs to the replica at replica-1:1, not at elsewhere:1");
+            "/data belongs to the replica at replica-1:1, not at elsewhere:1; a replica at a new "
+            "address needs its own or an empty data directory");
 
   replica.options.join_addresses.clear();
   replica.disk->flip_bit("/data/identity", 200);
