@@ -44,6 +44,9 @@ void Replay::apply_operation(const Operation& operation) {
       return add_amounts(operation.mint().object(), operation.mint().balance(),
                          operation.mint().quantity());
     case Operation::kMoveItem:
+      // The order in which a batch first touches objects is that of its deletion notices.
+      if (find_present_object(operation.move_item().item()) != no_object)
+        edit_object(operation.move_item().item());
       edit_object(operation.move_item().destination());
       detach_item(operation.move_item().item(), operation.move_item().source());
       return attach_item(operation.move_item().item(), operation.move_item().destination());
