@@ -29,10 +29,6 @@ nimbara.define_action("echo", function(_, arguments, target)
 end, { allows_remote_target = true })
 )";
 
-constexpr std::array given_names{"Amara", "Bruno", "Chen", "Dalia", "Emil", "Farah", "Goran",
-                                 "Hana",  "Ivo",   "Jun",  "Kofi",  "Lena", "Mateo", "Noor",
-                                 "Oskar", "Priya", "Rosa", "Sami",  "Tariq"};
-
 struct Product {
   const char* type_name;
   const char* name;
@@ -57,14 +53,10 @@ ObjectId get_next_id(const proto::CreateWorld& world) {
   return make_object_id(ShardId{}, SessionId{}, world.objects_size() + 1);
 }
 
-void set_name(proto::Object& object, const std::string& name) {
+ObjectId add_named_object(proto::CreateWorld& world, proto::Object object, const char* name) {
   proto::PublicState state = game::get_public_state(object.data());
   state.set_name(name);
   object.mutable_data()->set_public_state(state.SerializeAsString());
-}
-
-ObjectId add_named_object(proto::CreateWorld& world, proto::Object object, const char* name) {
-  set_name(object, name);
   return ObjectId{(*world.add_objects() = std::move(object)).id()};
 }
 
@@ -81,15 +73,6 @@ void add_product(proto::CreateWorld& world, proto::Content& content, ObjectId ho
   item.mutable_data()->set_quantity(stack_size);
   item.mutable_data()->set_public_state(type.public_state().SerializeAsString());
   *world.add_objects() = std::move(item);
-}
-
-void set_bot_names(proto::CreateWorld& world) {
-  std::size_t index = 0;
-  for (proto::Object& object : *world.mutable_objects()) {
-    if (object.data().kind() != proto::KIND_PLAYER_CHARACTER) continue;
-    const char initial = static_cast<char>('A' + index % 26);
-    set_name(object, std::string{given_names[index++ % given_names.size()]} + ' ' + initial + '.');
-  }
 }
 
 void add_zone(proto::Content& content, const char* name, const AreaInMeters& area) {
@@ -122,7 +105,6 @@ void add_plaza_buildings(proto::WorldDefinition& definition) {
 void furnish_plaza(proto::CreateWorld& world) {
   proto::WorldDefinition& definition = *world.mutable_definition();
   definition.mutable_new_character()->set_balance(newcomer_balance);
-  set_bot_names(world);
   definition.clear_spawn_points();
   for (int index = 0; index < spawn_point_count; ++index) {
     *definition.add_spawn_points() = to_proto(make_pose(848.5 + index, 1186, south));

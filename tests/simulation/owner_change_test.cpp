@@ -38,6 +38,15 @@ class OwnerChangeFixture : public NodeFixture {
     cluster_.run_for(2s - (leader_host_.get_time().time_since_epoch() % 1s) + 10ms);
   }
 
+  // Returns the driver and its vehicle.
+  std::pair<ObjectId, ObjectId> start_with_driver(double x_m) {
+    const ObjectId driver = add_character(x_m, 100);
+    const ObjectId vehicle = add_object(game::make_player_vehicle({}, make_pose(x_m, 100)));
+    start_three_nodes();
+    EXPECT_EQ(run_action(driver, make_action(vehicle, "mount {}")), proto::RESULT_OK);
+    return {driver, vehicle};
+  }
+
   SimulatedHost& third_host_ = cluster_.add_host("third", Role::simulation);
   bool is_west_owner_ = true;
   PartitionId partition_ = west_partition;
@@ -57,10 +66,7 @@ TEST_P(OwnerChangeTest, ReportEndsAtTheReportedPosition) {
 }
 
 TEST_P(OwnerChangeTest, VehicleOfASilentDriverRollsForTheMoveTimeout) {
-  const ObjectId player = add_character(100, 100);
-  const ObjectId car = add_object(game::make_player_vehicle({}, make_pose(100, 100)));
-  start_three_nodes();
-  ASSERT_EQ(run_action(player, make_action(car, "mount {}")), proto::RESULT_OK);
+  const auto [player, car] = start_with_driver(100);
   send_move(player, {20'000, 0, 0});
   cluster_.run_for(4500ms);
   change_owner(GetParam());
@@ -69,10 +75,7 @@ TEST_P(OwnerChangeTest, VehicleOfASilentDriverRollsForTheMoveTimeout) {
 }
 
 TEST_P(OwnerChangeTest, MomentumLastsFortyStepsAcrossAStall) {
-  const ObjectId player = add_character(100, 100);
-  const ObjectId car = add_object(game::make_player_vehicle({}, make_pose(100, 100)));
-  start_three_nodes();
-  ASSERT_EQ(run_action(player, make_action(car, "mount {}")), proto::RESULT_OK);
+  const auto [player, car] = start_with_driver(100);
   send_move(player, {20'000, 0, 0});
   cluster_.run_for(200ms);
   ASSERT_EQ(run_action(player, make_action({}, "dismount {}")), proto::RESULT_OK);
@@ -99,11 +102,8 @@ TEST_P(OwnerChangeTest, SilentCharacterIsLoggedOutAtTheInputTimeout) {
 }
 
 TEST_P(OwnerChangeTest, DoorOfAnotherPartitionBlocksTheFirstStepOfANewOwner) {
-  const ObjectId player = add_character(499, 100);
-  const ObjectId car = add_object(game::make_player_vehicle({}, make_pose(499, 100)));
   add_object(game::make_door({}, make_pose(500.25, 100)));
-  start_three_nodes();
-  ASSERT_EQ(run_action(player, make_action(car, "mount {}")), proto::RESULT_OK);
+  const auto [player, car] = start_with_driver(499);
   send_move(player, {60'000, 0, 0});
   third_host_.network_delay = {70ms, 70ms};
   cluster_.run_for(500ms);
