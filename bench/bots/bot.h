@@ -17,6 +17,7 @@ struct BotOptions {
   bool is_sampled = false;  // Records every view update.
   bool is_talkative = false;
   ClientLinksByAddress* gateway_links = nullptr;  // Null unless a fault may degrade them.
+  std::function<void()> yield_thread;             // As in SessionRecorder.
 };
 
 [[nodiscard]] bool needs_privilege(const Workload& workload, std::size_t player_index);

@@ -15,16 +15,21 @@ void BotScheduler::queue_event(std::size_t bot_index, NetworkEvent event) {
   events_.emplace_back(bot_index, std::move(event));
 }
 
-Instant BotScheduler::run_step(Instant now) {
+void BotScheduler::run_due_timers(Instant now) {
   while (get_first_time(timers_) <= now) {
     const auto [time, bot_index] = timers_.top();
     timers_.pop();
     ScheduledBot& bot = bots_[bot_index];
     if (time != bot.timer_time) continue;
     bot.timer_time = Instant::max();
-    set_timer(bot_index, bot.process->run_timers());
+    if (bot_index != busy_bot_index_) set_timer(bot_index, bot.process->run_timers());
   }
-  const std::optional<std::size_t> bot_index = deliver_event(now);
+}
+
+Instant BotScheduler::run_step(Instant now) {
+  run_due_timers(now);
+  deliver_event(now);
+  const std::optional<std::size_t> bot_index = std::exchange(busy_bot_index_, std::nullopt);
   if (!bot_index) return std::min(get_first_time(timers_), get_first_time(postponed_events_));
   set_timer(*bot_index, bots_[*bot_index].process->run_timers());
   return now;
@@ -45,19 +50,18 @@ Instant BotScheduler::get_first_time(const DeadlineQueue& queue) {
   return queue.empty() ? Instant::max() : queue.top().first;
 }
 
-std::optional<std::size_t> BotScheduler::deliver_event(Instant now) {
+void BotScheduler::deliver_event(Instant now) {
   if (get_first_time(postponed_events_) <= now) {
-    const std::size_t bot_index = postponed_events_.top().second;
+    busy_bot_index_ = postponed_events_.top().second;
     postponed_events_.pop();
-    bots_[bot_index].process->handle_postponed_events();
-    return bot_index;
+    bots_[*busy_bot_index_].process->handle_postponed_events();
+  } else if (!events_.empty()) {
+    auto [bot_index, event] = std::move(events_.front());
+    events_.pop_front();
+    busy_bot_index_ = bot_index;
+    const Instant due_time = bots_[bot_index].process->handle_event(std::move(event));
+    if (due_time != Instant::max()) postponed_events_.emplace(due_time, bot_index);
   }
-  if (events_.empty()) return std::nullopt;
-  auto [bot_index, event] = std::move(events_.front());
-  events_.pop_front();
-  const Instant due_time = bots_[bot_index].process->handle_event(std::move(event));
-  if (due_time != Instant::max()) postponed_events_.emplace(due_time, bot_index);
-  return bot_index;
 }
 
 void BotScheduler::set_timer(std::size_t bot_index, Instant time) {

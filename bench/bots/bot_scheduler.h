@@ -20,6 +20,9 @@ class BotScheduler {
   // Runs the timers that are due at `now`, and then delivers one event. Returns the time of the
   // next work, which is `now` after an event.
   Instant run_step(Instant now);
+  // A bot may call this while it handles a long event. Its own timers then wait for the event's
+  // end.
+  void run_due_timers(Instant now);
   [[nodiscard]] bool has_queued_events() const { return !events_.empty(); }
 
   void request_shutdown();
@@ -34,13 +37,14 @@ class BotScheduler {
   using DeadlineQueue = std::priority_queue<Deadline, std::vector<Deadline>, std::greater<>>;
 
   [[nodiscard]] static Instant get_first_time(const DeadlineQueue& queue);
-  // Returns the index of the bot that got an event, if any did.
-  [[nodiscard]] std::optional<std::size_t> deliver_event(Instant now);
+  // Sets busy_bot_index_ if an event is due.
+  void deliver_event(Instant now);
   void set_timer(std::size_t bot_index, Instant time);
 
   std::vector<ScheduledBot> bots_;
   DeadlineQueue timers_;  // An element is stale unless it has its bot's timer_time.
   DeadlineQueue postponed_events_;
+  std::optional<std::size_t> busy_bot_index_;
   std::deque<std::pair<std::size_t, NetworkEvent>> events_;
 };
 

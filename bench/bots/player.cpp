@@ -60,9 +60,11 @@ class Player::Session final : public ClientObserver {
 };
 
 Player::Player(Environment& environment, ClientOptions options,
-               std::optional<ClientHistory> identity)
+               std::optional<ClientHistory> identity, std::function<void()> yield_thread)
     : environment_(environment), options_(std::move(options)) {
-  if (identity) recorder_.emplace(environment, std::move(*identity), options_.gateway_addresses);
+  if (!identity) return;
+  recorder_.emplace(environment, std::move(*identity), options_.gateway_addresses,
+                    std::move(yield_thread));
 }
 
 Player::~Player() = default;

@@ -19,8 +19,9 @@ struct ActionLabels {
 
 class Player {
  public:
-  // Records nothing if `identity` is absent.
-  Player(Environment& environment, ClientOptions options, std::optional<ClientHistory> identity);
+  // Records nothing if `identity` is absent. `yield_thread` is as in SessionRecorder.
+  Player(Environment& environment, ClientOptions options, std::optional<ClientHistory> identity,
+         std::function<void()> yield_thread = {});
   ~Player();
 
   // Starts a session at `time`. A session that is still open then is superseded.

@@ -7,6 +7,8 @@
 namespace nimbara::bench {
 namespace {
 
+constexpr std::size_t lookups_per_yield = 256;
+
 std::optional<ConnectionEventType> to_history_type(nimbara::ConnectionEvent::Type type) {
   using Type = nimbara::ConnectionEvent::Type;
   switch (type) {
@@ -28,10 +30,12 @@ std::optional<ConnectionEventType> to_history_type(nimbara::ConnectionEvent::Typ
 }  // namespace
 
 SessionRecorder::SessionRecorder(Environment& environment, ClientHistory identity,
-                                 std::vector<std::string> gateway_addresses)
+                                 std::vector<std::string> gateway_addresses,
+                                 std::function<void()> yield_thread)
     : environment_(environment),
       recorder_(std::move(identity)),
-      gateway_addresses_(std::move(gateway_addresses)) {}
+      gateway_addresses_(std::move(gateway_addresses)),
+      yield_thread_(std::move(yield_thread)) {}
 
 void SessionRecorder::record_login(Instant scheduled_time) {
   recorder_.record_connection_event({ConnectionEventType::login_scheduled, scheduled_time});
@@ -82,6 +86,7 @@ void SessionRecorder::record_frame(const ViewFrame& frame, const Client& client)
       recorder_.record_tick_change(update.id, update.previous_tick, update.tick);
       continue;
     }
+    count_lookup();
     const std::uint32_t hash =
         update.has_new_details
             ? hash_public_state(
@@ -101,6 +106,7 @@ void SessionRecorder::record_game_event(const GameEvent& event) {
 void SessionRecorder::record_discarded_objects(std::span<const ViewObject> objects) {
   for (const ViewObject& object : objects) {
     if (recorder_.needs_states(object.id)) continue;
+    count_lookup();
     recorder_.record_last_state(
         make_state(object, hash_public_state(object.details->serialized_public_state)));
   }
@@ -112,6 +118,10 @@ void SessionRecorder::begin_event(const NetworkEvent& event) {
   if (event.message.empty()) return;
   recorder_.record_received_bytes(event_time_, event.message.size());
   if (recorder_.is_sampled()) message_fingerprint_ = compute_message_fingerprint(event.message);
+}
+
+void SessionRecorder::count_lookup() {
+  if (++lookup_count_ % lookups_per_yield == 0 && yield_thread_) yield_thread_();
 }
 
 Instant SessionRecorder::stamp_event() {

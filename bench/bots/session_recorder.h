@@ -10,9 +10,10 @@ namespace nimbara::bench {
 // What a network event causes gets the time of its arrival, and everything else the current time.
 class SessionRecorder {
  public:
-  // A gateway's index in the history is its index in `gateway_addresses`.
+  // A gateway's index in the history is its index in `gateway_addresses`. Unless it is empty,
+  // `yield_thread` runs between the parts of a large frame, so that other bots can send.
   SessionRecorder(Environment& environment, ClientHistory identity,
-                  std::vector<std::string> gateway_addresses);
+                  std::vector<std::string> gateway_addresses, std::function<void()> yield_thread);
 
   void record_login(Instant scheduled_time);
   void record_close_request();
@@ -34,6 +35,8 @@ class SessionRecorder {
   [[nodiscard]] ClientHistory take_history() && { return std::move(recorder_).take_history(); }
 
  private:
+  // Counts one lookup of an object in the recorder, and yields after every few hundred.
+  void count_lookup();
   [[nodiscard]] Instant stamp_event();
   [[nodiscard]] ObservedState make_state(const ObjectState& object,
                                          std::uint32_t public_state_hash) const;
@@ -41,6 +44,8 @@ class SessionRecorder {
   Environment& environment_;
   ClientRecorder recorder_;
   std::vector<std::string> gateway_addresses_;
+  std::function<void()> yield_thread_;
+  std::size_t lookup_count_ = 0;
   Instant event_time_;                 // Of the latest event; it never decreases.
   std::optional<Duration> stamp_lag_;  // Of the current network event.
   std::uint64_t message_fingerprint_ = 0;

@@ -57,7 +57,8 @@ BotFleet::BotFleet(Workload& workload, const FleetOptions& options)
     bots_.push_back(std::make_unique<Bot>(
         host, workload, player_index,
         BotOptions{options.gateway_addresses, token, options.records_history, is_sampled[index],
-                   options.is_talkative, gateway_links_.empty() ? nullptr : &gateway_links_}));
+                   options.is_talkative, gateway_links_.empty() ? nullptr : &gateway_links_,
+                   [&thread] { thread.run_due_timers(); }}));
     thread.add_bot(host, *bots_.back());
   }
   for (std::size_t index = 0; index < threads_.size(); ++index) {

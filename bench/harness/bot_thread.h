@@ -21,6 +21,9 @@ class BotThread {
   void add_bot(net::Host& host, StampedProcess& bot);
   void start(std::vector<int> cpus);
 
+  // For BotOptions::yield_thread.
+  void run_due_timers() { scheduler_.run_due_timers(Instant::clock::now()); }
+
   // The thread ends when every bot has finished.
   void request_shutdown() { is_shutdown_requested_ = true; }
   // The thread delivers what has arrived, closes every connection and ends.

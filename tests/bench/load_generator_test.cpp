@@ -59,6 +59,24 @@ TEST(BotSchedulerTest, RunsDueTimerBeforeTheRestOfTheBacklog) {
   EXPECT_THAT(sender.calls, ElementsAre("a", "send", "b", "c"));
 }
 
+TEST(BotSchedulerTest, RunsOnlyOtherBotsTimersDuringAnEvent) {
+  ScriptedBot receiver;
+  ScriptedBot sender;
+  receiver.send_time = sender.send_time = sender.now + 1ms;
+  BotScheduler scheduler;
+  scheduler.queue_event(scheduler.add_bot(receiver), {});
+  scheduler.add_bot(sender);
+  receiver.event_callback = [&](const NetworkEvent&) {
+    receiver.now = sender.now = sender.send_time;
+    scheduler.run_due_timers(sender.now);
+    receiver.calls.emplace_back("decoded");
+    return Instant::max();
+  };
+  scheduler.run_step(sender.now);
+  EXPECT_THAT(sender.calls, ElementsAre("send"));
+  EXPECT_THAT(receiver.calls, ElementsAre("decoded", "send"));
+}
+
 TEST(BotSchedulerTest, DeliversPostponedEventAtItsTimeAndAfterDueTimers) {
   ScriptedBot bot;
   const Instant due_time = bot.now + 5ms;
