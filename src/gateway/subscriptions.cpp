@@ -100,7 +100,8 @@ void ViewSubscription::collect_shards() {
   sort_and_deduplicate(shards_);
 }
 
-// A holder topic finds a member anywhere, and its fine cell delivers its movement.
+// A holder topic follows a member anywhere, also through a teleport. Its fine cell delivers its
+// movement as rows.
 void ViewSubscription::follow_group(std::span<const ObjectId> group) {
   std::vector<Topic> topics;
   std::vector<Topic> member_cells;
@@ -109,8 +110,7 @@ void ViewSubscription::follow_group(std::span<const ObjectId> group) {
       const Topic home_cell = get_home_cell(*member);
       if (!cells_.has_topic(home_cell)) member_cells.push_back(home_cell);
       const Topic cell{proto::LAYER_FINE, get_cell(member->pose, fine_cell_shift)};
-      if (cells_.has_topic(cell)) continue;
-      topics.push_back(cell);
+      if (!cells_.has_topic(cell)) topics.push_back(cell);
     }
     topics.push_back({.holder = id});
   }

@@ -109,7 +109,7 @@ TEST_F(DistrictTest, GroupThatIsSealedByItsTeleportIsUpdatedTogether) {
   get_log().link_objects(vehicle, character);
   const auto is_inconsistent = [&] {
     const Client& client = player.get_client();
-    return client.find_object(vehicle) != nullptr &&
+    return client.find_object(vehicle) == nullptr ||
            client.find_object(vehicle)->position != client.find_object(character)->position;
   };
   cluster_.run_for(200ms);
@@ -124,8 +124,7 @@ TEST_F(DistrictTest, GroupThatIsSealedByItsTeleportIsUpdatedTogether) {
     ASSERT_NE(player.get_client().find_object(vehicle), nullptr);
     EXPECT_GT(player.get_client().find_object(vehicle)->position.x, pose.position.x);
   }
-  // As with one shard, the vehicle is absent until its new cell is subscribed.
-  EXPECT_THAT(player.removal_counts, testing::ElementsAre(std::pair(vehicle, 20)));
+  EXPECT_THAT(player.removal_counts, IsEmpty());
 }
 
 // Shard 1 reports only the vehicle, because the trailer is beyond the subscribed cells by then.
