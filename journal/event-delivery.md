@@ -95,4 +95,7 @@ the cursor was 0, was real, but reading the whole path found four more.
 | Ages came from the world clock, which jumps after an outage. An event could look older than a later login. | Own windows advance by the smaller of the world clock's and the wall clock's steps; relayed ones use the monotonic clock. |
 | A script's area event far from its shard reached only that shard's gateways | It travels in the city stream. |
 
-The last three were found by reading, and never seen in a run.
+The last three were found by reading, and never seen in a run. With chat in its workload, the simulator then
+found three mistakes in these changes: channel events overtook an area event that waited for a trail; a
+teleport that sealed in the same record was missing from the trail (7 of 800 seeds); and after a restart
+the first record aged the checkpoint's gap by the whole world time, which hid it (1 of 4,000).

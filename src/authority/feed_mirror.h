@@ -1,4 +1,4 @@
-// The subscriber's end of the feed: a set of topics and a copy of their objects.
+// A subscriber's copy of the objects that feeds report.
 #pragma once
 
 #include <vector>
@@ -43,21 +43,6 @@ class MirrorStore {
   MirrorObserver& observer_;
   ObjectStore store_;
   std::vector<ObjectIndex> row_indexes_;
-};
-
-// After resubscribe it keeps its objects until the new snapshot arrives.
-class FeedMirror : public FeedSubscription {
- public:
-  FeedMirror(LogLink& link, MirrorObserver& observer) : FeedSubscription(link), store_(observer) {}
-
-  void apply_update(const proto::FeedUpdate& update) {
-    if (accept_update(update, rows_)) store_.apply_update(update, rows_);
-  }
-  [[nodiscard]] const ObjectStore& get_store() const { return store_.get_store(); }
-
- private:
-  MirrorStore store_;
-  std::vector<MovementRow> rows_;
 };
 
 }  // namespace nimbara

@@ -53,6 +53,7 @@ void RecentEvents::handle_applied(const proto::Record& record, const ApplyResult
 void RecentEvents::handle_state_replaced() {
   const ShardMetadata& metadata = authority_.get_metadata();
   if (!metadata.definition) return;
+  world_time_us_ = std::max<std::int64_t>(metadata.world_time_us, 0);
   const auto shard = static_cast<ShardId>(metadata.definition->shard());
   ++revision_;
   windows_[get_area_stream(shard)].record_gap(metadata.index, log_time_);

@@ -3,6 +3,7 @@
 #include "gateway/gateway.h"
 #include "gateway/token.h"
 #include "tests/districts/district_city.h"
+#include "tests/script/test_content.h"
 
 namespace nimbara {
 namespace {
@@ -120,6 +121,20 @@ TEST_F(EventsTest, ResumedSessionGetsExactlyTheChatThatWasNearItInEachDistrict) 
 
   EXPECT_THAT(texts_, testing::UnorderedElementsAre("before the departure", "after the arrival"));
   EXPECT_EQ(gap_count_, 0);
+}
+
+TEST_F(EventsTest, ScriptReachesAnAreaInAFarDistrict) {
+  set_content(script::make_content(R"(nimbara.define_action('alarm', function()
+    nimbara.emit_event('alarm', {text = 'fire'}, {near = {x = 1900, y = 1900}})
+  end))"));
+  start_client(/*is_service=*/false);
+  run_command(get_client().get_character(), make_teleport(1900, 1900));
+  cluster.run_for(30s);
+
+  ASSERT_EQ(run_action(speaker_, {}, "script { name: 'alarm' }"), proto::RESULT_OK);
+  cluster.run_for(1s);
+
+  EXPECT_THAT(texts_, testing::ElementsAre("fire"));
 }
 
 TEST_F(EventsTest, LocalChatCrossesABorderAndABanReachesAnotherDistrict) {

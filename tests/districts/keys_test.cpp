@@ -11,7 +11,7 @@ constexpr const char* source = R"(
     nimbara.claim_key(nimbara.mint_item(actor, 'ticket'), key)
   end)
   nimbara.on_key_claim(function(ticket, _, is_claimed)
-    nimbara.mint_money(ticket.holder, is_claimed and 10 or 1)
+    nimbara.mint_money(ticket.holder or ticket, is_claimed and 10 or 1)
   end))";
 
 class KeysTest : public testing::TestWithParam<std::uint32_t>, protected DistrictCity {
@@ -42,6 +42,17 @@ class KeysTest : public testing::TestWithParam<std::uint32_t>, protected Distric
 
   ObjectId holder_ = add_character(GetParam(), make_pose(500 + 1000 * GetParam(), 500));
   ObjectId neighbour_ = add_character(GetParam(), make_pose(501 + 1000 * GetParam(), 500));
+  // Has a claim in the form that release 0.2.0 saved.
+  ObjectId sign_ = add_object(3, [](ObjectId id) {
+    proto::Object sign = game::make_container(id, make_pose(1500, 1500));
+    proto::ServerState state;
+    proto::ScriptState::Trigger& trigger = *state.mutable_script()->add_triggers();
+    trigger.set_type(proto::ScriptState::Trigger::TYPE_KEY_CLAIM);
+    trigger.set_name("sign");
+    trigger.set_subject(to_number(id));
+    sign.mutable_data()->set_server_state(state.SerializeAsString());
+    return sign;
+  });
   ObjectId rival_ = add_character(2, make_pose(500, 1500));
 };
 
@@ -70,6 +81,11 @@ TEST_P(KeysTest, StacksDoNotMergeDuringOrAfterTheirClaims) {
   EXPECT_EQ(run_action(holder_, {}, merge), proto::RESULT_WRONG_KIND);
   wait_for_balance(holder_, 120);
   EXPECT_EQ(run_action(holder_, {}, merge), proto::RESULT_WRONG_KIND);
+}
+
+TEST_P(KeysTest, AClaimThatWasSavedAsATriggerGetsItsOutcome) {
+  wait_for_balance(sign_, 10);
+  EXPECT_EQ(find_object(sign_)->data->unique_key(), "sign");
 }
 
 INSTANTIATE_TEST_SUITE_P(Shard, KeysTest, testing::Values(0, 1));

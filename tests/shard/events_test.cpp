@@ -1,3 +1,4 @@
+#include "log/recent_events.h"
 #include "tests/shard/shard_fixture.h"
 
 namespace nimbara::shard {
@@ -46,6 +47,35 @@ TEST_F(EventsTest, OversizedEventRejectsItsBatchWhoseEventsReachNobody) {
   send_text(gateway, subscription);
   EXPECT_EQ(commit_events(16'385), proto::VERDICT_LIMIT_EXCEEDED);
   EXPECT_THAT(take_event_positions(gateway), ElementsAre());
+}
+
+TEST_F(EventsTest, TheGapOfACheckpointAgesNeitherWithTheWorldTimeNorWithItsJumps) {
+  proto::ShardState state = authority.take_snapshot().to_proto();
+  state.set_world_time_us(to_microseconds(1h));
+  Authority restarted(state);
+  RecentEvents events(environment, restarted);
+
+  for (const auto& [world_time, wall_time] :
+       {std::pair{1h + 50ms, 24h + 50ms}, {2h, 24h + 100ms}}) {
+    proto::Record record;
+    record.set_world_time_us(to_microseconds(world_time));
+    record.set_wall_time_us(to_microseconds(wall_time));
+    events.handle_applied(record,
+                          restarted.apply(get_successor(restarted.get_metadata().index), record));
+  }
+
+  EXPECT_EQ(EventCursors().take_batches(events).at(0).dropped_age_ms(), 100U);
+}
+
+TEST_F(EventsTest, ARelayedBatchThatFollowsALostOneDoesNotHideItsRepetition) {
+  RecentEvents events(environment, authority);
+
+  events.merge_batch(
+      parse_text<proto::EventBatch>("stream: 3 previous_index: 5 events { index: 6 }"));
+  events.merge_batch(
+      parse_text<proto::EventBatch>("stream: 3 events { index: 5 } events { index: 6 }"));
+
+  EXPECT_EQ(events.get_windows().at(EventStream{3}).get_events_after({}).size(), 2U);
 }
 
 }  // namespace

@@ -168,7 +168,21 @@ class IgnoringObserver final : public MirrorObserver {
   void handle_removal(ObjectIndex /*index*/) override {}
 };
 
-// Compares a real FeedMirror with an independent filter of the state machine's store.
+class FeedMirror : public FeedSubscription {
+ public:
+  FeedMirror(LogLink& link, MirrorObserver& observer) : FeedSubscription(link), store_(observer) {}
+
+  void apply_update(const proto::FeedUpdate& update) {
+    if (accept_update(update, rows_)) store_.apply_update(update, rows_);
+  }
+  [[nodiscard]] const ObjectStore& get_store() const { return store_.get_store(); }
+
+ private:
+  MirrorStore store_;
+  std::vector<MovementRow> rows_;
+};
+
+// Compares a FeedMirror with an independent filter of the state machine's store.
 class FeedPropertyTest : public FeedTest, public testing::WithParamInterface<int> {
  protected:
   static constexpr std::int32_t cell_width = 1 << fine_cell_shift;
