@@ -12,6 +12,7 @@ constexpr double control_delay_s = 0.08;
 constexpr double door_lookahead_s = 0.6;
 constexpr double arrival_radius_m = 0.25;
 constexpr Range rest_cycle_s{10, 30};
+constexpr double radians_per_degree = std::numbers::pi / 180;
 constexpr double weave_reversal_degrees = 20;
 
 std::uint32_t get_owner(const proto::PartitionMap& map, Point point) {
@@ -117,10 +118,19 @@ MovementCommand MovementPlanner::plan_move(double time_s, Point position, double
                                  std::min(speed_mps_, max_speed_mps));
   }
   velocity_mps_ = command.velocity_mps;
-  if (workload_.get_scenario().weave_degrees > 0) {
-    command.velocity_mps = rotate_vector(velocity_mps_, advance_weave());
-  }
+  if (workload_.get_scenario().weave_degrees > 0) command.velocity_mps = weave_velocity();
   return command;
+}
+
+// A change of the planned direction can cancel a turn, and a second turn then follows.
+Point MovementPlanner::weave_velocity() {
+  const double min_turn_radians = workload_.get_scenario().weave_degrees * radians_per_degree / 4;
+  Point velocity_mps = rotate_vector(velocity_mps_, advance_weave());
+  if (get_length(get_direction(velocity_mps) - weave_direction_) < min_turn_radians) {
+    velocity_mps = rotate_vector(velocity_mps_, advance_weave());
+  }
+  weave_direction_ = get_direction(velocity_mps);
+  return velocity_mps;
 }
 
 // Consecutive turns mostly have one sign, so that two moves in one step don't cancel each other.
@@ -128,7 +138,7 @@ double MovementPlanner::advance_weave() {
   if (weave_deviation_degrees_ * weave_sign_ > weave_reversal_degrees) weave_sign_ = -weave_sign_;
   weave_deviation_degrees_ +=
       weave_sign_ * random_.draw_uniform({0.5, 1}) * workload_.get_scenario().weave_degrees;
-  return weave_deviation_degrees_ * std::numbers::pi / 180;
+  return weave_deviation_degrees_ * radians_per_degree;
 }
 
 void MovementPlanner::start_phase(double time_s, Point position) {

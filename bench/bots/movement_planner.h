@@ -52,7 +52,9 @@ class MovementPlanner {
   [[nodiscard]] Point start_teleport(double time_s);
   [[nodiscard]] bool is_resting(double time_s);
   [[nodiscard]] Point get_oscillation_velocity(double time_s, Point position) const;
-  // Returns the deviation in radians from the planned direction for Scenario::weave_degrees.
+  // Returns velocity_mps_, turned as Scenario::weave_degrees requires.
+  [[nodiscard]] Point weave_velocity();
+  // Returns the deviation in radians from the planned direction.
   [[nodiscard]] double advance_weave();
   [[nodiscard]] Point steer(double time_s, Point position, double interval_s, double speed_mps);
 
@@ -76,6 +78,7 @@ class MovementPlanner {
   std::optional<StrollPlanner> stroll_;
   double weave_deviation_degrees_ = 0;
   double weave_sign_ = 1;
+  Point weave_direction_;  // Of the latest move.
 };
 
 }  // namespace nimbara::bench
