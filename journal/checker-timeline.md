@@ -48,3 +48,40 @@ own rules were wrong:
   seconds later, which the deterministic simulator found at seed 671. The slot's time is right.
 - Any sparse pair of neighbouring partitions had to merge. With 30 nodes most such pairs exist for
   balance. Now the pair must share a node, or have held a crowd.
+
+## Growth, plazas and steering
+
+The goal is twice the run's length at growth load. That load does not run on one machine, so
+`checker_benchmark` generates its evidence: 10.6M rows and 17,000 waypoints per second, 1,000 sampled
+views, one shard, and no checkpoint, fault or action. The 32-core machine had a load average of 25 to
+110 from other work during every figure below, so elapsed times are upper bounds, and even CPU times
+varied by 20%. Peak memory includes the evidence.
+
+| Evidence | Before: elapsed, CPU, peak | After |
+|---|---|---|
+| Growth, 10 s, three alternating runs | 84, 36 and 38 s; 103, 86 and 98 s; 3.2 GiB | 26, 27 and 25 s; 57, 63 and 62 s; 3.7 GiB |
+| Growth, 40 s | | 66 s; 220 s; 9.7 GiB |
+| Growth with steering, 10 s | 108 s; 154 s; 10.3 GiB | |
+| Growth with steering, 40 s | | 91 s; 249 s; 13.0 GiB |
+| Plaza of 5,000, 10 s | 59 s; 323 s; 1.9 GiB | 14 s; 148 s; 2.1 GiB |
+
+So 40 s of growth load took 1.6 times their length, and 2.3 times with steering. A run of 10 s misses
+the goal, since loading 600,000 objects does not shrink with it. Real evidence costs more per row: 20 s
+of `growth_3x`, a log of about 30 s with setup and drain, took 23 s, and 19 CPU seconds on the main
+thread. Scaled to ten times the festival, that is 2.1 times the log's length. The goal is therefore not
+shown for real evidence; it needs an idle machine.
+
+| Profile | Change | Gain |
+|---|---|---|
+| A steering step was a run of 56 bytes, with a reallocation | A run has a block of 48 velocities of 4 bytes | Steering replay, 10 s: 99 to 33 CPU seconds, and 7.8 to 1.6 GiB |
+| The view audit took 520 ns per object and round in the plaza: each round read 5,000 separate arrays | It ranks the near sets of 32 rounds first, and then takes one object through all of them | Views: 237 to 63 CPU seconds |
+| The search for candidates, 12% of all samples, scanned a strip across the city | Bands of 256 m | With the previous change, growth views: 37 to 12 CPU seconds |
+| Comparing a plaza's updates took 650 ns each | Prefetching within a frame | 81 to 54 CPU seconds |
+| Each row missed the cache | Objects are numbered by cell, and a batch is decoded whole, with prefetching and an inline varint reader | Steering replay: 3.3 CPU seconds per second on 10 s of evidence, then 2.4 on 20 s. Not timed separately, and within the noise without steering. |
+
+One wrong step: the block of velocities also extended a run that began with a stop, whose versions
+count as no public change. The view audit then required no update for 48 steps. The review found it.
+
+The replay is still one thread, and takes about 80% of the elapsed time. Applying the movement of different
+partitions in parallel is the next step. It was only reasoned about: in an incorrect log two sessions
+write one object, which is what the checker must report and not race on.

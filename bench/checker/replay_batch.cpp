@@ -264,7 +264,7 @@ void Replay::check_and_apply_row(std::size_t index, const Cell& cell) {
   };
   if (const ReplayedObject* later = find_later_object(2 * prefetch_row_count)) {
     __builtin_prefetch(&later->epoch);
-    __builtin_prefetch(&later->details);
+    __builtin_prefetch(&later->grant_index);
     __builtin_prefetch(&later->max_step_squared);
   }
   if (const ReplayedObject* later = find_later_object(prefetch_row_count);
