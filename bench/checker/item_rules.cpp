@@ -179,7 +179,7 @@ void judge_split(ActionJudge& judge) {
 
 bool is_fungible(const SavedDetails& item) {
   return item.data.quantity() > 0 && item.data.balance() == 0 && item.data.unique_key().empty() &&
-         item.held_ids.empty();
+         item.data.key_claims().empty() && item.held_ids.empty();
 }
 
 bool have_equal_state(const proto::ObjectData& first, const proto::ObjectData& second) {
@@ -189,21 +189,11 @@ bool have_equal_state(const proto::ObjectData& first, const proto::ObjectData& s
          first.server_state() == second.server_state();
 }
 
-// The log may have given the key to the item, or refused it, without the node's knowledge.
-bool is_claiming_key(const ActionJudge& judge, ObjectId item) {
-  const proto::ServerState state = judge.actor.details->parse_server_state();
-  return std::ranges::any_of(state.script().triggers(), [&](const auto& trigger) {
-    return trigger.type() == proto::ScriptState::Trigger::TYPE_KEY_CLAIM &&
-           ObjectId{trigger.subject()} == item;
-  });
-}
-
 void judge_merge(ActionJudge& judge) {
   const ObjectId source_id{judge.action.merge_stacks().source()};
   const ObjectId destination_id{judge.action.merge_stacks().destination()};
   for (const ObjectId item : {source_id, destination_id}) {
     require_units(judge, item, 1, judge.actor_id);
-    judge.allow_refusal(is_claiming_key(judge, item), RESULT_WRONG_KIND);
   }
   judge.require(source_id != destination_id, RESULT_MALFORMED, "the source is the destination");
   const SavedDetails& source = judge.get_details(source_id);
