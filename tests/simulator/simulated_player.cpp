@@ -7,7 +7,7 @@ SimulatedPlayer::SimulatedPlayer(Environment& environment, ObjectId character,
     : environment_(environment),
       options_(std::move(options)),
       recorder_(environment, {.character = character, .is_sampled = true},
-                options_.gateway_addresses) {
+                options_.gateway_addresses, /*yield_thread=*/{}) {
   log_in();
 }
 
