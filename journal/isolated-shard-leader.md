@@ -22,5 +22,8 @@ leader's probe and the follower's makes the follower look better once.
 A follower may reach the shards and lack the nodes. It then gives the leadership back after 1 s and
 declines probes for 10 s, which bounds that loss to about a tenth of the time.
 
+On the simulated network a crossing that starts at the cut ends after 1.61 s, also when all four leaders
+are cut off.
+
 **Not covered.** A cut that only stops connections towards the leader, while those that it dials work. Lost
 packets in one direction break both, so it takes a firewall rule.

@@ -36,3 +36,21 @@ crowd among whichever nodes the district has.
 With every object created on shard 0, 39 of 40 nodes owned objects. Shard 0's census counted the
 objects that were about to be sealed, so a cut fell beyond the district's edge, was clamped to it, and
 left one node an empty strip. The census now ignores roots outside the district.
+
+## A district that loses all its nodes
+
+Pausing one host with every leader and all nodes of one district stalled its players for about 5 s. The waits
+were in series: the election, 1 s until the new leader gave up on the nodes, its next report, 2 s of
+`shortage_delay`, the donor's next report, the drain and the join.
+
+| On the simulated network, one seed, without a gateway | Stall |
+|---|---|
+| A move for an empty district is pushed to the donor, but none of the three changes below | 4.26 s |
+| All changes | 1.47 s |
+| All, but `shortage_delay` still applies | 3.06 s |
+| All, but nodes that have not attached to the new leader still count | 1.81 s |
+| All, but a changed node count waits for the next report | 1.47 s |
+
+The last change gains nothing here, since a new leader's first report is due anyway. It saves up to 0.5 s when
+the leader survives. What remains is the election and `attach_timeout`, as for any node that fails together
+with its leader. The price is a needless move when a district's only node reopens its session just at a report.
