@@ -73,7 +73,7 @@ bool InputProcessor::has_older_request(std::span<const ObjectId> members,
 bool InputProcessor::is_pinned(std::span<const ObjectId> members,
                                const proto::HandoffOrder& order) const {
   return std::ranges::any_of(waits_, [&](const auto& entry) {
-    return entry.second.pin.is_pinning(members, &order, context_.environment.get_time());
+    return entry.second.pin.is_pinning(writer_, members, &order, context_.environment.get_time());
   });
 }
 

@@ -117,15 +117,13 @@ void LoanSystem::return_loan(MessageId id) {
   needs_flush_ = true;
 }
 
-// A locked root keeps nothing, so two roots that are lent to each other both come back.
 void LoanSystem::return_unpinned_loans() {
   const Instant now = context_.environment.get_time();
   const std::vector<PartyPin*> pins = collect_pins();
   std::vector<MessageId> unpinned_ids;
   for (const auto& entry : loans_.get_entries()) {
     const auto keeps_loan = [&](const PartyPin* pin) {
-      return pin->is_pinning(entry.second.usable_root_ids, &entry.second.recall, now) &&
-             !writer_.is_locked(writer_.get_store().get(pin->root));
+      return pin->is_pinning(writer_, entry.second.usable_root_ids, &entry.second.recall, now);
     };
     if (std::ranges::none_of(pins, keeps_loan)) unpinned_ids.push_back(entry.first);
   }

@@ -6,9 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "core/ids.h"
-#include "core/time.h"
-#include "protocol/peer.pb.h"
+#include "simulation/partition_writer.h"
 
 namespace nimbara::simulation {
 
@@ -29,14 +27,17 @@ struct PartyPin {
   [[nodiscard]] bool has_party(std::span<const ObjectId> members) const {
     return std::ranges::find_first_of(members, parties) != members.end();
   }
-  // Without an order, returns whether it needs a member.
-  [[nodiscard]] bool is_pinning(std::span<const ObjectId> members, const proto::HandoffOrder* order,
-                                Instant now) const {
+  // Without an order, returns whether it needs a member. A locked root keeps nothing, so that
+  // nothing that unlocks it can wait for it.
+  [[nodiscard]] bool is_pinning(const PartitionWriter& writer, std::span<const ObjectId> members,
+                                const proto::HandoffOrder* order, Instant now) const {
     const bool must_yield =
         order != nullptr &&
         (ObjectId{order->actor()} == root ||
          std::pair{order->priority(), ObjectId{order->actor()}} < std::pair{priority, root});
-    return now < expiry_time && !must_yield && has_party(members);
+    if (now >= expiry_time || must_yield || !has_party(members)) return false;
+    const Object* object = writer.get_store().find(root);
+    return object != nullptr && !writer.is_locked(*object);
   }
 };
 

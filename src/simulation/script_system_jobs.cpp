@@ -105,7 +105,8 @@ Instant ScriptSystem::get_poll_time() const {
 bool ScriptSystem::is_pinned(std::span<const ObjectId> members,
                              const proto::HandoffOrder* order) const {
   const auto is_pinning = [&](const auto& entry) {
-    return entry.second.get_pin().is_pinning(members, order, context_.environment.get_time());
+    return entry.second.get_pin().is_pinning(writer_, members, order,
+                                             context_.environment.get_time());
   };
   return std::ranges::any_of(action_jobs_, is_pinning) ||
          std::ranges::any_of(other_jobs_, is_pinning);

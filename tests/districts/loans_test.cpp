@@ -272,6 +272,21 @@ TEST_F(LoansTest, ScriptCouplesDistantRootToMovingActor) {
   EXPECT_NE(get_object(borrower_).pose.velocity, Vector3{});
 }
 
+// The summoner is too far from shard 1 to move there, so the summoned root must leave that shard.
+TEST_F(LoansTest, HandlerOfLockedRootPinsNothing) {
+  const ObjectId summoner = add_character(3, make_pose(1500, 1200));
+  const ObjectId unreachable = add_character(2, make_pose(500, 1500));
+  start_city();
+  nodes[1]->network_delay = {20ms, 20ms};
+  cluster.run_for(2s);
+  stop_shard(2);
+
+  queue_script(summoner, "summon", {borrower_});
+  queue_script(borrower_, "collect", {unreachable});
+
+  wait_until([&] { return !get_object(summoner).data->links().empty(); }, 900ms);
+}
+
 TEST_F(LoansTest, LoginDuringDistantVisitSealsCharacterInSameRecord) {
   const ObjectId visitor =
       add_object(3, [](ObjectId id) { return game::make_character(id, make_pose(1900, 1900), 5); });
