@@ -1,11 +1,8 @@
 #include "launcher/deployment.h"
 
 #include <fmt/format.h>
-#include <netinet/in.h>
 #include <toml++/toml.h>
-#include <unistd.h>
 
-#include <atomic>
 #include <random>
 #include <set>
 
@@ -21,18 +18,6 @@ namespace nimbara {
 namespace {
 
 namespace fs = std::filesystem;
-
-bool is_port_free(std::uint16_t port) {
-  const int descriptor = ::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
-  if (descriptor < 0)
-    throw std::system_error(errno, std::generic_category(), "cannot create a socket");
-  const sockaddr_in address{
-      .sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  const bool is_free =
-      ::bind(descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
-  ::close(descriptor);
-  return is_free;
-}
 
 void validate_deployment(const Deployment& deployment) {
   if (deployment.shard_count == 0 || deployment.shard_count > max_shard_count) {
@@ -195,18 +180,6 @@ ShardAddresses Deployment::list_shard_addresses() const {
     addresses[to_number(get_replica_shard(index))].push_back(replica_addresses[index]);
   }
   return addresses;
-}
-
-std::uint16_t find_free_port() {
-  // Linux's ephemeral ports start at 32,768. The random start keeps concurrent launchers apart.
-  constexpr unsigned first_port = 10'240;
-  constexpr unsigned port_count = 32'768 - first_port;
-  static std::atomic<unsigned> next_offset = std::random_device()() % port_count;
-  for (unsigned attempt = 0; attempt < port_count; ++attempt) {
-    const auto port = static_cast<std::uint16_t>(first_port + next_offset++ % port_count);
-    if (is_port_free(port)) return port;
-  }
-  throw std::runtime_error("cannot bind any loopback port from 10240 to 32767");
 }
 
 std::string make_loopback_address(Role role) {

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "core/ids.h"
+#include "launcher/free_ports.h"
 #include "log/bootstrap.h"
 #include "net/credentials.h"
 #include "protocol/record.pb.h"
@@ -42,10 +43,6 @@ struct Deployment {
   // The shards of the replicas that LocalCluster::add_process appended to replica_addresses.
   std::vector<ShardId> added_replica_shards;
 };
-
-// Returns a loopback port below the ephemeral range that is free now, and that this process has not
-// returned before. Thread-safe.
-[[nodiscard]] std::uint16_t find_free_port();
 
 // Returns a listen address for `role` on a free loopback port.
 [[nodiscard]] std::string make_loopback_address(Role role);
