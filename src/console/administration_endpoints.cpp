@@ -5,6 +5,7 @@
 
 #include "console/endpoint.h"
 #include "console/gateway_probe.h"
+#include "console/leader_problems.h"
 #include "gateway/token.h"
 #include "history/time_text.h"
 
@@ -17,7 +18,6 @@ constexpr std::uint64_t max_replica_lag_entry_count = 1'000;
 constexpr Duration max_history_age = 30s;
 constexpr std::uint32_t min_clock_rate_permille = 950;
 constexpr std::uint32_t max_log_silence_ms = 1'000;
-constexpr std::uint64_t max_outbox_wait_ms = 10'000;
 
 std::string describe_replica(const proto::ReplicaStatus& replica, const proto::Status& status) {
   if (replica.is_leader()) return "leader";
@@ -44,30 +44,6 @@ json describe_node(const proto::Status::Node& node, const proto::Status& status)
           {"player_count", player_count},
           {"clock_rate", clock_rate_permille / 1'000.0},
           {"round_trip_us", node.round_trip_us()}};
-}
-
-void add_leader_problems(std::size_t shard, const proto::Status& status, json& problems) {
-  if (status.outbox_wait_ms() > max_outbox_wait_ms) {
-    problems.push_back(
-        fmt::format("shard {} can't pass groups and messages to another shard", shard));
-  }
-  if (status.restrictions().is_state_full()) {
-    problems.push_back(fmt::format("shard {} is full, and refuses new objects", shard));
-  }
-  if (status.restrictions().is_message_backlog_full()) {
-    problems.push_back(
-        fmt::format("shard {} has too many pending messages, and refuses new ones", shard));
-  }
-  for (const auto& quarantine : status.quarantined_handlers()) {
-    problems.push_back(
-        fmt::format("the log rejected a batch of {}; it does not run until the next apply",
-                    quarantine.handler()));
-  }
-  for (const proto::Status::RecoveryAccount& account : status.recovery_accounts()) {
-    problems.push_back(fmt::format(
-        "account id:{} holds undeliverable goods (cash: {}, items: {}); return them to a player",
-        account.id(), account.balance(), account.item_count()));
-  }
 }
 
 json describe_shard(std::size_t shard, const std::optional<proto::Status>& status, json& problems) {
@@ -101,7 +77,9 @@ json describe_shard(std::size_t shard, const std::optional<proto::Status>& statu
              })) {
     problems.push_back(fmt::format("every node of shard {} is draining; start another", shard));
   }
-  add_leader_problems(shard, *status, problems);
+  for (const std::string& problem : list_leader_problems(shard, *status)) {
+    problems.push_back(problem);
+  }
   return description;
 }
 
