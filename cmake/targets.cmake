@@ -1,9 +1,9 @@
 include(GoogleTest)
 
-# Builds the .cpp files of the current directory as the static library nimbara_<name>.
+# Builds the .cpp files in and below the current directory as the static library nimbara_<name>.
 # The remaining arguments are its dependencies.
 function(nimbara_add_library name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   add_library(nimbara_${name} STATIC ${sources})
   target_link_libraries(nimbara_${name} PUBLIC ${ARGN})
 endfunction()

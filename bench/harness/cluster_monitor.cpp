@@ -6,9 +6,9 @@
 #include <thread>
 #include <utility>
 
+#include "auth/token.h"
 #include "bench/harness/interruption.h"
 #include "bench/harness/progress.h"
-#include "gateway/token.h"
 
 namespace nimbara::bench {
 namespace {

@@ -5,10 +5,10 @@
 
 #include "bench/scenario/parser.h"
 #include "bench/world_generator.h"
-#include "log/checkpointer.h"
-#include "log/feed_topics.h"
-#include "log/replica_storage.h"
-#include "log/shard_status.h"
+#include "log/feed/feed_topics.h"
+#include "log/replica/checkpointer.h"
+#include "log/replica/replica_storage.h"
+#include "log/service/shard_status.h"
 
 namespace nimbara {
 namespace {

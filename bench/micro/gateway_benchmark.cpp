@@ -6,9 +6,9 @@
 #include <numbers>
 #include <random>
 
+#include "auth/token.h"
 #include "client.h"
 #include "gateway/gateway.h"
-#include "gateway/token.h"
 #include "tests/gateway/support/fake_log.h"
 #include "tests/support/simulated_cluster.h"
 

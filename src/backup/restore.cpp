@@ -10,8 +10,8 @@
 #include "console/database.h"
 #include "history/indexer.h"
 #include "history/time_text.h"
-#include "log/bootstrap.h"
-#include "log/replica_storage.h"
+#include "log/replica/bootstrap.h"
+#include "log/replica/replica_storage.h"
 #include "storage/posix_file_system.h"
 
 namespace nimbara::backup {

@@ -4,11 +4,11 @@
 #include <iostream>
 #include <thread>
 
+#include "auth/token.h"
 #include "cli/administrator_access.h"
 #include "cli/status_table.h"
 #include "cli/termination_signals.h"
 #include "cli/world_updater.h"
-#include "gateway/token.h"
 #include "map/live_map.h"
 #include "storage/posix_file_system.h"
 

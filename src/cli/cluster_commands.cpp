@@ -4,6 +4,7 @@
 #include <fstream>
 #include <iostream>
 
+#include "auth/token.h"
 #include "bench/demo_bots.h"
 #include "cli/cluster_preparation.h"
 #include "cli/commands.h"
@@ -12,7 +13,6 @@
 #include "cli/termination_signals.h"
 #include "cli/world_watcher.h"
 #include "console/database.h"
-#include "gateway/token.h"
 #include "history/configuration.h"
 #include "launcher/local_cluster.h"
 #include "map/live_map.h"

@@ -8,8 +8,8 @@
 
 #include "gateway/gateway.h"
 #include "launcher/deployment.h"
-#include "log/dump.h"
-#include "log/replica_process.h"
+#include "log/export/dump.h"
+#include "log/replica/replica_process.h"
 
 namespace nimbara::cli {
 

@@ -1,2 +1,2 @@
-nimbara_add_library(console nimbara_history_service nimbara_client nimbara_game nimbara_gateway
+nimbara_add_library(console nimbara_history_service nimbara_client nimbara_game nimbara_auth
                     nimbara_map)

@@ -5,10 +5,10 @@
 #include <deque>
 #include <future>
 
+#include "auth/token.h"
 #include "client.h"
 #include "console/api_error.h"
 #include "core/limits.h"
-#include "gateway/token.h"
 #include "history/value_json.h"
 #include "net/event_loop.h"
 

@@ -3,10 +3,10 @@
 
 #include <future>
 
+#include "auth/token.h"
 #include "console/endpoint.h"
 #include "console/gateway_probe.h"
 #include "console/leader_problems.h"
-#include "gateway/token.h"
 #include "history/time_text.h"
 
 namespace nimbara::console {

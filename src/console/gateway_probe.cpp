@@ -1,6 +1,6 @@
 #include "console/gateway_probe.h"
 
-#include "gateway/token.h"
+#include "auth/token.h"
 #include "net/event_loop.h"
 #include "protocol/client_rows.h"
 

@@ -1,1 +1,1 @@
-nimbara_add_library(gateway nimbara_authority OpenSSL::Crypto nlohmann_json::nlohmann_json)
+nimbara_add_library(gateway nimbara_auth nimbara_authority)

@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "gateway/access_control.h"
-#include "gateway/player_connection.h"
+#include "gateway/session/access_control.h"
+#include "gateway/session/player_connection.h"
 #include "protocol/client_definition.h"
 #include "protocol/stage_timers.h"
 

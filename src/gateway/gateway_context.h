@@ -5,13 +5,13 @@
 #include <optional>
 #include <utility>
 
-#include "gateway/event_store.h"
+#include "gateway/balancing/gateway_advisor.h"
+#include "gateway/balancing/overload_monitor.h"
 #include "gateway/gateway.h"
-#include "gateway/gateway_advisor.h"
-#include "gateway/overload_monitor.h"
-#include "gateway/shard_links.h"
-#include "gateway/trail_store.h"
-#include "gateway/view_selector.h"
+#include "gateway/mirror/event_store.h"
+#include "gateway/mirror/trail_store.h"
+#include "gateway/upstream/shard_links.h"
+#include "gateway/view/view_selector.h"
 
 namespace nimbara::gateway {
 

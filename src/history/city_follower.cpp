@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "log/replica_storage.h"
+#include "log/replica/replica_storage.h"
 
 namespace nimbara::history {
 namespace {

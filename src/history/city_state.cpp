@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "log/checkpointer.h"
-#include "log/replica_storage.h"
+#include "log/replica/checkpointer.h"
+#include "log/replica/replica_storage.h"
 #include "protocol/game.pb.h"
 
 namespace nimbara::history {

@@ -4,7 +4,7 @@
 
 #include "authority/dormant_group.h"
 #include "history/time_text.h"
-#include "log/replica_storage.h"
+#include "log/replica/replica_storage.h"
 #include "storage/encoding.h"
 #include "storage/files.h"
 

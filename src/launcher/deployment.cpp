@@ -8,7 +8,7 @@
 
 #include "launcher/process_id.h"
 #include "launcher/world_division.h"
-#include "log/bootstrap.h"
+#include "log/replica/bootstrap.h"
 #include "net/address.h"
 #include "net/files.h"
 #include "protocol/districts.h"

@@ -14,7 +14,7 @@
 
 #include "core/ids.h"
 #include "launcher/free_ports.h"
-#include "log/bootstrap.h"
+#include "log/replica/bootstrap.h"
 #include "net/credentials.h"
 #include "protocol/record.pb.h"
 

@@ -3,10 +3,10 @@
 
 #include <gmock/gmock.h>
 
+#include "auth/token.h"
 #include "gateway/gateway.h"
-#include "gateway/token.h"
-#include "log/bootstrap.h"
-#include "log/replica_process.h"
+#include "log/replica/bootstrap.h"
+#include "log/replica/replica_process.h"
 #include "simulation/simulation_node.h"
 #include "tests/bench/test_scenario.h"
 #include "tests/support/memory_file_system.h"

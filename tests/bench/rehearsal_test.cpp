@@ -13,7 +13,7 @@
 #include "bench/remote/rehearsal_commands.h"
 #include "bench/scenario/parser.h"
 #include "launcher/local_cluster.h"
-#include "log/dump.h"
+#include "log/export/dump.h"
 #include "storage/posix_file_system.h"
 #include "tests/bench/smoke_report.h"
 #include "tests/support/error_matchers.h"

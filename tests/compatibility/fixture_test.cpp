@@ -12,7 +12,7 @@
 #include "history/indexer.h"
 #include "history/unit_tracer.h"
 #include "launcher/deployment.h"
-#include "log/dump.h"
+#include "log/export/dump.h"
 #include "net/files.h"
 #include "protocol/game.pb.h"
 #include "storage/posix_file_system.h"

@@ -3,7 +3,7 @@
 #include <spdlog/cfg/env.h>
 #include <spdlog/spdlog.h>
 
-#include "log/bootstrap.h"
+#include "log/replica/bootstrap.h"
 #include "protocol/districts.h"
 #include "protocol/partition_map.h"
 #include "simulation/simulation_node.h"

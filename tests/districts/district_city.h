@@ -7,7 +7,7 @@
 #include <deque>
 
 #include "game/objects.h"
-#include "log/replica_process.h"
+#include "log/replica/replica_process.h"
 #include "protocol/content.pb.h"
 #include "tests/districts/input_driver.h"
 #include "tests/support/city_inventory.h"

@@ -1,7 +1,7 @@
 // Events and staff commands between districts, through a real gateway and client.
+#include "auth/token.h"
 #include "client.h"
 #include "gateway/gateway.h"
-#include "gateway/token.h"
 #include "tests/districts/district_city.h"
 #include "tests/script/test_content.h"
 

@@ -1,4 +1,4 @@
-#include "gateway/event_view.h"
+#include "gateway/view/event_view.h"
 
 #include <gmock/gmock.h>
 #include <google/protobuf/text_format.h>

@@ -1,4 +1,4 @@
-#include "gateway/log_monitor.h"
+#include "gateway/upstream/log_monitor.h"
 
 #include <gtest/gtest.h>
 

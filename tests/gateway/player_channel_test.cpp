@@ -1,4 +1,4 @@
-#include "gateway/player_channel.h"
+#include "gateway/session/player_channel.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "gateway/round_scheduler.h"
+#include "gateway/view/round_scheduler.h"
 
 #include <gmock/gmock.h>
 

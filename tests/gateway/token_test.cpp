@@ -1,4 +1,4 @@
-#include "gateway/token.h"
+#include "auth/token.h"
 
 #include <gmock/gmock.h>
 

@@ -4,7 +4,7 @@
 #include <ranges>
 
 #include "history/stream_client.h"
-#include "log/replica_storage.h"
+#include "log/replica/replica_storage.h"
 #include "tests/log/replica_cluster.h"
 
 namespace nimbara {

@@ -4,7 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "core/check.h"
-#include "log/bootstrap.h"
+#include "log/replica/bootstrap.h"
 
 namespace nimbara {
 namespace {

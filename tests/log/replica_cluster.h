@@ -3,8 +3,8 @@
 
 #include <map>
 
-#include "log/dump.h"
-#include "log/replica_process.h"
+#include "log/export/dump.h"
+#include "log/replica/replica_process.h"
 #include "tests/support/memory_file_system.h"
 #include "tests/support/simulated_cluster.h"
 

@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <sstream>
 
-#include "log/dump_json.h"
+#include "log/export/dump_json.h"
 #include "tests/authority/authority_fixture.h"
 #include "tests/log/replica_cluster.h"
 

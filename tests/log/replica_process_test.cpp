@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "core/planted_bugs.h"
-#include "log/bootstrap.h"
+#include "log/replica/bootstrap.h"
 #include "storage/files.h"
 #include "tests/log/replica_cluster.h"
 

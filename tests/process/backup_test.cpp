@@ -9,7 +9,7 @@
 #include "history/time_text.h"
 #include "launcher/city_status.h"
 #include "launcher/world_division.h"
-#include "log/dump.h"
+#include "log/export/dump.h"
 #include "net/files.h"
 #include "protocol/conversions.h"
 #include "storage/posix_file_system.h"

@@ -6,8 +6,8 @@
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/websocket.hpp>
 
+#include "auth/token.h"
 #include "core/limits.h"
-#include "gateway/token.h"
 #include "net/address.h"
 #include "protocol/client.pb.h"
 #include "protocol/client_rows.h"

@@ -7,7 +7,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
-#include "gateway/token.h"
+#include "auth/token.h"
 #include "launcher/deployment.h"
 #include "protocol/conversions.h"
 #include "tests/process/command_runner.h"

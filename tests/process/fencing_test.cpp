@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "core/planted_bugs.h"
-#include "log/replica_peers.h"
+#include "log/replica/replica_peers.h"
 #include "net/files.h"
 #include "protocol/log_link.h"
 #include "protocol/replica.pb.h"

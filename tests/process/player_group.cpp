@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "gateway/token.h"
+#include "auth/token.h"
 #include "tests/process/waiting.h"
 #include "tests/simulator/world_builder.h"
 

@@ -1,4 +1,4 @@
-#include "log/recent_events.h"
+#include "log/feed/recent_events.h"
 #include "tests/shard/shard_fixture.h"
 
 namespace nimbara::shard {

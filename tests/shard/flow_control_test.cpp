@@ -1,5 +1,5 @@
 // Grants, snapshots and messages leave the leader in bounded amounts, whatever their total.
-#include "log/message_dispatcher.h"
+#include "log/leader/message_dispatcher.h"
 #include "protocol/log_link.h"
 #include "simulation/grant_receiver.h"
 #include "tests/shard/shard_fixture.h"

@@ -1,7 +1,7 @@
 // A peer that exceeds a limit of the shard service is refused, with the cause.
 #include "core/limits.h"
 
-#include "log/feed.h"
+#include "log/feed/feed.h"
 #include "tests/shard/shard_fixture.h"
 
 namespace nimbara::shard {

@@ -1,4 +1,4 @@
-#include "log/input_router.h"
+#include "log/leader/input_router.h"
 #include "tests/shard/shard_fixture.h"
 
 namespace nimbara::shard {

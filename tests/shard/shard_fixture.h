@@ -7,7 +7,7 @@
 #include <map>
 #include <set>
 
-#include "log/shard_service.h"
+#include "log/service/shard_service.h"
 #include "tests/authority/authority_fixture.h"
 
 namespace nimbara::shard {

@@ -2,9 +2,9 @@
 
 #include <boost/container_hash/hash.hpp>
 
-#include "log/checkpointer.h"
-#include "log/dump.h"
-#include "log/replica_storage.h"
+#include "log/export/dump.h"
+#include "log/replica/checkpointer.h"
+#include "log/replica/replica_storage.h"
 
 namespace nimbara {
 namespace {

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "log/replica_process.h"
+#include "log/replica/replica_process.h"
 
 namespace nimbara {
 

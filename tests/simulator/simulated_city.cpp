@@ -5,11 +5,11 @@
 
 #include <algorithm>
 
+#include "auth/token.h"
 #include "bench/checker/checker.h"
 #include "gateway/gateway.h"
-#include "gateway/token.h"
 #include "launcher/world_division.h"
-#include "log/bootstrap.h"
+#include "log/replica/bootstrap.h"
 #include "protocol/districts.h"
 #include "simulation/simulation_node.h"
 #include "tests/simulator/world_builder.h"

@@ -1,7 +1,7 @@
 // Both directions of the client protocol, into a real Gateway and a real Client.
+#include "auth/token.h"
 #include "client.h"
 #include "gateway/gateway.h"
-#include "gateway/token.h"
 #include "protocol/client.pb.h"
 #include "tests/fuzz/targets/support.h"
 #include "tests/gateway/support/fake_log.h"

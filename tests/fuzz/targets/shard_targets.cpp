@@ -1,7 +1,7 @@
 // Log records, movement slices, and both directions of the peer protocol.
 #include "history/entry_extractor.h"
-#include "log/replica_storage.h"
-#include "log/shard_service.h"
+#include "log/replica/replica_storage.h"
+#include "log/service/shard_service.h"
 #include "protocol/log_link.h"
 #include "protocol/shard.pb.h"
 #include "tests/authority/transfer_fixture.h"

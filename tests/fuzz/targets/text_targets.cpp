@@ -2,8 +2,8 @@
 #include <fstream>
 #include <jwt/jwt.hpp>
 
+#include "auth/token.h"
 #include "bench/scenario/parser.h"
-#include "gateway/token.h"
 #include "tests/fuzz/targets/support.h"
 
 namespace nimbara::fuzz {

@@ -1,0 +1,119 @@
+#include "auth/token.h"
+
+#include <fmt/core.h>
+#include <openssl/crypto.h>
+
+#include <algorithm>
+#include <jwt/jwt.hpp>
+
+#include "core/limits.h"
+#include "protocol/accounts.h"
+
+namespace nimbara {
+namespace {
+
+constexpr std::size_t max_account_byte_count =
+    max_unique_key_byte_count - account_key_prefix.size();
+constexpr double max_expiry_s = 9e9;  // WallTime overflows at 9.2e9.
+// Many libraries set 'nbf' to the present time of the issuer's clock.
+constexpr Duration max_issuer_clock_lead = 10s;
+constexpr const char* token_audience = "nimbara";
+
+// The library's Base64 decoder reads outside its table for any other byte.
+bool is_ascii(char character) { return static_cast<unsigned char>(character) < 0x80; }
+
+// Compares in constant time, and before any part of the token is parsed.
+bool has_valid_signature(std::string_view token, const std::string& secret) {
+  const std::size_t separator = token.rfind('.');
+  const std::string_view signed_part = token.substr(0, separator);
+  const auto [digest, error] = jwt::HMACSign<jwt::algo::HS256>::sign(
+      secret, jwt::string_view(signed_part.data(), signed_part.size()));
+  std::string expected = jwt::base64_encode(digest.data(), digest.size());
+  expected.resize(jwt::base64_uri_encode(expected.data(), expected.size()));
+  const std::string_view signature = token.substr(separator + 1);
+  return !error && signature.size() == expected.size() &&
+         CRYPTO_memcmp(signature.data(), expected.data(), expected.size()) == 0;
+}
+
+// RFC 7519, section 4.1.3: the claim is optional, and is one audience or an array of them.
+bool has_own_audience(const nlohmann::json& claims) {
+  const auto audience = claims.find("aud");
+  if (audience == claims.end()) return true;
+  const auto is_own = [](const nlohmann::json& name) { return name == token_audience; };
+  return audience->is_array() ? std::ranges::any_of(*audience, is_own) : is_own(*audience);
+}
+
+TokenVerdict read_claims(const nlohmann::json& claims, WallTime now) {
+  const auto subject = claims.find("sub");
+  if (subject == claims.end() || !subject->is_string()) {
+    return TokenError{"the token has no string claim 'sub'"};
+  }
+  const auto account = subject->get<std::string>();
+  if (account.empty() || account.size() > max_account_byte_count) {
+    return TokenError{fmt::format("claim 'sub' has {} bytes; the range is 1 to {}", account.size(),
+                                  max_account_byte_count)};
+  }
+  if (!has_own_audience(claims)) {
+    return TokenError{fmt::format("claim 'aud' is present and lacks \"{}\"", token_audience)};
+  }
+  const auto expiry = claims.find("exp");
+  if (expiry == claims.end() || !expiry->is_number()) {
+    return TokenError{"the token has no numeric claim 'exp'"};
+  }
+  if (expiry->get<double>() > max_expiry_s) {
+    return TokenError{fmt::format(
+        "claim 'exp' is {}; expected seconds since 1970, not milliseconds", expiry->dump())};
+  }
+  const WallTime expiry_time{
+      std::chrono::seconds(static_cast<std::int64_t>(std::max(expiry->get<double>(), 0.0)))};
+  if (expiry_time <= now) return TokenError{"the token has expired"};
+  if (const auto start = claims.find("nbf"); start != claims.end()) {
+    if (!start->is_number()) return TokenError{"claim 'nbf' is not a number"};
+    if (start->get<double>() > to_seconds(now.time_since_epoch() + max_issuer_clock_lead)) {
+      return TokenError{fmt::format("the token is not valid before its 'nbf', {}", start->dump())};
+    }
+  }
+  const auto has_flag = [&](const char* name) {
+    const auto flag = claims.find(name);
+    return flag != claims.end() && *flag == true;
+  };
+  return TokenClaims{account, expiry_time, has_flag("privileged") || has_flag("service"),
+                     has_flag("service")};
+}
+
+}  // namespace
+
+std::string sign_token(const TokenClaims& claims, const std::string& secret) {
+  jwt::jwt_object token{jwt::params::algorithm("HS256"), jwt::params::secret(secret)};
+  token.add_claim("sub", claims.account).add_claim("exp", claims.expiry_time);
+  if (claims.is_privileged) token.add_claim("privileged", true);
+  if (claims.is_service) token.add_claim("service", true);
+  return token.signature();
+}
+
+TokenVerdict verify_token(std::string_view token, const std::string& secret, WallTime now) {
+  if (token.size() > max_token_byte_count) {
+    return TokenError{
+        fmt::format("the token has {} bytes; the limit is {}", token.size(), max_token_byte_count)};
+  }
+  if (std::ranges::count(token, '.') != 2 || !std::ranges::all_of(token, is_ascii)) {
+    return TokenError{"the token is not a JSON Web Token"};
+  }
+  if (secret.empty() || !has_valid_signature(token, secret)) {
+    return TokenError{"the token has no valid HS256 signature"};
+  }
+  try {
+    // The library's own verification is off, because it reads the system clock.
+    const jwt::jwt_object decoded =
+        jwt::decode(jwt::string_view(token.data(), token.size()),
+                    jwt::params::algorithms({"HS256"}), jwt::params::verify(false));
+    if (decoded.header().algo() != jwt::algorithm::HS256) {
+      return TokenError{"the token's algorithm is not HS256"};
+    }
+    return read_claims(decoded.payload().create_json_obj(), now);
+  } catch (const std::exception& error) {
+    return TokenError{fmt::format("the token is malformed: {}", error.what())};
+  }
+}
+
+}  // namespace nimbara

@@ -1,0 +1,48 @@
+// Registers an advertised gateway with shard 0, and chooses the gateways that suit a character.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "authority/object.h"
+#include "gateway/upstream/shard_links.h"
+#include "protocol/gateway_directory.pb.h"
+
+namespace nimbara::gateway {
+
+// What one session has been told.
+struct AdviceState {
+  std::optional<ShardId> district;
+  std::uint64_t directory_version = 0;
+  std::vector<std::string> addresses;
+};
+
+class GatewayAdvisor {
+ public:
+  // With an empty `address` the gateway neither registers nor gives advice.
+  GatewayAdvisor(ShardLinks& links, std::string address)
+      : links_(links), address_(std::move(address)) {}
+
+  // Call it a few times per second, after the first definition.
+  void send_report(const std::map<ShardId, proto::GatewayReport::Load>& loads, bool is_leaving);
+  // `bytes` is a serialized GatewayDirectory.
+  void install_directory(const std::string& bytes);
+
+  // Returns the advice for `character` if it differs from `state`, which it updates.
+  [[nodiscard]] std::optional<proto::FromGateway::Advice> update_advice(const Object& character,
+                                                                        AdviceState& state) const;
+
+ private:
+  [[nodiscard]] ShardId choose_district(const Object& character,
+                                        std::optional<ShardId> current) const;
+  [[nodiscard]] std::vector<std::string> rank_gateways(ObjectId character, ShardId district) const;
+
+  ShardLinks& links_;
+  std::string address_;
+  std::map<ShardId, std::vector<std::string>> district_addresses_;
+  std::uint64_t directory_version_ = 0;  // 0 before the first directory.
+};
+
+}  // namespace nimbara::gateway

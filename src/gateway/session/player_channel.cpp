@@ -1,0 +1,93 @@
+#include "gateway/session/player_channel.h"
+
+#include <fmt/core.h>
+
+namespace nimbara::gateway {
+namespace {
+
+// Far below the message size limit, so that a client on a slow link sees steady progress.
+constexpr std::size_t fragment_byte_count = 8'192;
+// With the burst and one frame of overdraft, the mean over 5 s stays below 250 kB/s.
+constexpr double downlink_bytes_per_second = 220'000;
+constexpr double downlink_burst_byte_count = 80'000;
+// Results and heartbeats ignore congestion. A client that leaves this much more unread is closed.
+constexpr std::size_t max_excess_byte_count = std::size_t{4} << 20U;
+// The window of unacknowledged bytes holds what a slow client reads in this period. Its minimum
+// exceeds the 16 kB after which a client must acknowledge.
+constexpr Duration window_period = 1s;
+constexpr std::uint64_t min_window_byte_count = 20'000;
+
+}  // namespace
+
+PlayerChannel::PlayerChannel(Environment& environment, ConnectionId connection,
+                             std::size_t max_queued_byte_count)
+    : environment_(environment),
+      connection_(connection),
+      max_queued_byte_count_(max_queued_byte_count),
+      send_time_(environment.get_time()),
+      receive_time_(send_time_),
+      bandwidth_(downlink_bytes_per_second, downlink_burst_byte_count, send_time_),
+      window_byte_count_(max_queued_byte_count),
+      period_{send_time_} {}
+
+void PlayerChannel::send_message(const proto::FromGateway& message, Instant now) {
+  if (is_closed_) return;
+  send_time_ = now;
+  std::string bytes = message.SerializeAsString();
+  if (bytes.size() <= fragment_byte_count) {
+    send_bytes(std::move(bytes));
+    return;
+  }
+  proto::FromGateway envelope;
+  for (std::size_t offset = 0; offset < bytes.size(); offset += fragment_byte_count) {
+    envelope.mutable_fragment()->mutable_part()->assign(bytes, offset, fragment_byte_count);
+    envelope.mutable_fragment()->set_is_last(offset + fragment_byte_count >= bytes.size());
+    send_bytes(envelope.SerializeAsString());
+  }
+}
+
+void PlayerChannel::check_queue_limit() {
+  const std::size_t queued_byte_count = environment_.get_queued_byte_count(connection_);
+  if (queued_byte_count <= max_queued_byte_count_ + max_excess_byte_count) return;
+  close_connection(CloseMessage::REASON_UNAVAILABLE,
+                   fmt::format("the client has left {} bytes unread", queued_byte_count));
+}
+
+void PlayerChannel::close_connection(CloseMessage::Reason reason, const std::string& detail) {
+  if (is_closed_) return;
+  proto::FromGateway message;
+  message.mutable_close()->set_reason(reason);
+  message.mutable_close()->set_detail(detail);
+  send_bytes(message.SerializeAsString());
+  environment_.close(connection_);
+  is_closed_ = true;
+}
+
+void PlayerChannel::record_receipt(std::uint64_t acknowledged_byte_count, Instant now) {
+  receive_time_ = now;
+  period_.was_congested = period_.was_congested || is_congested();
+  acknowledged_byte_count_ =
+      std::clamp(acknowledged_byte_count, acknowledged_byte_count_, sent_byte_count_);
+  if (now - period_.start_time >= window_period) resize_window(now);
+}
+
+void PlayerChannel::resize_window(Instant now) {
+  const std::uint64_t read_byte_count = acknowledged_byte_count_ - period_.acknowledged_byte_count;
+  const std::uint64_t byte_count = period_.was_congested ? read_byte_count : 2 * window_byte_count_;
+  window_byte_count_ =
+      std::min<std::uint64_t>(std::max(byte_count, min_window_byte_count), max_queued_byte_count_);
+  period_ = {now, acknowledged_byte_count_};
+}
+
+bool PlayerChannel::is_congested() const {
+  return sent_byte_count_ - acknowledged_byte_count_ > window_byte_count_ ||
+         environment_.get_queued_byte_count(connection_) > max_queued_byte_count_;
+}
+
+void PlayerChannel::send_bytes(std::string bytes) {
+  sent_byte_count_ += bytes.size();
+  bandwidth_.consume_units(static_cast<double>(bytes.size()));
+  environment_.send(connection_, std::move(bytes));
+}
+
+}  // namespace nimbara::gateway

@@ -1,0 +1,59 @@
+// The sending side of a player's connection: fragmentation, flow control and closing.
+#pragma once
+
+#include <string>
+
+#include "core/process.h"
+#include "gateway/session/rate_limiter.h"
+#include "protocol/client.pb.h"
+
+namespace nimbara::gateway {
+
+using CloseMessage = proto::FromGateway::Close;
+
+class PlayerChannel {
+ public:
+  PlayerChannel(Environment& environment, ConnectionId connection,
+                std::size_t max_queued_byte_count);
+
+  // May run in a parallel task, as may the const methods and has_bandwidth.
+  void send_message(const proto::FromGateway& message, Instant now);
+  // Closes the connection if the client has left too much unread.
+  void check_queue_limit();
+  void close_connection(CloseMessage::Reason reason, const std::string& detail);
+  // Records a message of the client, which reports the bytes that it has read.
+  void record_receipt(std::uint64_t acknowledged_byte_count, Instant now);
+
+  [[nodiscard]] bool is_closed() const { return is_closed_; }
+  // Returns whether too many bytes are queued or unread.
+  [[nodiscard]] bool is_congested() const;
+  // Returns whether the mean rate is below the downlink limit.
+  [[nodiscard]] bool has_bandwidth(Instant now) { return bandwidth_.has_capacity(now); }
+  [[nodiscard]] Instant get_send_time() const { return send_time_; }
+  [[nodiscard]] Instant get_receive_time() const { return receive_time_; }
+
+ private:
+  // The current measurement of the client's read rate.
+  struct WindowPeriod {
+    Instant start_time;
+    std::uint64_t acknowledged_byte_count = 0;  // At start_time.
+    bool was_congested = false;
+  };
+
+  void send_bytes(std::string bytes);
+  void resize_window(Instant now);
+
+  Environment& environment_;
+  ConnectionId connection_;
+  std::size_t max_queued_byte_count_;
+  Instant send_time_;
+  Instant receive_time_;
+  RateLimiter bandwidth_;
+  std::uint64_t window_byte_count_;
+  WindowPeriod period_;
+  std::uint64_t sent_byte_count_ = 0;
+  std::uint64_t acknowledged_byte_count_ = 0;
+  bool is_closed_ = false;
+};
+
+}  // namespace nimbara::gateway

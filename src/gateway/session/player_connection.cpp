@@ -1,0 +1,166 @@
+#include "gateway/session/player_connection.h"
+
+#include <fmt/core.h>
+
+#include "core/limits.h"
+
+namespace nimbara::gateway {
+namespace {
+
+constexpr Duration heartbeat_interval = 100ms;
+constexpr Duration idle_timeout = 30s;
+// Inputs above their own rates only wait. Messages above this rate close the connection.
+constexpr double max_messages_per_second = 2'000;
+// Each activation costs subscriptions and a first frame.
+constexpr double max_deactivations_per_second = 1;
+constexpr double deactivation_burst = 4;
+
+RateLimiter make_message_limiter(double factor, Instant now) {
+  return {max_messages_per_second * factor, 2 * max_messages_per_second * factor, now};
+}
+
+}  // namespace
+
+PlayerConnection::PlayerConnection(GatewayContext& context, ConnectionId connection)
+    : context_(context),
+      channel_(context.environment, connection, context.options.limits.max_queued_byte_count),
+      accept_time_(context.environment.get_time()),
+      message_limiter_(make_message_limiter(1, accept_time_)),
+      deactivation_limiter_(max_deactivations_per_second, deactivation_burst, accept_time_) {}
+
+void PlayerConnection::handle_message(std::string_view bytes, Instant now) {
+  if (channel_.is_closed()) return;
+  proto::ToGateway message;
+  if (bytes.size() > max_client_message_byte_count ||
+      !message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    reject_message(fmt::format("a message of {} bytes is not a valid ToGateway", bytes.size()));
+  } else if (!message_limiter_.try_consume_unit(now)) {
+    reject_message(
+        fmt::format("the client sent more than {} messages per second", max_messages_per_second));
+  } else {
+    channel_.record_receipt(message.received_byte_count(), now);
+    dispatch_message(message, now);
+  }
+}
+
+void PlayerConnection::check_limits(Instant now) {
+  if (!claims_ && now - accept_time_ >= context_.options.limits.hello_timeout) {
+    channel_.close_connection(CloseMessage::REASON_UNAVAILABLE, "no hello before the timeout");
+  } else if (now - channel_.get_receive_time() >= idle_timeout) {
+    channel_.close_connection(CloseMessage::REASON_UNAVAILABLE,
+                              fmt::format("no message for {} s", to_seconds(idle_timeout)));
+  } else {
+    channel_.check_queue_limit();
+  }
+}
+
+void PlayerConnection::check_session(Instant now) {
+  PlayerSession* session = find_session();
+  if (session == nullptr) return;
+  session->advance_session(now);
+  if (now - channel_.get_send_time() >= heartbeat_interval) send_heartbeat(now);
+}
+
+void PlayerConnection::dispatch_message(const proto::ToGateway& message, Instant now) {
+  if (!claims_) {
+    message.has_hello() ? handle_hello(message.hello(), now)
+                        : reject_message("the first message is not a hello");
+  } else if (message.has_hello()) {
+    reject_message("the connection has had a hello");
+  } else if (message.type_case() == proto::ToGateway::TYPE_NOT_SET) {
+    reject_message("the message has no known type");
+  } else if (message.has_ping()) {
+    if (message.ping().has_shard()) pinged_shard_ = ShardId{message.ping().shard()};
+    if (!session_) send_heartbeat(now);
+  } else if (message.has_activate()) {
+    !session_ ? start_session(*claims_, message.activate(), now)
+              : reject_message("the connection is already active");
+  } else if (message.has_deactivate() && session_) {
+    stop_session(now);
+  } else {
+    session_ ? session_->handle_request(message, now)
+             : reject_message("a standby connection accepts only ping and activate");
+  }
+}
+
+void PlayerConnection::handle_hello(const proto::ToGateway::Hello& hello, Instant now) {
+  if (hello.protocol_version() != client_protocol_version) {
+    reject_message(fmt::format("protocol_version is {}; the gateway supports {}",
+                               hello.protocol_version(), client_protocol_version));
+    return;
+  }
+  // A session outlives its token, so only a login checks the expiry time.
+  const TokenVerdict verdict =
+      verify_token(hello.token(), context_.options.token_secret,
+                   hello.has_session() ? WallTime::min() : context_.environment.get_wall_time());
+  if (const auto* error = std::get_if<TokenError>(&verdict)) {
+    channel_.close_connection(CloseMessage::REASON_TOKEN_REJECTED, error->reason);
+    return;
+  }
+  const TokenClaims& claims = claims_.emplace(std::get<TokenClaims>(verdict));
+  if (claims.is_privileged) {
+    message_limiter_ = make_message_limiter(context_.options.limits.privileged_rate_factor, now);
+  }
+  if (hello.follows_advice()) {
+    advice_mode_ = hello.accepts_redirect() ? AdviceMode::redirect : AdviceMode::advice;
+  }
+  if (hello.has_session()) {
+    proof_ = hello.session();
+    send_heartbeat(now);
+  } else {
+    start_session(claims, {}, now);
+  }
+}
+
+void PlayerConnection::start_session(const TokenClaims& claims,
+                                     const proto::ToGateway::Activate& activation, Instant now) {
+  session_.emplace(context_, channel_, claims, proof_, activation, advice_mode_)
+      .advance_session(now);
+}
+
+void PlayerConnection::stop_session(Instant now) {
+  proof_ = session_ ? session_->get_proof() : std::nullopt;
+  if (!proof_) {
+    reject_message("deactivate precedes the login's first frame");
+  } else if (!deactivation_limiter_.try_consume_unit(now)) {
+    reject_message(fmt::format("the client sent more than {} deactivate per second",
+                               max_deactivations_per_second));
+  } else {
+    session_.reset();
+    proto::FromGateway message;
+    message.mutable_deactivated();
+    channel_.send_message(message, now);
+  }
+}
+
+// A standby that doesn't know the character's shard reports its worst link, so that a client never
+// comes here to escape a shard that is down.
+const ShardFeed& PlayerConnection::select_reported_feed(Instant now) {
+  ShardLinks& links = context_.links;
+  if (session_ && context_.definition) return links.open_feed(session_->get_shard());
+  if (pinged_shard_ && links.has_shard(*pinged_shard_)) return links.open_feed(*pinged_shard_);
+  return std::ranges::max_element(links.get_feeds(), {},
+                                  [now](const auto& entry) {
+                                    const proto::FromGateway::Heartbeat heartbeat =
+                                        entry.second.monitor.make_heartbeat(now);
+                                    return std::pair(!heartbeat.is_log_stable(),
+                                                     heartbeat.log_silence_ms());
+                                  })
+      ->second;
+}
+
+void PlayerConnection::send_heartbeat(Instant now) {
+  const ShardFeed& feed = select_reported_feed(now);
+  proto::FromGateway message;
+  *message.mutable_heartbeat() = feed.monitor.make_heartbeat(now);
+  message.mutable_heartbeat()->set_is_overloaded(context_.overload.is_overloaded());
+  message.mutable_heartbeat()->set_shard(to_number(feed.shard));
+  message.mutable_heartbeat()->set_session_count(context_.session_count);
+  channel_.send_message(message, now);
+}
+
+void PlayerConnection::reject_message(const std::string& detail) {
+  channel_.close_connection(CloseMessage::REASON_PROTOCOL_ERROR, detail);
+}
+
+}  // namespace nimbara::gateway

@@ -1,0 +1,49 @@
+// A player's connection: unauthenticated, then standby or active.
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "gateway/session/player_session.h"
+
+namespace nimbara::gateway {
+
+class PlayerConnection {
+ public:
+  PlayerConnection(GatewayContext& context, ConnectionId connection);
+
+  void handle_message(std::string_view bytes, Instant now);
+  // Enforces the timeouts and the queue limit.
+  void check_limits(Instant now);
+  // Advances the session, and sends a heartbeat if one is due.
+  void check_session(Instant now);
+
+  [[nodiscard]] PlayerChannel& get_channel() { return channel_; }
+  // Null unless the connection is active and open.
+  [[nodiscard]] PlayerSession* find_session() {
+    return channel_.is_closed() || !session_ ? nullptr : &*session_;
+  }
+
+ private:
+  void dispatch_message(const proto::ToGateway& message, Instant now);
+  void handle_hello(const proto::ToGateway::Hello& hello, Instant now);
+  void start_session(const TokenClaims& claims, const proto::ToGateway::Activate& activation,
+                     Instant now);
+  void stop_session(Instant now);
+  [[nodiscard]] const ShardFeed& select_reported_feed(Instant now);
+  void send_heartbeat(Instant now);
+  void reject_message(const std::string& detail);
+
+  GatewayContext& context_;
+  PlayerChannel channel_;
+  Instant accept_time_;
+  RateLimiter message_limiter_;
+  RateLimiter deactivation_limiter_;
+  std::optional<TokenClaims> claims_;
+  std::optional<proto::SessionProof> proof_;
+  AdviceMode advice_mode_ = AdviceMode::none;
+  std::optional<ShardId> pinged_shard_;
+  std::optional<PlayerSession> session_;
+};
+
+}  // namespace nimbara::gateway

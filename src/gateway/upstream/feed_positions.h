@@ -1,0 +1,45 @@
+// The log positions that a client has seen through other gateways. No frame may show older state.
+//
+// With districts the positions don't suffice: a login has none, and an object may have moved on
+// from a shard whose position is reached. So a copy is shown only if its feed has reported
+// everything up to the start of the session, and still had the object after that.
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "gateway/view/client_view.h"
+
+namespace nimbara::gateway {
+
+// The const methods are thread-safe.
+class FeedPositions {
+ public:
+  FeedPositions(ShardLinks& links, const CityMirror& mirror,
+                const proto::ToGateway::Activate& activation, Instant now);
+
+  [[nodiscard]] bool is_reached(ShardId shard) const;
+  // Returns whether each of the linked `shards` is current or stalled, and no object that would be
+  // withheld is about to arrive.
+  [[nodiscard]] bool can_start_view(std::span<const ShardId> shards, Instant now);
+  // Keeps objects from entering the view while their copies may be outdated. The session has
+  // checked the tick of `character`.
+  void withhold_objects(ObjectId character, ClientView& view, Instant now);
+  // Sets `index`, `positions` and `is_view_stalled`, for a view that depends on `shards`.
+  void write_positions(std::span<const ShardId> shards, proto::Frame& frame) const;
+
+ private:
+  [[nodiscard]] LogIndex get_position(ShardId shard) const;
+  [[nodiscard]] bool is_current(ShardId shard) const;
+  // Returns whether every linked shard is current.
+  bool check_feeds(Instant now);
+
+  const ShardLinks& links_;
+  const CityMirror& mirror_;
+  Instant start_time_;
+  Instant confirmation_time_ = Instant::max();  // When every linked shard was first current.
+  std::map<ShardId, LogIndex>
+      minimum_indexes_;  // An entry is erased some time after it is reached.
+};
+
+}  // namespace nimbara::gateway

@@ -1,0 +1,80 @@
+#include "gateway/upstream/log_monitor.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace nimbara::gateway {
+namespace {
+
+constexpr Duration probe_interval = 40ms;
+constexpr Duration max_update_gap = 60ms;
+constexpr Duration max_lag = 150ms;
+constexpr Duration max_stable_silence = 300ms;
+// A new leader sends the gateways their snapshots in turn. All of them recover within this time of
+// the first, so no client switches needlessly.
+constexpr Duration stabilization_delay = 1'500ms;
+constexpr Duration stall_timeout = 1s;
+
+// No object has either id.
+Topic get_probe(std::uint64_t number) { return {.holder = ObjectId{UINT64_MAX - number % 2}}; }
+
+}  // namespace
+
+void LogMonitor::check_probe(Instant now) {
+  // A busy gateway also has long gaps between updates, but it finds one at each poll.
+  if (!std::exchange(has_new_update_, false)) {
+    drained_time_ = now;
+    if (now - update_time_ > max_update_gap) wait_start_time_ = now;
+  }
+  if (is_probe_pending_ && subscription_.is_topic_ready(get_probe(probe_count_))) {
+    is_probe_pending_ = false;
+    last_wait_ = now - wait_start_time_;
+    if (is_silent() || is_leader_new_) {
+      stable_time_ = now + stabilization_delay;
+    }
+    answer_time_ = now;
+    confirmed_time_ = probe_time_;
+    has_answer_ = true;
+    is_leader_new_ = false;
+  }
+  if (!is_probe_pending_ &&
+      (now - answer_time_ >= probe_interval || confirmed_time_ < requested_time_)) {
+    probe_time_ = now;
+    is_probe_pending_ = true;
+    wait_start_time_ = now;
+    if (probe_count_ > 0) subscription_.remove_topic(get_probe(probe_count_));
+    subscription_.add_topic(get_probe(++probe_count_));
+  }
+}
+
+void LogMonitor::record_update(Instant now) {
+  update_time_ = now;
+  has_new_update_ = true;
+}
+
+bool LogMonitor::is_lagging(Instant now) const {
+  return last_wait_ > max_lag || (is_probe_pending_ && now - wait_start_time_ > max_lag);
+}
+
+std::uint32_t LogMonitor::get_silence_ms() const {
+  return static_cast<std::uint32_t>(std::min<Duration>(get_silence(), 1h) / 1ms);
+}
+
+bool LogMonitor::is_silent() const { return get_silence() > max_stable_silence; }
+
+bool LogMonitor::is_stalled() const { return get_silence() > stall_timeout; }
+
+Duration LogMonitor::get_silence() const {
+  return std::max(drained_time_, answer_time_) - answer_time_;
+}
+
+proto::FromGateway::Heartbeat LogMonitor::make_heartbeat(Instant now) const {
+  proto::FromGateway::Heartbeat heartbeat;
+  heartbeat.set_log_silence_ms(get_silence_ms());
+  heartbeat.set_is_log_stable(has_answer_ && !is_leader_new_ && now >= stable_time_ &&
+                              !is_silent());
+  heartbeat.set_is_lagging(is_lagging(now));
+  return heartbeat;
+}
+
+}  // namespace nimbara::gateway

@@ -1,0 +1,101 @@
+#include "gateway/upstream/shard_links.h"
+
+#include <spdlog/spdlog.h>
+
+#include "core/check.h"
+#include "protocol/districts.h"
+
+namespace nimbara::gateway {
+namespace {
+
+// The idle timeout spans several pings of a standby, each of which renews a link.
+constexpr ShardLinkTimeouts timeouts{.idle_timeout = 10s, .silence_timeout = 2s};
+// Inputs are dropped above this backlog to the leader; they are resent later.
+constexpr std::size_t max_leader_queue_byte_count = std::size_t{4} << 20U;
+
+void flush_inputs(ShardFeed& feed) {
+  proto::Inputs& batch = *feed.input_message.mutable_inputs();
+  if (batch.inputs().empty()) return;
+  if (feed.link.get_queued_byte_count() <= max_leader_queue_byte_count) {
+    feed.link.send(feed.input_message);
+  }
+  batch.Clear();
+}
+
+}  // namespace
+
+ShardLinks::ShardLinks(Environment& environment, const std::vector<std::string>& replica_addresses)
+    : pool_(environment, timeouts) {
+  ShardFeed& feed =
+      get_feeds()
+          .try_emplace(ShardId{}, environment, ShardId{}, replica_addresses, LogIndex{})
+          .first->second;
+  feed.is_permanent = true;
+  feed.monitor.delay_stability();
+}
+
+bool ShardLinks::install_definition(const proto::WorldDefinition& definition) {
+  if (definition.version() < get_layout().version()) return false;
+  if (!std::exchange(has_definition_, true) && definition.districts_size() > 1) {
+    auto node = get_feeds().extract(ShardId{});
+    node.key() = node.mapped().shard = ShardId{definition.shard()};
+    get_feeds().insert(std::move(node));
+  }
+  pool_.install_layout(definition);
+  return true;
+}
+
+bool ShardLinks::has_shard(ShardId shard) const {
+  return to_number(shard) < get_shard_count(get_layout());
+}
+
+ShardFeed& ShardLinks::open_feed(ShardId shard) {
+  NIMBARA_CHECK(has_shard(shard), "open_feed for a shard that the city doesn't have");
+  if (find_feed(shard) == nullptr) spdlog::info("linking to shard {}", to_number(shard));
+  return pool_.open_link(shard, get_index(shard));
+}
+
+void ShardLinks::add_topic(ShardId shard, const Topic& topic) {
+  ShardFeed& feed = open_feed(shard);
+  ++feed.reference_count;
+  feed.subscription.add_topic(topic);
+}
+
+void ShardLinks::remove_topic(ShardId shard, const Topic& topic) {
+  ShardFeed& feed = get_feeds().at(shard);
+  --feed.reference_count;
+  feed.subscription.remove_topic(topic);
+}
+
+const ShardFeed* ShardLinks::find_feed(ShardId shard) const {
+  const auto entry = get_feeds().find(shard);
+  return entry == get_feeds().end() ? nullptr : &entry->second;
+}
+
+LogIndex ShardLinks::get_index(ShardId shard) const {
+  if (const ShardFeed* feed = find_feed(shard)) return feed->subscription.get_index();
+  const auto entry = checked_indexes_.find(shard);
+  return entry == checked_indexes_.end() ? LogIndex{} : entry->second;
+}
+
+std::vector<ShardId> ShardLinks::check_links(Instant now) {
+  for (auto& [shard, feed] : get_feeds()) {
+    if (feed.reference_count > 0) feed.use_time = now;
+    checked_indexes_[shard] = feed.subscription.get_index();
+  }
+  std::vector<ShardId> idle_shards = pool_.check_links(now);
+  for (const ShardId shard : idle_shards) {
+    spdlog::info("dropping the idle link to shard {}", to_number(shard));
+  }
+  return idle_shards;
+}
+
+Instant ShardLinks::poll() {
+  for (auto& [shard, feed] : get_feeds()) {
+    feed.subscription.flush_subscriptions();
+    flush_inputs(feed);
+  }
+  return pool_.poll();
+}
+
+}  // namespace nimbara::gateway

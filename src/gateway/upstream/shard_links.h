@@ -1,0 +1,64 @@
+// A gateway's links to the shards that it needs, with their subscriptions and unsent inputs.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "gateway/upstream/log_monitor.h"
+#include "protocol/shard_link_pool.h"
+
+namespace nimbara::gateway {
+
+struct ShardFeed : ShardLink {
+  ShardFeed(Environment& environment, ShardId shard_id, const std::vector<std::string>& addresses,
+            LogIndex minimum_index)
+      : ShardLink(environment, shard_id, addresses),
+        subscription(link, minimum_index),
+        monitor(subscription, environment.get_time()) {}
+
+  FeedSubscription subscription;
+  LogMonitor monitor;
+  proto::ToReplica input_message;   // Collects inputs until ShardLinks::poll sends it.
+  std::size_t reference_count = 0;  // Of the topics that were added through ShardLinks.
+};
+
+// Until the first definition the only shard is 0, which stands for the configured replicas. The
+// link to those is never dropped. The const methods are thread-safe.
+class ShardLinks {
+ public:
+  ShardLinks(Environment& environment, const std::vector<std::string>& replica_addresses);
+
+  // Returns false if a definition with a higher version is installed.
+  [[nodiscard]] bool install_definition(const proto::WorldDefinition& definition);
+  // Has only the districts and the version.
+  [[nodiscard]] const proto::WorldDefinition& get_layout() const { return pool_.get_layout(); }
+  [[nodiscard]] bool has_districts() const { return get_layout().districts_size() > 1; }
+  [[nodiscard]] bool has_shard(ShardId shard) const;
+
+  // Requires has_shard. Dials the shard if needed, and keeps the link for some seconds.
+  ShardFeed& open_feed(ShardId shard);
+  // The link stays while it has a topic.
+  void add_topic(ShardId shard, const Topic& topic);
+  void remove_topic(ShardId shard, const Topic& topic);
+
+  [[nodiscard]] const ShardFeed* find_feed(ShardId shard) const;
+  [[nodiscard]] ShardFeed* find_feed(ConnectionId connection) {
+    return pool_.find_link(connection);
+  }
+  [[nodiscard]] std::map<ShardId, ShardFeed>& get_feeds() { return pool_.get_links(); }
+  [[nodiscard]] const std::map<ShardId, ShardFeed>& get_feeds() const { return pool_.get_links(); }
+  // Returns the highest index that a link to `shard` has reached, also a dropped one.
+  [[nodiscard]] LogIndex get_index(ShardId shard) const;
+
+  // Redials silent leaders and drops idle links. Returns the shards of the latter.
+  [[nodiscard]] std::vector<ShardId> check_links(Instant now);
+  // Sends the changes of topics and the inputs, and dials. Returns the next deadline.
+  [[nodiscard]] Instant poll();
+
+ private:
+  ShardLinkPool<ShardFeed> pool_;
+  bool has_definition_ = false;
+  std::map<ShardId, LogIndex> checked_indexes_;  // Of each link at its latest check_links.
+};
+
+}  // namespace nimbara::gateway

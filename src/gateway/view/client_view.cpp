@@ -1,0 +1,180 @@
+#include "gateway/view/client_view.h"
+
+#include "protocol/varint.h"
+
+namespace nimbara::gateway {
+namespace {
+
+// A client that gets no frames accumulates handle changes. Beyond this count, an object that
+// changes its block leaves the view instead, and enters it again later.
+constexpr std::size_t max_relocation_count = 65'536;
+constexpr std::size_t max_block_byte_count =
+    max_varint_byte_count + sizeof(ElementMask) + sizeof(ObjectBlock::rows);
+
+void clear_elements(ViewedBlock& viewed, ElementMask elements) {
+  viewed.changed &= ~elements;
+  viewed.wrapped &= ~elements;
+  viewed.needs_record &= ~elements;
+}
+
+// Returns the end of the written bytes.
+char* write_rows(const ObjectBlock& block, std::uint32_t block_number, ElementMask elements,
+                 char* output) {
+  output = write_varint(block_number, output);
+  std::memcpy(output, &elements, sizeof elements);
+  output += sizeof elements;
+  if (elements == ~ElementMask{0}) {
+    return std::copy_n(block.rows.data(), block_element_count * row_byte_count, output);
+  }
+  visit_elements(elements, [&](std::uint32_t element) {
+    std::memcpy(output, &block.rows[element * row_byte_count], sizeof(std::uint64_t));
+    output += row_byte_count;
+  });
+  return output;
+}
+
+}  // namespace
+
+std::size_t ClientView::count_objects() const {
+  std::size_t object_count = 0;
+  for (const ViewedBlock& viewed : blocks_) object_count += std::popcount(viewed.in_view);
+  return object_count;
+}
+
+void ClientView::replace_cells(std::vector<Topic> cells) {
+  for (const Topic& cell : cells) {
+    if (!std::ranges::binary_search(cells_, cell)) {
+      add_blocks(&world_.get_blocks().add_viewer(cell), nullptr);
+    }
+  }
+  for (const Topic& cell : cells_) {
+    if (std::ranges::binary_search(cells, cell)) continue;
+    world_.get_blocks().remove_viewer(cell);
+    has_dropped_blocks_ = true;
+  }
+  cells_ = std::move(cells);
+  if (!has_dropped_blocks_ || cells_.empty()) return;
+  for (ViewedBlock& viewed : blocks_) {
+    viewed.is_dropped =
+        viewed.block != nullptr && !std::ranges::binary_search(cells_, viewed.block->cell);
+  }
+}
+
+void ClientView::read_changes(ViewWorkspace& workspace) {
+  workspace.block_numbers.resize(std::as_const(world_).get_blocks().get_id_limit());
+  workspace.departure_block_numbers.clear();
+  // By index, because add_blocks may reallocate.
+  for (std::uint32_t number = 0; number < blocks_.size(); ++number) {
+    ViewedBlock& viewed = blocks_[number];
+    if (viewed.block == nullptr) continue;
+    const ObjectBlock& block = *viewed.block;
+    workspace.block_numbers[block.id] = number;
+    viewed.changed |= block.changed & viewed.in_view;
+    viewed.needs_record |= (block.needs_record | (block.wrapped & viewed.wrapped)) & viewed.in_view;
+    viewed.wrapped |= block.wrapped & viewed.in_view;
+    if ((block.departed & viewed.in_view) != 0) workspace.departure_block_numbers.push_back(number);
+    if (block.next != nullptr && !viewed.has_next && !viewed.is_dropped) {
+      viewed.has_next = true;
+      add_blocks(block.next, &workspace);
+    }
+  }
+  for (const std::uint32_t number : workspace.departure_block_numbers) {
+    follow_departures(blocks_[number], workspace);
+  }
+  if (std::exchange(has_dropped_blocks_, false)) release_dropped_blocks();
+}
+
+ViewedBlock* ClientView::find_block(const ObjectBlock* block, const ViewWorkspace& workspace) {
+  if (block == nullptr) return nullptr;
+  const std::uint32_t number = workspace.block_numbers[block->id];
+  return number < blocks_.size() && blocks_[number].block == block ? &blocks_[number] : nullptr;
+}
+
+void ClientView::remove_objects(ViewedBlock& viewed, ElementMask elements) {
+  visit_elements(elements, [&](std::uint32_t element) {
+    handle_changes_.push_back({get_handle(viewed, element)});
+  });
+  viewed.in_view &= ~elements;
+  clear_elements(viewed, elements);
+}
+
+void ClientView::write_frame(ViewWorkspace& workspace, proto::Frame& frame) {
+  for (const auto [source, destination] : handle_changes_) {
+    frame.add_vacated_handles(source);
+    frame.add_destination_handles(destination);
+  }
+  handle_changes_.clear();
+  workspace.rows.resize(std::max(workspace.rows.size(), blocks_.size() * max_block_byte_count));
+  char* rows_end = workspace.rows.data();
+  for (ViewedBlock& viewed : blocks_) {
+    const ElementMask outgoing = viewed.get_outgoing();
+    viewed.selected = 0;
+    if (outgoing == 0) continue;
+    const ElementMask records = outgoing & (viewed.needs_record | ~viewed.in_view);
+    if (records != 0) write_records(viewed, records, workspace.records, *frame.mutable_records());
+    if (records != outgoing) {
+      rows_end = write_rows(*viewed.block, get_block_number(viewed), outgoing & ~records, rows_end);
+    }
+    viewed.in_view |= outgoing;
+    clear_elements(viewed, outgoing);
+  }
+  frame.mutable_rows()->assign(workspace.rows.data(), rows_end);
+}
+
+// Adds `first` and the blocks after it in its cell.
+void ClientView::add_blocks(const ObjectBlock* first, ViewWorkspace* workspace) {
+  for (const ObjectBlock* block = first; block != nullptr; block = block->next) {
+    if (unused_block_numbers_.empty()) {
+      if (blocks_.size() == max_view_block_count) return;
+      unused_block_numbers_.push_back(static_cast<std::uint32_t>(blocks_.size()));
+      blocks_.emplace_back();
+    }
+    const std::uint32_t number = unused_block_numbers_.back();
+    unused_block_numbers_.pop_back();
+    blocks_[number] = {.block = block, .has_next = block->next != nullptr};
+    if (workspace != nullptr) workspace->block_numbers[block->id] = number;
+  }
+}
+
+void ClientView::follow_departures(ViewedBlock& source, const ViewWorkspace& workspace) {
+  for (const ObjectBlock::Departure& departure : source.block->departures) {
+    const ElementMask source_mask = to_mask(departure.element);
+    if ((source.in_view & source_mask) == 0) continue;
+    ViewedBlock* destination = find_block(departure.destination.block, workspace);
+    const bool is_relocation =
+        destination != nullptr && handle_changes_.size() < max_relocation_count;
+    if (is_relocation) {
+      for (const auto mask : {&ViewedBlock::in_view, &ViewedBlock::changed, &ViewedBlock::wrapped,
+                              &ViewedBlock::needs_record}) {
+        if ((source.*mask & source_mask) != 0) {
+          destination->*mask |= to_mask(departure.destination.element);
+        }
+      }
+    }
+    remove_objects(source, source_mask);
+    if (is_relocation) {
+      handle_changes_.back().destination =
+          static_cast<std::int32_t>(get_handle(*destination, departure.destination.element));
+    }
+  }
+}
+
+void ClientView::release_dropped_blocks() {
+  for (ViewedBlock& viewed : blocks_) {
+    if (!viewed.is_dropped) continue;
+    remove_objects(viewed, viewed.in_view);
+    unused_block_numbers_.push_back(get_block_number(viewed));
+    viewed = {};
+  }
+}
+
+void ClientView::write_records(const ViewedBlock& viewed, ElementMask elements, RecordCache& cache,
+                               std::string& records) const {
+  visit_elements(elements, [&](std::uint32_t element) {
+    std::array<char, max_varint_byte_count> handle{};
+    records.append(handle.data(), write_varint(get_handle(viewed, element), handle.data()));
+    records += cache.get_record(world_.get_store(), viewed.block->indexes[element]);
+  });
+}
+
+}  // namespace nimbara::gateway

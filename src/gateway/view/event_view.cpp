@@ -1,0 +1,184 @@
+#include "gateway/view/event_view.h"
+
+#include <algorithm>
+
+#include "protocol/conversions.h"
+#include "protocol/game.pb.h"
+
+namespace nimbara::gateway {
+namespace {
+
+// Of each stream in one frame, beyond which only the rest of a record's events follow.
+constexpr std::size_t max_frame_byte_count = 16'384;
+constexpr Duration position_report_delay = 1s;
+// An area event that is older than this at a round is judged by the trail from the next round on.
+constexpr Duration max_recent_age = 200ms;
+constexpr Duration max_round_interval = 500ms;  // At the lowest clock rate.
+// From a character's arrival near a district until a round sees it, across a failover.
+constexpr Duration max_arrival_delay = 5s;
+constexpr std::int64_t max_clock_offset_us = 250'000;  // Between the world clocks of two nodes.
+
+void write_event(const proto::FeedEvent& saved, proto::Frame::Event& event) {
+  event.set_shard(saved.shard());
+  event.set_index(saved.index());
+  event.set_position(saved.position());
+  event.set_actor(saved.actor());
+  event.set_name(saved.event().name());
+  event.set_payload(saved.event().payload());
+  event.set_channel(saved.event().channel());
+}
+
+bool is_in_area(InstanceId instance, const Vector3& position, const proto::Event::Area& area) {
+  return instance == InstanceId{area.instance()} &&
+         get_distance(position, from_proto(area.center())) <= area.radius();
+}
+
+// Interleaves the streams of each shard.
+void sort_events(proto::Frame& frame) {
+  auto& events = *frame.mutable_events();
+  std::sort(events.pointer_begin(), events.pointer_end(), [](const auto* left, const auto* right) {
+    return std::tuple(left->shard(), left->index(), left->position()) <
+           std::tuple(right->shard(), right->index(), right->position());
+  });
+}
+
+}  // namespace
+
+void EventView::resume_after(const proto::ToGateway::Activate& activate) {
+  start_time_ = Instant::min();
+  for (const proto::ShardPosition& position : activate.event_positions()) {
+    cursors_[EventStream{position.shard()}].index = LogIndex{position.index()};
+  }
+}
+
+void EventView::start_round(Instant now) {
+  recent_time_ =
+      std::clamp(std::exchange(round_time_, now), now - max_round_interval, now) - max_recent_age;
+}
+
+void EventView::write_events(const Object& character, const Object& viewpoint,
+                             std::span<const ShardId> shards, proto::Frame& frame) {
+  const Instant arrival_time = round_time_ - max_arrival_delay;
+  const Cursor new_cursor{.start_time =
+                              std::exchange(has_written_, true) ? arrival_time : Instant::min()};
+  for (const ShardId shard : shards) cursors_.try_emplace(get_area_stream(shard), new_cursor);
+  awaited_time_.reset();
+  // A shard's city stream follows its area stream, and waits with it to keep the log's order.
+  std::optional<LogIndex> waiting_index;
+  EventStream waiting_stream{};
+  for (const auto& [stream, window] : store_.get_windows()) {
+    Cursor& cursor = cursors_[stream];
+    const LogIndex earlier_index = cursor.index;
+    if (is_city_stream(stream) || std::ranges::count(shards, stream, get_area_stream) > 0) {
+      if (!is_city_stream(stream) || stream != get_successor(waiting_stream)) waiting_index.reset();
+      waiting_index = write_stream(window, cursor, waiting_index, character, viewpoint, frame);
+      waiting_stream = stream;
+    } else {
+      cursor.index = std::max(cursor.index, window.get_last_index());
+      cursor.start_time = arrival_time;
+    }
+    if (cursor.index == earlier_index) continue;
+    cursor.is_reported = false;
+    position_deadline_ = std::min(position_deadline_, round_time_ + position_report_delay);
+  }
+  sort_events(frame);
+}
+
+std::optional<LogIndex> EventView::write_stream(const EventWindow& window, Cursor& cursor,
+                                                std::optional<LogIndex> end_index,
+                                                const Object& character, const Object& viewpoint,
+                                                proto::Frame& frame) {
+  if (cursor.index >= window.get_last_index()) return std::nullopt;
+  if (cursor.index < window.get_dropped_index() &&
+      Instant{window.get_dropped_time()} >= std::max(start_time_, cursor.start_time)) {
+    frame.set_has_event_gap(true);
+  }
+  std::size_t byte_count = 0;
+  // A cursor can't point into a record, so a wait takes back that record's events.
+  LogIndex complete_index = cursor.index;
+  int complete_count = frame.events_size();
+  for (const EventWindow::Entry& entry : window.get_events_after(cursor.index)) {
+    const LogIndex index{entry.event.index()};
+    if (index != cursor.index) {
+      if (byte_count >= max_frame_byte_count || (end_index && index >= *end_index))
+        return std::nullopt;
+      complete_index = std::exchange(cursor.index, index);
+      complete_count = frame.events_size();
+    }
+    const Decision decision = judge_event(entry, character, viewpoint);
+    if (decision == Decision::wait) {
+      cursor.index = complete_index;
+      frame.mutable_events()->DeleteSubrange(complete_count, frame.events_size() - complete_count);
+      return index;
+    }
+    if (decision == Decision::report_gap) frame.set_has_event_gap(true);
+    if (decision != Decision::send) continue;
+    write_event(entry.event, *frame.add_events());
+    byte_count += entry.byte_count;
+  }
+  cursor.index = window.get_last_index();
+  return std::nullopt;
+}
+
+void EventView::write_positions(proto::Frame& frame) {
+  if (std::exchange(position_deadline_, Instant::max()) == Instant::max()) return;
+  for (auto& [stream, cursor] : cursors_) {
+    if (std::exchange(cursor.is_reported, true)) continue;
+    proto::ShardPosition& position = *frame.add_event_positions();
+    position.set_shard(to_number(stream));
+    position.set_index(to_number(cursor.index));
+  }
+}
+
+EventView::Decision EventView::judge_event(const EventWindow::Entry& entry, const Object& character,
+                                           const Object& viewpoint) {
+  const proto::Event& event = entry.event.event();
+  if (Instant{entry.time} < start_time_) return Decision::skip;
+  if (event.has_area()) return judge_area_event(entry, viewpoint);
+  const bool is_entitled = event.has_channel() ? was_member(character, event)
+                                               : ObjectId{event.character()} == character.id;
+  return is_entitled ? Decision::send : Decision::skip;
+}
+
+// A client can delay an event, by not reading or by resuming from an old position, and move in the
+// meantime. The log has no trail of a hidden viewpoint, which only staff have.
+EventView::Decision EventView::judge_area_event(const EventWindow::Entry& entry,
+                                                const Object& viewpoint) {
+  const proto::Event::Area& area = entry.event.event().area();
+  const SaveTime time{Instant{entry.time}, entry.event.world_time_us()};
+  if (time.time >= recent_time_ || viewpoint.layers == 0) {
+    return is_in_area(viewpoint.pose.instance, viewpoint.pose.position, area) ? Decision::send
+                                                                              : Decision::skip;
+  }
+  if (!trails_.has_trail(viewpoint.id, time)) {
+    awaited_time_ = std::min(awaited_time_.value_or(time), time, [](SaveTime left, SaveTime right) {
+      return left.world_time_us < right.world_time_us;
+    });
+    return Decision::wait;
+  }
+  const TrailStore::Sample* sample = trails_.find_sample(viewpoint.id, time);
+  if (sample == nullptr) return Decision::report_gap;
+  return sample->has_position() &&
+                 is_in_area(InstanceId{sample->instance()}, from_proto(sample->position()), area)
+             ? Decision::send
+             : Decision::skip;
+}
+
+// A client chooses the positions that it resumes from, so the present membership is not enough.
+bool EventView::was_member(const Object& character, const proto::Event& event) {
+  if (std::exchange(channel_source_, character.data) != character.data) {
+    proto::ControllerState state;
+    if (!state.ParseFromString(character.data->controller_state())) state.Clear();
+    state.mutable_join_world_times_us()->Resize(state.channels_size(), 0);
+    join_times_us_.clear();
+    for (int index = 0; index < state.channels_size(); ++index) {
+      join_times_us_[state.channels(index)] = state.join_world_times_us(index);
+    }
+  }
+  if (event.channel() == broadcast_channel) return true;
+  const auto entry = join_times_us_.find(event.channel());
+  return entry != join_times_us_.end() &&
+         event.world_time_us() >= entry->second - max_clock_offset_us;
+}
+
+}  // namespace nimbara::gateway

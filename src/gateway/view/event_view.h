@@ -1,0 +1,68 @@
+// Selects the events that one client is entitled to, and tracks its position in each stream.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+
+#include "authority/object.h"
+#include "gateway/mirror/event_store.h"
+#include "gateway/mirror/trail_store.h"
+#include "protocol/client.pb.h"
+
+namespace nimbara::gateway {
+
+// It queues nothing: a client that can't take events now reads them from the store later. The
+// methods of different views may run concurrently.
+class EventView {
+ public:
+  // Skips the events that were saved before `now`.
+  EventView(const EventStore& store, const TrailStore& trails, Instant now)
+      : store_(store), trails_(trails), start_time_(now) {}
+
+  // Continues a session after the positions that another connection has reported.
+  void resume_after(const proto::ToGateway::Activate& activate);
+  // Call it in every round, also if the client gets no frame.
+  void start_round(Instant now);
+  // `viewpoint` is the character, or the one that it spectates. `shards` are those near it.
+  void write_events(const Object& character, const Object& viewpoint,
+                    std::span<const ShardId> shards, proto::Frame& frame);
+  // Returns the time of an event that waits for the trail of the viewpoint.
+  [[nodiscard]] const std::optional<SaveTime>& get_awaited_time() const { return awaited_time_; }
+  // Whether a frame is due even without other content, because its positions are old.
+  [[nodiscard]] bool are_positions_due(Instant now) const { return now >= position_deadline_; }
+  // Call it for each frame that is sent, after write_events.
+  void write_positions(proto::Frame& frame);
+
+ private:
+  struct Cursor {
+    LogIndex index{};  // The events up to it have been sent or skipped.
+    bool is_reported = true;
+    Instant start_time = Instant::min();  // The viewpoint was too far away for earlier events.
+  };
+
+  enum class Decision : std::uint8_t { send, skip, wait, report_gap };
+
+  // Stops before `end_index`. Returns the index of the event that waits for a trail, if one does.
+  std::optional<LogIndex> write_stream(const EventWindow& window, Cursor& cursor,
+                                       std::optional<LogIndex> end_index, const Object& character,
+                                       const Object& viewpoint, proto::Frame& frame);
+  [[nodiscard]] Decision judge_event(const EventWindow::Entry& entry, const Object& character,
+                                     const Object& viewpoint);
+  [[nodiscard]] Decision judge_area_event(const EventWindow::Entry& entry, const Object& viewpoint);
+  [[nodiscard]] bool was_member(const Object& character, const proto::Event& event);
+
+  const EventStore& store_;
+  const TrailStore& trails_;
+  Instant start_time_;
+  Instant round_time_ = Instant::max();
+  Instant recent_time_;  // Area events from this time on are judged by the present position.
+  bool has_written_ = false;
+  std::optional<SaveTime> awaited_time_;
+  std::map<EventStream, Cursor> cursors_;
+  Instant position_deadline_ = Instant::max();
+  std::shared_ptr<const proto::ObjectData> channel_source_;
+  std::map<std::string, std::int64_t> join_times_us_;  // By channel.
+};
+
+}  // namespace nimbara::gateway

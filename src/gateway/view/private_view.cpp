@@ -1,0 +1,170 @@
+#include "gateway/view/private_view.h"
+
+#include "protocol/conversions.h"
+#include "protocol/game.pb.h"
+
+namespace nimbara::gateway {
+namespace {
+
+// Contents up to this size, which fits any built-in items, equal a saved state in every frame. It
+// also limits one frame's changes of larger contents, plus at most one item.
+constexpr std::size_t max_changed_byte_count = std::size_t{768} << 10U;
+constexpr std::size_t max_throttled_changed_byte_count = std::size_t{16} << 10U;
+// The items that exceeded those limits leave a part of the downlink to the view.
+constexpr std::size_t max_deferred_byte_count = std::size_t{6} << 10U;
+
+bool is_empty(const proto::ItemChanges& changes) {
+  return changes.upserts().empty() && changes.removals().empty();
+}
+
+bool has_large_contents(const ObjectStore& store, ObjectId holder) {
+  std::size_t byte_count = 0;
+  for (const ObjectId id : store.get_held_ids(holder)) {
+    const proto::ObjectData& data = *store.get(id).data;
+    byte_count += data.public_state().size() + data.controller_state().size();
+  }
+  return byte_count > max_changed_byte_count;
+}
+
+bool is_locked(const Object& holder) {
+  proto::PublicState state;
+  return state.ParseFromString(holder.data->public_state()) && state.is_locked();
+}
+
+bool is_accessible(const Object& holder, const Object& character, double interaction_radius_m) {
+  const std::uint32_t kind = holder.data->kind();
+  const bool has_accessible_kind = kind == proto::KIND_SHOP || kind == proto::KIND_CONTAINER ||
+                                   kind == proto::KIND_PLAYER_VEHICLE ||
+                                   kind == proto::KIND_NPC_VEHICLE;
+  return has_accessible_kind && holder.has_pose && holder.layers != 0 &&
+         holder.pose.instance == character.pose.instance &&
+         to_meters(get_distance(holder.pose.position, character.pose.position)) <=
+             interaction_radius_m &&
+         !is_locked(holder);
+}
+
+}  // namespace
+
+std::optional<proto::ItemChanges> SentContents::take_changes(const MirroredWorld& world,
+                                                             const Object& holder,
+                                                             bool is_throttled) {
+  const std::uint64_t revision = world.get_holder_revision(holder);
+  const bool has_changed = std::exchange(holder_revision_, revision) != revision;
+  if (!has_changed && (is_throttled || unsent_items_.empty())) return std::nullopt;
+  proto::ItemChanges changes;
+  if (has_changed) {
+    const bool is_limited = is_throttled && has_large_contents(world.get_store(), holder.id);
+    write_changed_items(world.get_store(), holder.id,
+                        is_limited ? max_throttled_changed_byte_count : max_changed_byte_count,
+                        changes);
+  }
+  for (std::size_t byte_count = 0;
+       !is_throttled && !unsent_items_.empty() && byte_count < max_deferred_byte_count;) {
+    const auto [id, data] = *unsent_items_.begin();
+    byte_count += write_item(id, *data, changes);
+  }
+  changes.set_is_incomplete(!unsent_items_.empty());
+  return changes;
+}
+
+void SentContents::write_changed_items(const ObjectStore& store, ObjectId holder,
+                                       std::size_t max_byte_count, proto::ItemChanges& changes) {
+  const auto known_items = std::exchange(items_, {});
+  auto known = known_items.begin();
+  const auto write_removal = [&] {
+    changes.add_removals(to_number(known->first));
+    unsent_items_.erase(known->first);
+  };
+  std::size_t byte_count = 0;
+  for (const ObjectId id : store.get_held_ids(holder)) {
+    const ItemData& data = items_.emplace_back(id, store.get(id).data).second;
+    for (; known != known_items.end() && known->first < id; ++known) write_removal();
+    const bool is_known = known != known_items.end() && known->first == id;
+    const bool is_unchanged = is_known && known->second == data;
+    if (is_known) ++known;
+    if (is_unchanged) continue;
+    if (byte_count < max_byte_count) {
+      byte_count += write_item(id, *data, changes);
+    } else {
+      unsent_items_[id] = data;
+    }
+  }
+  for (; known != known_items.end(); ++known) write_removal();
+}
+
+std::size_t SentContents::write_item(ObjectId id, const proto::ObjectData& data,
+                                     proto::ItemChanges& changes) {
+  proto::ItemChanges::Item& item = *changes.add_upserts();
+  item.set_id(to_number(id));
+  item.set_kind(data.kind());
+  item.set_quantity(data.quantity());
+  item.set_public_state(data.public_state());
+  if (is_controlled_) item.set_controller_state(data.controller_state());
+  unsent_items_.erase(id);
+  return item.ByteSizeLong();
+}
+
+void PrivateView::start_inspection(const proto::ToGateway::Inspect& request) {
+  inspection_.reset();
+  inspection_topic_.replace_topics({});
+  if (request.holder() != 0) {
+    inspection_ = Inspection{request.request(), ObjectId{request.holder()}};
+  }
+}
+
+void PrivateView::follow_inspection(const Object& character, double interaction_radius_m) {
+  if (!inspection_ || !inspection_->is_accessible) return;
+  const Object* holder = world_.get_store().find(inspection_->holder);
+  inspection_->is_accessible =
+      holder != nullptr && is_accessible(*holder, character, interaction_radius_m);
+  if (!inspection_->is_accessible) {
+    inspection_topic_.replace_topics({});
+  } else if (!inspection_->is_answered) {
+    inspection_topic_.replace_topics({{.holder = holder->id}});
+  }
+}
+
+void PrivateView::write_character(const Object& character, bool is_throttled, proto::Frame& frame) {
+  if (std::exchange(sent_tick_, character.tick) != character.tick) {
+    *frame.mutable_own_pose() = to_proto(character.pose);
+  }
+  if (!world_.has_private_state(character)) return;
+  std::optional<proto::ItemChanges> changes =
+      inventory_.take_changes(world_, character, is_throttled);
+  if (!changes) return;
+  const proto::ObjectData& data = *character.data;
+  for (const proto::ActionResult& result : data.input().results()) {
+    if (result.sequence() > sent_action_sequence_) *frame.add_results() = result;
+  }
+  sent_action_sequence_ = data.input().last_action_sequence();
+  if (!is_empty(*changes) || sent_data_ == nullptr || sent_data_->balance() != data.balance() ||
+      sent_data_->controller_state() != data.controller_state()) {
+    proto::Frame::PrivateChange& change = *frame.mutable_private_change();
+    change.set_balance(data.balance());
+    change.set_controller_state(data.controller_state());
+    *change.mutable_inventory() = std::move(*changes);
+  }
+  sent_data_ = character.data;
+}
+
+void PrivateView::write_inspection(proto::Frame& frame) {
+  if (!inspection_) return;
+  if (!inspection_->is_accessible) {
+    frame.mutable_inspection_change()->set_request(inspection_->request);
+    inspection_.reset();
+    return;
+  }
+  if (!inspection_->is_answered && !inspection_topic_.is_ready()) return;
+  const Object& holder = world_.get_store().get(inspection_->holder);
+  if (!world_.has_private_state(holder)) return;
+  std::optional<proto::ItemChanges> changes =
+      inspection_->contents.take_changes(world_, holder, /*is_throttled=*/false);
+  if (!changes || (inspection_->is_answered && is_empty(*changes))) return;
+  inspection_->is_answered = true;
+  proto::Frame::InspectionChange& change = *frame.mutable_inspection_change();
+  change.set_request(inspection_->request);
+  change.set_is_accessible(true);
+  *change.mutable_contents() = std::move(*changes);
+}
+
+}  // namespace nimbara::gateway

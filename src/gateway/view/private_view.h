@@ -1,0 +1,78 @@
+// The state that only one client may see: its results, balance and inventory, and the contents of
+// the holder that it inspects.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "gateway/mirror/mirrored_world.h"
+#include "gateway/view/subscriptions.h"
+#include "protocol/client.pb.h"
+
+namespace nimbara::gateway {
+
+// A client's copy of the items of one holder.
+class SentContents {
+ public:
+  // Only the client that controls the holder gets the items' controller sections.
+  explicit SentContents(bool is_controlled) : is_controlled_(is_controlled) {}
+
+  // Returns as many of the changes since the previous call as fit in a frame, and some of the items
+  // that did not fit earlier. Returns nothing if there are none and the revision is unchanged.
+  [[nodiscard]] std::optional<proto::ItemChanges> take_changes(const MirroredWorld& world,
+                                                               const Object& holder,
+                                                               bool is_throttled);
+
+ private:
+  using ItemData = std::shared_ptr<const proto::ObjectData>;
+
+  void write_changed_items(const ObjectStore& store, ObjectId holder, std::size_t max_byte_count,
+                           proto::ItemChanges& changes);
+  // Returns the size of the upsert.
+  std::size_t write_item(ObjectId id, const proto::ObjectData& data, proto::ItemChanges& changes);
+
+  bool is_controlled_;
+  std::uint64_t holder_revision_ = 0;
+  // By ascending id. ObjectData is immutable, so an equal pointer means an unchanged item.
+  std::vector<std::pair<ObjectId, ItemData>> items_;
+  std::map<ObjectId, ItemData> unsent_items_;  // Those of items_ that the client lacks.
+};
+
+class PrivateView {
+ public:
+  explicit PrivateView(MirroredWorld& world)
+      : world_(world), inspection_topic_(world.get_mirror()) {}
+
+  void start_inspection(const proto::ToGateway::Inspect& request);
+  [[nodiscard]] bool has_unsent_results(const Object& character) const {
+    return character.data->input().last_action_sequence() > sent_action_sequence_;
+  }
+  // Subscribes to the inspected holder while it is accessible. Call it before write_inspection.
+  void follow_inspection(const Object& character, double interaction_radius_m);
+
+  // The write methods of different views may run concurrently.
+  // Adds the own pose, the results and the private change to `frame`.
+  void write_character(const Object& character, bool is_throttled, proto::Frame& frame);
+  void write_inspection(proto::Frame& frame);
+
+ private:
+  struct Inspection {
+    std::uint64_t request = 0;
+    ObjectId holder{};
+    bool is_accessible = true;  // Once false, the next frame ends the inspection.
+    bool is_answered = false;
+    SentContents contents{/*is_controlled=*/false};
+  };
+
+  MirroredWorld& world_;
+  std::optional<Tick> sent_tick_;
+  std::uint64_t sent_action_sequence_ = 0;
+  std::shared_ptr<const proto::ObjectData> sent_data_;
+  SentContents inventory_{/*is_controlled=*/true};
+  std::optional<Inspection> inspection_;
+  TopicSet inspection_topic_;
+};
+
+}  // namespace nimbara::gateway

@@ -1,0 +1,146 @@
+#include "gateway/view/round_scheduler.h"
+
+#include <algorithm>
+
+#include "protocol/partition_map.h"
+
+namespace nimbara::gateway {
+namespace {
+
+// The longest wait for the other partitions, after the latest and after the first step of a slot.
+// While steps keep arriving, an early round would only add a second one.
+constexpr Duration step_timeout = 8ms;
+constexpr Duration slot_timeout = 30ms;
+constexpr std::size_t max_due_slot_count = 4;
+constexpr Duration lagging_round_interval = 150ms;
+// Of a slot. With longer rounds, a lag is taken for the gateway's own.
+constexpr double max_round_share = 0.3;
+// A partition that is further behind has failed, and no round waits for it.
+constexpr std::uint64_t max_expected_lag_slot_count = 2;
+
+bool is_slightly_behind(Slot slot, Slot reference) {
+  return slot < reference && to_number(reference) - to_number(slot) <= max_expected_lag_slot_count;
+}
+
+bool is_step(const proto::BatchHeader& header) {
+  return header.partition() != 0 && header.type() != proto::BATCH_ACTIONS;
+}
+
+}  // namespace
+
+bool RoundScheduler::is_round_due_before(ShardId shard, const proto::BatchHeader& header,
+                                         Instant now) const {
+  const auto progress = shards_.find(shard);
+  if (!is_step(header) || progress == shards_.end()) return false;
+  const auto partition = progress->second.partitions.find(PartitionId{header.partition()});
+  if (partition == progress->second.partitions.end()) return false;
+  const Slot slot{header.slot()};
+  return partition->second.unsent_slot.value_or(slot) < slot && now >= get_earliest_round_time();
+}
+
+void RoundScheduler::record_update(ShardId shard, const proto::FeedUpdate& update, Instant now) {
+  ShardProgress& progress = shards_[shard];
+  if (update.has_map()) install_map(update.map(), progress);
+  // The round for an early step is that of the partition's step, which follows.
+  if (is_step(update.batch()) && update.batch().type() != proto::BATCH_EARLY_STEP) {
+    record_step(update.batch(), now, progress);
+  }
+}
+
+Instant RoundScheduler::get_deadline() const {
+  return std::max(unsent_slots_.empty() ? round_time_ + 2 * slot_duration_ : step_deadline_,
+                  get_earliest_round_time());
+}
+
+Round RoundScheduler::start_round(Instant now) {
+  Round round{.slot = highest_slot_,
+              .new_slot_count = to_number(highest_slot_) - to_number(published_slot_)};
+  round.is_full = unsent_slots_.empty() ||
+                  std::max(round.new_slot_count, unsent_slots_.size()) > max_due_slot_count;
+  if (!round.is_full) {
+    for (std::uint64_t age = 0; age < round.new_slot_count; ++age) {
+      round.due_slots.push_back(Slot{to_number(highest_slot_) - age});
+    }
+    std::ranges::copy_if(unsent_slots_, std::back_inserter(round.due_slots),
+                         [&](Slot slot) { return slot <= published_slot_; });
+  }
+  round.first_step_time = unsent_slots_.empty() ? now : first_step_time_;
+  round_time_ = now;
+  published_slot_ = highest_slot_;
+  unsent_slots_.clear();
+  has_dilated_partition_ = false;
+  for (auto& [shard, progress] : shards_) {
+    progress.has_unsent_step = false;
+    for (auto& [id, partition] : progress.partitions) {
+      partition.unsent_slot.reset();
+      has_dilated_partition_ |= partition.clock_rate_permille != full_rate_permille;
+    }
+  }
+  return round;
+}
+
+std::uint32_t RoundScheduler::get_clock_rate_permille(ShardId shard, Vector3 position) const {
+  const auto progress = has_dilated_partition_ ? shards_.find(shard) : shards_.end();
+  if (progress == shards_.end()) return full_rate_permille;
+  const proto::PartitionMap::Partition* partition = find_partition(progress->second.map, position);
+  if (partition == nullptr) return full_rate_permille;
+  return progress->second.partitions.at(PartitionId{partition->id()}).clock_rate_permille;
+}
+
+void RoundScheduler::install_map(const proto::PartitionMap& map, ShardProgress& progress) const {
+  progress.map = map;
+  std::erase_if(progress.partitions,
+                [&](const auto& entry) { return find_partition(map, entry.first) == nullptr; });
+  for (const proto::PartitionMap::Partition& partition : map.partitions()) {
+    progress.partitions.try_emplace(PartitionId{partition.id()}, PartitionProgress{highest_slot_});
+  }
+}
+
+void RoundScheduler::record_step(const proto::BatchHeader& header, Instant now,
+                                 ShardProgress& progress) {
+  const Slot slot{header.slot()};
+  const bool starts_round = !progress.is_lagging || is_coalescing();
+  const auto partition = progress.partitions.find(PartitionId{header.partition()});
+  if (partition != progress.partitions.end()) {
+    if (header.type() == proto::BATCH_STEP)
+      partition->second = {slot, header.clock_rate_permille()};
+    if (starts_round) partition->second.unsent_slot = slot;
+  }
+  if (!starts_round) return;
+  progress.highest_slot = std::max(progress.highest_slot, slot);
+  progress.has_unsent_step = true;
+  highest_slot_ = std::max(highest_slot_, slot);
+  if (unsent_slots_.empty()) first_step_time_ = now;
+  if (std::ranges::find(unsent_slots_, slot) == unsent_slots_.end()) unsent_slots_.push_back(slot);
+  step_deadline_ =
+      is_step_expected() ? std::min(now + step_timeout, first_step_time_ + slot_timeout) : now;
+}
+
+bool RoundScheduler::is_coalescing() const {
+  const auto lagging_count = static_cast<std::size_t>(
+      std::ranges::count_if(shards_, [](const auto& entry) { return entry.second.is_lagging; }));
+  return lagging_count > 0 &&
+         (lagging_count == shards_.size() || round_duration_ > max_round_share * slot_duration_);
+}
+
+Instant RoundScheduler::get_earliest_round_time() const {
+  return is_coalescing() ? round_time_ + lagging_round_interval : Instant::min();
+}
+
+// A shard whose clock is out of phase still gets one round for all its partitions.
+bool RoundScheduler::is_step_expected() const {
+  for (const auto& [shard, progress] : shards_) {
+    if (progress.is_lagging && !progress.has_unsent_step) continue;
+    for (const auto& [id, partition] : progress.partitions) {
+      if (partition.clock_rate_permille < full_rate_permille) continue;
+      if (is_slightly_behind(partition.last_slot, highest_slot_) ||
+          (progress.has_unsent_step &&
+           is_slightly_behind(partition.last_slot, progress.highest_slot))) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+}  // namespace nimbara::gateway

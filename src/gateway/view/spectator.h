@@ -1,0 +1,23 @@
+// Lets the view of a service character follow another character.
+#pragma once
+
+#include "gateway/mirror/mirrored_world.h"
+#include "gateway/view/subscriptions.h"
+
+namespace nimbara::gateway {
+
+class Spectator {
+ public:
+  explicit Spectator(MirroredWorld& world) : world_(world), topic_(world.get_mirror()) {}
+
+  // Returns the character that `character` spectates, once the mirror has it, or else `character`.
+  [[nodiscard]] const Object& follow_target(const Object& character);
+
+ private:
+  MirroredWorld& world_;
+  std::shared_ptr<const proto::ObjectData> source_;  // Of target_.
+  ObjectId target_{};
+  TopicSet topic_;
+};
+
+}  // namespace nimbara::gateway

@@ -1,0 +1,78 @@
+// The feed topics that a session needs.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "gateway/upstream/city_mirror.h"
+#include "gateway/view/view_policy.h"
+
+namespace nimbara::gateway {
+
+// Holds one reference to each of its topics.
+class TopicSet {
+ public:
+  explicit TopicSet(CityMirror& mirror) : mirror_(mirror) {}
+  ~TopicSet() { replace_topics({}); }
+  TopicSet(const TopicSet&) = delete;
+  TopicSet& operator=(const TopicSet&) = delete;
+
+  // Returns whether the set changed. `likely_shard` is for CityMirror::add_topic.
+  bool replace_topics(std::vector<Topic> topics, std::optional<ShardId> likely_shard = {});
+  [[nodiscard]] const std::vector<Topic>& get_topics() const { return topics_; }
+  [[nodiscard]] bool has_topic(const Topic& topic) const;
+  [[nodiscard]] bool is_ready() const;
+
+ private:
+  CityMirror& mirror_;
+  std::vector<Topic> topics_;  // Ascending.
+};
+
+// The cells around a character, and the members of its group outside them.
+class ViewSubscription {
+ public:
+  ViewSubscription(CityMirror& mirror, const ShardLinks& links, const ViewPolicy& policy,
+                   std::size_t topic_limit)
+      : mirror_(mirror),
+        links_(links),
+        policy_(policy),
+        topic_limit_(topic_limit),
+        cells_(mirror),
+        group_topics_(mirror) {}
+
+  // `shard` has the character.
+  void follow_character(const Object& character, ShardId shard, std::span<const ObjectId> group);
+  // Returns whether the view has needed topics beyond the gateway's limit. Its session must end.
+  [[nodiscard]] bool is_refused() const { return is_refused_; }
+  [[nodiscard]] bool is_ready() const {
+    return !is_refused_ && cells_.is_ready() && group_topics_.is_ready();
+  }
+  // Returns the ascending shards that may have objects of the view, the character's included.
+  [[nodiscard]] std::span<const ShardId> get_shards() const { return shards_; }
+  // Returns the ascending cells of the view's blocks, if they changed since the previous call.
+  [[nodiscard]] std::optional<std::vector<Topic>> take_view_cells();
+
+ private:
+  void replace_cells(const Pose& center);
+  void collect_shards();
+  void follow_group(std::span<const ObjectId> group);
+  // Like TopicSet::replace_topics, unless that takes the gateway beyond its limit.
+  bool replace_within_limit(TopicSet& set, std::vector<Topic> topics, bool is_new_view);
+
+  CityMirror& mirror_;
+  const ShardLinks& links_;
+  const ViewPolicy& policy_;
+  std::size_t topic_limit_;
+  bool is_refused_ = false;
+  std::uint64_t definition_version_ = 0;  // For which cells_ was chosen.
+  std::optional<Pose> center_;
+  ShardId character_shard_{};
+  std::vector<ShardId> shards_;
+  bool has_view_changed_ = false;
+  std::vector<Topic> member_cells_;  // The home cells of members outside cells_; ascending.
+  TopicSet cells_;
+  TopicSet group_topics_;
+};
+
+}  // namespace nimbara::gateway

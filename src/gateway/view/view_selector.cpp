@@ -1,0 +1,191 @@
+#include "gateway/view/view_selector.h"
+
+namespace nimbara::gateway {
+namespace {
+
+constexpr std::size_t near_bucket_count = 64;
+
+void add_due_work(const ViewPolicy& policy, std::uint64_t phase, LayerPlan& plan) {
+  plan.is_mid_due |= phase % policy.mid_period == 0;
+  plan.is_far_due |= phase % policy.far_period == 0;
+  plan.is_membership_due |= phase % policy.mid_period % policy.discovery_period == 0;
+}
+
+}  // namespace
+
+// All blocks of a layer are due together, so an object keeps its interval when it changes its cell.
+// The layers are half a period apart, which halves the largest frame.
+FramePlan make_frame_plan(const ViewPolicy& policy, const Round& round, std::uint64_t phase) {
+  const LayerPlan initial{round.is_full, round.is_full, round.is_full};
+  FramePlan plan{.slot = round.slot, .fine = initial, .coarse = initial};
+  for (const Slot slot : round.due_slots) {
+    add_due_work(policy, to_number(slot) + phase, plan.fine);
+    add_due_work(policy, to_number(slot) + phase + policy.mid_period / 2, plan.coarse);
+  }
+  // The mid tier contains the near set.
+  plan.has_near_set = !plan.fine.is_mid_due || !plan.coarse.is_mid_due;
+  return plan;
+}
+
+void ViewSelector::select_objects(ClientView& view, const Object& character,
+                                  const FramePlan& plan) {
+  instance_ = character.pose.instance;
+  center_ = to_view_units(character.pose.position);
+  const std::size_t own_count = select_own_group(view, world_.get_store().get_index(character));
+  if (plan.fine.is_membership_due || plan.coarse.is_membership_due) {
+    for (ViewedBlock& viewed : view.get_blocks()) {
+      if (viewed.block != nullptr) select_outer_tiers(view, viewed, plan);
+    }
+  }
+  if (plan.has_near_set) select_near_set(view, plan.slot, policy_.near_object_count + own_count);
+  select_coupled_objects(view, character);
+}
+
+// Returns the number of members.
+std::size_t ViewSelector::select_own_group(ClientView& view, ObjectIndex character) {
+  const GroupTable::GroupNumber number = world_.get_groups().find_group_number(character);
+  std::span<const ObjectIndex> members(&character, 1);
+  if (number != GroupTable::no_group) members = world_.get_groups().get_group(number).indexes;
+  for (const ObjectIndex member : members) {
+    const BlockLocation location = world_.get_location(member);
+    if (ViewedBlock* viewed = view.find_block(location.block, workspace_)) {
+      viewed->selected |= to_mask(location.element);
+    }
+  }
+  return members.size();
+}
+
+// Only the own group is selected so far, and it stays in view at any distance.
+void ViewSelector::select_outer_tiers(ClientView& view, ViewedBlock& viewed,
+                                      const FramePlan& plan) {
+  const ObjectBlock& block = *viewed.block;
+  const LayerPlan& due = block.is_coarse() ? plan.coarse : plan.fine;
+  if (!due.is_membership_due || block.occupied == 0) return;
+  const ViewPolicy::Tier& tier = block.is_coarse() ? policy_.far : policy_.mid;
+  const ElementMask removable = viewed.in_view & ~viewed.selected;
+  if (block.get_cell_distance(instance_, center_) > tier.exit_radius) {
+    view.remove_objects(viewed, removable);
+    return;
+  }
+  block.compute_distances(center_, distances_);
+  view.remove_objects(viewed, removable & ~distances_.select_within(tier.exit_radius));
+  if (const ElementMask absent = block.occupied & ~viewed.in_view; absent != 0) {
+    viewed.selected |= absent & distances_.select_within(plan.is_first_frame ? tier.exit_radius
+                                                                             : tier.entry_radius);
+  }
+  if (due.is_far_due) {
+    viewed.selected |= viewed.changed;
+  } else if (due.is_mid_due) {
+    viewed.selected |= viewed.changed & distances_.select_within(policy_.mid.entry_radius);
+  }
+}
+
+void ViewSelector::select_near_set(ClientView& view, Slot slot, std::size_t required_count) {
+  const float search_radius = policy_.near_radius + policy_.near_margin;
+  std::size_t block_count = 0;
+  for (ViewedBlock& viewed : view.get_blocks()) {
+    if (viewed.block == nullptr) continue;
+    const ObjectBlock& block = *viewed.block;
+    const ElementMask stepped = block.step_slot >= slot ? block.stepped : 0;
+    if ((stepped | viewed.changed) == 0 && !block.is_modified) continue;
+    if (block.get_cell_distance(instance_, center_) > search_radius) continue;
+    if (block_count == near_blocks_.size()) near_blocks_.emplace_back();
+    NearBlock& near = near_blocks_[block_count];
+    block.compute_distances(center_, near.distances);
+    const ElementMask candidates = near.distances.select_within(search_radius) & block.occupied;
+    near.viewed = &viewed;
+    near.stepped_candidates = candidates & stepped;
+    block_count += candidates != 0 ? 1 : 0;
+  }
+  const std::span<const NearBlock> blocks(near_blocks_.data(), block_count);
+  const float radius = compute_near_radius(blocks, required_count);
+  for (const NearBlock& near : blocks) {
+    near.viewed->selected |= near.distances.select_within(radius) & near.viewed->block->occupied;
+  }
+}
+
+// A histogram of squared distances gives an upper bound of the distance of the Nth nearest object
+// that stepped in this slot.
+float ViewSelector::compute_near_radius(std::span<const NearBlock> blocks,
+                                        std::size_t required_count) const {
+  const float search_radius = policy_.near_radius + policy_.near_margin;
+  const float buckets_per_area = near_bucket_count / (search_radius * search_radius);
+  std::array<std::uint32_t, near_bucket_count + 1> histogram{};  // The radius itself is the last.
+  for (const NearBlock& near : blocks) {
+    visit_elements(near.stepped_candidates, [&](std::uint32_t element) {
+      ++histogram[static_cast<std::uint32_t>(near.distances.values[element] * buckets_per_area)];
+    });
+  }
+  std::size_t bucket_count = 0;
+  for (std::size_t count = 0; bucket_count < near_bucket_count && count < required_count;) {
+    count += histogram[bucket_count++];
+  }
+  const float radius = std::sqrt(static_cast<float>(bucket_count) / buckets_per_area);
+  return std::min(search_radius, radius + policy_.near_margin);
+}
+
+// Brings the other members in view of each outgoing group to the same log index.
+void ViewSelector::select_coupled_objects(ClientView& view, const Object& character) {
+  const GroupTable& groups = world_.get_groups();
+  group_frame_numbers_.resize(groups.get_number_limit());
+  ++frame_number_;
+  const auto select_group = [&](ObjectIndex index) {
+    const GroupTable::GroupNumber number = groups.find_group_number(index);
+    if (std::exchange(group_frame_numbers_[number], frame_number_) == frame_number_) return;
+    for (const ObjectIndex member : groups.get_group(number).indexes) {
+      const BlockLocation location = world_.get_location(member);
+      if (ViewedBlock* viewed = view.find_block(location.block, workspace_)) {
+        viewed->selected |= to_mask(location.element) & viewed->in_view;
+      }
+    }
+    withhold_divided_group(view, groups.get_group(number), character);
+  };
+  for (const ViewedBlock& viewed : view.get_blocks()) {
+    if (viewed.selected == 0) continue;
+    visit_elements(viewed.get_outgoing() & viewed.block->coupled,
+                   [&](std::uint32_t element) { select_group(viewed.block->indexes[element]); });
+  }
+}
+
+// A group is in one shard. So if a member's copy is linked to one of another origin, one of the two
+// is outdated, and that member's part of the group waits. The client's own part can't wait, so the
+// other copy leaves the view instead.
+void ViewSelector::withhold_divided_group(ClientView& view, const MirroredGroup& group,
+                                          const Object& character) {
+  const MergedStore& merged = world_.get_mirror().get_merged_store();
+  if (!merged.is_merging()) return;
+  const ObjectStore& store = merged.get_store();
+  const auto find_element = [&](ObjectIndex index) {
+    const BlockLocation location = world_.get_location(index);
+    return std::pair{view.find_block(location.block, workspace_), to_mask(location.element)};
+  };
+  const ObjectIndex own_index = store.get_index(character);
+  const bool is_own_group =
+      !character.data->links().empty() && std::ranges::count(group.indexes, own_index) > 0;
+  std::vector<std::uint64_t> waiting_origins;
+  for (const ObjectIndex member : group.indexes) {
+    const std::uint64_t origin = merged.get_origin_key(member);
+    for (const std::uint64_t link : store.get_elements()[member].data->links()) {
+      const Object* other = store.find(ObjectId{link});
+      if (other == nullptr || merged.get_origin_key(store.get_index(*other)) == origin) continue;
+      const auto [viewed, mask] = find_element(store.get_index(*other));
+      if (viewed == nullptr || ((viewed->in_view | viewed->selected) & mask) == 0) continue;
+      if (is_own_group && origin == merged.get_origin_key(own_index)) {
+        view.remove_objects(*viewed, viewed->in_view & mask);
+        viewed->selected &= ~mask;
+      } else if (std::ranges::count(waiting_origins, origin) == 0) {
+        waiting_origins.push_back(origin);
+      }
+    }
+  }
+  if (waiting_origins.empty()) return;
+  for (const ObjectIndex member : group.indexes) {
+    const auto [viewed, mask] = find_element(member);
+    if (viewed != nullptr && member != own_index &&
+        std::ranges::count(waiting_origins, merged.get_origin_key(member)) > 0) {
+      viewed->selected &= ~mask;
+    }
+  }
+}
+
+}  // namespace nimbara::gateway

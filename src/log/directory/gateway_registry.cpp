@@ -1,0 +1,108 @@
+#include "log/directory/gateway_registry.h"
+
+#include <spdlog/spdlog.h>
+
+#include "coordinator/gateway_planner.h"
+#include "protocol/addresses.h"
+#include "protocol/districts.h"
+
+namespace nimbara::shard {
+namespace {
+
+constexpr Duration plan_interval = 500ms;
+// A new leader waits for every gateway's report, so that no client moves because of it.
+constexpr Duration first_plan_delay = 1'500ms;
+constexpr Duration report_timeout = 3s;
+
+}  // namespace
+
+GatewayRegistry::GatewayRegistry(const Authority& authority, PeerTable& peers, Instant now)
+    : authority_(authority), peers_(peers), plan_time_(now + first_plan_delay) {}
+
+void GatewayRegistry::handle_report(ConnectionId connection, const std::string& bytes,
+                                    Instant now) {
+  proto::GatewayReport report;
+  if (!report.ParseFromString(bytes) || report.address().empty() ||
+      report.address().size() > max_gateway_address_byte_count) {
+    return peers_.refuse(connection,
+                         fmt::format("a GatewayReport needs an address of 1 to {} bytes",
+                                     max_gateway_address_byte_count));
+  }
+  if (report.is_leaving()) {
+    gateways_.erase(report.address());
+    return;
+  }
+  // A gateway past the limit still serves the clients that dial it.
+  if (gateways_.size() == max_gateway_count && !gateways_.contains(report.address())) return;
+  const auto [entry, is_new] = gateways_.try_emplace(report.address());
+  Gateway& gateway = entry->second;
+  if (is_new) gateway.shards = {report.shards().begin(), report.shards().end()};
+  if (std::exchange(gateway.connection, connection) != connection) gateway.has_directory = false;
+  gateway.report_time = now;
+  gateway.report = std::move(report);
+}
+
+Instant GatewayRegistry::poll(Instant now) {
+  if (gateways_.empty()) return Instant::max();
+  if (now < plan_time_) return plan_time_;
+  // The reports may be waiting for a leader that was paused.
+  const bool was_paused = now - std::exchange(plan_time_, now + plan_interval) > plan_interval;
+  if (was_paused) {
+    for (auto& [address, gateway] : gateways_) gateway.report_time = now;
+  }
+  std::erase_if(gateways_,
+                [&](const auto& entry) { return now - entry.second.report_time > report_timeout; });
+  assign_districts();
+  send_directory();
+  return plan_time_;
+}
+
+void GatewayRegistry::assign_districts() {
+  const std::size_t shard_count = get_shard_count(*authority_.get_metadata().definition);
+  coordinator::GatewayPlan plan;
+  plan.player_counts.resize(shard_count);
+  plan.gateways.resize(shard_count);
+  for (const auto& [address, gateway] : gateways_) {
+    for (const std::uint32_t shard : gateway.shards) {
+      if (shard < shard_count) plan.gateways[shard].insert(plan.hosts.size());
+    }
+    for (const proto::GatewayReport::Load& load : gateway.report.loads()) {
+      if (load.shard() >= shard_count) continue;
+      plan.player_counts[load.shard()] +=
+          coordinator::weigh_sessions(load.session_count(), load.visible_object_count());
+    }
+    plan.hosts.emplace_back(get_host(address));
+  }
+  coordinator::improve_gateway_plan(plan);
+  std::size_t index = 0;
+  for (auto& [address, gateway] : gateways_) {
+    std::set<std::uint32_t> shards;
+    for (std::uint32_t shard = 0; shard < shard_count; ++shard) {
+      if (plan.gateways[shard].contains(index)) shards.insert(shard);
+    }
+    if (std::exchange(gateway.shards, shards) != shards) {
+      spdlog::info("gateway {} serves districts {}", address, fmt::join(shards, ", "));
+    }
+    ++index;
+  }
+}
+
+void GatewayRegistry::send_directory() {
+  proto::GatewayDirectory directory;
+  for (const auto& [address, gateway] : gateways_) {
+    proto::GatewayDirectory::Entry& entry = *directory.add_gateways();
+    entry.set_address(address);
+    entry.mutable_shards()->Add(gateway.shards.begin(), gateway.shards.end());
+  }
+  proto::FromReplica message;
+  message.set_gateway_directory(directory.SerializeAsString());
+  const bool has_changed =
+      std::exchange(directory_, message.gateway_directory()) != message.gateway_directory();
+  for (auto& [address, gateway] : gateways_) {
+    if (!std::exchange(gateway.has_directory, true) || has_changed) {
+      peers_.send(gateway.connection, message);
+    }
+  }
+}
+
+}  // namespace nimbara::shard

@@ -1,0 +1,76 @@
+// A leader's part in the node pool: it reports its district, and redirects nodes as the pool says.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "coordinator/coordinator.h"
+#include "coordinator/node_pool.h"
+#include "log/districts/shard_links.h"
+#include "log/leader/session_table.h"
+
+namespace nimbara::shard {
+
+class PoolAgent {
+ public:
+  PoolAgent(Environment& environment, const Authority& authority, PeerTable& peers,
+            ShardLinks& links, SessionTable& sessions, const coordinator::Coordinator& coordinator);
+
+  // Passes it to the SessionTable, unless the node goes to another shard.
+  void handle_attach(ConnectionId connection, const proto::Attach& attach);
+  void handle_disconnect(ConnectionId connection);
+  void handle_applied(const proto::Record& record, const ApplyResult& result);
+  // For a DistrictReport or a PlacementRequest from another shard.
+  void handle_request(ConnectionId connection, const proto::ShardMessage& request);
+  // For a Placement or NodeMoves.
+  void handle_answer(const proto::ShardMessage& answer);
+  // Call it when shard 0 has a new leader, whose pool knows nothing yet.
+  void schedule_report() { next_report_time_ = {}; }
+  [[nodiscard]] Instant poll();
+
+ private:
+  struct WaitingNode {
+    ConnectionId connection{};
+    proto::Attach attach;
+    Instant deadline;
+  };
+  struct MovableNode {
+    ConnectionId connection{};
+    double load = 0;
+  };
+
+  void answer_request(const proto::ShardMessage& request);
+  void send_answer(ShardId shard, proto::ShardMessage answer);
+  void send_moves(ShardId shard, proto::NodeMoves moves);
+  void send_to_pool(proto::ShardMessage request);
+  void request_placement(std::uint64_t nonce);
+  void repeat_placement_requests(Instant now);
+  void complete_placement(std::uint64_t nonce, ShardId shard);
+  void send_report_if_due(Instant now);
+  [[nodiscard]] double get_load(SessionId session) const;
+  [[nodiscard]] bool is_serving(SessionId session) const;
+  [[nodiscard]] std::vector<MovableNode> collect_movable_nodes() const;
+  void move_nodes(const proto::NodeMoves& moves);
+  void send_assignment(ConnectionId connection, std::uint32_t shard, std::uint64_t nonce);
+
+  Environment& environment_;
+  const Authority& authority_;
+  PeerTable& peers_;
+  ShardLinks& links_;
+  SessionTable& sessions_;
+  const coordinator::Coordinator& coordinator_;
+  ShardId own_shard_;
+  std::size_t shard_count_;
+  std::optional<coordinator::NodePool> pool_;           // On shard 0 of several.
+  std::map<std::uint64_t, WaitingNode> waiting_nodes_;  // By nonce.
+  std::set<ConnectionId> movable_connections_;
+  std::vector<std::uint64_t> arrived_nonces_;
+  std::map<ShardId, ConnectionId> leader_connections_;  // Of each shard's latest request.
+  Instant attach_deadline_;                             // For the nodes of the previous leader.
+  std::uint32_t reported_node_count_ = 0;
+  Instant next_check_time_;
+  Instant next_report_time_;
+  Instant next_request_time_;
+};
+
+}  // namespace nimbara::shard

@@ -1,0 +1,82 @@
+#include "log/districts/definition_sync.h"
+
+#include <set>
+
+#include "protocol/districts.h"
+
+namespace nimbara::shard {
+namespace {
+
+constexpr Duration report_interval = 1s;
+
+std::set<std::string> to_set(const google::protobuf::RepeatedPtrField<std::string>& addresses) {
+  return {addresses.begin(), addresses.end()};
+}
+
+}  // namespace
+
+void DefinitionSync::handle_report(ConnectionId connection, ShardId shard,
+                                   const proto::DefinitionReport& report) {
+  const proto::WorldDefinition& definition = *authority_.get_metadata().definition;
+  if (ShardId{definition.shard()} != directory_shard) return;
+  save_addresses(shard, report);
+  if (report.version() >= definition.version()) return;
+  proto::ShardMessage answer;
+  *answer.mutable_definition() = definition;
+  links_.send_answer(connection, shard, std::move(answer));
+}
+
+void DefinitionSync::copy_definition(proto::WorldDefinition definition) {
+  const proto::WorldDefinition& current = *authority_.get_metadata().definition;
+  if (is_change_pending_ || definition.version() <= current.version()) return;
+  definition.set_shard(current.shard());
+  propose_definition(std::move(definition));
+}
+
+void DefinitionSync::handle_applied(const proto::Record& record) {
+  if (record.has_change_definition()) is_change_pending_ = false;
+}
+
+Instant DefinitionSync::poll(Instant now) {
+  if (now < next_report_time_) return next_report_time_;
+  next_report_time_ = now + report_interval;
+  const proto::WorldDefinition& definition = *authority_.get_metadata().definition;
+  proto::Status status;
+  log_.describe_replication(status);
+  proto::ShardMessage message;
+  proto::DefinitionReport& report = *message.mutable_definition_report();
+  report.set_version(definition.version());
+  for (const proto::ReplicaStatus& replica : status.replicas()) {
+    report.add_replica_addresses(replica.address());
+  }
+  if (ShardId{definition.shard()} == directory_shard) {
+    save_addresses(directory_shard, report);
+  } else {
+    links_.send(directory_shard, std::move(message));
+  }
+  return next_report_time_;
+}
+
+void DefinitionSync::save_addresses(ShardId shard, const proto::DefinitionReport& report) {
+  const proto::WorldDefinition& current = *authority_.get_metadata().definition;
+  const auto index = static_cast<int>(to_number(shard));
+  const std::set<std::string> addresses = to_set(report.replica_addresses());
+  if (is_change_pending_ || addresses.empty() ||
+      addresses == to_set(current.districts(index).replica_addresses())) {
+    return;
+  }
+  proto::WorldDefinition definition = current;
+  definition.set_version(current.version() + 1);
+  definition.mutable_districts(index)->mutable_replica_addresses()->Assign(addresses.begin(),
+                                                                           addresses.end());
+  propose_definition(std::move(definition));
+}
+
+void DefinitionSync::propose_definition(proto::WorldDefinition definition) {
+  is_change_pending_ = true;
+  proto::Record record;
+  *record.mutable_change_definition()->mutable_definition() = std::move(definition);
+  proposer_.propose(std::move(record));
+}
+
+}  // namespace nimbara::shard

@@ -1,0 +1,126 @@
+#include "log/districts/district_service.h"
+
+#include "protocol/districts.h"
+
+namespace nimbara::shard {
+
+DistrictService::DistrictService(Environment& environment, const Authority& authority,
+                                 const RecordLog& log, PeerTable& peers, LeaderClock& clock,
+                                 RecordProposer& proposer, SessionTable& sessions,
+                                 DormantWaker& waker, RecentEvents& events,
+                                 const coordinator::Coordinator& coordinator)
+    : environment_(environment),
+      authority_(authority),
+      peers_(peers),
+      proposer_(proposer),
+      sessions_(sessions),
+      links_(environment, authority, peers, clock),
+      definitions_(authority, log, links_, proposer),
+      outbox_(authority, links_, proposer),
+      targets_(authority, sessions, waker, links_, proposer),
+      keys_(authority, peers, links_),
+      pool_(environment, authority, peers, links_, sessions, coordinator),
+      relay_(authority, events, links_) {}
+
+void DistrictService::handle_message(ConnectionId connection, const proto::ToReplica& message) {
+  if (message.has_attach()) {
+    pool_.handle_attach(connection, message.attach());
+  } else if (message.has_target_request()) {
+    const SessionId session = sessions_.get_session(connection);
+    if (sessions_.is_attached(session)) targets_.handle_request(session, message.target_request());
+  } else if (message.has_locate_request()) {
+    send_location(connection, ObjectId{message.locate_request().object()});
+  } else if (message.has_key_request()) {
+    keys_.handle_request({connection}, message.key_request());
+  } else if (auto request = links_.handle_request(connection, message.shard_message())) {
+    handle_shard_request(connection, std::move(*request));
+  }
+}
+
+void DistrictService::handle_link_message(ConnectionId connection, std::string_view bytes) {
+  const std::optional<proto::ShardMessage> answer = links_.handle_answer(connection, bytes);
+  for (const ShardId shard : links_.take_leader_changes()) {
+    outbox_.restart_destination(shard);
+    relay_.restart_destination(shard);
+    if (shard == directory_shard) pool_.schedule_report();
+  }
+  if (!answer) return;
+  if (answer->has_imported_entries()) {
+    outbox_.handle_acknowledgment(ShardId{answer->source_shard()}, answer->imported_entries());
+  } else if (answer->has_definition()) {
+    definitions_.copy_definition(answer->definition());
+  } else if (answer->has_key_answer()) {
+    keys_.handle_answer(answer->key_answer());
+  } else if (answer->has_placement() || answer->has_node_moves()) {
+    pool_.handle_answer(*answer);
+  }
+}
+
+void DistrictService::handle_applied(const proto::Record& record, const ApplyResult& result) {
+  if (record.has_import_entries()) acknowledge_import(record.import_entries(), result);
+  if (result.has_definition_changed) links_.handle_definition_change();
+  definitions_.handle_applied(record);
+  outbox_.handle_applied(result);
+  pool_.handle_applied(record, result);
+}
+
+Instant DistrictService::poll() {
+  if (get_shard_count(*authority_.get_metadata().definition) == 1) return Instant::max();
+  relay_.poll();
+  const Instant now = environment_.get_time();
+  const Instant deadline = std::min({outbox_.poll(now), pool_.poll(), definitions_.poll(now)});
+  return std::min(deadline, links_.poll());
+}
+
+void DistrictService::handle_shard_request(ConnectionId connection, proto::ShardMessage request) {
+  const ShardId source{request.source_shard()};
+  if (request.has_import_entries()) {
+    proto::Record record;
+    *record.mutable_import_entries() = std::move(*request.mutable_import_entries());
+    record.mutable_import_entries()->set_source_shard(to_number(source));
+    import_connections_.push_back(connection);
+    proposer_.propose(std::move(record));
+  } else if (request.has_events()) {
+    relay_.handle_batch(request.events());
+  } else if (request.has_restrictions()) {
+    restrictions_.handle_restrictions(source, request.restrictions(), environment_.get_time());
+  } else if (request.has_target_query()) {
+    targets_.handle_query(std::move(*request.mutable_target_query()));
+  } else if (request.has_target_resolution()) {
+    targets_.deliver_resolution(request.target_resolution());
+  } else if (request.has_key_request()) {
+    keys_.handle_request({connection, source}, request.key_request());
+  } else if (request.has_definition_report()) {
+    definitions_.handle_report(connection, source, request.definition_report());
+  } else if (request.has_district_report() || request.has_placement_request()) {
+    pool_.handle_request(connection, request);
+  }
+}
+
+void DistrictService::send_location(ConnectionId connection, ObjectId id) {
+  const ObjectLocation location = authority_.locate_object(id);
+  proto::FromReplica message;
+  proto::LocateReply& reply = *message.mutable_locate_reply();
+  reply.set_object(to_number(id));
+  if (location.shard) reply.set_shard(to_number(*location.shard));
+  reply.set_epoch(to_number(location.epoch));
+  peers_.send(connection, message);
+}
+
+void DistrictService::acknowledge_import(const proto::Import& import, const ApplyResult& result) {
+  if (import_connections_.empty()) return;
+  const ConnectionId connection = import_connections_.front();
+  import_connections_.pop_front();
+  if (result.verdict != proto::VERDICT_ACCEPTED) {
+    return peers_.refuse(connection, "an import is invalid: " + result.rejection_detail);
+  }
+  const ShardId source{import.source_shard()};
+  proto::ShardMessage message;
+  proto::Release& imported = *message.mutable_imported_entries() = make_release(import);
+  // The import may have skipped messages that follow a lost one.
+  imported.set_message_sequence(
+      authority_.get_metadata().transfers.get_last_imported_sequence(source));
+  links_.send_answer(connection, source, std::move(message));
+}
+
+}  // namespace nimbara::shard

@@ -1,0 +1,32 @@
+// Copies channel and character events to the leaders of all shards, so that a gateway gets them
+// from whichever shard it is linked to. They pass through the directory shard, which keeps the
+// number of links linear in the number of shards.
+#pragma once
+
+#include "log/districts/shard_links.h"
+#include "log/feed/recent_events.h"
+
+namespace nimbara::shard {
+
+class EventRelay {
+ public:
+  EventRelay(const Authority& authority, RecentEvents& events, ShardLinks& links)
+      : authority_(authority), events_(events), links_(links) {}
+
+  void handle_batch(const proto::EventBatch& batch);
+  // What was sent to the shard may be lost; the next poll repeats the whole windows.
+  void restart_destination(ShardId shard) { cursors_.erase(shard); }
+  void poll();
+
+ private:
+  [[nodiscard]] ShardId get_own_shard() const;
+  [[nodiscard]] bool is_relayed(EventStream stream) const;
+  void send_events(ShardId destination);
+
+  const Authority& authority_;
+  RecentEvents& events_;
+  ShardLinks& links_;
+  std::map<ShardId, EventCursors> cursors_;
+};
+
+}  // namespace nimbara::shard

@@ -1,0 +1,57 @@
+// Sends the outbox to its destinations until they have saved it, and then releases it.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <variant>
+
+#include "log/districts/shard_links.h"
+#include "log/leader/record_proposer.h"
+
+namespace nimbara::shard {
+
+class OutboxSender {
+ public:
+  OutboxSender(const Authority& authority, ShardLinks& links, RecordProposer& proposer);
+
+  void handle_applied(const ApplyResult& result);
+  // Starts over with everything that the outbox has for `shard`.
+  void restart_destination(ShardId shard);
+  void handle_acknowledgment(ShardId shard, const proto::Release& imported);
+  [[nodiscard]] Instant poll(Instant now);
+  // Returns the longest time that a destination with entries has gone without saving one.
+  [[nodiscard]] Duration get_longest_wait(Instant now) const;
+
+ private:
+  using EntryKey = std::variant<SealedGroupKey, ForwardedMessageKey>;
+  struct Destination {
+    // In the order of sealing, so that a message does not arrive before its target.
+    std::deque<EntryKey> unsent_entries;
+    std::deque<std::size_t> unacknowledged_byte_counts;  // Of each import in flight.
+    std::optional<proto::Release> release;               // Acknowledged, and not proposed yet.
+    Instant next_release_time;
+    Instant wait_start_time = Instant::max();
+    Instant planted_unseal_time = Instant::max();  // See core/planted_bugs.h.
+
+    [[nodiscard]] bool is_idle() const {
+      return unsent_entries.empty() && unacknowledged_byte_counts.empty();
+    }
+    [[nodiscard]] bool has_window() const;
+  };
+
+  void send_imports(ShardId shard, Destination& destination, Instant now);
+  [[nodiscard]] proto::Import take_import(Destination& destination) const;
+  void propose_release(ShardId shard, proto::Release release);
+  void unseal_groups(ShardId shard);
+
+  const Authority& authority_;
+  const TransferState& transfers_ = authority_.get_metadata().transfers;
+  ShardLinks& links_;
+  RecordProposer& proposer_;
+  std::map<ShardId, Destination> destinations_;
+};
+
+// Returns the release of every entry of `import`.
+[[nodiscard]] proto::Release make_release(const proto::Import& import);
+
+}  // namespace nimbara::shard

@@ -1,0 +1,146 @@
+#include "log/districts/shard_links.h"
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/districts.h"
+
+namespace nimbara::shard {
+namespace {
+
+constexpr Duration ping_interval = 100ms;
+constexpr ShardLinkTimeouts timeouts{.idle_timeout = 60s, .silence_timeout = 3s};
+// Messages other than imports are repeated by their senders, and imports have their own window.
+constexpr std::size_t max_queued_byte_count = std::size_t{8} << 20U;
+
+bool is_congested(const LogLink& link) {
+  return link.get_queued_byte_count() > max_queued_byte_count;
+}
+
+}  // namespace
+
+ShardLinks::ShardLinks(Environment& environment, const Authority& authority, PeerTable& peers,
+                       LeaderClock& clock)
+    : environment_(environment),
+      authority_(authority),
+      peers_(peers),
+      clock_(clock),
+      pool_(environment, timeouts) {
+  handle_definition_change();
+  const proto::WorldDefinition& definition = *authority.get_metadata().definition;
+  neighbours_ = find_nearby_districts(definition, get_own_area(definition), district_margin);
+  std::erase(neighbours_, ShardId{definition.shard()});
+}
+
+std::optional<proto::ShardMessage> ShardLinks::handle_answer(ConnectionId connection,
+                                                             std::string_view bytes) {
+  ShardLink* source = pool_.find_link(connection);
+  if (source == nullptr) return std::nullopt;
+  const auto [has_leader_changed, envelope] =
+      source->receive_message(connection, bytes, environment_.get_time());
+  if (has_leader_changed) {
+    leader_changes_.insert(source->shard);
+    send_ping(*source);
+  }
+  if (!envelope || !envelope->has_shard_message()) return std::nullopt;
+  proto::ShardMessage message;
+  if (const std::string error = parse_message(envelope->shard_message(), message); !error.empty()) {
+    spdlog::error("ignoring a message from shard {}: {}", to_number(source->shard), error);
+    return std::nullopt;
+  }
+  return message;
+}
+
+std::optional<proto::ShardMessage> ShardLinks::handle_request(ConnectionId connection,
+                                                              const std::string& bytes) {
+  proto::ShardMessage message;
+  if (const std::string error = parse_message(bytes, message); !error.empty()) {
+    peers_.refuse(connection, error);
+    return std::nullopt;
+  }
+  if (!message.has_ping()) return message;
+  proto::ShardMessage answer;
+  answer.mutable_pong();
+  send_answer(connection, ShardId{message.source_shard()}, std::move(answer));
+  return std::nullopt;
+}
+
+bool ShardLinks::request_link(ShardId shard) { return pool_.open_link(shard).link.has_leader(); }
+
+bool ShardLinks::can_send(ShardId shard) {
+  const LogLink& link = pool_.open_link(shard).link;
+  return link.has_leader() && !is_congested(link);
+}
+
+void ShardLinks::send(ShardId shard, proto::ShardMessage message) {
+  if (request_link(shard)) send_on_link(pool_.get_links().at(shard), std::move(message));
+}
+
+void ShardLinks::send_answer(ConnectionId connection, ShardId shard, proto::ShardMessage message) {
+  proto::FromReplica envelope;
+  envelope.set_shard_message(serialize_message(shard, std::move(message)));
+  peers_.send(connection, envelope);
+}
+
+std::vector<ShardId> ShardLinks::collect_silent_shards(Duration duration) const {
+  const Instant now = environment_.get_time();
+  std::vector<ShardId> shards;
+  for (const auto& [shard, link] : pool_.get_links()) {
+    if (now - link.message_time >= duration) shards.push_back(shard);
+  }
+  return shards;
+}
+
+Instant ShardLinks::poll() {
+  const Instant now = environment_.get_time();
+  if (now >= next_check_time_) check_links(now);
+  return std::min(next_check_time_, pool_.poll());
+}
+
+std::string ShardLinks::parse_message(const std::string& bytes, proto::ShardMessage& message) {
+  const proto::WorldDefinition& definition = *authority_.get_metadata().definition;
+  if (!message.ParseFromString(bytes)) {
+    return fmt::format("a message of {} bytes is not a valid ShardMessage", bytes.size());
+  }
+  if (message.destination_shard() != definition.shard() ||
+      message.source_shard() == definition.shard() ||
+      message.source_shard() >= get_shard_count(definition)) {
+    return fmt::format("a message from shard {} to shard {} has reached shard {} of {}",
+                       message.source_shard(), message.destination_shard(), definition.shard(),
+                       get_shard_count(definition));
+  }
+  if (message.world_time_us() < 0 || message.world_time_us() > max_world_time_us) {
+    return fmt::format("world_time_us is {}; expected 0 to {}", message.world_time_us(),
+                       max_world_time_us);
+  }
+  clock_.advance_to(environment_.get_time(), message.world_time_us());
+  return {};
+}
+
+std::string ShardLinks::serialize_message(ShardId destination, proto::ShardMessage message) {
+  message.set_source_shard(authority_.get_metadata().definition->shard());
+  message.set_destination_shard(to_number(destination));
+  message.set_world_time_us(clock_.get_world_time_us(environment_.get_time()));
+  return message.SerializeAsString();
+}
+
+void ShardLinks::send_on_link(ShardLink& destination, proto::ShardMessage message) {
+  if (!message.has_import_entries() && is_congested(destination.link)) return;
+  proto::ToReplica envelope;
+  envelope.set_shard_message(serialize_message(destination.shard, std::move(message)));
+  destination.link.send(envelope);
+}
+
+void ShardLinks::send_ping(ShardLink& destination) {
+  proto::ShardMessage message;
+  message.mutable_ping();
+  send_on_link(destination, std::move(message));
+}
+
+void ShardLinks::check_links(Instant now) {
+  next_check_time_ = now + ping_interval;
+  for (const ShardId shard : neighbours_) request_link(shard);
+  pool_.check_links(now);
+  for (auto& [shard, link] : pool_.get_links()) send_ping(link);
+}
+
+}  // namespace nimbara::shard

@@ -1,0 +1,75 @@
+// A leader's connections to the leaders of other shards.
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "authority/authority.h"
+#include "log/service/leader_clock.h"
+#include "log/service/peer_table.h"
+#include "protocol/shard.pb.h"
+#include "protocol/shard_link_pool.h"
+
+namespace nimbara::shard {
+
+// Links to the neighbouring districts always exist; others are dialled on demand and closed when
+// idle. Every message carries the sender's world time, which keeps the clocks in phase.
+class ShardLinks {
+ public:
+  ShardLinks(Environment& environment, const Authority& authority, PeerTable& peers,
+             LeaderClock& clock);
+
+  // For the connections that this leader has dialled.
+  [[nodiscard]] bool owns_connection(ConnectionId connection) {
+    return pool_.find_link(connection) != nullptr;
+  }
+  void handle_connect(ConnectionId connection, const PeerIdentity& peer) {
+    pool_.handle_connect(connection, peer);
+  }
+  [[nodiscard]] std::optional<proto::ShardMessage> handle_answer(ConnectionId connection,
+                                                                 std::string_view bytes);
+  void handle_disconnect(ConnectionId connection) { pool_.handle_disconnect(connection); }
+  // For a connection that another leader has dialled. Refuses it if the message is invalid.
+  [[nodiscard]] std::optional<proto::ShardMessage> handle_request(ConnectionId connection,
+                                                                  const std::string& bytes);
+
+  // Dials if necessary, and returns whether the shard's leader is connected.
+  bool request_link(ShardId shard);
+  // Like request_link, but also false while the link's queue is full.
+  bool can_send(ShardId shard);
+  // Drops an import unless request_link returns true, and another message unless can_send does.
+  void send(ShardId shard, proto::ShardMessage message);
+  // `connection` is one that the leader of `shard` has dialled.
+  void send_answer(ConnectionId connection, ShardId shard, proto::ShardMessage message);
+  // Returns the shards with a new leader or connection; whatever was sent to them may be lost.
+  [[nodiscard]] std::set<ShardId> take_leader_changes() {
+    return std::exchange(leader_changes_, {});
+  }
+
+  // Returns the linked shards whose leaders have not answered for `duration`.
+  [[nodiscard]] std::vector<ShardId> collect_silent_shards(Duration duration) const;
+  [[nodiscard]] const std::vector<ShardId>& get_neighbours() const { return neighbours_; }
+
+  void handle_definition_change() { pool_.install_layout(*authority_.get_metadata().definition); }
+  [[nodiscard]] Instant poll();
+  void close_links() { pool_.close_links(); }
+
+ private:
+  // Returns why the message is invalid, or adopts its world time and returns an empty string.
+  [[nodiscard]] std::string parse_message(const std::string& bytes, proto::ShardMessage& message);
+  [[nodiscard]] std::string serialize_message(ShardId destination, proto::ShardMessage message);
+  void send_on_link(ShardLink& destination, proto::ShardMessage message);
+  void send_ping(ShardLink& destination);
+  void check_links(Instant now);
+
+  Environment& environment_;
+  const Authority& authority_;
+  PeerTable& peers_;
+  LeaderClock& clock_;
+  std::vector<ShardId> neighbours_;
+  ShardLinkPool<ShardLink> pool_;
+  std::set<ShardId> leader_changes_;
+  Instant next_check_time_;
+};
+
+}  // namespace nimbara::shard

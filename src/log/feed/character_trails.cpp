@@ -1,0 +1,107 @@
+#include "log/feed/character_trails.h"
+
+#include "protocol/conversions.h"
+#include "protocol/event_window.h"
+
+namespace nimbara::shard {
+namespace {
+
+constexpr Duration trail_retention = event_retention + 5s;
+constexpr Duration expiry_interval = 1s;
+
+bool is_online_character(const Object& object) {
+  return (object.layers & proto::LAYER_COARSE) != 0 && object.data->has_input();
+}
+
+}  // namespace
+
+void CharacterTrails::handle_applied(const proto::Record& record, const ApplyResult& result) {
+  const std::int64_t time_us = authority_.get_metadata().world_time_us;
+  for (const ApplyResult::Change& change : result.changes) {
+    const Object* object = authority_.get_store().find(change.id);
+    if (object == nullptr || !is_online_character(*object)) continue;
+    std::deque<Sample>& trail = get_trail(change, object->epoch);
+    Sample sample = make_sample(*object);
+    if (!change.before && record.has_import_entries()) {
+      sample.source_shard = ShardId{record.import_entries().source_shard()};
+    }
+    if (trail.empty() || sample.source_shard || sample.position != trail.back().position ||
+        sample.instance != trail.back().instance) {
+      trail.push_back(sample);
+    }
+  }
+  if (!result.sealed_groups.empty()) record_departures(result);
+  if (time_us >= next_expiry_time_us_) expire_samples();
+}
+
+void CharacterTrails::handle_state_replaced() {
+  trails_.clear();
+  for (const Object& object : authority_.get_store().get_elements()) {
+    if (is_online_character(object)) trails_[object.id].push_back(make_sample(object));
+  }
+}
+
+proto::TrailReply CharacterTrails::answer_request(const proto::TrailRequest& request) const {
+  proto::TrailReply reply;
+  *reply.mutable_request() = request;
+  reply.set_world_time_us(authority_.get_metadata().world_time_us);
+  const auto entry = trails_.find(ObjectId{request.character()});
+  if (entry == trails_.end()) return reply;
+  for (const Sample& sample : std::views::reverse(entry->second)) {
+    if (sample.epoch >= Epoch{request.before_epoch()}) continue;
+    proto::TrailReply::Sample& message = *reply.add_samples();
+    message.set_world_time_us(sample.world_time_us);
+    message.set_instance(to_number(sample.instance));
+    if (sample.position) *message.mutable_position() = to_proto(*sample.position);
+    if (sample.world_time_us <= request.start_world_time_us()) break;
+    if (!sample.source_shard) continue;
+    reply.set_source_shard(to_number(*sample.source_shard));
+    reply.set_import_epoch(to_number(sample.epoch));
+    break;
+  }
+  return reply;
+}
+
+CharacterTrails::Sample CharacterTrails::make_sample(const Object& character) const {
+  return {authority_.get_metadata().world_time_us, character.epoch, character.pose.instance,
+          character.pose.position};
+}
+
+std::deque<CharacterTrails::Sample>& CharacterTrails::get_trail(const ApplyResult::Change& change,
+                                                                Epoch epoch) {
+  std::deque<Sample>& trail = trails_[change.id];
+  if (change.before && change.before->layers == 0) trail = {Sample{.epoch = epoch}};
+  return trail;
+}
+
+// A record may teleport a character and seal it. The sealed position holds until the import.
+void CharacterTrails::record_departures(const ApplyResult& result) {
+  HashMap<ObjectId, Sample> samples;
+  for (const SealedGroupKey& key : result.sealed_groups) {
+    for (const proto::Object& message :
+         authority_.get_metadata().transfers.sealed_groups.at(key)->objects()) {
+      if (message.layers() == 0 || !message.data().has_input()) continue;
+      Sample& sample = samples[ObjectId{message.id()}] = make_sample(from_proto(message));
+      sample.epoch = Epoch{message.epoch() - 1};  // The sealed epoch belongs to the next stay.
+    }
+  }
+  for (const ApplyResult::Change& change : result.changes) {
+    const auto entry = samples.find(change.id);
+    if (entry != samples.end()) get_trail(change, entry->second.epoch).push_back(entry->second);
+  }
+}
+
+void CharacterTrails::expire_samples() {
+  const std::int64_t time_us = authority_.get_metadata().world_time_us;
+  next_expiry_time_us_ = time_us + to_microseconds(expiry_interval);
+  const std::int64_t start_time_us = time_us - to_microseconds(trail_retention);
+  boost::unordered::erase_if(trails_, [&](auto& entry) {
+    std::deque<Sample>& trail = entry.second;
+    while (trail.size() > 1 && trail[1].world_time_us <= start_time_us) trail.pop_front();
+    if (trail.back().world_time_us > start_time_us) return false;
+    const Object* object = authority_.get_store().find(entry.first);
+    return object == nullptr || !is_online_character(*object);
+  });
+}
+
+}  // namespace nimbara::shard

@@ -1,0 +1,50 @@
+#include "log/feed/feed_topics.h"
+
+#include <algorithm>
+
+namespace nimbara::shard {
+
+TopicList collect_topics(ObjectId id, const Placement& placement) {
+  constexpr int shift = coarse_cell_shift - fine_cell_shift;
+  const Cell& fine_cell = placement.fine_cell;
+  const Cell coarse_cell{fine_cell.instance, fine_cell.x >> shift, fine_cell.y >> shift};
+  TopicList topics{{.holder = id}};
+  if (placement.holder != ObjectId{}) topics.push_back({.holder = placement.holder});
+  for (const proto::Layer layer : {proto::LAYER_FINE, proto::LAYER_COARSE, proto::LAYER_OBSTACLE}) {
+    if ((placement.layers & layer) == 0) continue;
+    topics.push_back({layer, layer == proto::LAYER_FINE ? fine_cell : coarse_cell});
+  }
+  return topics;
+}
+
+TopicIndex::TopicIndex(const ObjectStore& store) : store_(store) {
+  for (const Object& object : store.get_elements()) {
+    if (object.layers == 0) continue;
+    move_object(object.id, {}, collect_topics(object.id, get_placement(object)));
+  }
+}
+
+void TopicIndex::move_object(ObjectId id, const TopicList& old_topics,
+                             const TopicList& new_topics) {
+  for (const Topic& topic : old_topics) {
+    if (is_holder_topic(topic) || std::ranges::count(new_topics, topic) != 0) continue;
+    HashSet<ObjectId>& ids = member_ids_[topic];
+    ids.erase(id);
+    if (ids.empty()) member_ids_.erase(topic);
+  }
+  for (const Topic& topic : new_topics) {
+    if (is_holder_topic(topic) || std::ranges::count(old_topics, topic) != 0) continue;
+    member_ids_[topic].insert(id);
+  }
+}
+
+void TopicIndex::append_members(const Topic& topic, std::vector<const Object*>& members) const {
+  if (is_holder_topic(topic)) {
+    if (const Object* holder = store_.find(topic.holder)) members.push_back(holder);
+    for (const ObjectId id : store_.get_held_ids(topic.holder)) members.push_back(&store_.get(id));
+  } else if (const auto entry = member_ids_.find(topic); entry != member_ids_.end()) {
+    for (const ObjectId id : entry->second) members.push_back(&store_.get(id));
+  }
+}
+
+}  // namespace nimbara::shard

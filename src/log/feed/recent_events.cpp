@@ -1,0 +1,104 @@
+#include "log/feed/recent_events.h"
+
+#include "protocol/conversions.h"
+#include "protocol/districts.h"
+
+namespace nimbara::shard {
+namespace {
+
+// Only the gateways of listeners within district_margin are certain to be linked to this shard.
+EventStream select_stream(const proto::Event& event, const proto::WorldDefinition& definition) {
+  const std::int64_t margin = std::int64_t{district_margin} - event.area().radius();
+  const bool is_local =
+      event.has_area() &&
+      get_own_area(definition).contains(from_proto(event.area().center()), margin);
+  const ShardId shard{definition.shard()};
+  return is_local ? get_area_stream(shard) : get_city_stream(shard);
+}
+
+}  // namespace
+
+RecentEvents::RecentEvents(Environment& environment, const Authority& authority)
+    : environment_(environment), authority_(authority) {
+  handle_state_replaced();
+}
+
+void RecentEvents::handle_applied(const proto::Record& record, const ApplyResult& result) {
+  advance_log_time(record);
+  for (auto& [stream, window] : windows_) window.expire_events(get_time(stream));
+  if (result.verdict != proto::VERDICT_ACCEPTED) return;
+  const ShardMetadata& metadata = authority_.get_metadata();
+  std::map<EventStream, proto::EventBatch> batches;
+  std::uint32_t event_count = 0;
+  for (const proto::Transaction& transaction : record.session_record().batch().transactions()) {
+    for (const proto::Event& event : transaction.events()) {
+      const std::uint32_t position = event_count++;
+      if (event.audience_case() == proto::Event::AUDIENCE_NOT_SET) continue;
+      proto::FeedEvent& saved = *batches[select_stream(event, *metadata.definition)].add_events();
+      saved.set_shard(metadata.definition->shard());
+      saved.set_world_time_us(metadata.world_time_us);
+      saved.set_index(to_number(metadata.index));
+      saved.set_position(position);
+      saved.set_actor(transaction.actor());
+      *saved.mutable_event() = event;
+    }
+  }
+  for (auto& [stream, batch] : batches) {
+    batch.set_stream(to_number(stream));
+    merge_batch(batch);
+  }
+}
+
+// A checkpoint has no events.
+void RecentEvents::handle_state_replaced() {
+  const ShardMetadata& metadata = authority_.get_metadata();
+  if (!metadata.definition) return;
+  world_time_us_ = std::max<std::int64_t>(metadata.world_time_us, 0);
+  const auto shard = static_cast<ShardId>(metadata.definition->shard());
+  ++revision_;
+  windows_[get_area_stream(shard)].record_gap(metadata.index, log_time_);
+  windows_[get_city_stream(shard)].record_gap(metadata.index, log_time_);
+}
+
+void RecentEvents::merge_batch(const proto::EventBatch& batch) {
+  const EventStream stream{batch.stream()};
+  EventWindow& window = windows_[stream];
+  // A batch is lost only with a leadership or a connection, after which the sender repeats all.
+  if (LogIndex{batch.previous_index()} > window.get_last_index()) return;
+  ++revision_;
+  window.merge_batch(batch, get_time(stream));
+}
+
+// A replica may apply its own shard's records long after their save.
+Duration RecentEvents::get_time(EventStream stream) const {
+  const ShardId shard{authority_.get_metadata().definition->shard()};
+  const bool is_own = stream == get_area_stream(shard) || stream == get_city_stream(shard);
+  return is_own ? log_time_ : environment_.get_time().time_since_epoch();
+}
+
+// Either clock may jump forward. An event that appeared older than a login would be skipped.
+void RecentEvents::advance_log_time(const proto::Record& record) {
+  const std::int64_t world_time_us =
+      std::max<std::int64_t>(authority_.get_metadata().world_time_us, 0);
+  const std::int64_t wall_time_us = std::max<std::int64_t>(record.wall_time_us(), 0);
+  const std::int64_t elapsed_us =
+      std::min(world_time_us - std::exchange(world_time_us_, world_time_us),
+               wall_time_us - std::exchange(wall_time_us_, wall_time_us));
+  log_time_ += std::chrono::microseconds{std::max<std::int64_t>(elapsed_us, 0)};
+}
+
+std::vector<proto::EventBatch> EventCursors::take_batches(
+    const RecentEvents& events, const std::function<bool(EventStream)>& is_needed) {
+  if (std::exchange(sent_revision_, events.get_revision()) == events.get_revision()) return {};
+  std::vector<proto::EventBatch> batches;
+  for (const auto& [stream, window] : events.get_windows()) {
+    if (is_needed && !is_needed(stream)) continue;
+    LogIndex& sent_index = sent_indexes_[stream];
+    if (sent_index == window.get_last_index()) continue;
+    batches.push_back(window.make_batch(stream, sent_index, events.get_time(stream)));
+    sent_index = window.get_last_index();
+  }
+  return batches;
+}
+
+}  // namespace nimbara::shard

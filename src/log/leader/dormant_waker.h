@@ -1,0 +1,44 @@
+// Proposes Wake records for the dormant objects that something waits for.
+#pragma once
+
+#include <deque>
+
+#include "authority/authority.h"
+#include "log/leader/fair_queue.h"
+#include "log/leader/record_proposer.h"
+
+namespace nimbara::shard {
+
+[[nodiscard]] inline bool is_dormant(const Object& object) {
+  return object.is_root() && object.session == SessionId{};
+}
+
+class DormantWaker {
+ public:
+  // Both delay only queued targets. The second counts those whose messages are not consumed yet.
+  static constexpr std::size_t max_unapplied_wake_count = 64;
+  static constexpr std::size_t max_woken_target_count = 512;
+
+  DormantWaker(const Authority& authority, RecordProposer& proposer)
+      : authority_(authority), proposer_(proposer) {}
+
+  // Returns whether a Wake of `object` is in flight afterwards. Only a seal needs no node.
+  bool wake_if_dormant(const Object& object);
+  void handle_applied(const proto::Record& record);
+
+  // Wakes the target of a message in a later poll, unless the partition map is empty then.
+  void queue_target(ObjectId sender, ObjectId target) { queue_.push_target(sender, target); }
+  // Call it when a target has no more messages in this shard.
+  void release_target(ObjectId target) { woken_targets_.erase(target); }
+  [[nodiscard]] Instant poll(Instant now);
+
+ private:
+  const Authority& authority_;
+  RecordProposer& proposer_;
+  HashSet<ObjectId> waking_ids_;
+  FairQueue queue_;
+  HashSet<ObjectId> woken_targets_;
+  std::deque<std::pair<Instant, ObjectId>> release_times_;  // Ascending.
+};
+
+}  // namespace nimbara::shard

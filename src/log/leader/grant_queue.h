@@ -1,0 +1,45 @@
+// The groups that are granted to one session and not yet sent to its node.
+#pragma once
+
+#include <deque>
+
+#include "authority/object_store.h"
+#include "log/feed/message_encoding.h"
+
+namespace nimbara::shard {
+
+// It holds only ids. Nobody but the owner changes a group, so its state may be read much later.
+class GrantQueue {
+ public:
+  explicit GrantQueue(const ObjectStore& store) : store_(store) {}
+
+  // `roots` are the whole groups that the record at `index` has granted.
+  void add_roots(std::vector<ObjectId> roots, LogIndex index, std::uint64_t covered_slot);
+  // Adds the session's roots that `attach` does not report as adopted. `index` is the applied one.
+  void add_missing_roots(const proto::Attach& attach, LogIndex index);
+
+  [[nodiscard]] bool is_empty() const { return grants_.empty(); }
+  // Returns the next serialized FromReplica. It ends with the object that reaches chunk_byte_count.
+  [[nodiscard]] std::string take_chunk();
+
+ private:
+  struct PendingGrant {
+    LogIndex index{};
+    std::uint64_t covered_slot = 0;
+    std::vector<ObjectId> roots;  // In reverse order of sending.
+  };
+
+  void start_group(PendingGrant& grant);
+
+  const ObjectStore& store_;
+  ObjectEncoder encoder_;
+  std::deque<PendingGrant> grants_;
+  std::deque<ObjectId> unsent_ids_;  // Of the current group.
+  proto::Grant group_position_;      // Its `index` and `last_root`.
+  bool is_continuation_ = false;     // The previous chunk ended within it.
+  // Members of started groups that are still among the roots of the first grant. The node may have
+  // changed their links, so the store no longer identifies them.
+  HashSet<ObjectId> started_roots_;
+};
+
+}  // namespace nimbara::shard

@@ -1,0 +1,108 @@
+#include "log/leader/growth_monitor.h"
+
+#include <algorithm>
+
+namespace nimbara::shard {
+namespace {
+
+// Together they make a scan take about 3 s, whatever the number of live objects.
+constexpr Duration scan_interval = 50ms;
+constexpr std::size_t scan_slice_count = 64;
+constexpr std::size_t min_slice_element_count = 1'024;
+
+}  // namespace
+
+GrowthMonitor::GrowthMonitor(const Authority& authority, SessionTable& sessions,
+                             RestrictionRelay& relay, const GrowthLimits& limits)
+    : store_(authority.get_store()),
+      transfers_(authority.get_metadata().transfers),
+      sessions_(sessions),
+      relay_(relay),
+      limits_(limits) {
+  for (const auto& [key, forwarded] : transfers_.forwarded_messages) charge_outbox_entry(key);
+}
+
+void GrowthMonitor::handle_applied(const proto::Record& record, const ApplyResult& result) {
+  has_new_messages_ |= !result.deliverable_messages.empty() || !result.forwarded_messages.empty();
+  for (const ForwardedMessageKey& key : result.forwarded_messages) charge_outbox_entry(key);
+  if (!record.has_release_entries()) return;
+  auto entry = outbox_charges_.lower_bound({ShardId{record.release_entries().destination_shard()}});
+  while (entry != outbox_charges_.end() && !transfers_.forwarded_messages.contains(entry->first)) {
+    outbox_usage_.remove_charge(entry->second);
+    entry = outbox_charges_.erase(entry);
+  }
+}
+
+Instant GrowthMonitor::poll(Instant now) {
+  const bool is_scan_due = now >= next_scan_time_;
+  if (is_scan_due) {
+    next_scan_time_ = now + scan_interval;
+    measure_objects(
+        std::max(min_slice_element_count, store_.get_elements().size() / scan_slice_count));
+  }
+  if (std::exchange(has_new_messages_, false) || is_scan_due) {
+    proto::GrowthRestrictions restrictions = make_message_restrictions();
+    relay_.exchange_restrictions(restrictions, now);
+    auto& senders = *restrictions.mutable_blocked_senders();
+    std::sort(senders.begin(), senders.end());
+    senders.erase(std::unique(senders.begin(), senders.end()), senders.end());
+    restrictions.set_is_state_full(get_state_byte_count() >= limits_.max_state_byte_count);
+    sessions_.set_restrictions(std::move(restrictions));
+  }
+  return next_scan_time_;
+}
+
+void GrowthMonitor::describe_growth(proto::Status& status) const {
+  status.set_message_byte_count(get_backlog_byte_count());
+  status.set_state_byte_count(get_state_byte_count());
+  *status.mutable_restrictions() = sessions_.get_restrictions();
+}
+
+void GrowthMonitor::charge_outbox_entry(const ForwardedMessageKey& key) {
+  const proto::ForwardedMessage& forwarded = *transfers_.forwarded_messages.at(key);
+  if (!forwarded.has_message()) return;
+  outbox_usage_.add_charge(outbox_charges_[key] = get_message_charge(forwarded.message()));
+}
+
+void GrowthMonitor::measure_objects(std::size_t element_count) {
+  const std::span<const Object> elements = store_.get_elements();
+  const std::size_t end_index = std::min(elements.size(), next_element_index_ + element_count);
+  for (; next_element_index_ < end_index; ++next_element_index_) {
+    const Object& object = elements[next_element_index_];
+    if (object.id != ObjectId{}) scanned_byte_count_ += estimate_byte_count(*object.data);
+  }
+  if (end_index < elements.size()) return;
+  live_byte_count_ = std::exchange(scanned_byte_count_, 0);
+  next_element_index_ = 0;
+}
+
+std::size_t GrowthMonitor::get_backlog_byte_count() const {
+  return pending_usage_.get_total_byte_count() + outbox_usage_.get_total_byte_count();
+}
+
+std::size_t GrowthMonitor::get_state_byte_count() const {
+  return std::max(live_byte_count_, scanned_byte_count_) +
+         store_.get_dormant_table().get_byte_count() + get_backlog_byte_count();
+}
+
+proto::GrowthRestrictions GrowthMonitor::make_message_restrictions() const {
+  proto::GrowthRestrictions restrictions;
+  const std::size_t backlog_byte_count = get_backlog_byte_count();
+  const std::size_t sender_limit = backlog_byte_count < limits_.max_backlog_byte_count / 2
+                                       ? limits_.max_sender_byte_count
+                                       : reserved_sender_byte_count;
+  restrictions.set_is_message_backlog_full(backlog_byte_count >= limits_.max_backlog_byte_count);
+  if (restrictions.is_message_backlog_full() || backlog_byte_count < sender_limit) {
+    return restrictions;
+  }
+  for (const MessageUsage* usage : {&pending_usage_, &outbox_usage_}) {
+    for (const ObjectId id : usage->get_large_senders()) {
+      if (pending_usage_.get_byte_count(id) + outbox_usage_.get_byte_count(id) >= sender_limit) {
+        restrictions.add_blocked_senders(to_number(id));
+      }
+    }
+  }
+  return restrictions;
+}
+
+}  // namespace nimbara::shard

@@ -1,0 +1,44 @@
+// Measures a shard's state and pending messages, and tells its nodes which growth to refuse.
+#pragma once
+
+#include <map>
+
+#include "log/districts/restriction_relay.h"
+#include "log/leader/growth_limits.h"
+#include "log/leader/session_table.h"
+
+namespace nimbara::shard {
+
+class GrowthMonitor {
+ public:
+  GrowthMonitor(const Authority& authority, SessionTable& sessions, RestrictionRelay& relay,
+                const GrowthLimits& limits);
+
+  void handle_applied(const proto::Record& record, const ApplyResult& result);
+  [[nodiscard]] Instant poll(Instant now);
+  void describe_growth(proto::Status& status) const;
+
+ private:
+  void charge_outbox_entry(const ForwardedMessageKey& key);
+  // Continues the scan of the live objects.
+  void measure_objects(std::size_t element_count);
+  [[nodiscard]] std::size_t get_backlog_byte_count() const;
+  [[nodiscard]] std::size_t get_state_byte_count() const;
+  [[nodiscard]] proto::GrowthRestrictions make_message_restrictions() const;
+
+  const ObjectStore& store_;
+  const TransferState& transfers_;
+  const MessageUsage& pending_usage_ = store_.get_message_table().get_usage();
+  SessionTable& sessions_;
+  RestrictionRelay& relay_;
+  GrowthLimits limits_;
+  std::map<ForwardedMessageKey, MessageCharge> outbox_charges_;
+  MessageUsage outbox_usage_;
+  std::size_t next_element_index_ = 0;
+  std::size_t scanned_byte_count_ = 0;  // Of the elements before next_element_index_.
+  std::size_t live_byte_count_ = 0;     // The result of the previous scan.
+  Instant next_scan_time_;
+  bool has_new_messages_ = false;  // Since the restrictions were last computed.
+};
+
+}  // namespace nimbara::shard

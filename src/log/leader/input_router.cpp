@@ -1,0 +1,73 @@
+#include "log/leader/input_router.h"
+
+namespace nimbara::shard {
+namespace {
+
+// From this long before a step, plus the owner's round trip, moves are relayed at once.
+constexpr Duration step_margin = 2ms;
+
+}  // namespace
+
+void InputRouter::route_inputs(proto::Inputs& inputs, bool is_returned) {
+  for (proto::Input& input : *inputs.mutable_inputs()) {
+    if (is_returned) {
+      if (input.return_count() >= max_input_return_count) continue;
+      input.set_return_count(input.return_count() + 1);
+    }
+    route_input(std::move(input));
+  }
+}
+
+void InputRouter::handle_applied(const proto::Record& record, const ApplyResult& result) {
+  if (!record.has_wake()) return;
+  const auto entry = waiting_logins_.find(ObjectId{record.wake().object()});
+  if (entry == waiting_logins_.end()) return;
+  proto::Input login = std::move(entry->second);
+  waiting_logins_.erase(entry);
+  if (result.verdict == proto::VERDICT_ACCEPTED || result.verdict == proto::VERDICT_DUPLICATE) {
+    route_input(std::move(login));
+  }
+}
+
+Instant InputRouter::flush_inputs(Instant now, Instant step_time,
+                                  const coordinator::Coordinator& coordinator) {
+  Instant deadline = Instant::max();
+  for (auto entry = queues_.begin(); entry != queues_.end();) {
+    auto& [session, queue] = *entry;
+    if (!queue.send_time) {
+      const coordinator::SessionHealth* health = coordinator.find_health(session);
+      const Duration round_trip = health != nullptr ? health->get_round_trip() : Duration{};
+      // With half of the remaining time, a late wake-up makes few moves miss their step.
+      queue.send_time = now + (step_time - step_margin - round_trip - now) / 2;
+    }
+    if (!sessions_.is_attached(session) && authority_.find_open_session(session) != nullptr) {
+      ++entry;
+    } else if (now < *queue.send_time) {
+      deadline = std::min(deadline, *queue.send_time);
+      ++entry;
+    } else {
+      sessions_.send(session, queue.message);
+      entry = queues_.erase(entry);
+    }
+  }
+  return deadline;
+}
+
+void InputRouter::route_input(proto::Input input) {
+  const Object* character = authority_.get_store().find(ObjectId{input.character()});
+  if (character == nullptr) return;
+  if (character->session == SessionId{}) {
+    if (input.has_login() && waker_.wake_if_dormant(*character)) {
+      waiting_logins_[character->id] = std::move(input);
+    }
+    return;
+  }
+  Queue& queue = queues_[character->session];
+  if (!input.has_move()) queue.send_time = Instant::min();
+  proto::Inputs& inputs = *queue.message.mutable_inputs();
+  if (inputs.inputs_size() < max_queued_input_count || sessions_.is_attached(character->session)) {
+    *inputs.add_inputs() = std::move(input);
+  }
+}
+
+}  // namespace nimbara::shard

@@ -1,0 +1,46 @@
+// Relays players' inputs to the current owners of their characters. Delivery is best effort.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "coordinator/coordinator.h"
+#include "log/leader/dormant_waker.h"
+#include "log/leader/session_table.h"
+
+namespace nimbara::shard {
+
+inline constexpr std::uint32_t max_input_return_count = 4;
+// Per session; it bounds the queue of a session that has not attached to this leader yet.
+inline constexpr int max_queued_input_count = 4'096;
+
+class InputRouter {
+ public:
+  InputRouter(const Authority& authority, SessionTable& sessions, DormantWaker& waker)
+      : authority_(authority), sessions_(sessions), waker_(waker) {}
+
+  // Moves from the elements of `inputs`. `is_returned` means that they come from a former owner.
+  void route_inputs(proto::Inputs& inputs, bool is_returned);
+  // Call it after SessionTable::handle_applied, so that a login follows its character's Grant.
+  void handle_applied(const proto::Record& record, const ApplyResult& result);
+  // Sends one message to each attached owner whose queue is due, and returns when the next one is.
+  // Moves take effect only at `step_time`, so until shortly before it they wait for more inputs.
+  [[nodiscard]] Instant flush_inputs(Instant now, Instant step_time,
+                                     const coordinator::Coordinator& coordinator);
+
+ private:
+  struct Queue {
+    proto::FromReplica message;
+    std::optional<Instant> send_time;
+  };
+
+  void route_input(proto::Input input);
+
+  const Authority& authority_;
+  SessionTable& sessions_;
+  DormantWaker& waker_;
+  std::map<SessionId, Queue> queues_;
+  HashMap<ObjectId, proto::Input> waiting_logins_;  // Of characters whose Wake is in flight.
+};
+
+}  // namespace nimbara::shard

@@ -1,0 +1,58 @@
+#include "log/leader/key_directory.h"
+
+#include "core/limits.h"
+#include "protocol/districts.h"
+
+namespace nimbara::shard {
+namespace {
+
+// Bounds the memory while shard 0 is down.
+constexpr std::size_t max_relayed_request_count = 65'536;
+
+}  // namespace
+
+void KeyDirectory::handle_request(const Requester& requester, const proto::KeyRequest& request) {
+  const RequestKey request_key{request.key(), request.claim()};
+  if (request.key().empty() || request.key().size() > max_unique_key_byte_count) {
+    return send_answer(requester, request_key, ObjectId{});
+  }
+  if (ShardId{authority_.get_metadata().definition->shard()} != directory_shard) {
+    if (requesters_.size() == max_relayed_request_count) requesters_.clear();
+    requesters_[request_key].insert(requester);
+    proto::ShardMessage message;
+    *message.mutable_key_request() = request;
+    return links_.send(directory_shard, std::move(message));
+  }
+  // Before the claim has arrived, the key's owner says nothing about its outcome.
+  if (request.claim() == 0 ||
+      authority_.get_metadata().transfers.open_key_claims.contains(request.claim())) {
+    send_answer(requester, request_key, authority_.find_key_owner(request.key()));
+  }
+}
+
+void KeyDirectory::handle_answer(const proto::KeyAnswer& answer) {
+  const auto entry = requesters_.extract({answer.request().key(), answer.request().claim()});
+  if (!entry) return;
+  for (const Requester& requester : entry.mapped()) {
+    send_answer(requester, entry.key(), ObjectId{answer.owner()});
+  }
+}
+
+void KeyDirectory::send_answer(const Requester& requester, const RequestKey& request,
+                               ObjectId owner) {
+  if (requester.shard) {
+    proto::ShardMessage message;
+    proto::KeyAnswer& answer = *message.mutable_key_answer();
+    answer.mutable_request()->set_key(request.first);
+    answer.mutable_request()->set_claim(request.second);
+    answer.set_owner(to_number(owner));
+    return links_.send_answer(requester.connection, *requester.shard, std::move(message));
+  }
+  proto::FromReplica message;
+  message.mutable_key_reply()->set_key(request.first);
+  message.mutable_key_reply()->set_object(to_number(owner));
+  message.mutable_key_reply()->set_claim(request.second);
+  peers_.send(requester.connection, message);
+}
+
+}  // namespace nimbara::shard

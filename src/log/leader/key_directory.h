@@ -1,0 +1,37 @@
+// Answers KeyRequest: from the state on shard 0, and through shard 0 elsewhere.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "log/districts/shard_links.h"
+
+namespace nimbara::shard {
+
+// Requesters repeat a request until it is answered. No request changes the directory.
+class KeyDirectory {
+ public:
+  struct Requester {
+    ConnectionId connection{};
+    std::optional<ShardId> shard;  // Present for the leader of another shard.
+    auto operator<=>(const Requester&) const = default;
+  };
+
+  KeyDirectory(const Authority& authority, PeerTable& peers, ShardLinks& links)
+      : authority_(authority), peers_(peers), links_(links) {}
+
+  void handle_request(const Requester& requester, const proto::KeyRequest& request);
+  void handle_answer(const proto::KeyAnswer& answer);
+
+ private:
+  using RequestKey = std::pair<std::string, std::uint64_t>;  // KeyRequest.key and claim.
+
+  void send_answer(const Requester& requester, const RequestKey& request, ObjectId owner);
+
+  const Authority& authority_;
+  PeerTable& peers_;
+  ShardLinks& links_;
+  std::map<RequestKey, std::set<Requester>> requesters_;
+};
+
+}  // namespace nimbara::shard

@@ -1,0 +1,189 @@
+#include "log/leader/leader_service.h"
+
+#include <spdlog/spdlog.h>
+
+namespace nimbara::shard {
+namespace {
+
+constexpr Duration min_isolation_timeout = 1s;
+constexpr int isolation_timeout_step_count = 20;  // Two steps at the lowest clock rate.
+// Any record in flight would not do: other shards keep sending imports to an isolated leader.
+constexpr Duration slow_commit_delay = 200ms;
+
+}  // namespace
+
+LeaderService::LeaderService(Environment& environment, const Authority& authority, RecordLog& log,
+                             PeerTable& peers, LeaderClock& clock, RecentEvents& events,
+                             const ShardServiceOptions& options)
+    : environment_(environment),
+      authority_(authority),
+      peers_(peers),
+      max_unapplied_byte_count_(options.max_unapplied_byte_count),
+      proposer_(environment, log, clock),
+      sessions_(authority, peers, proposer_),
+      administration_(authority, peers, proposer_, sessions_),
+      waker_(authority, proposer_),
+      router_(authority, sessions_, waker_),
+      accounts_(authority, peers, proposer_),
+      feed_(authority, events, peers, options.max_feed_queue_byte_count),
+      coordinator_(authority, options.coordinator, environment.get_time()),
+      districts_(environment, authority, log, peers, clock, proposer_, sessions_, waker_, events,
+                 coordinator_),
+      growth_(authority, sessions_, districts_.get_restriction_relay(), options.growth) {
+  if (authority.get_metadata().rules_version < newest_rules_version) {
+    proto::Record activation;
+    activation.mutable_activate_rules()->set_version(newest_rules_version);
+    proposer_.propose(std::move(activation));
+  }
+  // This replica may have been cut off from the gateways before it was elected.
+  for (const ConnectionId connection : peers.collect_connections()) {
+    if (peers.find_peer(connection)->identity.role != Role::gateway) continue;
+    gateway_isolation_.record_contact(connection, environment.get_time());
+  }
+}
+
+void LeaderService::handle_message(ConnectionId connection, Role role, proto::ToReplica& message) {
+  switch (message.type_case()) {
+    case proto::ToReplica::kInputs:
+      return router_.route_inputs(*message.mutable_inputs(), role == Role::simulation);
+    case proto::ToReplica::kAttach:
+    case proto::ToReplica::kKeyRequest:
+      if (admit_proposal(connection)) districts_.handle_message(connection, message);
+      return;
+    case proto::ToReplica::kSessionRecord:
+      return propose_session_record(connection, message.session_record());
+    case proto::ToReplica::kHeartbeat:
+      return handle_heartbeat(connection, message.heartbeat());
+    case proto::ToReplica::kTargetRequest:
+    case proto::ToReplica::kLocateRequest:
+    case proto::ToReplica::kShardMessage:
+      return districts_.handle_message(connection, message);
+    case proto::ToReplica::kAccountRequest:
+      if (admit_proposal(connection)) {
+        accounts_.handle_request(connection, message.account_request().account());
+      }
+      return;
+    case proto::ToReplica::kSubscribe:
+      // A gateway sends its next round-trip probe, a Subscribe, when the last one is answered.
+      if (role == Role::gateway)
+        gateway_isolation_.record_contact(connection, environment_.get_time());
+      return feed_.handle_subscribe(connection, role, std::move(*message.mutable_subscribe()));
+    case proto::ToReplica::kProposal:
+      if (admit_proposal(connection))
+        administration_.handle_proposal(connection, message.proposal());
+      return;
+    case proto::ToReplica::kDrainNode:
+      return administration_.handle_drain_request(connection, message.drain_node(), coordinator_);
+    case proto::ToReplica::kGatewayReport:
+      return gateways_.handle_report(connection, message.gateway_report(), environment_.get_time());
+    case proto::ToReplica::kStageReport:
+      return stage_timers_.add_report(message.stage_report());
+    default:
+      return;
+  }
+}
+
+void LeaderService::handle_disconnect(ConnectionId connection) {
+  coordinator_.handle_disconnect(sessions_.get_session(connection));
+  sessions_.handle_disconnect(connection);
+  districts_.handle_disconnect(connection);
+  feed_.handle_disconnect(connection);
+  node_isolation_.handle_disconnect(connection);
+  gateway_isolation_.handle_disconnect(connection);
+}
+
+void LeaderService::handle_applied(const proto::Record& record, const ApplyResult& result) {
+  proposer_.handle_applied();
+  feed_.handle_applied(record, result);
+  if (result.verdict == proto::VERDICT_ACCEPTED) record_step_stages(record);
+  sessions_.handle_applied(record, result);
+  administration_.handle_applied(record, result);
+  waker_.handle_applied(record);
+  dispatcher_.handle_applied(record, result);
+  growth_.handle_applied(record, result);
+  router_.handle_applied(record, result);
+  accounts_.handle_applied(record);
+  districts_.handle_applied(record, result);
+  coordinator_.handle_applied(record, result, environment_.get_time());
+}
+
+Instant LeaderService::poll() {
+  const Instant now = environment_.get_time();
+  const Duration step = coordinator::get_step_duration(authority_.get_metadata());
+  const Instant step_time =
+      now + step - std::chrono::microseconds(proposer_.get_world_time_us()) % step;
+  // In this order, a woken character gets its pending messages, such as a ban, before its login.
+  const Instant delivery_deadline =
+      std::min({growth_.poll(now), sessions_.poll(now), dispatcher_.poll(now)});
+  const Instant input_deadline = router_.flush_inputs(now, step_time, coordinator_);
+  if (std::optional<proto::Record> record = coordinator_.poll(now)) {
+    proposer_.propose(std::move(*record));
+  }
+  return std::min({delivery_deadline, input_deadline, coordinator_.get_next_poll_time(),
+                   districts_.poll(), feed_.poll(now), gateways_.poll(now)});
+}
+
+bool LeaderService::take_transfer_request() {
+  const Instant now = environment_.get_time();
+  // Peers wait for the answers of a leader that was paused, and nodes also for a slow log.
+  const bool was_paused =
+      now - std::exchange(last_isolation_check_time_, now) > min_isolation_timeout / 2;
+  if (was_paused) gateway_isolation_.restart_timeout(now);
+  if (was_paused || proposer_.get_commit_delay(now) > slow_commit_delay)
+    node_isolation_.restart_timeout(now);
+  const Duration timeout = std::max(
+      min_isolation_timeout,
+      isolation_timeout_step_count * coordinator::get_step_duration(authority_.get_metadata()));
+  const bool lacks_gateways = gateway_isolation_.take_isolation(now, min_isolation_timeout);
+  if (!node_isolation_.take_isolation(now, timeout) && !lacks_gateways) return false;
+  spdlog::warn("all {} are silent; requesting a leadership transfer",
+               lacks_gateways ? "gateways" : "simulation nodes");
+  return true;
+}
+
+void LeaderService::propose_session_record(ConnectionId connection,
+                                           const proto::SessionRecord& session_record) {
+  const SessionId session = sessions_.get_session(connection);
+  // The node sent it before it learned of this leadership, and resends it after Attached.
+  if (session == SessionId{}) return;
+  if (SessionId{session_record.session()} != session) {
+    return peers_.refuse(connection, fmt::format("a record names session {}; expected session {}",
+                                                 session_record.session(), to_number(session)));
+  }
+  if (!admit_proposal(connection)) return;
+  proposer_.propose_session_record(session_record);
+  coordinator_.handle_record_proposed(session);
+  node_isolation_.record_contact(connection, environment_.get_time());
+}
+
+void LeaderService::handle_heartbeat(ConnectionId connection, const proto::Heartbeat& heartbeat) {
+  coordinator_.handle_heartbeat(sessions_.get_session(connection), heartbeat);
+  proto::FromReplica message;
+  message.mutable_heartbeat_reply()->set_send_time_ns(heartbeat.send_time_ns());
+  message.mutable_heartbeat_reply()->set_world_time_us(proposer_.get_world_time_us());
+  peers_.send(connection, message);
+}
+
+void LeaderService::record_step_stages(const proto::Record& record) {
+  const proto::BatchHeader& header = record.session_record().batch().header();
+  if (!record.session_record().has_batch() || header.type() != proto::BATCH_STEP) return;
+  const double step_s = to_seconds(coordinator::get_step_duration(authority_.get_metadata()));
+  const std::chrono::microseconds proposal_time{record.world_time_us()};
+  // A node chooses the slot, so the product may not fit a Duration.
+  const double slot_start_s =
+      std::min(step_s * static_cast<double>(header.slot()), to_seconds(proposal_time));
+  stage_timers_.record_duration(proto::STAGE_STEP, proposal_time - from_seconds(slot_start_s));
+  stage_timers_.record_duration(
+      proto::STAGE_COMMIT,
+      std::chrono::microseconds{proposer_.get_world_time_us()} - proposal_time);
+}
+
+bool LeaderService::admit_proposal(ConnectionId connection) {
+  if (proposer_.get_unapplied_byte_count() <= max_unapplied_byte_count_) return true;
+  peers_.refuse(connection,
+                fmt::format("{} proposed bytes are not applied yet; the limit is {}",
+                            proposer_.get_unapplied_byte_count(), max_unapplied_byte_count_));
+  return false;
+}
+
+}  // namespace nimbara::shard

@@ -1,0 +1,70 @@
+// The part of the shard service that exists only while this replica leads a shard with a world.
+#pragma once
+
+#include "coordinator/coordinator.h"
+#include "log/directory/account_registry.h"
+#include "log/directory/gateway_registry.h"
+#include "log/districts/district_service.h"
+#include "log/feed/feed.h"
+#include "log/leader/administration.h"
+#include "log/leader/growth_monitor.h"
+#include "log/leader/input_router.h"
+#include "log/leader/isolation_detector.h"
+#include "log/leader/message_dispatcher.h"
+#include "log/service/shard_service.h"
+#include "protocol/stage_timers.h"
+
+namespace nimbara::shard {
+
+class LeaderService {
+ public:
+  LeaderService(Environment& environment, const Authority& authority, RecordLog& log,
+                PeerTable& peers, LeaderClock& clock, RecentEvents& events,
+                const ShardServiceOptions& options);
+
+  // `role` may send `message`, whose contents this call may move from.
+  void handle_message(ConnectionId connection, Role role, proto::ToReplica& message);
+  void handle_disconnect(ConnectionId connection);
+  void handle_applied(const proto::Record& record, const ApplyResult& result);
+  [[nodiscard]] Instant poll();
+  [[nodiscard]] bool take_transfer_request();
+
+  [[nodiscard]] const coordinator::Coordinator& get_coordinator() const { return coordinator_; }
+  [[nodiscard]] DistrictService& get_districts() { return districts_; }
+  [[nodiscard]] const OutboxSender& get_outbox() const { return districts_.get_outbox(); }
+  [[nodiscard]] const GrowthMonitor& get_growth_monitor() const { return growth_; }
+  [[nodiscard]] const proto::Quarantine& get_quarantine() const {
+    return sessions_.get_quarantine();
+  }
+  [[nodiscard]] const StageTimers& get_stage_timers() const { return stage_timers_; }
+
+ private:
+  void propose_session_record(ConnectionId connection, const proto::SessionRecord& session_record);
+  void handle_heartbeat(ConnectionId connection, const proto::Heartbeat& heartbeat);
+  void record_step_stages(const proto::Record& record);
+  // Returns false, and refuses the connection, if too many proposed bytes are unapplied.
+  [[nodiscard]] bool admit_proposal(ConnectionId connection);
+
+  Environment& environment_;
+  const Authority& authority_;
+  PeerTable& peers_;
+  std::size_t max_unapplied_byte_count_;
+  RecordProposer proposer_;
+  SessionTable sessions_;
+  Administration administration_;
+  DormantWaker waker_;
+  MessageDispatcher dispatcher_{authority_, sessions_, waker_, proposer_};
+  InputRouter router_;
+  AccountRegistry accounts_;
+  Feed feed_;
+  coordinator::Coordinator coordinator_;
+  DistrictService districts_;
+  GrowthMonitor growth_;
+  GatewayRegistry gateways_{authority_, peers_, environment_.get_time()};
+  IsolationDetector node_isolation_;
+  IsolationDetector gateway_isolation_;
+  Instant last_isolation_check_time_;
+  StageTimers stage_timers_;
+};
+
+}  // namespace nimbara::shard

@@ -1,0 +1,64 @@
+#include "log/leader/message_recovery.h"
+
+#include "protocol/game.pb.h"
+
+namespace nimbara::shard {
+namespace {
+
+constexpr std::size_t max_record_message_count = 256;
+constexpr int max_listed_account_count = 8;
+
+}  // namespace
+
+void MessageRecovery::handle_applied(const proto::Record& record, const ApplyResult& result) {
+  if (record.has_recover_messages()) {
+    // Only the exhaustion of the log's ids rejects the record, so a repetition would not help.
+    is_record_pending_ = result.verdict != proto::VERDICT_ACCEPTED;
+  }
+  for (const MessageId id : result.undeliverable_messages) {
+    queue_target(ObjectId{store_.get_messages().at(id)->target()});
+  }
+}
+
+void MessageRecovery::propose_recovery() {
+  if (is_record_pending_ || missing_targets_.empty()) return;
+  proto::Record record;
+  proto::RecoverMessages& recovery = *record.mutable_recover_messages();
+  for (std::size_t free_count = max_record_message_count;
+       free_count > 0 && !missing_targets_.empty();) {
+    const ObjectId target = *missing_targets_.begin();
+    for (const auto& queued : store_.get_message_table().collect_queue(target, free_count)) {
+      --free_count;
+      recovery.add_messages(to_number(queued.id));
+      if (needs_new_account(*store_.get_messages().at(queued.id))) {
+        recovery.mutable_new_account()->set_kind(proto::KIND_ACCOUNT);
+      }
+    }
+    if (free_count > 0) missing_targets_.erase(target);
+  }
+  is_record_pending_ = !recovery.messages().empty();
+  if (is_record_pending_) proposer_.propose(std::move(record));
+}
+
+// A full account refuses a message, and so becomes its sender. An empty one accepts any message.
+bool MessageRecovery::needs_new_account(const proto::Message& message) const {
+  const std::vector<ObjectId>& accounts = authority_.get_metadata().recovery_accounts;
+  return has_goods(message) && (accounts.empty() || !store_.has_root(accounts.back()) ||
+                                ObjectId{message.sender()} == accounts.back());
+}
+
+void describe_recovery_accounts(const Authority& authority, proto::Status& status) {
+  const ObjectStore& store = authority.get_store();
+  for (const ObjectId id : authority.get_metadata().recovery_accounts) {
+    const Object* account = store.find(id);
+    const std::size_t item_count = store.get_held_ids(id).size();
+    if (account == nullptr || (account->data->balance() == 0 && item_count == 0)) continue;
+    proto::Status::RecoveryAccount& description = *status.add_recovery_accounts();
+    description.set_id(to_number(id));
+    description.set_balance(account->data->balance());
+    description.set_item_count(item_count);
+    if (status.recovery_accounts_size() == max_listed_account_count) return;
+  }
+}
+
+}  // namespace nimbara::shard

@@ -1,0 +1,48 @@
+// Answers a node whose action names a target in another partition, of this shard or another.
+#pragma once
+
+#include "log/districts/shard_links.h"
+#include "log/leader/dormant_waker.h"
+#include "log/leader/session_table.h"
+
+namespace nimbara::shard {
+
+// The shard that has the target decides. Nothing is sent if the requester only has to wait: the
+// actor has left it, the target is in transit or awaits a takeover, or a Grant that joins the two
+// is on its way. The requester repeats its request.
+class TargetResolver {
+ public:
+  TargetResolver(const Authority& authority, SessionTable& sessions, DormantWaker& waker,
+                 ShardLinks& links, const RecordProposer& proposer)
+      : authority_(authority),
+        sessions_(sessions),
+        waker_(waker),
+        links_(links),
+        proposer_(proposer) {}
+
+  void handle_request(SessionId requester, const proto::TargetRequest& request);
+  void handle_query(proto::TargetQuery query);
+  // Sends it to its node, or to the leader of that node's shard.
+  void deliver_resolution(const proto::TargetResolution& resolution);
+
+ private:
+  [[nodiscard]] proto::TargetParty describe_party(const Object& root) const;
+  // Returns the other shards that may have an object near `actor`.
+  [[nodiscard]] std::vector<ShardId> find_neighbours(const Object& actor) const;
+  void send_probes(proto::TargetQuery query, std::span<const ShardId> shards);
+  void resolve_query(const proto::TargetQuery& query, const Object& target);
+  // Asks the borrower of `target` to return it, if the query's request is older than its own.
+  void recall_loan(proto::TargetQuery query, const Object& target);
+  void order_return(const proto::TargetQuery& query, const Object& borrower);
+  void send_reply(const proto::TargetQuery& query, proto::TargetReply::Status status,
+                  const Object* target);
+  void send_query(ShardId shard, const proto::TargetQuery& query);
+
+  const Authority& authority_;
+  SessionTable& sessions_;
+  DormantWaker& waker_;
+  ShardLinks& links_;
+  const RecordProposer& proposer_;
+};
+
+}  // namespace nimbara::shard

@@ -1,0 +1,325 @@
+#include "log/replica/replica_process.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "log/export/log_stream_server.h"
+#include "log/replica/checkpointer.h"
+#include "log/replica/group_committer.h"
+#include "log/replica/replica_peers.h"
+#include "log/replica/replica_startup.h"
+#include "log/service/message_arena.h"
+
+namespace nimbara {
+namespace {
+
+constexpr Duration shutdown_timeout = 1s;
+
+raft::Options make_raft_options(Environment& environment, const ReplicaOptions& options,
+                                const storage::Identity& identity) {
+  raft::Options result = options.raft;
+  result.id = raft::ReplicaId{identity.replica_id};
+  result.address = options.address;
+  result.seed_addresses = options.join_addresses;
+  result.seed = environment.draw_random_number();
+  return result;
+}
+
+// The replicas of a new shard take their first checkpoints at evenly spread positions. A restart
+// counts from the last checkpoint, which keeps that phase.
+Checkpointer::Schedule make_schedule(const ReplicaOptions& options,
+                                     const raft::Membership& membership, LogIndex start_index) {
+  const std::uint64_t interval = options.checkpoint_interval_byte_count;
+  Checkpointer::Schedule schedule{interval, interval, options.storage.segment_byte_count};
+  const auto member = std::ranges::find(membership, options.address, &raft::Member::address);
+  if (start_index == LogIndex{} && member != membership.end()) {
+    schedule.first_byte_count -= interval / membership.size() * (member - membership.begin());
+  }
+  return schedule;
+}
+
+proto::RemoveReplicaReply make_removal_reply(raft::ChangeResult result) {
+  proto::RemoveReplicaReply reply;
+  if (result == raft::ChangeResult::accepted) {
+    reply.set_status(proto::RemoveReplicaReply::STATUS_DONE);
+    return reply;
+  }
+  const bool is_pending = result == raft::ChangeResult::not_leader ||
+                          result == raft::ChangeResult::change_in_progress ||
+                          result == raft::ChangeResult::target_is_leader;
+  reply.set_status(is_pending ? proto::RemoveReplicaReply::STATUS_PENDING
+                              : proto::RemoveReplicaReply::STATUS_REFUSED);
+  reply.set_reason(std::string(raft::describe_change_result(result)));
+  return reply;
+}
+
+}  // namespace
+
+class ReplicaProcess::Implementation final : public RecordLog {
+ public:
+  Implementation(Environment& environment, ReplicaOptions options,
+                 std::unique_ptr<storage::DirectoryLock> lock,
+                 const storage::DataDirectory& directory, RecoveredReplica replica)
+      : environment_(environment),
+        options_(std::move(options)),
+        lock_(std::move(lock)),
+        identity_(replica.identity),
+        authority_(std::move(replica.authority)),
+        node_(make_raft_options(environment, options_, identity_), std::move(replica.raft_state),
+              environment.get_time()),
+        committer_(environment, node_, directory, std::move(replica.writer)),
+        checkpointer_(environment, node_, authority_, directory, identity_.replica_id,
+                      make_schedule(options_, node_.get_membership(), get_applied_index())),
+        peers_(environment, node_, options_.address, identity_.cluster_id,
+               [this](std::uint64_t cluster_id) {
+                 identity_.cluster_id = cluster_id;
+                 committer_.store_identity(identity_);
+               }),
+        stream_server_(environment, authority_, identity_, directory,
+                       options_.raft.retained_byte_count),
+        service_(environment, authority_, *this, make_service_options()) {
+    if (options_.is_recovery_forced) {
+      spdlog::warn("forced recovery: if this disk is an old copy, saved records are lost");
+      node_.force_verification();
+    }
+  }
+
+  void propose(std::string record) override {
+    if (!leadership_.is_leader || has_lost_proposal_) return;
+    has_lost_proposal_ = !node_.propose(std::make_shared<const std::string>(std::move(record)));
+    has_new_proposal_ = true;
+  }
+
+  void describe_replication(proto::Status& status) const override {
+    for (const raft::MemberStatus& member : node_.describe_members()) {
+      proto::ReplicaStatus& replica = *status.add_replicas();
+      replica.set_id(to_number(member.member.id));
+      replica.set_address(member.member.address);
+      replica.set_is_voter(member.member.is_voter);
+      replica.set_is_verified(member.is_verified);
+      replica.set_is_leader(member.is_leader);
+      replica.set_match_index(to_number(member.match_index));
+    }
+    status.set_is_checkpoint_in_progress(checkpointer_.is_checkpoint_in_progress());
+  }
+
+  proto::RemoveReplicaReply remove_replica(const std::string& address) override {
+    const raft::Status before = node_.get_status();
+    const raft::ChangeResult result =
+        before.can_propose ? node_.remove_member(address) : raft::ChangeResult::not_leader;
+    if (const LogIndex index = node_.get_status().last_index; index != before.last_index) {
+      last_removal_ = {index, before.term};
+    }
+    if (result == raft::ChangeResult::target_is_leader && !node_.transfer_leadership()) {
+      return make_removal_reply(raft::ChangeResult::quorum_unavailable);
+    }
+    // A leader that can propose has committed the entries of all earlier terms.
+    const bool is_uncommitted =
+        last_removal_.term == before.term && last_removal_.index > before.commit_index;
+    return make_removal_reply(result == raft::ChangeResult::accepted && is_uncommitted
+                                  ? raft::ChangeResult::change_in_progress
+                                  : result);
+  }
+
+ private:
+  friend class ReplicaProcess;
+
+  [[nodiscard]] LogIndex get_applied_index() const { return authority_.get_metadata().index; }
+
+  [[nodiscard]] ShardServiceOptions make_service_options() {
+    ShardServiceOptions options = options_.service;
+    options.handle_stream_request =
+        std::bind_front(&LogStreamServer::handle_request, &stream_server_);
+    return options;
+  }
+
+  // Each Effects has a bounded amount of entries, so a long replay alternates with other events.
+  [[nodiscard]] Instant poll() {
+    const Instant peers_deadline = peers_.poll();
+    Instant raft_deadline = execute_effects();
+    Instant service_deadline = service_.poll();
+    const std::optional<std::string> successor = service_.take_successor();
+    const bool is_transferring =
+        (successor || service_.take_transfer_request()) &&
+        node_.transfer_leadership(raft::Successor::next_member, successor.value_or(""));
+    if (has_new_proposal_ || is_transferring) {
+      const LogIndex applied_index = get_applied_index();
+      const bool was_leader = leadership_.is_leader;
+      raft_deadline = execute_effects();
+      if (has_new_proposal_ || get_applied_index() != applied_index ||
+          leadership_.is_leader != was_leader) {
+        service_deadline = environment_.get_time();
+      }
+    }
+    return std::min({peers_deadline, raft_deadline, service_deadline, stream_server_.poll(),
+                     shutdown_deadline_.value_or(Instant::max())});
+  }
+
+  [[nodiscard]] Instant execute_effects() {
+    has_new_proposal_ = false;
+    raft::Effects effects = node_.take_effects(environment_.get_time());
+    for (raft::OutgoingMessage& message : effects.messages) peers_.send(std::move(message));
+    if (effects.write) committer_.queue_write(std::move(*effects.write), get_applied_index());
+
+    // The service learns that it lost the leadership before it sees another leader's entries, and
+    // that it leads after it has seen them all.
+    const raft::Status status = node_.get_status();
+    if (!status.can_propose || status.term != leadership_.term || has_lost_proposal_) {
+      publish_leadership(status.term, false);
+      has_lost_proposal_ = false;
+    }
+    // A malformed snapshot stops the process here, before it reaches the disk.
+    if (effects.snapshot_to_restore) restore_snapshot(*effects.snapshot_to_restore);
+    committer_.start_sync();
+    for (const raft::Entry& entry : effects.committed_entries) apply_entry(entry);
+    checkpointer_.advance_checkpoint();
+    if (effects.needs_snapshot) checkpointer_.start_snapshot();
+    publish_leadership(status.term, status.can_propose);
+    return effects.deadline;
+  }
+
+  void apply_entry(const raft::Entry& entry) {
+    checkpointer_.count_applied_entry(entry);
+    stream_server_.handle_applied(entry);
+    if (entry.type != raft::EntryType::command) {
+      authority_.skip_entry(entry.index);
+      if (options_.observe_applied_entry) options_.observe_applied_entry(entry, nullptr);
+      return;
+    }
+    MessageArena arena;
+    auto& record = arena.make_message<proto::Record>();
+    parse_record(*entry.payload, record);
+    const ApplyResult result = authority_.apply(entry.index, record);
+    if (options_.observe_applied_entry) options_.observe_applied_entry(entry, &result);
+    service_.handle_applied(entry.index, record, result);
+  }
+
+  void restore_snapshot(const raft::Snapshot& snapshot) {
+    spdlog::info("installing a snapshot of {} bytes at index {}", snapshot.state->size(),
+                 to_number(snapshot.metadata.index));
+    authority_ = Authority(parse_shard_state(*snapshot.state, snapshot.metadata.index));
+    service_.handle_state_replaced();
+    checkpointer_.start_trim();  // Each install adds a checkpoint.
+  }
+
+  void publish_leadership(Term term, bool is_leader) {
+    const raft::Membership& membership = node_.get_membership();
+    if (term == leadership_.term && is_leader == leadership_.is_leader &&
+        std::ranges::equal(membership, leadership_.replica_addresses, {}, &raft::Member::address)) {
+      return;
+    }
+    leadership_ = {term, is_leader};
+    for (const raft::Member& member : membership) {
+      leadership_.replica_addresses.push_back(member.address);
+    }
+    service_.handle_leadership(leadership_);
+  }
+
+  void request_shutdown() {
+    if (shutdown_deadline_) return;
+    shutdown_deadline_ = environment_.get_time() + shutdown_timeout;
+    is_awaiting_successor_ = node_.transfer_leadership();
+  }
+
+  // A former leader stays until its successor is elected, which may need its vote.
+  [[nodiscard]] bool is_finished() const {
+    if (!shutdown_deadline_) return false;
+    if (environment_.get_time() >= *shutdown_deadline_) return true;
+    const std::string& leader_address = node_.get_leader_address();
+    const bool has_successor = !leader_address.empty() && leader_address != options_.address;
+    return committer_.is_idle() && (has_successor || !is_awaiting_successor_);
+  }
+
+  Environment& environment_;
+  ReplicaOptions options_;
+  std::unique_ptr<storage::DirectoryLock> lock_;
+  storage::Identity identity_;
+  Authority authority_;
+  raft::Node node_;
+  GroupCommitter committer_;
+  Checkpointer checkpointer_;
+  ReplicaPeers peers_;
+  Leadership leadership_;  // As the service knows it.
+  bool has_new_proposal_ = false;
+  bool has_lost_proposal_ = false;     // Later ones are dropped too, until the service is told.
+  storage::LogPosition last_removal_;  // Of the membership entry.
+  std::optional<Instant> shutdown_deadline_;
+  bool is_awaiting_successor_ = false;
+  LogStreamServer stream_server_;
+  ShardService service_;
+};
+
+ReplicaProcess::ReplicaProcess(Environment& environment, storage::FileSystem& file_system,
+                               ReplicaOptions options) {
+  validate_replica_options(options);
+  const storage::DataDirectory directory(file_system, options.storage);
+  auto lock = directory.acquire_lock();
+  RecoveredReplica replica = open_replica(environment, directory, options);
+  implementation_ = std::make_unique<Implementation>(
+      environment, std::move(options), std::move(lock), directory, std::move(replica));
+}
+
+ReplicaProcess::~ReplicaProcess() = default;
+
+void ReplicaProcess::handle_connect(ConnectionId connection, const PeerIdentity& peer) {
+  if ((peer.role == Role::replica && !implementation_->service_.is_shard_link(connection)) ||
+      implementation_->peers_.owns_connection(connection)) {
+    implementation_->peers_.handle_connect(connection, peer);
+  } else {
+    implementation_->service_.handle_connect(connection, peer);
+  }
+}
+
+void ReplicaProcess::handle_message(ConnectionId connection, std::string_view message) {
+  if (const auto peer = implementation_->peers_.release_shard_link(connection, message)) {
+    implementation_->service_.handle_connect(connection, *peer);
+  }
+  if (implementation_->peers_.owns_connection(connection)) {
+    implementation_->peers_.handle_message(connection, message);
+  } else {
+    implementation_->service_.handle_message(connection, message);
+  }
+}
+
+void ReplicaProcess::handle_disconnect(ConnectionId connection) {
+  if (implementation_->peers_.owns_connection(connection)) {
+    implementation_->peers_.handle_disconnect(connection);
+  } else {
+    implementation_->service_.handle_disconnect(connection);
+  }
+}
+
+Instant ReplicaProcess::poll() { return implementation_->poll(); }
+
+void ReplicaProcess::request_shutdown() { implementation_->request_shutdown(); }
+
+bool ReplicaProcess::is_finished() const { return implementation_->is_finished(); }
+
+const Authority& ReplicaProcess::get_authority() const { return implementation_->authority_; }
+
+HealthReport ReplicaProcess::report_health() const {
+  HealthReport report = implementation_->service_.report_health();
+  if (!get_raft_status().is_verified) {
+    report.unready_reason = "the replica has not caught up since its start";
+  } else if (implementation_->node_.get_leader_address().empty()) {
+    report.unready_reason = "the shard has no leader";
+  }
+  return report;
+}
+
+raft::Status ReplicaProcess::get_raft_status() const { return implementation_->node_.get_status(); }
+
+std::vector<raft::MemberStatus> ReplicaProcess::describe_members() const {
+  return implementation_->node_.describe_members();
+}
+
+const storage::Identity& ReplicaProcess::get_identity() const { return implementation_->identity_; }
+
+void ReplicaProcess::propose(std::string record) { implementation_->propose(std::move(record)); }
+
+proto::RemoveReplicaReply ReplicaProcess::remove_replica(const std::string& address) {
+  return implementation_->remove_replica(address);
+}
+
+}  // namespace nimbara

@@ -1,0 +1,151 @@
+#include "log/service/event_history.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "protocol/conversions.h"
+
+namespace nimbara::shard {
+namespace {
+
+using Event = proto::Status::Event;
+using Partition = proto::PartitionMap::Partition;
+
+constexpr std::size_t max_event_count = 256;
+
+Event make_event(const std::string& type, const std::string& description) {
+  Event event;
+  event.set_type(type);
+  event.set_description(description);
+  return event;
+}
+
+Event make_area_event(const std::string& type, const std::string& description,
+                      const Partition& partition) {
+  Event event = make_event(type, description);
+  *event.mutable_area() = partition.area();
+  return event;
+}
+
+// Returns the partitions of `map` whose area differs from that of the same id in `other_map`.
+std::vector<const Partition*> collect_changed_partitions(const proto::PartitionMap& map,
+                                                         const proto::PartitionMap& other_map) {
+  HashMap<std::uint32_t, Rectangle> other_areas;
+  for (const Partition& other : other_map.partitions()) {
+    other_areas[other.id()] = from_proto(other.area());
+  }
+  std::vector<const Partition*> partitions;
+  for (const Partition& partition : map.partitions()) {
+    const auto other = other_areas.find(partition.id());
+    if (other == other_areas.end() || other->second != from_proto(partition.area())) {
+      partitions.push_back(&partition);
+    }
+  }
+  return partitions;
+}
+
+std::string describe_partition(const Partition& partition) {
+  return fmt::format("partition {} (session {})", partition.id(), partition.session());
+}
+
+std::vector<std::string> describe_contained(const Partition& outer,
+                                            const std::vector<const Partition*>& candidates) {
+  const proto::Rectangle& area = outer.area();
+  std::vector<std::string> descriptions;
+  for (const Partition* candidate : candidates) {
+    const proto::Rectangle& inner = candidate->area();
+    if (inner.min_x() >= area.min_x() && inner.max_x() <= area.max_x() &&
+        inner.min_y() >= area.min_y() && inner.max_y() <= area.max_y()) {
+      descriptions.push_back(describe_partition(*candidate));
+    }
+  }
+  return descriptions;
+}
+
+void append_map_events(const proto::PartitionMap& old_map, const proto::PartitionMap& new_map,
+                       std::vector<Event>& events) {
+  const auto old_partitions = collect_changed_partitions(old_map, new_map);
+  const auto new_partitions = collect_changed_partitions(new_map, old_map);
+  for (const Partition* partition : old_partitions) {
+    const std::vector<std::string> parts = describe_contained(*partition, new_partitions);
+    if (parts.empty()) continue;
+    events.push_back(make_area_event(
+        parts.size() == 1 ? "move" : "split",
+        fmt::format("{} became {}", describe_partition(*partition), fmt::join(parts, ", ")),
+        *partition));
+  }
+  for (const Partition* partition : new_partitions) {
+    const std::vector<std::string> parts = describe_contained(*partition, old_partitions);
+    if (parts.size() < 2) continue;
+    events.push_back(make_area_event(
+        "merge",
+        fmt::format("{} became {}", fmt::join(parts, ", "), describe_partition(*partition)),
+        *partition));
+  }
+}
+
+Event make_takeover_event(const proto::Takeover& takeover, const proto::PartitionMap& old_map,
+                          std::size_t root_count) {
+  Event event = make_event(
+      "takeover", fmt::format("session {} ended ({}); {} roots were regranted", takeover.session(),
+                              proto::Takeover::Reason_Name(takeover.reason()), root_count));
+  for (const Partition& partition : old_map.partitions()) {
+    if (partition.session() == takeover.session()) *event.mutable_area() = partition.area();
+  }
+  return event;
+}
+
+}  // namespace
+
+void EventHistory::handle_applied(LogIndex index, const proto::Record& record,
+                                  const ApplyResult& result, bool is_logged) {
+  state_change_count_ += result.state_change_count;
+  if (record.session_record().has_handoff() || record.has_import_entries()) {
+    handoff_count_ += result.granted_roots.size();
+  }
+
+  std::vector<Event> events;
+  if (result.verdict > proto::VERDICT_DUPLICATE) {
+    // The batches of a node that was taken over are expected to be rejected.
+    if (result.closed_session != SessionId{}) ++rejected_batch_count_;
+    events.push_back(make_event(
+        "rejection",
+        fmt::format("{}: {}", proto::Verdict_Name(result.verdict), result.rejection_detail)));
+  } else if (record.has_open_session() && result.verdict == proto::VERDICT_ACCEPTED) {
+    events.push_back(make_event(
+        "session", fmt::format("node '{}' opened session {}", record.open_session().node_name(),
+                               to_number(result.opened_session))));
+  } else if (record.has_takeover()) {
+    const proto::Takeover::Reason reason = record.takeover().reason();
+    if (reason == proto::Takeover::REASON_DISCONNECTED || reason == proto::Takeover::REASON_TIMEOUT)
+      ++failover_count_;
+    events.push_back(
+        make_takeover_event(record.takeover(), previous_map_, result.granted_roots.size()));
+  }
+  if (result.has_map_changed) {
+    append_map_events(previous_map_, authority_.get_metadata().map, events);
+    previous_map_ = authority_.get_metadata().map;
+  }
+  for (Event& event : events) {
+    if (is_logged)
+      spdlog::info("{} at index {}: {}", event.type(), to_number(index), event.description());
+    event.set_index(to_number(index));
+    event.set_wall_time_us(record.wall_time_us());
+    events_.push_back(std::move(event));
+    if (events_.size() > max_event_count) events_.pop_front();
+  }
+}
+
+void EventHistory::describe_events(LogIndex after_index, proto::Status& status) const {
+  status.set_state_change_count(state_change_count_);
+  status.set_handoff_count(handoff_count_);
+  status.set_failover_count(failover_count_);
+  status.set_rejected_batch_count(rejected_batch_count_);
+  for (const Event& event : events_) {
+    if (LogIndex{event.index()} > after_index) *status.add_events() = event;
+  }
+}
+
+}  // namespace nimbara::shard

@@ -1,0 +1,346 @@
+#include "log/service/shard_service.h"
+
+#include <fmt/core.h>
+
+#include "core/limits.h"
+#include "log/districts/shard_prober.h"
+#include "log/feed/character_trails.h"
+#include "log/leader/leader_service.h"
+#include "log/service/event_history.h"
+#include "log/service/message_arena.h"
+#include "log/service/replica_health.h"
+#include "log/service/shard_status.h"
+#include "protocol/log_link.h"
+
+namespace nimbara {
+namespace {
+
+// Bounds the memory that parsing takes; a session record is the largest request.
+constexpr std::size_t max_request_byte_count = max_session_record_byte_count + 16;
+
+// Longer than most leader changes of the other shard.
+constexpr Duration shard_silence_timeout = 700ms;
+
+bool is_permitted(Role role, proto::ToReplica::TypeCase type) {
+  switch (type) {
+    case proto::ToReplica::kHello:
+      return role != Role::player;
+    case proto::ToReplica::kShardMessage:
+    case proto::ToReplica::kProbeRequest:
+      return role == Role::replica;
+    case proto::ToReplica::kLocateRequest:
+    case proto::ToReplica::kKeyRequest:
+    case proto::ToReplica::kSubscribe:
+      return role == Role::simulation || role == Role::gateway || role == Role::administrator;
+    case proto::ToReplica::kInputs:
+      return role == Role::simulation || role == Role::gateway;
+    case proto::ToReplica::kAttach:
+    case proto::ToReplica::kSessionRecord:
+    case proto::ToReplica::kHeartbeat:
+    case proto::ToReplica::kTargetRequest:
+      return role == Role::simulation;
+    case proto::ToReplica::kAccountRequest:
+    case proto::ToReplica::kGatewayReport:
+    case proto::ToReplica::kStageReport:
+    case proto::ToReplica::kTrailRequest:
+      return role == Role::gateway;
+    case proto::ToReplica::kStatusRequest:
+    case proto::ToReplica::kRemoveReplica:
+    case proto::ToReplica::kProposal:
+    case proto::ToReplica::kStreamRequest:
+    case proto::ToReplica::kDrainNode:
+      return role == Role::administrator;
+    default:
+      return false;
+  }
+}
+
+// Returns why the connection must end, if it must.
+std::optional<std::string> parse_request(const shard::Peer& peer, std::string_view bytes,
+                                         proto::ToReplica& message) {
+  // An import has whole groups, which only the transport's limit bounds, as it does a Grant.
+  if (bytes.size() > max_request_byte_count && peer.identity.role != Role::replica) {
+    return fmt::format("a message has {} bytes; the limit is {}", bytes.size(),
+                       max_request_byte_count);
+  }
+  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    return fmt::format("a message of {} bytes is not a valid ToReplica", bytes.size());
+  }
+  if (!is_permitted(peer.identity.role, message.type_case())) {
+    const auto* field = proto::ToReplica::descriptor()->FindFieldByNumber(message.type_case());
+    return fmt::format("this credential's role may not send '{}'",
+                       field != nullptr ? field->name() : "an unknown message");
+  }
+  if (message.has_hello() == peer.has_sent_hello) {
+    return "the first message, and no other, must be a PeerHello";
+  }
+  if (message.has_hello() && message.hello().protocol_version() != peer_protocol_version) {
+    return fmt::format("protocol_version is {}; this replica supports {}",
+                       message.hello().protocol_version(), peer_protocol_version);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+class ShardService::Implementation {
+ public:
+  Implementation(Environment& environment, const Authority& authority, RecordLog& log,
+                 const ShardServiceOptions& options)
+      : environment_(environment),
+        authority_(authority),
+        log_(log),
+        options_(options),
+        peers_(environment, options.max_peer_queue_byte_count),
+        events_(authority),
+        recent_events_(environment, authority) {}
+
+  bool is_shard_link(ConnectionId connection) {
+    if (prober_.owns_connection(connection)) return true;
+    return leader_ && peers_.find_peer(connection) == nullptr &&
+           leader_->get_districts().get_links().owns_connection(connection);
+  }
+
+  void handle_connect(ConnectionId connection, const PeerIdentity& peer) {
+    if (prober_.owns_connection(connection)) return prober_.handle_connect(connection, peer);
+    if (is_shard_link(connection)) {
+      return leader_->get_districts().get_links().handle_connect(connection, peer);
+    }
+    peers_.add_peer(connection, peer);
+    refuse_if_revoked(connection);
+  }
+
+  void handle_message(ConnectionId connection, std::string_view bytes) {
+    shard::Peer* peer = peers_.find_peer(connection);
+    if (peer == nullptr) {
+      if (prober_.owns_connection(connection)) return prober_.handle_message(connection, bytes);
+      if (leader_) leader_->get_districts().handle_link_message(connection, bytes);
+      return;
+    }
+    MessageArena arena;
+    auto& message = arena.make_message<proto::ToReplica>();
+    if (const std::optional<std::string> error = parse_request(*peer, bytes, message)) {
+      peers_.refuse(connection, *error);
+    } else if (message.has_hello()) {
+      peer->has_sent_hello = true;
+      send_leader_status(connection);
+    } else if (message.has_status_request()) {
+      proto::FromReplica reply;
+      *reply.mutable_status() = describe_status(message.status_request());
+      peers_.send(connection, reply);
+    } else if (message.has_stream_request() && options_.handle_stream_request) {
+      options_.handle_stream_request(connection, message.stream_request());
+    } else if (message.has_trail_request()) {
+      proto::FromReplica reply;
+      *reply.mutable_trail_reply() = trails_.answer_request(message.trail_request());
+      peers_.send(connection, reply);
+    } else if (message.has_probe_request() && authority_.get_metadata().definition) {
+      prober_.handle_request(connection, *authority_.get_metadata().definition,
+                             message.probe_request());
+    } else if (message.has_remove_replica()) {
+      proto::FromReplica reply;
+      *reply.mutable_remove_replica_reply() =
+          log_.remove_replica(message.remove_replica().address());
+      peers_.send(connection, reply);
+    } else if (leader_) {
+      leader_->handle_message(connection, peer->identity.role, message);
+    }
+  }
+
+  void handle_disconnect(ConnectionId connection) {
+    if (leader_) leader_->get_districts().get_links().handle_disconnect(connection);
+    prober_.handle_disconnect(connection);
+    peers_.remove_peer(connection);
+  }
+
+  void handle_applied(LogIndex index, const proto::Record& record, const ApplyResult& result) {
+    events_.handle_applied(index, record, result, /*is_logged=*/leader_.has_value());
+    recent_events_.handle_applied(record, result);
+    trails_.handle_applied(record, result);
+    if (record.has_revoke_credential()) refuse_revoked_peers();
+    if (leader_) return leader_->handle_applied(record, result);
+    clock_.observe_record(environment_.get_time(), record.world_time_us());
+    if (record.has_create_world() && leadership_.is_leader) restart_leader_service();
+  }
+
+  void handle_state_replaced() {
+    events_.handle_state_replaced();
+    recent_events_.handle_state_replaced();
+    trails_.handle_state_replaced();
+    refuse_revoked_peers();
+    if (leadership_.is_leader) restart_leader_service();
+  }
+
+  void handle_leadership(const Leadership& leadership) {
+    if (leadership == leadership_) return;
+    const Leadership previous = std::exchange(leadership_, leadership);
+    if (previous.term != leadership.term || previous.is_leader != leadership.is_leader) {
+      restart_leader_service();
+    } else {
+      broadcast_leader_status();
+    }
+  }
+
+  Instant poll() {
+    for (const ConnectionId connection : peers_.take_ended_connections()) {
+      if (leader_) leader_->handle_disconnect(connection);
+    }
+    if (leader_ && prober_.can_start_round()) probe_silent_shards();
+    return std::min({prober_.poll(), leader_ ? leader_->poll() : Instant::max(), peers_.poll()});
+  }
+
+  bool take_transfer_request() {
+    const bool is_requested = leader_ && leader_->take_transfer_request();
+    if (is_requested) prober_.suspend_candidacy();
+    return is_requested;
+  }
+
+  std::optional<std::string> take_successor() { return prober_.take_successor(); }
+
+  [[nodiscard]] HealthReport report_health() const {
+    HealthReport report = shard::make_health_report(describe_status({}));
+    if (leader_) leader_->get_stage_timers().add_metrics(report);
+    return report;
+  }
+
+ private:
+  // The neighbours are probed too, so that the successor reaches them as well.
+  void probe_silent_shards() {
+    const shard::ShardLinks& links = leader_->get_districts().get_links();
+    std::vector<ShardId> shards = links.collect_silent_shards(shard_silence_timeout);
+    if (shards.empty()) return;
+    std::ranges::copy(links.get_neighbours(), std::back_inserter(shards));
+    proto::Status status;
+    log_.describe_replication(status);
+    std::vector<std::string> follower_addresses;
+    for (const proto::ReplicaStatus& replica : status.replicas()) {
+      if (replica.is_voter() && replica.is_verified() && !replica.is_leader()) {
+        follower_addresses.push_back(replica.address());
+      }
+    }
+    prober_.start_round(*authority_.get_metadata().definition, shards, follower_addresses);
+  }
+
+  // Ends all attachments and subscriptions. Peers renew theirs when is_leader becomes true again.
+  void restart_leader_service() {
+    const ShardMetadata& metadata = authority_.get_metadata();
+    const bool is_leader = leadership_.is_leader && metadata.definition;
+    if (leader_ || !is_leader) {
+      if (leader_) leader_->get_districts().get_links().close_links();
+      leader_.reset();
+      broadcast_leader_status();
+    }
+    if (!is_leader) return;
+    clock_.start_leading(environment_.get_time(), metadata.world_time_us);
+    leader_.emplace(environment_, authority_, log_, peers_, clock_, recent_events_, options_);
+    broadcast_leader_status();
+  }
+
+  void refuse_revoked_peers() {
+    for (const ConnectionId connection : peers_.collect_connections())
+      refuse_if_revoked(connection);
+  }
+
+  // After a refusal the coordinator takes over the connection's session.
+  void refuse_if_revoked(ConnectionId connection) {
+    const std::string& name = peers_.find_peer(connection)->identity.credential_name;
+    if (authority_.get_metadata().revoked_credentials.contains(name)) {
+      peers_.refuse(connection, fmt::format("credential '{}' is revoked", name));
+    }
+  }
+
+  void broadcast_leader_status() {
+    for (const ConnectionId connection : peers_.collect_connections()) {
+      const shard::Peer* peer = peers_.find_peer(connection);
+      if (peer != nullptr && peer->has_sent_hello) send_leader_status(connection);
+    }
+  }
+
+  void send_leader_status(ConnectionId connection) {
+    proto::FromReplica message;
+    proto::LeaderStatus& status = *message.mutable_leader_status();
+    status.set_term(to_number(leadership_.term));
+    status.set_is_leader(leader_.has_value());
+    for (const std::string& address : leadership_.replica_addresses) {
+      status.add_replica_addresses(address);
+    }
+    peers_.send(connection, message);
+  }
+
+  [[nodiscard]] proto::Status describe_status(const proto::StatusRequest& request) const {
+    proto::Status status;
+    status.set_term(to_number(leadership_.term));
+    status.set_is_leader(leader_.has_value());
+    status.set_wall_time_us(to_microseconds(environment_.get_wall_time().time_since_epoch()));
+    log_.describe_replication(status);
+    shard::describe_shard(authority_, leader_ ? &leader_->get_coordinator() : nullptr,
+                          request.includes_objects(), status);
+    if (leader_) {
+      leader_->get_stage_timers().describe_stages(status);
+      leader_->get_growth_monitor().describe_growth(status);
+      *status.mutable_quarantined_handlers() = leader_->get_quarantine().entries();
+      status.set_outbox_wait_ms(leader_->get_outbox().get_longest_wait(environment_.get_time()) /
+                                1ms);
+    }
+    events_.describe_events(LogIndex{request.after_event_index()}, status);
+    return status;
+  }
+
+  Environment& environment_;
+  const Authority& authority_;
+  RecordLog& log_;
+  ShardServiceOptions options_;
+  Leadership leadership_;
+  shard::PeerTable peers_;
+  shard::ShardProber prober_{environment_, peers_};
+  shard::LeaderClock clock_;
+  shard::EventHistory events_;
+  shard::RecentEvents recent_events_;
+  shard::CharacterTrails trails_{authority_};
+  std::optional<shard::LeaderService> leader_;
+};
+
+ShardService::ShardService(Environment& environment, const Authority& authority, RecordLog& log,
+                           const ShardServiceOptions& options)
+    : implementation_(std::make_unique<Implementation>(environment, authority, log, options)) {}
+
+ShardService::~ShardService() = default;
+
+bool ShardService::is_shard_link(ConnectionId connection) const {
+  return implementation_->is_shard_link(connection);
+}
+
+void ShardService::handle_connect(ConnectionId connection, const PeerIdentity& peer) {
+  implementation_->handle_connect(connection, peer);
+}
+
+void ShardService::handle_message(ConnectionId connection, std::string_view bytes) {
+  implementation_->handle_message(connection, bytes);
+}
+
+void ShardService::handle_disconnect(ConnectionId connection) {
+  implementation_->handle_disconnect(connection);
+}
+
+void ShardService::handle_applied(LogIndex index, const proto::Record& record,
+                                  const ApplyResult& result) {
+  implementation_->handle_applied(index, record, result);
+}
+
+void ShardService::handle_state_replaced() { implementation_->handle_state_replaced(); }
+
+void ShardService::handle_leadership(const Leadership& leadership) {
+  implementation_->handle_leadership(leadership);
+}
+
+Instant ShardService::poll() { return implementation_->poll(); }
+
+HealthReport ShardService::report_health() const { return implementation_->report_health(); }
+
+std::optional<std::string> ShardService::take_successor() {
+  return implementation_->take_successor();
+}
+
+bool ShardService::take_transfer_request() { return implementation_->take_transfer_request(); }
+
+}  // namespace nimbara

@@ -1,0 +1,92 @@
+#include "log/service/shard_status.h"
+
+#include "log/leader/message_recovery.h"
+
+namespace nimbara::shard {
+namespace {
+
+void add_nodes(const ShardMetadata& metadata, const coordinator::Coordinator* coordinator,
+               proto::Status& status) {
+  for (const auto& [id, session] : metadata.sessions) {
+    proto::Status::Node& node = *status.add_nodes();
+    node.set_session(session.id());
+    node.set_node_name(session.node_name());
+    node.set_credential_name(session.credential_name());
+    node.set_is_closed(session.is_closed());
+    if (const auto* health = coordinator != nullptr ? coordinator->find_health(id) : nullptr) {
+      node.set_is_draining(health->is_draining());
+      node.set_round_trip_us(to_microseconds(health->get_round_trip()));
+    }
+  }
+}
+
+void add_partitions(const ShardMetadata& metadata, const coordinator::Coordinator* coordinator,
+                    proto::Status& status) {
+  for (const proto::PartitionMap::Partition& partition : metadata.map.partitions()) {
+    proto::Status::Partition& description = *status.add_partitions();
+    *description.mutable_partition() = partition;
+    if (const auto* load = coordinator != nullptr ? coordinator->find_load(partition) : nullptr) {
+      *description.mutable_load() = *load;
+    }
+  }
+}
+
+void count_objects(const ObjectStore& store, proto::Status& status) {
+  HashMap<SessionId, proto::Status::Node*> nodes;
+  for (proto::Status::Node& node : *status.mutable_nodes())
+    nodes[SessionId{node.session()}] = &node;
+  HashMap<PartitionId, proto::Status::Partition*> partitions;
+  for (proto::Status::Partition& partition : *status.mutable_partitions()) {
+    partitions[PartitionId{partition.partition().id()}] = &partition;
+  }
+  for (const Object& object : store.get_elements()) {
+    const SessionId owner = object.is_root() ? object.session : store.get_root(object).session;
+    if (const auto entry = nodes.find(owner); entry != nodes.end()) {
+      proto::Status::Node& node = *entry->second;
+      const bool is_moving = object.has_pose && object.pose.velocity != Vector3{};
+      node.set_object_count(node.object_count() + 1);
+      node.set_moving_object_count(node.moving_object_count() + (is_moving ? 1 : 0));
+    }
+    if (const auto entry = partitions.find(object.partition); entry != partitions.end()) {
+      proto::Status::Partition& partition = *entry->second;
+      const bool is_player = coordinator::is_online_player(object);
+      partition.set_root_count(partition.root_count() + 1);
+      partition.set_player_count(partition.player_count() + (is_player ? 1 : 0));
+    }
+  }
+}
+
+void add_object_columns(const ObjectStore& store, proto::Status::Objects& columns) {
+  for (const Object& object : store.get_elements()) {
+    if (object.layers == 0 || !object.has_pose) continue;
+    columns.add_ids(to_number(object.id));
+    columns.add_kinds(object.data->kind());
+    columns.add_sessions(to_number(object.session));
+    columns.add_partitions(to_number(object.partition));
+    columns.add_x(object.pose.position.x);
+    columns.add_y(object.pose.position.y);
+  }
+}
+
+}  // namespace
+
+void describe_shard(const Authority& authority, const coordinator::Coordinator* coordinator,
+                    bool includes_objects, proto::Status& status) {
+  const ShardMetadata& metadata = authority.get_metadata();
+  status.set_applied_index(to_number(metadata.index));
+  status.set_rules_version(metadata.rules_version);
+  status.set_object_count(authority.get_store().get_object_count());
+  status.set_outbox_entry_count(metadata.transfers.sealed_groups.size() +
+                                metadata.transfers.forwarded_messages.size());
+  status.set_pending_message_count(authority.get_store().get_messages().size());
+  describe_recovery_accounts(authority, status);
+  add_nodes(metadata, coordinator, status);
+  add_partitions(metadata, coordinator, status);
+  count_objects(authority.get_store(), status);
+  if (includes_objects && metadata.definition) {
+    *status.mutable_definition() = *metadata.definition;
+    add_object_columns(authority.get_store(), *status.mutable_objects());
+  }
+}
+
+}  // namespace nimbara::shard
