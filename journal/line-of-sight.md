@@ -25,3 +25,14 @@ driver is derived instead: the first rider that has health.
 
 The checker has its own geometry. It demands the exact answer for a door of the actor's partition, and
 accepts either answer for another partition's door that has changed within 20 steps.
+
+## Refusals without a cause
+A sweep at ec95fb9 reported `RESULT_OBSTRUCTED` without a cause in five seeds. The first guess was a stale
+door ghost. That was wrong: the node had the right doors each time.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 19626, 27367, 31704 | The target was a moving NPC. Its early step overtook the unsent refusal, so in the log it had left the door's shadow. Any other answer that depends on an NPC's position could be reordered so. | The node sends the transactions that have only read an NPC before the early step. |
+| 12484, 29360 | An earlier transaction of the same batch had teleported the door into the line. The checker indexed doors only at the end of a batch, and would also have accepted a success through that door. | The checker indexes a door at each operation. |
+
+Leaving the read NPC to the ordinary step would save one record, but needs a lookup in the NPCs' hot loop.

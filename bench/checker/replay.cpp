@@ -351,6 +351,7 @@ ObjectNumber Replay::load_object(const proto::Object& message) {
   ReplayedObject& object = objects_[number];
   object.shard = shard_->id;
   object.position = read_vector(message.pose().position());
+  if (details.has_kind(proto::KIND_DOOR)) doors_.add_door(id, object.position);
   object.velocity = read_vector(message.pose().velocity());
   object.heading = message.pose().heading();
   object.last_move_sequence = message.last_move_sequence();

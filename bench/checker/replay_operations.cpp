@@ -188,6 +188,7 @@ void Replay::update_pose(ObjectNumber number, const proto::Pose& pose) {
            distance_m);
   }
   object.position = position;
+  if (object.details->has_kind(proto::KIND_DOOR)) doors_.add_door(get_id(number), position);
   object.velocity = read_vector(pose.velocity());
   object.heading = pose.heading();
   object.details->has_pose = true;

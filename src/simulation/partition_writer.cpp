@@ -5,6 +5,7 @@
 #include "game/custom_fields.h"
 #include "game/loans.h"
 #include "game/messages.h"
+#include "game/objects.h"
 
 namespace nimbara::simulation {
 namespace {
@@ -105,6 +106,12 @@ Sequence PartitionWriter::send_batch(proto::BatchType type, Slot slot) {
 }
 
 void PartitionWriter::send_early_batch(Slot slot, const std::function<void(Tick)>& add_changes) {
+  const auto is_unchanged_npc = [&](ObjectId id) {
+    const Object* root = store_.find(id);
+    return root != nullptr && game::is_npc(game::get_kind(*root)) && !unsent_roots_.contains(id);
+  };
+  if (std::ranges::any_of(read_roots_, is_unchanged_npc)) flush_transactions();
+
   proto::Batch deferred_batch;
   deferred_batch.Swap(&batch_);
   deferred_roots_.swap(unsent_roots_);

@@ -82,8 +82,9 @@ class PartitionWriter {
   [[nodiscard]] proto::Batch& get_batch() { return batch_; }
   void set_clock_rate(std::uint32_t permille) { clock_rate_permille_ = permille; }
   Sequence send_batch(proto::BatchType type, Slot slot);
-  // Sends what `add_changes(tick)` adds as BATCH_EARLY_STEP; the collected transactions stay. It
-  // must set `tick` on each object that it moves, so that a later change gets a higher one.
+  // Sends what `add_changes(tick)` adds as BATCH_EARLY_STEP; the collected transactions stay,
+  // unless the step would overtake one that has only read an NPC. `add_changes` must set `tick` on
+  // each object that it moves, so that a later change gets a higher one.
   void send_early_batch(Slot slot, const std::function<void(Tick)>& add_changes);
   // Returns whether `add_changes` may move `root` and run one transaction on it.
   [[nodiscard]] bool can_change_early(ObjectId root) const;

@@ -27,6 +27,9 @@ class GameRun {
   // later. With `refusal` the node answers with that code. The result stays valid.
   proto::Transaction& run_action(ObjectId actor, ObjectId target, const std::string& text,
                                  proto::ResultCode refusal = proto::RESULT_OK);
+  [[nodiscard]] proto::Batch& get_last_batch() {
+    return *log_.back().mutable_record()->mutable_session_record()->mutable_batch();
+  }
   // Returns the first event of the last action, as a client receives it 5 ms after the save.
   [[nodiscard]] ReceivedEvent make_received_event() const;
 

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "tests/checker/game_run.h"
+#include "tests/game/action_builders.h"
 
 namespace nimbara::bench {
 namespace {
@@ -131,6 +132,34 @@ TEST(RulesTest, DetectsReachThroughAClosedDoor) {
   EXPECT_THAT(run.list_safety_violations(), IsEmpty());
   transaction.mutable_operations(0)->mutable_record_result()->mutable_result()->clear_code();
   EXPECT_THAT(run.list_safety_violations(), Contains(HasSubstr("an obstacle hides the target")));
+}
+
+TEST(RulesTest, DoorObstructsInTheBatchThatTeleportsOrCreatesIt) {
+  const Pose pose = game::make_pose(502, 100);
+  proto::Operation teleport;
+  teleport.mutable_update()->set_object(to_number(portal_id));
+  *teleport.mutable_update()->mutable_pose() = to_proto(pose);
+  proto::Operation creation;
+  *creation.mutable_create()->mutable_object() =
+      game::make_door(make_object_id({}, SessionId{2}, 1), pose);
+  for (const proto::Operation& operation : {teleport, creation}) {
+    SCOPED_TRACE(operation.ShortDebugString());
+    GameRun run;
+    run.run_action(actor_id, portal_id, "toggle_door {}");
+    proto::Transaction& refusal =
+        run.run_action(distant_id, shop_id, "buy { item: 13 }", RESULT_OBSTRUCTED);
+    proto::Batch& batch = run.get_last_batch();
+    proto::Transaction& first_transaction = *batch.add_transactions();
+    batch.mutable_transactions()->SwapElements(0, batch.transactions_size() - 1);
+    proto::Operation::Update& update = *first_transaction.add_operations()->mutable_update();
+    update.set_object(to_number(shop_id));
+    *update.mutable_pose() = to_proto(game::make_pose(504, 100));
+    EXPECT_THAT(run.list_safety_violations(), ElementsAre(HasSubstr("without a cause")));
+    *first_transaction.add_operations() = operation;
+    EXPECT_THAT(run.list_safety_violations(), IsEmpty());
+    refusal.mutable_operations(0)->mutable_record_result()->mutable_result()->clear_code();
+    EXPECT_THAT(run.list_safety_violations(), Contains(HasSubstr("an obstacle hides the target")));
+  }
 }
 
 TEST(RulesTest, DetectsWrongUnitCount) {

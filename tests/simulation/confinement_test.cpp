@@ -111,6 +111,43 @@ TEST_F(ConfinementTest, DistantTargetLoadsTheDoorsInTheLineOfFire) {
   EXPECT_TRUE(get_store().get_messages().empty());
 }
 
+// The actions fall before the early step, between it and the step, and after both.
+TEST_F(ConfinementTest, RefusalMatchesTheSavedPositionOfAMovingNpc) {
+  // In each 50 ms step the NPC moves by 0.25 m, into or out of the shadow of a column.
+  constexpr int column_count = 30;
+  for (int index = 0; index < column_count; ++index) {
+    const double y_m = 92.5 + index * 0.5;
+    game::add_building(definition_, make_pose(103.98, y_m - 0.1), make_pose(103.99, y_m + 0.1, 3));
+  }
+  proto::Route route;
+  route.set_speed_mm_per_s(5'000);
+  *route.add_waypoints() = to_proto(make_pose(104, 900).position);
+  const ObjectId npc =
+      add_object(game::make_npc(proto::KIND_NPC_VEHICLE, {}, make_pose(104, 80), route));
+  const ObjectId actor = add_character(100, 100);
+  start_cluster();
+  const auto get_step_count = [&] { return get_object(npc).pose.position.y / to_quanta(0.25); };
+  ASSERT_TRUE(cluster_.run_until([&] { return get_step_count() >= 93 * 4; }, 5s));
+  int step_count = get_step_count();
+  const std::size_t first_index = get_leader().get_saved_records().size();
+
+  constexpr std::uint64_t action_count = 10;
+  for (std::uint64_t sequence = 1; sequence <= action_count; ++sequence) {
+    send_input(make_action_input(actor, sequence, make_action(npc, "buy { item: 99 }")));
+    cluster_.run_for(105ms);
+  }
+  ASSERT_EQ(get_last_action_sequence(actor), action_count);
+  for (const auto& saved : std::span(get_leader().get_saved_records()).subspan(first_index)) {
+    for (const proto::Transaction& transaction : saved.record.batch().transactions()) {
+      EXPECT_EQ(transaction.result(),
+                step_count % 2 == 0 ? proto::RESULT_OBSTRUCTED : proto::RESULT_WRONG_KIND)
+          << "action " << transaction.action_sequence();
+    }
+    step_count += saved.record.batch().slices_size();
+  }
+  EXPECT_EQ(step_count, get_step_count());
+}
+
 TEST_F(ConfinementTest, FrozenVehicleAndFrozenNpcStandStill) {
   const ObjectId car =
       add_with_state(game::make_player_vehicle({}, make_pose(495, 100)), "is_frozen: true");
