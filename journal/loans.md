@@ -36,7 +36,7 @@ these. It adds no record type, no outbox entry type, no epoch and no tombstone.
 | Lend | The lender's owner | `Operation.Lend` | Sets `borrower` in each root of the group. A message to the waiting root takes copies of the roots, and their contents. |
 | Use | The owner of the waiting root | `Transaction.loans` | The transaction acts on the copies. The message keeps the outcome. Any number of the partition's transactions may use it. |
 | Return | The same | `ConsumeMessage` with `is_refused` | The message turns round. |
-| Restore | The lender's current owner | `ConsumeMessage` | The roots take the state, contents, new poses and deletions of the loan. `borrower` is cleared. |
+| Restore | The lender's current owner | `ConsumeMessage` | The roots take the state, contents and deletions of the loan, and `borrower` is cleared. The same transaction repeats the borrower's teleports. |
 
 Between lend and restore the log refuses every operation on a member but two: it may refuse a loan to
 itself, and update its server section. An NPC saves its next waypoint there. The owner merges that
@@ -77,7 +77,7 @@ Waiting actions and handlers are ordered by age, as before (wound-wait).
 
 - A waiting root is not lent, and keeps its loans, unless an older request wants them.
 - A request for a lent group goes on to its borrower, as a recall.
-- A locked root keeps no loan. So two roots that are lent to each other both come back.
+- A locked root pins nothing. So two roots that are lent to each other both come back.
 - A loan is kept only for requests that are older than its arrival, so new ones can't keep it for ever.
 - A request that makes no progress for 1 s keeps nothing, so a dead district blocks only those who need it.
 - After a restore the lender's own actions run first, and then the oldest waiting order is served.
@@ -112,7 +112,43 @@ always a batch of its own, so those contents are a saved state.
 | After 250 ms a one-sided action succeeded without knowing its target. | It waits. |
 | After 1 s the nearby districts were asked in turn, and "not found" became `OUT_OF_RANGE`. A target that crossed against the order of the search was missed. | Only the shard that has the target answers. |
 | That shard compared the target with the actor's pose from the query, which a partition can delay by seconds. | It sends the target's pose. The node accepts the refusal only if the actor can't have been in range at any time of the wait. Otherwise it fetches or borrows the target, and the rule decides. |
+| `find_nearby` omitted a district that had not answered in 250 ms. | It waits. |
 | After 20 s, `LIMIT_EXCEEDED` | `UNAVAILABLE` |
 
 The first guess had hidden that every far payment needs shard 0, where the characters' ids lead. A
 request that has waited 250 ms now also probes every shard. That changes only who is asked.
+
+## Wrong guesses and failures
+
+The simulator's players now teleport to the corners of a 1,024 m city, and edit, summon and couple
+distant objects. Thirty seeds make about 500 loans and 60 pending links.
+
+| First version | Found by | Fix |
+|---|---|---|
+| The log applied a borrowed root's pose at the restore. | Reading: a dismount sets a pose only to save momentum, and the copy's move command is stale. | The owner repeats what differs from the lent copy. |
+| The feed reported a teleported root with its sealed epoch. A late feed then replaced the destination's copy. | P7 in 9 of 160 seeds | The epoch before the seal |
+| A lent root that crossed a border lost its retained inventory. | P13 in 3 of 667 seeds, and the first audit | An arrival keeps a lent root's contents. |
+| A gateway could have linked members from two feeds, or from two seals. The invariant does not prevent that. | P11 in 7 of 400 seeds, then 4 of 2,400 | Such a group's updates wait, with no timer. For the client's own part, the other copy leaves the view. |
+| An inspected trailer outside the subscribed cells got no movement, on one shard too. | 2 of those 7 seeds | A holder topic has all movement. |
+| A teleport removed a rider's vehicle from its view until the new cells were subscribed. I took that for the behaviour of one shard, without testing it, and changed the assertion. | Review | The assertion is back. A session follows its whole group by holder topics. |
+| A locked root's pin did not expire, so that it would not starve. It kept a root with a pending link in a shard that its partner could not visit: a deadlock. | One seed that never drained | A locked root pins nothing. |
+| `mount` linked the rider before moving it, so the end of a 160 m train was too wide. 0.2.0 did that too. | `borders.toml` on four shards: 260 refusals | It moves the rider first. |
+
+Of the first 20 seeds with several shards, 10 catch the planted bug `loan_restores_old_balance`, and 13
+`teleport_without_seal`.
+
+## Runs on real processes
+
+The machine was shared with builds, at a load of 25 to 100 on 32 cores, so no timing here is a benchmark.
+
+| Run on four shards | Result |
+|---|---|
+| Short audit, seed 1 | Failed with the lost inventory above; passed after the fix |
+| `borders.toml` with 8 nodes | Failed with the mounts above; passed after the fix. Its train of 200 m exceeds the width limit, so the last vehicle stays unattached. |
+| Long audit, seed 11 | Failed: 69 of the operator's actions waited over 5 s, up to 8.2 s, and one chat reached a player outside its audience, since fixed. |
+| The same, later | Failed: one action of the operator waited 5.03 s, across a restart of every process. |
+
+The operator sends about five teleports a second, which run one after the other. Each normally took 7 to
+25 ms, and a backlog of 35 drained in 0.5 s. Both failures were in periods in which the two commits
+between a lend and its use took 100 to 700 ms, as did plain handoffs. Fetching the parties of queued
+actions ahead would hide that, at the price of locking them for longer; it was not built.
