@@ -28,7 +28,7 @@ of that direction cancelled the turn. Such a move now turns again.
 
 ## Plazas
 
-`wander` crosses the whole plaza in one straight line, and rests for 10 s at a time. `stroll` has short
+`wander` crosses the whole plaza in one straight line, and turns and stops within one move. `stroll` has short
 walks, limited acceleration and turn rate, sidesteps and stops. 69% of its steps steer. The parameters are
 plausible values, not fitted to a recording of people. Destinations lie in a uniform direction, since
 steps toward uniform points would gather the crowd at the center.

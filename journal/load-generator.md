@@ -7,7 +7,7 @@ also decodes a frame per tick and checks the tick order of every update in it. T
 frames of a tick together, and an event loop delivers every ready message before it polls, so a
 thread's sends wait for its whole share of that burst.
 
-## Threads
+## First design: many threads
 
 Measured on an idle 32-core EPYC VM at commit 791cf66, with 16 cores for the bots. The load was
 `festival.toml` cut to 15 s, without faults, with the crowd spawned in the plaza. The two builds ran
@@ -18,7 +18,7 @@ alternately, three times each.
 | 125 | 8 | 16.6, 13.9, 13.6 | 143, 126, 125 | 185, 130, 121 |
 | **16** | 63 | 1.27, 1.05, 1.14 | 146, 139, 144 | 157, 138, 149 |
 
-16 bots per thread is kept. With more threads than cores the kernel interleaves one thread's sends
+16 bots per thread were kept until 776c976. With more threads than cores the kernel interleaves one thread's sends
 with another's burst. It costs about 15% more CPU at the median. The observer latency of that commit
 misses its limit in both variants; its median is higher with more threads, within the spread of the
 runs, and the cause of that difference was not examined.
@@ -39,6 +39,58 @@ Only reasoned about:
 - One process that multiplexes many bots and sends between two frames. The loop writes after the
   poll, so the recorded send time would be earlier than the real one.
 - Decoding frames on other threads. The client's view would need a lock.
+
+## Second design: sends first, and the kernel's timestamps
+
+Many threads only moved the wait into the kernel's run queue: with parallel gateways every thread gets
+its frames at once. Most runs other than the plain festival ended `inconclusive`.
+
+| Option | Objection |
+|---|---|
+| Sending threads and decoding threads | A send needs the client's state, so it would wait for a lock whose holder may be preempted. Not built. |
+| Store the bytes and decode after the run | Bots choose targets from their views, and 5,000 receive 1 GB/s. Not built. |
+| Decode only for the sampled bots | It drops the tick check of the others. Not built. |
+| **One thread per core: due timers first, then one queued message** | The longest single decode bounds the lag. |
+
+The thread reads its sockets every 0.5 ms and queues the messages with their `SO_TIMESTAMPNS` times. TCP
+gives one timestamp per read, that of the last packet. A message that does not end its read therefore
+counts the whole time since the previous read as stamp lag. Its p99 was 0 in every run on an idle machine.
+A send is written at once, and its lag now ends after the system call. `generator_lag_p99_ms` is the sum
+of both p99s. The recorded `send_time` stays before the write, since the checker needs a lower bound.
+
+An idle 32-core EPYC VM, 16 s of load, 776c976 and 4cee226 alternately. The festival had no faults and its
+crowd spawned in the plaza; the plaza's players used `wander`, which both commits have.
+
+| Load | Generator | Lag p99, ms | Bots' cores | Observer p99, ms | Servers' cores |
+|---|---|---|---|---|---|
+| 1,000 bots on 4 cores | First | 8.38, 8.54, 7.33 | 1.93, 1.96, 1.74 | 68.9, 68.3, 67.3 | 2.03, 2.05, 1.93 |
+| | **Second** | 0.27, 0.51, 0.38 | 1.30, 1.45, 1.36 | 60.0, 63.8, 62.6 | 1.86, 2.08, 2.00 |
+| A plaza of 2,000 on 16 | First | 12.7, 13.2, 12.8 | 7.47, 7.43, 7.39 | 73.4, 73.9, 73.1 | 4.06, 4.05, 3.94 |
+| | **Second** | 0.49, 0.24, 0.25 | 5.16, 4.99, 4.96 | 66.9, 66.3, 67.0 | 4.28, 4.10, 4.08 |
+
+The observer p99 fell by 4 to 9 ms. That is the generator's former error, not a gain of the servers. In
+the plaza the bots still use more CPU than the servers.
+
+### Steps
+
+One run of 16 s per cell, on that VM; `slow_machines` ran in full. The changes of one row were not
+measured separately.
+
+| Changes | `plaza_2000`: bots' cores, decode lag p99 | `plaza_5000`: lag p99, decode lag p99 | `slow_machines`: lag p99 |
+|---|---|---|---|
+| The scheduler, the tick check from the view's own table, prefetched records (9ac1ce1) | 6.05, 27.9 ms | 19.4 ms, 878 ms | 1.65 ms |
+| Own record parser, details shared per thread, own cores per thread (d09b688) | 4.78, 8.3 ms | 2.35 ms, 183 ms | 0.28 ms |
+| The same with huge pages (`MALLOC_CONF=thp:always`); rejected | 4.77, 13.4 ms | 7.59 ms, 143 ms | |
+
+- **The first profile** of the plaza, on a busy machine, was cache misses: 22% in applying records, 10% in
+  rows and 14% in the recorder's second table of every object. Unsampled bots now compare each tick with
+  the previous one in the view, and use that table only for entries, removals and resets.
+- **A wrong guess:** I expected a crowd's objects to have equal details, and cached 64 per client.
+  Comparing details stayed the top entry, at 12%. They are equal between clients, not between objects.
+- **Another:** I blamed TLB misses for the long tail of the profile. Huge pages gained nothing.
+- **Overloaded gateways send records instead of rows**, and Protobuf's parser was then 18% of the samples.
+- **A gateway switch resends the whole view,** and the overloaded `plaza_5000` had 3,000 switches in 16 s.
+  The recorder now lets the other bots send after every 256 objects (82719aa).
 
 ## Keeping the workload honest
 
