@@ -1,11 +1,15 @@
 include(GoogleTest)
 
-# Builds the .cpp files in and below the current directory as the static library nimbara_<name>.
-# The remaining arguments are its dependencies.
+# Builds the .cpp files of the current directory as the static library nimbara_<name>. The remaining
+# arguments are its dependencies, and optionally RECURSIVE, which adds the subdirectories.
 function(nimbara_add_library name)
-  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+  cmake_parse_arguments(PARSE_ARGV 1 argument RECURSIVE "" "")
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  if(argument_RECURSIVE)
+    file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+  endif()
   add_library(nimbara_${name} STATIC ${sources})
-  target_link_libraries(nimbara_${name} PUBLIC ${ARGN})
+  target_link_libraries(nimbara_${name} PUBLIC ${argument_UNPARSED_ARGUMENTS})
 endfunction()
 
 # Builds the .cpp files of the current directory as the GoogleTest program <name>_tests.
