@@ -346,13 +346,16 @@ std::set<ShardId> Replay::retire_tombstone(ObjectId id) {
   return shards;
 }
 
-// In the order in which the batch first touched the objects.
+// By id; before rules version 3, in the order in which the batch first touched the objects.
 void Replay::send_deletion_notices() {
   if (notified_shards_.empty()) return;
+  std::vector<ObjectNumber> numbers;
   for (const TouchedObject& touched : touched_objects_) {
-    const auto entry = notified_shards_.find(touched.number);
-    if (entry != notified_shards_.end()) notify_shards(get_id(touched.number), entry->second);
+    if (notified_shards_.contains(touched.number)) numbers.push_back(touched.number);
   }
+  if (shard_->rules_version >= 3)
+    std::ranges::sort(numbers, {}, [&](ObjectNumber number) { return get_id(number); });
+  for (const ObjectNumber number : numbers) notify_shards(get_id(number), notified_shards_[number]);
   notified_shards_.clear();
 }
 

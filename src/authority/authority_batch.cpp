@@ -213,19 +213,26 @@ void Authority::undo_movement() {
 
 void Authority::commit_transactions(const StoreEditor& editor, Tick tick, ApplyResult& result) {
   const HashSet<ObjectId> ids_in_transit = stamp_items_in_transit(store_, editor, tick);
+  std::vector<const StoreEditor::TouchedObject*> deletions;
   for (const StoreEditor::TouchedObject& touched : editor.get_touched_objects()) {
     Object* object = store_.find(touched.id);
     if (object != nullptr) {
       object->tick = tick;
     } else if (!ids_in_transit.contains(touched.id)) {
-      const bool is_claiming_key =
-          std::ranges::count(editor.get_deleted_claimants(), touched.id) > 0;
-      record_deletion(touched.id, touched.before, is_claiming_key, result);
+      deletions.push_back(&touched);
     }
     if (object == nullptr && !touched.before) continue;
     result.changes.push_back({.id = touched.id});
     if (touched.before) result.changes.back().before = get_placement(*touched.before);
     ++result.state_change_count;
+  }
+  // The order of the notices in the outbox must follow from the record alone.
+  if (metadata_.rules_version >= 3)
+    std::ranges::sort(deletions, {}, &StoreEditor::TouchedObject::id);
+  for (const StoreEditor::TouchedObject* deleted : deletions) {
+    const bool is_claiming_key =
+        std::ranges::count(editor.get_deleted_claimants(), deleted->id) > 0;
+    record_deletion(deleted->id, deleted->before, is_claiming_key, result);
   }
 }
 

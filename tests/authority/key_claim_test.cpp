@@ -8,10 +8,7 @@ using testing::IsEmpty;
 // The claimant is item 12, which root 1 has taken to shard 1.
 class KeyClaimTest : public testing::Test, protected TestCity {
  protected:
-  KeyClaimTest() {
-    activate_newest_rules();
-    move_group(1, 0, 1);
-  }
+  KeyClaimTest() { move_group(1, 0, 1); }
 
   [[nodiscard]] ObjectId find_key_owner(const std::string& key) const {
     return shards[0].authority.find_key_owner(key);

@@ -10,12 +10,13 @@ namespace {
 
 class RandomTransfers : private TestCity {
  public:
-  // The steps before `activation_step` run under rules version 1.
+  // The steps before `activation_step` run under rules version 2.
   RandomTransfers(std::uint64_t seed, int activation_step)
       : random_(seed), activation_step_(activation_step) {}
 
   // Returns the first violation, or an empty string.
   std::string run_steps(int step_count) {
+    load_with_rules_version_2();
     CityInventory expected = count_inventory();
     for (int step = 0; step < step_count && violation_.empty(); ++step) {
       if (step == activation_step_) activate_newest_rules();

@@ -9,7 +9,6 @@ using testing::IsEmpty;
 class TombstoneTest : public testing::Test, protected TestCity {};
 
 TEST_F(TombstoneTest, DeletionRemovesTheTombstoneOfAShardThatNoOtherNames) {
-  activate_newest_rules();
   move_group(2, 0, 1);
   move_group(2, 1, 0);
   move_group(2, 0, 2);
@@ -23,7 +22,6 @@ TEST_F(TombstoneTest, DeletionRemovesTheTombstoneOfAShardThatNoOtherNames) {
 }
 
 TEST_F(TombstoneTest, AMessageReturnsWhileTheDeletingShardCannotReachTheShardInTheId) {
-  activate_newest_rules();
   move_group(2, 0, 1);
   move_group(2, 1, 2);
   shards[2].apply_operation("delete_object { object: 2 }");
@@ -36,6 +34,7 @@ TEST_F(TombstoneTest, AMessageReturnsWhileTheDeletingShardCannotReachTheShardInT
 }
 
 TEST_F(TombstoneTest, AnUnreleasedGroupOfEarlierRulesIsNotImportedAgainAfterItsDeletion) {
+  load_with_rules_version_2();
   shards[0].seal_group(2, 1);
   const proto::Record import = shards[0].make_import(1);
   ASSERT_EQ(import.import_entries().groups(0).sequence(), 0U);

@@ -143,6 +143,14 @@ struct TestCity {
       if (index % 3 != index / 3 % 3) deliver_outbox(index % 3, index / 3 % 3);
     }
   }
+  // As if release 0.2.0 had written the states.
+  void load_with_rules_version_2() {
+    for (TestShard& shard : shards) {
+      proto::ShardState state = shard.get_state();
+      state.set_rules_version(2);
+      shard.authority = Authority(state);
+    }
+  }
   void activate_newest_rules() {
     for (TestShard& shard : shards) {
       shard.apply_text(fmt::format("activate_rules {{ version: {} }}", newest_rules_version));
