@@ -347,7 +347,7 @@ std::vector<Input> make_shard_message_seeds() {
   for (const std::string& text : std::initializer_list<std::string>{
            get_example_district().import.ShortDebugString(), "ping {} world_time_us: 5000000",
            "target_query { request { target: 3 needs_colocation: true } actor { partition: 1 } }",
-           "target_query { request { target: 9 } actor { shard: 1 } search_shards: [0, 2] }",
+           "target_query { request { target: 9 } actor { shard: 1 } recalled_root: 2 }",
            "target_resolution { session: 2 message { handoff_order { object: 3 } } }",
            "key_request { key: 'a' claim: 80 }", "definition_report { replica_addresses: 'a:1' }",
            "district_report {}", "placement_request {}", "events {}"}) {
