@@ -6,7 +6,7 @@ import fs from "node:fs";
 import { test } from "node:test";
 import { sleep } from "../audit/support.js";
 import { EXECUTABLE } from "../typescript/local_city.js";
-import { runCommand, runInCity, waitUntil } from "./console_city.js";
+import { runCommand, runInCity, waitForBackupFile, waitUntil } from "./console_city.js";
 
 const NODE_OPTIONS = ["--simulation-node-count", "1"];
 
@@ -19,13 +19,6 @@ function pay(city, key) {
 async function listPaymentResults(city) {
   const { operations } = (await city.get("log", { command: "invoke" })).body;
   return operations.filter((operation) => operation.arguments.action === "pay").map(({ result }) => result).reverse();
-}
-
-// The first new file may have been started before the call.
-async function waitForBackupFile(directory) {
-  const countFiles = () => fs.readdirSync(directory).filter((name) => name.endsWith(".backup")).length;
-  const expectedCount = countFiles() + 2;
-  await waitUntil("the backup has a new file", () => countFiles() >= expectedCount, 180_000);
 }
 
 await test("the console's database in a backup", (context) => runInCity({ initOptions: NODE_OPTIONS }, async (original) => {

@@ -39,6 +39,13 @@ export function runCommand(commandLine, environment = {}) {
   });
 }
 
+// The first new file may have been started before the call.
+export async function waitForBackupFile(directory) {
+  const countFiles = () => fs.readdirSync(directory).filter((name) => name.endsWith(".backup")).length;
+  const expectedCount = countFiles() + 2;
+  await waitUntil("the backup has a new file", () => countFiles() >= expectedCount, 180_000);
+}
+
 export class ConsoleCity extends LocalCity {
   tokens = {}; // By role, which is also the member's name.
   #clients = [];

@@ -1,9 +1,12 @@
 // The history, returns, lookups and backups of four shards, while loans and key claims are in flight.
 import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
 import fs from "node:fs";
 import { test } from "node:test";
 import { sleep } from "../audit/support.js";
-import { ConsoleCity, runCommand, runInCity, waitUntil } from "./console_city.js";
+import { EXECUTABLE } from "../typescript/local_city.js";
+import { ConsoleCity, runCommand, runInCity, waitForBackupFile, waitUntil } from "./console_city.js";
 
 const reason = "a test";
 const PROCESS_COUNTS = ["--replica-count", "1", "--simulation-node-count", "4", "--gateway-count", "1"];
@@ -103,23 +106,36 @@ await test("the console of four shards", async (context) => {
   const backups = [];
 
   await context.test("lookups are whole, and the history has each trade once", async () => {
-    await runDuringTrades({ ada: "bob", bob: "carl", carl: "dora", dora: "ada" }, async () => {
-      for (const minOrderCount of [20, 40]) {
-        await waitUntil(`${minOrderCount} trades have started`, async () => {
-          await lookUpTrader(city, ACCOUNTS[orderCount % ACCOUNTS.length]);
-          return orderCount >= minOrderCount;
-        }, 180_000);
-        const backup = { file: `${city.directory}/${minOrderCount}.backup`, confirmedCount: orderCount - ACCOUNTS.length };
-        assert.equal((await runCommand(["backup", city.directory, "-o", backup.file])).exitCode, 0);
-        backups.push(backup);
-      }
-    });
+    const [file, directory] = [`${city.directory}/city.backup`, `${city.directory}/backups`];
+    // Returns a lower bound of the saved trades.
+    const lookUpDuringTrades = async (minOrderCount) => {
+      await waitUntil(`${minOrderCount} trades have started`, async () => {
+        await lookUpTrader(city, ACCOUNTS[orderCount % ACCOUNTS.length]);
+        return orderCount >= minOrderCount;
+      }, 180_000);
+      return orderCount - ACCOUNTS.length;
+    };
+    fs.mkdirSync(directory);
+    const backup = spawn(EXECUTABLE, ["backup", city.directory, "-o", directory, "--continuous", "--interval", "1s"], { stdio: "ignore" });
+    const exit = once(backup, "exit");
+    try {
+      await waitForBackupFile(directory);
+      await runDuringTrades({ ada: "bob", bob: "carl", carl: "dora", dora: "ada" }, async () => {
+        backups.push({ confirmedCount: await lookUpDuringTrades(20), path: file, options: [] });
+        assert.equal((await runCommand(["backup", city.directory, "-o", file])).exitCode, 0);
+        backups.push({ confirmedCount: await lookUpDuringTrades(40), path: directory, options: ["--at", new Date().toISOString()] });
+      });
+      await waitForBackupFile(directory);
+    } finally {
+      backup.kill("SIGTERM");
+      await exit;
+    }
     assert.equal(await checkTrades(city), orderCount);
   });
 
   await context.test("a restore completes the loans and key claims of its cut", async () => {
-    for (const { file, confirmedCount } of backups) {
-      await runInCity({ backup: file, initOptions: PROCESS_COUNTS }, async (restored) => {
+    for (const { path, options, confirmedCount } of backups) {
+      await runInCity({ backup: path, initOptions: [...PROCESS_COUNTS, ...options] }, async (restored) => {
         restored.tokens = city.tokens;
         assert.ok((await checkTrades(restored)) >= confirmedCount);
       });
