@@ -58,3 +58,10 @@ this, so that the files of a running 0.2.0 world stay valid.
 A migration gets the default of a removed field. Otherwise `fields.paint = fields.color` would turn
 a white car into the default of `paint`. The name of a dropped field can't be used again, since a
 dormant object would pass its old value through every migration into the new field.
+
+A migration first read `nil` for a kept field whose value equalled its default, since such a value is
+not saved. An outside test found that `fields.code = fields.code + 1` then fails for every object with
+0, and `fields.label = fields.color` silently loses `white`. Passing every default would break
+`fields.new = fields.new or fields.old`, and change migrations that half of the objects have already
+run. So `apply` saves in each field the first migration that follows it, and the defaults are inserted
+before each migration. An object that skips several versions while dormant gets the same result as a live one.

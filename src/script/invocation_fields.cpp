@@ -31,6 +31,23 @@ std::map<std::string, proto::Value> collect_migration_input(const proto::ObjectD
   return values;
 }
 
+// A value that equals the default is not saved, but a migration must read it like any other. A
+// field that is newer than `version` - 1 stays nil.
+void insert_defaults(lua_State* state, int table_index, const proto::TypeDefinition& type,
+                     std::uint32_t version) {
+  for (const proto::FieldDefinition& field : type.fields()) {
+    if (field.first_migration_version() == 0 || field.first_migration_version() > version) continue;
+    push_string(state, field.name());
+    const bool is_absent = lua_rawget(state, table_index) == LUA_TNIL;
+    lua_pop(state, 1);
+    if (!is_absent) continue;
+    push_string(state, field.name());
+    push_value(state, field.has_changed_default() ? field.changed_default()
+                                                  : game::get_implicit_value(field));
+    lua_rawset(state, table_index);
+  }
+}
+
 }  // namespace
 
 void Invocation::push_field(ObjectId id, const std::string& name) {
@@ -126,10 +143,13 @@ void Invocation::run_migrations(const Object& object, const proto::TypeDefinitio
     push_value(state_, value);
     lua_rawset(state_, fields);
   }
-  lua_pushvalue(state_, fields);
   is_migrating_ = true;
   try {
-    call_handlers(migrations, 1);
+    for (const Handler& migration : migrations) {
+      insert_defaults(state_, fields, type, migration.version);
+      lua_pushvalue(state_, fields);
+      call_handlers({&migration, 1}, 1);
+    }
   } catch (...) {
     is_migrating_ = false;
     throw;

@@ -81,6 +81,9 @@ void inherit_history(const TypeDefinition& previous, TypeDefinition& type) {
     }
     is_new_revision = is_new_revision || saved->second.visibility() != field.visibility();
     if (inherit_default(saved->second, field)) {
+      field.set_first_migration_version(saved->second.first_migration_version());
+      if (field.first_migration_version() == 0 && type.version() > previous.version())
+        field.set_first_migration_version(previous.version() + 1);
       saved_fields.erase(saved);
     } else if (type.version() == previous.version()) {
       throw std::runtime_error(

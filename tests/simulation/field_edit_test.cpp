@@ -153,6 +153,29 @@ TEST_F(FieldEditTest, FullSectionsFitTheServerSection) {
   run_script(alice_, "paint", "text: 'shorter'");
 }
 
+TEST_F(FieldEditTest, MigrationReadsAValueThatEqualsTheDefault) {
+  const ObjectId card = mint_card(alice_, "text: 'white'");
+  const ObjectId dormant_card = mint_card(bob_);
+  make_bob_dormant();
+
+  // A field is nil in the migration that adds it, and has its default in the next one.
+  files_["world.toml"] += R"(
+    fields.border = { type = "text", visibility = "public", default = "thin" }
+    fields.label = { type = "text", visibility = "public" })";
+  add_migration("fields.label = fields.label or fields.color");
+  apply_files();
+  EXPECT_EQ(format_public_fields(card), "border=thin;color=white;label=white;");
+
+  edit_types("version = 2", "version = 3");
+  files_["scripts/migration.lua"] += R"(
+    nimbara.define_migration('card', 3, function(fields) fields.border = fields.border:upper() end))";
+  apply_files();
+  log_in(bob_);
+  run_script(bob_, "expect", "text: 'white'");
+  for (const ObjectId id : {card, dormant_card})
+    EXPECT_EQ(format_public_fields(id), "border=THIN;color=white;label=white;");
+}
+
 TEST_F(FieldEditTest, ChangedDefaultAppliesOnlyToLaterObjects) {
   const ObjectId card = mint_card(alice_);
   const ObjectId dormant_card = mint_card(bob_, "text: 'white'");
