@@ -36,3 +36,13 @@ door ghost. That was wrong: the node had the right doors each time.
 | 12484, 29360 | An earlier transaction of the same batch had teleported the door into the line. The checker indexed doors only at the end of a batch, and would also have accepted a success through that door. | The checker indexes a door at each operation. |
 
 Leaving the read NPC to the ordinary step would save one record, but needs a lookup in the NPCs' hot loop.
+
+Sixteen more seeds had the same report, and pass with these fixes. Three other cases had other causes:
+
+| Case | Cause | Fix |
+|---|---|---|
+| Seed 60017: a success through a door | The door was teleported from another shard, and granted 2 ms before the batch that had the action. The checker took the door for one that the node already owned. | A door counts as own once the node has written it, or has stepped further than it can without the grant. Until then the rule for other partitions' doors holds. |
+| A four-shard audit: the same report | The door was closed in another shard, and its return waited 1.3 s for a stalled leader. A ghost in transit was dropped after 250 ms, so the door blocked nobody; a scripted test reproduces that. The log doesn't show whether the audit's node had the ghost. | A door that changes its shard without a teleport keeps its ghost for 10 s. The audit has the checker's rule for grants. |
+| Seeds 56434 and 59483: chat refused as `RATE_LIMITED` | After an outage of all replicas the world clock resumed at the last record, up to 0.9 s before the node's unsaved steps. The checker took those steps for a lower bound of the clock. Wall clock steps, the first guess, played no part. | Within 9 steps of a new term the bound is the old term's last record. |
+
+Still open: no snapshot has a door in transit, so a node that subscribes or gets a new leader meanwhile lacks it.

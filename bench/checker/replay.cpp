@@ -69,6 +69,9 @@ void Replay::apply_entry(ShardId shard, const proto::DumpEntry& entry, Instant t
   if (!entry.has_record()) return;
   time_ = std::max(time_, time);
   world_time_us_ = entry.record().world_time_us();
+  const auto [term, is_new_term] = shard_->term_ends.try_emplace(entry.term());
+  if (is_new_term && term != shard_->term_ends.begin()) std::prev(term)->second.next_index = index_;
+  term->second.world_time_us = world_time_us_;
   sealed_roots_.clear();
   if (entry.verdict() == proto::VERDICT_ACCEPTED) {
     apply_record(entry);

@@ -116,6 +116,11 @@ class Replay {
     std::uint32_t last_session = to_number(genesis_session);
     std::uint32_t last_counter = 0;
     std::uint64_t first_term = 0;
+    struct TermEnd {
+      std::uint64_t next_index = UINT64_MAX;  // Of the first record of a later term.
+      std::int64_t world_time_us = 0;         // Of its last record.
+    };
+    std::map<std::uint64_t, TermEnd> term_ends;  // By term.
     std::uint64_t checkpoint_index = 0;
     const proto::Status* final_read = nullptr;  // Until it has been compared.
     std::map<OutboxKey, OutboxGroup> sealed_groups;
@@ -268,6 +273,10 @@ class Replay {
 
   // replay_obstacles.cpp
   [[nodiscard]] Obstruction find_obstruction(ObjectId actor, ObjectId target) const;
+  // Returns the step of the current batch's partition that `step_count` others follow, or batch 0.
+  [[nodiscard]] BatchNumber find_confirmed_step(std::size_t step_count) const;
+  // Returns a lower bound of the node's world clock for the transactions of the current batch.
+  [[nodiscard]] std::int64_t get_min_node_time_us() const;
   [[nodiscard]] Obstruction judge_door(const SightLine& line, ObjectNumber number) const;
   void check_climb(ObjectNumber number);
 

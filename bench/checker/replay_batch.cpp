@@ -16,6 +16,7 @@ constexpr std::int64_t momentum_clock_tolerance_us = 100'000;
 constexpr std::int64_t max_remaining_momentum_us = 3'000'000;
 // Between a node's world clock and the slots of its batches.
 constexpr std::int64_t world_clock_tolerance_us = 250'000;
+constexpr std::size_t max_unconfirmed_step_count = 8;
 
 float get_squared_length(Vector3 vector) {
   const auto square = [](float value) { return value * value; };
@@ -176,6 +177,25 @@ void Replay::record_events(const proto::Batch& batch) {
   }
 }
 
+BatchNumber Replay::find_confirmed_step(std::size_t step_count) const {
+  const auto steps = timeline_.partition_steps.find(timeline_.batches.back().partition);
+  return steps != timeline_.partition_steps.end() && steps->second.size() > step_count
+             ? steps->second[steps->second.size() - 1 - step_count]
+             : 0;
+}
+
+// A new leader may resume the clock at the last record, which is before the unconfirmed steps.
+std::int64_t Replay::get_min_node_time_us() const {
+  std::int64_t time_us = get_slot_time_us(std::min(slot_, previous_slot_));
+  const SavedBatch& confirmed =
+      timeline_.batches[find_confirmed_step(max_unconfirmed_step_count + 1)];
+  for (const auto& [term, end] : shard_->term_ends) {
+    if (end.next_index > confirmed.index && end.next_index <= index_)
+      time_us = std::min(time_us, end.world_time_us);
+  }
+  return time_us;
+}
+
 Ruling Replay::make_ruling(ObjectId actor, const proto::Action& action) const {
   const bool has_scripts = !shard_->content.scripts().empty();
   const bool runs_script = action.has_script() ? has_scripts : shard_->has_action_hooks;
@@ -183,7 +203,7 @@ Ruling Replay::make_ruling(ObjectId actor, const proto::Action& action) const {
     return {.permits_any_refusal = true, .effect_scope = EffectScope::nothing};
   }
   // The action ran after its partition's previous batch, and before the leader got this one.
-  const std::int64_t min_time_us = get_slot_time_us(std::min(slot_, previous_slot_));
+  const std::int64_t min_time_us = get_min_node_time_us();
   const std::int64_t max_time_us = std::max(get_slot_time_us(slot_), world_time_us_);
   Ruling ruling = judge_action(
       actor, action,

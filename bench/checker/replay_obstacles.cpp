@@ -33,15 +33,22 @@ Obstruction Replay::judge_door(const SightLine& line, ObjectNumber number) const
   const PartitionId partition = timeline_.batches.back().partition;
   const bool is_crossed = line.crosses_closed_door({door.details, door.position});
   const Obstruction current = is_crossed ? Obstruction::certain : Obstruction::none;
-  if (door.partition == partition && is_in_shard(door)) return current;
+  BatchNumber known_batch = find_confirmed_step(max_door_age_step_count);
+  if (door.partition == partition && is_in_shard(door)) {
+    // The action may precede the receipt of a recent grant, unless the node has written the door.
+    const SavedBatch& last_write = timeline_.batches.at(door.touch_batch);
+    if (door.grant_index <= timeline_.batches[known_batch].index ||
+        (last_write.partition == partition && last_write.index > door.grant_index)) {
+      return current;
+    }
+  }
 
   // The feed of another shard may be down for any time.
-  if (door.shard != shard_->id && is_crossed) return Obstruction::uncertain;
-  BatchNumber known_batch = 0;
-  if (const auto steps = timeline_.partition_steps.find(partition);
-      door.shard == shard_->id && steps != timeline_.partition_steps.end() &&
-      steps->second.size() > max_door_age_step_count) {
-    known_batch = steps->second[steps->second.size() - 1 - max_door_age_step_count];
+  const std::vector<ShardId> shards =
+      timeline_.objects[number].list_shards({timeline_.batches[known_batch].time, time_});
+  if (door.shard != shard_->id || shards.size() > 1) {
+    if (is_crossed) return Obstruction::uncertain;
+    known_batch = 0;
   }
   for (const VersionRun& run : std::views::reverse(timeline_.objects[number].runs)) {
     if (line.crosses_closed_door({run.details, run.position}) != is_crossed)

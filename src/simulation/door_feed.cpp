@@ -97,12 +97,40 @@ bool DoorFeed::request_topic(const Topic& topic, const Rectangle& area, Instant 
 
 void DoorFeed::merge_update(ShardId shard, ShardFeed& feed, const proto::FeedUpdate& update) {
   ghosts_.apply_update(shard, feed.get_subscription(), update);
-  if (!arrival_deadlines_.empty()) drop_departed_ghosts(environment_.get_time());
+  if (transits_.empty()) return;
+  const Instant now = environment_.get_time();
+  if (update.is_reset()) {
+    // The feed may have missed the arrival of a root that has left the cell since.
+    for (auto& [id, transit] : transits_) {
+      if (transit.destination == shard)
+        transit.deadline = std::min(transit.deadline, now + neighbour_timeout);
+    }
+  } else if (!update.has_batch()) {  // A batch seals only what it has teleported.
+    for (const proto::Tombstone& departure : update.departures())
+      retain_departed_door(ObjectId{departure.object()}, now);
+  }
+  drop_departed_ghosts(now);
+}
+
+// A door that changes only its shard keeps blocking while its import is delayed.
+void DoorFeed::retain_departed_door(ObjectId id, Instant now) {
+  const auto entry = transits_.find(id);
+  const Object* door = get_ghosts().find(id);
+  if (entry == transits_.end() || door == nullptr || (door->layers & proto::LAYER_OBSTACLE) == 0)
+    return;
+  Transit& transit = entry->second;
+  const Topic topic{proto::LAYER_OBSTACLE, get_cell(door->pose, coarse_cell_shift)};
+  const auto neighbour = neighbours_.get_links().find(transit.destination);
+  const bool is_subscribed =
+      transit.destination == own_shard_
+          ? own_feed_.has_topic(topic)
+          : neighbour != neighbours_.get_links().end() && neighbour->second.feed.has_topic(topic);
+  if (is_subscribed) transit.deadline = now + subscription_timeout;
 }
 
 void DoorFeed::drop_departed_ghosts(Instant now) {
-  std::erase_if(arrival_deadlines_, [&](const auto& entry) {
-    if (now < entry.second) return false;
+  std::erase_if(transits_, [&](const auto& entry) {
+    if (now < entry.second.deadline) return false;
     ghosts_.drop_object(entry.first);
     return true;
   });
@@ -127,7 +155,7 @@ void DoorFeed::handle_removal(ObjectIndex index) {
 void DoorFeed::handle_departure(ObjectId id, ShardId shard, Epoch epoch) {
   const bool is_expected =
       epoch != Epoch{} && (shard == own_shard_ || neighbours_.get_links().contains(shard));
-  arrival_deadlines_[id] = environment_.get_time() + (is_expected ? neighbour_timeout : Duration{});
+  transits_[id] = {shard, environment_.get_time() + (is_expected ? neighbour_timeout : Duration{})};
 }
 
 }  // namespace nimbara::simulation

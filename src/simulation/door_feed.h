@@ -54,17 +54,23 @@ class DoorFeed final : private MirrorObserver, private MergedStore::Listener {
     using ShardLink::ShardLink;
     ShardFeed feed{link};
   };
+  // A ghost that has no source.
+  struct Transit {
+    ShardId destination{};
+    Instant deadline;
+  };
 
   bool request_door_topics(const Pose& pose, Vector3 end, Instant now);
   // Requests `topic` from this shard and from those near `area`. Returns whether it is ready.
   bool request_topic(const Topic& topic, const Rectangle& area, Instant now);
   void merge_update(ShardId shard, ShardFeed& feed, const proto::FeedUpdate& update);
+  void retain_departed_door(ObjectId id, Instant now);
   void drop_departed_ghosts(Instant now);
 
   void handle_movement(std::span<const ObjectIndex> indexes) override;
   void handle_upsert(ObjectIndex index, const Object* before) override;
   void handle_removal(ObjectIndex index) override;
-  void handle_arrival(ObjectId id, ShardId /*shard*/) override { arrival_deadlines_.erase(id); }
+  void handle_arrival(ObjectId id, ShardId /*shard*/) override { transits_.erase(id); }
   void handle_departure(ObjectId id, ShardId shard, Epoch epoch) override;
   void handle_removal(ObjectId /*id*/) override {}
 
@@ -73,7 +79,7 @@ class DoorFeed final : private MirrorObserver, private MergedStore::Listener {
   ShardFeed own_feed_;
   ShardLinkPool<Neighbour> neighbours_;
   MergedStore ghosts_{*this, *this};
-  std::map<ObjectId, Instant> arrival_deadlines_;  // Of the ghosts that have no source.
+  std::map<ObjectId, Transit> transits_;
   Instant forget_time_;
   game::ObstacleGrid doors_;
 };

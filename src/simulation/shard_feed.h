@@ -17,6 +17,7 @@ class ShardFeed {
   Instant request_topic(const Topic& topic, Instant now);
   // Sends the new subscriptions, and ends those that were not requested recently.
   void flush_subscriptions(Instant now);
+  [[nodiscard]] bool has_topic(const Topic& topic) const { return topics_.contains(topic); }
 
   [[nodiscard]] FeedSubscription& get_subscription() { return subscription_; }
 

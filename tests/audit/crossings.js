@@ -77,7 +77,7 @@ export class Crossings {
       if (!importedRoots.has(object) || object.epoch !== Number(epoch)) {
         observer.report("P14", `an import grants ${id} at epoch ${epoch} without a seal`);
       }
-      Object.assign(object, { session, partition });
+      this.replay.assignOwner(object, session, partition);
     }
     for (const object of importedRoots) observer.handleChange(object, true);
     if (entries.messages) observer.count("forwarded message");

@@ -31,14 +31,14 @@ function listDoorsOnLine(replay, actor, target) {
   return doors;
 }
 
-function haveOnePartition(first, second) {
-  return first.shard === second.shard && first.partition === second.partition;
+function isOwnDoor(replay, door, actor) {
+  return door.shard === actor.shard && door.partition === actor.partition && !replay.doorsWithPendingGrant.has(door);
 }
 
 export function isObstructed(replay, actor, target) {
   if (target && replay.definition.buildings?.some(({ footprint }) => isOnLine(footprint, actor, target))) return true;
   return listDoorsOnLine(replay, actor, target).some(
-    (door) => haveOnePartition(door, actor) && !getPublicState(door).is_open,
+    (door) => isOwnDoor(replay, door, actor) && !getPublicState(door).is_open,
   );
 }
 
@@ -46,7 +46,7 @@ export function isObstructed(replay, actor, target) {
 export function mayBeObstructed(replay, actor, target, wasJustToggled) {
   return listDoorsOnLine(replay, actor, target).some(
     (door) =>
-      !haveOnePartition(door, actor) &&
+      !isOwnDoor(replay, door, actor) &&
       (!getPublicState(door).is_open || door.shard !== actor.shard || wasJustToggled(door)),
   );
 }

@@ -6,6 +6,7 @@ import { ObjectTable } from "./object_table.js";
 import { Kind, QUANTA_PER_METER, decodeMessage } from "./schema.js";
 import { getOrInsert } from "./support.js";
 
+const MAX_UNCONFIRMED_STEP_COUNT = 8;
 const GENESIS_SESSION = 1;
 const MOMENTUM_STEP_COUNT_SHIFT = 14;
 const STEPS_PER_SECOND = 20;
@@ -15,6 +16,7 @@ export class Replay extends ObjectTable {
   shard = 0; // Of the latest entry, as is `index`.
   index = 0;
   crossings = new Crossings(this);
+  doorsWithPendingGrant = new Map(); // The value counts the owner's steps since the grant.
   #shards = new Map();
   #lastCounter;
   #placedObjects = []; // Those that the current entry has granted, changed or moved.
@@ -161,7 +163,21 @@ export class Replay extends ObjectTable {
     }
     if (object.shard !== this.shard)
       this.observer.report("P12", `another shard's object ${id} is granted`);
-    Object.assign(object, { session, partition, epoch: Number(epoch) });
+    object.epoch = Number(epoch);
+    this.assignOwner(object, session, partition);
+  }
+
+  assignOwner(object, session, partition) {
+    Object.assign(object, { session, partition });
+    if (object.kind === Kind.KIND_DOOR) this.doorsWithPendingGrant.set(object, 0);
+  }
+
+  // A node has a grant once it has written the door, or has stepped further than it may without it.
+  #confirmDoorGrants({ shard, partition }, isConfirmed) {
+    for (const door of this.doorsWithPendingGrant.keys()) {
+      if (door.shard === shard && door.partition === partition && isConfirmed(door))
+        this.doorsWithPendingGrant.delete(door);
+    }
   }
 
   #applyTakeover({ session, map }, grants) {
@@ -233,6 +249,14 @@ export class Replay extends ObjectTable {
         this.observer.handleTransaction(transaction, () => this.applyTransaction(batch, transaction));
       if (transaction.loans) this.loans.useLoans(batch, transaction.loans, handleTransaction);
       else handleTransaction();
+      this.#confirmDoorGrants(batch, ({ id }) => transaction.operations?.some(({ update }) => update?.object === id));
+    }
+    if (!header.type) {
+      const stepCounts = this.doorsWithPendingGrant;
+      this.#confirmDoorGrants(batch, (door) => {
+        stepCounts.set(door, stepCounts.get(door) + 1);
+        return stepCounts.get(door) > MAX_UNCONFIRMED_STEP_COUNT;
+      });
     }
     const movedMembers = new Set();
     for (const { rows } of slices) {

@@ -105,6 +105,7 @@ GameRun::GameRun() {
 proto::DumpEntry& GameRun::add_entry() {
   proto::DumpEntry& entry = log_.emplace_back();
   entry.set_index(log_.size());
+  entry.set_term(term_);
   entry.mutable_record()->set_wall_time_us(
       to_microseconds(get_step_time(step_).time_since_epoch()));
   entry.mutable_record()->set_world_time_us(to_microseconds(step_ * 50ms));
@@ -138,7 +139,7 @@ proto::Transaction& GameRun::run_action(ObjectId actor, ObjectId target, const s
 
   proto::SessionRecord& record = *add_entry().mutable_record()->mutable_session_record();
   record.set_session(to_number(writer_.session));
-  record.set_sequence(step_);
+  record.set_sequence(++sequence_);
   proto::Batch& batch = *record.mutable_batch();
   batch.mutable_header()->set_partition(to_number(writer_.partition));
   batch.mutable_header()->set_tick(step_);
@@ -146,7 +147,7 @@ proto::Transaction& GameRun::run_action(ObjectId actor, ObjectId target, const s
   for (std::uint64_t id = 1; id <= to_number(locked_container_id); ++id) {
     proto::Fence& fence = *batch.add_fences();
     fence.set_object(id);
-    fence.set_epoch(2);
+    fence.set_epoch(2 + handoff_counts_[ObjectId{id}]);
   }
   proto::Transaction& saved = *batch.add_transactions() = transaction.get_record();
   // An empty update gives each character a version at this tick, which its client then receives.
@@ -160,6 +161,15 @@ proto::Transaction& GameRun::run_action(ObjectId actor, ObjectId target, const s
                                         Tick(step_)});
   }
   return saved;
+}
+
+void GameRun::repeat_grant(ObjectId root) {
+  const std::uint64_t epoch = 2 + handoff_counts_[root]++;
+  add_entry().MergeFromString(serialize_text<proto::DumpEntry>(
+      fmt::format("record {{ session_record {{ session: 2 sequence: {0} handoff {{ groups {{ "
+                  "members {{ object: {1} epoch: {2} }} destination: 1 }} }} }} }} "
+                  "grants {{ object: {1} session: 2 partition: 1 epoch: {3} }}",
+                  ++sequence_, to_number(root), epoch, epoch + 1)));
 }
 
 ReceivedEvent GameRun::make_received_event() const {

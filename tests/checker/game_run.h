@@ -30,6 +30,13 @@ class GameRun {
   [[nodiscard]] proto::Batch& get_last_batch() {
     return *log_.back().mutable_record()->mutable_session_record()->mutable_batch();
   }
+  // Hands `root` off to its own partition, at its next epoch.
+  void repeat_grant(ObjectId root);
+  // The next action has a new term, and is `step_count` slots later than otherwise.
+  void change_leader(int step_count) {
+    ++term_;
+    step_ += step_count;
+  }
   // Returns the first event of the last action, as a client receives it 5 ms after the save.
   [[nodiscard]] ReceivedEvent make_received_event() const;
 
@@ -49,6 +56,9 @@ class GameRun {
   ObjectStore store_;
   Writer writer_{ShardId{}, SessionId{2}, PartitionId{1}, 0};
   int step_ = 0;
+  std::uint64_t term_ = 0;
+  std::uint64_t sequence_ = 0;
+  std::map<ObjectId, std::uint64_t> handoff_counts_;
 };
 
 }  // namespace nimbara::bench

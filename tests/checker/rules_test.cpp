@@ -162,6 +162,34 @@ TEST(RulesTest, DoorObstructsInTheBatchThatTeleportsOrCreatesIt) {
   }
 }
 
+TEST(RulesTest, AcceptsThePreviousStateOfADoorOnlyWhileItsGrantMayBeInFlight) {
+  // g: a grant of the door; t: a toggle of it; w: 25 steps. The door ends up open.
+  for (const auto& [script, violation_count] : std::map<std::string, std::size_t>{
+           {"ttg", 0}, {"tt", 1}, {"tgt", 1}, {"ttgw", 1}, {"ttwg", 1}}) {
+    GameRun run;
+    for (const char command : script) {
+      if (command == 'g') run.repeat_grant(portal_id);
+      if (command == 't') run.run_action(actor_id, portal_id, "toggle_door {}");
+      for (int step = 0; command == 'w' && step < 25; ++step)
+        run.run_action(actor_id, {}, "dismount {}");
+    }
+    run.run_action(actor_id, inner_container_id, "store { item: 8 }", RESULT_OBSTRUCTED);
+    EXPECT_THAT(run.list_safety_violations(), testing::SizeIs(violation_count)) << script;
+  }
+}
+
+TEST(RulesTest, AcceptsTheWorldTimeOfTheLastRecordOnlyJustAfterALeaderChange) {
+  for (const auto& [step_count, violation_count] : {std::pair{8, 0}, std::pair{9, 1}}) {
+    GameRun run;
+    for (int count = 0; count < 2; ++count)
+      run.run_action(actor_id, neighbor_id, "attack { item: 10 }");
+    run.change_leader(/*step_count=*/20);
+    for (int step = 0; step < step_count; ++step) run.run_action(actor_id, {}, "dismount {}");
+    run.run_action(actor_id, neighbor_id, "attack { item: 10 }", RESULT_RATE_LIMITED);
+    EXPECT_THAT(run.list_safety_violations(), testing::SizeIs(violation_count)) << step_count;
+  }
+}
+
 TEST(RulesTest, DetectsWrongUnitCount) {
   GameRun run;
   proto::Transaction& gift = run.run_action(actor_id, neighbor_id, "give { item: 8 quantity: 2 }");
