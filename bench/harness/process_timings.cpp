@@ -19,6 +19,7 @@ struct ProcessTimings {
   DurationSeries series;
   double stolen_tick_count = 0;
   double total_tick_count = 0;
+  std::optional<Duration> clock_error;
 };
 
 // When a server sent or received one message.
@@ -50,6 +51,7 @@ class TimingJoin {
       throw std::system_error(errno, std::generic_category(), "cannot open " + path.string());
     }
     ProcessTimings& process = processes_[path.stem()];
+    std::int64_t clock_offset_us = 0;
     std::istringstream fields;
     std::string line;
     // A kill leaves a partial line: at the end of the file, or followed by the restart's '#'.
@@ -64,6 +66,13 @@ class TimingJoin {
         throw std::runtime_error(fmt::format("{}: line {}: expected a type and three integers",
                                              path.string(), line_number));
       }
+      if (type == "clock") {
+        clock_offset_us = static_cast<std::int64_t>(numbers.first) - wall_time_us;
+        process.clock_error = std::max<Duration>(process.clock_error.value_or(Duration{}),
+                                                 std::chrono::microseconds(numbers.second));
+        continue;
+      }
+      wall_time_us += clock_offset_us;
       const ClockSample& clock = harness_.clock_samples.at(0);
       add_entry(process, type,
                 clock.time + std::chrono::microseconds(wall_time_us - clock.wall_time_us), numbers);
@@ -98,6 +107,7 @@ class TimingJoin {
     for (auto& [name, process] : processes_) {
       MetricValues& values = report.processes[name];
       add_percentiles(process.series, values);
+      if (process.clock_error) values["clock_error_ms"] = to_milliseconds(*process.clock_error);
       if (process.total_tick_count > 0) {
         values["steal_percent"] = 100 * process.stolen_tick_count / process.total_tick_count;
       }

@@ -7,6 +7,8 @@ import path from "node:path";
 import { pipeline } from "node:stream/promises";
 import { setTimeout } from "node:timers/promises";
 
+import { stampResponse } from "./clock.js";
+
 const retryIntervalMs = 1000;
 
 function hashText(text) {
@@ -23,6 +25,7 @@ async function saveStream(stream, file) {
 export async function serveFiles({ host, port, secret }, directory) {
   fs.mkdirSync(directory, { recursive: true });
   async function handleRequest(request, response) {
+    stampResponse(response);
     const file = path.join(directory, request.url);
     if (!timingSafeEqual(hashText(request.headers.authorization ?? ""), hashText(secret))) {
       response.writeHead(403).end();

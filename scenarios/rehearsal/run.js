@@ -182,6 +182,9 @@ class Machine {
 
   async runServer({ name, role, arguments: serverArguments }) {
     const { executable } = this.options;
+    const { localUs, referenceUs, errorUs } = await compareClocks(this.coordinator);
+    // "#" invalidates a partial line from before a power loss.
+    fs.appendFileSync(`${name}.timing`, `#\nclock ${localUs} ${referenceUs} ${errorUs}\n`);
     const server = new SupervisedServer(
       name,
       [executable, ...serverArguments],

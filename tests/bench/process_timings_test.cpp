@@ -47,6 +47,12 @@ TEST(ProcessTimingsTest, IgnoresSetupAndLinesThatAKillTruncated) {
   EXPECT_EQ(values.at("steal_percent"), 5);
 }
 
+TEST(ProcessTimingsTest, CorrectsAServerClockThatIsAhead) {
+  const MetricValues values = measure_process("clock 5010000 5000000 500\nmessage 6310000 16 0\n");
+  EXPECT_EQ(values.at("gateway_to_client_p99_ms"), 4);
+  EXPECT_EQ(values.at("clock_error_ms"), 0.5);
+}
+
 TEST(ProcessTimingsTest, NamesMalformedLine) {
   EXPECT_THAT([] { measure_process("#\nsome text\n"); },
               throws_error_containing("process-0.timing: line 2: expected a type"));
