@@ -6,6 +6,7 @@ import path from "node:path";
 import { fileURLToPath } from "node:url";
 import { parseArgs } from "node:util";
 
+import { compareClocks } from "./clock.js";
 import { FileExchange, serveFiles } from "./file_exchange.js";
 import { runCommand, SupervisedServer } from "./processes.js";
 
