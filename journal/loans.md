@@ -131,7 +131,7 @@ distant objects. Thirty seeds make about 500 loans and 60 pending links.
 | A gateway could have linked members from two feeds, or from two seals. The invariant does not prevent that. | P11 in 7 of 400 seeds, then 4 of 2,400 | Such a group's updates wait, with no timer. For the client's own part, the other copy leaves the view. |
 | An inspected trailer outside the subscribed cells got no movement, on one shard too. | 2 of those 7 seeds | A holder topic has all movement. |
 | A teleport removed a rider's vehicle from its view until the new cells were subscribed. I took that for the behaviour of one shard, without testing it, and changed the assertion. | Review | The assertion is back. A session follows its whole group by holder topics. |
-| A locked root's pin did not expire, so that it would not starve. It kept a root with a pending link in a shard that its partner could not visit: a deadlock. | One seed that never drained | A locked root pins nothing. |
+| A locked root's pin did not expire, so that it would not starve. It kept a root with a pending link in a shard that its partner could not visit: a deadlock. | 11 seeds that never drained | A locked root pins nothing. |
 | `mount` linked the rider before moving it, so the end of a 160 m train was too wide. 0.2.0 did that too. | `borders.toml` on four shards: 260 refusals | It moves the rider first. |
 
 Of the first 20 seeds with several shards, 10 catch the planted bug `loan_restores_old_balance`, and 13
@@ -147,8 +147,21 @@ The machine was shared with builds, at a load of 25 to 100 on 32 cores, so no ti
 | `borders.toml` with 8 nodes | Failed with the mounts above; passed after the fix. Its train of 200 m exceeds the width limit, so the last vehicle stays unattached. |
 | Long audit, seed 11 | Failed: 69 of the operator's actions waited over 5 s, up to 8.2 s, and one chat reached a player outside its audience, since fixed. |
 | The same, later | Failed: one action of the operator waited 5.03 s, across a restart of every process. |
+| The same, with the disks in memory, at a load of 74 to 120 | Failed: five actions of two players waited 5.03 to 5.35 s, again across that restart. So slow syncs are not the only cause. |
 
 The operator sends about five teleports a second, which run one after the other. Each normally took 7 to
 25 ms, and a backlog of 35 drained in 0.5 s. Both failures were in periods in which the two commits
 between a lend and its use took 100 to 700 ms, as did plain handoffs. Fetching the parties of queued
 actions ahead would hide that, at the price of locking them for longer; it was not built.
+
+One of those two players changed its shard 12 times in 3.3 s, and ran no action meanwhile. A shard
+drops the inputs of a character that leaves, and presumably the starved gateway resent them too late
+each time. Keeping an imported character until its gateway has reached it would bound that wait. It
+was not built.
+
+## Refusals in the simulator
+
+`check_safety` skips `OUT_OF_RANGE` and `UNKNOWN_TARGET` about a target in another shard, because the
+simulator steps wall clocks. With those steps and that exception removed, 2,000 seeds had no refusal
+without a cause. The exception stays: a record has the time of its proposal, while a leader answers from
+its applied state, which a fault can delay by seconds. A sound check needs each record's commit time.
