@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "game/objects.h"
 #include "protocol/game.pb.h"
 #include "protocol/peer.pb.h"
 
@@ -80,13 +81,15 @@ bool GrowthGuard::admit_move(const Operation::MoveItem& move) {
                        measure_with_contents(store_, ObjectId{move.item()}));
 }
 
+// A pending link was admitted when it was saved, and its groups are locked until it is made.
 bool GrowthGuard::admit_link(const Operation::Link& link) {
   discard_measurements();
   const Object* first = find_root(link.first());
   const Object* second = find_root(link.second());
   return first == nullptr || second == nullptr ||
          std::ranges::binary_search(store_.collect_group(*first), second->id) ||
-         measure_group(*first) + measure_group(*second) <= max_group_byte_count;
+         measure_group(*first) + measure_group(*second) <= max_group_byte_count ||
+         std::ranges::count(get_server_state(*first->data).pending_links(), link.second()) > 0;
 }
 
 // Staff must be able to act on whatever has filled the backlog.

@@ -75,8 +75,8 @@ void defer_links(Transaction& transaction, const std::function<MessageId(ObjectI
 }
 
 void complete_link(Transaction& transaction, ObjectId other) {
-  set_pending_link(transaction, transaction.get_actor_id(), other, /*is_pending=*/false);
   transaction.link_objects(transaction.get_actor_id(), other);
+  set_pending_link(transaction, transaction.get_actor_id(), other, /*is_pending=*/false);
 }
 
 void restore_loan(Transaction& transaction, const proto::Message& message) {

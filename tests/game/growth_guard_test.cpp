@@ -1,3 +1,4 @@
+#include "game/loans.h"
 #include "game/messages.h"
 #include "protocol/peer.pb.h"
 #include "tests/game/rules_fixture.h"
@@ -96,6 +97,22 @@ TEST_F(GrowthGuardTest, FullGroupTakesNoMemberOrItem) {
   }
   EXPECT_EQ(link_to_carol(chest), RESULT_LIMIT_EXCEEDED);
   EXPECT_EQ(create_items(carol, 1), RESULT_LIMIT_EXCEEDED);
+}
+
+TEST_F(GrowthGuardTest, PendingLinkCompletesAfterOwnStateHasFilledItsGroup) {
+  for (const ObjectId id : {alice, bob, car, truck}) fill_root(id, 10);
+  const auto link_and_rename = [](Transaction& transaction) {
+    for (const ObjectId id : {bob, car, truck}) transaction.link_objects(alice, id);
+    proto::PublicState state;
+    state.set_name(std::string(100, 'x'));
+    transaction.set_state(alice, state);
+    defer_links(transaction, [](ObjectId id) { return MessageId{id == truck ? 1U : 0U}; });
+  };
+  ASSERT_EQ(attempt_rule(link_and_rename), RESULT_OK);
+
+  EXPECT_EQ(attempt_rule([](Transaction& transaction) { complete_link(transaction, truck); }),
+            RESULT_OK);
+  EXPECT_FALSE(has_pending_links(*store_.get(alice).data));
 }
 
 TEST_F(GrowthGuardTest, MessageThatDoesNotFitMovesOnUntilAnEmptyRecoveryAccountTakesIt) {
