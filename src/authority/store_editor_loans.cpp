@@ -19,11 +19,13 @@ proto::Object make_lent_copy(Object root) {
   return copy;
 }
 
-void check_links(const proto::Loan& loan) {
+void check_links(const ObjectStore& store, const proto::Loan& loan) {
   HashSet<std::uint64_t> root_ids;
   for (const proto::Object& root : loan.roots()) root_ids.insert(root.id());
   for (const proto::Object& root : loan.roots()) {
-    for (const std::uint64_t link : root.data().links()) {
+    const Object* borrowed = store.find(ObjectId{root.id()});
+    if (borrowed == nullptr) continue;
+    for (const std::uint64_t link : borrowed->data->links()) {
       if (root_ids.contains(link)) continue;
       throw_rejection(proto::VERDICT_INVALID_OPERATION,
                       "borrowed object {} is linked to object {} outside its loan", root.id(),
@@ -89,6 +91,8 @@ void StoreEditor::insert_loans(std::span<const std::uint64_t> message_ids) {
 }
 
 void StoreEditor::extract_loans() {
+  // Before any change, so that a node can still undo the transaction.
+  for (const auto& opened : open_loans_) check_links(store_, opened->loan());
   for (const auto& opened : open_loans_) {
     auto message = std::make_shared<proto::Message>(*opened);
     proto::Loan& loan = *message->mutable_loan();
@@ -100,7 +104,6 @@ void StoreEditor::extract_loans() {
       *loan.add_roots() = make_lent_copy(*root);
       pack_contents(root->id, *message);
     }
-    check_links(loan);
     store_.put_message(std::move(message));
   }
   remove_borrowed_roots();

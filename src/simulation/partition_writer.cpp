@@ -1,6 +1,7 @@
 #include "simulation/partition_writer.h"
 
-#include "core/check.h"
+#include <spdlog/spdlog.h>
+
 #include "core/planted_bugs.h"
 #include "game/custom_fields.h"
 #include "game/loans.h"
@@ -12,10 +13,6 @@ namespace {
 
 // Leaves most of max_session_record_byte_count for the last transaction and the movement.
 constexpr std::size_t max_unsent_transaction_byte_count = std::size_t{1} << 20U;
-
-void check_accepted(const std::optional<Rejection>& rejection) {
-  NIMBARA_CHECK(!rejection, "a loan is invalid: {}", rejection.value_or(Rejection{}).detail);
-}
 
 }  // namespace
 
@@ -59,8 +56,10 @@ bool PartitionWriter::run_with_loans(std::span<const ObjectId> parties,
     store_.put_message(loans_.get_entries().at(id).message);
   }
   if (open_loan_ids_.empty()) return commit();
-  check_accepted(loan_editor_.emplace(store_, make_writer()).open_loans(open_loan_ids_));
-  const bool is_committed = commit();
+  const std::optional<Rejection> rejection =
+      loan_editor_.emplace(store_, make_writer()).open_loans(open_loan_ids_);
+  if (rejection) report_invalid_loan(*rejection, {});
+  const bool is_committed = !rejection && commit();
   if (loan_editor_) loan_editor_->roll_back();
   loan_editor_.reset();
   for (const std::uint64_t id : std::exchange(open_loan_ids_, {}))
@@ -192,7 +191,7 @@ void PartitionWriter::commit_transaction(game::Transaction& transaction) {
     if (needs_seal(touched)) distant_ids.push_back(touched.id);
   }
   transaction.get_record().mutable_loans()->Add(open_loan_ids_.begin(), open_loan_ids_.end());
-  close_loans(transaction.get_record());
+  commit_loans(transaction.get_record());
   // The log returns the loans of a deleted root.
   if (!loans_.get_entries().empty()) loans_.erase_loans_without_borrower(store_);
   for (const StoreEditor::TouchedMessage& touched : editor.get_touched_messages()) {
@@ -216,12 +215,31 @@ void PartitionWriter::defer_links(game::Transaction& transaction) const {
   game::defer_links(transaction, std::bind_front(&PartitionWriter::find_open_loan, this));
 }
 
-void PartitionWriter::close_loans(const proto::Transaction& record) {
+bool PartitionWriter::close_loans(game::Transaction& transaction) {
+  if (!loan_editor_) return true;
+  const std::optional<Rejection> rejection = loan_editor_->close_loans();
+  if (!rejection) return true;
+  transaction.roll_back({});
+  report_invalid_loan(*rejection, std::move(transaction.get_record()));
+  return false;
+}
+
+// The store differs from the recorded operations, which the log might accept. It rejects loan 0, so
+// it closes the session, which discards the store, and the leader quarantines record.handler.
+void PartitionWriter::report_invalid_loan(const Rejection& rejection, proto::Transaction record) {
+  spdlog::error("a loan of partition {} is invalid: {}", to_number(partition_), rejection.detail);
+  record.add_loans(0);
+  *batch_.add_transactions() = std::move(record);
+  flush_transactions();
+}
+
+void PartitionWriter::commit_loans(const proto::Transaction& record) {
   if (!loan_editor_) return;
-  check_accepted(loan_editor_->close_loans());
   highest_tick_ = std::max(highest_tick_, loan_editor_->get_highest_tick());
   for (const StoreEditor::TouchedObject& touched : loan_editor_->get_touched_objects()) {
     note_changed_root(touched);
+    // The contents of a taken item stay here too, although no operation names them.
+    if (const Object* object = store_.find(touched.id)) key_claims_.track_object(*object);
   }
   loan_editor_.reset();
   for (const std::uint64_t id : std::exchange(open_loan_ids_, {})) {

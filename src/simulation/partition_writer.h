@@ -58,7 +58,8 @@ class PartitionWriter {
       update_moved_items(transaction);
       if (loan_editor_) defer_links(transaction);
     };
-    if (transaction.attempt(run_rule) != proto::RESULT_OK) return false;
+    if (transaction.attempt(run_rule) != proto::RESULT_OK || !close_loans(transaction))
+      return false;
     commit_transaction(transaction);
     return true;
   }
@@ -103,7 +104,10 @@ class PartitionWriter {
   // Returns 0 unless `root` is a copy of the running transaction.
   [[nodiscard]] MessageId find_open_loan(ObjectId root) const;
   void defer_links(game::Transaction& transaction) const;
-  void close_loans(const proto::Transaction& record);
+  // Returns false, with the transaction undone, if it has left a loan invalid.
+  [[nodiscard]] bool close_loans(game::Transaction& transaction);
+  void commit_loans(const proto::Transaction& record);
+  void report_invalid_loan(const Rejection& rejection, proto::Transaction record);
   [[nodiscard]] bool needs_seal(const StoreEditor::TouchedObject& touched) const;
   void claim_ids(std::uint32_t last_counter);
   void note_changed_root(const StoreEditor::TouchedObject& touched);

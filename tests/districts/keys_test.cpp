@@ -10,6 +10,12 @@ constexpr const char* source = R"(
   nimbara.define_action('issue', function(actor, key)
     nimbara.claim_key(nimbara.mint_item(actor, 'ticket'), key)
   end)
+  nimbara.define_action('issue_nested', function(actor)
+    nimbara.claim_key(nimbara.mint_item(nimbara.mint_item(actor, 'ticket'), 'ticket'), 'nested')
+  end)
+  nimbara.define_action('seize', function(actor, other)
+    nimbara.transfer_item(other.items[1], other, actor)
+  end)
   nimbara.on_key_claim(function(ticket, _, is_claimed)
     nimbara.mint_money(ticket.holder or ticket, is_claimed and 10 or 1)
   end))";
@@ -106,6 +112,19 @@ TEST_P(KeysWithoutDirectoryTest, AClaimFollowsItsItemToANewHolder) {
   wait_for_balance(neighbour_, 110);
   EXPECT_EQ(find_object(kept)->data->unique_key(), "a");
   EXPECT_EQ(find_authority(0)->find_key_owner("b"), ObjectId{});
+}
+
+TEST_P(KeysWithoutDirectoryTest, AClaimFollowsANestedItemOutOfALoan) {
+  stop_shard(0);
+  ASSERT_EQ(run_action(holder_, {}, "script { name: 'issue_nested' }"), proto::RESULT_OK);
+  const proto::Action seizure =
+      script::make_script_action("seize", {}, fmt::format("object: {}", to_number(holder_)));
+  ASSERT_EQ(run_action(rival_, {}, seizure.ShortDebugString()), proto::RESULT_OK);
+  const ObjectId claimant = find_authority(2)->get_store().collect_contents(rival_).at(1);
+
+  restart_shard(0);
+
+  wait_until([&] { return find_object(claimant)->data->unique_key() == "nested"; });
 }
 
 INSTANTIATE_TEST_SUITE_P(Shard, KeysWithoutDirectoryTest, testing::Values(1));
