@@ -12,7 +12,6 @@ DistrictService::DistrictService(Environment& environment, const Authority& auth
     : environment_(environment),
       authority_(authority),
       peers_(peers),
-      proposer_(proposer),
       sessions_(sessions),
       links_(environment, authority, peers, clock),
       definitions_(authority, log, links_, proposer),
@@ -20,7 +19,8 @@ DistrictService::DistrictService(Environment& environment, const Authority& auth
       targets_(authority, sessions, waker, links_, proposer),
       keys_(authority, peers, links_),
       pool_(environment, authority, peers, links_, sessions, coordinator),
-      relay_(authority, events, links_) {}
+      relay_(authority, events, links_),
+      imports_(authority, peers, links_, proposer) {}
 
 void DistrictService::handle_message(ConnectionId connection, const proto::ToReplica& message) {
   if (message.has_attach()) {
@@ -35,6 +35,11 @@ void DistrictService::handle_message(ConnectionId connection, const proto::ToRep
   } else if (auto request = links_.handle_request(connection, message.shard_message())) {
     handle_shard_request(connection, std::move(*request));
   }
+}
+
+void DistrictService::handle_disconnect(ConnectionId connection) {
+  pool_.handle_disconnect(connection);
+  imports_.handle_disconnect(connection);
 }
 
 void DistrictService::handle_link_message(ConnectionId connection, std::string_view bytes) {
@@ -57,7 +62,7 @@ void DistrictService::handle_link_message(ConnectionId connection, std::string_v
 }
 
 void DistrictService::handle_applied(const proto::Record& record, const ApplyResult& result) {
-  if (record.has_import_entries()) acknowledge_import(record.import_entries(), result);
+  imports_.handle_applied(record, result);
   if (result.has_definition_changed) links_.handle_definition_change();
   definitions_.handle_applied(record);
   outbox_.handle_applied(result);
@@ -75,11 +80,8 @@ Instant DistrictService::poll() {
 void DistrictService::handle_shard_request(ConnectionId connection, proto::ShardMessage request) {
   const ShardId source{request.source_shard()};
   if (request.has_import_entries()) {
-    proto::Record record;
-    *record.mutable_import_entries() = std::move(*request.mutable_import_entries());
-    record.mutable_import_entries()->set_source_shard(to_number(source));
-    import_connections_.push_back(connection);
-    proposer_.propose(std::move(record));
+    request.mutable_import_entries()->set_source_shard(to_number(source));
+    imports_.handle_import(connection, std::move(*request.mutable_import_entries()));
   } else if (request.has_events()) {
     relay_.handle_batch(request.events());
   } else if (request.has_restrictions()) {
@@ -105,22 +107,6 @@ void DistrictService::send_location(ConnectionId connection, ObjectId id) {
   if (location.shard) reply.set_shard(to_number(*location.shard));
   reply.set_epoch(to_number(location.epoch));
   peers_.send(connection, message);
-}
-
-void DistrictService::acknowledge_import(const proto::Import& import, const ApplyResult& result) {
-  if (import_connections_.empty()) return;
-  const ConnectionId connection = import_connections_.front();
-  import_connections_.pop_front();
-  if (result.verdict != proto::VERDICT_ACCEPTED) {
-    return peers_.refuse(connection, "an import is invalid: " + result.rejection_detail);
-  }
-  const ShardId source{import.source_shard()};
-  proto::ShardMessage message;
-  proto::Release& imported = *message.mutable_imported_entries() = make_release(import);
-  // The import may have skipped messages that follow a lost one.
-  imported.set_message_sequence(
-      authority_.get_metadata().transfers.get_last_imported_sequence(source));
-  links_.send_answer(connection, source, std::move(message));
 }
 
 }  // namespace nimbara::shard

@@ -1,11 +1,10 @@
 // The part of a leader's work that may involve another shard.
 #pragma once
 
-#include <deque>
-
 #include "log/directory/pool_agent.h"
 #include "log/districts/definition_sync.h"
 #include "log/districts/event_relay.h"
+#include "log/districts/import_receiver.h"
 #include "log/districts/outbox_sender.h"
 #include "log/districts/restriction_relay.h"
 #include "log/leader/key_directory.h"
@@ -22,7 +21,7 @@ class DistrictService {
 
   // For an Attach, TargetRequest, LocateRequest, KeyRequest or shard_message.
   void handle_message(ConnectionId connection, const proto::ToReplica& message);
-  void handle_disconnect(ConnectionId connection) { pool_.handle_disconnect(connection); }
+  void handle_disconnect(ConnectionId connection);
   // For a connection that get_links owns.
   void handle_link_message(ConnectionId connection, std::string_view bytes);
   void handle_applied(const proto::Record& record, const ApplyResult& result);
@@ -30,17 +29,16 @@ class DistrictService {
 
   [[nodiscard]] ShardLinks& get_links() { return links_; }
   [[nodiscard]] const OutboxSender& get_outbox() const { return outbox_; }
+  [[nodiscard]] ImportReceiver& get_import_receiver() { return imports_; }
   [[nodiscard]] RestrictionRelay& get_restriction_relay() { return restrictions_; }
 
  private:
   void handle_shard_request(ConnectionId connection, proto::ShardMessage request);
   void send_location(ConnectionId connection, ObjectId id);
-  void acknowledge_import(const proto::Import& import, const ApplyResult& result);
 
   Environment& environment_;
   const Authority& authority_;
   PeerTable& peers_;
-  RecordProposer& proposer_;
   SessionTable& sessions_;
   ShardLinks links_;
   DefinitionSync definitions_;
@@ -50,7 +48,7 @@ class DistrictService {
   PoolAgent pool_;
   EventRelay relay_;
   RestrictionRelay restrictions_{authority_, links_};
-  std::deque<ConnectionId> import_connections_;  // The senders of the imports in flight, in order.
+  ImportReceiver imports_;
 };
 
 }  // namespace nimbara::shard

@@ -10,23 +10,40 @@ constexpr Duration scan_interval = 50ms;
 constexpr std::size_t scan_slice_count = 64;
 constexpr std::size_t min_slice_element_count = 1'024;
 
+// A full shard still takes players and loans. The default leaves 256 MiB of a checkpoint's 2 GiB.
+std::size_t get_import_limit(const GrowthLimits& limits) {
+  return limits.max_state_byte_count + limits.max_state_byte_count / 6;
+}
+
 }  // namespace
 
 GrowthMonitor::GrowthMonitor(const Authority& authority, SessionTable& sessions,
-                             RestrictionRelay& relay, const GrowthLimits& limits)
+                             RestrictionRelay& relay, ImportReceiver& imports,
+                             const GrowthLimits& limits)
     : store_(authority.get_store()),
       transfers_(authority.get_metadata().transfers),
       sessions_(sessions),
       relay_(relay),
+      imports_(imports),
       limits_(limits) {
+  measure_objects(store_.get_elements().size());
+  for (const auto& [key, group] : transfers_.sealed_groups) charge_sealed_group(key);
   for (const auto& [key, forwarded] : transfers_.forwarded_messages) charge_outbox_entry(key);
 }
 
 void GrowthMonitor::handle_applied(const proto::Record& record, const ApplyResult& result) {
   has_new_messages_ |= !result.deliverable_messages.empty() || !result.forwarded_messages.empty();
   for (const ForwardedMessageKey& key : result.forwarded_messages) charge_outbox_entry(key);
+  for (const SealedGroupKey& key : result.sealed_groups) charge_sealed_group(key);
+  if (record.has_import_entries()) imported_byte_count_ += record.import_entries().ByteSizeLong();
   if (!record.has_release_entries()) return;
-  auto entry = outbox_charges_.lower_bound({ShardId{record.release_entries().destination_shard()}});
+  const ShardId destination{record.release_entries().destination_shard()};
+  for (const proto::Fence& fence : record.release_entries().groups()) {
+    const SealedGroupKey key{destination, ObjectId{fence.object()}, Epoch{fence.epoch()}};
+    if (const auto sealed = sealed_byte_counts_.extract(key))
+      total_sealed_byte_count_ -= sealed.mapped();
+  }
+  auto entry = outbox_charges_.lower_bound({destination});
   while (entry != outbox_charges_.end() && !transfers_.forwarded_messages.contains(entry->first)) {
     outbox_usage_.remove_charge(entry->second);
     entry = outbox_charges_.erase(entry);
@@ -49,6 +66,9 @@ Instant GrowthMonitor::poll(Instant now) {
     restrictions.set_is_state_full(get_state_byte_count() >= limits_.max_state_byte_count);
     sessions_.set_restrictions(std::move(restrictions));
   }
+  imports_.set_suspended(get_state_byte_count() + imported_byte_count_ +
+                             previous_imported_byte_count_ >=
+                         get_import_limit(limits_));
   return next_scan_time_;
 }
 
@@ -64,6 +84,11 @@ void GrowthMonitor::charge_outbox_entry(const ForwardedMessageKey& key) {
   outbox_usage_.add_charge(outbox_charges_[key] = get_message_charge(forwarded.message()));
 }
 
+void GrowthMonitor::charge_sealed_group(const SealedGroupKey& key) {
+  total_sealed_byte_count_ += sealed_byte_counts_[key] =
+      transfers_.sealed_groups.at(key)->ByteSizeLong();
+}
+
 void GrowthMonitor::measure_objects(std::size_t element_count) {
   const std::span<const Object> elements = store_.get_elements();
   const std::size_t end_index = std::min(elements.size(), next_element_index_ + element_count);
@@ -73,6 +98,7 @@ void GrowthMonitor::measure_objects(std::size_t element_count) {
   }
   if (end_index < elements.size()) return;
   live_byte_count_ = std::exchange(scanned_byte_count_, 0);
+  previous_imported_byte_count_ = std::exchange(imported_byte_count_, 0);
   next_element_index_ = 0;
 }
 
@@ -82,7 +108,8 @@ std::size_t GrowthMonitor::get_backlog_byte_count() const {
 
 std::size_t GrowthMonitor::get_state_byte_count() const {
   return std::max(live_byte_count_, scanned_byte_count_) +
-         store_.get_dormant_table().get_byte_count() + get_backlog_byte_count();
+         store_.get_dormant_table().get_byte_count() + total_sealed_byte_count_ +
+         get_backlog_byte_count();
 }
 
 proto::GrowthRestrictions GrowthMonitor::make_message_restrictions() const {

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "log/districts/import_receiver.h"
 #include "log/districts/restriction_relay.h"
 #include "log/leader/growth_limits.h"
 #include "log/leader/session_table.h"
@@ -12,7 +13,7 @@ namespace nimbara::shard {
 class GrowthMonitor {
  public:
   GrowthMonitor(const Authority& authority, SessionTable& sessions, RestrictionRelay& relay,
-                const GrowthLimits& limits);
+                ImportReceiver& imports, const GrowthLimits& limits);
 
   void handle_applied(const proto::Record& record, const ApplyResult& result);
   [[nodiscard]] Instant poll(Instant now);
@@ -20,6 +21,7 @@ class GrowthMonitor {
 
  private:
   void charge_outbox_entry(const ForwardedMessageKey& key);
+  void charge_sealed_group(const SealedGroupKey& key);
   // Continues the scan of the live objects.
   void measure_objects(std::size_t element_count);
   [[nodiscard]] std::size_t get_backlog_byte_count() const;
@@ -31,12 +33,18 @@ class GrowthMonitor {
   const MessageUsage& pending_usage_ = store_.get_message_table().get_usage();
   SessionTable& sessions_;
   RestrictionRelay& relay_;
+  ImportReceiver& imports_;
   GrowthLimits limits_;
+  std::map<SealedGroupKey, std::size_t> sealed_byte_counts_;
+  std::size_t total_sealed_byte_count_ = 0;
   std::map<ForwardedMessageKey, MessageCharge> outbox_charges_;
   MessageUsage outbox_usage_;
   std::size_t next_element_index_ = 0;
   std::size_t scanned_byte_count_ = 0;  // Of the elements before next_element_index_.
   std::size_t live_byte_count_ = 0;     // The result of the previous scan.
+  // A scan misses the objects that arrive behind its index, so only the next one counts them all.
+  std::size_t imported_byte_count_ = 0;           // During the current scan.
+  std::size_t previous_imported_byte_count_ = 0;  // During the previous one.
   Instant next_scan_time_;
   bool has_new_messages_ = false;  // Since the restrictions were last computed.
 };

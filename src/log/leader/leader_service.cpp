@@ -29,7 +29,8 @@ LeaderService::LeaderService(Environment& environment, const Authority& authorit
       coordinator_(authority, options.coordinator, environment.get_time()),
       districts_(environment, authority, log, peers, clock, proposer_, sessions_, waker_, events,
                  coordinator_),
-      growth_(authority, sessions_, districts_.get_restriction_relay(), options.growth) {
+      growth_(authority, sessions_, districts_.get_restriction_relay(),
+              districts_.get_import_receiver(), options.growth) {
   if (authority.get_metadata().rules_version < newest_rules_version) {
     proto::Record activation;
     activation.mutable_activate_rules()->set_version(newest_rules_version);
