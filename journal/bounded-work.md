@@ -99,10 +99,39 @@ as usual, and the history shows it. One account per message would be simpler, bu
 would leave staff with thousands. One per shard would grow without a limit. So an account is used
 until it refuses a message, which is why a returned message may now be refused.
 
+## Imports into a full shard
+
+Imports could take a shard to the 2 GiB at which no checkpoint can be written. Only the last option
+was built:
+
+- Refuse creation in every shard once one is full. The existing objects of two shards can still meet.
+- Serialize checkpoints in parts. That changes the format, and only moves the limit to the memory.
+- Past 1.75 GiB the leader proposes no import. The source's window fills, and the rest stays in its
+  outbox, which now counts toward its own size. That needs no message and no rule of the log.
+
+The cost is that players who enter such a shard stand still, and its lent roots stay locked, until it
+has room. Between 1.5 and 1.75 GiB only creation is refused, and the alert fires. A new leader measures
+its objects at once, because it would otherwise import without a limit until its first scan ends.
+
+## Long queues of removed roots
+
+Deleting or sealing a root rerouted all its messages in one record, up to about 900,000. The first idea,
+to route the first 1,024 and leave the rest, is not deterministic: a replica that has loaded a
+checkpoint orders a queue by id, and the others by arrival. So a record routes all or none, and the
+leader names the others in the record that already recovers undeliverable messages.
+
+## Limits that met loans
+
+- A pending link was checked against the group's size a second time. A root's own state is exempt from
+  that limit, so a rename after the link could exceed it, and both groups stayed locked for good.
+- A node aborted if its store had a link that left a loan. The log can't see such a divergence, and may
+  accept the operations. The node now undoes the transaction and sends it with loan 0, which the log
+  rejects, so the quarantine gets the handler's name.
+
 ## Not bounded by a constant
 
-- Deleting or sealing a root reroutes all of its pending messages in that record.
 - A new leader, a takeover and a status request each pass once over the live objects, and a checkpoint
   copies one pointer per pending message.
-- An import is never refused, so objects from other shards can take a full shard past its limit.
+- A full shard still wakes dormant groups, which then count uncompressed, and registers characters.
+  Tombstones and the key directory are not measured.
 - A group that an earlier release let grow past 256 MiB is granted in parts, but can't cross a border.

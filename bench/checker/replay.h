@@ -129,6 +129,8 @@ class Replay {
     std::map<ObjectId, std::string> remote_keys;
     std::set<std::uint64_t> open_key_claims;
     std::vector<std::uint64_t> recovery_accounts;
+    // The ids and targets of the messages that only a RecoverMessages record may route.
+    std::set<std::pair<std::uint64_t, std::uint64_t>> deferred_messages;
     // By the other shard.
     std::vector<std::uint64_t> last_forwarded_sequences;
     std::vector<std::uint64_t> last_imported_sequences;
@@ -301,6 +303,7 @@ class Replay {
 
   // replay_recovery.cpp
   [[nodiscard]] bool may_exceed_target_limit(const proto::Message& message) const;
+  void defer_long_queues();
   void recover_messages(const proto::RecoverMessages& recovery);
 
   // replay_checkpoint.cpp
@@ -324,6 +327,7 @@ class Replay {
   ReplayedShard* shard_ = nullptr;
   std::uint64_t index_ = 0;
   std::vector<ObjectId> sealed_roots_;
+  std::set<ObjectId> removed_roots_;           // Deleted or sealed since route_messages.
   std::vector<ObjectNumber> outside_objects_;  // Outside the district.
   Instant time_;
   std::int64_t world_time_us_ = 0;

@@ -101,6 +101,7 @@ void Replay::seal_group(ExpectedGrant grant, const proto::Handoff::Group& reques
     seal_object(member, group);
     check_margin(member, shards_[to_number(destination)]);
     sealed_roots_.push_back(get_id(member));
+    removed_roots_.insert(get_id(member));
     proto::Tombstone& tombstone = shard_->tombstones[get_id(member)];
     if (tombstone.object() == 0) {
       tombstone.set_is_removable(group.sequence() != 0 &&
@@ -277,8 +278,13 @@ std::optional<ShardId> Replay::find_forwarding_shard(const proto::Message& messa
 
 // Forwards or returns each message whose target is not a root of the current shard.
 void Replay::route_messages() {
+  defer_long_queues();
   for (auto entry = shard_->messages.begin(); entry != shard_->messages.end();) {
     proto::Message& message = entry->second;
+    if (shard_->deferred_messages.contains({message.id(), message.target()})) {
+      ++entry;
+      continue;
+    }
     const ObjectNumber target = find_present_object(message.target());
     const bool is_deliverable =
         target != no_object && objects_[target].details->holder == ObjectId{};
@@ -351,7 +357,9 @@ void Replay::send_deletion_notices() {
   if (notified_shards_.empty()) return;
   std::vector<ObjectNumber> numbers;
   for (const TouchedObject& touched : touched_objects_) {
-    if (notified_shards_.contains(touched.number)) numbers.push_back(touched.number);
+    if (!notified_shards_.contains(touched.number)) continue;
+    numbers.push_back(touched.number);
+    if (touched.before.session != SessionId{}) removed_roots_.insert(get_id(touched.number));
   }
   if (shard_->rules_version >= 3)
     std::ranges::sort(numbers, {}, [&](ObjectNumber number) { return get_id(number); });

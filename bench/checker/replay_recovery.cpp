@@ -7,6 +7,7 @@ namespace {
 // From docs/limits.md.
 constexpr std::size_t max_root_byte_count = std::size_t{8} << 20U;
 constexpr std::size_t object_overhead_byte_count = 128;
+constexpr std::size_t max_rerouted_message_count = 1'024;
 
 }  // namespace
 
@@ -22,6 +23,18 @@ bool Replay::may_exceed_target_limit(const proto::Message& message) const {
   }
   return byte_count + (numbers.size() + message.items().size()) * object_overhead_byte_count >
          max_root_byte_count;
+}
+
+void Replay::defer_long_queues() {
+  const std::set<ObjectId> roots = std::exchange(removed_roots_, {});
+  if (roots.empty() || shard_->rules_version < 3) return;
+  std::vector<std::pair<std::uint64_t, std::uint64_t>> keys;
+  for (const auto& [id, message] : shard_->messages) {
+    if (!roots.contains(ObjectId{message.target()})) continue;
+    shard_->deferred_messages.erase(keys.emplace_back(id, message.target()));
+  }
+  if (keys.size() > max_rerouted_message_count)
+    shard_->deferred_messages.insert(keys.begin(), keys.end());
 }
 
 void Replay::recover_messages(const proto::RecoverMessages& recovery) {
@@ -43,6 +56,8 @@ void Replay::recover_messages(const proto::RecoverMessages& recovery) {
       continue;
     }
     proto::Message& message = entry->second;
+    shard_->deferred_messages.erase({id, message.target()});
+    if (!message.is_returned() || find_forwarding_shard(message)) continue;
     if (message.amount() == 0 && message.items().empty()) {
       timeline_.message_transits[id].period.end = time_;
       shard_->messages.erase(entry);

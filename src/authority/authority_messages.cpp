@@ -4,26 +4,46 @@
 #include <set>
 
 #include "authority/authority.h"
+#include "authority/message_routing.h"
 #include "protocol/districts.h"
 
 namespace nimbara {
 namespace {
 
-void insert_queue(const ObjectStore& store, ObjectId target, std::set<MessageId>& ids) {
-  for (const auto& queued : store.get_message_table().collect_queue(target)) ids.insert(queued.id);
-}
+constexpr std::size_t max_rerouted_message_count = 1'024;
 
-std::set<MessageId> collect_messages_of_departures(const ObjectStore& store,
-                                                   const ApplyResult& result) {
-  std::set<MessageId> ids;
-  for (const proto::Tombstone& departure : result.departures) {
-    insert_queue(store, ObjectId{departure.object()}, ids);
+// Adds to `ids` the messages for the roots that the record has deleted or sealed. If they are too
+// many, it removes them from `ids` instead, and leaves them to RecoverMessages records. It can't
+// choose a part, because the order of a queue differs between replicas.
+void select_messages_of_removed_roots(const Authority& authority, std::set<ObjectId> deleted_roots,
+                                      std::set<MessageId>& ids, ApplyResult& result) {
+  std::set<ObjectId> roots = std::move(deleted_roots);
+  for (const proto::Tombstone& departure : result.departures)
+    roots.insert(ObjectId{departure.object()});
+  const MessageTable& table = authority.get_store().get_message_table();
+  const std::size_t excessive_count =
+      authority.get_metadata().rules_version >= 3 ? max_rerouted_message_count + 1 : SIZE_MAX;
+  std::vector<MessageId> queued_ids;
+  for (const ObjectId root : roots) {
+    for (const auto& queued : table.collect_queue(root, excessive_count - queued_ids.size())) {
+      queued_ids.push_back(queued.id);
+    }
   }
-  return ids;
+  if (queued_ids.size() < excessive_count) return ids.insert(queued_ids.begin(), queued_ids.end());
+  std::erase_if(ids, [&](MessageId id) {
+    return roots.contains(ObjectId{table.get_messages().at(id)->target()});
+  });
+  for (const ObjectId root : roots) {
+    // The leader finds the others in the same queue.
+    for (const auto& first : table.collect_queue(root, /*max_count=*/1)) {
+      result.undeliverable_messages.push_back(first.id);
+    }
+  }
 }
 
 // A loan locks its lender, so it avoids the detour through the shards that the target was once in.
 std::optional<ShardId> find_next_shard(const Authority& authority, const proto::Message& message) {
+  if (authority.get_store().contains(ObjectId{message.target()})) return std::nullopt;
   const proto::WorldDefinition& definition = *authority.get_metadata().definition;
   const proto::Loan& loan = message.loan();
   if (loan.has_next_shard() && loan.next_shard() != definition.shard() &&
@@ -35,6 +55,10 @@ std::optional<ShardId> find_next_shard(const Authority& authority, const proto::
 
 }  // namespace
 
+bool is_undeliverable(const Authority& authority, const proto::Message& message) {
+  return message.is_returned() && !find_next_shard(authority, message);
+}
+
 void Authority::insert_message(const proto::Message& message) {
   store_.put_message(std::make_shared<const proto::Message>(message));
   for (const proto::Object& item : message.items()) {
@@ -44,21 +68,24 @@ void Authority::insert_message(const proto::Message& message) {
 
 // Routes the sent and refused messages, and those whose target is deleted or sealed.
 void Authority::commit_messages(const StoreEditor& editor, ApplyResult& result) {
-  std::set<MessageId> ids = collect_messages_of_departures(store_, result);
+  std::set<MessageId> ids;
+  std::set<ObjectId> deleted_roots;
   for (const StoreEditor::TouchedMessage& touched : editor.get_touched_messages()) {
     if (store_.get_messages().contains(touched.id)) ids.insert(touched.id);
   }
   for (const StoreEditor::TouchedObject& touched : editor.get_touched_objects()) {
     if (touched.before && touched.before->is_root() && !store_.contains(touched.id)) {
-      insert_queue(store_, touched.id, ids);
+      deleted_roots.insert(touched.id);
     }
   }
+  select_messages_of_removed_roots(*this, std::move(deleted_roots), ids, result);
   for (const MessageId id : ids) route_message(id, result);
 }
 
 void Authority::forward_messages_of_departures(ApplyResult& result) {
-  for (const MessageId id : collect_messages_of_departures(store_, result))
-    route_message(id, result);
+  std::set<MessageId> ids;
+  select_messages_of_removed_roots(*this, {}, ids, result);
+  for (const MessageId id : ids) route_message(id, result);
 }
 
 void Authority::route_message(MessageId id, ApplyResult& result) {
@@ -66,8 +93,7 @@ void Authority::route_message(MessageId id, ApplyResult& result) {
   const ObjectId target{message->target()};
   if (store_.has_root(target)) {
     result.deliverable_messages.push_back(id);
-  } else if (const auto shard = find_next_shard(*this, *message);
-             shard && !store_.contains(target)) {
+  } else if (const auto shard = find_next_shard(*this, *message)) {
     proto::ForwardedMessage forwarded;
     *forwarded.mutable_message() = *message;
     if (message->has_loan()) forwarded.mutable_message()->mutable_loan()->clear_next_shard();
@@ -90,6 +116,10 @@ void Authority::recover_messages(const proto::RecoverMessages& recovery, ApplyRe
     const auto entry = store_.get_messages().find(id);
     if (entry == store_.get_messages().end() ||
         store_.has_root(ObjectId{entry->second->target()})) {
+      continue;
+    }
+    if (!is_undeliverable(*this, *entry->second)) {
+      route_message(id, result);
       continue;
     }
     if (!has_goods(*entry->second)) {

@@ -21,6 +21,11 @@ constexpr const char* source = R"(
       nimbara.send_message(actor, recipient, 'note', {arguments = string.rep('x', 8000)})
     end
   end)
+  nimbara.define_action('pay_and_leave', function(actor)
+    nimbara.mint_money(actor, 1100)
+    for _ = 1, 1100 do nimbara.send_message(actor, actor, 'coin', {money = 1}) end
+    nimbara.teleport(actor, {x = 500, y = 1500})
+  end)
   nimbara.define_action('start_echo', function(actor) nimbara.send_message(actor, actor, 'echo') end)
   nimbara.on_message('echo', function(relay)
     for _ = 1, 2 do
@@ -104,6 +109,17 @@ TEST_F(DistrictMessagesTest, MessagesThatWaitInAnotherShardCountAgainstTheirSend
   expect_only_sender_to_be_refused();
   nodes[2]->restart();
   expect_backlog_to_drain();
+}
+
+TEST_F(DistrictMessagesTest, LongQueueFollowsItsSealedTargetInSlices) {
+  std::size_t max_forwarded_count = 0;
+  observe_record = [&](const auto&, const auto&, const ApplyResult& result) {
+    max_forwarded_count = std::max(max_forwarded_count, result.forwarded_messages.size());
+  };
+  ASSERT_EQ(run_script(sender_, "pay_and_leave"), proto::RESULT_OK);
+  wait_until([&] { return are_outboxes_empty(); });
+  EXPECT_EQ(find_object(sender_)->data->balance(), 1'200);
+  EXPECT_EQ(max_forwarded_count, 256U);
 }
 
 TEST_F(DistrictMessagesTest, HandlerThatDoublesItsMessagesStaysNearTheLimit) {

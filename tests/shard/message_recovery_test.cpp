@@ -24,6 +24,19 @@ class MessageRecoveryTest : public ShardTest {
     return fmt::format("consume_message {{ id: {} is_refused: {} }}", message_id, is_refused);
   }
 
+  // Object 1 sends payment_count payments of 1 to object 5.
+  void send_payments() {
+    std::vector operations{fmt::format("mint {{ object: 1 balance: {} }}", payment_count)};
+    for (std::uint32_t counter = 1; counter <= payment_count; ++counter) {
+      operations.push_back(fmt::format("send_message {{ id: {} sender: 1 target: 5 amount: 1 }}",
+                                       make_id(2, counter)));
+    }
+    commit_batch(2, operations);
+  }
+  [[nodiscard]] std::size_t count_messages(std::uint64_t target) const {
+    return authority.get_store().get_message_table().collect_queue(ObjectId{target}).size();
+  }
+
   // Session 3 owns the objects without a pose.
   void expect_recovery(std::uint64_t expected_account) {
     commit_proposals();
@@ -42,6 +55,7 @@ class MessageRecoveryTest : public ShardTest {
                     expected_account))));
   }
 
+  static constexpr std::size_t payment_count = 1'100;
   static constexpr std::uint64_t first_account = 13;
   const std::uint64_t message_id = make_id(2, 1);
 };
@@ -74,6 +88,29 @@ TEST_F(MessageRecoveryTest, RulesVersion2RejectsTheRefusalOfAReturnedMessage) {
   reload_with_rules_version(2);
   expect_rejection(make_batch(2, {make_consumption(/*is_refused=*/true)}),
                    proto::VERDICT_INVALID_OPERATION);
+}
+
+TEST_F(MessageRecoveryTest, ReturnsTheLongQueueOfADeletedRootInSlicesAcrossARestart) {
+  send_payments();
+  commit_batch(3, {"delete_object { object: 5 }"});
+  ASSERT_EQ(count_messages(1), 0U);
+  commit_record(proto::Record(log.proposals.at(0)));
+  EXPECT_EQ(count_messages(1), 256U);
+
+  authority = Authority(authority.take_snapshot().to_packed_proto());
+  change_term();
+  advance_time(0s);
+  commit_proposals();
+
+  EXPECT_EQ(count_messages(1), payment_count);
+  EXPECT_THAT(authority.get_metadata().recovery_accounts, IsEmpty());
+}
+
+TEST_F(MessageRecoveryTest, RulesVersion2ReturnsALongQueueAtOnce) {
+  send_payments();
+  reload_with_rules_version(2);
+  apply_batch(3, {"delete_object { object: 5 }"});
+  EXPECT_EQ(count_messages(1), payment_count);
 }
 
 TEST_F(MessageRecoveryTest, DropsMessagesWithoutGoodsInSeveralRecords) {

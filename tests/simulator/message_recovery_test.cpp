@@ -13,18 +13,46 @@ constexpr const char* source = R"(
     nimbara.send_message(escrow, actor, 'parcel')
     nimbara.delete_object(escrow)
   end)
-  nimbara.on_message('parcel', function() nimbara.refuse() end))";
+  nimbara.on_message('parcel', function() nimbara.refuse() end)
 
-TEST(MessageRecoveryTest, RefusedItemOfADeletedEscrowEndsInOneRecoveryAccount) {
-  WorldBuilder builder = make_uniform_world();
-  const ObjectId character = builder.add_character(make_pose(10, 10), 0);
-  const ObjectId item = builder.add_item(character, 1);
+  nimbara.define_action('pay_closing_account', function(actor)
+    local account = nimbara.create_object('account')
+    nimbara.send_message(actor, account, 'close')
+    for _ = 1, 1100 do nimbara.send_message(actor, account, 'parcel', {money = 1}) end
+  end)
+  nimbara.on_message('close', function(account) nimbara.delete_object(account) end))";
+
+proto::CreateWorld make_scripted_world(const WorldBuilder& builder) {
   proto::Content content;
   proto::Script& script = *content.add_scripts();
   script.set_name("scripts/escrow.lua");
   script.set_source(source);
   proto::CreateWorld world = builder.get_world();
   world.mutable_definition()->set_content(content.SerializeAsString());
+  return world;
+}
+
+TEST(MessageRecoveryTest, LongQueueOfADeletedAccountReturnsToItsSender) {
+  WorldBuilder builder = make_uniform_world();
+  const ObjectId character = builder.add_character(make_pose(10, 10), 1'100);
+  ScriptedCity city(/*seed=*/1, make_scripted_world(builder), {character});
+  ASSERT_EQ(city.run_action(city.players.front(),
+                            make_action({}, "script { name: 'pay_closing_account' }")),
+            proto::RESULT_OK);
+  city.wait_until("messages for a deleted root", [&] {
+    const auto& messages = city.get_store().get_messages();
+    return !messages.empty() &&
+           !city.get_store().contains(ObjectId{messages.rbegin()->second->target()});
+  });
+  city.expect_no_violations();
+  EXPECT_EQ(city.get_object(character).data->balance(), 1'100);
+}
+
+TEST(MessageRecoveryTest, RefusedItemOfADeletedEscrowEndsInOneRecoveryAccount) {
+  WorldBuilder builder = make_uniform_world();
+  const ObjectId character = builder.add_character(make_pose(10, 10), 0);
+  const ObjectId item = builder.add_item(character, 1);
+  const proto::CreateWorld world = make_scripted_world(builder);
 
   for (std::uint64_t seed = 1; seed <= 6; ++seed) {
     SCOPED_TRACE(seed);

@@ -1,5 +1,6 @@
 #include "log/leader/message_recovery.h"
 
+#include "authority/message_routing.h"
 #include "protocol/game.pb.h"
 
 namespace nimbara::shard {
@@ -27,6 +28,10 @@ void MessageRecovery::propose_recovery() {
   for (std::size_t free_count = max_record_message_count;
        free_count > 0 && !missing_targets_.empty();) {
     const ObjectId target = *missing_targets_.begin();
+    if (store_.has_root(target)) {  // It was sealed, and has returned.
+      missing_targets_.erase(target);
+      continue;
+    }
     for (const auto& queued : store_.get_message_table().collect_queue(target, free_count)) {
       --free_count;
       recovery.add_messages(to_number(queued.id));
@@ -43,8 +48,9 @@ void MessageRecovery::propose_recovery() {
 // A full account refuses a message, and so becomes its sender. An empty one accepts any message.
 bool MessageRecovery::needs_new_account(const proto::Message& message) const {
   const std::vector<ObjectId>& accounts = authority_.get_metadata().recovery_accounts;
-  return has_goods(message) && (accounts.empty() || !store_.has_root(accounts.back()) ||
-                                ObjectId{message.sender()} == accounts.back());
+  return has_goods(message) && is_undeliverable(authority_, message) &&
+         (accounts.empty() || !store_.has_root(accounts.back()) ||
+          ObjectId{message.sender()} == accounts.back());
 }
 
 void describe_recovery_accounts(const Authority& authority, proto::Status& status) {

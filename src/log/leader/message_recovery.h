@@ -1,4 +1,5 @@
-// Proposes the records that move undeliverable messages to a recovery account.
+// Proposes the records that reroute the long queues of deleted or sealed roots, and that move
+// undeliverable messages to a recovery account.
 #pragma once
 
 #include <set>
@@ -13,7 +14,7 @@ class MessageRecovery {
   MessageRecovery(const Authority& authority, RecordProposer& proposer)
       : authority_(authority), proposer_(proposer) {}
 
-  // `target` is not a root of any shard, and has pending messages.
+  // `target` is not a root of this shard, and has pending messages.
   void queue_target(ObjectId target) { missing_targets_.insert(target); }
   void handle_applied(const proto::Record& record, const ApplyResult& result);
   // Keeps one record in flight while a message is undeliverable.
