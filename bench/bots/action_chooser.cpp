@@ -66,7 +66,7 @@ std::optional<proto::Action> ActionChooser::draw_action(ActionKind kind) {
                                     player.get_client().get_private_state().balance);
     if (amount <= 0) return std::nullopt;
   }
-  if (kind == ActionKind::consume) return make_action(kind, {}, item);
+  if (!needs_target(kind)) return make_action(kind, {}, item);
   const ObjectId target = draw_target(kind);
   if (target == ObjectId{}) return std::nullopt;
   return make_action(context_.get_scenario(), kind, target, item, amount);

@@ -47,6 +47,10 @@ proto::Action make_action(ActionKind kind, ObjectId target, ObjectId item, std::
     case ActionKind::remote_give:
       action.mutable_remote_give()->set_item(item_number);
       break;
+    case ActionKind::chat:
+      action.clear_target();
+      action.mutable_chat()->set_text("Hello");
+      break;
   }
   return action;
 }
@@ -56,6 +60,10 @@ proto::Action make_action(const Scenario& scenario, ActionKind kind, ObjectId ta
   const proto::Action action = make_action(kind, target, item, amount);
   return kind == ActionKind::trade && scenario.uses_scripted_trades ? make_scripted_offer(action)
                                                                     : action;
+}
+
+bool needs_target(ActionKind kind) {
+  return kind != ActionKind::consume && kind != ActionKind::chat;
 }
 
 bool needs_own_item(ActionKind kind) {

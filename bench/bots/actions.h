@@ -13,6 +13,7 @@ namespace nimbara::bench {
 // The same, but a trade is scripted if `scenario` says so.
 [[nodiscard]] proto::Action make_action(const Scenario& scenario, ActionKind kind, ObjectId target,
                                         ObjectId item, std::int64_t amount);
+[[nodiscard]] bool needs_target(ActionKind kind);
 // Returns whether the action takes an item from the actor's inventory.
 [[nodiscard]] bool needs_own_item(ActionKind kind);
 // Returns whether the action takes an item from its target, which the actor must inspect first.

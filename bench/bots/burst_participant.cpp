@@ -116,7 +116,7 @@ std::optional<proto::Action> BurstParticipant::get_preparation() const {
 }
 
 std::optional<Point> BurstParticipant::get_meeting_point() const {
-  if (is_remote(burst_.action) || burst_.action == ActionKind::consume) return std::nullopt;
+  if (is_remote(burst_.action) || !needs_target(burst_.action)) return std::nullopt;
   if (plan_.targets.empty()) {
     if (participant_index_ == ring_start_) return std::nullopt;
     return context_.workload.get_position(plan_.player_indexes[ring_start_]);

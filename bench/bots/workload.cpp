@@ -20,6 +20,7 @@ proto::Kind get_target_kind(ActionKind action) {
     case ActionKind::mount:
       return proto::KIND_PLAYER_VEHICLE;
     case ActionKind::consume:
+    case ActionKind::chat:
       return proto::KIND_UNKNOWN;
     default:
       return proto::KIND_PLAYER_CHARACTER;

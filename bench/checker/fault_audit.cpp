@@ -264,15 +264,28 @@ void check_group_transits(const RunContext& context) {
   }
 }
 
-// A message follows its target's tombstones through the shards where it was, and may return.
+// A lent root consumes no message until its loan is back.
+void add_recipient(const Timeline& timeline, ObjectId id, const Period& period,
+                   Dependencies& dependencies) {
+  const ObjectNumber recipient = dependencies.objects.emplace_back(timeline.find_object(id));
+  for (const auto& [loan_id, loan] : timeline.message_transits) {
+    if (loan.is_loan && loan.period.overlaps(period) &&
+        std::ranges::count(timeline.collect_group(timeline.find_object(loan.sender),
+                                                  timeline.find_batch(loan.period.start)),
+                           recipient) > 0) {
+      std::ranges::copy(loan.stays, std::back_inserter(dependencies.stays));
+      dependencies.stays.back().period.end = loan.period.end;
+    }
+  }
+}
+
 void check_message_transits(const RunContext& context) {
   const Timeline& timeline = context.timeline;
   for (const auto& [id, transit] : timeline.message_transits) {
-    if (!is_unresolved(context, transit.period, {})) continue;
-    Dependencies dependencies;
-    for (const ObjectId party : {transit.sender, transit.target}) {
-      dependencies.add_lookup(timeline, party, transit.period.end);
-    }
+    Dependencies dependencies{.stays = transit.stays};
+    if (!is_unresolved(context, transit.period, dependencies)) continue;
+    add_recipient(timeline, transit.target, transit.period, dependencies);
+    if (transit.is_returned) add_recipient(timeline, transit.sender, transit.period, dependencies);
     if (!is_unresolved(context, transit.period, dependencies)) continue;
     context.findings.add_violation({item_conservation},
                                    "message {} is in transit for over 5 s from {:.3f} s", id,

@@ -52,6 +52,7 @@ class InputAuditor {
     audit_logins();
     audit_connection_events();
     audit_downlink();
+    count_received_events();
     std::ranges::stable_sort(observable_inputs_, {}, &ObservableInput::round);
     return std::move(observable_inputs_);
   }
@@ -289,15 +290,21 @@ class InputAuditor {
     }
   }
 
-  // Shard 0 has the account directory.
-  void check_missing_login(Instant scheduled_time) {
-    const Period wait{scheduled_time, context_.harness.drain_end_time};
-    if (wait.end > context_.get_deadline(wait.start, {{client_.character}, {ShardId{}}}) +
-                       client_.get_round_trip_delay(wait)) {
-      context_.findings.add_violation(
-          {input_delay}, "the login of client {} at {:.3f} s has no result after the drain",
-          history_.character, context_.get_run_time_s(scheduled_time));
+  // A login asks shard 0 for the character, and follows its tombstones. `login_time` is
+  // Instant::max() without a result.
+  void check_login_delay(Instant scheduled_time, Instant login_time) {
+    const Period wait{scheduled_time, std::min(login_time, context_.harness.drain_end_time)};
+    const Dependencies dependencies{
+        {client_.character},
+        timeline_.objects[client_.character].follow_tombstones(ShardId{}, scheduled_time)};
+    if (wait.end <=
+        context_.get_deadline(wait.start, dependencies) + client_.get_round_trip_delay(wait)) {
+      return;
     }
+    context_.findings.add_violation(
+        {input_delay}, "the login of client {} at {:.3f} s has no result for {:.0f} ms",
+        history_.character, context_.get_run_time_s(scheduled_time),
+        to_milliseconds(wait.get_duration()));
   }
 
   void audit_logins() {
@@ -305,6 +312,8 @@ class InputAuditor {
       if (event.type != ConnectionEventType::login_scheduled) continue;
       const auto session =
           std::ranges::lower_bound(client_.sessions, event.time, {}, &Period::start);
+      check_login_delay(event.time,
+                        session == client_.sessions.end() ? Instant::max() : session->start);
       Instant end_time = Instant::max();
       if (session != client_.sessions.end()) {
         const auto move =
@@ -312,8 +321,6 @@ class InputAuditor {
         if (move == history_.moves.end()) continue;  // The workload sent no move.
         end_time = find_result_time(*move);
         if (client_.is_closed_during({session->start + 1ns, end_time})) continue;
-      } else {
-        check_missing_login(event.time);
       }
       samples_.add_sample(Series::login_latency, make_wait_sample(event.time, end_time));
     }
@@ -370,6 +377,12 @@ class InputAuditor {
           make_sample(context_, period, byte_count / downlink_period_s, client_.character);
       sample.is_steady = !context_.is_affected(client_.character, period);
       samples_.add_sample(Series::downlink, sample);
+    }
+  }
+
+  void count_received_events() {
+    for (const ReceivedEvent& event : history_.game_events) {
+      samples_.add_sample(Series::received_events, make_wait_sample(event.time, event.time));
     }
   }
 

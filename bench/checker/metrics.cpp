@@ -33,7 +33,7 @@ struct SampledMetric {
 };
 
 // clang-format off
-constexpr std::array<SampledMetric, 42> sampled_metrics{{
+constexpr std::array<SampledMetric, 43> sampled_metrics{{
     {"move_latency_p99_ms", Series::move_latency, Reduction::p99, Scope::steady},
     {"transaction_latency_p99_ms", Series::transaction_latency, Reduction::p99, Scope::steady},
     {"observer_latency_p99_ms", Series::observer_latency, Reduction::p99, Scope::steady},
@@ -72,6 +72,7 @@ constexpr std::array<SampledMetric, 42> sampled_metrics{{
     {"group_handoff_count", Series::group_handoffs, Reduction::weight_sum, Scope::all},
     {"handoffs_per_player_per_s", Series::player_handoffs, Reduction::ratio, Scope::all},
     {"scripted_trade_count", Series::scripted_trades, Reduction::weight_sum, Scope::all},
+    {"received_event_count", Series::received_events, Reduction::weight_sum, Scope::all},
     {"district_crossing_count", Series::district_crossings, Reduction::weight_sum, Scope::all},
     {"district_crossing_p99_ms", Series::district_crossings, Reduction::p99, Scope::steady},
     {"writing_node_count_min", Series::writing_nodes, Reduction::minimum, Scope::all},

@@ -238,6 +238,10 @@ void Replay::import_message(const ReplayedShard& source, const proto::ForwardedM
     return;
   }
   shard_->messages[forwarded.message().id()] = forwarded.message();
+  if (const auto transit = timeline_.message_transits.find(forwarded.message().id());
+      transit != timeline_.message_transits.end() && transit->second.stays.size() > 1) {
+    transit->second.stays.end()[-2].period.end = time_;
+  }
   route_messages();
 }
 
@@ -290,6 +294,11 @@ void Replay::route_messages() {
         target != no_object && objects_[target].details->holder == ObjectId{};
     const std::optional<ShardId> destination =
         target == no_object ? find_forwarding_shard(message) : std::nullopt;
+    if (const auto transit = timeline_.message_transits.find(message.id());
+        transit != timeline_.message_transits.end()) {
+      transit->second.is_returned = message.is_returned();
+      if (destination) transit->second.stays.push_back({*destination, {time_, Instant::max()}});
+    }
     if (destination) {
       for (const proto::Object& item : message.items()) {
         record_remote_key(ObjectId{item.id()}, item.data().unique_key());

@@ -30,8 +30,11 @@ void Replay::lend_group(const Operation::Lend& lend) {
   message.set_id(lend.id());
   message.set_sender(lend.root());
   message.set_target(lend.borrower());
-  timeline_.message_transits[lend.id()] = {
-      ObjectId{lend.root()}, ObjectId{lend.borrower()}, {time_, Instant::max()}};
+  timeline_.message_transits[lend.id()] = {ObjectId{lend.root()},
+                                           ObjectId{lend.borrower()},
+                                           {time_, Instant::max()},
+                                           {{shard_->id, {time_, Instant::max()}}},
+                                           /*is_loan=*/true};
   proto::Loan& loan = *message.mutable_loan();
   loan.set_lender_shard(to_number(shard_->id));
   loan.set_next_shard(lend.borrower_shard());

@@ -262,8 +262,10 @@ void Replay::send_message(const Operation::SendMessage& send) {
   message.set_target(send.target());
   message.set_amount(send.amount());
   message.set_payload(send.payload());
-  timeline_.message_transits[send.id()] = {
-      ObjectId{send.sender()}, ObjectId{send.target()}, {time_, Instant::max()}};
+  timeline_.message_transits[send.id()] = {ObjectId{send.sender()},
+                                           ObjectId{send.target()},
+                                           {time_, Instant::max()},
+                                           {{shard_->id, {time_, Instant::max()}}}};
   for (const std::uint64_t item : send.items()) {
     detach_item(item, send.sender());
     pack_object(item, message);

@@ -238,6 +238,11 @@ Instant RunContext::get_deadline(Instant start_time, const Dependencies& depende
     const bool is_dependent =
         std::ranges::find_first_of(dependencies.shards, span->stopped_shards) !=
             dependencies.shards.end() ||
+        std::ranges::any_of(dependencies.stays,
+                            [&](const ShardStay& stay) {
+                              return stay.period.overlaps({span->window.start, end_time}) &&
+                                     std::ranges::count(span->stopped_shards, stay.shard) > 0;
+                            }) ||
         std::ranges::any_of(dependencies.objects, [&](ObjectNumber object) {
           return object != no_object && span->is_object_affected[object];
         });
@@ -259,6 +264,20 @@ bool RunContext::is_affected(ObjectNumber object, const Period& period) const {
            return span.window.overlaps(period) && span.is_fault_window &&
                   span.is_object_affected[object];
          });
+}
+
+Instant RunContext::skip_fault_windows(Instant time,
+                                       std::initializer_list<ObjectNumber> objects) const {
+  const auto contains_time = [&](const FaultSpan& span) {
+    return span.is_fault_window && span.window.start <= time && time < span.window.end &&
+           std::ranges::any_of(
+               objects, [&](ObjectNumber object) { return span.is_object_affected[object]; });
+  };
+  for (auto span = std::ranges::find_if(faults, contains_time); span != faults.end();
+       span = std::ranges::find_if(faults, contains_time)) {
+    time = span->window.end;
+  }
+  return time;
 }
 
 const ClientFacts* RunContext::find_client(ObjectNumber object) const {

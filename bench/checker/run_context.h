@@ -36,6 +36,7 @@ struct FaultSpan {
 struct Dependencies {
   std::vector<ObjectNumber> objects;  // no_object is ignored.
   std::vector<ShardId> shards;
+  std::vector<ShardStay> stays;  // Shards that it needs only during a period.
 
   // Adds the object, and the shards whose tombstones lead to it until `end_time`.
   void add_lookup(const Timeline& timeline, ObjectId id, Instant end_time);
@@ -61,6 +62,10 @@ struct RunContext {
   // Returns whether, in a fault window that overlaps `period`, the object used a faulted process as
   // its owner, gateway or log leader. False for no_object.
   [[nodiscard]] bool is_affected(ObjectNumber object, const Period& period) const;
+  // Returns the end of the contiguous fault windows that affect one of `objects` from `time` on, or
+  // `time` if there is none.
+  [[nodiscard]] Instant skip_fault_windows(Instant time,
+                                           std::initializer_list<ObjectNumber> objects) const;
   // Returns nullptr unless the object is a client's character.
   [[nodiscard]] const ClientFacts* find_client(ObjectNumber object) const;
 

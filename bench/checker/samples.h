@@ -47,6 +47,7 @@ enum class Series : std::uint8_t {
   group_handoffs,
   player_handoffs,  // Value 1 and weight 0 for a handoff; the reverse for one player second.
   scripted_trades,
+  received_events,
   district_crossings,
   writing_nodes,
   group_sizes,

@@ -30,6 +30,16 @@ std::vector<ShardId> ObjectTimeline::list_shards(const Period& period) const {
   return shards;
 }
 
+std::vector<ShardId> ObjectTimeline::follow_tombstones(ShardId first_shard, Instant time) const {
+  std::vector<ShardId> shards{first_shard};
+  for (const ShardId shard : list_shards({Instant::min(), time})) {
+    // A return to `shard` replaces its tombstone.
+    shards.erase(std::ranges::find(shards, shard), shards.end());
+    shards.push_back(shard);
+  }
+  return shards;
+}
+
 bool ObjectTimeline::is_planned_handoff(std::size_t index) const {
   const SavedGrant& grant = grants[index];
   return grant.cause > GrantCause::dormancy && grant.session != grants[index - 1].session;

@@ -147,6 +147,13 @@ struct ObjectTimeline {
   [[nodiscard]] SessionId get_owner(Instant time) const;
   // Returns the shards that had the root or were receiving it during `period`. Some may repeat.
   [[nodiscard]] std::vector<ShardId> list_shards(const Period& period) const;
+  // Returns the shards that a search for the root visits at `time`, starting with `first_shard`.
+  [[nodiscard]] std::vector<ShardId> follow_tombstones(ShardId first_shard, Instant time) const;
+  // Starts loading what closing the last run and appending another write.
+  [[gnu::always_inline]] void prefetch_last_run() const {
+    __builtin_prefetch(&runs.back());
+    __builtin_prefetch(&runs.back() + 1);
+  }
   // Returns whether grants[index] is a handoff between two different sessions.
   [[nodiscard]] bool is_planned_handoff(std::size_t index) const;
 };
@@ -177,6 +184,9 @@ struct MessageTransit {
   ObjectId sender{};
   ObjectId target{};
   Period period;
+  std::vector<ShardStay> stays;  // As for a group: in an outbox it depends on both shards.
+  bool is_loan = false;
+  bool is_returned = false;
 };
 
 struct SavedSession {

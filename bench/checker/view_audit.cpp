@@ -124,12 +124,11 @@ class ViewAuditor {
     const Period wait{std::max(version.get_batch().time, update.time),
                       std::min(next_time, session->end)};
     // A gateway that is cut off from the object's shard shows it unchanged for the whole fault.
-    const auto is_affected = [&](Instant time) {
-      return context_.is_affected(object, {time, time}) ||
-             context_.is_affected(observer_.character, {time, time});
-    };
     const Instant deadline = wait.start + max_failover_delay + observer_.get_round_trip_delay(wait);
-    if (wait.end <= deadline || (is_affected(deadline) && is_affected(wait.end))) return;
+    if (wait.end <= deadline ||
+        wait.end <= context_.skip_fault_windows(deadline, {object, observer_.character})) {
+      return;
+    }
     context_.findings.add_violation(
         {Promise::seamless_city},
         "object {} is stale in the view of client {} for {:.0f} ms from {:.3f} s",

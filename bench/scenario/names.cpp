@@ -30,9 +30,9 @@ std::span<const std::string_view> get_names(MovementPattern) {
 }
 
 std::span<const std::string_view> get_names(ActionKind) {
-  static constexpr std::string_view names[] = {"buy",   "sell",    "trade",      "give",
-                                               "take",  "store",   "consume",    "toggle_door",
-                                               "mount", "grapple", "remote_pay", "remote_give"};
+  static constexpr std::string_view names[] = {
+      "buy",         "sell",  "trade",   "give",       "take",        "store", "consume",
+      "toggle_door", "mount", "grapple", "remote_pay", "remote_give", "chat"};
   return names;
 }
 

@@ -196,6 +196,7 @@ enum class ActionKind : std::uint8_t {
   grapple,
   remote_pay,
   remote_give,
+  chat,
 };
 
 struct ActionPhase {

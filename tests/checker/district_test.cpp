@@ -373,6 +373,44 @@ TEST_F(DistrictTest, ExcusesLateImportOnlyIfShardWasDown) {
   EXPECT_THAT(find_timed_violations(), Not(Contains(12)));
 }
 
+TEST_F(DistrictTest, OutageOfEitherShardExcusesMessageInOutbox) {
+  send_payment();
+  time_ += 13s;
+  import_outbox(west);
+  consume_payment();
+  EXPECT_THAT(find_timed_violations(), Contains(13));
+  for (const std::uint32_t shard : {west, east}) {
+    history_.harness.faults.clear();
+    add_outage(shard);
+    EXPECT_THAT(find_timed_violations(), Not(Contains(13))) << "shard " << shard;
+  }
+}
+
+TEST_F(DistrictTest, OutageOfSendersShardExcusesNoMessageThatHasLeftIt) {
+  send_payment();
+  import_outbox(west);
+  history_.harness.load_start_time = time_ += 10ms;
+  add_outage(west);
+  time_ += 13s;
+  consume_payment();
+  EXPECT_THAT(find_timed_violations(), Contains(13));
+}
+
+TEST_F(DistrictTest, ExcusesLateLoginOnlyIfShardOfItsLookupWasDown) {
+  move_traveler(west);
+  move_traveler(east);
+  history_.harness.load_start_time = time_ += 10ms;
+  history_.clients = {{.character = traveler_id,
+                       .connection_events = {{ConnectionEventType::login_scheduled, time_},
+                                             {ConnectionEventType::logged_in, time_ + 13s}}}};
+  add_outage(east);
+  EXPECT_THAT(find_timed_violations(), Contains(8));
+  history_.harness.faults.clear();
+  add_outage(west);
+  history_.clients[0].character = payee_id;
+  EXPECT_THAT(find_timed_violations(), Not(Contains(8)));
+}
+
 TEST_F(DistrictTest, ExcusesStallOnlyInDistrictWhoseShardIsDown) {
   step_npc();
   for (time_ += 13s; time_ < history_.harness.load_end_time + 1s; time_ += 49ms) step_npc();

@@ -129,6 +129,21 @@ TEST_F(ExcuseTest, DetectsLoginWithoutResult) {
   EXPECT_TRUE(is_violated(8));
 }
 
+TEST_F(ExcuseTest, DetectsLateLogin) {
+  auto& events = walker_.connection_events;
+  events.push_back({ConnectionEventType::close_requested, stall_start_});
+  events.push_back({ConnectionEventType::login_scheduled, stall_start_});
+  events.push_back({ConnectionEventType::logged_in, stall_start_ + 5s});
+  EXPECT_FALSE(is_violated(8));
+  events.back().time += 1ms;
+  EXPECT_THAT(run_.check_all().promises[7].violations,
+              ElementsAre(HasSubstr("has no result for 5001 ms")));
+  add_multiple_failure(Role::gateway, 1, 0s, 1s);
+  EXPECT_TRUE(is_violated(8));
+  add_multiple_failure(Role::gateway, 0, 0s, 1s);
+  EXPECT_FALSE(is_violated(8));
+}
+
 TEST_F(ExcuseTest, PartitionThatChangesNothingNeedsNoRecovery) {
   run_.history.harness.faults.push_back({.type = FaultAction::partition,
                                          .targets = {{Role::simulation, 1, "node-3"}},
@@ -183,6 +198,15 @@ TEST(FrameTest, DetectsStaleObjectOutsideRequiredView) {
                                         .end_time = get_step_time(301)});
   EXPECT_THAT(run.check_all().promises[22].violations, ElementsAre(HasSubstr("object 5 is stale")))
       << "a later fault excuses the stale object";
+
+  run.history.harness.faults.push_back({.type = FaultAction::pause,
+                                        .targets = {{Role::gateway, 0}},
+                                        .start_time = get_step_time(50),
+                                        .end_time = get_step_time(51)});
+  EXPECT_THAT(run.check_all().promises[22].violations, ElementsAre(HasSubstr("object 5 is stale")))
+      << "two faults excuse the time between their windows";
+  run.history.harness.faults.back().end_time = get_step_time(210);
+  EXPECT_THAT(run.check_all().promises[22].violations, IsEmpty());
 }
 
 TEST(FrameTest, RequiresUpdatesOfObjectThatStoppedForOneStep) {
