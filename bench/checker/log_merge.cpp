@@ -9,7 +9,8 @@
 namespace nimbara::bench {
 namespace {
 
-constexpr std::size_t entries_per_chunk = 128;
+constexpr std::size_t entries_per_chunk = 64;
+constexpr std::ptrdiff_t min_pending_chunk_count = 6;  // Of all shards together.
 
 // Converts the timestamps of records to the harness's monotonic clock.
 class RecordClock {
@@ -53,35 +54,67 @@ class RecordClock {
 struct TimedEntry {
   proto::DumpEntry entry;
   Instant time;  // Of the latest record, and never decreasing.
+  DecodedRecord decoded_record;
 };
 
-// One shard's saved log, read a chunk ahead.
+using Chunk = std::vector<TimedEntry>;
+
+// One shard's saved log, `pending_chunk_count` chunks ahead. The chunks are read one after another,
+// and decoded in parallel.
 class ShardReader {
  public:
-  ShardReader(const HarnessRecord& harness, std::vector<DumpStream> dumps, Findings& findings,
-              std::launch read_policy)
-      : log_(std::move(dumps), findings), clock_(harness), read_policy_(read_policy) {
-    start_read();
+  ShardReader(const HarnessRecord& harness, SavedLog log,
+              std::span<const InitialObject> initial_objects, std::launch read_policy,
+              std::size_t pending_chunk_count)
+      : log_(std::move(log)),
+        clock_(harness),
+        initial_objects_(initial_objects),
+        read_policy_(read_policy) {
+    while (pending_chunks_.size() < pending_chunk_count) start_chunk();
   }
 
   // Returns nullptr at the end.
   const TimedEntry* get_head() {
-    if (head_index_ == chunk_.size() && next_chunk_.valid()) {
-      used_chunk_ = std::exchange(chunk_, next_chunk_.get());
-      head_index_ = 0;
-      if (!is_at_end_) start_read();
-    }
-    return head_index_ == chunk_.size() ? nullptr : &chunk_[head_index_];
+    if (head_index_ == chunk_.size()) take_next_chunk();
+    return chunk_.empty() ? nullptr : &chunk_[head_index_];
   }
 
   void advance() { ++head_index_; }
 
  private:
-  void start_read() { next_chunk_ = std::async(read_policy_, &ShardReader::read_chunk, this); }
+  void start_chunk() {
+    std::promise<void> read_end;
+    std::future<void> previous_read_end = std::exchange(last_read_end_, read_end.get_future());
+    pending_chunks_.push_back(std::async(read_policy_, &ShardReader::prepare_chunk, this,
+                                         std::move(previous_read_end), std::move(read_end),
+                                         std::exchange(chunk_, {})));
+  }
 
-  std::vector<TimedEntry> read_chunk() {
-    used_chunk_.clear();
-    std::vector<TimedEntry> entries;
+  void take_next_chunk() {
+    if (pending_chunks_.empty()) return;
+    start_chunk();
+    chunk_ = pending_chunks_.front().get();
+    pending_chunks_.pop_front();
+    head_index_ = 0;
+    if (chunk_.empty()) pending_chunks_.clear();
+  }
+
+  // Also frees `used_chunk`, so that the replay's thread need not. An exception breaks `read_end`,
+  // which ends the later chunks' threads.
+  Chunk prepare_chunk(std::future<void> previous_read_end, std::promise<void> read_end,
+                      Chunk used_chunk) {
+    used_chunk.clear();
+    if (previous_read_end.valid()) previous_read_end.get();
+    Chunk chunk = read_chunk();
+    read_end.set_value();
+    for (TimedEntry& timed : chunk) {
+      timed.decoded_record = decode_record(timed.entry.record(), initial_objects_);
+    }
+    return chunk;
+  }
+
+  Chunk read_chunk() {
+    Chunk entries;
     while (!is_at_end_ && entries.size() < entries_per_chunk) {
       std::optional<proto::DumpEntry> entry = log_.read_entry();
       is_at_end_ = !entry;
@@ -94,13 +127,14 @@ class ShardReader {
 
   SavedLog log_;
   RecordClock clock_;
+  std::span<const InitialObject> initial_objects_;
   std::launch read_policy_;
   Instant time_;
   bool is_at_end_ = false;
-  std::vector<TimedEntry> chunk_;
-  std::vector<TimedEntry> used_chunk_;  // The reading thread frees it.
+  Chunk chunk_;
   std::size_t head_index_ = 0;
-  std::future<std::vector<TimedEntry>> next_chunk_;  // Last, so that its thread ends first.
+  std::future<void> last_read_end_;
+  std::deque<std::future<Chunk>> pending_chunks_;  // Last, so that their threads end first.
 };
 
 // Returns the shard whose next entry is the earliest that has its causes. If every shard waits for
@@ -136,18 +170,19 @@ Timeline replay_logs(const HarnessRecord& harness, std::vector<DumpStream> dumps
         fmt::format("there are {} dumps; expected equally many for each of {} shards", dumps.size(),
                     shard_count));
   }
+  Replay replay(harness.initial_world, harness.final_reads, uses_scripted_trades, findings);
   std::deque<ShardReader> readers;
   for (auto first = std::make_move_iterator(dumps.begin()); first.base() != dumps.end();
        first += replica_count) {
-    readers.emplace_back(harness, std::vector<DumpStream>(first, first + replica_count), findings,
-                         read_policy);
+    readers.emplace_back(
+        harness, SavedLog(std::vector<DumpStream>(first, first + replica_count), findings),
+        replay.get_initial_objects(), read_policy, 1 + min_pending_chunk_count / shard_count);
   }
-  Replay replay(harness.initial_world, harness.final_reads, uses_scripted_trades, findings);
   std::size_t entry_count = 0;
   while (const std::optional<ShardId> shard = choose_shard(readers, replay)) {
     ShardReader& reader = readers[to_number(*shard)];
-    const auto& [entry, time] = *reader.get_head();
-    replay.apply_entry(*shard, entry, time);
+    const auto& [entry, time, decoded_record] = *reader.get_head();
+    replay.apply_entry(*shard, entry, decoded_record, time);
     if (report_progress && entry_count++ % entries_per_chunk == 0) {
       const double fraction = to_seconds(time - harness.load_start_time) /
                               to_seconds(harness.drain_end_time - harness.load_start_time);

@@ -10,7 +10,7 @@
 namespace nimbara::bench {
 
 // `dumps` is as for check_run. With std::launch::async, one thread per shard parses and compares
-// its dumps ahead of the replay.
+// its dumps ahead of the replay, and others decode the movement.
 [[nodiscard]] Timeline replay_logs(const HarnessRecord& harness, std::vector<DumpStream> dumps,
                                    bool uses_scripted_trades, Findings& findings,
                                    std::launch read_policy,

@@ -97,6 +97,11 @@ bool read_rows(VarintReader& input, std::span<DecodedRow> rows) {
 
 }  // namespace
 
+std::size_t count_slice_rows(std::string_view bytes) {
+  std::uint64_t row_count = 0;
+  return VarintReader(bytes).read_unsigned(row_count) && row_count <= bytes.size() ? row_count : 0;
+}
+
 bool append_slice_rows(std::string_view bytes, std::vector<DecodedRow>& rows) {
   VarintReader input(bytes);
   std::uint64_t row_count = 0;

@@ -17,6 +17,8 @@ struct DecodedRow {
   std::uint64_t move_sequence_increase = 0;
 };
 
+// Returns the row count in the header, or 0 if that is malformed.
+[[nodiscard]] std::size_t count_slice_rows(std::string_view bytes);
 // Returns false, and appends nothing, if `bytes` is malformed.
 bool append_slice_rows(std::string_view bytes, std::vector<DecodedRow>& rows);
 

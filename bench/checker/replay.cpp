@@ -51,7 +51,8 @@ void Replay::declare_initial_objects() {
     cells.emplace_back(cell.x, cell.y, id);
   }
   std::ranges::sort(cells);
-  std::vector<Timeline::InitialObject> initial_objects(cells.size());
+  timeline_.object_numbers.reserve(cells.size());
+  std::vector<InitialObject> initial_objects(cells.size());
   for (const auto& [x, y, id] : cells) {
     initial_objects[get_object_counter(id) - 1] = {declare_object(id),
                                                    to_number(get_allocating_shard(id))};
@@ -59,7 +60,9 @@ void Replay::declare_initial_objects() {
   timeline_.initial_objects = std::move(initial_objects);
 }
 
-void Replay::apply_entry(ShardId shard, const proto::DumpEntry& entry, Instant time) {
+void Replay::apply_entry(ShardId shard, const proto::DumpEntry& entry,
+                         const DecodedRecord& decoded_record, Instant time) {
+  decoded_record_ = &decoded_record;
   shard_ = &shards_[to_number(shard)];
   index_ = entry.index();
   if (shard_->final_read != nullptr && index_ > shard_->final_read->applied_index()) {
@@ -80,7 +83,7 @@ void Replay::apply_entry(ShardId shard, const proto::DumpEntry& entry, Instant t
   }
   check_departures(entry);
   check_margins();
-  timeline_.batches.back().byte_count += entry.record().ByteSizeLong();
+  timeline_.batches.back().byte_count += decoded_record.byte_count;
 }
 
 Timeline Replay::take_timeline() && {
@@ -155,10 +158,7 @@ void Replay::apply_rejection(const proto::DumpEntry& entry) {
   }
   findings_.add_coverage(Coverage::stale_write_rejected,
                          !is_open || entry.verdict() == proto::VERDICT_STALE_EPOCH);
-  rows_.clear();
-  for (const proto::MovementSlice& slice : record.batch().slices())
-    append_slice_rows(slice.rows(), rows_);
-  for (const DecodedRow& row : rows_) {
+  for (const DecodedRow& row : decoded_record_->rows) {
     timeline_.rejected_versions.emplace(row.id, Tick{record.batch().header().tick()});
   }
   if (!is_open) return;
@@ -364,6 +364,7 @@ ObjectNumber Replay::load_object(const proto::Object& message) {
 
 void Replay::begin_batch(const proto::BatchHeader& header, SessionId session) {
   const auto partition = to_city_id<PartitionId>(header.partition());
+  batch_number_ = timeline_.batches.size();
   timeline_.batches.push_back({.time = time_,
                                .index = index_,
                                .tick = Tick{header.tick()},

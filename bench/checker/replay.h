@@ -5,9 +5,9 @@
 #include <set>
 #include <span>
 
+#include "bench/checker/decoded_record.h"
 #include "bench/checker/findings.h"
 #include "bench/checker/game_rules.h"
-#include "bench/checker/movement_decoder.h"
 #include "bench/checker/timeline.h"
 #include "protocol/motion_state.h"
 #include "protocol/peer.pb.h"
@@ -20,10 +20,15 @@ class Replay {
   Replay(const proto::CreateWorld& expected_world, std::span<const proto::Status> final_reads,
          bool uses_scripted_trades, Findings& findings);
 
+  // They never change, so any thread may read them.
+  [[nodiscard]] std::span<const InitialObject> get_initial_objects() const {
+    return timeline_.initial_objects;
+  }
   // Returns false for an import whose seal, or a release whose import, has not been applied.
   [[nodiscard]] bool has_applied_causes(ShardId shard, const proto::DumpEntry& entry) const;
   // `time` is the record's timestamp on the harness's clock.
-  void apply_entry(ShardId shard, const proto::DumpEntry& entry, Instant time);
+  void apply_entry(ShardId shard, const proto::DumpEntry& entry,
+                   const DecodedRecord& decoded_record, Instant time);
   [[nodiscard]] Timeline take_timeline() &&;
 
  private:
@@ -182,7 +187,7 @@ class Replay {
     return to_number(id) % shard_id_stride;
   }
   [[nodiscard]] ObjectId get_id(ObjectNumber number) const { return timeline_.objects[number].id; }
-  [[nodiscard]] BatchNumber get_batch_number() const { return timeline_.batches.size() - 1; }
+  [[nodiscard]] BatchNumber get_batch_number() const { return batch_number_; }
 
   // replay_grants.cpp
   void install_map(const proto::PartitionMap& map);
@@ -257,9 +262,11 @@ class Replay {
   void record_events(const proto::Batch& batch);
   [[nodiscard]] Ruling make_ruling(ObjectId actor, const proto::Action& action) const;
   void check_action(const proto::Transaction& transaction, const Effects& effects);
-  void apply_slices(const proto::Batch& batch);
-  void check_and_apply_row(std::size_t index, const Cell& cell);
+  void apply_slices();
+  void prefetch_row_objects(std::size_t row_index) const;
+  void check_and_apply_row(const DecodedRow& row, ObjectNumber number, const Cell& cell);
   void apply_row(const DecodedRow& row, ObjectNumber number);
+  void start_runs();
   void check_speed(ObjectNumber number);
   void apply_motion_states(const proto::Batch& batch, SessionId session);
   void check_group_movement();
@@ -275,8 +282,11 @@ class Replay {
 
   // replay_obstacles.cpp
   [[nodiscard]] Obstruction find_obstruction(ObjectId actor, ObjectId target) const;
-  // Returns the step of the current batch's partition that `step_count` others follow, or batch 0.
-  [[nodiscard]] BatchNumber find_confirmed_step(std::size_t step_count) const;
+  // Returns the step of `partition` that `step_count` others follow, or else its inherited step.
+  [[nodiscard]] BatchNumber find_confirmed_step(PartitionId partition,
+                                                std::size_t step_count) const;
+  // Call it before the first map with `partition` replaces the current one.
+  void inherit_confirmed_step(const Partition& partition);
   // Returns a lower bound of the node's world clock for the transactions of the current batch.
   [[nodiscard]] std::int64_t get_min_node_time_us() const;
   [[nodiscard]] Obstruction judge_door(const SightLine& line, ObjectNumber number) const;
@@ -315,17 +325,20 @@ class Replay {
   const proto::CreateWorld& expected_world_;
   Findings& findings_;
   Timeline timeline_;
-  std::vector<ReplayedObject> objects_;  // Indexed by ObjectNumber.
+  HugePageVector<ReplayedObject> objects_;  // Indexed by ObjectNumber.
   std::vector<ReplayedShard> shards_;
   std::uint64_t highest_slot_ = 0;
   std::uint64_t action_count_ = 0;
   OfferStates offer_states_;
   DoorIndex doors_;
   HashMap<PartitionId, std::uint64_t> partition_slots_;  // Of the latest batch.
+  // The oldest confirmed step of the partitions that had its area at its creation.
+  std::map<PartitionId, BatchNumber> inherited_steps_;
 
   // The current entry.
   ReplayedShard* shard_ = nullptr;
   std::uint64_t index_ = 0;
+  const DecodedRecord* decoded_record_ = nullptr;
   std::vector<ObjectId> sealed_roots_;
   std::set<ObjectId> removed_roots_;           // Deleted or sealed since route_messages.
   std::vector<ObjectNumber> outside_objects_;  // Outside the district.
@@ -333,6 +346,7 @@ class Replay {
   std::int64_t world_time_us_ = 0;
 
   // The current batch.
+  BatchNumber batch_number_ = 0;
   std::uint64_t slot_ = 0;
   std::uint64_t previous_slot_ = 0;       // Of its partition's previous batch.
   BatchNumber previous_step_ = no_batch;  // The one whose next_step it is.
@@ -344,8 +358,8 @@ class Replay {
   std::vector<ObjectNumber> moved_group_members_;
   // The objects that use momentum in this batch, with their remaining steps of it before the batch.
   std::vector<std::pair<ObjectNumber, std::uint64_t>> momentum_users_;
-  std::vector<DecodedRow> rows_;
-  std::vector<ObjectNumber> row_objects_;
+  // The objects whose row starts a run, with its is_public_change.
+  std::vector<std::pair<ObjectNumber, bool>> new_runs_;
   proto::Action action_;       // Of the current transaction, if that is a successful action.
   bool may_teleport_ = false;  // The current transaction.
   std::vector<proto::Message> open_loans_;

@@ -8,7 +8,7 @@ namespace nimbara::bench {
 namespace {
 
 constexpr std::uint16_t max_run_version_count = 128;  // Bounds the cost of a seek.
-constexpr std::size_t prefetch_row_count = 12;
+constexpr std::size_t prefetch_row_count = 16;
 constexpr double step_rounding_quanta = 2;
 // A node corrects its estimate of the world clock, so a step may slightly precede its slot.
 constexpr std::int64_t momentum_clock_tolerance_us = 100'000;
@@ -77,7 +77,7 @@ void Replay::apply_batch(const proto::Batch& batch, SessionId session) {
   }
   for (const TouchedObject& touched : touched_objects_)
     refresh_cached_fields(objects_[touched.number]);
-  apply_slices(batch);
+  apply_slices();
   apply_motion_states(batch, session);
   check_group_movement();
   finish_touched_objects();
@@ -177,18 +177,11 @@ void Replay::record_events(const proto::Batch& batch) {
   }
 }
 
-BatchNumber Replay::find_confirmed_step(std::size_t step_count) const {
-  const auto steps = timeline_.partition_steps.find(timeline_.batches.back().partition);
-  return steps != timeline_.partition_steps.end() && steps->second.size() > step_count
-             ? steps->second[steps->second.size() - 1 - step_count]
-             : 0;
-}
-
 // A new leader may resume the clock at the last record, which is before the unconfirmed steps.
 std::int64_t Replay::get_min_node_time_us() const {
   std::int64_t time_us = get_slot_time_us(std::min(slot_, previous_slot_));
-  const SavedBatch& confirmed =
-      timeline_.batches[find_confirmed_step(max_unconfirmed_step_count + 1)];
+  const SavedBatch& confirmed = timeline_.batches[find_confirmed_step(
+      timeline_.batches.back().partition, max_unconfirmed_step_count + 1)];
   for (const auto& [term, end] : shard_->term_ends) {
     if (end.next_index > confirmed.index && end.next_index <= index_)
       time_us = std::min(time_us, end.world_time_us);
@@ -258,41 +251,52 @@ void Replay::check_action(const proto::Transaction& transaction, const Effects& 
   action_ = std::move(action);
 }
 
-// Separate passes over the whole batch let the cache misses of its rows overlap.
-void Replay::apply_slices(const proto::Batch& batch) {
-  rows_.clear();
-  std::vector<std::pair<Cell, std::size_t>> slice_ends;
-  for (const proto::MovementSlice& slice : batch.slices()) {
-    if (!append_slice_rows(slice.rows(), rows_)) report({complete_log}, "a slice is malformed");
-    slice_ends.emplace_back(Cell{InstanceId{slice.instance()}, slice.cell_x(), slice.cell_y()},
-                            rows_.size());
-  }
-  timeline_.batches.back().movement_row_count = rows_.size();
-  row_objects_.resize(rows_.size());
-  std::ranges::transform(rows_, row_objects_.begin(),
-                         [&](const DecodedRow& row) { return timeline_.find_object(row.id); });
+void Replay::apply_slices() {
+  const DecodedRecord& record = *decoded_record_;
+  timeline_.batches.back().movement_row_count = record.rows.size();
   std::size_t index = 0;
-  for (const auto& [cell, end_index] : slice_ends) {
-    for (; index < end_index; ++index) check_and_apply_row(index, cell);
+  for (const DecodedSlice& slice : record.slices) {
+    if (slice.is_malformed) report({complete_log}, "a slice is malformed");
+    for (; index < slice.end_row_index; ++index) {
+      prefetch_row_objects(index);
+      const DecodedRow& row = record.rows[index];
+      const ObjectNumber number = record.initial_objects[index];
+      check_and_apply_row(row, number == no_object ? timeline_.find_object(row.id) : number,
+                          slice.cell);
+    }
+  }
+  start_runs();
+}
+
+[[gnu::always_inline]] inline void Replay::prefetch_row_objects(std::size_t row_index) const {
+  const auto numbers = std::span(decoded_record_->initial_objects).subspan(row_index);
+  if (numbers.size() <= 2 * prefetch_row_count) return;
+  if (const ObjectNumber number = numbers[2 * prefetch_row_count]; number != no_object) {
+    __builtin_prefetch(&objects_[number].epoch);
+    __builtin_prefetch(&objects_[number].max_step_squared);
+  }
+  if (const ObjectNumber number = numbers[prefetch_row_count];
+      number != no_object && objects_[number].run_velocities != nullptr) {
+    const ReplayedObject& object = objects_[number];
+    __builtin_prefetch(object.run_velocities->data() + (object.run_version_count - 1));
   }
 }
 
-void Replay::check_and_apply_row(std::size_t index, const Cell& cell) {
-  const auto find_later_object = [&](std::size_t distance) -> const ReplayedObject* {
-    const ObjectNumber later = row_objects_[std::min(index + distance, rows_.size() - 1)];
-    return later == no_object ? nullptr : &objects_[later];
-  };
-  if (const ReplayedObject* later = find_later_object(2 * prefetch_row_count)) {
-    __builtin_prefetch(&later->epoch);
-    __builtin_prefetch(&later->grant_index);
-    __builtin_prefetch(&later->max_step_squared);
+// A pass of its own lets the cache misses of different objects' runs overlap.
+void Replay::start_runs() {
+  for (const auto& [number, is_public_change] : new_runs_)
+    timeline_.objects[number].prefetch_last_run();
+  for (const auto& [number, is_public_change] : new_runs_) {
+    append_run(number, is_public_change);
+    objects_[number].run_last_batch = get_batch_number();
+    objects_[number].run_version_count = 1;
   }
-  if (const ReplayedObject* later = find_later_object(prefetch_row_count);
-      later != nullptr && later->run_velocities != nullptr) {
-    __builtin_prefetch(later->run_velocities->data() + (later->run_version_count - 1));
-  }
-  const DecodedRow& row = rows_[index];
-  const ObjectNumber number = row_objects_[index];
+  new_runs_.clear();
+}
+
+[[gnu::always_inline]] inline void Replay::check_and_apply_row(const DecodedRow& row,
+                                                               ObjectNumber number,
+                                                               const Cell& cell) {
   if (number == no_object || !objects_[number].can_move ||
       objects_[number].move_batch == get_batch_number()) {
     return report({complete_log}, "object {} has no pose, or moves twice in one batch", row.id);
@@ -306,7 +310,7 @@ void Replay::check_and_apply_row(std::size_t index, const Cell& cell) {
   apply_row(row, number);
 }
 
-void Replay::apply_row(const DecodedRow& row, ObjectNumber number) {
+[[gnu::always_inline]] inline void Replay::apply_row(const DecodedRow& row, ObjectNumber number) {
   ReplayedObject& object = objects_[number];
   const bool has_turned = row.heading && *row.heading != object.heading;
   object.velocity = object.velocity + row.velocity_change;
@@ -324,9 +328,12 @@ void Replay::apply_row(const DecodedRow& row, ObjectNumber number) {
   const bool is_public_change = object.velocity != Vector3{} || row.move_sequence_increase != 0;
   batch.state_change_count += is_public_change || has_turned || row.velocity_change != Vector3{};
   object.tick = batch.tick;
-  if (!extend_run(number, row)) append_run(number, is_public_change);
-  object.run_last_batch = get_batch_number();
-  ++object.run_version_count;
+  if (extend_run(number, row)) {
+    object.run_last_batch = get_batch_number();
+    ++object.run_version_count;
+  } else {
+    new_runs_.emplace_back(number, is_public_change);
+  }
 }
 
 std::int64_t Replay::get_slot_time_us(std::uint64_t slot) const {
@@ -400,7 +407,7 @@ void Replay::check_group_movement() {
 }
 
 // Returns false if the version that `row` has produced needs a new run.
-bool Replay::extend_run(ObjectNumber number, const DecodedRow& row) {
+[[gnu::always_inline]] inline bool Replay::extend_run(ObjectNumber number, const DecodedRow& row) {
   ReplayedObject& object = objects_[number];
   if (object.run_version_count == 0 || object.run_last_batch != previous_step_ ||
       row.move_sequence_increase != 0 || object.velocity == Vector3{}) {
@@ -418,8 +425,7 @@ bool Replay::extend_run(ObjectNumber number, const DecodedRow& row) {
     // All versions of a run share its is_public_change, which a stop lacks.
     const bool was_stopped = object.velocity == row.velocity_change;
     if (object.run_version_count > 1 || was_stopped) return false;
-    object.run_velocities = &timeline_.add_velocity_block();
-    timeline_.objects[number].runs.back().later_velocities = object.run_velocities;
+    object.run_velocities = &timeline_.velocity_blocks.allocate_block();
   }
   if (object.run_version_count > object.run_velocities->size()) return false;
   (*object.run_velocities)[object.run_version_count - 1] = velocity;
@@ -438,13 +444,15 @@ void Replay::append_run(ObjectNumber number, bool is_public_change) {
 
 void Replay::close_run(ObjectNumber number) {
   ReplayedObject& object = objects_[number];
-  object.run_velocities = nullptr;
-  if (std::exchange(object.run_version_count, 0) > 1) {
-    timeline_.objects[number].runs.back().last_batch = object.run_last_batch;
-  }
+  if (std::exchange(object.run_version_count, 0) <= 1) return;
+  VersionRun& run = timeline_.objects[number].runs.back();
+  run.last_batch = object.run_last_batch;
+  run.later_velocities = std::exchange(object.run_velocities, nullptr);
 }
 
 void Replay::finish_touched_objects() {
+  for (const TouchedObject& touched : touched_objects_)
+    timeline_.objects[touched.number].prefetch_last_run();
   for (const TouchedObject& touched : touched_objects_) finish_object(touched);
   touched_objects_.clear();
   teleported_objects_.clear();

@@ -32,6 +32,9 @@ void Replay::install_map(const proto::PartitionMap& map) {
       shard_->area_change_times[PartitionId{previous.id()}] = time_;
     }
   }
+  for (const Partition& partition : map.partitions()) {
+    if (find_in_map(shard_->map, partition.id()) == nullptr) inherit_confirmed_step(partition);
+  }
   shard_->map = map;
   timeline_.shard_maps[to_number(shard_->id)].push_back({time_, map});
 }

@@ -28,12 +28,35 @@ Obstruction Replay::find_obstruction(ObjectId actor, ObjectId target) const {
   return obstruction;
 }
 
+BatchNumber Replay::find_confirmed_step(PartitionId partition, std::size_t step_count) const {
+  if (const auto steps = timeline_.partition_steps.find(partition);
+      steps != timeline_.partition_steps.end() && steps->second.size() > step_count) {
+    return steps->second[steps->second.size() - 1 - step_count];
+  }
+  const auto inherited = inherited_steps_.find(partition);
+  return inherited == inherited_steps_.end() ? 0 : inherited->second;
+}
+
+void Replay::inherit_confirmed_step(const Partition& partition) {
+  const Rectangle area = read_rectangle(partition.area());
+  BatchNumber step = no_batch;
+  for (const Partition& previous : shard_->map.partitions()) {
+    const Rectangle other = read_rectangle(previous.area());
+    if (other.min_x < area.max_x && area.min_x < other.max_x && other.min_y < area.max_y &&
+        area.min_y < other.max_y) {
+      step = std::min(step, find_confirmed_step(to_city_id<PartitionId>(previous.id()),
+                                                max_door_age_step_count));
+    }
+  }
+  if (step != no_batch) inherited_steps_[to_city_id<PartitionId>(partition.id())] = step;
+}
+
 Obstruction Replay::judge_door(const SightLine& line, ObjectNumber number) const {
   const ReplayedObject& door = objects_[number];
   const PartitionId partition = timeline_.batches.back().partition;
   const bool is_crossed = line.crosses_closed_door({door.details, door.position});
   const Obstruction current = is_crossed ? Obstruction::certain : Obstruction::none;
-  BatchNumber known_batch = find_confirmed_step(max_door_age_step_count);
+  BatchNumber known_batch = find_confirmed_step(partition, max_door_age_step_count);
   if (door.partition == partition && is_in_shard(door)) {
     // The action may precede the receipt of a recent grant, unless the node has written the door.
     const SavedBatch& last_write = timeline_.batches.at(door.touch_batch);

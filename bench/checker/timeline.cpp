@@ -45,13 +45,6 @@ bool ObjectTimeline::is_planned_handoff(std::size_t index) const {
   return grant.cause > GrantCause::dormancy && grant.session != grants[index - 1].session;
 }
 
-VelocityBlock& Timeline::add_velocity_block() {
-  const std::size_t index =
-      velocity_block_count++ % std::tuple_size_v<decltype(velocity_blocks)::value_type>;
-  if (index == 0) velocity_blocks.emplace_back();
-  return velocity_blocks.back()[index];
-}
-
 BatchNumber Timeline::find_batch(Instant time) const {
   const auto next = std::ranges::upper_bound(batches, time, {}, &SavedBatch::time);
   return std::max<std::ptrdiff_t>(next - batches.begin() - 1, 0);

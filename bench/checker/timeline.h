@@ -5,9 +5,11 @@
 #include <limits>
 #include <map>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "bench/checker/trade_ledger.h"
+#include "bench/checker/velocity_block_pool.h"
 #include "core/containers.h"
 #include "core/geometry.h"
 #include "core/time.h"
@@ -90,14 +92,6 @@ struct SavedDetails {
   [[nodiscard]] proto::ControllerState parse_controller_state() const;
   [[nodiscard]] proto::ServerState parse_server_state() const;
 };
-
-struct HorizontalVelocity {
-  std::int16_t x = 0;
-  std::int16_t y = 0;
-};
-
-// The velocities of a steering run's versions after its first.
-using VelocityBlock = std::array<HorizontalVelocity, 48>;
 
 // One version, or versions in consecutive steps of one partition that only move the object.
 struct VersionRun {
@@ -222,22 +216,31 @@ struct GroupTransit {
   Period period;
 };
 
+// One of the first objects, which have the counters 1, 2 and so on, and need no hash lookup.
+struct InitialObject {
+  ObjectNumber number : 24;
+  std::uint32_t id_shard : 8;
+};
+
+// Returns no_object unless `id` is one of `objects`.
+[[nodiscard]] inline ObjectNumber find_initial_object(std::span<const InitialObject> objects,
+                                                      ObjectId id) {
+  const std::uint32_t counter = get_object_counter(id);
+  if (counter - 1 >= objects.size()) return no_object;
+  const InitialObject object = objects[counter - 1];
+  return id == make_object_id(ShardId{object.id_shard}, {}, counter) ? object.number : no_object;
+}
+
 // The batches of several shards are merged by time, with each import after its seal.
 struct Timeline {
   proto::WorldDefinition definition;  // The initial one.
   std::vector<SavedBatch> batches;
   std::vector<Round> rounds;
-  std::vector<ObjectTimeline> objects;
+  HugePageVector<ObjectTimeline> objects;
   HashMap<ObjectId, ObjectNumber> object_numbers;
-  // The first objects, which have the counters 1, 2 and so on. find_object needs no hash lookup.
-  struct InitialObject {
-    ObjectNumber number : 24;
-    std::uint32_t id_shard : 8;
-  };
   std::vector<InitialObject> initial_objects;
   std::deque<SavedDetails> details;  // Stable addresses; element 0 is an absent object.
-  std::deque<std::array<VelocityBlock, 1024>> velocity_blocks;  // Stable addresses.
-  std::size_t velocity_block_count = 0;
+  VelocityBlockPool velocity_blocks;
   HashMap<ObjectId, std::vector<SavedAction>> actions;  // Per actor, in log order.
   std::map<SessionId, SavedSession> sessions;
   HashMap<PartitionId, std::vector<BatchNumber>> partition_steps;  // BATCH_STEP only.
@@ -251,14 +254,10 @@ struct Timeline {
   std::optional<TradeLedger> scripted_trades;  // Present if the scenario uses them.
 
   [[nodiscard]] std::size_t get_shard_count() const { return shard_maps.size(); }
-  [[nodiscard]] VelocityBlock& add_velocity_block();
   // Returns no_object if `id` never existed.
   [[nodiscard]] ObjectNumber find_object(ObjectId id) const {
-    if (const std::uint32_t counter = get_object_counter(id);
-        counter - 1 < initial_objects.size()) {
-      const InitialObject object = initial_objects[counter - 1];
-      if (id == make_object_id(ShardId{object.id_shard}, {}, counter)) return object.number;
-    }
+    const ObjectNumber number = find_initial_object(initial_objects, id);
+    if (number != no_object) return number;
     const auto entry = object_numbers.find(id);
     return entry == object_numbers.end() ? no_object : entry->second;
   }

@@ -246,20 +246,27 @@ class SyntheticRun {
 struct Usage {
   Instant time = Instant::clock::now();
   double cpu_s = 0;
+  double main_thread_cpu_s = 0;
   long peak_mib = 0;
 };
 
 Usage measure_usage() {
   rusage usage{};
   ::getrusage(RUSAGE_SELF, &usage);
+  timespec thread_time{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &thread_time);
   return {.cpu_s = static_cast<double>(std::clock()) / CLOCKS_PER_SEC,
+          .main_thread_cpu_s = to_seconds(thread_time.tv_sec * 1s + thread_time.tv_nsec * 1ns),
           .peak_mib = usage.ru_maxrss / 1024};
 }
 
 void print_usage(std::string_view stage, const Usage& start) {
   const Usage end = measure_usage();
-  fmt::print("{:<12}{:7.1f} s elapsed {:7.1f} s of CPU {:7} MiB at the peak\n", stage,
-             to_seconds(end.time - start.time), end.cpu_s - start.cpu_s, end.peak_mib);
+  fmt::print(
+      "{:<12}{:7.1f} s elapsed {:7.1f} s of CPU {:6.1f} s on the main thread {:7} MiB at the "
+      "peak\n",
+      stage, to_seconds(end.time - start.time), end.cpu_s - start.cpu_s,
+      end.main_thread_cpu_s - start.main_thread_cpu_s, end.peak_mib);
 }
 
 void run_benchmark(const Options& options) {

@@ -141,7 +141,7 @@ proto::Transaction& GameRun::run_action(ObjectId actor, ObjectId target, const s
   record.set_session(to_number(writer_.session));
   record.set_sequence(++sequence_);
   proto::Batch& batch = *record.mutable_batch();
-  batch.mutable_header()->set_partition(to_number(writer_.partition));
+  batch.mutable_header()->set_partition(map_version_);
   batch.mutable_header()->set_tick(step_);
   batch.mutable_header()->set_slot(step_);
   for (std::uint64_t id = 1; id <= to_number(locked_container_id); ++id) {
@@ -170,6 +170,15 @@ void GameRun::repeat_grant(ObjectId root) {
                   "members {{ object: {1} epoch: {2} }} destination: 1 }} }} }} }} "
                   "grants {{ object: {1} session: 2 partition: 1 epoch: {3} }}",
                   ++sequence_, to_number(root), epoch, epoch + 1)));
+}
+
+void GameRun::replace_partition() {
+  proto::PartitionMap& map = *add_entry().mutable_record()->mutable_change_map();
+  map.set_version(++map_version_);
+  proto::PartitionMap::Partition& partition = *map.add_partitions();
+  partition.set_id(map_version_);
+  partition.set_session(to_number(writer_.session));
+  *partition.mutable_area() = to_proto(whole_area);
 }
 
 ReceivedEvent GameRun::make_received_event() const {

@@ -32,6 +32,8 @@ class GameRun {
   }
   // Hands `root` off to its own partition, at its next epoch.
   void repeat_grant(ObjectId root);
+  // Later batches come from a new partition of the same session and area.
+  void replace_partition();
   // The next action has a new term, and is `step_count` slots later than otherwise.
   void change_leader(int step_count) {
     ++term_;
@@ -56,6 +58,7 @@ class GameRun {
   ObjectStore store_;
   Writer writer_{ShardId{}, SessionId{2}, PartitionId{1}, 0};
   int step_ = 0;
+  std::uint32_t map_version_ = 1;  // Also the id of its one partition.
   std::uint64_t term_ = 0;
   std::uint64_t sequence_ = 0;
   std::map<ObjectId, std::uint64_t> handoff_counts_;

@@ -163,12 +163,14 @@ TEST(RulesTest, DoorObstructsInTheBatchThatTeleportsOrCreatesIt) {
 }
 
 TEST(RulesTest, AcceptsThePreviousStateOfADoorOnlyWhileItsGrantMayBeInFlight) {
-  // g: a grant of the door; t: a toggle of it; w: 25 steps. The door ends up open.
+  // g: a grant of the door; t: a toggle of it; w: 25 steps; p: a new partition. The door ends up
+  // open.
   for (const auto& [script, violation_count] : std::map<std::string, std::size_t>{
-           {"ttg", 0}, {"tt", 1}, {"tgt", 1}, {"ttgw", 1}, {"ttwg", 1}}) {
+           {"ttg", 0}, {"tt", 1}, {"tgt", 1}, {"ttgw", 1}, {"ttwg", 1}, {"wttp", 0}, {"ttwp", 1}}) {
     GameRun run;
     for (const char command : script) {
       if (command == 'g') run.repeat_grant(portal_id);
+      if (command == 'p') run.replace_partition();
       if (command == 't') run.run_action(actor_id, portal_id, "toggle_door {}");
       for (int step = 0; command == 'w' && step < 25; ++step)
         run.run_action(actor_id, {}, "dismount {}");

@@ -44,6 +44,18 @@ TEST(TimelineTest, KeepsEveryStepOfSteeringObjectInFewRuns) {
   EXPECT_LT(&version.get_run() - first_run, 10);
 }
 
+TEST(TimelineTest, KeepsVelocityBlocksAcrossChunks) {
+  VelocityBlockPool pool;
+  std::vector<VelocityBlock*> blocks(60'000);
+  for (std::size_t index = 0; index < blocks.size(); ++index) {
+    blocks[index] = &pool.allocate_block();
+    blocks[index]->back().x = static_cast<std::int16_t>(index);
+  }
+  for (std::size_t index = 0; index < blocks.size(); ++index) {
+    ASSERT_EQ(blocks[index]->back().x, static_cast<std::int16_t>(index));
+  }
+}
+
 TEST(TimelineTest, FindsEveryObjectWithinRadius) {
   Timeline timeline{.definition = make_world_definition(1000), .batches = {{}}, .rounds = {{}}};
   const SavedDetails details{.is_present = true, .has_pose = true, .layers = 1};
