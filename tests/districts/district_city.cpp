@@ -51,6 +51,15 @@ ObjectId DistrictCity::add_item(ObjectId holder) {
                     [&](ObjectId id) { return game::make_item(id, holder, 10); });
 }
 
+void DistrictCity::arrange_districts_in_columns() {
+  for (proto::District& district : *definition_.mutable_districts()) {
+    Rectangle area = whole_area;
+    if (district.shard() > 0) area.min_x = to_quanta(500.0 * district.shard());
+    if (district.shard() + 1 < shard_count) area.max_x = to_quanta(500.0 * (district.shard() + 1));
+    *district.mutable_area() = to_proto(area);
+  }
+}
+
 void DistrictCity::start_shards(Duration start_interval) {
   for (std::uint32_t shard = 0; shard < shard_count; ++shard) {
     *worlds_[shard].mutable_definition() = definition_;

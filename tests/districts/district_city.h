@@ -40,6 +40,8 @@ class DistrictCity {
   void set_content(const proto::Content& content) {
     definition_.set_content(content.SerializeAsString());
   }
+  // Replaces the districts by columns of 500 m, with shard 0 in the west.
+  void arrange_districts_in_columns();
 
   // Shard N starts N times `start_interval` later.
   void start_shards(Duration start_interval = {});

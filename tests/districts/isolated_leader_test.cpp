@@ -1,4 +1,4 @@
-// Leaders that reach their own shard, but not the other shards.
+// Leaders that reach their own shard, but are cut off from other shards.
 #include "tests/districts/district_city.h"
 
 namespace nimbara {
@@ -6,7 +6,9 @@ namespace {
 
 class IsolatedShardLeaderTest : public testing::Test, protected DistrictCity {
  protected:
-  IsolatedShardLeaderTest() {
+  explicit IsolatedShardLeaderTest(bool has_columns = false)
+      : character_(add_character(1, make_pose(has_columns ? 750 : 1500, 500))) {
+    if (has_columns) arrange_districts_in_columns();
     start_city();
     cluster.run_for(2s);
   }
@@ -17,6 +19,19 @@ class IsolatedShardLeaderTest : public testing::Test, protected DistrictCity {
       cluster.get_network().block(*isolated.host, *other.host);
       cluster.get_network().block(*other.host, *isolated.host);
     }
+  }
+
+  void block_dials(std::uint32_t source_shard, const Replica& destination) {
+    for (const Replica& source : replicas) {
+      if (source.shard != source_shard) continue;
+      cluster.get_network().block_dials(*source.host, *destination.host);
+    }
+  }
+
+  // Returns the member of `shard` that is `offset` positions after its leader.
+  Replica& get_member(std::uint32_t shard, int offset) {
+    const auto leader = std::ranges::find(replicas, find_leader(shard)->host, &Replica::host);
+    return replicas[std::size_t{3} * shard + (leader - replicas.begin() + offset) % 3];
   }
 
   std::vector<std::uint64_t> collect_terms() {
@@ -30,7 +45,7 @@ class IsolatedShardLeaderTest : public testing::Test, protected DistrictCity {
 
   void expect_crossing_within(Duration timeout) {
     const std::string teleport =
-        fmt::format("teleport {{ position {{ x: {0} y: {0} }} }}", to_quanta(1500));
+        fmt::format("teleport {{ position {{ x: {0} y: {0} }} }}", to_quanta(1750));
     ASSERT_EQ(run_action(character_, {}, "chat { text: 'leaving' }"), proto::RESULT_OK);
     const Instant start_time = cluster.get_scheduler().get_time();
     ASSERT_EQ(run_action(character_, {}, teleport), proto::RESULT_OK);
@@ -39,15 +54,14 @@ class IsolatedShardLeaderTest : public testing::Test, protected DistrictCity {
     EXPECT_LT(duration / 1ms, timeout / 1ms);
   }
 
-  ObjectId character_ = add_character(1, make_pose(1500, 500));
+  ObjectId character_;
 };
 
 TEST_F(IsolatedShardLeaderTest, TransfersOnceToTheOnlyFollowerThatReachesTheOtherShards) {
   std::vector<std::uint64_t> expected_terms = collect_terms();
   ++expected_terms[1];
   // The leader's predecessor in the membership, which a plain rotation would choose last.
-  const auto leader = std::ranges::find(replicas, find_leader(1)->host, &Replica::host);
-  Replica& connected = replicas[3 + (leader - replicas.begin() + 2) % 3];
+  const Replica& connected = get_member(1, 2);
   for (const Replica& replica : replicas) {
     if (replica.shard == 1 && &replica != &connected) cut_off_other_shards(replica);
   }
@@ -80,6 +94,73 @@ TEST_F(IsolatedShardLeaderTest, StaysWhileAnotherShardIsDownOrUnreachableForAll)
 
   EXPECT_THAT(collect_terms(), testing::ElementsAre(initial_terms[0], initial_terms[1],
                                                     initial_terms[2], testing::_));
+}
+
+TEST_F(IsolatedShardLeaderTest, TransfersOnceToTheOnlyFollowerThatOtherShardsCanDial) {
+  std::vector<std::uint64_t> expected_terms = collect_terms();
+  ++expected_terms[3];
+  const Replica& reachable = get_member(3, 2);
+  for (const std::uint32_t shard : {0U, 1U, 2U}) {
+    for (const int offset : {0, 1}) block_dials(shard, get_member(3, offset));
+  }
+
+  expect_crossing_within(3s);
+  cluster.run_for(30s);
+
+  EXPECT_EQ(find_leader(3), &reachable);
+  EXPECT_EQ(collect_terms(), expected_terms);
+}
+
+TEST_F(IsolatedShardLeaderTest, SkipsAFollowerThatCanBeDialledButCannotDial) {
+  std::vector<std::uint64_t> expected_terms = collect_terms();
+  ++expected_terms[3];
+  block_dials(1, get_member(3, 0));
+  for (const Replica& other : replicas) {
+    if (other.shard == 2) cluster.get_network().block_dials(*get_member(3, 1).host, *other.host);
+  }
+
+  expect_crossing_within(4s);
+  cluster.run_for(30s);
+
+  EXPECT_EQ(collect_terms(), expected_terms);
+}
+
+TEST_F(IsolatedShardLeaderTest, StaysIfNoMemberCanBeDialled) {
+  const std::vector<std::uint64_t> initial_terms = collect_terms();
+  for (const int offset : {0, 1, 2}) block_dials(1, get_member(3, offset));
+
+  cluster.run_for(20s);
+  cluster.get_network().heal();
+  cluster.run_for(5s);
+
+  EXPECT_EQ(collect_terms(), initial_terms);
+}
+
+TEST_F(IsolatedShardLeaderTest, StopsTransferringIfEachMemberIsBlockedForAnotherShard) {
+  for (const int offset : {0, 1, 2}) block_dials(offset, get_member(3, offset));
+  cluster.run_for(8s);
+  const std::vector<std::uint64_t> expected_terms = collect_terms();
+
+  cluster.run_for(70s);
+
+  EXPECT_EQ(collect_terms(), expected_terms);
+}
+
+// Shards 1 and 3 are not neighbours, so shard 3 has no link to shard 1.
+class DistantShardLeaderTest : public IsolatedShardLeaderTest {
+ protected:
+  DistantShardLeaderTest() : IsolatedShardLeaderTest(true) {}
+};
+
+TEST_F(DistantShardLeaderTest, TransfersIfOnlyADistantShardCannotDialIt) {
+  std::vector<std::uint64_t> expected_terms = collect_terms();
+  ++expected_terms[3];
+  block_dials(1, get_member(3, 0));
+
+  expect_crossing_within(3s);
+  cluster.run_for(30s);
+
+  EXPECT_EQ(collect_terms(), expected_terms);
 }
 
 }  // namespace

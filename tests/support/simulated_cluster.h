@@ -127,7 +127,9 @@ class SimulatedNetwork {
   void add_host(SimulatedHost& host) { hosts_[host.get_address()] = &host; }
   void block(const SimulatedHost& source, const SimulatedHost& destination);
   void isolate(const SimulatedHost& host);  // Blocks both directions to every other host.
-  void heal() { blocked_directions_.clear(); }
+  // Blocks both directions of the connections that `source` dials, established ones included.
+  void block_dials(const SimulatedHost& source, const SimulatedHost& destination);
+  void heal();
   // Resets one established connection between servers, chosen at random.
   void reset_random_connection();
 
@@ -158,6 +160,7 @@ class SimulatedNetwork {
 
   [[nodiscard]] static ConnectionId get_peer(ConnectionId connection);
   [[nodiscard]] Endpoint* find_endpoint(ConnectionId connection);
+  [[nodiscard]] bool is_blocked(ConnectionId source) const;
   void transmit(ConnectionId source, Packet packet);
   void deliver_packets(ConnectionId source);
   void deliver(ConnectionId source, Packet packet);
@@ -169,6 +172,7 @@ class SimulatedNetwork {
   Scheduler& scheduler_;
   std::map<std::string, SimulatedHost*> hosts_;
   std::set<std::pair<std::string, std::string>> blocked_directions_;
+  std::set<std::pair<std::string, std::string>> blocked_dials_;
   std::map<ConnectionId, Endpoint> endpoints_;
   std::uint64_t connection_count_ = 0;
 };

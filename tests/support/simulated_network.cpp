@@ -12,6 +12,10 @@ constexpr Duration connection_timeout = 15s;
 constexpr DurationRange retransmission_delay{50ms, 200ms};
 constexpr std::size_t socket_buffer_byte_count = 256 << 10;
 
+bool is_acceptor(ConnectionId connection) {
+  return static_cast<std::uint64_t>(connection) % 2 == 1;
+}
+
 }  // namespace
 
 void SimulatedNetwork::block(const SimulatedHost& source, const SimulatedHost& destination) {
@@ -23,6 +27,15 @@ void SimulatedNetwork::isolate(const SimulatedHost& host) {
     block(host, *other);
     block(*other, host);
   }
+}
+
+void SimulatedNetwork::block_dials(const SimulatedHost& source, const SimulatedHost& destination) {
+  blocked_dials_.emplace(source.get_address(), destination.get_address());
+}
+
+void SimulatedNetwork::heal() {
+  blocked_directions_.clear();
+  blocked_dials_.clear();
 }
 
 void SimulatedNetwork::reset_random_connection() {
@@ -93,6 +106,14 @@ SimulatedNetwork::Endpoint* SimulatedNetwork::find_endpoint(ConnectionId connect
   return entry == endpoints_.end() ? nullptr : &entry->second;
 }
 
+bool SimulatedNetwork::is_blocked(ConnectionId source) const {
+  std::pair addresses{endpoints_.at(source).host->get_address(),
+                      endpoints_.at(get_peer(source)).host->get_address()};
+  if (blocked_directions_.contains(addresses)) return true;
+  if (is_acceptor(source)) std::swap(addresses.first, addresses.second);
+  return blocked_dials_.contains(addresses);
+}
+
 void SimulatedNetwork::transmit(ConnectionId source, Packet packet) {
   Endpoint& endpoint = endpoints_.at(source);
   const DurationRange delay = endpoint.host->network_delay;
@@ -111,8 +132,7 @@ void SimulatedNetwork::deliver_packets(ConnectionId source) {
   if (sender == nullptr) return;
   const SimulatedHost& destination = *endpoints_.at(get_peer(source)).host;
   const Instant now = scheduler_.get_time();
-  if (!sender->host->has_power() || !destination.has_power() ||
-      blocked_directions_.contains({sender->host->get_address(), destination.get_address()})) {
+  if (!sender->host->has_power() || !destination.has_power() || is_blocked(source)) {
     sender->stalled_since = std::min(sender->stalled_since, now);
     if (now - sender->stalled_since > connection_timeout) return abort_connection(source);
     scheduler_.schedule(
@@ -166,8 +186,7 @@ void SimulatedNetwork::post_event(ConnectionId connection,
 void SimulatedNetwork::post_connect(ConnectionId connection) {
   post_event(connection, [this, connection](Process& process, Endpoint& endpoint) {
     endpoint.is_established = true;
-    const bool is_acceptor = static_cast<std::uint64_t>(connection) % 2 == 1;
-    if (is_acceptor) transmit(connection, {Packet::Type::accept});
+    if (is_acceptor(connection)) transmit(connection, {Packet::Type::accept});
     const SimulatedHost& peer = *endpoints_.at(get_peer(connection)).host;
     process.handle_connect(connection,
                            endpoint.is_websocket ? PeerIdentity{} : peer.get_identity());

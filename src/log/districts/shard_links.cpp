@@ -8,6 +8,8 @@ namespace nimbara::shard {
 namespace {
 
 constexpr Duration ping_interval = 100ms;
+// Longer than most leader changes of the other shard.
+constexpr Duration silence_threshold = 700ms;
 constexpr ShardLinkTimeouts timeouts{.idle_timeout = 60s, .silence_timeout = 3s};
 // Messages other than imports are repeated by their senders, and imports have their own window.
 constexpr std::size_t max_queued_byte_count = std::size_t{8} << 20U;
@@ -24,7 +26,8 @@ ShardLinks::ShardLinks(Environment& environment, const Authority& authority, Pee
       authority_(authority),
       peers_(peers),
       clock_(clock),
-      pool_(environment, timeouts) {
+      pool_(environment, timeouts),
+      monitor_(environment, ShardId{authority.get_metadata().definition->shard()}) {
   handle_definition_change();
   const proto::WorldDefinition& definition = *authority.get_metadata().definition;
   neighbours_ = find_nearby_districts(definition, get_own_area(definition), district_margin);
@@ -47,6 +50,7 @@ std::optional<proto::ShardMessage> ShardLinks::handle_answer(ConnectionId connec
     spdlog::error("ignoring a message from shard {}: {}", to_number(source->shard), error);
     return std::nullopt;
   }
+  if (message.has_pong()) handle_report(source->shard, message.pong());
   return message;
 }
 
@@ -58,9 +62,11 @@ std::optional<proto::ShardMessage> ShardLinks::handle_request(ConnectionId conne
     return std::nullopt;
   }
   if (!message.has_ping()) return message;
+  const ShardId source{message.source_shard()};
+  handle_report(source, message.ping());
   proto::ShardMessage answer;
-  answer.mutable_pong();
-  send_answer(connection, ShardId{message.source_shard()}, std::move(answer));
+  *answer.mutable_pong() = monitor_.make_report(source);
+  send_answer(connection, source, std::move(answer));
   return std::nullopt;
 }
 
@@ -81,11 +87,11 @@ void ShardLinks::send_answer(ConnectionId connection, ShardId shard, proto::Shar
   peers_.send(connection, envelope);
 }
 
-std::vector<ShardId> ShardLinks::collect_silent_shards(Duration duration) const {
+std::vector<ShardId> ShardLinks::collect_silent_shards() const {
   const Instant now = environment_.get_time();
   std::vector<ShardId> shards;
   for (const auto& [shard, link] : pool_.get_links()) {
-    if (now - link.message_time >= duration) shards.push_back(shard);
+    if (now - link.message_time >= silence_threshold) shards.push_back(shard);
   }
   return shards;
 }
@@ -132,14 +138,32 @@ void ShardLinks::send_on_link(ShardLink& destination, proto::ShardMessage messag
 
 void ShardLinks::send_ping(ShardLink& destination) {
   proto::ShardMessage message;
-  message.mutable_ping();
+  *message.mutable_ping() = monitor_.make_report(destination.shard);
   send_on_link(destination, std::move(message));
+}
+
+void ShardLinks::handle_report(ShardId source, const proto::ReachabilityReport& report) {
+  monitor_.handle_report(source, report);
+  const proto::WorldDefinition& definition = *authority_.get_metadata().definition;
+  for (const std::uint32_t shard : report.waiting_shards()) {
+    if (shard != definition.shard() && shard < get_shard_count(definition)) {
+      request_link(ShardId{shard});
+    }
+  }
 }
 
 void ShardLinks::check_links(Instant now) {
   next_check_time_ = now + ping_interval;
   for (const ShardId shard : neighbours_) request_link(shard);
+  const proto::WorldDefinition& definition = *authority_.get_metadata().definition;
+  // Shard 0 tells every other shard which shards wait for it, and none can tell shard 0.
+  if (ShardId{definition.shard()} == directory_shard) {
+    for (std::uint32_t shard = 1; shard < get_shard_count(definition); ++shard) {
+      request_link(ShardId{shard});
+    }
+  }
   pool_.check_links(now);
+  monitor_.check_replicas(pool_.get_layout(), collect_silent_shards());
   for (auto& [shard, link] : pool_.get_links()) send_ping(link);
 }
 

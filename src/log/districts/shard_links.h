@@ -5,6 +5,7 @@
 #include <set>
 
 #include "authority/authority.h"
+#include "log/districts/reachability_monitor.h"
 #include "log/service/leader_clock.h"
 #include "log/service/peer_table.h"
 #include "protocol/shard.pb.h"
@@ -12,8 +13,9 @@
 
 namespace nimbara::shard {
 
-// Links to the neighbouring districts always exist; others are dialled on demand and closed when
-// idle. Every message carries the sender's world time, which keeps the clocks in phase.
+// Links to the neighbouring districts, and from shard 0 to all, always exist; others are dialled on
+// demand and closed when idle. Every message carries the sender's world time, which keeps the
+// clocks in phase.
 class ShardLinks {
  public:
   ShardLinks(Environment& environment, const Authority& authority, PeerTable& peers,
@@ -21,14 +23,18 @@ class ShardLinks {
 
   // For the connections that this leader has dialled.
   [[nodiscard]] bool owns_connection(ConnectionId connection) {
-    return pool_.find_link(connection) != nullptr;
+    return pool_.find_link(connection) != nullptr || monitor_.owns_connection(connection);
   }
   void handle_connect(ConnectionId connection, const PeerIdentity& peer) {
+    if (monitor_.owns_connection(connection)) return monitor_.handle_connect(connection, peer);
     pool_.handle_connect(connection, peer);
   }
   [[nodiscard]] std::optional<proto::ShardMessage> handle_answer(ConnectionId connection,
                                                                  std::string_view bytes);
-  void handle_disconnect(ConnectionId connection) { pool_.handle_disconnect(connection); }
+  void handle_disconnect(ConnectionId connection) {
+    pool_.handle_disconnect(connection);
+    monitor_.handle_disconnect(connection);
+  }
   // For a connection that another leader has dialled. Refuses it if the message is invalid.
   [[nodiscard]] std::optional<proto::ShardMessage> handle_request(ConnectionId connection,
                                                                   const std::string& bytes);
@@ -46,13 +52,15 @@ class ShardLinks {
     return std::exchange(leader_changes_, {});
   }
 
-  // Returns the linked shards whose leaders have not answered for `duration`.
-  [[nodiscard]] std::vector<ShardId> collect_silent_shards(Duration duration) const;
+  [[nodiscard]] const ReachabilityMonitor& get_monitor() const { return monitor_; }
   [[nodiscard]] const std::vector<ShardId>& get_neighbours() const { return neighbours_; }
 
   void handle_definition_change() { pool_.install_layout(*authority_.get_metadata().definition); }
   [[nodiscard]] Instant poll();
-  void close_links() { pool_.close_links(); }
+  void close_links() {
+    pool_.close_links();
+    monitor_.close_connections();
+  }
 
  private:
   // Returns why the message is invalid, or adopts its world time and returns an empty string.
@@ -60,6 +68,8 @@ class ShardLinks {
   [[nodiscard]] std::string serialize_message(ShardId destination, proto::ShardMessage message);
   void send_on_link(ShardLink& destination, proto::ShardMessage message);
   void send_ping(ShardLink& destination);
+  void handle_report(ShardId source, const proto::ReachabilityReport& report);
+  [[nodiscard]] std::vector<ShardId> collect_silent_shards() const;
   void check_links(Instant now);
 
   Environment& environment_;
@@ -68,6 +78,7 @@ class ShardLinks {
   LeaderClock& clock_;
   std::vector<ShardId> neighbours_;
   ShardLinkPool<ShardLink> pool_;
+  ReachabilityMonitor monitor_;
   std::set<ShardId> leader_changes_;
   Instant next_check_time_;
 };

@@ -22,11 +22,23 @@ bool is_better(const proto::ProbeReply& first, const proto::ProbeReply& second) 
          !std::ranges::equal(first.reachabilities(), second.reachabilities());
 }
 
+// Appends one value per shard, for the connections that it dials to `address`.
+void append_inbound_reachabilities(
+    proto::ProbeReply& reply, const std::string& address,
+    const std::map<ShardId, std::set<std::string>>& unreachable_replicas) {
+  for (const auto& [shard, addresses] : unreachable_replicas) {
+    reply.add_reachabilities(addresses.contains(address) ? proto::ProbeReply::REACHABILITY_NONE
+                                                         : proto::ProbeReply::REACHABILITY_LEADER);
+  }
+}
+
 }  // namespace
 
 void ShardProber::start_round(const proto::WorldDefinition& definition,
                               const std::vector<ShardId>& shards,
-                              const std::vector<std::string>& follower_addresses) {
+                              const std::vector<std::string>& follower_addresses,
+                              const std::string& leader_address,
+                              std::map<ShardId, std::set<std::string>> unreachable_replicas) {
   if (environment_.get_time() - next_round_time_ > round_interval) candidates_.clear();
   proto::ProbeRequest request;
   for (const ShardId shard : shards) {
@@ -36,6 +48,8 @@ void ShardProber::start_round(const proto::WorldDefinition& definition,
     }
   }
   dial_shards(definition, request, leader_timeout);
+  round_->leader_address = leader_address;
+  round_->unreachable_replicas = std::move(unreachable_replicas);
   for (const std::string& address : follower_addresses)
     targets_[environment_.dial(address)] = {address};
 }
@@ -111,18 +125,20 @@ void ShardProber::close_connection(ConnectionId connection) {
 
 void ShardProber::finish_round() {
   while (!targets_.empty()) close_connection(targets_.begin()->first);
-  const Round round = *std::exchange(round_, std::nullopt);
-  if (!round.requester) return select_successor(round);
+  Round round = *std::exchange(round_, std::nullopt);
+  if (!round.requester) return select_successor(std::move(round));
   proto::FromReplica message;
   *message.mutable_probe_reply() = round.own_reply;
   peers_.send(*round.requester, message);
 }
 
 // One round can mislead: the other shard may have returned between two probes.
-void ShardProber::select_successor(const Round& round) {
+void ShardProber::select_successor(Round round) {
+  append_inbound_reachabilities(round.own_reply, round.leader_address, round.unreachable_replicas);
   const std::set<std::string> earlier_candidates = std::exchange(candidates_, {});
   const proto::ProbeReply* best_reply = &round.own_reply;
-  for (const auto& [address, reply] : round.follower_replies) {
+  for (auto& [address, reply] : round.follower_replies) {
+    append_inbound_reachabilities(reply, address, round.unreachable_replicas);
     if (is_better(reply, round.own_reply)) candidates_.insert(address);
     if (!earlier_candidates.contains(address) || !is_better(reply, *best_reply)) continue;
     best_reply = &reply;
@@ -130,8 +146,8 @@ void ShardProber::select_successor(const Round& round) {
   }
   if (successor_) {
     spdlog::warn(
-        "replica {} reaches other shards that this leader does not; requesting a leadership "
-        "transfer",
+        "replica {} is connected to other shards that this leader is not; requesting a "
+        "leadership transfer",
         *successor_);
     candidates_.clear();
   }

@@ -1,5 +1,5 @@
-// Finds a follower that reaches other shards which this shard's leader does not. Raft keeps such a
-// leader, although everything that crosses the border stands still.
+// Finds a follower that is connected to other shards from which this shard's leader is cut off.
+// Raft keeps such a leader, although everything that crosses the border stands still.
 #pragma once
 
 #include <map>
@@ -22,8 +22,11 @@ class ShardProber {
     return !round_ && environment_.get_time() >= next_round_time_;
   }
   // On the leader. Only the first of `shards` are probed if there are many.
+  // `unreachable_replicas` has the members of this shard that each other shard can't dial.
   void start_round(const proto::WorldDefinition& definition, const std::vector<ShardId>& shards,
-                   const std::vector<std::string>& follower_addresses);
+                   const std::vector<std::string>& follower_addresses,
+                   const std::string& leader_address,
+                   std::map<ShardId, std::set<std::string>> unreachable_replicas);
   // On a follower.
   void handle_request(ConnectionId connection, const proto::WorldDefinition& definition,
                       const proto::ProbeRequest& request);
@@ -55,13 +58,15 @@ class ShardProber {
     std::optional<ConnectionId> requester;  // Absent on the leader.
     proto::ProbeReply own_reply;
     std::map<std::string, proto::ProbeReply> follower_replies;  // By address.
+    std::string leader_address;
+    std::map<ShardId, std::set<std::string>> unreachable_replicas;
   };
 
   void dial_shards(const proto::WorldDefinition& definition, const proto::ProbeRequest& request,
                    Duration timeout);
   void close_connection(ConnectionId connection);
   void finish_round();
-  void select_successor(const Round& round);
+  void select_successor(Round round);
 
   Environment& environment_;
   PeerTable& peers_;

@@ -17,9 +17,7 @@ namespace {
 
 // Bounds the memory that parsing takes; a session record is the largest request.
 constexpr std::size_t max_request_byte_count = max_session_record_byte_count + 16;
-
-// Longer than most leader changes of the other shard.
-constexpr Duration shard_silence_timeout = 700ms;
+constexpr Duration reachability_check_interval = 50ms;
 
 bool is_permitted(Role role, proto::ToReplica::TypeCase type) {
   switch (type) {
@@ -185,7 +183,7 @@ class ShardService::Implementation {
     for (const ConnectionId connection : peers_.take_ended_connections()) {
       if (leader_) leader_->handle_disconnect(connection);
     }
-    if (leader_ && prober_.can_start_round()) probe_silent_shards();
+    if (leader_ && prober_.can_start_round()) probe_disconnected_shards();
     return std::min({prober_.poll(), leader_ ? leader_->poll() : Instant::max(), peers_.poll()});
   }
 
@@ -205,20 +203,27 @@ class ShardService::Implementation {
 
  private:
   // The neighbours are probed too, so that the successor reaches them as well.
-  void probe_silent_shards() {
+  void probe_disconnected_shards() {
     const shard::ShardLinks& links = leader_->get_districts().get_links();
-    std::vector<ShardId> shards = links.collect_silent_shards(shard_silence_timeout);
-    if (shards.empty()) return;
-    std::ranges::copy(links.get_neighbours(), std::back_inserter(shards));
+    const shard::ReachabilityMonitor& monitor = links.get_monitor();
+    const Instant now = environment_.get_time();
+    if (!monitor.has_failures() || now < next_reachability_check_time_) return;
+    next_reachability_check_time_ = now + reachability_check_interval;
     proto::Status status;
     log_.describe_replication(status);
+    std::string leader_address;
     std::vector<std::string> follower_addresses;
     for (const proto::ReplicaStatus& replica : status.replicas()) {
+      if (replica.is_leader()) leader_address = replica.address();
       if (replica.is_voter() && replica.is_verified() && !replica.is_leader()) {
         follower_addresses.push_back(replica.address());
       }
     }
-    prober_.start_round(*authority_.get_metadata().definition, shards, follower_addresses);
+    std::vector<ShardId> shards = monitor.collect_disconnected_shards(leader_address);
+    if (shards.empty()) return;
+    std::ranges::copy(links.get_neighbours(), std::back_inserter(shards));
+    prober_.start_round(*authority_.get_metadata().definition, shards, follower_addresses,
+                        leader_address, monitor.collect_unreachable_replicas(leader_address));
   }
 
   // Ends all attachments and subscriptions. Peers renew theirs when is_leader becomes true again.
@@ -293,6 +298,7 @@ class ShardService::Implementation {
   Leadership leadership_;
   shard::PeerTable peers_;
   shard::ShardProber prober_{environment_, peers_};
+  Instant next_reachability_check_time_;
   shard::LeaderClock clock_;
   shard::EventHistory events_;
   shard::RecentEvents recent_events_;
