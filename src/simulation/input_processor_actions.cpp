@@ -35,13 +35,11 @@ bool is_existence_certain(proto::Kind kind, bool is_lent) {
 }  // namespace
 
 bool InputProcessor::handle_target_reply(const proto::TargetReply& reply) {
-  const auto wait = std::ranges::find_if(waits_, [&](const auto& entry) {
-    return entry.second.requester == ObjectId{reply.actor()} &&
-           controllers_.at(entry.first).actions.begin()->first == reply.action_sequence();
-  });
-  if (wait == waits_.end()) return false;
-  const ObjectId id = wait->first;
-  run_actions(id, controllers_.at(id), &reply);
+  const ObjectId id{reply.actor()};
+  if (!waits_.contains(id)) return false;
+  Controller& controller = controllers_.at(id);
+  if (controller.actions.begin()->first != reply.action_sequence()) return false;
+  run_actions(id, controller, &reply);
   return true;
 }
 

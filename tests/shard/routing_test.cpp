@@ -156,6 +156,13 @@ TEST_F(RoutingTest, ReportsMissingAndDistantTargets) {
   EXPECT_THAT(take_replies(east), ElementsAre(has_fields("handoff_order {}")));
 }
 
+TEST_F(RoutingTest, TargetReplyNamesTheWaitingRoot) {
+  send_text(west, "target_request { actor: 1 borrower: 2 action_sequence: 4 target: 999 }");
+  EXPECT_THAT(take_replies(west),
+              ElementsAre(has_fields(
+                  "target_reply { actor: 2 action_sequence: 4 status: STATUS_MISSING }")));
+}
+
 TEST_F(RoutingTest, OneSidedActionFindsAnOfflineTarget) {
   send_text(west, "target_request { actor: 1 action_sequence: 4 target: 6 }");
   const std::vector<proto::FromReplica> replies = take_replies(west);

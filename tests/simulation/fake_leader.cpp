@@ -124,7 +124,7 @@ void FakeLeader::handle_target_request(SessionId session, const proto::TargetReq
   if (actor == nullptr || actor->session != session) return;
   proto::FromReplica message;
   proto::TargetReply& reply = *message.mutable_target_reply();
-  reply.set_actor(request.actor());
+  reply.set_actor(request.borrower() != 0 ? request.borrower() : request.actor());
   reply.set_action_sequence(request.action_sequence());
   if (target == nullptr || !target->is_root() ||
       (request.needs_colocation() && target->layers == 0)) {

@@ -185,6 +185,31 @@ TEST_F(OwnershipTest, NewLeaderGetsTheUnsavedRecordsAndSetsTheClock) {
   EXPECT_EQ(get_object(npc).session, session);
 }
 
+// `player` has the preferred anchor, so it is TargetRequest.actor for both actions.
+TEST_F(OwnershipTest, TargetReplyDoesNotRefuseAnotherActorsActionWithEqualSequence) {
+  const ObjectId player = add_character(100, 100);
+  const ObjectId admin = add_character(102, 100);
+  const ObjectId distant_vehicle = add_object(game::make_player_vehicle({}, make_pose(600, 100)));
+  constexpr ObjectId nonexistent_id{999};
+  start_cluster();
+  proto::Action mount;
+  mount.set_target(to_number(distant_vehicle));
+  mount.mutable_mount();
+  const std::array inputs{
+      make_action_input(admin, 1, game::make_attach_action(nonexistent_id, player)),
+      make_action_input(player, 1, mount)};
+  run_on_leader([&](FakeLeader& leader) {
+    for (const proto::Input& input : inputs) leader.route_input(input);
+  });
+  cluster_.run_for(1s);
+  for (const auto& [actor, expected_code] : {std::pair{player, proto::RESULT_OUT_OF_RANGE},
+                                             std::pair{admin, proto::RESULT_UNKNOWN_TARGET}}) {
+    const Object character = get_object(actor);
+    ASSERT_EQ(character.data->input().results_size(), 1);
+    EXPECT_EQ(character.data->input().results(0).code(), expected_code);
+  }
+}
+
 TEST_F(OwnershipTest, AttachBringsThreeOwnersTogether) {
   const ObjectId admin = add_character(100, 100);
   const ObjectId trailer = add_object(game::make_player_vehicle({}, make_pose(400, 100)));

@@ -226,8 +226,11 @@ void TargetResolver::send_reply(const proto::TargetQuery& query, proto::TargetRe
   resolution.set_shard(query.actor().shard());
   resolution.set_session(query.actor().session());
   proto::TargetReply& reply = *resolution.mutable_message()->mutable_target_reply();
-  reply.set_actor(query.request().actor());
-  reply.set_action_sequence(query.request().action_sequence());
+  // `action_sequence` belongs to the waiting root, `borrower`. The request's `actor` may be another
+  // party of the action, whose own action has the same sequence number.
+  const proto::TargetRequest& request = query.request();
+  reply.set_actor(request.borrower() != 0 ? request.borrower() : request.actor());
+  reply.set_action_sequence(request.action_sequence());
   reply.set_status(status);
   if (target != nullptr) {
     reply.set_kind(target->data->kind());
