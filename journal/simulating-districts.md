@@ -56,6 +56,38 @@ The first sweeps missed a checkpoint of shard 0 that could not be loaded: it nee
 logout of 2 s, a checkpoint and a restart, in that order. The simulator now loads a checkpoint at
 every 64th index, which leaves two of those four conditions.
 
+## Five failures in a sweep of 115,000 seeds
+
+The sweep ran on commit 4a211da. The checker was right in all five. With the two fixes on that commit,
+each run is identical until the step of its defect, and passes.
+
+**A reply refused another character's action** (447633, 462219, 512718). The first guess was the removal
+of tombstones, but all three runs have one shard. A node matched a `TargetReply` by the request's actor
+and sequence number. For an action with two other parties, that actor is the local party with the
+preferred anchor, while the sequence number is the acting character's. In each run one character
+attached an invalid target to another, whose own waiting action had the same sequence number and got
+the `STATUS_MISSING`.
+
+| Option | Verdict |
+|---|---|
+| Add the target to the reply | Two actions can have the same target, and differ in reach |
+| Number the requests, as scripts do | A counter and a second key per wait, for what the request already contains |
+| Address the reply to the waiting root, `TargetRequest.borrower` (chosen) | A character and its sequence number identify one action, and the node's linear search becomes a lookup |
+
+Scripts number their requests from 2^63 and pending links use 0, so neither matches an action.
+
+**A gateway sent an outdated inventory of a lent character** (403022, 459110). A lent root's items are
+in no feed, so the gateway keeps those that it has. It treated them as current if the balance, the
+controller state and the last action sequence were unchanged. But an item can arrive or leave without
+changing any of the three. In both runs a feed reset skipped that change and the lend: one
+inventory lacked an item, and the other had an extra one. An arrival from another shard can skip
+batches too, even a restore and a second lend; that was found by reading.
+
+| Option | Verdict |
+|---|---|
+| Save a hash of the contents in the lent root | Exact, but changes the schema and the log's rules |
+| After a reset or an arrival, keep the private state only at an unchanged tick (chosen) | Otherwise private updates, events and a new session's first frame wait for the restore |
+
 ## Actions that waited for a shard that was down
 
 A character's actions run in order. A remote payment waited for the kind of its target, so a door

@@ -85,9 +85,12 @@ void MergedStore::merge_upserts(ShardId shard, const FeedSubscription& subscript
       refilled_ids.push_back(id);
     const bool is_departing =
         std::ranges::count(update.departures(), message.id(), &proto::Tombstone::object) > 0;
+    // An arrival or a reset may skip batches that changed the contents before the lend.
+    const bool has_update_gap = (is_arrival || update.is_reset()) &&
+                                (stored == nullptr || stored->tick != Tick{message.tick()});
     put_object(message, shard,
                subscription.is_topic_ready({.holder = id}) && !is_departing &&
-                   (!is_lent || can_keep_private_state(message)));
+                   (!is_lent || (!has_update_gap && can_keep_private_state(message))));
     if (is_lent) retain_contents(id);
   }
   for (const proto::Object& message : update.upserts()) {

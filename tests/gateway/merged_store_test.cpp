@@ -119,6 +119,29 @@ TEST_F(MergedStoreTest, WithholdsInventoryOfLentRootOnceItsBorrowerHasAnItem) {
   EXPECT_FALSE(has_private_state(sender_id));
 }
 
+// The skipped tick 6 may have changed the contents, without a change of the root's data.
+TEST_F(MergedStoreTest, WithholdsInventoryOfRootThatWasLentBeforeFeedReset) {
+  report_holder(0, sender_id, 5, /*has_item=*/true);
+  is_sender_lent_ = true;
+  report_holder(0, sender_id, 7, /*has_item=*/false, /*is_snapshot=*/true);
+  EXPECT_FALSE(has_private_state(sender_id));
+  is_sender_lent_ = false;
+  report_holder(0, sender_id, 8, /*has_item=*/false);
+  EXPECT_TRUE(has_private_state(sender_id));
+  EXPECT_THAT(store_.get_store().get_held_ids(ObjectId{sender_id}), testing::IsEmpty());
+}
+
+// The skipped ticks may contain a restore, a change of the contents and a second lend.
+TEST_F(MergedStoreTest, WithholdsInventoryOfLentRootThatArrivesAtLaterTick) {
+  report_holder(0, sender_id, 5, /*has_item=*/true);
+  is_sender_lent_ = true;
+  report_holder(0, sender_id, 6, /*has_item=*/false);
+  report_holder(0, sender_id, 6, /*has_item=*/false, /*is_snapshot=*/true);
+  EXPECT_TRUE(has_private_state(sender_id));
+  report_holder(1, sender_id, 9, /*has_item=*/false);
+  EXPECT_FALSE(has_private_state(sender_id));
+}
+
 TEST_F(MergedStoreTest, WithholdsInventoryOfRootThatIsFirstReportedAsLent) {
   is_sender_lent_ = true;
   report_holder(0, sender_id, 6, /*has_item=*/false);
