@@ -59,6 +59,23 @@ would add writes exactly when a partition is overloaded. A timer saves a world t
 partition postpones it in memory by the slots that it skips. A handoff saves the postponement. A
 crash loses it, so the timer fires earlier in game time, but never before its saved world time.
 
+### When the world clock goes back
+
+At commit 4a211da, simulator seeds 413704 and 486840 ended with 8 and 10 effects of 11 timers. No timer
+was lost. A trace of the queue showed that a new leader had set the world clock back by 2.5 and 2.8 s.
+The partition's slot followed, but its timers kept their world times. At a clock rate of 11%, that
+added over 20 s to a timer of at most 0.3 s. In the first seed the clock then jumped forward to the
+other shard's, and the skipped slots postponed the timers by as much.
+
+The game clock is now continuous: a slot regression counts as negative skipped time. A timer that has
+seen no step keeps the delay that it had at its arrival, which also covers a stalled partition, whose
+slot does not go back. With only this change, both seeds pass, and their logs are unchanged up to the
+regression. A longer drain timeout would have hidden the defect. A world clock that never goes back
+would need a saved lease on future times; that was only reasoned about.
+
+The correction is saved like a postponement. If the node crashes first, the timer is late by the
+regression.
+
 ## Starvation of a contended account's timers
 
 On real processes, 8 players in 4 partitions with 640 deposits per second on one account delayed

@@ -150,7 +150,11 @@ Instant Partition::poll() {
     if (has_object(ObjectId{message.target()})) handle_message(message);
   }
   const Slot current_slot = context_.get_current_slot();
+  const Slot previous_slot = scheduler_.get_covered_slot();
   scheduler_.follow_clock(current_slot);
+  const auto regressed_slot_count = static_cast<std::int64_t>(
+      to_number(previous_slot) - to_number(scheduler_.get_covered_slot()));
+  scripts_.follow_clock(context_.step_duration * regressed_slot_count);
   for (const auto& [slot, root_ids] : movement_.take_resumed_roots()) catch_up(root_ids, slot);
   if (can_start_step() && scheduler_.get_covered_slot() < current_slot) {
     scheduler_.start_step(now, total_script_cost_);

@@ -60,6 +60,10 @@ class ScriptSystem {
   [[nodiscard]] bool must_yield() const;
   void start_poll() { burst_time_ = {}; }
 
+  // Call it in every poll, with the decrease of the partition's covered slot.
+  void follow_clock(Duration slot_regression) {
+    timers_.follow_clock(context_.get_world_time(), slot_regression);
+  }
   // Finds the timers that are due in `slot`, and the characters that may have changed zones.
   void start_step(Slot slot);
   // Returns the time spent in handlers since the last call.

@@ -23,7 +23,10 @@ void TimerQueue::refresh_root(ObjectId id, const proto::ScriptState& state, Dura
         entry.arrival_time_us = previous.arrival_time_us;
       }
     }
-    if (entry.arrival_time_us) arrived_ids_.insert(id);
+    if (entry.arrival_time_us) {
+      arrived_ids_.insert(id);
+      max_arrival_time_us_ = std::max(max_arrival_time_us_, *entry.arrival_time_us);
+    }
     get_clock(entry).timers.emplace(entry.clock_time_us, id);
     entries_[id].push_back(std::move(entry));
   }
@@ -39,12 +42,35 @@ void TimerQueue::postpone_game_timers(Duration duration) {
     for (Entry& entry : root->second) {
       const std::optional<std::int64_t> arrival_time_us = std::exchange(entry.arrival_time_us, {});
       if (!arrival_time_us) continue;
-      game_clock_.timers.extract({entry.clock_time_us, id});
-      entry.clock_time_us -=
-          std::clamp<std::int64_t>(*arrival_time_us - start_time_us, 0, duration_us);
-      game_clock_.timers.emplace(entry.clock_time_us, id);
+      shift_game_timer(id, entry,
+                       -std::clamp<std::int64_t>(*arrival_time_us - start_time_us, 0, duration_us));
     }
   }
+}
+
+void TimerQueue::follow_clock(Duration world_time, Duration slot_regression) {
+  const std::int64_t time_us = to_microseconds(world_time);
+  const std::int64_t regression_us = to_microseconds(slot_regression);
+  if (regression_us == 0 && max_arrival_time_us_ <= time_us) return;
+  skipped_us_ -= regression_us;
+  max_arrival_time_us_ = time_us;
+  // No step has counted for these timers, so each keeps the delay that it had at its arrival.
+  for (const ObjectId id : arrived_ids_) {
+    const auto root = entries_.find(id);
+    if (root == entries_.end()) continue;
+    for (Entry& entry : root->second) {
+      if (!entry.arrival_time_us) continue;
+      const std::int64_t excess_us = std::max<std::int64_t>(*entry.arrival_time_us - time_us, 0);
+      *entry.arrival_time_us -= excess_us;
+      shift_game_timer(id, entry, regression_us - excess_us);
+    }
+  }
+}
+
+void TimerQueue::shift_game_timer(ObjectId id, Entry& entry, std::int64_t offset_us) {
+  game_clock_.timers.extract({entry.clock_time_us, id});
+  entry.clock_time_us += offset_us;
+  game_clock_.timers.emplace(entry.clock_time_us, id);
 }
 
 std::vector<ObjectId> TimerQueue::advance(Duration world_time, WallTime wall_time) {

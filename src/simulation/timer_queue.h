@@ -26,6 +26,10 @@ class TimerQueue {
   // The skipped time starts at the world time of the latest advance. A timer that came later is
   // postponed only by the rest.
   void postpone_game_timers(Duration duration);
+  // A new leader may set the world clock back, to `world_time`. Game timers then keep their
+  // remaining steps. The partition's covered slot has decreased by `slot_regression`, which may be
+  // 0.
+  void follow_clock(Duration world_time, Duration slot_regression);
   // Makes the timers up to these times due, and returns their roots.
   [[nodiscard]] std::vector<ObjectId> advance(Duration world_time, WallTime wall_time);
 
@@ -50,6 +54,7 @@ class TimerQueue {
     std::multiset<std::pair<std::int64_t, ObjectId>> timers;
   };
 
+  void shift_game_timer(ObjectId id, Entry& entry, std::int64_t offset_us);
   [[nodiscard]] Clock& get_clock(const Entry& entry) {
     return entry.is_wall_time ? wall_clock_ : game_clock_;
   }
@@ -58,8 +63,9 @@ class TimerQueue {
   }
 
   HashMap<ObjectId, std::vector<Entry>> entries_;
-  std::set<ObjectId> arrived_ids_;  // The roots of the entries with an arrival time.
-  std::int64_t skipped_us_ = 0;
+  std::set<ObjectId> arrived_ids_;        // The roots of the entries with an arrival time.
+  std::int64_t max_arrival_time_us_ = 0;  // No entry has a later one.
+  std::int64_t skipped_us_ = 0;           // Less the slot regressions.
   Clock game_clock_;
   Clock wall_clock_;
 };

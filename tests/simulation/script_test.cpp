@@ -98,6 +98,24 @@ TEST_F(ScriptTest, TimerSurvivesATakeoverAndFiresOnceAfterDormancy) {
   EXPECT_EQ(get_object(bob_).data->balance(), dormant_balance + 1);
 }
 
+TEST_F(ScriptTest, GameTimerKeepsItsDelayWhenANewLeaderSetsTheClockBack) {
+  start_with_script(R"(
+    nimbara.on_timer('expire', function() nimbara.emit_event('expired') end)
+    nimbara.define_action('start', function(actor) nimbara.set_timer(actor, 'expire', 1) end))");
+  ASSERT_EQ(run_action(alice_, make_script_action("start")), proto::RESULT_OK);
+  get_leader().commit_delay = 1h;  // The partition takes 8 more steps, which are 0.4 s.
+  cluster_.run_for(3s);
+  run_on_leader([](FakeLeader& leader) {
+    leader.commit_delay = 2ms;
+    leader.change_term(/*clock_regression=*/6s);
+  });
+
+  cluster_.run_for(450ms);
+  EXPECT_THAT(collect_event_names(), testing::IsEmpty());
+  cluster_.run_for(300ms);
+  EXPECT_THAT(collect_event_names(), ElementsAre("expired"));
+}
+
 TEST_F(ScriptTest, OnlyGameTimersSlowWithTheClockAlsoAcrossAHandoff) {
   const ObjectId carol = add_character(100, 100);
   start_with_script(std::string(timer_source) + R"(
