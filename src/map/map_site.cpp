@@ -39,6 +39,17 @@ std::string encode_snapshot(proto::Status status) {
   return bytes;
 }
 
+// The map has no login, so it gets only the fields that it draws.
+proto::WorldDefinition extract_drawn_fields(const proto::WorldDefinition& definition) {
+  proto::WorldDefinition drawn;
+  *drawn.mutable_bounds() = definition.bounds();
+  for (const proto::Building& building : definition.buildings()) {
+    if (building.instance() == 0)
+      *drawn.add_buildings()->mutable_footprint() = building.footprint();
+  }
+  return drawn;
+}
+
 }  // namespace
 
 std::string format_json(const google::protobuf::Message& message) {
@@ -64,7 +75,8 @@ HttpResponse MapSite::handle_request(std::string_view path, Instant now) {
   if (path != "/snapshot" && path != "/world") return serve_asset("map", path);
   const std::optional<proto::Status>& status = get_status(now);
   if (!status) return {.status_code = 503, .body = "the log has no reachable leader\n"};
-  if (path == "/world") return {200, "application/json", format_json(status->definition())};
+  if (path == "/world")
+    return {200, "application/json", format_json(extract_drawn_fields(status->definition()))};
   if (snapshot_.empty()) snapshot_ = encode_snapshot(*status);
   return {200, "application/octet-stream", snapshot_};
 }

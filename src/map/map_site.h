@@ -1,6 +1,7 @@
 // The resources of the live map: the files of web/map, /world and /snapshot.
 //
-// /world is the WorldDefinition in JSON. /snapshot is little-endian:
+// /world is a WorldDefinition in JSON, with only the bounds and the footprints of instance 0.
+// /snapshot is little-endian:
 //
 //   u32 json_byte_count (a multiple of 8), u32 object_count
 //   the Status in JSON without its objects and with only the version of its definition, padded with

@@ -44,6 +44,20 @@ TEST_F(MapSiteTest, SharesOneStatusAmongRequestsUntilItExpires) {
   EXPECT_EQ(site_.handle_request("/snapshot", now_ + 1s).status_code, 503U);
 }
 
+TEST_F(MapSiteTest, ServesOnlyTheDrawnFieldsOfTheWorld) {
+  proto::WorldDefinition& definition = *status_->mutable_definition();
+  definition.mutable_bounds()->set_max_x(900);
+  definition.add_buildings()->mutable_footprint()->set_max_y(70);
+  const std::string expected_json = format_json(definition);
+  definition.set_content("scripts and server fields");
+  definition.mutable_new_character()->set_server_state("secret");
+  definition.add_spawn_points();
+  definition.add_districts()->add_replica_addresses("replica:1");
+  definition.add_buildings()->set_instance(2);
+
+  EXPECT_EQ(site_.handle_request("/world", now_).body, expected_json);
+}
+
 TEST_F(MapSiteTest, EncodesStatusAndColumns) {
   const std::string node_name = "<b>\"node\"</b>";
   status_->add_nodes()->set_node_name(node_name);
