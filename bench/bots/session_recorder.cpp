@@ -62,6 +62,7 @@ void SessionRecorder::record_result(const proto::ActionResult& result) {
 
 void SessionRecorder::record_private_state(const PrivateState& state) {
   PrivateUpdate update{.time = stamp_event(), .balance = state.balance, .tick = state.tick};
+  update.is_incomplete = !state.is_inventory_complete;
   for (const HeldItem& item : state.inventory) update.items.push_back(item.id);
   recorder_.record_private_update(std::move(update));
 }

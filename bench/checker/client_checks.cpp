@@ -130,8 +130,16 @@ class ClientChecker {
   void check_private_updates() {
     if (character_ == no_object) return;
     std::optional<VersionCursor> cursor;
+    bool was_incomplete = false;
     for (const PrivateUpdate& update : client_.private_updates) {
       if (!seek_version(client_.character, update.tick, cursor)) continue;
+      if (!std::exchange(was_incomplete, update.is_incomplete) && update.is_incomplete && cursor &&
+          !has_large_inventory(*cursor)) {
+        findings_.add_violation(
+            {item_conservation},
+            "client {} lacks items at tick {}, but its inventory fits in one frame",
+            client_.character, update.tick);
+      }
       if (cursor && !is_equal(update, cursor->get_details())) {
         findings_.add_violation({item_conservation, complete_log},
                                 "the balance or inventory of client {} at tick {} is not the saved",
@@ -157,6 +165,7 @@ class ClientChecker {
                               client_.character, client_.moves.back().sequence);
     }
     if (character_ == no_object || client_.private_updates.empty() ||
+        client_.private_updates.back().is_incomplete ||
         !is_equal(client_.private_updates.back(),
                   *timeline_.objects[character_].runs.back().details)) {
       findings_.add_violation({item_conservation},
@@ -167,9 +176,30 @@ class ClientChecker {
 
  private:
   static bool is_equal(const PrivateUpdate& update, const SavedDetails& details) {
-    return update.balance == details.data.balance() &&
-           std::ranges::is_permutation(
-               update.items, details.data.borrower() != 0 ? details.lent_ids : details.held_ids);
+    if (update.balance != details.data.balance()) return false;
+    const auto& saved_ids = get_inventory(details);
+    if (!update.is_incomplete) return std::ranges::is_permutation(update.items, saved_ids);
+    return std::ranges::includes(std::multiset(saved_ids.begin(), saved_ids.end()),
+                                 std::multiset(update.items.begin(), update.items.end()));
+  }
+
+  static const std::vector<ObjectId>& get_inventory(const SavedDetails& details) {
+    return details.data.borrower() != 0 ? details.lent_ids : details.held_ids;
+  }
+
+  [[nodiscard]] bool has_large_inventory(const VersionCursor& character) const {
+    constexpr std::size_t max_frame_byte_count = std::size_t{768} << 10U;
+    constexpr std::size_t max_item_overhead_byte_count = 32;
+    // The items of a lent character are in its loan, so the timeline lacks their sizes.
+    if (character.get_details().data.borrower() != 0) return true;
+    std::size_t byte_count = 0;
+    for (const ObjectId id : character.get_details().held_ids) {
+      const VersionCursor item(timeline_, timeline_.find_object(id), character.get_batch_number());
+      const proto::ObjectData& data = item.get_details().data;
+      byte_count += max_item_overhead_byte_count + data.public_state().size() +
+                    data.controller_state().size();
+    }
+    return byte_count >= max_frame_byte_count;
   }
 
   [[nodiscard]] bool is_session_open() const {

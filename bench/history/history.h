@@ -89,6 +89,7 @@ struct PrivateUpdate {
   std::int64_t balance = 0;
   std::vector<ObjectId> items;  // Held directly by the character, in any order.
   Tick tick{};                  // Of the character.
+  bool is_incomplete = false;   // Later frames have more of the items.
 };
 
 // What the load generator added to the receipt of one frame.

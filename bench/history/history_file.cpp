@@ -11,7 +11,7 @@
 namespace nimbara::bench {
 namespace {
 
-constexpr std::string_view file_header = "nimbara history 3\n";
+constexpr std::string_view file_header = "nimbara history 4\n";
 
 template <typename Value, typename Type>
 concept Is = std::same_as<std::remove_const_t<Value>, Type>;
@@ -37,7 +37,7 @@ void visit_fields(Value& value, Visitor visit) {
   } else if constexpr (Is<Value, OwnUpdate>) {
     visit(value.time, value.state);
   } else if constexpr (Is<Value, PrivateUpdate>) {
-    visit(value.time, value.balance, value.items, value.tick);
+    visit(value.time, value.balance, value.items, value.tick, value.is_incomplete);
   } else if constexpr (Is<Value, FrameTiming>) {
     visit(value.time, value.stamp_lag, value.decode_lag, value.message_fingerprint);
   } else if constexpr (Is<Value, TickOrderViolation>) {

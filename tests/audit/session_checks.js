@@ -9,11 +9,19 @@ const QUANTA_PER_VIEW_UNIT = QUANTA_PER_METER / 32;
 const SAMPLE_INTERVAL = 20;
 // A view may follow a teleport or a login this late: 2 s.
 const MAX_JUMP_LAG_SLOTS = 40;
+const MAX_FRAME_ITEM_BYTE_COUNT = 768 * 1024;
 
-function formatItems(items, hasControllerState) {
+// Returns a predicate for the saved items that `items` may show: all of them, or a part if flagged.
+function matchItems(items, isIncomplete, hasControllerState) {
   const formatItem = ({ id, quantity, public_state = "", controller_state = "" }) =>
     [id, quantity, public_state, hasControllerState ? controller_state : ""].join();
-  return [...items].map(formatItem).sort().join();
+  const texts = Array.from(items.values(), formatItem);
+  return (savedItems) => {
+    const savedTexts = new Set(Array.from(savedItems, formatItem));
+    // The texts are longer than the items' bytes.
+    const mayLackItems = isIncomplete && [...savedTexts].join().length > MAX_FRAME_ITEM_BYTE_COUNT;
+    return (mayLackItems || savedTexts.size === texts.length) && texts.every((text) => savedTexts.has(text));
+  };
 }
 
 function getLastJumpSlot(...objects) {
@@ -25,6 +33,7 @@ export class SessionChecks {
   #lastTicks = new Map();
   #positions = new Map();
   #inventory = new Map();
+  #isInventoryIncomplete = false;
   #privateState = {};
   #inspection = {};
   #lastResultSequence;
@@ -163,13 +172,14 @@ export class SessionChecks {
     if (private_change) {
       const { balance = 0, controller_state = "", inventory } = private_change;
       applyItemChanges(this.#inventory, inventory);
+      this.#isInventoryIncomplete = inventory?.is_incomplete;
       this.#privateState = { balance: Number(balance), controller_state };
     }
-    const items = formatItems(this.#inventory.values(), true);
+    const hasSavedItems = matchItems(this.#inventory, this.#isInventoryIncomplete, true);
     const isSaved = (holdings) =>
       holdings.last_action_sequence >= this.#lastResultSequence &&
       findDifferences(this.#privateState, holdings).length === 0 &&
-      formatItems(holdings.items, true) === items;
+      hasSavedItems(holdings.items);
     const { character } = this.session;
     if (!this.savedState.matchHoldings(character, isSaved, "private")) {
       this.#report("P13", `${this.name} has an unsaved inventory, balance or controller state`);
@@ -205,11 +215,11 @@ export class SessionChecks {
     if (contents?.upserts?.some((item) => item.controller_state)) {
       this.#report("privacy", `${this.name} gets the controller state of an item in ${holder}`);
     }
-    const items = formatItems(this.#inspection.items.values());
+    const hasSavedItems = matchItems(this.#inspection.items, contents?.is_incomplete);
     if (
       !this.savedState.matchHoldings(
         holder,
-        (holdings) => formatItems(holdings.items) === items,
+        (holdings) => hasSavedItems(holdings.items),
         "inspection",
       )
     ) {

@@ -1,5 +1,6 @@
 // Inventories that exceed a frame, and views that exceed a gateway's topics.
 #include "protocol/conversions.h"
+#include "sdk/c/update_collector.h"
 #include "tests/gateway/gateway_fixture.h"
 
 namespace nimbara {
@@ -54,6 +55,37 @@ TEST_F(GatewayLimitsTest, LargeInspectionArrivesInParts) {
   EXPECT_FALSE(inspection.is_complete);
   ASSERT_TRUE(cluster_.run_until([&] { return inspection.is_complete; }, 20s));
   EXPECT_EQ(inspection.contents.size(), large_item_count);
+}
+
+TEST_F(GatewayLimitsTest, EventsOfTheCInterfaceFlagIncompleteContents) {
+  add_gateway();
+  const ObjectId stash = get_log().add_object(proto::KIND_CONTAINER, make_pose(1, 0));
+  add_large_items(stash);
+  add_large_items(get_log().add_account("ada", make_pose(0, 0)));
+  const Player& player = start_player({.token = make_token("ada")});
+  wait_for_login(player);
+  player.post_command([=](Client& client) { client.inspect(stash); });
+  const Client& client = player.get_client();
+  const Inspection& inspection = client.get_inspection();
+  sdk::UpdateCollector collector;
+  collector.set_client(client);
+
+  for (const bool is_complete : {false, true}) {
+    const auto has_expected_flags = [&] {
+      return inspection.is_accessible && inspection.is_complete == is_complete &&
+             client.get_private_state().is_inventory_complete == is_complete;
+    };
+    ASSERT_TRUE(cluster_.run_until(has_expected_flags, 60s));
+    collector.begin_update();
+    collector.handle_private_state(client.get_private_state());
+    collector.handle_inspection(inspection);
+    const nimbara_update& update = collector.finish_update();
+    ASSERT_EQ(update.event_count, 2U);
+    const std::string suffix = is_complete ? "\":true}" : "\":false}";
+    EXPECT_TRUE(
+        std::string_view(update.events[0].text).ends_with("\"is_inventory_complete" + suffix));
+    EXPECT_TRUE(std::string_view(update.events[1].text).ends_with("\"is_complete" + suffix));
+  }
 }
 
 TEST_F(GatewayLimitsTest, ViewThatIsWiderThanTheWorldOmitsTheCellsOutside) {
