@@ -9,7 +9,7 @@ namespace nimbara::bench {
 namespace {
 
 constexpr Duration action_interval = 100ms;
-constexpr std::int64_t action_burst_count = 128;
+constexpr std::int64_t action_burst_count = 1'024;
 
 // The shard's leader answers with these codes from the saved state. A node decides the others on
 // the objects that it owns, whose state the replay has exactly.

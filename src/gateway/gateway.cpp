@@ -214,6 +214,7 @@ class Gateway::Server {
     }
     ++context_.definition_change_count;
     context_.is_allowlist_required = gateway::is_allowlist_required(definition);
+    context_.terrain = game::Terrain(definition);
     context_.policy = gateway::ViewPolicy(definition);
     context_.scheduler.set_slot_duration(context_.policy.slot_duration);
     context_.definition = std::move(definition);

@@ -10,6 +10,7 @@
 #include "gateway/gateway.h"
 #include "gateway/mirror/event_store.h"
 #include "gateway/mirror/trail_store.h"
+#include "gateway/session/action_quota.h"
 #include "gateway/upstream/shard_links.h"
 #include "gateway/view/view_selector.h"
 
@@ -42,8 +43,10 @@ struct GatewayContext {
   TrailStore trails;
   RoundScheduler scheduler;
   OverloadMonitor overload;
+  ActionQuotaTable action_quotas;
   GatewayAdvisor advisor{links, options.advertised_address};
   std::optional<proto::WorldDefinition> definition;  // The part that clients receive.
+  game::Terrain terrain{proto::WorldDefinition{}};
   std::uint64_t definition_change_count = 0;
   bool is_allowlist_required = false;
   ViewPolicy policy;

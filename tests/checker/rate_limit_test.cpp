@@ -6,9 +6,9 @@
 namespace nimbara::bench {
 namespace {
 
-// One action per step is twice the limit, so 255 of them use its burst of 128.
+// One action per step is twice the limit, so 2,047 of them use its burst of 1,024.
 TEST(RateLimitTest, AcceptsRefusalOnlyAfterBurst) {
-  for (const auto& [action_count, violation_count] : {std::pair{240, 1}, std::pair{256, 0}}) {
+  for (const auto& [action_count, violation_count] : {std::pair{2'032, 1}, std::pair{2'048, 0}}) {
     GameRun run;
     for (int count = 0; count < action_count; ++count) run.run_action(actor_id, {}, "dismount {}");
     run.run_action(actor_id, {}, "dismount {}", proto::RESULT_RATE_LIMITED).clear_arguments();

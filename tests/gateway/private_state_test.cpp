@@ -1,3 +1,4 @@
+#include "protocol/conversions.h"
 #include "tests/gateway/gateway_fixture.h"
 
 namespace nimbara {
@@ -97,6 +98,43 @@ TEST_F(PrivateStateTest, LockEndsAndRefusesAnInspection) {
   cluster_.run_for(100ms);
   EXPECT_FALSE(inspection.is_accessible);
   EXPECT_THAT(inspect_holder(player, stash).contents, testing::IsEmpty());
+}
+
+TEST_F(PrivateStateTest, RefusesInspectionThroughAWall) {
+  proto::Building& wall = *get_log().definition.add_buildings();
+  *wall.mutable_footprint() = to_proto(Rectangle{to_quanta(12), 0, to_quanta(13), to_quanta(30)});
+  wall.set_height(to_quanta(3));
+  const ObjectId hidden_stash = get_log().add_object(proto::KIND_CONTAINER, make_pose(15, 10));
+  const ObjectId stash = get_log().add_object(proto::KIND_CONTAINER, make_pose(10, 15));
+  get_log().add_item(hidden_stash, "hat");
+  const Player& player = log_in("ada", make_pose(10, 10));
+  EXPECT_TRUE(inspect_holder(player, stash).is_accessible);
+  const Inspection& inspection = inspect_holder(player, hidden_stash);
+  EXPECT_NE(inspection.index, LogIndex{}) << "no answer";
+  EXPECT_FALSE(inspection.is_accessible);
+  EXPECT_THAT(inspection.contents, testing::IsEmpty());
+}
+
+TEST_F(PrivateStateTest, ClosedDoorRefusesAndEndsAnInspection) {
+  const ObjectId door = get_log().add_object(proto::KIND_DOOR, make_pose(2, 0));
+  const ObjectId stash = get_log().add_object(proto::KIND_CONTAINER, make_pose(4, 0));
+  const Player& player = log_in("ada");
+  const auto set_door_state = [&](bool is_open) {
+    get_log().edit_object(door, [=](Object&, proto::ObjectData& data) {
+      proto::PublicState state;
+      state.set_is_open(is_open);
+      data.set_public_state(state.SerializeAsString());
+    });
+    cluster_.run_for(100ms);
+  };
+  EXPECT_FALSE(inspect_holder(player, stash).is_accessible);
+  set_door_state(true);
+  EXPECT_TRUE(inspect_holder(player, stash).is_accessible);
+  set_door_state(false);
+  EXPECT_FALSE(player.get_client().get_inspection().is_accessible);
+  get_log().delete_object(door);
+  cluster_.run_for(100ms);
+  EXPECT_TRUE(inspect_holder(player, stash).is_accessible);
 }
 
 TEST_F(PrivateStateTest, RefusesInspectionOfCharacterDistantShopAndUnknownObject) {

@@ -19,6 +19,20 @@ class SessionTest : public GatewayFixture {
   [[nodiscard]] std::size_t count_inputs(proto::Input::TypeCase type) const {
     return std::ranges::count(get_log().received_inputs, type, &proto::Input::type_case);
   }
+  [[nodiscard]] std::size_t count_admitted_actions() const {
+    std::set<std::uint64_t> sequences;
+    for (const proto::Input& input : get_log().received_inputs) {
+      if (input.has_action() && !input.action().is_rate_limited())
+        sequences.insert(input.action().sequence());
+    }
+    return sequences.size();
+  }
+  // Leaves the account 10 actions of its burst, which are the refill of this second.
+  void consume_burst(const Player& player) {
+    send_actions(player, 1'024);
+    cluster_.run_for(1s);
+    ASSERT_EQ(count_admitted_actions(), 1'024U);
+  }
 };
 
 TEST_F(SessionTest, ShowsSavedMoveToSenderAndObserver) {
@@ -76,18 +90,45 @@ TEST_F(SessionTest, ResendsLostInputs) {
 
 TEST_F(SessionTest, RefusesActionsAboveRateLimitAtOnce) {
   const Player& player = log_in("ada");
+  consume_burst(player);
   send_actions(player, 200);
   cluster_.run_for(400ms);
-  ASSERT_EQ(player.result_sequences.size(), 200U);
-  for (std::size_t index = 0; index < 200; ++index) {
+  ASSERT_EQ(player.result_sequences.size(), 1'224U);
+  for (std::size_t index = 0; index < 1'224; ++index) {
     EXPECT_EQ(player.result_sequences[index], index + 1);
   }
-  std::set<std::uint64_t> admitted_sequences;
-  for (const proto::Input& input : get_log().received_inputs) {
-    if (!input.has_action() || input.action().is_rate_limited()) continue;
-    admitted_sequences.insert(input.action().sequence());
+  EXPECT_THAT(count_admitted_actions(), testing::AllOf(testing::Ge(1'034U), testing::Le(1'038U)));
+}
+
+TEST_F(SessionTest, NewLoginDoesNotRefillTheBurst) {
+  consume_burst(log_in("ada"));
+  const Instant start_time = log_host_.get_time();
+  const Player& player = start_player({.token = make_token("ada")});
+  wait_for_login(player);
+  send_actions(player, 200);
+  cluster_.run_for(400ms);
+  EXPECT_EQ(player.result_sequences.back(), 1'224U);
+  EXPECT_LE(count_admitted_actions(), 1'034U + (log_host_.get_time() - start_time) / 100ms);
+}
+
+TEST_F(SessionTest, AdmitsTheWholeBacklogOfAClientThatKeptTheRate) {
+  const Player& player = log_in("ada");
+  std::size_t action_count = 0;
+  for (const bool restarts_gateway : {false, true}) {
+    get_log().drops_inputs = true;
+    for (int index = 0; index < 300; ++index, ++action_count) {
+      send_actions(player, 1);
+      cluster_.run_for(100ms);
+    }
+    if (restarts_gateway) {
+      gateways_.begin()->second->kill();
+      gateways_.begin()->second->restart();
+    }
+    get_log().drops_inputs = false;
+    cluster_.run_for(5s);
+    EXPECT_EQ(player.result_sequences.size(), action_count);
+    EXPECT_EQ(count_admitted_actions(), action_count);
   }
-  EXPECT_THAT(admitted_sequences.size(), testing::AllOf(testing::Ge(128U), testing::Le(132U)));
 }
 
 TEST_F(SessionTest, BoundsThePendingActionsAndTheSavedRefusalsOfAFlood) {
@@ -100,7 +141,8 @@ TEST_F(SessionTest, BoundsThePendingActionsAndTheSavedRefusalsOfAFlood) {
     });
     cluster_.run_for(1s);
   }
-  constexpr std::size_t max_result_count = 128 + 1'024 + 10 * (10 + 200);
+  // The burst admits the actions of the first second, so the refusals last 9 s.
+  constexpr std::size_t max_result_count = 1'024 + 10 * 10 + 1'024 + 9 * 200;
   EXPECT_LE(player.result_sequences.size(), max_result_count);
   EXPECT_GE(player.result_sequences.size(), max_result_count - max_action_window);
 }

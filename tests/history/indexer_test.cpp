@@ -158,6 +158,27 @@ TEST_F(IndexerTest, DropsTheOldestMovementBeyondEitherLimit) {
   EXPECT_THAT(read_tracks(), IsEmpty());
 }
 
+TEST_F(IndexerTest, WritesNoEntryForARateLimitedAction) {
+  for (int sequence = 1; sequence <= 200; ++sequence) {
+    proto::Record record = make_batch(
+        2, {fmt::format("record_result {{ character: 1 result {{ sequence: {} code: {} }} "
+                        "acknowledged_sequence: {} }}",
+                        sequence, int{proto::RESULT_RATE_LIMITED}, sequence - 1)});
+    proto::Transaction& transaction =
+        *record.mutable_session_record()->mutable_batch()->mutable_transactions(0);
+    transaction.set_actor(1);
+    transaction.set_action("rate_limited");
+    transaction.set_action_sequence(sequence);
+    transaction.set_result(proto::RESULT_RATE_LIMITED);
+    ASSERT_EQ(save_record(record), proto::VERDICT_ACCEPTED);
+  }
+  save_batch(2, {"transfer { source: 1 destination: 2 balance: 1 }"});
+
+  const FeedPage page = commit_and_read().read_feed({0, {"transfer.cash"}, 10});
+  ASSERT_EQ(page.entries.size(), 1U);
+  EXPECT_EQ(page.entries[0].sequence, 1);
+}
+
 TEST_F(IndexerTest, SelectsEventsByNameAndKeepsTheirTextAsText) {
   proto::Record record = make_batch(2, {"transfer { source: 1 destination: 2 balance: 1 }"});
   proto::Transaction& transaction =

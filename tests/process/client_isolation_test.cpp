@@ -141,16 +141,27 @@ TEST_F(ClientIsolationTest, MessageFloodClosesItsConnection) {
   }
 }
 
-TEST_F(ClientIsolationTest, ActionFloodIsDelayedAndLosesNoAction) {
+TEST_F(ClientIsolationTest, ActionFloodIsRefusedAboveTheRateAndLosesNoResult) {
+  constexpr int burst_count = 1'024;
+  const ObjectId payer = world_.characters[0];
   const Instant start_time = Instant::clock::now();
-  std::uint64_t last_sequence = 0;
-  for (int count = 0; count < 128 + 20; ++count) {  // The burst allowance, then 2 s at the limit.
-    last_sequence =
-        city_.players.send_action(world_.characters[0], make_payment(world_.characters[1]));
-  }
+  std::map<proto::ResultCode, int> result_counts;
+  const auto send_burst = [&](const proto::Action& action) {
+    std::vector<std::uint64_t> sequences(burst_count);
+    for (std::uint64_t& sequence : sequences) sequence = city_.players.send_action(payer, action);
+    for (const std::uint64_t sequence : sequences)
+      ++result_counts[city_.players.wait_for_result(payer, sequence)];
+  };
+  proto::Action dismount;
+  dismount.mutable_dismount();
 
-  EXPECT_EQ(city_.players.wait_for_result(world_.characters[0], last_sequence), proto::RESULT_OK);
-  EXPECT_GE(Instant::clock::now() - start_time, 1900ms);
+  send_burst(dismount);
+  ASSERT_EQ(result_counts[proto::RESULT_NOT_COUPLED], burst_count);
+  send_burst(make_payment(world_.characters[1]));
+
+  EXPECT_LE(result_counts[proto::RESULT_OK], (Instant::clock::now() - start_time) / 100ms);
+  EXPECT_EQ(result_counts[proto::RESULT_OK] + result_counts[proto::RESULT_RATE_LIMITED],
+            burst_count);
 }
 
 TEST_F(ClientIsolationTest, BadTokenIsRejected) {

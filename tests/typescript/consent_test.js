@@ -74,11 +74,12 @@ test("consent and the action rate", async (context) => {
     });
 
     await context.test("actions above the rate are refused", async () => {
-      const results = await Promise.all(Array.from({ length: 1500 }, () => buyer.actions.dismount()));
+      const sendActions = (length) => Promise.all(Array.from({ length }, () => buyer.actions.dismount()));
+      const results = [...(await sendActions(1500)), ...(await sendActions(1000))];
       const countResults = (code, isSent) =>
         results.filter((result) => result.code === code && result.sequence > 0 === isSent).length;
       assert.equal(countResults("rate_limited", false), 1500 - 1024);
-      assert.ok(countResults("not_coupled", true) >= 127);
+      assert.ok(countResults("not_coupled", true) >= 1023);
       assert.ok(countResults("rate_limited", true) > 0);
     });
   } finally {

@@ -26,6 +26,7 @@ void MirroredWorld::begin_round() {
   for (const ObjectIndex index : unassigned_indexes_) assign_location(index);
   unassigned_indexes_.clear();
   groups_.rebuild_groups();
+  doors_.refresh_coupled_doors(get_store());
 }
 
 // Two passes, because the second one's addresses depend on the first one's loads.
@@ -59,6 +60,7 @@ void MirroredWorld::handle_upsert(ObjectIndex index, const Object* before) {
   if (objects_[index].block != nullptr) record_change(object, objects_[index], needs_record);
   unassigned_indexes_.push_back(index);
   if (needs_record) groups_.invalidate_object(index);
+  doors_.update_object(object);
   holder_revisions_[index] = ++last_holder_revision_;
   mark_holder_changed(object.holder);
   if (before != nullptr) mark_holder_changed(before->holder);
@@ -66,6 +68,7 @@ void MirroredWorld::handle_upsert(ObjectIndex index, const Object* before) {
 
 void MirroredWorld::handle_removal(ObjectIndex index) {
   mark_holder_changed(get_store().get_elements()[index].holder);
+  doors_.remove_object(get_store().get_elements()[index]);
   groups_.invalidate_object(index);
   if (objects_[index].block != nullptr) blocks_.vacate_element(get_location(index), {});
   objects_[index] = {};

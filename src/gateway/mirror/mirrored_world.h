@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "gateway/mirror/block_table.h"
+#include "gateway/mirror/door_index.h"
 #include "gateway/mirror/group_table.h"
 #include "gateway/upstream/city_mirror.h"
 
@@ -27,6 +28,7 @@ class MirroredWorld final : private MirrorObserver {
   [[nodiscard]] BlockTable& get_blocks() { return blocks_; }
   [[nodiscard]] const BlockTable& get_blocks() const { return blocks_; }
   [[nodiscard]] const GroupTable& get_groups() const { return groups_; }
+  [[nodiscard]] const DoorIndex& get_doors() const { return doors_; }
   // Valid during a round. It has no block if the object is invisible.
   [[nodiscard]] BlockLocation get_location(ObjectIndex index) const {
     return {objects_[index].block, objects_[index].element};
@@ -64,6 +66,7 @@ class MirroredWorld final : private MirrorObserver {
   CityMirror mirror_;
   BlockTable blocks_;
   GroupTable groups_;
+  DoorIndex doors_;
   // Both are indexed by ObjectIndex.
   std::vector<TrackedObject> objects_;
   std::vector<std::uint64_t> holder_revisions_;

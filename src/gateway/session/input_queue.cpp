@@ -6,16 +6,6 @@
 #include "protocol/conversions.h"
 
 namespace nimbara::gateway {
-namespace {
-
-constexpr double refusals_per_second = 200;
-constexpr double max_pending_action_count = 1'024;
-
-RateLimiter make_limiter(double rate, double burst, double factor, Instant now) {
-  return {rate * factor, burst * factor, now};
-}
-
-}  // namespace
 
 proto::Input& InputWriter::add_input() const {
   proto::Input& input = *batch.add_inputs();
@@ -24,15 +14,13 @@ proto::Input& InputWriter::add_input() const {
   return input;
 }
 
-InputQueue::InputQueue(const GatewayLimits& limits, bool is_privileged, Instant now)
+InputQueue::InputQueue(const GatewayLimits& limits, bool is_privileged,
+                       std::shared_ptr<ActionQuota> quota, Instant now)
     : is_privileged_(is_privileged),
       rate_factor_(is_privileged ? limits.privileged_rate_factor : 1),
-      move_limiter_(
-          make_limiter(limits.moves_per_second, limits.moves_per_second, rate_factor_, now)),
-      action_limiter_(
-          make_limiter(limits.actions_per_second, 2 * max_action_window, rate_factor_, now)),
-      refusal_limiter_(
-          make_limiter(refusals_per_second, max_pending_action_count, rate_factor_, now)) {}
+      move_limiter_(limits.moves_per_second * rate_factor_, limits.moves_per_second * rate_factor_,
+                    now),
+      quota_(std::move(quota)) {}
 
 std::uint64_t InputQueue::get_max_pending_action_count() const {
   return static_cast<std::uint64_t>(max_pending_action_count * rate_factor_);
@@ -74,8 +62,10 @@ void InputQueue::forward_inputs(const Object& character, Instant now, const Inpu
   std::uint64_t expected_sequence = applied_sequence + 1;
   for (auto& [sequence, pending] : actions_) {
     if (sequence != expected_sequence++) break;  // An action after a gap can't apply.
-    if (!pending.delivery.send_time) pending.is_rate_limited = !action_limiter_.has_capacity(now);
-    RateLimiter& limiter = pending.is_rate_limited ? refusal_limiter_ : action_limiter_;
+    if (!pending.delivery.send_time)
+      pending.is_rate_limited = !quota_->action_limiter.has_capacity(now);
+    RateLimiter& limiter =
+        pending.is_rate_limited ? quota_->refusal_limiter : quota_->action_limiter;
     if (!try_send(pending.delivery, limiter, now)) continue;
     proto::Input::Action& action = *writer.add_input().mutable_action();
     action.set_sequence(sequence);

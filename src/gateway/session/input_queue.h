@@ -7,7 +7,7 @@
 
 #include "authority/object.h"
 #include "gateway/gateway.h"
-#include "gateway/session/rate_limiter.h"
+#include "gateway/session/action_quota.h"
 #include "protocol/client.pb.h"
 #include "protocol/peer.pb.h"
 
@@ -30,7 +30,8 @@ struct InputWriter {
 // actions of the window wait.
 class InputQueue {
  public:
-  InputQueue(const GatewayLimits& limits, bool is_privileged, Instant now);
+  InputQueue(const GatewayLimits& limits, bool is_privileged, std::shared_ptr<ActionQuota> quota,
+             Instant now);
 
   void add_move(const proto::ToGateway::Move& move);
   // Returns the cause if the action violates the protocol.
@@ -61,8 +62,7 @@ class InputQueue {
   bool is_privileged_;
   double rate_factor_;
   RateLimiter move_limiter_;
-  RateLimiter action_limiter_;
-  RateLimiter refusal_limiter_;
+  std::shared_ptr<ActionQuota> quota_;
   std::uint64_t expiry_count_ = 0;
   proto::Input::Move move_;  // The latest; its sequence is 0 before the first.
   Delivery move_delivery_;

@@ -36,7 +36,11 @@ PlayerSession::PlayerSession(GatewayContext& context, PlayerChannel& channel, To
       advice_mode_(advice_mode),
       login_nonce_(context.environment.draw_random_number() | 1U),
       character_topic_(context.world.get_mirror()),
-      inputs_(context.options.limits, claims_.is_privileged, context.environment.get_time()),
+      inputs_(context.options.limits, claims_.is_privileged,
+              context.action_quotas.acquire_quota(claims_.account, claims_.is_privileged,
+                                                  context.options.limits,
+                                                  context.environment.get_time()),
+              context.environment.get_time()),
       subscription_(context.world.get_mirror(), context.links, context.policy,
                     context.options.limits.max_topic_count),
       view_(context.world),
@@ -121,7 +125,8 @@ void PlayerSession::prepare_round() {
   follow_character(*round_character_);
   if (const auto& time = event_view_.get_awaited_time()) request_trail(*time);
   if (auto cells = subscription_.take_view_cells()) view_.replace_cells(std::move(*cells));
-  private_view_.follow_inspection(*round_character_, context_.definition->interaction_radius_m());
+  private_view_.follow_inspection(*round_character_, context_.definition->interaction_radius_m(),
+                                  context_.terrain);
 }
 
 void PlayerSession::publish_round(const std::optional<Round>& round, FrameWorker& worker,

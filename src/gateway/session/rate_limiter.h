@@ -18,6 +18,7 @@ class RateLimiter {
     refill_time_ = now;
     return balance_ >= 1;
   }
+  [[nodiscard]] bool is_full(Instant now) { return has_capacity(now) && balance_ >= burst_; }
   // The balance may become negative.
   void consume_units(double unit_count) { balance_ -= unit_count; }
 

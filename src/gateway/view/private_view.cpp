@@ -1,5 +1,6 @@
 #include "gateway/view/private_view.h"
 
+#include "game/constants.h"
 #include "protocol/conversions.h"
 #include "protocol/game.pb.h"
 
@@ -41,6 +42,20 @@ bool is_accessible(const Object& holder, const Object& character, double interac
          to_meters(get_distance(holder.pose.position, character.pose.position)) <=
              interaction_radius_m &&
          !is_locked(holder);
+}
+
+// The view may be too narrow, or not yet loaded, to have the doors between the two.
+std::vector<Topic> list_inspection_topics(const Object& holder, const Pose& pose) {
+  const auto [min_x, max_x] = std::minmax(pose.position.x, holder.pose.position.x);
+  const auto [min_y, max_y] = std::minmax(pose.position.y, holder.pose.position.y);
+  const std::int32_t margin = to_quanta(game::door_width_m);
+  const Cell first = get_cell({pose.instance, {min_x - margin, min_y - margin}}, fine_cell_shift);
+  const Cell last = get_cell({pose.instance, {max_x + margin, max_y + margin}}, fine_cell_shift);
+  std::vector<Topic> topics{{.holder = holder.id}};
+  for (Cell cell = first; cell.y <= last.y; ++cell.y) {
+    for (cell.x = first.x; cell.x <= last.x; ++cell.x) topics.push_back({proto::LAYER_FINE, cell});
+  }
+  return topics;
 }
 
 }  // namespace
@@ -112,15 +127,17 @@ void PrivateView::start_inspection(const proto::ToGateway::Inspect& request) {
   }
 }
 
-void PrivateView::follow_inspection(const Object& character, double interaction_radius_m) {
+void PrivateView::follow_inspection(const Object& character, double interaction_radius_m,
+                                    const game::Terrain& terrain) {
   if (!inspection_ || !inspection_->is_accessible) return;
   const Object* holder = world_.get_store().find(inspection_->holder);
   inspection_->is_accessible =
-      holder != nullptr && is_accessible(*holder, character, interaction_radius_m);
+      holder != nullptr && is_accessible(*holder, character, interaction_radius_m) &&
+      !world_.get_doors().is_line_obstructed(terrain, character.pose, holder->pose.position);
   if (!inspection_->is_accessible) {
     inspection_topic_.replace_topics({});
-  } else if (!inspection_->is_answered) {
-    inspection_topic_.replace_topics({{.holder = holder->id}});
+  } else {
+    inspection_topic_.replace_topics(list_inspection_topics(*holder, character.pose));
   }
 }
 
@@ -154,7 +171,7 @@ void PrivateView::write_inspection(proto::Frame& frame) {
     inspection_.reset();
     return;
   }
-  if (!inspection_->is_answered && !inspection_topic_.is_ready()) return;
+  if (!inspection_topic_.is_ready()) return;
   const Object& holder = world_.get_store().get(inspection_->holder);
   if (!world_.has_private_state(holder)) return;
   std::optional<proto::ItemChanges> changes =

@@ -49,8 +49,10 @@ class PrivateView {
   [[nodiscard]] bool has_unsent_results(const Object& character) const {
     return character.data->input().last_action_sequence() > sent_action_sequence_;
   }
-  // Subscribes to the inspected holder while it is accessible. Call it before write_inspection.
-  void follow_inspection(const Object& character, double interaction_radius_m);
+  // Subscribes to the inspected holder, and to the doors on the way, while it is accessible. Call
+  // it before write_inspection.
+  void follow_inspection(const Object& character, double interaction_radius_m,
+                         const game::Terrain& terrain);
 
   // The write methods of different views may run concurrently.
   // Adds the own pose, the results and the private change to `frame`.
