@@ -190,12 +190,16 @@ class ClientChecker {
   [[nodiscard]] bool has_large_inventory(const VersionCursor& character) const {
     constexpr std::size_t max_frame_byte_count = std::size_t{768} << 10U;
     constexpr std::size_t max_item_overhead_byte_count = 32;
-    // The items of a lent character are in its loan, so the timeline lacks their sizes.
-    if (character.get_details().data.borrower() != 0) return true;
+    // The item of a lent character is absent, and has the size of its last present version.
+    const auto is_known = [&](const VersionRun& run) {
+      return run.first_batch <= character.get_batch_number() && run.details->is_present;
+    };
     std::size_t byte_count = 0;
-    for (const ObjectId id : character.get_details().held_ids) {
-      const VersionCursor item(timeline_, timeline_.find_object(id), character.get_batch_number());
-      const proto::ObjectData& data = item.get_details().data;
+    for (const ObjectId id : get_inventory(character.get_details())) {
+      const auto& runs = timeline_.objects[timeline_.find_object(id)].runs;
+      const auto run = std::find_if(runs.rbegin(), runs.rend(), is_known);
+      if (run == runs.rend()) continue;
+      const proto::ObjectData& data = run->details->data;
       byte_count += max_item_overhead_byte_count + data.public_state().size() +
                     data.controller_state().size();
     }
