@@ -263,15 +263,19 @@ TEST_F(BorderTest, AClosedDoorOfTheNeighbourBlocksACharacter) {
   EXPECT_GT(to_meters(find_object(walker)->pose.position.x), 1010);
 }
 
-TEST_F(BorderTest, AClosedDoorBlocksWhileItsImportIsDelayed) {
-  const ObjectId prisoner = add_character(1, make_pose(1008, 500));
+class BorderDoorTest : public BorderTest {
+ protected:
+  ObjectId prisoner = add_character(1, make_pose(1008, 500));
+  ObjectId door =
+      add_object(1, [](ObjectId id) { return game::make_door(id, make_pose(1005, 500)); });
+  ObjectId car = add_object(
+      1, [](ObjectId id) { return game::make_player_vehicle(id, make_pose(1002, 500)); });
+};
+
+TEST_F(BorderDoorTest, AClosedDoorBlocksWhileItsImportIsDelayed) {
   const ObjectId guard = add_character(0, make_pose(999, 500));
   const ObjectId shop =
       add_object(0, [](ObjectId id) { return game::make_shop(id, make_pose(999, 501), 0); });
-  const ObjectId door =
-      add_object(1, [](ObjectId id) { return game::make_door(id, make_pose(1005, 500)); });
-  const ObjectId car = add_object(
-      1, [](ObjectId id) { return game::make_player_vehicle(id, make_pose(1002, 500)); });
   start_city();
   ASSERT_EQ(run_action(prisoner, car, "mount {}"), proto::RESULT_OBSTRUCTED);
 
@@ -292,12 +296,7 @@ TEST_F(BorderTest, AClosedDoorBlocksWhileItsImportIsDelayed) {
   EXPECT_EQ(get_driver().get_results(prisoner).back(), proto::RESULT_OBSTRUCTED);
 }
 
-TEST_F(BorderTest, ADoorThatIsTeleportedIntoTheNeighbourStopsBlocking) {
-  const ObjectId prisoner = add_character(1, make_pose(1008, 500));
-  const ObjectId door =
-      add_object(1, [](ObjectId id) { return game::make_door(id, make_pose(1005, 500)); });
-  const ObjectId car = add_object(
-      1, [](ObjectId id) { return game::make_player_vehicle(id, make_pose(1002, 500)); });
+TEST_F(BorderDoorTest, ADoorThatIsTeleportedIntoTheNeighbourStopsBlocking) {
   start_city();
   ASSERT_EQ(run_action(prisoner, car, "mount {}"), proto::RESULT_OBSTRUCTED);
   ASSERT_EQ(run_action(prisoner, door, "teleport { position { x: 9 y: 9 } }"), proto::RESULT_OK);
