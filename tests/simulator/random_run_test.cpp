@@ -21,7 +21,7 @@ RandomRunResult expect_clean_run(std::uint64_t seed) {
 class RandomFaultsTest : public testing::TestWithParam<std::size_t> {};
 
 TEST_P(RandomFaultsTest, ViolateNoPromise) {
-  const std::uint64_t default_seed_count = GetParam() == 1 ? 300 : 90;
+  constexpr std::uint64_t default_seed_count = 300;
   const std::uint64_t first_seed = read_environment_number("NIMBARA_FIRST_SEED", 1);
   const std::uint64_t seed_count =
       read_environment_number("NIMBARA_SEED_COUNT", default_seed_count);
