@@ -99,3 +99,12 @@ The last three were found by reading, and never seen in a run. With chat in its 
 found three mistakes in these changes: channel events overtook an area event that waited for a trail; a
 teleport that sealed in the same record was missing from the trail (7 of 800 seeds); and after a restart
 the first record aged the checkpoint's gap by the whole world time, which hid it (1 of 4,000).
+
+## A trail that took one frame per crossing
+
+One of 115,000 seeds (404579 at 4a211da) reported a lost channel event. The first guess was a wrong position
+in a trail, but nothing was lost: the event still waited behind an area event when the run ended, 2 s after
+the last fault. Its listener had changed shards 25 times, and the gateway asked for each earlier stay only
+in the next frame's round, so two trails took about 1 s each. Beyond 60 crossings the 3 s timeout would have
+reported a gap with every shard healthy. The gateway now sends the next request when it gets the reply. The
+seed passes with only that change; the simulator's drain is unchanged.

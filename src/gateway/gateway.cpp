@@ -161,7 +161,9 @@ class Gateway::Server {
     if (message->has_account_reply()) handle_account_reply(message->account_reply());
     if (message->has_gateway_directory())
       context_.advisor.install_directory(message->gateway_directory());
-    if (message->has_trail_reply()) context_.trails.handle_reply(message->trail_reply(), now);
+    if (message->has_trail_reply()) {
+      context_.send_trail_request(context_.trails.handle_reply(message->trail_reply(), now));
+    }
     if (message->has_locate_reply()) {
       context_.world.get_mirror().handle_locate_reply(feed.shard, message->locate_reply());
     }

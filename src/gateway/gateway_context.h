@@ -35,6 +35,12 @@ struct GatewayContext {
     while (workers.size() < environment.get_worker_count()) workers.emplace_back(world, policy);
   }
 
+  void send_trail_request(const std::optional<TrailStore::OutgoingRequest>& request) {
+    if (request && links.has_shard(request->shard)) {
+      links.open_feed(request->shard).link.send(request->message);
+    }
+  }
+
   Environment& environment;
   GatewayOptions options;
   ShardLinks links;

@@ -123,6 +123,34 @@ TEST_F(EventsTest, ResumedSessionGetsExactlyTheChatThatWasNearItInEachDistrict) 
   EXPECT_EQ(gap_count_, 0);
 }
 
+TEST_F(EventsTest, TrailOfManyCrossingsDelaysEventsOnlyByItsRoundTrips) {
+  start_client(/*is_service=*/false);
+  ASSERT_EQ(run_action(speaker_, {}, make_teleport(1900, 950)), proto::RESULT_OK);
+  const ObjectId listener = get_client().get_character();
+  run_command(listener, make_teleport(1900, 955));
+  cluster.run_for(1s);
+
+  gateway_host_->kill();
+  ASSERT_EQ(run_action(speaker_, {}, "chat { text: 'nearby' }"), proto::RESULT_OK);
+  run_command({}, "announce { text: 'everybody' }");
+  cluster.run_for(100ms);
+  for (int index = 0; index < 15; ++index) {
+    run_command(listener, make_teleport(1900, 1900));
+    wait_until([&] { return find_shard(listener) == 3U; });
+    run_command(listener, make_teleport(1800, 955));
+    wait_until([&] { return find_shard(listener) == 1U; });
+  }
+  gateway_host_->restart();
+  wait_until([&] {
+    const ViewObject* object = get_client().find_object(listener);
+    return object != nullptr && object->position.x < to_quanta(1801);
+  });
+  cluster.run_for(300ms);
+
+  EXPECT_THAT(texts_, testing::ElementsAre("nearby", "everybody"));
+  EXPECT_EQ(gap_count_, 0);
+}
+
 TEST_F(EventsTest, ScriptReachesAnAreaInAFarDistrict) {
   set_content(script::make_content(R"(nimbara.define_action('alarm', function()
     nimbara.emit_event('alarm', {text = 'fire'}, {near = {x = 1900, y = 1900}})

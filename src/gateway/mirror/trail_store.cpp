@@ -52,6 +52,10 @@ std::optional<TrailStore::OutgoingRequest> TrailStore::request_trail(ObjectId ch
   } else if (now - trail.reply_time.time >= former_shard_timeout) {
     trail.pending_shard.reset();
   }
+  return take_due_request(trail, now);
+}
+
+std::optional<TrailStore::OutgoingRequest> TrailStore::take_due_request(Trail& trail, Instant now) {
   if (!trail.pending_shard || now < trail.resend_time) return std::nullopt;
   trail.resend_time = now + resend_interval;
   OutgoingRequest outgoing{*trail.pending_shard};
@@ -59,10 +63,11 @@ std::optional<TrailStore::OutgoingRequest> TrailStore::request_trail(ObjectId ch
   return outgoing;
 }
 
-void TrailStore::handle_reply(const proto::TrailReply& reply, Instant now) {
+std::optional<TrailStore::OutgoingRequest> TrailStore::handle_reply(const proto::TrailReply& reply,
+                                                                    Instant now) {
   const auto entry = trails_.find(ObjectId{reply.request().character()});
   if (entry == trails_.end() || entry->second.request.request() != reply.request().request())
-    return;
+    return std::nullopt;
   Trail& trail = entry->second;
   if (trail.samples.empty()) trail.reply_time = {now, reply.world_time_us()};
   trail.samples.insert(trail.samples.end(), reply.samples().begin(), reply.samples().end());
@@ -71,6 +76,7 @@ void TrailStore::handle_reply(const proto::TrailReply& reply, Instant now) {
   trail.resend_time = Instant::min();
   trail.pending_shard.reset();
   if (reply.has_source_shard()) trail.pending_shard = ShardId{reply.source_shard()};
+  return take_due_request(trail, now);
 }
 
 void TrailStore::expire_trails(Instant now) {

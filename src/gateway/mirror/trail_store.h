@@ -32,7 +32,8 @@ class TrailStore {
   // Call it repeatedly until has_trail, and send what it returns. `shard` has the character.
   [[nodiscard]] std::optional<OutgoingRequest> request_trail(ObjectId character, ShardId shard,
                                                              SaveTime time, Instant now);
-  void handle_reply(const proto::TrailReply& reply, Instant now);
+  // Returns the request for the stay before the reply's, if the trail needs it. Send it at once.
+  std::optional<OutgoingRequest> handle_reply(const proto::TrailReply& reply, Instant now);
   void expire_trails(Instant now);
 
  private:
@@ -44,6 +45,8 @@ class TrailStore {
     SaveTime reply_time;          // Of the first reply.
     std::vector<Sample> samples;  // Latest first.
   };
+
+  [[nodiscard]] static std::optional<OutgoingRequest> take_due_request(Trail& trail, Instant now);
 
   HashMap<ObjectId, Trail> trails_;
   std::uint64_t last_request_ = 0;
