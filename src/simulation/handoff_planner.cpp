@@ -156,7 +156,8 @@ bool HandoffPlanner::can_obey(const proto::HandoffOrder& order, const Object& ro
     return order.borrower() != root.data->borrower() && !inputs_.is_pinned(members, order);
   }
   return !order.has_destination_shard() ||
-         is_near_district(members, ShardId{order.destination_shard()}, visit_margin);
+         (!inputs_.is_pinned(members, order) &&
+          is_near_district(members, ShardId{order.destination_shard()}, visit_margin));
 }
 
 Instant HandoffPlanner::get_order_deadline() const {

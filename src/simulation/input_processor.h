@@ -47,7 +47,7 @@ class InputProcessor {
  private:
   // The next action waits for a party that is in another partition.
   struct TargetWait {
-    PartyPin pin;          // Its priority is the world time at which the action began to wait.
+    PartyPin pin;          // Its priority is the wait's first world time, less the advance.
     ObjectId requester{};  // TargetRequest.actor.
     ObjectId target{};
     Instant start_time;
@@ -73,6 +73,8 @@ class InputProcessor {
   bool apply_reply(const proto::TargetReply& reply, TargetWait& wait,
                    game::ParsedAction& parsed) const;
   TargetWait& update_wait(ObjectId id, const game::ParsedAction& parsed);
+  // Returns by how much the requests of the character's next action count as older.
+  [[nodiscard]] Duration get_priority_advance(ObjectId id) const;
   void suspend_wait(ObjectId id);
   void request_party(ObjectId id, const Controller& controller, const game::ParsedAction& parsed,
                      TargetWait& wait);

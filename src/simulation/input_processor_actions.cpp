@@ -71,7 +71,8 @@ bool InputProcessor::has_older_request(std::span<const ObjectId> members,
 bool InputProcessor::is_pinned(std::span<const ObjectId> members,
                                const proto::HandoffOrder& order) const {
   return std::ranges::any_of(waits_, [&](const auto& entry) {
-    return entry.second.pin.is_pinning(writer_, members, &order, context_.environment.get_time());
+    return entry.second.requester != ObjectId{order.actor()} &&
+           entry.second.pin.is_pinning(writer_, members, &order, context_.environment.get_time());
   });
 }
 
@@ -126,6 +127,7 @@ void InputProcessor::run_actions(ObjectId id, Controller& controller,
     // The next action may run before refresh_character.
     if (writer_.get_store().get(id).pose != previous_pose) controller.mark_repositioned();
     scripts_.finish_action(id);
+    controller.has_applied_action = true;
     controller.actions.erase(controller.actions.begin());
   }
 }
@@ -197,7 +199,8 @@ InputProcessor::TargetWait& InputProcessor::update_wait(ObjectId id,
   TargetWait& wait = entry->second;
   if (is_new) {
     const Instant now = context_.environment.get_time();
-    wait = {.pin = {id, to_microseconds(context_.get_world_time()), parsed.parties},
+    wait = {.pin = {id, to_microseconds(context_.get_world_time() - get_priority_advance(id)),
+                    parsed.parties},
             .start_time = now,
             .next_request_time = now,
             .actor_pose = pose};
@@ -207,6 +210,16 @@ InputProcessor::TargetWait& InputProcessor::update_wait(ObjectId id,
   }
   wait.actor_path_length += measure_distance(std::exchange(wait.actor_pose, pose), pose);
   return wait;
+}
+
+// A move loses the age of a waiting action, which would then be the youngest after every move. So
+// it precedes every action that has not moved, but only one action per move does. The priority
+// stays above 0, which is that of a pending link.
+Duration InputProcessor::get_priority_advance(ObjectId id) const {
+  const Controller& controller = controllers_.at(id);
+  if (controller.has_applied_action || controller.actions.begin()->second.return_count() == 0)
+    return {};
+  return std::min<Duration>(party_timeout, context_.get_world_time() - 1ms);
 }
 
 void InputProcessor::suspend_wait(ObjectId id) {
@@ -265,7 +278,7 @@ bool InputProcessor::execute_action(ObjectId id, const proto::Input::Action& inp
                               std::min(input.acknowledged_sequence(), input.sequence() - 1));
   };
   if (is_scripted && parsed.refusal == proto::RESULT_OK) {
-    return scripts_.run_action(id, input, parsed, record_result);
+    return scripts_.run_action(id, input, parsed, get_priority_advance(id), record_result);
   }
   const auto rule = [&](game::Transaction& transaction) {
     transaction.get_record().set_action_sequence(input.sequence());

@@ -35,7 +35,8 @@ class ScriptSystem {
   // Returns false if the handler waits. Otherwise `record_result` has completed the transaction.
   using ResultRecorder = std::function<void(game::Transaction&, proto::ActionResult)>;
   bool run_action(ObjectId actor, const proto::Input::Action& input,
-                  const game::ParsedAction& parsed, const ResultRecorder& record_result);
+                  const game::ParsedAction& parsed, Duration priority_advance,
+                  const ResultRecorder& record_result);
   // Call it when the actor's first action has its result, or is discarded.
   void finish_action(ObjectId actor) {
     action_jobs_.erase(actor);
@@ -93,9 +94,10 @@ class ScriptSystem {
   };
 
   [[nodiscard]] bool can_run_due_handler() const;
-  // Returns false if the handler waits, or if `commit` fails. `parties` are those of an action.
+  // Returns false if the handler waits, or if `commit` fails. The last two parameters are for an
+  // action.
   bool run_job(Jobs& jobs, ObjectId id, const Handler& handler, const Committer& commit,
-               std::vector<ObjectId> parties = {});
+               std::vector<ObjectId> parties = {}, Duration priority_advance = {});
   bool run_transaction(ObjectId id, const char* name, const Handler& handler);
   bool run_message(ObjectId id);
   // Counts the time since `start_time` as spent in handlers, and returns it.

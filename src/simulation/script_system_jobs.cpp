@@ -36,7 +36,7 @@ bool ScriptSystem::prepare_action(ObjectId actor, bool is_privileged, game::Pars
 }
 
 bool ScriptSystem::run_action(ObjectId actor, const proto::Input::Action& input,
-                              const game::ParsedAction& parsed,
+                              const game::ParsedAction& parsed, Duration priority_advance,
                               const ResultRecorder& record_result) {
   if (const auto job = action_jobs_.find(actor); job != action_jobs_.end() && !job->second.poll())
     return false;
@@ -57,7 +57,8 @@ bool ScriptSystem::run_action(ObjectId actor, const proto::Input::Action& input,
   };
   run_job(
       action_jobs_, actor, handler,
-      [&](const auto& rule) { return writer_.run_transaction(actor, "", rule); }, parsed.parties);
+      [&](const auto& rule) { return writer_.run_transaction(actor, "", rule); }, parsed.parties,
+      priority_advance);
   return !action_jobs_.contains(actor);
 }
 
@@ -119,9 +120,8 @@ void ScriptSystem::append_pins(std::vector<PartyPin*>& pins) {
 }
 
 bool ScriptSystem::run_job(Jobs& jobs, ObjectId id, const Handler& handler, const Committer& commit,
-                           std::vector<ObjectId> parties) {
+                           std::vector<ObjectId> parties, Duration priority_advance) {
   const Instant start_time = context_.environment.get_time();
-  Duration priority_advance{};
   if (&jobs == &other_jobs_) {
     priority_advance =
         writer_.get_store().get(id).has_pose ? handler_priority_advance : account_priority_advance;

@@ -116,6 +116,7 @@ void PlayerSession::send_advice(Instant now) {
 void PlayerSession::expire_requests() {
   request_time_ = Instant::min();
   resend_check_time_ = Instant::min();
+  keep_alive_time_ = Instant::min();  // A leader keeps an imported character until its first input.
   inputs_.expire_inputs();
 }
 

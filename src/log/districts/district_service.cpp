@@ -7,8 +7,8 @@ namespace nimbara::shard {
 DistrictService::DistrictService(Environment& environment, const Authority& authority,
                                  const RecordLog& log, PeerTable& peers, LeaderClock& clock,
                                  RecordProposer& proposer, SessionTable& sessions,
-                                 DormantWaker& waker, RecentEvents& events,
-                                 const coordinator::Coordinator& coordinator)
+                                 DormantWaker& waker, const InputRouter& router,
+                                 RecentEvents& events, const coordinator::Coordinator& coordinator)
     : environment_(environment),
       authority_(authority),
       peers_(peers),
@@ -16,7 +16,7 @@ DistrictService::DistrictService(Environment& environment, const Authority& auth
       links_(environment, authority, peers, clock),
       definitions_(authority, log, links_, proposer),
       outbox_(authority, links_, proposer),
-      targets_(authority, sessions, waker, links_, proposer),
+      targets_(authority, sessions, waker, router, links_, proposer),
       keys_(authority, peers, links_),
       pool_(environment, authority, peers, links_, sessions, coordinator),
       relay_(authority, events, links_),

@@ -16,8 +16,8 @@ class DistrictService {
  public:
   DistrictService(Environment& environment, const Authority& authority, const RecordLog& log,
                   PeerTable& peers, LeaderClock& clock, RecordProposer& proposer,
-                  SessionTable& sessions, DormantWaker& waker, RecentEvents& events,
-                  const coordinator::Coordinator& coordinator);
+                  SessionTable& sessions, DormantWaker& waker, const InputRouter& router,
+                  RecentEvents& events, const coordinator::Coordinator& coordinator);
 
   // For an Attach, TargetRequest, LocateRequest, KeyRequest or shard_message.
   void handle_message(ConnectionId connection, const proto::ToReplica& message);

@@ -1,10 +1,14 @@
 #include "log/leader/input_router.h"
 
+#include <algorithm>
+
 namespace nimbara::shard {
 namespace {
 
 // From this long before a step, plus the owner's round trip, moves are relayed at once.
 constexpr Duration step_margin = 2ms;
+// A gateway sends nothing for a disconnected client.
+constexpr Duration first_input_timeout = 1s;
 
 }  // namespace
 
@@ -18,7 +22,15 @@ void InputRouter::route_inputs(proto::Inputs& inputs, bool is_returned) {
   }
 }
 
-void InputRouter::handle_applied(const proto::Record& record, const ApplyResult& result) {
+void InputRouter::handle_applied(const proto::Record& record, const ApplyResult& result,
+                                 Instant now) {
+  if (record.has_import_entries()) {
+    for (const ObjectId id : result.granted_roots) {
+      const Object* root = authority_.get_store().find(id);
+      if (root == nullptr || root->data->input().login_nonce() == 0) continue;
+      imported_characters_[id] = {.deadline = now + first_input_timeout};
+    }
+  }
   if (!record.has_wake()) return;
   const auto entry = waiting_logins_.find(ObjectId{record.wake().object()});
   if (entry == waiting_logins_.end()) return;
@@ -29,8 +41,19 @@ void InputRouter::handle_applied(const proto::Record& record, const ApplyResult&
   }
 }
 
+bool InputRouter::is_awaiting_inputs(ObjectId root) const {
+  const ObjectStore& store = authority_.get_store();
+  const Object* object = store.find(root);
+  return object != nullptr && object->is_root() &&
+         std::ranges::any_of(store.collect_group(*object),
+                             [&](ObjectId id) { return imported_characters_.contains(id); });
+}
+
 Instant InputRouter::flush_inputs(Instant now, Instant step_time,
                                   const coordinator::Coordinator& coordinator) {
+  std::erase_if(imported_characters_, [&](const auto& entry) {
+    return entry.second.has_queued_input || now >= entry.second.deadline;
+  });
   Instant deadline = Instant::max();
   for (auto entry = queues_.begin(); entry != queues_.end();) {
     auto& [session, queue] = *entry;
@@ -61,6 +84,12 @@ void InputRouter::route_input(proto::Input input) {
       waiting_logins_[character->id] = std::move(input);
     }
     return;
+  }
+  if (const auto entry = imported_characters_.find(character->id);
+      entry != imported_characters_.end()) {
+    entry->second.has_queued_input = true;
+    // The owner gives it the priority of an action that a former owner has returned.
+    if (input.has_action() && input.return_count() == 0) input.set_return_count(1);
   }
   Queue& queue = queues_[character->session];
   if (!input.has_move()) queue.send_time = Instant::min();

@@ -22,7 +22,10 @@ class InputRouter {
   // Moves from the elements of `inputs`. `is_returned` means that they come from a former owner.
   void route_inputs(proto::Inputs& inputs, bool is_returned);
   // Call it after SessionTable::handle_applied, so that a login follows its character's Grant.
-  void handle_applied(const proto::Record& record, const ApplyResult& result);
+  void handle_applied(const proto::Record& record, const ApplyResult& result, Instant now);
+  // The former shard of an imported character has dropped its inputs. Returns whether a member of
+  // the group of `root` has had none since. Another seal would then drop the resent ones too.
+  [[nodiscard]] bool is_awaiting_inputs(ObjectId root) const;
   // Sends one message to each attached owner whose queue is due, and returns when the next one is.
   // Moves take effect only at `step_time`, so until shortly before it they wait for more inputs.
   [[nodiscard]] Instant flush_inputs(Instant now, Instant step_time,
@@ -34,12 +37,18 @@ class InputRouter {
     std::optional<Instant> send_time;
   };
 
+  struct ImportedCharacter {
+    Instant deadline;
+    bool has_queued_input = false;
+  };
+
   void route_input(proto::Input input);
 
   const Authority& authority_;
   SessionTable& sessions_;
   DormantWaker& waker_;
   std::map<SessionId, Queue> queues_;
+  std::map<ObjectId, ImportedCharacter> imported_characters_;  // Until their first relayed input.
   HashMap<ObjectId, proto::Input> waiting_logins_;  // Of characters whose Wake is in flight.
 };
 

@@ -27,8 +27,8 @@ LeaderService::LeaderService(Environment& environment, const Authority& authorit
       accounts_(authority, peers, proposer_),
       feed_(authority, events, peers, options.max_feed_queue_byte_count),
       coordinator_(authority, options.coordinator, environment.get_time()),
-      districts_(environment, authority, log, peers, clock, proposer_, sessions_, waker_, events,
-                 coordinator_),
+      districts_(environment, authority, log, peers, clock, proposer_, sessions_, waker_, router_,
+                 events, coordinator_),
       growth_(authority, sessions_, districts_.get_restriction_relay(),
               districts_.get_import_receiver(), options.growth) {
   if (authority.get_metadata().rules_version < newest_rules_version) {
@@ -102,7 +102,7 @@ void LeaderService::handle_applied(const proto::Record& record, const ApplyResul
   waker_.handle_applied(record);
   dispatcher_.handle_applied(record, result);
   growth_.handle_applied(record, result);
-  router_.handle_applied(record, result);
+  router_.handle_applied(record, result, environment_.get_time());
   accounts_.handle_applied(record);
   districts_.handle_applied(record, result);
   coordinator_.handle_applied(record, result, environment_.get_time());

@@ -126,6 +126,9 @@ void TargetResolver::handle_query(proto::TargetQuery query) {
 void TargetResolver::deliver_resolution(const proto::TargetResolution& resolution) {
   const proto::WorldDefinition& definition = *authority_.get_metadata().definition;
   if (resolution.shard() == definition.shard()) {
+    const proto::HandoffOrder& order = resolution.message().handoff_order();
+    const bool is_seal = order.has_destination_shard() && order.borrower() == 0;
+    if (is_seal && router_.is_awaiting_inputs(ObjectId{order.object()})) return;
     sessions_.send(SessionId{resolution.session()}, resolution.message());
   } else if (resolution.shard() < get_shard_count(definition)) {
     proto::ShardMessage message;

@@ -3,6 +3,7 @@
 
 #include "log/districts/shard_links.h"
 #include "log/leader/dormant_waker.h"
+#include "log/leader/input_router.h"
 #include "log/leader/session_table.h"
 
 namespace nimbara::shard {
@@ -13,10 +14,11 @@ namespace nimbara::shard {
 class TargetResolver {
  public:
   TargetResolver(const Authority& authority, SessionTable& sessions, DormantWaker& waker,
-                 ShardLinks& links, const RecordProposer& proposer)
+                 const InputRouter& router, ShardLinks& links, const RecordProposer& proposer)
       : authority_(authority),
         sessions_(sessions),
         waker_(waker),
+        router_(router),
         links_(links),
         proposer_(proposer) {}
 
@@ -41,6 +43,7 @@ class TargetResolver {
   const Authority& authority_;
   SessionTable& sessions_;
   DormantWaker& waker_;
+  const InputRouter& router_;
   ShardLinks& links_;
   const RecordProposer& proposer_;
 };
