@@ -129,6 +129,20 @@ The review also found that a merge had dropped the simulator's `summon` script. 
 Found by reading, and left:
 - `check_safety` skips `OUT_OF_RANGE` and `UNKNOWN_TARGET` for a target in another shard, since it has
   no common clock. Only benchmarks, the audit and `tests/districts` detect a guessed refusal there.
-- No benchmark scenario has chat, so only unit tests exercise the time limits of its events.
-- A login that has a result is no violation of P8, however late. Only its p99 shows it.
-- A multiple failure excuses a message's transit if either party has ever belonged to the shard.
+
+## Second review
+
+Another model reviewed the later changes, and closed the other gaps that the first had left.
+
+| Corruption | Why it passed | Now |
+|---|---|---|
+| A login is answered after more than 5 s | Only a missing result was checked. | P8, also during setup. It depends on shard 0 and on the current tombstones, not on every former shard. |
+| A delivered payment waits 13 s while the payer's shard is down | Any shard that either party had ever visited was an excuse. | The replay records the message's own stays. The sender counts only if it returns. |
+| An object is stale from one 50 ms fault until another, 12 s later | The first review's fix tested two instants. | The windows must be contiguous. |
+| A new partition refuses an action for a door that opened 25 steps before | With too few steps of its own, its knowledge could date from batch 0. The same held for its world clock and every past leader change. | It inherits the bound of the partitions that had its area. |
+
+Five scenarios now have chat, as a phase of its own, so that the other actions keep their rates.
+Their minimum of transactions rose by the expected messages, and `received_event_count` makes a run
+without events invalid. Seven runs, three of them of `district_faults`, had no violation. The bots
+use only local chat, so the time limit of channel events still has only unit tests. No test has a
+message that waits for its recipient's loan during an outage.

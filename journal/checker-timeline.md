@@ -82,6 +82,37 @@ shown for real evidence; it needs an idle machine.
 One wrong step: the block of velocities also extended a run that began with a stop, whose versions
 count as no public change. The view audit then required no update for 48 steps. The review found it.
 
-The replay is still one thread, and takes about 80% of the elapsed time. Applying the movement of different
-partitions in parallel is the next step. It was only reasoned about: in an incorrect log two sessions
-write one object, which is what the checker must report and not race on.
+## The replay's thread
+
+The replay was still one thread, and took about 80% of the elapsed time. Its profile, with 10 s of
+steering evidence:
+
+| Share of the main thread | Cause | Change |
+|---|---|---|
+| 19% | Decoding rows, and looking up their objects | The chunks are read in order and decoded in parallel, with the lookup of initial objects |
+| 17% | Page faults | Another thread allocates the next chunk of velocity blocks |
+| 18% | Applying rows; the samples were on the prefetches, which suggests TLB misses | Huge pages for the objects and the velocity blocks |
+| 9% | Appending a run: two dependent misses | New runs start in a pass of their own, after a prefetch |
+
+The changes were timed only together. These are three alternating runs with 20 s of evidence and
+jemalloc, which `nimbara` uses and the benchmark had lacked. The main thread's CPU time is from
+`perf stat --no-inherit`, and includes about 2 s for generating and freeing the evidence. The load
+average was 32 to 82 on 32 cores, so the elapsed times mostly show the load.
+
+| Evidence | Main thread before | After | Elapsed before | After |
+|---|---|---|---|---|
+| Growth | 24.7, 28.7, 30.5 s | 19.5, 20.5, 18.2 s | 29, 42, 32 s | 36, 25, 23 s |
+| With steering | 32.9, 33.6, 36.7 s | 19.4, 23.4, 19.6 s | 45, 44, 41 s | 57, 26, 21 s |
+
+That is 30% and 40% less; a first single profile had suggested half. 40 s with steering took 35 s on
+the main thread and 48 s in all. Real evidence was `growth_3x` with a tenth of its players, 12 nodes and
+no fault: 3.1M changes per second for about 69 s. It took 18 s on the main thread, harness included,
+which scales to 0.9 times the log's length at 10.6M. With all 3,000 players the loaded machine starved
+the servers, and that run, with 31 s on the main thread, is no basis for scaling.
+
+A first pipeline let the replay's thread start each read. It then waited for the scheduler at every
+chunk: 30 s elapsed for 12 s of CPU. Chained reads, up to 7 chunks ahead, took 12 s for 11 s; each
+figure is one run.
+
+Applying partitions in parallel was rejected by reasoning: in an incorrect log two sessions write one
+object, which the checker must report and not race on.

@@ -202,11 +202,12 @@ class DistrictTest : public testing::Test {
     save_batch(west, batch);
   }
 
-  void consume_payment() {
+  void consume_payment(bool is_refused = false) {
     proto::Batch batch;
     *batch.add_fences() = make_fence(east, payee_id);
-    batch.add_transactions()->add_operations()->mutable_consume_message()->set_id(
-        to_number(payment_id));
+    auto& consume = *batch.add_transactions()->add_operations()->mutable_consume_message();
+    consume.set_id(to_number(payment_id));
+    consume.set_is_refused(is_refused);
     save_batch(east, batch);
   }
 
@@ -393,6 +394,18 @@ TEST_F(DistrictTest, OutageOfSendersShardExcusesNoMessageThatHasLeftIt) {
   add_outage(west);
   time_ += 13s;
   consume_payment();
+  EXPECT_THAT(find_timed_violations(), Contains(13));
+}
+
+TEST_F(DistrictTest, OutageOfSendersShardExcusesReturnedMessage) {
+  send_payment();
+  import_outbox(west);
+  history_.harness.load_start_time = time_ += 10ms;
+  add_outage(west);
+  consume_payment(/*is_refused=*/true);
+  history_.harness.drain_end_time = time_ + 16s;
+  EXPECT_THAT(find_timed_violations(), Not(Contains(13)));
+  history_.harness.drain_end_time = time_ + 18s;
   EXPECT_THAT(find_timed_violations(), Contains(13));
 }
 
