@@ -154,10 +154,36 @@ The operator sends about five teleports a second, which run one after the other.
 between a lend and its use took 100 to 700 ms, as did plain handoffs. Fetching the parties of queued
 actions ahead would hide that, at the price of locking them for longer; it was not built.
 
-One of those two players changed its shard 12 times in 3.3 s, and ran no action meanwhile. A shard
-drops the inputs of a character that leaves, and presumably the starved gateway resent them too late
-each time. Keeping an imported character until its gateway has reached it would bound that wait. It
-was not built.
+## Starvation of a contended character
+
+One of those two players changed its shard 12 times in 3.3 s, and ran no action meanwhile.
+`ContendedCharacterTest` reproduces that: disk jobs take 40 to 80 ms, and an operator in each of four
+districts keeps teleporting one character. There were two causes.
+
+| Cause | Fix |
+|---|---|
+| A shard drops the inputs of a character that leaves. A slow gateway resent them after the next seal. | The leader drops orders to seal an imported character until it has relayed an input for it, for at most 1 s. The gateway sends a keep-alive on arrival, so an idle character waits only one round trip. |
+| A resent action that needs a party was the youngest request again. Even the oldest deferred a seal by only two slots. | The first action after a move counts as 20 s older, and a waiting action defers a seal as it does a loan. `Input.return_count` marks such an action, so no schema changed. |
+
+The table has 40 seeds per row on commit 4a211da, in simulated time. A run stops waiting after 5 s.
+
+| The character's action | Seals until its result, mean / max | Longest wait | Runs without a result |
+|---|---|---|---|
+| Through a gateway with 60 to 80 ms of delay, before | 15.2 / 26 | Over 5 s | 14 |
+| After | 1.5 / 2 | 518 ms | 0 |
+| With a far party, before | 7.5 / 21 | 4,356 ms | 0 |
+| After | 1.5 / 2 | 515 ms | 0 |
+
+On three seeds, the second fix alone corrected the second case, and left the first unchanged. The first
+fix was not measured alone, nor was the cost to the operators: each further move of the character waits
+for a round trip through its gateway, or for 1 s if its client is disconnected. The long audit was not
+repeated for this entry.
+
+| Option (reasoned about) | Why not |
+|---|---|
+| The gateway sends each action's age | Exact, but a schema change, and no help for an action that never arrives. |
+| Forward the dropped inputs between shards | They can overtake the import, and a new action still goes to the former shard. |
+| The node waits for the gateway | It can't tell an import from a local handoff, after which no gateway resends. |
 
 ## Refusals in the simulator
 
