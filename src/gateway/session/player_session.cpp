@@ -293,11 +293,8 @@ void PlayerSession::request_trail(SaveTime time) {
   const MergedStore& store = context_.world.get_mirror().get_merged_store();
   const std::optional<ShardId> shard = store.get_source(store.get_store().get_index(*viewpoint_));
   if (!shard) return;
-  const auto request =
-      context_.trails.request_trail(viewpoint_->id, *shard, time, context_.environment.get_time());
-  if (request && context_.links.has_shard(request->shard)) {
-    context_.links.open_feed(request->shard).link.send(request->message);
-  }
+  context_.send_trail_request(
+      context_.trails.request_trail(viewpoint_->id, *shard, time, context_.environment.get_time()));
 }
 
 std::optional<FramePlan> PlayerSession::plan_frame(const Round& round, const Object& character,
