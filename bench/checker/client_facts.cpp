@@ -12,6 +12,8 @@ constexpr Duration action_interval = 5ms;
 constexpr int action_burst_count = 1'024;
 // The 65,536 unacknowledged bytes at which a gateway stops sending, and one more message.
 constexpr double max_backlog_byte_count = 2 * 65'536;
+// One incomplete fragment on each of the active and the standby connection.
+constexpr double max_partial_byte_count = 2 * 8'192;
 constexpr double link_bytes_per_message_byte = 1.1;  // With WebSocket framing.
 // The view contract's 250 kB/s fill those 65,536 bytes, less the 16,384 between two
 // acknowledgements, in this round trip.
@@ -33,17 +35,39 @@ std::vector<Duration> compute_rate_limit_delays(const ClientHistory& client) {
   return delays;
 }
 
-// Includes the whole first and last second, and the message that is arriving at the end.
-double count_link_bytes(const ClientHistory& client, const Period& period) {
+// A client records a message when it is complete, and its two connections share one rate limit, so
+// short messages of one overtake a long one of the other. Returns the bytes recorded from
+// `first_second` on that exceed the limit since `time`, and so were transferred before `time`.
+double count_partial_message_bytes(const ClientHistory& client, std::int64_t first_second,
+                                   Instant time, Instant impairment_end_time) {
+  const std::vector<std::uint32_t>& byte_counts = client.downlink_bytes_per_second;
+  const auto bytes_per_s = static_cast<double>(client.impairment.downlink_limit_bytes_per_s);
+  double received_byte_count = 0;
+  double excess_byte_count = 0;
+  for (std::int64_t second = first_second; second < std::ssize(byte_counts); ++second) {
+    const Instant start_time = client.downlink_start_time + second * 1s;
+    const double capacity_byte_count = bytes_per_s * to_seconds(start_time + 1s - time);
+    if (start_time > impairment_end_time || capacity_byte_count > max_backlog_byte_count) break;
+    // Only the second that contains impairment_end_time can exceed this bound.
+    received_byte_count +=
+        std::min<double>(byte_counts[second], bytes_per_s + max_partial_byte_count);
+    excess_byte_count = std::max(excess_byte_count, received_byte_count - capacity_byte_count);
+  }
+  return excess_byte_count;
+}
+
+// Includes the whole first and last second, and the messages that are arriving at the end.
+double count_link_bytes(const ClientHistory& client, const Period& period,
+                        Instant impairment_end_time) {
   const std::vector<std::uint32_t>& byte_counts = client.downlink_bytes_per_second;
   double byte_count = 0;
-  for (std::int64_t second =
-           std::max<std::int64_t>((period.start - client.downlink_start_time) / 1s, 0);
-       second < std::ssize(byte_counts); ++second) {
+  auto second = std::max<std::int64_t>((period.start - client.downlink_start_time) / 1s, 0);
+  for (bool is_last = false; !is_last && second < std::ssize(byte_counts); ++second) {
     byte_count += byte_counts[second];
-    if (client.downlink_start_time + second * 1s > period.end && byte_counts[second] > 0) break;
+    is_last = client.downlink_start_time + second * 1s > period.end && byte_counts[second] > 0;
   }
-  return byte_count * link_bytes_per_message_byte;
+  return byte_count * link_bytes_per_message_byte +
+         count_partial_message_bytes(client, second, period.end, impairment_end_time);
 }
 
 }  // namespace
@@ -88,7 +112,8 @@ Duration ClientFacts::get_round_trip_delay(const Period& wait) const {
                       std::min(wait.end, impaired_period.end + delay)};
   if (period.end <= period.start) return {};
   if (impairment.downlink_limit_bytes_per_s > 0) {
-    delay += from_seconds(std::min(count_link_bytes(*history, period), max_backlog_byte_count) /
+    const double byte_count = count_link_bytes(*history, period, impaired_period.end);
+    delay += from_seconds(std::min(byte_count, max_backlog_byte_count) /
                           static_cast<double>(impairment.downlink_limit_bytes_per_s));
   }
   return std::min(delay, period.get_duration());

@@ -78,6 +78,37 @@ TEST_F(ExcuseTest, ShortRoundTripExcusesNoMissingObject) {
   EXPECT_THAT(list_violations(run.check_all()), Contains(HasSubstr("object 6 is missing")));
 }
 
+// The observer reads 2,000 bytes per second, and receives the NPC's first update after 12.5 s.
+std::vector<std::string> check_slow_reader(std::vector<std::uint32_t> downlink_bytes_per_second,
+                                           std::optional<Duration> impairment_duration = {}) {
+  ExampleRun run = make_example_run(
+      [](int step, ObservedState& state) { return state.id != npc_id || step >= 250; });
+  run.history.harness.faults.clear();  // A fault window would excuse the absence.
+  ClientHistory& observer = run.history.clients[1];
+  observer.impairment = {.downlink_limit_bytes_per_s = 2'000, .duration = impairment_duration};
+  observer.downlink_bytes_per_second = std::move(downlink_bytes_per_second);
+  return run.check_all().promises[22].violations;
+}
+
+// During a gateway switch, the former connection's short messages overtake the new one's fragment.
+TEST_F(ExcuseTest, DownlinkLimitExcusesPartialMessageOfSecondConnection) {
+  EXPECT_THAT(check_slow_reader({2'000, 1'000, 1'000, 1'000, 1'000, 1'000, 1'000, 1'000, 1'000,
+                                 10'000, 2'000, 2'000, 2'000}),
+              Not(Contains(HasSubstr("object 5 is missing"))));
+}
+
+TEST_F(ExcuseTest, LaterBytesWithinDownlinkLimitExcuseNoMissingObject) {
+  EXPECT_THAT(check_slow_reader({2'000, 1'000, 1'000, 1'000, 1'000, 1'000, 1'000, 1'000, 1'000,
+                                 2'000, 2'000, 2'000, 2'000, 2'000, 2'000, 2'000, 2'000}),
+              Contains(HasSubstr("object 5 is missing")));
+}
+
+TEST_F(ExcuseTest, BurstAfterImpairmentExcusesNoEarlierMissingObject) {
+  std::vector<std::uint32_t> byte_counts(15, 100);
+  byte_counts.resize(17, 100'000);
+  EXPECT_THAT(check_slow_reader(byte_counts, 15'500ms), Contains(HasSubstr("object 5 is missing")));
+}
+
 TEST_F(ExcuseTest, MultipleFailureExcusesStallThatItCauses) {
   stall_walker(8s);
   add_multiple_failure(Role::gateway, 0, 0s, 4s);
