@@ -15,6 +15,10 @@ namespace {
 using testing::ElementsAre;
 
 struct ScriptedBot final : StampedProcess {
+  ScriptedBot() = default;
+  ScriptedBot(const ScriptedBot&) = delete;
+  ScriptedBot& operator=(const ScriptedBot&) = delete;
+
   Instant handle_event(NetworkEvent event) override { return event_callback(std::move(event)); }
   void handle_postponed_events() override { calls.emplace_back("postponed"); }
   Instant run_timers() override {
