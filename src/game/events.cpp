@@ -36,7 +36,8 @@ proto::Value make_table_value(std::initializer_list<std::pair<const char*, proto
   return table;
 }
 
-proto::Event make_event(const char* name, std::initializer_list<std::pair<const char*, proto::Value>> fields) {
+proto::Event make_event(const char* name,
+                        std::initializer_list<std::pair<const char*, proto::Value>> fields) {
   proto::Event event;
   event.set_name(name);
   event.set_payload(make_table_value(fields).SerializeAsString());

@@ -61,9 +61,10 @@ struct Entry {
   std::vector<Deposit> depositors;
 
   // Queries don't set the following.
-  std::vector<ObjectId> related_ids;  // Objects other than the parties whose history lists this entry.
-  bool is_deposit = false;            // The item goes from a player to a stash or trunk.
-  bool is_caused_by_player = false;   // The actor is a character, and no service.
+  std::vector<ObjectId>
+      related_ids;          // Objects other than the parties whose history lists this entry.
+  bool is_deposit = false;  // The item goes from a player to a stash or trunk.
+  bool is_caused_by_player = false;  // The actor is a character, and no service.
 };
 
 // The transfer that a staff return undoes.

@@ -90,8 +90,9 @@ void EventBudget::drop_events(std::int64_t source, std::int64_t byte_count) {
   database_->prepare("DELETE FROM event_costs WHERE source = ? AND sequence <= ?")
       .run(source, sequence);
   database_
-      ->prepare("UPDATE event_sources SET byte_count = byte_count - ?, dropped_until_us = ? "
-                "WHERE id = ?")
+      ->prepare(
+          "UPDATE event_sources SET byte_count = byte_count - ?, dropped_until_us = ? "
+          "WHERE id = ?")
       .run(freed_byte_count, time_us, source);
   total_byte_count_ -= freed_byte_count;
 }

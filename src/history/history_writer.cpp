@@ -33,7 +33,8 @@ HistoryWriter::HistoryWriter(const std::filesystem::path& database_file)
       insert_participant_(database_.prepare("INSERT INTO participants VALUES (?,?,?)")),
       insert_key_(database_.prepare("INSERT OR IGNORE INTO keys VALUES (?,?,?)")),
       insert_movement_(database_.prepare("INSERT INTO movement VALUES (NULL,?,?,?,?,?)")),
-      deposits_(database_), budget_(database_),
+      deposits_(database_),
+      budget_(database_),
       movement_byte_count_(database_.query_integer("SELECT byte_count FROM movement_size")),
       last_sequence_(database_.query_integer("SELECT sequence FROM last_sequence")) {}
 
@@ -57,8 +58,8 @@ void HistoryWriter::add_entry(const Entry& entry) {
   const std::vector<Deposit> deposits = deposits_.apply_entry(entry);
   const std::uint64_t sequence = ++last_sequence_;
   insert_entry_.run(
-      sequence, entry.shard, entry.log_id, entry.log_index, entry.ordinal, entry.time_us, entry.is_transfer,
-      entry.name, get_column(&Location::instance), get_column(&Location::x_m),
+      sequence, entry.shard, entry.log_id, entry.log_index, entry.ordinal, entry.time_us,
+      entry.is_transfer, entry.name, get_column(&Location::instance), get_column(&Location::x_m),
       get_column(&Location::y_m), get_column(&Location::z_m), to_nullable(entry.actor.id),
       to_nullable(entry.action), to_nullable(entry.arguments), to_nullable(entry.payload),
       to_nullable(entry.audience), to_nullable(entry.item.id), to_nullable(entry.item_name),
@@ -105,8 +106,9 @@ void HistoryWriter::prune_movement(const Retention& retention, std::int64_t now_
   Statement rows =
       database_.prepare("SELECT id, start_us, length(tracks) FROM movement ORDER BY id LIMIT ?");
   rows.bind(max_pruned_row_count);
-  while (rows.step() && (movement_byte_count_ > retention.movement_byte_count ||
-                         rows.get_integer(1) < now_us - to_microseconds(retention.movement_duration))) {
+  while (rows.step() &&
+         (movement_byte_count_ > retention.movement_byte_count ||
+          rows.get_integer(1) < now_us - to_microseconds(retention.movement_duration))) {
     last_id = rows.get_integer(0);
     movement_byte_count_ -= rows.get_integer(2) + movement_row_overhead_byte_count;
   }
@@ -127,8 +129,7 @@ void HistoryWriter::skip_sequences(std::uint64_t sequence) {
 
 std::uint64_t HistoryWriter::register_webhook(const std::string& name) {
   begin_transaction();
-  database_
-      .prepare("INSERT OR IGNORE INTO webhooks VALUES (?, ?)").run(name, last_sequence_);
+  database_.prepare("INSERT OR IGNORE INTO webhooks VALUES (?, ?)").run(name, last_sequence_);
   Statement row = database_.prepare("SELECT sequence FROM webhooks WHERE name = ?");
   return row.bind(name).step() ? row.get_integer<std::uint64_t>(0) : 0;
 }

@@ -41,7 +41,8 @@ Ranges get_first_units(const Ranges& ranges, std::int64_t count) {
   return first;
 }
 
-// The `selected` units become consecutive from `offset`. Returns the new indexes of the traced ones.
+// The `selected` units become consecutive from `offset`. Returns the new indexes of the traced
+// ones.
 Ranges renumber_units(const Ranges& traced, const Ranges& selected, std::int64_t offset) {
   Ranges result;
   for (const UnitRange& selection : selected) {
@@ -140,8 +141,8 @@ UnitTracer::Stacks UnitTracer::trace_units(const Entry& transfer, ObjectId owner
       add_units(entry.item.id, renumber_units(traced, get_complement(removed), 0), entry.sequence);
       traced = renumber_units(traced, removed, entry.stack_offset);
     }
-    const bool is_destroyed = (entry.name == "transfer.mint" && entry.quantity < 0) ||
-                              entry.name == "transfer.delete";
+    const bool is_destroyed =
+        (entry.name == "transfer.mint" && entry.quantity < 0) || entry.name == "transfer.delete";
     if (!is_destroyed && !ends_loss(entry, transfer, owner)) {
       add_units(get_receiving_stack(entry), traced, entry.sequence);
     }

@@ -18,6 +18,8 @@ struct ScriptedBot final : StampedProcess {
   ScriptedBot() = default;
   ScriptedBot(const ScriptedBot&) = delete;
   ScriptedBot& operator=(const ScriptedBot&) = delete;
+  ScriptedBot(ScriptedBot&&) = delete;
+  ScriptedBot& operator=(ScriptedBot&&) = delete;
 
   Instant handle_event(NetworkEvent event) override { return event_callback(std::move(event)); }
   void handle_postponed_events() override { calls.emplace_back("postponed"); }
