@@ -318,8 +318,21 @@ export const DISTRICT_CORRUPTIONS = [
     "lose an import",
     "P13",
     (evidence) => {
-      const { log, index } = findImport(evidence);
+      const { log, index, objects } = findImport(evidence);
+      const { import_entries: entries, ...times } = log[index].record;
       log.length = index;
+      // A later entry may depend on a lost one, and would end the replay before the release.
+      const isLater = ({ record }) => Number(record?.wall_time_us) >= Number(times.wall_time_us);
+      for (const other of evidence.logs) {
+        if (other.some(isLater)) other.length = other.findIndex(isLater);
+      }
+      const sourceLog = evidence.logs[entries.source_shard ?? 0];
+      const groups = [{ object: objects[0].id, epoch: objects[0].epoch }];
+      sourceLog.push({
+        index: Number(sourceLog.at(-1).index) + 1,
+        verdict: "VERDICT_ACCEPTED",
+        record: { ...times, release_entries: { groups } },
+      });
     },
     /released before/,
   ],
