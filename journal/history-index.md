@@ -67,3 +67,22 @@ first two rows alternated.
 
 The threads first made cached queries twice as slow: SQLite counts every allocation under one global
 mutex. The uncached median is now well below 100 ms; on this busy machine the maximum is not always.
+
+## A gap after single failures in turn
+
+One long audit of three on four shards lost 516 entries of history when the console was killed for a
+second. Every replica still had those entries. A restart replays from the saved state, which was the
+empty one, because the shard had not reached `checkpoint_interval`. Earlier, both followers had installed
+a snapshot, and then the leader's disk was wiped. So no replica had the start of the log any more, and
+the service took the current state. The cursor keeps entries on a disk, but can't give them to a new one.
+
+| Option | Flaw |
+|---|---|
+| Catch a new replica up from the reader's cursor | Up to 2 GiB more before it can vote |
+| Ask every replica for its first index, and save when one lacks the range | Two more connections per shard, and a new message |
+| Save the state at each entry of Raft itself: a new term or a membership change | One more checkpoint per leader change |
+
+Chosen: the last. The leader has every entry of its own term, and losing the leader starts a term. A gap
+now needs the console to be down while the last whole copy is lost.
+`RestartsWithoutAGapAfterEveryDiskWasReplacedInTurn` fails without the change. Its first version passed
+either way: the leader caught the new replicas up from memory, so they installed no snapshot.

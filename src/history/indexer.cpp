@@ -100,6 +100,7 @@ void Indexer::consume_entry(ShardId shard, const StreamElement& element,
   const LogIndex previous_index = state.get_index();
   const ApplyResult result = state.authority.apply(element.index, record);
   shards_[shard].applied_byte_count += element.bytes.size();
+  shards_[shard].has_raft_entry |= record.type_case() == proto::Record::TYPE_NOT_SET;
   movement.handle_applied(state.authority.get_store(), result);
   if (is_new) {
     cursor.log_id = state.log_id;
@@ -126,8 +127,9 @@ void Indexer::commit() {
 
 bool Indexer::is_checkpoint_due(ShardId shard, std::uint64_t interval_byte_count) {
   const Shard& progress = shards_[shard];
-  return progress.applied_byte_count >
-         std::max(interval_byte_count, progress.checkpoint_byte_count);
+  return progress.has_raft_entry ||
+         progress.applied_byte_count >
+             std::max(interval_byte_count, progress.checkpoint_byte_count);
 }
 
 void Indexer::write_checkpoint(ShardId shard) {
@@ -144,6 +146,7 @@ void Indexer::write_checkpoint(ShardId shard) {
   progress.checkpoint_index = state.get_index();
   progress.checkpoint_byte_count = body.size();
   progress.applied_byte_count = 0;
+  progress.has_raft_entry = false;
 }
 
 LogIndex Indexer::get_checkpoint_index(ShardId shard) { return shards_[shard].checkpoint_index; }

@@ -27,7 +27,9 @@ class Indexer final : public LogConsumer {
   [[nodiscard]] HistoryWriter& get_writer() { return writer_; }
   void commit();
   // Returns whether the entries since the shard's checkpoint exceed `interval_byte_count` and that
-  // checkpoint's size.
+  // checkpoint's size, or have a change of the leader or the members. A replica that has installed
+  // a snapshot lacks the entries before it, so only a leader's own term is sure to be readable
+  // again.
   [[nodiscard]] bool is_checkpoint_due(ShardId shard, std::uint64_t interval_byte_count);
   // Commits, and saves the shard's state. The log need not keep the entries up to it any longer.
   void write_checkpoint(ShardId shard);
@@ -40,7 +42,8 @@ class Indexer final : public LogConsumer {
     MovementRecorder movement;
     LogIndex checkpoint_index{};
     std::uint64_t checkpoint_byte_count = 0;
-    std::uint64_t applied_byte_count = 0;  // Since that checkpoint.
+    std::uint64_t applied_byte_count = 0;  // Since that checkpoint, as is the next.
+    bool has_raft_entry = false;
   };
 
   [[nodiscard]] std::filesystem::path get_checkpoint_file(ShardId shard) const;

@@ -21,8 +21,9 @@ constexpr auto webhook_secret = "a secret of the test";
 
 class HistoryTest : public testing::Test {
  protected:
-  HistoryTest() {
-    append_configuration(city.directory, "[history]\ncheckpoint_interval = '8KiB'\n");
+  explicit HistoryTest(const std::string& checkpoint_interval = "8KiB") {
+    append_configuration(city.directory,
+                         "[history]\ncheckpoint_interval = '" + checkpoint_interval + "'\n");
   }
 
   void wait_for_log_growth(std::uint64_t entry_count) {
@@ -177,6 +178,35 @@ TEST_F(HistoryTest, KeepsTheLogForAStoppedService) {
   wait_until("the first segment is trimmed", [&] {
     return !exists(city.directory.get_data_directory(0) / "00000000000000000001.segment");
   });
+}
+
+class RareCheckpointTest : public HistoryTest {
+ protected:
+  RareCheckpointTest() : HistoryTest("64MiB") {}
+};
+
+TEST_F(RareCheckpointTest, RestartsWithoutAGapAfterEveryDiskWasReplacedInTurn) {
+  console.start_process();
+  start_trimming_cluster("1GiB");
+  wait_for_log_growth(1'000);
+  for (const ProcessId id : trimming_cluster->get_process_ids(Role::replica)) {
+    trimming_cluster->restart_process(id);  // Now only the disks have the old entries.
+    city.wait_for_replicas(3);
+  }
+  for (const ProcessId id : trimming_cluster->get_process_ids(Role::replica)) {
+    console.wait_until_current();
+    trimming_cluster->kill_process(id);
+    std::filesystem::remove_all(city.directory.get_data_directory(id.index));
+    trimming_cluster->start_process(id);  // It starts from a snapshot.
+    city.wait_for_replicas(3);
+  }
+  console.wait_until_current();
+
+  console.kill_process();
+  console.start_process();
+  console.wait_until_current();
+
+  EXPECT_THAT(console.get_reader().read_gaps(), IsEmpty());
 }
 
 TEST_F(HistoryTest, ReportsAGapBeyondTheDiskBudget) {

@@ -170,7 +170,7 @@ void TestCity::wait_for_owners(std::size_t node_count) {
 
 void TestCity::wait_for_replicas(std::size_t member_count) {
   // The leader's record of a restarted replica is current only once it covers a later entry.
-  const bool is_log_growing = get_cluster().get_deployment().simulation_node_count > 0;
+  const bool is_log_growing = directory.load_deployment().simulation_node_count > 0;
   const std::uint64_t index = fetch_status().applied_index() + (is_log_growing ? 10 : 0);
   wait_until(fmt::format("{} verified voters have index {}", member_count, index), [&] {
     const proto::Status status = fetch_status();
