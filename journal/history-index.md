@@ -86,3 +86,16 @@ Chosen: the last. The leader has every entry of its own term, and losing the lea
 now needs the console to be down while the last whole copy is lost.
 `RestartsWithoutAGapAfterEveryDiskWasReplacedInTurn` fails without the change. Its first version passed
 either way: the leader caught the new replicas up from memory, so they installed no snapshot.
+
+## A restart from a replica that is behind
+
+Each shard's checkpoint has its own time, so together they are no consistent cut. That blocks no record:
+an import and a release wait only for sequences and epochs that never decrease. It misindexes none
+either, since an entry is extracted from its own shard's state, and the database's cursors are a
+consistent cut.
+
+The console, however, answered once each shard had reached the first index that a replica reported. A
+replica that is cut off, or has restarted without a quorum, reports an index below the database's. The
+state could then be older than earlier answers, and a command between two shards could be in neither.
+A shard now also has to reach the database's index. `KeepsStartingWhileItsReplicaIsBehindItsDatabase`
+fails without that. Its first version hung: the replica had no checkpoint, so it served nothing.

@@ -72,6 +72,9 @@ class HistoryService::Implementation final : public FollowerProcess {
       webhooks_.emplace_back(webhook, reader_, sequence);
     }
     indexer_.commit();
+    for (const ShardProgress& progress : reader_.read_progress()) {
+      initial_database_indexes_[progress.shard] = progress.log_index;
+    }
     if (!options_.metrics_address.empty()) {
       metrics_server_.emplace(options_.metrics_address, loop_, [this] { return report_health(); });
     }
@@ -187,6 +190,7 @@ class HistoryService::Implementation final : public FollowerProcess {
   net::EventLoop loop_;
   net::Host& host_;
   CityFollower follower_;
+  std::map<ShardId, LogIndex> initial_database_indexes_;  // Guarded by mutex_.
   std::set<ShardId> registered_shards_;
   std::deque<WebhookSender> webhooks_;
   std::map<std::string, std::uint64_t> saved_sequences_;  // By webhook.
@@ -254,7 +258,8 @@ ServiceStatus HistoryService::get_status() const {
        shard = get_successor(shard)) {
     status.shards.push_back({service.state_.get_shard(shard).get_index(),
                              service.follower_.get_replica_index(shard),
-                             service.follower_.get_initial_replica_index(shard)});
+                             service.follower_.get_initial_replica_index(shard),
+                             service.initial_database_indexes_[shard]});
   }
   return status;
 }

@@ -30,12 +30,15 @@ struct ObjectState {
 struct ServiceStatus {
   struct Shard {
     LogIndex applied_index{};
-    LogIndex replica_index{};          // The highest that a replica has reported.
-    LogIndex initial_replica_index{};  // The first since the service started.
+    LogIndex replica_index{};           // The highest that a replica has reported.
+    LogIndex initial_replica_index{};   // The first since the service started.
+    LogIndex initial_database_index{};  // Higher than that if the replica is behind.
 
-    // After a restart, a state below initial_replica_index may lack what was already answered.
+    // After a restart, a state below either initial index may lack what was already answered. The
+    // shards' checkpoints are no consistent cut, but the database's indexes are one.
     [[nodiscard]] bool is_starting() const {
-      return replica_index == LogIndex{} || applied_index < initial_replica_index;
+      return replica_index == LogIndex{} ||
+             applied_index < std::max(initial_replica_index, initial_database_index);
     }
   };
   std::vector<Shard> shards;

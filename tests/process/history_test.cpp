@@ -209,6 +209,37 @@ TEST_F(RareCheckpointTest, RestartsWithoutAGapAfterEveryDiskWasReplacedInTurn) {
   EXPECT_THAT(console.get_reader().read_gaps(), IsEmpty());
 }
 
+TEST_F(RareCheckpointTest, KeepsStartingWhileItsReplicaIsBehindItsDatabase) {
+  console.start_process();
+  start_trimming_cluster("1GiB");
+  wait_for_log_growth(500);  // A replica without a quorum serves only its checkpoint.
+  city.wait_for_replicas(3);
+  LocalCluster& cluster = *trimming_cluster;
+  std::vector<ProcessId> current_replicas = cluster.get_process_ids(Role::replica);
+  const ProcessId stale_replica = current_replicas.back();
+  current_replicas.pop_back();
+  cluster.kill_process(stale_replica);
+  wait_for_log_growth(100);
+  console.wait_until_current();
+  console.kill_process();
+  for (const ProcessId id : current_replicas) cluster.kill_process(id);
+  cluster.start_process(stale_replica);
+
+  const history::HistoryService service({city.root.get_path() / "history",
+                                         city.directory.load_deployment().replica_addresses,
+                                         city.directory.load_credentials(Role::administrator)});
+  const auto get_shard_status = [&] { return service.get_status().shards.at(0); };
+  wait_until("the service has every entry of the stale replica", [&] {
+    const history::ServiceStatus::Shard status = get_shard_status();
+    return status.replica_index != LogIndex{} && status.applied_index >= status.replica_index;
+  });
+  ASSERT_LT(get_shard_status().applied_index, service.get_reader().read_progress().at(0).log_index);
+  EXPECT_TRUE(get_shard_status().is_starting());
+
+  for (const ProcessId id : current_replicas) cluster.start_process(id);
+  wait_until("the service has started", [&] { return !get_shard_status().is_starting(); });
+}
+
 TEST_F(HistoryTest, ReportsAGapBeyondTheDiskBudget) {
   console.start_process();
   start_trimming_cluster("16KiB");
