@@ -146,3 +146,9 @@ Their minimum of transactions rose by the expected messages, and `received_event
 without events invalid. Seven runs, three of them of `district_faults`, had no violation. The bots
 use only local chat, so the time limit of channel events still has only unit tests. No test has a
 message that waits for its recipient's loan during an outage.
+
+## The bound on partial messages
+
+A rate limit excuses the fragments that are in transit at the end of a wait. Their bytes were bounded per
+second, so the unlimited traffic after `impairment_end_s` could add two fragments to two real ones. The
+sum is now bounded too.

@@ -53,7 +53,7 @@ double count_partial_message_bytes(const ClientHistory& client, std::int64_t fir
         std::min<double>(byte_counts[second], bytes_per_s + max_partial_byte_count);
     excess_byte_count = std::max(excess_byte_count, received_byte_count - capacity_byte_count);
   }
-  return excess_byte_count;
+  return std::min(excess_byte_count, max_partial_byte_count);
 }
 
 // Includes the whole first and last second, and the messages that are arriving at the end.

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "authority/authority.h"
+#include "bench/checker/client_facts.h"
 #include "tests/checker/example_run.h"
 
 namespace nimbara::bench {
@@ -107,6 +108,21 @@ TEST_F(ExcuseTest, BurstAfterImpairmentExcusesNoEarlierMissingObject) {
   std::vector<std::uint32_t> byte_counts(15, 100);
   byte_counts.resize(17, 100'000);
   EXPECT_THAT(check_slow_reader(byte_counts, 15'500ms), Contains(HasSubstr("object 5 is missing")));
+}
+
+// Two fragments complete in second 21, and the impairment ends in second 22.
+TEST_F(ExcuseTest, PartialMessagesExcuseAtMostTwoFragments) {
+  ExampleRun run = make_example_run();
+  const Instant start_time = run.history.harness.load_start_time;
+  ClientHistory& observer = run.history.clients[1];
+  observer.impairment = {.downlink_limit_bytes_per_s = 2'048, .duration = 22'500ms};
+  observer.downlink_start_time = start_time;
+  observer.downlink_bytes_per_second.assign(23, 1);
+  observer.downlink_bytes_per_second[21] = 16'384;
+  observer.downlink_bytes_per_second[22] = 100'000;
+  const ClientFacts facts(observer, ObjectNumber{}, run.history.harness);
+
+  EXPECT_NEAR(to_seconds(facts.get_round_trip_delay({start_time, start_time + 19'500ms})), 8, 0.1);
 }
 
 TEST_F(ExcuseTest, MultipleFailureExcusesStallThatItCauses) {
