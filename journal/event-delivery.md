@@ -108,3 +108,17 @@ the last fault. Its listener had changed shards 25 times, and the gateway asked 
 in the next frame's round, so two trails took about 1 s each. Beyond 60 crossings the 3 s timeout would have
 reported a gap with every shard healthy. The gateway now sends the next request when it gets the reply. The
 seed passes with only that change; the simulator's drain is unchanged.
+
+## A join between a chat's run and its save
+
+One long audit on four shards lost a channel chat without a gap flag. The speaker's node ran it while its
+shard had no majority, and the log saved it 2.06 s later. The listener, in another shard, joined in
+between. The gateway compared the join with the transaction's time, and took the listener for a client
+that rewinds. `bench/checker` had the same rule, so 150,000 simulator seeds passed; only the audit, written
+from the documents, judged by the save.
+
+Both now use the later of the transaction's and the record's world time. After a whole shard's outage
+even that is too early, until the leader hears of another shard's clock. The gateway therefore also notes
+when it first saw each membership, and raises the gap flag if that contradicts the world times. Sending
+the event instead would be better for the player, but the simulator's checker has no clock by which to
+accept it. A gateway switch between such a join and the save still loses the event silently.

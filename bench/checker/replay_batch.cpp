@@ -171,6 +171,7 @@ void Replay::record_events(const proto::Batch& batch) {
       if (!payload.ParseFromString(std::exchange(*event.mutable_payload(), {}))) payload.Clear();
       const std::uint32_t hash =
           hash_event_content(actor, event.name(), payload.SerializeAsString(), event.channel());
+      event.set_world_time_us(std::max(event.world_time_us(), world_time_us_));
       timeline_.events.push_back({shard_->id, get_batch_number(), position, hash, actor,
                                   transaction.action_sequence(), std::move(event)});
     }

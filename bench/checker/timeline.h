@@ -171,7 +171,7 @@ struct SavedEvent {
   std::uint32_t content_hash = 0;
   ObjectId actor{};
   std::uint64_t action_sequence = 0;  // 0 unless a player's action emitted it.
-  proto::Event event;                 // Without the payload.
+  proto::Event event;                 // Without the payload, and not older than its record.
 };
 
 struct MessageTransit {

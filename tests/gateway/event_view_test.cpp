@@ -53,6 +53,17 @@ class EventViewTest : public testing::Test {
     return to_microseconds(now_.time_since_epoch());
   }
 
+  void join_channel(const std::string& channel) {
+    proto::ControllerState state;
+    ASSERT_TRUE(state.ParseFromString(character_.data->controller_state()));
+    state.mutable_join_world_times_us()->Resize(state.channels_size(), 0);
+    state.add_channels(channel);
+    state.add_join_world_times_us(get_world_time_us());
+    auto data = std::make_shared<proto::ObjectData>();
+    data->set_controller_state(state.SerializeAsString());
+    character_.data = data;
+  }
+
   void move_character(std::int32_t x) {
     character_.pose.position.x = x;
     TrailStore::Sample& sample = *saved_trail_.emplace(saved_trail_.begin());
@@ -149,20 +160,36 @@ TEST_F(EventViewTest, ResumedSessionGetsWhatItMissedButNotWhatItSkipped) {
 }
 
 TEST_F(EventViewTest, RewindingClientGetsNothingFromBeforeItJoined) {
-  proto::ControllerState state;
-  state.add_channels("mafia");
-  state.add_join_world_times_us(10'000'000);
-  state.add_channels("police");
-  state.add_join_world_times_us(1'000'000);
-  auto data = std::make_shared<proto::ObjectData>();
-  data->set_controller_state(state.SerializeAsString());
-  character_.data = data;
-  add_events({{1, "channel: 'mafia' world_time_us: 9000000"},
-              {2, "channel: 'police' world_time_us: 9000000"},
-              {3, "channel: 'mafia' world_time_us: 10000000"}});
+  add_events({{1, "channel: 'mafia'"}, {2, "channel: 'police'"}});
+  now_ += 1s;
+  join_channel("mafia");
+  add_events({{3, "channel: 'mafia'"}});
   EventView resumed(store_, trails_, now_);
   resumed.resume_after({});
   EXPECT_THAT(read_frame(resumed), ElementsAre(2, 3));
+  EXPECT_FALSE(frame_.has_event_gap());
+}
+
+TEST_F(EventViewTest, SendsChatThatRanBeforeTheJoinAndWasSavedAfterIt) {
+  const std::int64_t run_time_us = get_world_time_us();
+  now_ += 1s;
+  join_channel("radio");
+  now_ += 1s;
+  add_events({{1, "channel: 'radio' world_time_us: " + std::to_string(run_time_us)}});
+
+  EXPECT_THAT(read_frame(view_), ElementsAre(1));
+}
+
+TEST_F(EventViewTest, ReportsGapForChatAfterTheJoinWhoseShardClockIsBehind) {
+  const proto::FeedUpdate update = make_update({{1, "channel: 'radio'"}});
+  now_ += 1s;
+  join_channel("radio");
+  read_frame(view_);
+  now_ += 1s;
+  store_.apply_update(ShardId{}, update, now_);
+
+  EXPECT_THAT(read_frame(view_), IsEmpty());
+  EXPECT_TRUE(frame_.has_event_gap());
 }
 
 TEST_F(EventViewTest, SkippedEventsForceAFrameAfterADelay) {

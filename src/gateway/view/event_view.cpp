@@ -63,6 +63,7 @@ void EventView::write_events(const Object& character, const Object& viewpoint,
                               std::exchange(has_written_, true) ? arrival_time : Instant::min()};
   for (const ShardId shard : shards) cursors_.try_emplace(get_area_stream(shard), new_cursor);
   awaited_time_.reset();
+  update_memberships(character);
   // A shard's city stream follows its area stream, and waits with it to keep the log's order.
   std::optional<LogIndex> waiting_index;
   EventStream waiting_stream{};
@@ -135,9 +136,8 @@ EventView::Decision EventView::judge_event(const EventWindow::Entry& entry, cons
   const proto::Event& event = entry.event.event();
   if (Instant{entry.time} < start_time_) return Decision::skip;
   if (event.has_area()) return judge_area_event(entry, viewpoint);
-  const bool is_entitled = event.has_channel() ? was_member(character, event)
-                                               : ObjectId{event.character()} == character.id;
-  return is_entitled ? Decision::send : Decision::skip;
+  if (event.has_channel()) return judge_channel_event(entry);
+  return ObjectId{event.character()} == character.id ? Decision::send : Decision::skip;
 }
 
 // A client can delay an event, by not reading or by resuming from an old position, and move in the
@@ -165,20 +165,36 @@ EventView::Decision EventView::judge_area_event(const EventWindow::Entry& entry,
 }
 
 // A client chooses the positions that it resumes from, so the present membership is not enough.
-bool EventView::was_member(const Object& character, const proto::Event& event) {
-  if (std::exchange(channel_source_, character.data) != character.data) {
-    proto::ControllerState state;
-    if (!state.ParseFromString(character.data->controller_state())) state.Clear();
-    state.mutable_join_world_times_us()->Resize(state.channels_size(), 0);
-    join_times_us_.clear();
-    for (int index = 0; index < state.channels_size(); ++index) {
-      join_times_us_[state.channels(index)] = state.join_world_times_us(index);
-    }
+EventView::Decision EventView::judge_channel_event(const EventWindow::Entry& entry) const {
+  const proto::Event& event = entry.event.event();
+  if (event.channel() == broadcast_channel) return Decision::send;
+  const auto membership = memberships_.find(event.channel());
+  if (membership == memberships_.end()) return Decision::skip;
+  // An outage of the log can delay the save by seconds, or set its clock back.
+  const std::int64_t save_time_us = std::max(event.world_time_us(), entry.event.world_time_us());
+  if (save_time_us >= membership->second.join_world_time_us - max_clock_offset_us)
+    return Decision::send;
+  // After an outage of a whole shard, both times are too early until it hears of another shard.
+  return Instant{entry.time} >= membership->second.first_round_time ? Decision::report_gap
+                                                                    : Decision::skip;
+}
+
+void EventView::update_memberships(const Object& character) {
+  if (channel_source_ == character.data) return;
+  const auto previous = std::exchange(channel_source_, character.data);
+  if (previous && previous->controller_state() == character.data->controller_state()) return;
+  proto::ControllerState state;
+  if (!state.ParseFromString(character.data->controller_state())) state.Clear();
+  state.mutable_join_world_times_us()->Resize(state.channels_size(), 0);
+  const auto earlier_memberships = std::exchange(memberships_, {});
+  for (int index = 0; index < state.channels_size(); ++index) {
+    const std::int64_t join_time_us = state.join_world_times_us(index);
+    const auto earlier = earlier_memberships.find(state.channels(index));
+    const bool is_unchanged =
+        earlier != earlier_memberships.end() && earlier->second.join_world_time_us == join_time_us;
+    memberships_[state.channels(index)] =
+        is_unchanged ? earlier->second : Membership{join_time_us, round_time_};
   }
-  if (event.channel() == broadcast_channel) return true;
-  const auto entry = join_times_us_.find(event.channel());
-  return entry != join_times_us_.end() &&
-         event.world_time_us() >= entry->second - max_clock_offset_us;
 }
 
 }  // namespace nimbara::gateway

@@ -41,6 +41,11 @@ class EventView {
     Instant start_time = Instant::min();  // The viewpoint was too far away for earlier events.
   };
 
+  struct Membership {
+    std::int64_t join_world_time_us = 0;
+    Instant first_round_time;  // At which this view had the membership.
+  };
+
   enum class Decision : std::uint8_t { send, skip, wait, report_gap };
 
   // Stops before `end_index`. Returns the index of the event that waits for a trail, if one does.
@@ -50,7 +55,8 @@ class EventView {
   [[nodiscard]] Decision judge_event(const EventWindow::Entry& entry, const Object& character,
                                      const Object& viewpoint);
   [[nodiscard]] Decision judge_area_event(const EventWindow::Entry& entry, const Object& viewpoint);
-  [[nodiscard]] bool was_member(const Object& character, const proto::Event& event);
+  [[nodiscard]] Decision judge_channel_event(const EventWindow::Entry& entry) const;
+  void update_memberships(const Object& character);
 
   const EventStore& store_;
   const TrailStore& trails_;
@@ -62,7 +68,7 @@ class EventView {
   std::map<EventStream, Cursor> cursors_;
   Instant position_deadline_ = Instant::max();
   std::shared_ptr<const proto::ObjectData> channel_source_;
-  std::map<std::string, std::int64_t> join_times_us_;  // By channel.
+  std::map<std::string, Membership> memberships_;  // By channel.
 };
 
 }  // namespace nimbara::gateway
