@@ -90,7 +90,9 @@ measured separately.
 - **Another:** I blamed TLB misses for the long tail of the profile. Huge pages gained nothing.
 - **Overloaded gateways send records instead of rows**, and Protobuf's parser was then 18% of the samples.
 - **A gateway switch resends the whole view,** and the overloaded `plaza_5000` had 3,000 switches in 16 s.
-  The recorder now lets the other bots send after every 256 objects (82719aa).
+  The recorder now lets the other bots send after every 256 objects (82719aa). Three full runs then had a
+  lag p99 of 2.004, 1.93 and 1.38 ms, so one missed the limit, and the decoding still fell behind
+  ([starting-figures.md](starting-figures.md)). The client library does not yield inside a frame.
 
 ## Keeping the workload honest
 
