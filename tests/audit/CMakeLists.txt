@@ -7,6 +7,11 @@ function(add_audit_test name)
   set_tests_properties(AuditTest.${name} PROPERTIES LABELS audit TIMEOUT 900 PROCESSORS 2)
 endfunction()
 
+add_test(NAME AuditTest.TimerDeadlines
+         COMMAND sh -c "../../scripts/install_node_modules.sh . && node --test timer_deadlines.test.js"
+         WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+set_tests_properties(AuditTest.TimerDeadlines PROPERTIES LABELS audit)
+
 # Sanitizers slow the servers about tenfold, so they can't follow the workload.
 if(NOT NIMBARA_SANITIZERS)
   add_audit_test(KeepsPromisesUnderFaults)

@@ -50,14 +50,16 @@ export async function checkEvidence(evidence, findings) {
     actionChecks.checkTransaction(transaction, applyTransaction);
     for (const checks of scriptedChecks) checks.checkTransaction(transaction);
   };
-  const replay = new Replay({ ...observer, handleChange, handleTransaction }, evidence.lastCityId);
+  const handleStep = (...step) => isScripted && scriptChecks.postponeGameTimers(...step);
+  const replay = new Replay(
+    { ...observer, handleChange, handleStep, handleTransaction },
+    evidence.lastCityId,
+  );
   const actionChecks = new ActionChecks(evidence, replay, observer);
   const eventChecks = new EventChecks(replay, timeline, observer);
+  const scriptChecks = new ScriptChecks(evidence.reloads, replay, observer);
   const scriptedChecks = isScripted
-    ? [
-        new ScriptChecks(evidence.reloads, replay, observer),
-        new HistoryChecks(evidence, replay, observer),
-      ]
+    ? [scriptChecks, new HistoryChecks(evidence, replay, observer)]
     : [];
   const checkedSessions = sessions.filter(({ isOmitted }) => !isOmitted);
   const createCursor = (session, savedState) => {

@@ -22,8 +22,8 @@ export class Replay extends ObjectTable {
   #placedObjects = []; // Those that the current entry has granted, changed or moved.
 
   // `observer` has report(promise, text), count(event), checkDelay(promise, text, startTime,
-  // endTime, listShards), listShards(id, startTime, endTime), handleChange(object, hasTransaction)
-  // and handleTransaction(transaction, applyTransaction).
+  // endTime, listShards), listShards(id, startTime, endTime), handleChange(object, hasTransaction),
+  // handleStep(batch, clockRate) and handleTransaction(transaction, applyTransaction).
   constructor(observer, lastCityId = 0) {
     super(observer);
     this.#lastCounter = lastCityId;
@@ -244,6 +244,7 @@ export class Replay extends ObjectTable {
     if (header.clock_rate_permille < 1000) this.observer.count("dilated step");
     if (!(header.clock_rate_permille >= 100))
       this.observer.report("P9", "a clock rate is below 10%");
+    if (!header.type) this.observer.handleStep(batch, header.clock_rate_permille / 1000);
     for (const transaction of transactions) {
       const handleTransaction = () =>
         this.observer.handleTransaction(transaction, () => this.applyTransaction(batch, transaction));

@@ -6,6 +6,8 @@ import { findFund } from "./script_rules.js";
 import { getOrInsert } from "./support.js";
 
 const FOLLOW_UP_EVENTS = new Set(["mail_received", "mail_returned", "timer_fired"]);
+// A longer interval between two steps is a stall, of which a clock rate includes only 9 slots.
+const MAX_STEP_INTERVAL_MS = 450;
 
 export class ScriptChecks {
   #runCounts = new Map();
@@ -34,6 +36,21 @@ export class ScriptChecks {
     }
     if (action?.type === "script:fail") this.count("failed handler");
     if (action?.type.startsWith("script:") && !result) this.#checkAction(transaction, action);
+  }
+
+  // Postpones the game timers of the stepped partition: since its previous step, their clock has run
+  // at `clockRate`, a fraction of real time. A timer that was already due is not postponed.
+  postponeGameTimers({ shard, partition }, clockRate) {
+    const { wallTime, objects } = this.replay;
+    for (const pending of this.#pendingRuns.values()) {
+      if (pending.clock !== "game") continue;
+      const character = objects.get(pending.object);
+      if (character.shard !== shard || character.partition !== partition) continue;
+      const startTime = Math.max(pending.updateTime, wallTime - MAX_STEP_INTERVAL_MS);
+      const dilatedMs = Math.min(wallTime - startTime, (pending.dueTime - startTime) / clockRate);
+      if (dilatedMs > 0) pending.dueTime += dilatedMs * (1 - clockRate);
+      pending.updateTime = wallTime;
+    }
   }
 
   // A run that is still pending at the end must be in the saved state.
@@ -65,7 +82,7 @@ export class ScriptChecks {
   }
 
   #checkAction({ actor, operations, events = [] }, { type, fields }) {
-    const { token, recipient, is_refused, delay_ms } = fields;
+    const { token, recipient, is_refused, delay_ms, clock } = fields;
     const { wallTime, objects } = this.replay;
     const runs = events.map(({ name, payload }) => `script:${name} ${decodeValue(payload).token}`);
     if (runs.join() !== `${type} ${token}`)
@@ -84,6 +101,8 @@ export class ScriptChecks {
         name: "timer_fired",
         object: actor,
         dueTime: wallTime + delay_ms,
+        clock,
+        updateTime: wallTime,
       });
     }
   }
