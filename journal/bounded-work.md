@@ -78,6 +78,32 @@ A snapshot must be the state at one index, so the leader copies the objects, whi
 and later messages wait behind the parts. The subscriber applies it whole. Activating topics one by
 one would avoid that pause, but a mirror would then mix indexes during a reset. It was not built.
 
+## An Attach from an earlier term
+
+At 71b5a85, simulator seed 2058855, one of 150,000, had an open session's batch rejected with
+`VERDICT_STALE_EPOCH`. Chunked grants and motion states were suspected; neither was the cause.
+
+A one-way partition delayed the nodes' `Attach` to the leader of term 6. Another replica led term 7,
+and granted object 1 at index 926. The first replica led term 8, received the old `Attach`, repeated
+every grant after its `last_grant_index`, and ignored the current `Attach` as a duplicate. The node had
+an unsaved handoff of object 1, so it adopted an object that it no longer owned. Without a handoff no
+fence fails: the repeated grant resets the node's copy, which diverges from the log. The same run
+rejected another such session 145 entries later, for a row in the wrong cell.
+
+Only the last option was built:
+
+- A term in `Attach`, so that the leader ignores an old one. It costs no failover, but changes the schema.
+- The node skips grants that it has adopted. The leader's queue would still hold ids that the node may
+  delete or hand off, which breaks the queue's invariant.
+- A connection has at most one unanswered `Attach`. If that replica leads again, the node redials it.
+
+If the old `Attach` does arrive in the new term, the leader sees a disconnect and ends the session. In
+this seed three nodes failed over for that reason.
+
+The regression test, `AttachDelayedIntoLaterTermDoesNotRepeatAdoptedGrant`, at first passed without the
+fix: it healed a partition for less than the retransmission delay. With a link delay of 1 s it passed
+too, because the node had reached its limit of unsaved steps and moved nothing. It uses 150 ms.
+
 ## Inventories
 
 The first frame had 256 KiB of items at first. The simulator's test of a full container then failed

@@ -37,10 +37,7 @@ void SimulationNode::handle_message(ConnectionId connection, std::string_view me
   if (!shard_->link.owns_connection(connection))
     return shard_->door_feed.handle_message(connection, message);
   std::optional<proto::FromReplica> parsed = shard_->link.handle_message(connection, message);
-  if (shard_->link.take_leader_change()) {
-    send_attach();
-    shard_->door_feed.resubscribe();
-  }
+  if (shard_->link.take_leader_change()) handle_leader_change(connection);
   if (parsed) dispatch_message(*parsed);
 }
 
@@ -130,6 +127,18 @@ HealthReport SimulationNode::report_health() const {
   return report;
 }
 
+void SimulationNode::handle_leader_change(ConnectionId connection) {
+  std::erase_if(shard_->unanswered_attach_connections,
+                [&](ConnectionId id) { return !shard_->link.owns_connection(id); });
+  // An Attach of an earlier term may still be in transit on `connection`. Its last_grant_index may
+  // be outdated, so the reply would repeat grants of objects that have since changed or left.
+  if (shard_->unanswered_attach_connections.contains(connection))
+    return shard_->link.reset_leader_connection();
+  shard_->leader_connection = connection;
+  send_attach();
+  shard_->door_feed.resubscribe();
+}
+
 void SimulationNode::send_attach() {
   // The same nonce finds the session that an earlier leader may have opened.
   if (nonce_ == 0) nonce_ = environment_.draw_random_number() | 1U;
@@ -145,6 +154,7 @@ void SimulationNode::send_attach() {
     session_->write_grant_position(attach);
   }
   shard_->link.send(message);
+  shard_->unanswered_attach_connections.insert(shard_->leader_connection);
   last_reply_time_ = environment_.get_time();
 }
 
@@ -174,6 +184,7 @@ void SimulationNode::dispatch_message(proto::FromReplica& message) {
 }
 
 void SimulationNode::handle_attached(const proto::Attached& attached) {
+  shard_->unanswered_attach_connections.erase(shard_->leader_connection);
   const SessionId id{attached.session()};
   if (id <= shard_->last_closed_session || (session_ && session_->get_id() != id)) return;
   last_reply_time_ = environment_.get_time();

@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -48,12 +49,15 @@ class SimulationNode final : public Process {
     LogLink link;
     simulation::DoorFeed door_feed;
     SessionId last_closed_session{};
+    ConnectionId leader_connection{};  // As of the latest leader change.
+    std::set<ConnectionId> unanswered_attach_connections;
   };
 
   void handle_assignment(const std::string& bytes);
   void join_shard(const std::vector<std::string>& replica_addresses, std::uint64_t nonce);
   void join_assigned_shard();
   void check_assignment(Instant now);
+  void handle_leader_change(ConnectionId connection);
   void send_attach();
   void dispatch_message(proto::FromReplica& message);
   void handle_attached(const proto::Attached& attached);

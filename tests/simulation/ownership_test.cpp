@@ -185,6 +185,32 @@ TEST_F(OwnershipTest, NewLeaderGetsTheUnsavedRecordsAndSetsTheClock) {
   EXPECT_EQ(get_object(npc).session, session);
 }
 
+// An Attach for term 3 would arrive in term 4, with a last_grant_index from before the NPC's grant.
+TEST_F(OwnershipTest, AttachDelayedIntoLaterTermDoesNotRepeatAdoptedGrant) {
+  const ObjectId npc = add_eastbound_npc(950);
+  start_cluster();
+  const SessionId session = get_session("west");
+  const DurationRange normal_delay = west_host_.network_delay;
+  // The node stays below max_unsaved_step_count, so it steps throughout.
+  west_host_.network_delay = {150ms, 150ms};
+
+  // Term 2 grants the NPC to the west node before its Attach arrives.
+  get_leader().change_term(/*clock_regression=*/0s);
+  install_map({{west_partition, session}}, get_session("east"));
+  cluster_.run_for(130ms);
+
+  // Term 3 answers that Attach, and the node adopts and moves the NPC.
+  get_leader().change_term(/*clock_regression=*/0s);
+  cluster_.run_for(130ms);
+
+  get_leader().change_term(/*clock_regression=*/0s);
+  west_host_.network_delay = normal_delay;
+  cluster_.run_for(10s);
+
+  // A repeated grant resets the node's pose, so the saved movement would overshoot the waypoint.
+  EXPECT_NEAR(get_x_m(npc), 999, 0.1);
+}
+
 // `player` has the preferred anchor, so it is TargetRequest.actor for both actions.
 TEST_F(OwnershipTest, TargetReplyDoesNotRefuseAnotherActorsActionWithEqualSequence) {
   const ObjectId player = add_character(100, 100);
