@@ -122,3 +122,28 @@ even that is too early, until the leader hears of another shard's clock. The gat
 when it first saw each membership, and raises the gap flag if that contradicts the world times. Sending
 the event instead would be better for the player, but the simulator's checker has no clock by which to
 accept it. A gateway switch between such a join and the save still loses the event silently.
+
+## A trail across a stop of the world clock
+
+One of 150,000 seeds (2111407 at 71b5a85) delivered a local chat to a player who had teleported away 1.37 s
+before its save. The checker was right. Shard 0 had lost power, and saved the chat at world time 2.55 s,
+before it heard of another clock; shard 1 had saved the teleport at 2.74 s. The gateway corrects such a time
+to the trail reply's world time minus the event's age. That assumes that the world clock of the listener's
+shard kept running, but shard 1 then lost power too. It rebuilt the trail from its log, the correction gave
+0.99 s, and the gateway used the sample before the teleport.
+
+| Option | Why not |
+|---|---|
+| Reply with the leader's clock instead of its last record's time | That clock had stopped too: about 2.55 s by calculation. |
+| Report a gap if the correction is far below the event's time | It would catch this seed only because the reply preceded shard 1's next record by 30 ms. |
+| A restarted shard saves nothing until it hears of another | One shard's outage would stop others. |
+| A replica drops its trails when the world clock has stopped (kept) | |
+
+Only the last was built. A stop is a rise of wall time minus world time by more than 250 ms, checked at each
+record and at the start of a leadership. The client gets the gap flag. A wall clock step, or that much skew
+at a failover, looks the same, and turns the delayed area events from before it into a gap as well. A city
+with one shard has one world clock, and keeps its trails.
+
+Three related cases were found by reading, and are neither reproduced nor fixed: a trail that continues in a
+former shard through an import after the stop; a stop directly after the checkpoint that a replica loaded,
+which leaves no earlier record to compare with; and a reply whose last record is old although the clock ran.

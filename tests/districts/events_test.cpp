@@ -151,6 +151,35 @@ TEST_F(EventsTest, TrailOfManyCrossingsDelaysEventsOnlyByItsRoundTrips) {
   EXPECT_EQ(gap_count_, 0);
 }
 
+// The chat is saved after the teleport, but has a lower world time.
+TEST_F(EventsTest, ListenerGetsNoChatFromAfterItsDepartureWhenBothWorldClocksStopped) {
+  const ObjectId staff_member = add_character(3, make_pose(1900, 1050));
+  start_client(/*is_service=*/false);
+  ASSERT_EQ(run_action(speaker_, {}, make_teleport(1900, 995)), proto::RESULT_OK);
+  const ObjectId listener = get_client().get_character();
+  run_command(listener, make_teleport(1900, 1005));
+  cluster.run_for(1s);
+
+  for (const std::uint32_t shard : {0, 1, 2}) stop_shard(shard);
+  cluster.run_for(3s);
+  ASSERT_EQ(run_action(staff_member, listener, make_command(make_teleport(1900, 1100))),
+            proto::RESULT_OK);
+  cluster.run_for(100ms);
+  gateway_host_->kill();
+  stop_shard(3);
+  restart_shard(1);
+  cluster.run_for(1s);
+  ASSERT_EQ(run_action(speaker_, {}, "chat { text: 'after the departure' }"), proto::RESULT_OK);
+  cluster.run_for(1s);
+  ASSERT_EQ(gap_count_, 0);
+  restart_shard(3);
+  gateway_host_->restart();
+  cluster.run_for(8s);
+
+  EXPECT_THAT(texts_, testing::IsEmpty());
+  EXPECT_GT(gap_count_, 0);
+}
+
 TEST_F(EventsTest, ScriptReachesAnAreaInAFarDistrict) {
   set_content(script::make_content(R"(nimbara.define_action('alarm', function()
     nimbara.emit_event('alarm', {text = 'fire'}, {near = {x = 1900, y = 1900}})

@@ -1,6 +1,7 @@
 #include "log/feed/character_trails.h"
 
 #include "protocol/conversions.h"
+#include "protocol/districts.h"
 #include "protocol/event_window.h"
 
 namespace nimbara::shard {
@@ -8,6 +9,7 @@ namespace {
 
 constexpr Duration trail_retention = event_retention + 5s;
 constexpr Duration expiry_interval = 1s;
+constexpr std::int64_t max_clock_stop_us = 250'000;  // The tolerance of an area's audience.
 
 bool is_online_character(const Object& object) {
   return (object.layers & proto::LAYER_COARSE) != 0 && object.data->has_input();
@@ -16,6 +18,7 @@ bool is_online_character(const Object& object) {
 }  // namespace
 
 void CharacterTrails::handle_applied(const proto::Record& record, const ApplyResult& result) {
+  observe_clocks(record.wall_time_us(), record.world_time_us());
   const std::int64_t time_us = authority_.get_metadata().world_time_us;
   for (const ApplyResult::Change& change : result.changes) {
     const Object* object = authority_.get_store().find(change.id);
@@ -38,6 +41,17 @@ void CharacterTrails::handle_state_replaced() {
   trails_.clear();
   for (const Object& object : authority_.get_store().get_elements()) {
     if (is_online_character(object)) trails_[object.id].push_back(make_sample(object));
+  }
+}
+
+void CharacterTrails::observe_clocks(std::int64_t wall_time_us, std::int64_t world_time_us) {
+  if (world_time_us <= 0 || wall_time_us < world_time_us) return;  // No valid timestamps.
+  const std::int64_t offset_us = wall_time_us - world_time_us;
+  const std::int64_t stop_us =
+      offset_us - std::exchange(clock_offset_us_, offset_us).value_or(offset_us);
+  const auto& definition = authority_.get_metadata().definition;
+  if (stop_us > max_clock_stop_us && definition && get_shard_count(*definition) > 1) {
+    handle_state_replaced();
   }
 }
 

@@ -17,6 +17,9 @@ class CharacterTrails {
 
   void handle_applied(const proto::Record& record, const ApplyResult& result);
   void handle_state_replaced();
+  // Restarts the trails if the world clock has stopped since the previous call. A gateway could not
+  // order the earlier samples against the events of a shard whose world clock was behind.
+  void observe_clocks(std::int64_t wall_time_us, std::int64_t world_time_us);
   [[nodiscard]] proto::TrailReply answer_request(const proto::TrailRequest& request) const;
 
  private:
@@ -37,6 +40,7 @@ class CharacterTrails {
   const Authority& authority_;
   HashMap<ObjectId, std::deque<Sample>> trails_;  // Oldest first, and never empty.
   std::int64_t next_expiry_time_us_ = 0;
+  std::optional<std::int64_t> clock_offset_us_;  // Wall time minus world time; never negative.
 };
 
 }  // namespace nimbara::shard

@@ -237,6 +237,8 @@ class ShardService::Implementation {
     }
     if (!is_leader) return;
     clock_.start_leading(environment_.get_time(), metadata.world_time_us);
+    trails_.observe_clocks(to_microseconds(environment_.get_wall_time().time_since_epoch()),
+                           clock_.get_world_time_us(environment_.get_time()));
     leader_.emplace(environment_, authority_, log_, peers_, clock_, recent_events_, options_);
     broadcast_leader_status();
   }
