@@ -119,9 +119,10 @@ from the documents, judged by the save.
 
 Both now use the later of the transaction's and the record's world time. After a whole shard's outage
 even that is too early, until the leader hears of another shard's clock. The gateway therefore also notes
-when it first saw each membership, and raises the gap flag if that contradicts the world times. Sending
+when it last lacked each membership, and raises the gap flag if that contradicts the world times. Sending
 the event instead would be better for the player, but the simulator's checker has no clock by which to
-accept it. A gateway switch between such a join and the save still loses the event silently.
+accept it. The first version noted when it first saw the membership, and so raised no flag after a
+gateway switch. A resumed session now counts as a member all along, so a client that rewinds gets a flag.
 
 ## A trail across a stop of the world clock
 

@@ -167,7 +167,6 @@ TEST_F(EventViewTest, RewindingClientGetsNothingFromBeforeItJoined) {
   EventView resumed(store_, trails_, now_);
   resumed.resume_after({});
   EXPECT_THAT(read_frame(resumed), ElementsAre(2, 3));
-  EXPECT_FALSE(frame_.has_event_gap());
 }
 
 TEST_F(EventViewTest, SendsChatThatRanBeforeTheJoinAndWasSavedAfterIt) {
@@ -190,6 +189,21 @@ TEST_F(EventViewTest, ReportsGapForChatAfterTheJoinWhoseShardClockIsBehind) {
 
   EXPECT_THAT(read_frame(view_), IsEmpty());
   EXPECT_TRUE(frame_.has_event_gap());
+  EventView resumed(store_, trails_, now_);
+  resumed.resume_after({});
+  now_ += 1s;
+  EXPECT_THAT(read_frame(resumed), IsEmpty());
+  EXPECT_TRUE(frame_.has_event_gap());
+}
+
+TEST_F(EventViewTest, ReportsNoGapForDelayedChatFromBeforeTheJoin) {
+  now_ += 2s;
+  read_frame(view_);
+  join_channel("radio");
+  add_events({{1, "channel: 'radio'"}}, 1s);
+
+  EXPECT_THAT(read_frame(view_), IsEmpty());
+  EXPECT_FALSE(frame_.has_event_gap());
 }
 
 TEST_F(EventViewTest, SkippedEventsForceAFrameAfterADelay) {

@@ -175,11 +175,12 @@ EventView::Decision EventView::judge_channel_event(const EventWindow::Entry& ent
   if (save_time_us >= membership->second.join_world_time_us - max_clock_offset_us)
     return Decision::send;
   // After an outage of a whole shard, both times are too early until it hears of another shard.
-  return Instant{entry.time} >= membership->second.first_round_time ? Decision::report_gap
-                                                                    : Decision::skip;
+  return Instant{entry.time} >= membership->second.absence_time ? Decision::report_gap
+                                                                : Decision::skip;
 }
 
 void EventView::update_memberships(const Object& character) {
+  const Instant absence_time = std::exchange(membership_check_time_, round_time_);
   if (channel_source_ == character.data) return;
   const auto previous = std::exchange(channel_source_, character.data);
   if (previous && previous->controller_state() == character.data->controller_state()) return;
@@ -193,7 +194,7 @@ void EventView::update_memberships(const Object& character) {
     const bool is_unchanged =
         earlier != earlier_memberships.end() && earlier->second.join_world_time_us == join_time_us;
     memberships_[state.channels(index)] =
-        is_unchanged ? earlier->second : Membership{join_time_us, round_time_};
+        is_unchanged ? earlier->second : Membership{join_time_us, absence_time};
   }
 }
 

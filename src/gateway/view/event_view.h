@@ -43,7 +43,7 @@ class EventView {
 
   struct Membership {
     std::int64_t join_world_time_us = 0;
-    Instant first_round_time;  // At which this view had the membership.
+    Instant absence_time;  // The latest at which this view lacked the membership.
   };
 
   enum class Decision : std::uint8_t { send, skip, wait, report_gap };
@@ -64,6 +64,7 @@ class EventView {
   Instant round_time_ = Instant::max();
   Instant recent_time_;  // Area events from this time on are judged by the present position.
   bool has_written_ = false;
+  Instant membership_check_time_ = Instant::min();
   std::optional<SaveTime> awaited_time_;
   std::map<EventStream, Cursor> cursors_;
   Instant position_deadline_ = Instant::max();
