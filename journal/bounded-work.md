@@ -161,3 +161,8 @@ leader names the others in the record that already recovers undeliverable messag
 - A full shard still wakes dormant groups, which then count uncompressed, and registers characters.
   Tombstones and the key directory are not measured.
 - A group that an earlier release let grow past 256 MiB is granted in parts, but can't cross a border.
+
+## The payday on an idle machine
+
+At 23c9bf6, with every process on one idle VM of 8 vCPUs, a payday to 100,000 dormant accounts made a
+bystander wait at most 79, 67 and 60 ms in three runs. Afterwards its longest waits were 51 to 58 ms.

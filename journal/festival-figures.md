@@ -50,3 +50,17 @@ One run each on another idle machine with 32 vCPUs, seed 821. `festival_operatio
 observer p99 of 62.6 ms and a lag p99 of 0.9 ms. It took 2.45 cores; the plain festival was not run on
 that machine, so the difference from 1.9 to 2.0 is not attributed. `festival_scripts` was stopped by an
 outer timeout of 165 s before it printed a report, so it still has no valid run.
+
+## With rules version 3
+
+Commit 71b5a85, alone on an idle 32-core VM. These runs did not alternate with an older commit, and the
+load generator is new, so their latencies can't be compared with those above.
+
+| Seed | Observer p99: steady; all samples, ms | Stall: any; steady, ms | Cores | MiB | Login p99, ms | Bots' lag p99, ms |
+|---|---|---|---|---|---|---|
+| 201 | 66.9; 68.4 | 512; 114 | 2.15 | 836 | 428 | 0.19 |
+| 202 | 61.8; 370.7 | 467; 145 | 1.96 | 823 | 393 | 0.19 |
+| 203 | 63.0; 66.6 | 452; 152 | 1.98 | 817 | 368 | 0.19 |
+
+Memory is about 110 MiB above that of c9db760. The cause was not measured; the candidates are the
+characters' trails, 16 bytes of motion state per object, and the timing recorder's thread in each process.

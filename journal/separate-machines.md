@@ -216,3 +216,15 @@ goal; a power loss of the leader still misses it.
 - **No product defect showed.** One limit did: a client leaves a silent gateway but not a slow one, so a
   starved gateway degrades its clients' latency and views (P23 in run 15) while the other is healthy.
   I infer that from the round trips; the report has no latency per gateway.
+
+## The per-machine script on real machines
+
+`scenarios/rehearsal/run.js` ran `festival_steering` once at e30467e, on 11 machines as they came, in 147 s
+with the check. The verdict was `fail`: purchases had an observer p99 of 105.8 ms, and moves 86.4. Every other
+gate held, and the bots' lag p99 was 0.31 ms. Steal was 0.2 to 7.7%, and the timer lateness p99 1.4 to 2.6 ms on the
+replicas and 5.8 to 8.1 ms on the gateways. `commit` took 7.2 ms at the median and 19.5 at p99.
+
+The median time from a gateway to its clients came out as -7.3 ms: the clocks' offsets exceeded the times
+that they were used to measure. The script now compares each server's clock with the coordinator's over
+the shortest of 50 round trips. In one run of `idle_city` on three machines the error bound was 0.8 to 1.0 ms,
+and those medians were 0.3 and 1.0 ms. That run's verdict was `fail`, because it had no observer sample.
