@@ -77,12 +77,6 @@ class Replay {
     bool was_fenced = false;
   };
 
-  // The pose of a root in the loan that the current transaction restores.
-  struct RestoredPose {
-    proto::Pose pose;
-    bool is_required = false;  // The borrower has teleported the root.
-  };
-
   // A group that a record must grant. An absent `destination` is not checked.
   struct ExpectedGrant {
     std::vector<ObjectNumber> members;  // The anchor first.
@@ -364,7 +358,8 @@ class Replay {
   bool may_teleport_ = false;  // The current transaction.
   std::vector<proto::Message> open_loans_;
   std::map<ObjectNumber, BorrowedRoot> borrowed_roots_;
-  std::map<ObjectNumber, RestoredPose> restored_poses_;
+  // The destinations of the teleports in the loan that the current transaction restores.
+  std::map<ObjectNumber, proto::Pose> restored_poses_;
 };
 
 // Swaps the sender and the target.

@@ -156,20 +156,21 @@ void Replay::consume_loan(proto::Message& pending, bool is_refused) {
     if (details.data.has_input()) *data.mutable_input() = details.data.input();
     details.data = std::move(data);
     decode_state_sections(details);
-    restored_poses_[find_present_object(copy->id())] = {
-        copy->pose(), /*is_required=*/!is_same_location(copy->pose(), lent_copy.pose())};
+    if (!is_same_location(copy->pose(), lent_copy.pose())) {
+      restored_poses_[find_present_object(copy->id())] = copy->pose();
+    }
   }
   unpack_lent_items(message);
 }
 
 bool Replay::is_restored_pose(ObjectNumber number, const proto::Pose& pose) const {
   const auto entry = restored_poses_.find(number);
-  return entry != restored_poses_.end() && is_same_location(entry->second.pose, pose);
+  return entry != restored_poses_.end() && is_same_location(entry->second, pose);
 }
 
 void Replay::check_restored_poses() {
-  for (const auto& [number, restored] : restored_poses_) {
-    if (restored.is_required && !is_restored_pose(number, describe_object(number).pose())) {
+  for (const auto& [number, pose] : restored_poses_) {
+    if (!is_restored_pose(number, describe_object(number).pose())) {
       report({exact_replay}, "object {} is not where its borrower has put it", get_id(number));
     }
   }

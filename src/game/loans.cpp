@@ -3,10 +3,10 @@
 #include <google/protobuf/util/message_differencer.h>
 
 #include <algorithm>
-#include <set>
 
 #include "game/motion.h"
 #include "game/objects.h"
+#include "protocol/conversions.h"
 
 namespace nimbara::game {
 namespace {
@@ -38,12 +38,29 @@ void merge_server_state(Transaction& transaction, const Object& lent, const Obje
   transaction.set_state(lent.id, merged);
 }
 
-// A group with a pending link returns to the poses for which that link was checked.
-void repeat_motion(Transaction& transaction, const Object& lent, const Object& borrowed,
-                   bool is_joining) {
-  if (borrowed.pose != lent.pose || is_joining) {
-    Pose pose = borrowed.pose;
-    pose.velocity = transaction.get_object(lent.id).pose.velocity;
+void set_stopped_by_loan(Transaction& transaction, ObjectId id, bool is_stopped) {
+  proto::ServerState state = get_server_state(*transaction.get_object(id).data);
+  if (state.is_stopped_by_loan() == is_stopped) return;
+  state.set_is_stopped_by_loan(is_stopped);
+  transaction.set_state(id, state);
+}
+
+bool is_same_location(const Pose& first, const Pose& second) {
+  return first.instance == second.instance && first.position == second.position;
+}
+
+Object get_lent_root(const proto::Loan& loan, ObjectId id) {
+  return from_proto(
+      *std::ranges::lower_bound(loan.lent_roots(), to_number(id), {}, &proto::Object::id));
+}
+
+// A root that the borrower has only turned keeps the position that it has reached meanwhile.
+void repeat_motion(Transaction& transaction, const Object& lent, const Object& borrowed) {
+  if (borrowed.pose != lent.pose) {
+    const Pose current_pose = transaction.get_object(lent.id).pose;
+    Pose pose = is_same_location(borrowed.pose, lent.pose) ? current_pose : borrowed.pose;
+    pose.heading = borrowed.pose.heading;
+    pose.velocity = current_pose.velocity;
     reposition_root(transaction, lent.id, pose);
   }
   if (get_kind(lent) == proto::KIND_PLAYER_CHARACTER &&
@@ -56,6 +73,37 @@ void repeat_motion(Transaction& transaction, const Object& lent, const Object& b
 
 bool has_pending_links(const proto::ObjectData& data) {
   return !get_server_state(data).pending_links().empty();
+}
+
+void stop_for_loan(Transaction& transaction) {
+  set_stopped_by_loan(transaction, transaction.get_actor_id(), /*is_stopped=*/true);
+}
+
+bool is_stopped_by_loan(const proto::ObjectData& data) {
+  return get_server_state(data).is_stopped_by_loan();
+}
+
+bool depends_on_lent_poses(const Transaction& transaction, const proto::Loan& loan) {
+  HashSet<ObjectId> linked_ids;
+  for (const proto::Operation& operation : transaction.get_record().operations()) {
+    if (!operation.has_link()) continue;
+    linked_ids.insert(ObjectId{operation.link().first()});
+    linked_ids.insert(ObjectId{operation.link().second()});
+  }
+  bool is_linked = false;
+  bool keeps_lent_location = false;
+  bool is_pose_read = false;
+  bool is_teleported = false;
+  for (const proto::Object& copy : loan.roots()) {
+    const ObjectId id{copy.id()};
+    if (transaction.has_read_pose(id)) is_pose_read = true;
+    const Object* root = transaction.get_store().find(id);
+    if (root == nullptr) continue;
+    if (linked_ids.contains(id)) is_linked = true;
+    if (is_same_location(root->pose, get_lent_root(loan, id).pose)) keeps_lent_location = true;
+    if (!is_same_location(root->pose, from_proto(copy.pose()))) is_teleported = true;
+  }
+  return (is_linked && keeps_lent_location) || (is_pose_read && is_teleported);
 }
 
 void defer_links(Transaction& transaction, const std::function<MessageId(ObjectId)>& find_loan) {
@@ -87,19 +135,11 @@ void restore_loan(Transaction& transaction, const proto::Message& message) {
   }
   transaction.consume_message(MessageId{message.id()}, /*is_refused=*/false);
 
-  const ObjectStore& store = transaction.get_store();
-  std::set<ObjectId> joining_ids;
-  for (const proto::Object& root : loan.roots()) {
-    if (!has_pending_links(root.data())) continue;
-    for (const ObjectId id : store.collect_group(store.get(ObjectId{root.id()})))
-      joining_ids.insert(id);
-  }
   for (int index = 0; const Object& locked : locked_roots) {
-    const Object lent = from_proto(
-        *std::ranges::lower_bound(loan.lent_roots(), to_number(locked.id), {}, &proto::Object::id));
+    const Object lent = get_lent_root(loan, locked.id);
     merge_server_state(transaction, lent, locked);
-    repeat_motion(transaction, lent, from_proto(loan.roots(index++)),
-                  joining_ids.contains(lent.id));
+    set_stopped_by_loan(transaction, lent.id, /*is_stopped=*/false);
+    repeat_motion(transaction, lent, from_proto(loan.roots(index++)));
   }
 }
 

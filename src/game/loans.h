@@ -9,6 +9,15 @@ namespace nimbara::game {
 
 [[nodiscard]] bool has_pending_links(const proto::ObjectData& data);
 
+// Call it before Transaction::lend_group. The actor's group then stands still until the restore.
+void stop_for_loan(Transaction& transaction);
+[[nodiscard]] bool is_stopped_by_loan(const proto::ObjectData& data);
+
+// Returns whether the transaction is correct only if the lent group has not moved: it has linked a
+// root that keeps its position, or has teleported the group after a script has read its pose.
+// `loan` is in its state before the transaction.
+[[nodiscard]] bool depends_on_lent_poses(const Transaction& transaction, const proto::Loan& loan);
+
 // Call it last in a transaction with loans. Replaces each new link between two loans, or between a
 // loan and a root that is not borrowed, with a pending one. `find_loan` returns 0 for the latter.
 void defer_links(Transaction& transaction, const std::function<MessageId(ObjectId)>& find_loan);

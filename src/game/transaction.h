@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "authority/store_editor.h"
 #include "game/content.h"
@@ -70,6 +71,9 @@ class Transaction {
   // Both return a copy, which later changes do not affect.
   [[nodiscard]] Object get_object(ObjectId id) const;
   [[nodiscard]] Object get_actor() const { return get_object(get_actor_id()); }
+  // A script has read the root's pose, and may derive a teleport's destination from it.
+  void record_pose_read(ObjectId root) { read_pose_ids_.insert(root); }
+  [[nodiscard]] bool has_read_pose(ObjectId root) const { return read_pose_ids_.contains(root); }
 
   // Assigns a new id to `object` and returns it.
   ObjectId create_object(proto::Object object);
@@ -106,6 +110,7 @@ class Transaction {
   void record_result(const proto::ActionResult& result, std::uint64_t acknowledged_sequence);
 
   [[nodiscard]] proto::Transaction& get_record() { return record_; }
+  [[nodiscard]] const proto::Transaction& get_record() const { return record_; }
   [[nodiscard]] const StoreEditor& get_editor() const { return *editor_; }
 
  private:
@@ -123,6 +128,7 @@ class Transaction {
   std::unique_ptr<StoreEditor> editor_;
   GrowthGuard growth_guard_{store_};
   proto::Transaction record_;
+  std::set<ObjectId> read_pose_ids_;
 };
 
 }  // namespace nimbara::game

@@ -132,7 +132,7 @@ int find_nearby(lua_State* state, Invocation& invocation) {
   const ObjectStore* ghosts = invocation.get_host().request_ghosts(center, to_quanta(radius_m));
   if (ghosts == nullptr) invocation.wait_for_rerun();
 
-  const game::Transaction& transaction = invocation.get_transaction();
+  game::Transaction& transaction = invocation.get_transaction();
   lua_newtable(state);
   for (lua_Integer count = 0;
        const Object& object : collect_nearby(transaction, *ghosts, center, radius_m)) {
@@ -140,6 +140,7 @@ int find_nearby(lua_State* state, Invocation& invocation) {
         (!type_name.empty() && game::get_type_name(object) != type_name)) {
       continue;
     }
+    transaction.record_pose_read(object.id);
     push_nearby_object(state, transaction.get_content(), object,
                        get_distance_m(center, object.pose));
     lua_rawseti(state, -2, ++count);
@@ -168,6 +169,7 @@ Pose read_pose(lua_State* state, int index) {
     const Object root =
         invocation.get_transaction().get_store().get_root(invocation.read_object(index));
     game::require(root.has_pose, proto::RESULT_WRONG_KIND);
+    invocation.get_transaction().record_pose_read(root.id);
     return root.pose;
   }
   if (!lua_istable(state, index))

@@ -138,7 +138,8 @@ std::optional<PlannedHandoff> HandoffPlanner::take_due_order() {
     if (!is_deferred) {
       PlannedHandoff handoff{.members = std::move(members),
                              .destination = destination,
-                             .borrower = ObjectId{order.borrower()}};
+                             .borrower = ObjectId{order.borrower()},
+                             .needs_stopped_loan = order.needs_stopped_loan()};
       if (order.has_destination_shard())
         handoff.destination_shard = ShardId{order.destination_shard()};
       orders_.erase(entry);

@@ -14,6 +14,7 @@ struct PlannedHandoff {
   PartitionId destination{};  // 0 makes the group dormant, unless it goes to another shard.
   std::optional<ShardId> destination_shard;
   ObjectId borrower{};  // If set, the group stays, and is lent to this root of destination_shard.
+  bool needs_stopped_loan = false;
 };
 
 class HandoffPlanner {

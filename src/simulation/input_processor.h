@@ -68,7 +68,8 @@ class InputProcessor {
                        const proto::TargetReply* reply);
   // Returns false if the action must wait for the doors that may block its reach.
   bool load_doors(ObjectId id, const game::ParsedAction& parsed);
-  [[nodiscard]] bool is_party_missing(const game::ParsedAction& parsed, ObjectId party) const;
+  [[nodiscard]] bool is_party_missing(ObjectId id, const game::ParsedAction& parsed,
+                                      ObjectId party) const;
   // Returns true if the reply decides the action, and has prepared `parsed` accordingly.
   bool apply_reply(const proto::TargetReply& reply, TargetWait& wait,
                    game::ParsedAction& parsed) const;
@@ -79,7 +80,7 @@ class InputProcessor {
   void request_party(ObjectId id, const Controller& controller, const game::ParsedAction& parsed,
                      TargetWait& wait);
   [[nodiscard]] ObjectId choose_requester(ObjectId id, const game::ParsedAction& parsed) const;
-  // Returns false if a script's handler waits.
+  // Returns false if a script's handler waits, or the action needs a stopped loan.
   bool execute_action(ObjectId id, const proto::Input::Action& input,
                       const game::ParsedAction& parsed, bool is_scripted = false);
 

@@ -122,7 +122,6 @@ void InputProcessor::run_actions(ObjectId id, Controller& controller,
     const bool is_scripted = scripts_.prepare_action(id, action.is_privileged(), parsed);
     if (!resolve_parties(id, controller, parsed, reply) || !load_doors(id, parsed)) return;
     const Pose previous_pose = character.pose;
-    waits_.erase(id);
     if (!execute_action(id, action, parsed, is_scripted)) return;
     // The next action may run before refresh_character.
     if (writer_.get_store().get(id).pose != previous_pose) controller.mark_repositioned();
@@ -135,7 +134,7 @@ void InputProcessor::run_actions(ObjectId id, Controller& controller,
 bool InputProcessor::resolve_parties(ObjectId id, const Controller& controller,
                                      game::ParsedAction& parsed, const proto::TargetReply* reply) {
   const auto party = std::ranges::find_if(
-      parsed.parties, [&](ObjectId other) { return is_party_missing(parsed, other); });
+      parsed.parties, [&](ObjectId other) { return is_party_missing(id, parsed, other); });
   if (parsed.refusal != proto::RESULT_OK || party == parsed.parties.end()) return true;
   TargetWait& wait = update_wait(id, parsed);
   if (reply != nullptr && apply_reply(*reply, wait, parsed)) return true;
@@ -145,7 +144,7 @@ bool InputProcessor::resolve_parties(ObjectId id, const Controller& controller,
     return true;
   }
   // While one party is unreachable, the other is not borrowed again.
-  if (wait.target == ObjectId{} || !is_party_missing(parsed, wait.target)) wait.target = *party;
+  if (wait.target == ObjectId{} || !is_party_missing(id, parsed, wait.target)) wait.target = *party;
   request_party(id, controller, parsed, wait);
   return false;
 }
@@ -166,7 +165,11 @@ bool InputProcessor::load_doors(ObjectId id, const game::ParsedAction& parsed) {
   return false;
 }
 
-bool InputProcessor::is_party_missing(const game::ParsedAction& parsed, ObjectId party) const {
+bool InputProcessor::is_party_missing(ObjectId id, const game::ParsedAction& parsed,
+                                      ObjectId party) const {
+  const auto wait = waits_.find(id);
+  if (wait != waits_.end() && wait->second.pin.is_loan_unusable(writer_.get_loans(), party))
+    return true;
   if (parsed.reach != game::Reach::remote) return !writer_.is_available(party);
   const Object* object = writer_.get_store().find(party);
   return object == nullptr || !is_existence_certain(game::get_kind(*object), object->is_lent());
@@ -248,6 +251,7 @@ void InputProcessor::request_party(ObjectId id, const Controller& controller,
       !wait.needs_exact_range) {
     request.set_max_distance(get_max_request_distance(context_.definition));
   }
+  request.set_needs_stopped_loan(wait.pin.stopped_root_ids.contains(wait.target));
   request.set_priority(wait.pin.priority);
   context_.outbox.send_request(message);
 }
@@ -278,13 +282,22 @@ bool InputProcessor::execute_action(ObjectId id, const proto::Input::Action& inp
                               std::min(input.acknowledged_sequence(), input.sequence() - 1));
   };
   if (is_scripted && parsed.refusal == proto::RESULT_OK) {
+    waits_.erase(id);
     return scripts_.run_action(id, input, parsed, get_priority_advance(id), record_result);
   }
+  std::set<ObjectId> stopped_root_ids;
   const auto rule = [&](game::Transaction& transaction) {
     transaction.get_record().set_action_sequence(input.sequence());
     record_result(transaction, game::run_action(transaction, parsed));
+    stopped_root_ids = writer_.collect_roots_to_stop(transaction);
+    if (!stopped_root_ids.empty()) throw game::Refusal{};
   };
   writer_.run_with_loans(parsed.parties, [&] { return writer_.run_transaction(id, "", rule); });
+  if (!stopped_root_ids.empty()) {
+    update_wait(id, parsed).pin.stopped_root_ids.merge(stopped_root_ids);
+    return false;
+  }
+  waits_.erase(id);
   return true;
 }
 

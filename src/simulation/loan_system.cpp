@@ -10,12 +10,22 @@ namespace {
 
 constexpr Duration link_request_interval = 10ms;
 
+// The oldest recall decides which requests keep the loan.
+void recall_loan(LoanTable::Entry& loan, std::int64_t priority, ObjectId actor) {
+  if (std::pair{priority, to_number(actor)} <
+      std::pair{loan.recall.priority(), loan.recall.actor()}) {
+    loan.recall.set_priority(priority);
+    loan.recall.set_actor(to_number(actor));
+  }
+}
+
 }  // namespace
 
 // Gateways keep showing the state before the lend, so that state gets a batch of its own.
 void LoanSystem::lend_group(const PlannedHandoff& planned) {
   writer_.flush_changes(planned.members);
   writer_.run_transaction(planned.members.front(), "lend", [&](game::Transaction& transaction) {
+    if (planned.needs_stopped_loan) game::stop_for_loan(transaction);
     transaction.lend_group(planned.borrower, planned.destination_shard.value_or(ShardId{}));
   });
   writer_.flush_transactions();
@@ -38,10 +48,7 @@ void LoanSystem::receive_loan(const proto::Message& message) {
 void LoanSystem::handle_recall(const proto::HandoffOrder& order) {
   const MessageId id = loans_.find_loan(ObjectId{order.recalled_root()});
   if (id == MessageId{} || writer_.get_store().contains(ObjectId{order.actor()})) return;
-  proto::HandoffOrder& recall = loans_.get_entries().at(id).recall;
-  if (std::pair{order.priority(), order.actor()} < std::pair{recall.priority(), recall.actor()}) {
-    recall = order;
-  }
+  recall_loan(loans_.get_entries().at(id), order.priority(), ObjectId{order.actor()});
 }
 
 bool LoanSystem::defer_message(const proto::Message& message) {
@@ -121,6 +128,12 @@ void LoanSystem::return_unpinned_loans() {
   const Instant now = context_.environment.get_time();
   const std::vector<PartyPin*> pins = collect_pins();
   std::vector<MessageId> unpinned_ids;
+  for (const PartyPin* pin : pins) {
+    for (const ObjectId root : pin->stopped_root_ids) {
+      if (!pin->is_loan_unusable(loans_, root)) continue;
+      recall_loan(loans_.get_entries().at(loans_.find_loan(root)), pin->priority, pin->root);
+    }
+  }
   for (const auto& entry : loans_.get_entries()) {
     const auto keeps_loan = [&](const PartyPin* pin) {
       return pin->is_pinning(writer_, entry.second.usable_root_ids, &entry.second.recall, now);

@@ -9,6 +9,8 @@ LoanTable::Entry& LoanTable::put_loan(std::shared_ptr<const proto::Message> mess
   Entry& entry = entries_[id];
   for (const ObjectId root : std::exchange(entry.usable_root_ids, {})) loan_ids_.erase(root);
   entry.message = std::move(message);
+  entry.is_stopped = std::ranges::any_of(entry.message->loan().lent_roots(),
+                                         game::is_stopped_by_loan, &proto::Object::data);
   const auto& roots = entry.message->loan().roots();
   if (std::ranges::any_of(roots, game::has_pending_links, &proto::Object::data)) return entry;
   for (const proto::Object& root : roots) {
@@ -33,6 +35,11 @@ void LoanTable::erase_loans_without_borrower(const ObjectStore& store) {
 MessageId LoanTable::find_loan(ObjectId root) const {
   const auto entry = loan_ids_.find(root);
   return entry == loan_ids_.end() ? MessageId{} : entry->second;
+}
+
+bool LoanTable::has_stale_pose(ObjectId root) const {
+  const MessageId id = find_loan(root);
+  return id != MessageId{} && !entries_.at(id).is_stopped;
 }
 
 std::vector<MessageId> LoanTable::collect_loans(ObjectId borrower) const {

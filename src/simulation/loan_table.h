@@ -16,6 +16,7 @@ class LoanTable {
     std::shared_ptr<const proto::Message> message;
     std::vector<ObjectId> usable_root_ids;  // Empty once a root has a pending link.
     proto::HandoffOrder recall;             // Only requests that are older keep the loan.
+    bool is_stopped = false;  // The group stands still, so the lent poses are current.
   };
 
   // Inserts the loan, or replaces its message.
@@ -24,6 +25,8 @@ class LoanTable {
   void erase_loans_without_borrower(const ObjectStore& store);
   // Returns 0 unless a transaction can use the root.
   [[nodiscard]] MessageId find_loan(ObjectId root) const;
+  // Returns whether the root is borrowed, and its group is not stopped.
+  [[nodiscard]] bool has_stale_pose(ObjectId root) const;
   [[nodiscard]] std::vector<MessageId> collect_loans(ObjectId borrower) const;
   [[nodiscard]] std::map<MessageId, Entry>& get_entries() { return entries_; }
 

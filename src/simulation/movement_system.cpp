@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "game/loans.h"
 #include "game/login.h"
 #include "game/objects.h"
 #include "game/speed.h"
@@ -52,7 +53,8 @@ void MovementSystem::refresh_root(const Object& root) {
   get_state(root).leg_step_count = 0;
   if (!root.has_pose) return;
   get_state(root).has_doors = false;
-  get_state(root).is_frozen = game::get_public_state(*root.data).is_frozen();
+  get_state(root).is_stopped = game::get_public_state(*root.data).is_frozen() ||
+                               (root.is_lent() && game::is_stopped_by_loan(*root.data));
   const proto::Kind kind = game::get_kind(root);
   if (game::is_npc(kind)) {
     add_npc(root);
@@ -267,7 +269,7 @@ game::CharacterMotion MovementSystem::get_motion(const Object& character,
 
 MovementSystem::Motion MovementSystem::steer_group(const game::Steering& steering) {
   if (std::ranges::any_of(members_, [&](ObjectId id) {
-        return get_state(store_.get(id)).is_frozen || writer_.get_joining_ids().contains(id);
+        return get_state(store_.get(id)).is_stopped || writer_.get_joining_ids().contains(id);
       })) {
     return {.has_route_ended = members_.size() == 1};
   }

@@ -48,7 +48,7 @@ class MovementSystem {
   struct RootState {
     // Steps for which plan_leg would return a free NPC's current velocity. 0 for every other root.
     std::uint32_t leg_step_count = 0;
-    bool is_frozen = false;
+    bool is_stopped = false;      // Frozen, or stopped by a loan.
     bool has_doors = false;       // The door feed has those around a character.
     std::uint64_t last_pass = 0;  // The latest call of step_all or step_roots that visited it.
     Slot covered_slot{};

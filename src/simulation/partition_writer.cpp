@@ -67,6 +67,17 @@ bool PartitionWriter::run_with_loans(std::span<const ObjectId> parties,
   return is_committed;
 }
 
+std::set<ObjectId> PartitionWriter::collect_roots_to_stop(const game::Transaction& transaction) {
+  std::set<ObjectId> root_ids;
+  for (const std::uint64_t id : open_loan_ids_) {
+    const LoanTable::Entry& entry = loans_.get_entries().at(MessageId{id});
+    if (!entry.is_stopped && game::depends_on_lent_poses(transaction, entry.message->loan())) {
+      root_ids.insert(entry.usable_root_ids.begin(), entry.usable_root_ids.end());
+    }
+  }
+  return root_ids;
+}
+
 void PartitionWriter::receive_message(const proto::Message& message) {
   const MessageKey key{MessageId{message.id()}, message.is_returned()};
   if (context_.outbox.is_consumed(key)) return;

@@ -46,6 +46,9 @@ class PartitionWriter {
   // Returns the result of `commit`, whose one transaction finds the borrowed `parties` in the
   // store.
   bool run_with_loans(std::span<const ObjectId> parties, const std::function<bool()>& commit);
+  // Call it at the end of that transaction's rule. Returns the roots of each loan on whose stale
+  // poses it depends. If there are any, discard it, and repeat it with stopped loans of them.
+  [[nodiscard]] std::set<ObjectId> collect_roots_to_stop(const game::Transaction& transaction);
 
   using Rule = std::function<void(game::Transaction&)>;
   // Runs `rule(game::Transaction&)` and adds the transaction to the batch. Returns false, with

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -18,6 +19,8 @@ struct PartyPin {
   std::int64_t priority = 0;  // As in TargetRequest.
   std::vector<ObjectId> parties;
   Instant expiry_time;
+  // The roots of which it can use only a stopped loan. It recalls any other loan of them.
+  std::set<ObjectId> stopped_root_ids;
 
   void record_progress(Instant now) { expiry_time = now + duration; }
   // For the time in which `root` is locked, and can't ask for its parties.
@@ -26,6 +29,9 @@ struct PartyPin {
   }
   [[nodiscard]] bool has_party(std::span<const ObjectId> members) const {
     return std::ranges::find_first_of(members, parties) != members.end();
+  }
+  [[nodiscard]] bool is_loan_unusable(const LoanTable& loans, ObjectId party) const {
+    return stopped_root_ids.contains(party) && loans.has_stale_pose(party);
   }
   // Without an order, returns whether it needs a member. A locked root keeps nothing, so that
   // nothing that unlocks it can wait for it.

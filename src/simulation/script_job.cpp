@@ -48,6 +48,11 @@ std::uint64_t ScriptJob::get_random_seed() {
   return *random_seed_;
 }
 
+void ScriptJob::request_stopped_loans(std::set<ObjectId> root_ids) {
+  request_ = *root_ids.begin();
+  pin_.stopped_root_ids.merge(root_ids);
+}
+
 void ScriptJob::start_waiting(std::vector<ObjectId> parties) {
   pin_.parties = std::move(parties);
   request_time_ = context_.environment.get_time();
@@ -110,7 +115,8 @@ bool ScriptJob::is_answered() {
   if (const auto* request = std::get_if<KeyRequest>(&request_))
     return key_owners_.contains(*request);
   const ObjectId target = std::get<ObjectId>(request_);
-  return missing_ids_.contains(target) || writer_.is_available(target);
+  return missing_ids_.contains(target) ||
+         (writer_.is_available(target) && !pin_.is_loan_unusable(writer_.get_loans(), target));
 }
 
 void ScriptJob::send_request() {
@@ -126,6 +132,7 @@ void ScriptJob::send_request() {
     request.set_target(to_number(*target));
     request.set_needs_colocation(true);
     request.set_pulls_target(true);
+    request.set_needs_stopped_loan(pin_.stopped_root_ids.contains(*target));
     request.set_priority(pin_.priority);
     request_time_ = poll_time_;
   } else {

@@ -29,6 +29,8 @@ class ScriptJob final : public script::Host {
   WallTime get_wall_time() override { return context_.environment.get_wall_time(); }
   std::uint64_t get_random_seed() override;
 
+  // Every later run waits for stopped loans of these roots, if it borrows them.
+  void request_stopped_loans(std::set<ObjectId> root_ids);
   // Call it after a run that must be repeated, outside any transaction.
   void start_waiting(std::vector<ObjectId> parties);
   // Returns whether a run would get further. If not, repeats the request when that is due.

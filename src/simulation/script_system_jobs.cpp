@@ -133,6 +133,11 @@ bool ScriptSystem::run_job(Jobs& jobs, ObjectId id, const Handler& handler, cons
   const auto rule = [&](game::Transaction& transaction) {
     outcome = handler(transaction, job);
     if (outcome.must_rerun) throw game::Refusal{};
+    std::set<ObjectId> root_ids = writer_.collect_roots_to_stop(transaction);
+    if (root_ids.empty()) return;
+    job.request_stopped_loans(std::move(root_ids));
+    outcome.must_rerun = true;
+    throw game::Refusal{};
   };
   const bool is_committed = writer_.run_with_loans(parties, [&] { return commit(rule); });
   if (outcome.must_rerun) {

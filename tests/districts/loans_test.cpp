@@ -23,6 +23,17 @@ constexpr const char* source = R"(
   nimbara.define_action('count', function(actor, others)
     for _, other in ipairs(others) do other.name = other.name .. 'x' end
   end)
+  nimbara.define_action('join', function(actor, others) nimbara.couple(others[1], others[2]) end)
+  nimbara.define_action('push', function(actor, others)
+    local position = others[1].position
+    position.y = position.y + 1
+    nimbara.teleport(others[1], position)
+  end)
+  nimbara.define_action('turn', function(actor, others)
+    local position = others[1].position
+    position.heading = 90
+    nimbara.teleport(others[1], position)
+  end)
   nimbara.define_action('summon', function(actor, others)
     nimbara.teleport(others[1], actor)
     nimbara.couple(others[1], actor)
@@ -65,11 +76,31 @@ class LoansTest : public testing::Test, protected DistrictCity {
     cluster.run_for(1s);
     EXPECT_TRUE(are_outboxes_empty());
   }
+  // A loan then lasts several steps.
+  void delay_nodes() {
+    for (SimulatedHost* node : nodes) node->network_delay = {40ms, 50ms};
+    cluster.run_for(2s);
+  }
+  // From here on, no record may move `id` toward a lower x.
+  void expect_no_backward_movement(ObjectId id) {
+    observe_record = [&, id](const Authority& authority, const auto&, const auto&) {
+      const Object* root = authority.get_store().find(id);
+      if (root == nullptr) return;
+      EXPECT_GE(root->pose.position.x, std::exchange(previous_x_, root->pose.position.x));
+    };
+  }
+  void start_walking_over_slow_links(ObjectId id) {
+    delay_nodes();
+    get_driver().set_velocity(id, {5'000, 0, 0});
+    cluster.run_for(500ms);
+    expect_no_backward_movement(id);
+  }
 
   const ObjectId borrower_ = add_character(1, make_pose(1500, 500));
   const ObjectId lender_ = add_character(3, make_pose(1020, 1500));
   const ObjectId item_ = add_item(lender_);
   bool is_borrower_stopped_ = false;
+  std::int32_t previous_x_ = 0;
 };
 
 TEST_F(LoansTest, TransactionTakesStateWhileRootKeepsOwnerAndSteps) {
@@ -270,6 +301,79 @@ TEST_F(LoansTest, ScriptCouplesDistantRootToMovingActor) {
   EXPECT_FALSE(game::has_pending_links(*get_object(borrower_).data));
   EXPECT_EQ(get_object(lender_).pose, get_object(borrower_).pose);
   EXPECT_NE(get_object(borrower_).pose.velocity, Vector3{});
+}
+
+TEST_F(LoansTest, ScriptCouplesMovingBorrowedRootWithoutDisplacingIt) {
+  const ObjectId child = add_character(2, make_pose(980, 1500));
+  start_city();
+  start_walking_over_slow_links(lender_);
+
+  queue_script(borrower_, "join", {child, lender_});
+  wait_until_settled();
+
+  EXPECT_THAT(get_driver().get_results(borrower_), ElementsAre(proto::RESULT_OK));
+  EXPECT_THAT(get_object(lender_).data->links(), ElementsAre(to_number(child)));
+  EXPECT_GT(get_object(child).pose.velocity.x, 0);
+}
+
+TEST_F(LoansTest, ActionAttachesToMovingBorrowedRootWithoutDisplacingIt) {
+  proto::Route route;
+  route.set_speed_mm_per_s(10'000);
+  *route.add_waypoints() = to_proto(make_pose(1900, 1500).position);
+  const ObjectId truck = add_object(3, [&](ObjectId id) {
+    return game::make_npc(proto::KIND_NPC_VEHICLE, id, make_pose(1500, 1500), route);
+  });
+  const ObjectId trailer = add_root(proto::KIND_CONTAINER, make_pose(1550, 1510));
+  start_city();
+  delay_nodes();
+  expect_no_backward_movement(truck);
+
+  queue_action(borrower_, trailer, fmt::format("attach_object {{ parent: {} }}", to_number(truck)));
+  wait_until_settled();
+
+  EXPECT_THAT(get_driver().get_results(borrower_), ElementsAre(proto::RESULT_OK));
+  EXPECT_THAT(get_object(truck).data->links(), ElementsAre(to_number(trailer)));
+  EXPECT_GT(get_object(trailer).pose.velocity.x, 0);
+}
+
+TEST_F(LoansTest, ContendedRelativeTeleportsStartFromCurrentPosition) {
+  const ObjectId distant_rival = add_character(0, make_pose(500, 500));
+  const ObjectId local_rival = add_character(1, make_pose(1501, 500));
+  start_city();
+  start_walking_over_slow_links(lender_);
+
+  for (int round = 0; round < 3; ++round) {
+    queue_script(borrower_, "turn", {lender_});
+    queue_script(borrower_, "push", {lender_});
+    queue_script(distant_rival, "push", {lender_});
+    queue_script(local_rival, "count", {lender_, distant_rival});
+  }
+  wait_until_settled();
+
+  for (const ObjectId id : {borrower_, distant_rival, local_rival}) {
+    EXPECT_THAT(get_driver().get_results(id), Each(proto::RESULT_OK));
+  }
+  EXPECT_EQ(get_object(lender_).pose.position.y, make_pose(0, 1506).position.y);
+  EXPECT_GT(get_object(lender_).pose.velocity.x, 0);
+}
+
+TEST_F(LoansTest, StoppedLoanSurvivesTakeover) {
+  start_city();
+  start_walking_over_slow_links(lender_);
+  queue_script(borrower_, "push", {lender_});
+  wait_until([&] { return game::is_stopped_by_loan(*get_object(lender_).data); });
+  stop_shard(1);
+  const Vector3 position = get_object(lender_).pose.position;
+
+  nodes[3]->kill();
+  nodes[3]->restart();
+  cluster.run_for(3s);
+  EXPECT_EQ(get_object(lender_).pose.position, position);
+  restart_shard(1);
+  wait_until_settled();
+
+  EXPECT_EQ(get_object(lender_).pose.position.y, make_pose(0, 1501).position.y);
+  EXPECT_GT(get_object(lender_).pose.position.x, position.x);
 }
 
 // The summoner is too far from shard 1 to move there, so the summoned root must leave that shard.
