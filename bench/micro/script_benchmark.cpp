@@ -6,7 +6,7 @@
 #include <random>
 #include <thread>
 
-#include "simulation/door_feed.h"
+#include "simulation/ghost_feed.h"
 #include "simulation/partition.h"
 #include "tests/script/test_content.h"
 #include "tests/simulation/benchmark/offline_environment.h"
@@ -68,10 +68,10 @@ void measure_action(const char* label, const proto::Action& pattern, const std::
   LogLink link(environment, {"replica:1"});
   connect_link(link);
   const WorldClock clock;
-  DoorFeed door_feed(environment, link);
+  GhostFeed ghost_feed(environment, link);
   proto::WorldDefinition definition = game::make_definition();
   if (!scripts.empty()) definition.set_content(script::make_content(scripts).SerializeAsString());
-  SessionContext context{environment,  clock,      door_feed.get_doors(),     door_feed,
+  SessionContext context{environment,  clock,      ghost_feed.get_doors(),    ghost_feed,
                          SessionId{2}, definition, Outbox(link, SessionId{2})};
   context.scripts.start_load(environment, definition);
   NIMBARA_CHECK(context.scripts.finish_load(environment).has_value(),
@@ -82,10 +82,11 @@ void measure_action(const char* label, const proto::Action& pattern, const std::
   Partition partition(context, PartitionId{1});
   partition.adopt_objects(make_objects(), {});
   // Actions wait for the feed's answer about the doors around them.
-  std::ignore = door_feed.load_doors(game::make_pose(100, 100), game::make_pose(100, 102).position);
+  std::ignore =
+      ghost_feed.load_doors(game::make_pose(100, 100), game::make_pose(100, 102).position);
   proto::FeedUpdate answer;
   answer.set_request(std::numeric_limits<std::uint64_t>::max());
-  door_feed.apply_update(answer);
+  ghost_feed.apply_update(answer);
 
   int success_count = 0;
   std::clock_t check_clock_count = 0;

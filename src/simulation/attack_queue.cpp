@@ -12,7 +12,7 @@ bool AttackQueue::defer_message(const proto::Message& message) {
   const proto::MessagePayload::HealthChange& change = payload.health_change();
   const Object& target = store_.get(ObjectId{message.target()});
   if (!change.has_origin() || !game::is_in_weapon_range(target, change) ||
-      door_feed_.load_doors(target.pose, from_proto(change.origin().position()))) {
+      ghost_feed_.load_doors(target.pose, from_proto(change.origin().position()))) {
     return false;
   }
   messages_.emplace(MessageId{message.id()}, message);

@@ -3,14 +3,14 @@
 
 #include <map>
 
-#include "simulation/door_feed.h"
+#include "simulation/ghost_feed.h"
 
 namespace nimbara::simulation {
 
 class AttackQueue {
  public:
-  AttackQueue(DoorFeed& door_feed, const ObjectStore& store)
-      : door_feed_(door_feed), store_(store) {}
+  AttackQueue(GhostFeed& ghost_feed, const ObjectStore& store)
+      : ghost_feed_(ghost_feed), store_(store) {}
 
   // Returns true, and keeps the message, if it is such an attack. Its target is in the store.
   bool defer_message(const proto::Message& message);
@@ -19,7 +19,7 @@ class AttackQueue {
   }
 
  private:
-  DoorFeed& door_feed_;
+  GhostFeed& ghost_feed_;
   const ObjectStore& store_;
   std::map<MessageId, proto::Message> messages_;
 };

@@ -5,7 +5,7 @@
 #include "core/planted_bugs.h"
 #include "game/objects.h"
 #include "protocol/conversions.h"
-#include "simulation/door_feed.h"
+#include "simulation/ghost_feed.h"
 #include "simulation/input_processor.h"
 
 namespace nimbara::simulation {
@@ -158,7 +158,7 @@ bool InputProcessor::load_doors(ObjectId id, const game::ParsedAction& parsed) {
   const Object* target = writer_.get_store().find(parsed.parties.front());
   const bool is_near = target != nullptr && measure_distance(pose, target->pose) <=
                                                 get_max_request_distance(context_.definition);
-  if (context_.door_feed.load_doors(pose, is_near ? target->pose.position : pose.position))
+  if (context_.ghost_feed.load_doors(pose, is_near ? target->pose.position : pose.position))
     return true;
   update_wait(id, parsed);
   suspend_wait(id);

@@ -7,7 +7,7 @@
 #include "game/objects.h"
 #include "game/speed.h"
 #include "protocol/conversions.h"
-#include "simulation/door_feed.h"
+#include "simulation/ghost_feed.h"
 
 namespace nimbara::simulation {
 namespace {
@@ -252,7 +252,7 @@ bool MovementSystem::must_suspend(const game::Steering& steering) {
   const Object* driver = store_.find(steering.driver);
   if (driver == nullptr || game::is_npc(game::get_kind(*driver))) return false;
   bool& has_doors = get_state(*driver).has_doors;
-  has_doors = has_doors || context_.door_feed.load_doors(driver->pose, driver->pose.position);
+  has_doors = has_doors || context_.ghost_feed.load_doors(driver->pose, driver->pose.position);
   return !has_doors;
 }
 

@@ -72,7 +72,7 @@ class Partition {
   LoanSystem loans_{context_, writer_, inputs_, scripts_};
   HandoffPlanner planner_{context_, id_, writer_, inputs_, scripts_};
   MovementSystem movement_{context_, writer_, inputs_.get_controllers(), planner_};
-  AttackQueue attacks_{context_.door_feed, store_};
+  AttackQueue attacks_{context_.ghost_feed, store_};
   StepScheduler scheduler_;
   std::deque<Sequence> unsaved_steps_;
   // They stay in the store, locked, until the caller of their last transaction has returned.

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "simulation/door_feed.h"
+#include "simulation/ghost_feed.h"
 
 namespace nimbara::simulation {
 namespace {
@@ -38,7 +38,7 @@ std::optional<ObjectId> ScriptJob::request_key_owner(const std::string& key) {
 
 const ObjectStore* ScriptJob::request_ghosts(const Pose& center, std::int32_t radius) {
   const GhostRequest request{center, radius};
-  if (are_ghosts_ready(request)) return &context_.door_feed.get_ghosts();
+  if (are_ghosts_ready(request)) return &context_.ghost_feed.get_ghosts();
   request_ = request;
   return nullptr;
 }
@@ -102,7 +102,7 @@ bool ScriptJob::are_ghosts_ready(const GhostRequest& request) {
   bool is_ready = true;
   for (Cell cell = first; cell.y <= last.y; ++cell.y) {
     for (cell.x = first.x; cell.x <= last.x; ++cell.x) {
-      if (!context_.door_feed.request_ghosts(cell, now)) is_ready = false;
+      if (!context_.ghost_feed.request_ghosts(cell, now)) is_ready = false;
     }
   }
   return is_ready;

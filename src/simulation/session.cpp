@@ -3,16 +3,16 @@
 namespace nimbara::simulation {
 
 Session::Session(Environment& environment, LogLink& link, const WorldClock& clock,
-                 DoorFeed& door_feed, const proto::Attached& attached)
+                 GhostFeed& ghost_feed, const proto::Attached& attached)
     : context_{.environment = environment,
                .clock = clock,
-               .saved_doors = door_feed.get_doors(),
-               .door_feed = door_feed,
+               .saved_doors = ghost_feed.get_doors(),
+               .ghost_feed = ghost_feed,
                .session = SessionId{attached.session()},
                .definition = attached.definition(),
                .outbox = Outbox(link, SessionId{attached.session()})},
-      door_feed_(door_feed) {
-  door_feed.set_districts(attached.definition());
+      ghost_feed_(ghost_feed) {
+  ghost_feed.set_districts(attached.definition());
   context_.scripts.start_load(environment, context_.definition);
   finish_script_load();
 }
@@ -90,14 +90,14 @@ void Session::add_loads(proto::Heartbeat& heartbeat) const {
 void Session::request_doors() {
   const Instant now = context_.environment.get_time();
   for (auto& [id, partition] : partitions_) {
-    for (const Pose& pose : partition.collect_player_poses()) door_feed_.request_doors(pose, now);
+    for (const Pose& pose : partition.collect_player_poses()) ghost_feed_.request_doors(pose, now);
   }
-  door_feed_.flush_subscriptions(now);
+  ghost_feed_.flush_subscriptions(now);
 }
 
 void Session::handle_definition(const proto::WorldDefinition& definition) {
   if (definition.version() <= context_.definition.version()) return;
-  door_feed_.set_districts(definition);
+  ghost_feed_.set_districts(definition);
   context_.definition = definition;
   context_.terrain = game::Terrain(definition);
   context_.scripts.start_load(context_.environment, definition);
@@ -129,10 +129,10 @@ void Session::handle_grant(const proto::Grant& grant) {
     const PartitionId partition_id =
         object.is_root() ? object.partition : partition_ids[object.holder];
     partition_ids[object.id] = partition_id;
-    if (object.data->has_input()) door_feed_.request_doors(object.pose, now);
+    if (object.data->has_input()) ghost_feed_.request_doors(object.pose, now);
     objects_by_partition[partition_id].push_back(std::move(object));
   }
-  door_feed_.flush_subscriptions(now);
+  ghost_feed_.flush_subscriptions(now);
   for (auto& [id, objects] : objects_by_partition) {
     ensure_partition(id).adopt_objects(std::move(objects), Slot{grant.covered_slot()});
   }

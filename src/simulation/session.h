@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "simulation/door_feed.h"
+#include "simulation/ghost_feed.h"
 #include "simulation/grant_receiver.h"
 #include "simulation/partition.h"
 
@@ -11,7 +11,7 @@ namespace nimbara::simulation {
 
 class Session {
  public:
-  Session(Environment& environment, LogLink& link, const WorldClock& clock, DoorFeed& door_feed,
+  Session(Environment& environment, LogLink& link, const WorldClock& clock, GhostFeed& ghost_feed,
           const proto::Attached& attached);
 
   [[nodiscard]] SessionId get_id() const { return context_.session; }
@@ -44,7 +44,7 @@ class Session {
   void run_script_slice();
 
   SessionContext context_;
-  DoorFeed& door_feed_;
+  GhostFeed& ghost_feed_;
   std::map<PartitionId, Partition> partitions_;
   GrantReceiver grants_;
   PartitionId last_script_partition_{};

@@ -9,14 +9,14 @@
 
 namespace nimbara::simulation {
 
-class DoorFeed;
+class GhostFeed;
 class PartitionWriter;
 
 struct SessionContext {
   Environment& environment;
   const WorldClock& clock;
   const game::ObstacleGrid& saved_doors;
-  DoorFeed& door_feed;
+  GhostFeed& ghost_feed;
   SessionId session{};
   proto::WorldDefinition definition;
   Outbox outbox;

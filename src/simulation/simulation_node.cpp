@@ -28,14 +28,14 @@ SimulationNode::~SimulationNode() = default;
 
 void SimulationNode::handle_connect(ConnectionId connection, const PeerIdentity& peer) {
   if (!shard_->link.owns_connection(connection))
-    return shard_->door_feed.handle_connect(connection, peer);
+    return shard_->ghost_feed.handle_connect(connection, peer);
   shard_->link.handle_connect(connection, peer);
 }
 
 void SimulationNode::handle_message(ConnectionId connection, std::string_view message) {
   if (is_finished_) return;
   if (!shard_->link.owns_connection(connection))
-    return shard_->door_feed.handle_message(connection, message);
+    return shard_->ghost_feed.handle_message(connection, message);
   std::optional<proto::FromReplica> parsed = shard_->link.handle_message(connection, message);
   if (shard_->link.take_leader_change()) handle_leader_change(connection);
   if (parsed) dispatch_message(*parsed);
@@ -43,7 +43,7 @@ void SimulationNode::handle_message(ConnectionId connection, std::string_view me
 
 void SimulationNode::handle_disconnect(ConnectionId connection) {
   shard_->link.handle_disconnect(connection);
-  shard_->door_feed.handle_disconnect(connection);
+  shard_->ghost_feed.handle_disconnect(connection);
 }
 
 Instant SimulationNode::poll() {
@@ -62,7 +62,7 @@ Instant SimulationNode::poll() {
   }
   const Instant deadline = std::min(shard_->link.poll(), next_heartbeat_time_);
   const Instant session_deadline = session_ ? session_->poll() : Instant::max();
-  return std::min({deadline, session_deadline, shard_->door_feed.poll()});
+  return std::min({deadline, session_deadline, shard_->ghost_feed.poll()});
 }
 
 void SimulationNode::request_shutdown() {
@@ -84,7 +84,7 @@ void SimulationNode::handle_assignment(const std::string& bytes) {
 
 void SimulationNode::join_shard(const std::vector<std::string>& replica_addresses,
                                 std::uint64_t nonce) {
-  shard_->door_feed.close_links();
+  shard_->ghost_feed.close_links();
   shard_->link.close();
   shard_ = std::make_unique<ShardAccess>(environment_, replica_addresses);
   nonce_ = nonce;
@@ -136,7 +136,7 @@ void SimulationNode::handle_leader_change(ConnectionId connection) {
     return shard_->link.reset_leader_connection();
   shard_->leader_connection = connection;
   send_attach();
-  shard_->door_feed.resubscribe();
+  shard_->ghost_feed.resubscribe();
 }
 
 void SimulationNode::send_attach() {
@@ -160,7 +160,7 @@ void SimulationNode::send_attach() {
 
 void SimulationNode::dispatch_message(proto::FromReplica& message) {
   if (message.has_feed_update()) {
-    shard_->door_feed.apply_update(message.feed_update());
+    shard_->ghost_feed.apply_update(message.feed_update());
   } else if (message.has_attached()) {
     handle_attached(message.attached());
   } else if (message.has_session_closed()) {
@@ -195,7 +195,7 @@ void SimulationNode::handle_attached(const proto::Attached& attached) {
     is_assigned_ = true;
     assignment_deadline_ = Instant::max();
     session_ = std::make_unique<simulation::Session>(environment_, shard_->link, clock_,
-                                                     shard_->door_feed, attached);
+                                                     shard_->ghost_feed, attached);
   }
   session_->resume(attached);
   next_heartbeat_time_ = {};

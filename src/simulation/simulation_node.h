@@ -10,7 +10,7 @@
 #include "core/health_report.h"
 #include "core/process.h"
 #include "protocol/pool.pb.h"
-#include "simulation/door_feed.h"
+#include "simulation/ghost_feed.h"
 #include "simulation/world_clock.h"
 
 namespace nimbara {
@@ -44,10 +44,10 @@ class SimulationNode final : public Process {
   // Everything that is replaced when the node joins another shard.
   struct ShardAccess {
     ShardAccess(Environment& environment, const std::vector<std::string>& replica_addresses)
-        : link(environment, replica_addresses), door_feed(environment, link) {}
+        : link(environment, replica_addresses), ghost_feed(environment, link) {}
 
     LogLink link;
-    simulation::DoorFeed door_feed;
+    simulation::GhostFeed ghost_feed;
     SessionId last_closed_session{};
     ConnectionId leader_connection{};  // As of the latest leader change.
     std::set<ConnectionId> unanswered_attach_connections;

@@ -1,5 +1,5 @@
 // A node whose store differs from its recorded operations loses its session, and does not abort.
-#include "simulation/door_feed.h"
+#include "simulation/ghost_feed.h"
 #include "simulation/partition_writer.h"
 #include "tests/shard/shard_fixture.h"
 
@@ -43,11 +43,11 @@ class DivergedStoreTest : public ShardTest {
   RecordingEnvironment node_environment_;
   LogLink link_{node_environment_, {"replica:1"}};
   simulation::WorldClock clock_;
-  simulation::DoorFeed door_feed_{node_environment_, link_};
+  simulation::GhostFeed ghost_feed_{node_environment_, link_};
   simulation::SessionContext context_{.environment = node_environment_,
                                       .clock = clock_,
-                                      .saved_doors = door_feed_.get_doors(),
-                                      .door_feed = door_feed_,
+                                      .saved_doors = ghost_feed_.get_doors(),
+                                      .ghost_feed = ghost_feed_,
                                       .session = SessionId{3},
                                       .definition = *authority.get_metadata().definition,
                                       .outbox = simulation::Outbox(link_, SessionId{3})};

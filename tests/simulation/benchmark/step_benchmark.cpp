@@ -4,7 +4,7 @@
 #include <random>
 #include <thread>
 
-#include "simulation/door_feed.h"
+#include "simulation/ghost_feed.h"
 #include "simulation/partition.h"
 #include "tests/game/action_builders.h"
 #include "tests/simulation/benchmark/offline_environment.h"
@@ -37,11 +37,11 @@ void measure_steps(int npc_count) {
   LogLink link(environment, {"replica:1"});
   connect_link(link);
   const WorldClock clock;
-  DoorFeed door_feed(environment, link);
+  GhostFeed ghost_feed(environment, link);
   SessionContext context{environment,
                          clock,
-                         door_feed.get_doors(),
-                         door_feed,
+                         ghost_feed.get_doors(),
+                         ghost_feed,
                          SessionId{2},
                          game::make_definition(4000),
                          Outbox(link, SessionId{2})};

@@ -1,4 +1,4 @@
-#include "simulation/door_feed.h"
+#include "simulation/ghost_feed.h"
 
 #include "protocol/districts.h"
 
@@ -15,24 +15,24 @@ constexpr Duration removal_retention = 30s;
 
 }  // namespace
 
-DoorFeed::DoorFeed(Environment& environment, LogLink& link)
+GhostFeed::GhostFeed(Environment& environment, LogLink& link)
     : environment_(environment), own_feed_(link), neighbours_(environment, link_timeouts) {}
 
-void DoorFeed::set_districts(const proto::WorldDefinition& definition) {
+void GhostFeed::set_districts(const proto::WorldDefinition& definition) {
   if (definition.districts().empty()) return;
   own_shard_ = ShardId{definition.shard()};
   neighbours_.install_layout(definition);
   ghosts_.enable_merging();
 }
 
-bool DoorFeed::load_doors(const Pose& pose, Vector3 end) {
+bool GhostFeed::load_doors(const Pose& pose, Vector3 end) {
   const Instant now = environment_.get_time();
   const bool is_ready = request_door_topics(pose, end, now);
   if (!is_ready) flush_subscriptions(now);
   return is_ready;
 }
 
-bool DoorFeed::request_door_topics(const Pose& pose, Vector3 end, Instant now) {
+bool GhostFeed::request_door_topics(const Pose& pose, Vector3 end, Instant now) {
   const Vector3 start = pose.position;
   const Vector3 extent{request_radius, request_radius, 0};
   const Vector3 lower = Vector3{std::min(start.x, end.x), std::min(start.y, end.y), 0} - extent;
@@ -49,7 +49,7 @@ bool DoorFeed::request_door_topics(const Pose& pose, Vector3 end, Instant now) {
   return is_ready;
 }
 
-bool DoorFeed::request_ghosts(const Cell& fine_cell, Instant now) {
+bool GhostFeed::request_ghosts(const Cell& fine_cell, Instant now) {
   constexpr std::int32_t max_offset = (1 << fine_cell_shift) - 1;
   const std::int32_t x = fine_cell.x << fine_cell_shift;
   const std::int32_t y = fine_cell.y << fine_cell_shift;
@@ -59,7 +59,7 @@ bool DoorFeed::request_ghosts(const Cell& fine_cell, Instant now) {
   return is_ready;
 }
 
-void DoorFeed::flush_subscriptions(Instant now) {
+void GhostFeed::flush_subscriptions(Instant now) {
   own_feed_.flush_subscriptions(now);
   for (const ShardId shard : neighbours_.check_links(now)) ghosts_.drop_shard(shard);
   for (auto& [shard, neighbour] : neighbours_.get_links()) neighbour.feed.flush_subscriptions(now);
@@ -69,7 +69,7 @@ void DoorFeed::flush_subscriptions(Instant now) {
   ghosts_.forget_old_removals();
 }
 
-void DoorFeed::handle_message(ConnectionId connection, std::string_view bytes) {
+void GhostFeed::handle_message(ConnectionId connection, std::string_view bytes) {
   Neighbour* neighbour = neighbours_.find_link(connection);
   if (neighbour == nullptr) return;
   const auto [has_leader_changed, message] =
@@ -80,7 +80,7 @@ void DoorFeed::handle_message(ConnectionId connection, std::string_view bytes) {
   }
 }
 
-bool DoorFeed::request_topic(const Topic& topic, const Rectangle& area, Instant now) {
+bool GhostFeed::request_topic(const Topic& topic, const Rectangle& area, Instant now) {
   own_feed_.request_topic(topic, now);
   bool is_ready = own_feed_.get_subscription().is_topic_ready(topic);
   if (neighbours_.get_layout().districts().empty()) return is_ready;
@@ -95,7 +95,7 @@ bool DoorFeed::request_topic(const Topic& topic, const Rectangle& area, Instant 
   return is_ready;
 }
 
-void DoorFeed::merge_update(ShardId shard, ShardFeed& feed, const proto::FeedUpdate& update) {
+void GhostFeed::merge_update(ShardId shard, ShardFeed& feed, const proto::FeedUpdate& update) {
   ghosts_.apply_update(shard, feed.get_subscription(), update);
   if (transits_.empty()) return;
   const Instant now = environment_.get_time();
@@ -113,7 +113,7 @@ void DoorFeed::merge_update(ShardId shard, ShardFeed& feed, const proto::FeedUpd
 }
 
 // A door that changes only its shard keeps blocking while its import is delayed.
-void DoorFeed::retain_departed_door(ObjectId id, Instant now) {
+void GhostFeed::retain_departed_door(ObjectId id, Instant now) {
   const auto entry = transits_.find(id);
   const Object* door = get_ghosts().find(id);
   if (entry == transits_.end() || door == nullptr || (door->layers & proto::LAYER_OBSTACLE) == 0)
@@ -128,7 +128,7 @@ void DoorFeed::retain_departed_door(ObjectId id, Instant now) {
   if (is_subscribed) transit.deadline = now + subscription_timeout;
 }
 
-void DoorFeed::drop_departed_ghosts(Instant now) {
+void GhostFeed::drop_departed_ghosts(Instant now) {
   std::erase_if(transits_, [&](const auto& entry) {
     if (now < entry.second.deadline) return false;
     ghosts_.drop_object(entry.first);
@@ -136,23 +136,23 @@ void DoorFeed::drop_departed_ghosts(Instant now) {
   });
 }
 
-void DoorFeed::handle_movement(std::span<const ObjectIndex> indexes) {
+void GhostFeed::handle_movement(std::span<const ObjectIndex> indexes) {
   for (const ObjectIndex index : indexes) handle_upsert(index, nullptr);
 }
 
-void DoorFeed::handle_upsert(ObjectIndex index, const Object* before) {
+void GhostFeed::handle_upsert(ObjectIndex index, const Object* before) {
   const Object& object = get_ghosts().get_elements()[index];
   if (((object.layers | (before != nullptr ? before->layers : 0)) & proto::LAYER_OBSTACLE) != 0) {
     doors_.update_door(object);
   }
 }
 
-void DoorFeed::handle_removal(ObjectIndex index) {
+void GhostFeed::handle_removal(ObjectIndex index) {
   doors_.erase(get_ghosts().get_elements()[index].id);
 }
 
 // A ghost that crosses into a subscribed shard stays until that shard's feed has it.
-void DoorFeed::handle_departure(ObjectId id, ShardId shard, Epoch epoch) {
+void GhostFeed::handle_departure(ObjectId id, ShardId shard, Epoch epoch) {
   const bool is_expected =
       epoch != Epoch{} && (shard == own_shard_ || neighbours_.get_links().contains(shard));
   transits_[id] = {shard, environment_.get_time() + (is_expected ? neighbour_timeout : Duration{})};

@@ -12,9 +12,9 @@
 namespace nimbara::simulation {
 
 // It dials a neighbouring shard only while it reads a cell near that shard's district.
-class DoorFeed final : private MirrorObserver, private MergedStore::Listener {
+class GhostFeed final : private MirrorObserver, private MergedStore::Listener {
  public:
-  DoorFeed(Environment& environment, LogLink& link);
+  GhostFeed(Environment& environment, LogLink& link);
 
   void set_districts(const proto::WorldDefinition& definition);
 
