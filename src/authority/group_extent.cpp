@@ -22,4 +22,11 @@ bool is_within_margin(const std::optional<Rectangle>& extent, const Rectangle& a
                      area.contains({extent->max_x, extent->max_y}, margin));
 }
 
+const Object* find_obstacle(const ObjectStore& store, std::span<const ObjectId> members) {
+  for (const ObjectId id : members) {
+    if (const Object& member = store.get(id); is_obstacle(member)) return &member;
+  }
+  return nullptr;
+}
+
 }  // namespace nimbara

@@ -19,14 +19,12 @@ class GhostFeed final : private MirrorObserver, private MergedStore::Listener {
   void set_districts(const proto::WorldDefinition& definition);
 
   // Keeps the doors around `pose` subscribed for some seconds.
-  void request_doors(const Pose& pose, Instant now) {
-    request_door_topics(pose, pose.position, now);
-  }
-  // Subscribes at once to the doors around the line from `pose` to `end`. Returns whether get_doors
-  // has them; it does not wait long for a neighbouring shard.
+  void request_doors(const Pose& pose, Instant now);
+  // Returns whether get_doors has every door that can touch the bounding box of the line from
+  // `pose` to `end`. Otherwise it subscribes to them at once.
   [[nodiscard]] bool load_doors(const Pose& pose, Vector3 end);
   // Keeps the visible roots of `fine_cell` subscribed for some seconds. Returns whether get_ghosts
-  // has them; it does not wait long for a neighbouring shard.
+  // has them.
   bool request_ghosts(const Cell& fine_cell, Instant now);
   // Sends the new subscriptions, and ends those that were not requested recently.
   void flush_subscriptions(Instant now);
@@ -54,32 +52,30 @@ class GhostFeed final : private MirrorObserver, private MergedStore::Listener {
     using ShardLink::ShardLink;
     ShardFeed feed{link};
   };
-  // A ghost that has no source.
-  struct Transit {
-    ShardId destination{};
-    Instant deadline;
-  };
 
-  bool request_door_topics(const Pose& pose, Vector3 end, Instant now);
-  // Requests `topic` from this shard and from those near `area`. Returns whether it is ready.
-  bool request_topic(const Topic& topic, const Rectangle& area, Instant now);
+  // Both request from this shard and from those whose district is within `shard_margin` of `area`.
+  // They return whether all of these have answered.
+  bool request_door_topics(InstanceId instance, const Rectangle& area, std::int32_t shard_margin,
+                           Instant now);
+  bool request_topic(const Topic& topic, const Rectangle& area, std::int32_t shard_margin,
+                     Instant now);
   void merge_update(ShardId shard, ShardFeed& feed, const proto::FeedUpdate& update);
-  void retain_departed_door(ObjectId id, Instant now);
   void drop_departed_ghosts(Instant now);
 
   void handle_movement(std::span<const ObjectIndex> indexes) override;
   void handle_upsert(ObjectIndex index, const Object* before) override;
   void handle_removal(ObjectIndex index) override;
-  void handle_arrival(ObjectId id, ShardId /*shard*/) override { transits_.erase(id); }
+  void handle_arrival(ObjectId id, ShardId /*shard*/) override { transit_deadlines_.erase(id); }
   void handle_departure(ObjectId id, ShardId shard, Epoch epoch) override;
   void handle_removal(ObjectId /*id*/) override {}
 
   Environment& environment_;
   ShardId own_shard_{};
+  Rectangle own_area_;
   ShardFeed own_feed_;
   ShardLinkPool<Neighbour> neighbours_;
   MergedStore ghosts_{*this, *this};
-  std::map<ObjectId, Transit> transits_;
+  std::map<ObjectId, Instant> transit_deadlines_;  // Of the ghosts that have no source.
   Instant forget_time_;
   game::ObstacleGrid doors_;
 };

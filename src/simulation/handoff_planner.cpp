@@ -51,8 +51,10 @@ void HandoffPlanner::adopt_root(const Object& root) {
 
 bool HandoffPlanner::is_near_district(std::span<const ObjectId> members, ShardId shard,
                                       std::int32_t margin) const {
-  return is_within_margin(find_visible_extent(store_, members),
-                          get_district_area(context_.definition, shard), margin);
+  const Rectangle area = get_district_area(context_.definition, shard);
+  if (const Object* door = find_obstacle(store_, members))
+    return area.contains(door->pose.position);
+  return is_within_margin(find_visible_extent(store_, members), area, margin);
 }
 
 bool HandoffPlanner::can_postpone_departure(std::span<const ObjectId> members) const {
@@ -170,7 +172,8 @@ Instant HandoffPlanner::get_order_deadline() const {
 std::optional<PlannedHandoff> HandoffPlanner::plan_departure(const Object& root) {
   PlannedHandoff handoff{store_.collect_group(root)};
   for (const ObjectId member : handoff.members) outside_ids_.erase(member);
-  const Object& anchor = store_.get_anchor(root);
+  const Object* door = find_obstacle(store_, handoff.members);
+  const Object& anchor = door != nullptr ? *door : store_.get_anchor(root);
   if (is_in_area(anchor)) return std::nullopt;
   const ShardId district = find_district(context_.definition, anchor.pose.position);
   if (anchor.has_pose && district != ShardId{context_.definition.shard()}) {

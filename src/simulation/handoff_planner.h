@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "authority/group_extent.h"
 #include "protocol/districts.h"
 #include "simulation/input_processor.h"
 
@@ -49,6 +50,7 @@ class HandoffPlanner {
   };
 
   [[nodiscard]] bool is_in_area(const Object& root) const {
+    if (!own_area_.contains(root.pose.position) && is_obstacle(root)) return false;
     // The margin is hysteresis for an object that moves along a border.
     constexpr std::int64_t margin = 16 * quanta_per_meter;
     return is_in_map_ && (district_area_.contains(root.pose.position, margin) ||

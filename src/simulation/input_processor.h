@@ -66,8 +66,9 @@ class InputProcessor {
   // Returns false if the action must wait for a party.
   bool resolve_parties(ObjectId id, const Controller& controller, game::ParsedAction& parsed,
                        const proto::TargetReply* reply);
-  // Returns false if the action must wait for the doors that may block its reach.
-  bool load_doors(ObjectId id, const game::ParsedAction& parsed);
+  // Returns false if the action must wait for the doors that may block its reach. After
+  // party_timeout it sets parsed.refusal instead.
+  bool load_doors(ObjectId id, game::ParsedAction& parsed);
   [[nodiscard]] bool is_party_missing(ObjectId id, const game::ParsedAction& parsed,
                                       ObjectId party) const;
   // Returns true if the reply decides the action, and has prepared `parsed` accordingly.

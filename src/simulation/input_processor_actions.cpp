@@ -32,6 +32,29 @@ bool is_existence_certain(proto::Kind kind, bool is_lent) {
   return !is_lent || kind == proto::KIND_PLAYER_CHARACTER;
 }
 
+// Returns the pose that a transaction sees for an owned or borrowed object.
+std::optional<Pose> find_party_pose(PartitionWriter& writer, ObjectId id) {
+  LoanTable& loans = writer.get_loans();
+  if (const MessageId loan = loans.find_loan(id); loan != MessageId{}) {
+    for (const proto::Object& root : loans.get_entries().at(loan).message->loan().roots()) {
+      if (ObjectId{root.id()} == id) return from_proto(root.pose());
+    }
+  }
+  const Object* object = writer.get_store().find(id);
+  return object != nullptr ? std::optional(object->pose) : std::nullopt;
+}
+
+// Sets parsed.refusal and returns true if a wait for another shard has lasted for party_timeout.
+bool refuse_if_overdue(const SessionContext& context, Instant start_time,
+                       game::ParsedAction& parsed) {
+  if (context.definition.districts().empty() ||
+      context.environment.get_time() - start_time < party_timeout) {
+    return false;
+  }
+  parsed.refusal = proto::RESULT_UNAVAILABLE;
+  return true;
+}
+
 }  // namespace
 
 bool InputProcessor::handle_target_reply(const proto::TargetReply& reply) {
@@ -138,29 +161,26 @@ bool InputProcessor::resolve_parties(ObjectId id, const Controller& controller,
   if (parsed.refusal != proto::RESULT_OK || party == parsed.parties.end()) return true;
   TargetWait& wait = update_wait(id, parsed);
   if (reply != nullptr && apply_reply(*reply, wait, parsed)) return true;
-  if (!context_.definition.districts().empty() &&
-      context_.environment.get_time() - wait.start_time >= party_timeout) {
-    parsed.refusal = proto::RESULT_UNAVAILABLE;
-    return true;
-  }
+  if (refuse_if_overdue(context_, wait.start_time, parsed)) return true;
   // While one party is unreachable, the other is not borrowed again.
   if (wait.target == ObjectId{} || !is_party_missing(id, parsed, wait.target)) wait.target = *party;
   request_party(id, controller, parsed, wait);
   return false;
 }
 
-bool InputProcessor::load_doors(ObjectId id, const game::ParsedAction& parsed) {
+bool InputProcessor::load_doors(ObjectId id, game::ParsedAction& parsed) {
   if (parsed.refusal != proto::RESULT_OK || parsed.reach != game::Reach::nearby ||
       parsed.parties.empty()) {
     return true;
   }
   const Pose& pose = writer_.get_store().get(id).pose;
-  const Object* target = writer_.get_store().find(parsed.parties.front());
-  const bool is_near = target != nullptr && measure_distance(pose, target->pose) <=
-                                                get_max_request_distance(context_.definition);
-  if (context_.ghost_feed.load_doors(pose, is_near ? target->pose.position : pose.position))
+  const std::optional<Pose> target = find_party_pose(writer_, parsed.parties.front());
+  const double max_distance = get_max_request_distance(context_.definition) + 1.0;  // Rounded up.
+  if (!target || measure_distance(pose, *target) > max_distance ||
+      context_.ghost_feed.load_doors(pose, target->position)) {
     return true;
-  update_wait(id, parsed);
+  }
+  if (refuse_if_overdue(context_, update_wait(id, parsed).start_time, parsed)) return true;
   suspend_wait(id);
   return false;
 }

@@ -52,7 +52,6 @@ void MovementSystem::adopt_root(const Object& root, Slot covered_slot) {
 void MovementSystem::refresh_root(const Object& root) {
   get_state(root).leg_step_count = 0;
   if (!root.has_pose) return;
-  get_state(root).has_doors = false;
   get_state(root).is_stopped = game::get_public_state(*root.data).is_frozen() ||
                                (root.is_lent() && game::is_stopped_by_loan(*root.data));
   const proto::Kind kind = game::get_kind(root);
@@ -75,7 +74,7 @@ std::map<Slot, std::vector<ObjectId>> MovementSystem::take_resumed_roots() {
     const game::Steering steering = game::find_steering(store_, root);
     if (steering.root != id) return true;  // It follows another root by now.
     members_ = store_.collect_group(root);
-    if (must_suspend(steering)) return false;
+    if (!steer_by_command(steering)) return false;
     root_ids[get_state(root).covered_slot].push_back(id);
     return true;
   });
@@ -232,28 +231,30 @@ bool MovementSystem::step_group(const Object& member, Slot slot) {
   const Object& root = store_.get(steering.root);
   RootState& state = get_state(root);
   if (state.covered_slot >= slot) return false;
-  if (is_suspended(root) || must_suspend(steering)) {
+  const std::optional<Motion> motion = is_suspended(root) ? std::nullopt : steer_group(steering);
+  if (!motion) {
     if (suspended_ids_.insert(root.id).second) state.covered_slot = Slot{to_number(slot) - 1};
     return false;
   }
 
-  const Motion motion = steer_group(steering);
   for (const ObjectId id : members_) {
     if (const auto entry = controllers_.find(id); entry != controllers_.end()) {
-      move_character(store_.get(id), entry->second, motion, id == steering.driver, slot);
+      move_character(store_.get(id), entry->second, *motion, id == steering.driver, slot);
     } else {
-      move_member(store_.get(id), motion);
+      move_member(store_.get(id), *motion);
     }
   }
-  return motion.has_route_ended;
+  return motion->has_route_ended;
 }
 
-bool MovementSystem::must_suspend(const game::Steering& steering) {
-  const Object* driver = store_.find(steering.driver);
-  if (driver == nullptr || game::is_npc(game::get_kind(*driver))) return false;
-  bool& has_doors = get_state(*driver).has_doors;
-  has_doors = has_doors || context_.ghost_feed.load_doors(driver->pose, driver->pose.position);
-  return !has_doors;
+bool MovementSystem::load_doors(Vector3 displacement) {
+  if (displacement == Vector3{}) return true;
+  bool is_ready = true;
+  for (const ObjectId id : members_) {
+    const Pose& pose = store_.get(id).pose;
+    is_ready &= context_.ghost_feed.load_doors(pose, pose.position + displacement);
+  }
+  return is_ready;
 }
 
 game::CharacterMotion MovementSystem::get_motion(const Object& character,
@@ -267,19 +268,20 @@ game::CharacterMotion MovementSystem::get_motion(const Object& character,
   return motion;
 }
 
-MovementSystem::Motion MovementSystem::steer_group(const game::Steering& steering) {
+std::optional<MovementSystem::Motion> MovementSystem::steer_group(const game::Steering& steering) {
   if (std::ranges::any_of(members_, [&](ObjectId id) {
         return get_state(store_.get(id)).is_stopped || writer_.get_joining_ids().contains(id);
       })) {
-    return {.has_route_ended = members_.size() == 1};
+    return Motion{.has_route_ended = members_.size() == 1};
   }
   return game::is_npc(game::get_kind(store_.get(steering.root))) ? steer_by_route(steering.root)
                                                                  : steer_by_command(steering);
 }
 
-MovementSystem::Motion MovementSystem::steer_by_command(const game::Steering& steering) {
+std::optional<MovementSystem::Motion> MovementSystem::steer_by_command(
+    const game::Steering& steering) {
   const auto entry = controllers_.find(steering.driver);
-  if (entry == controllers_.end() || entry->second.is_restrained) return {};
+  if (entry == controllers_.end() || entry->second.is_restrained) return Motion{};
   const Controller& controller = entry->second;
   const Object& driver = store_.get(steering.driver);
   const game::CharacterMotion command = get_motion(driver, controller);
@@ -292,9 +294,10 @@ MovementSystem::Motion MovementSystem::steer_by_command(const game::Steering& st
   if (controller.unapplied_move) motion.heading = controller.unapplied_move->move().heading();
   const Vector3 vector = context_.terrain.clip_climb(driver.pose.position, command.vector);
   if (command.is_report && !is_report_plausible(get_distance({}, vector), max_speed)) return motion;
-  motion.displacement = clip_motion(
-      game::limit_length(vector, game::get_step_length(max_speed, context_.definition.tick_hz())),
-      /*is_blocked_by_doors=*/true);
+  const Vector3 displacement =
+      game::limit_length(vector, game::get_step_length(max_speed, context_.definition.tick_hz()));
+  if (!load_doors(displacement)) return std::nullopt;
+  motion.displacement = clip_motion(displacement, /*is_blocked_by_doors=*/true);
   return motion;
 }
 

@@ -20,8 +20,8 @@ class MovementSystem {
 
   // The root takes no step up to `covered_slot`, which its previous owner has simulated.
   void adopt_root(const Object& root, Slot covered_slot);
-  // A group that a player steers takes no step until the doors around it are loaded. `root` is the
-  // group's steering root.
+  // A group that a player steers takes no step until the doors on its path are loaded. `root` is
+  // the group's steering root.
   [[nodiscard]] bool is_suspended(const Object& root) const {
     return suspended_ids_.contains(root.id);
   }
@@ -49,7 +49,6 @@ class MovementSystem {
     // Steps for which plan_leg would return a free NPC's current velocity. 0 for every other root.
     std::uint32_t leg_step_count = 0;
     bool is_stopped = false;      // Frozen, or stopped by a loan.
-    bool has_doors = false;       // The door feed has those around a character.
     std::uint64_t last_pass = 0;  // The latest call of step_all or step_roots that visited it.
     Slot covered_slot{};
     Slot early_slot{};  // Of the latest step_early that moved it.
@@ -76,12 +75,14 @@ class MovementSystem {
   void step_remaining_npcs(Slot slot);
   // Returns true if the group follows a route that has ended.
   bool step_group(const Object& member, Slot slot);
-  [[nodiscard]] bool must_suspend(const game::Steering& steering);
+  // Returns whether the node has the doors that can block `displacement` for a member.
+  [[nodiscard]] bool load_doors(Vector3 displacement);
   // Returns the saved motion, with the effect of the unapplied move.
   [[nodiscard]] game::CharacterMotion get_motion(const Object& character,
                                                  const Controller& controller) const;
-  [[nodiscard]] Motion steer_group(const game::Steering& steering);
-  [[nodiscard]] Motion steer_by_command(const game::Steering& steering);
+  // Both return nothing if the step must wait for doors.
+  [[nodiscard]] std::optional<Motion> steer_group(const game::Steering& steering);
+  [[nodiscard]] std::optional<Motion> steer_by_command(const game::Steering& steering);
   [[nodiscard]] Motion steer_by_route(ObjectId npc_id);
   [[nodiscard]] Vector3 clip_motion(Vector3 displacement, bool is_blocked_by_doors);
   void move_member(Object& member, const Motion& motion, std::uint64_t move_sequence_increase = 0);

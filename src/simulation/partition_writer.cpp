@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "authority/group_extent.h"
 #include "core/planted_bugs.h"
 #include "game/custom_fields.h"
 #include "game/loans.h"
@@ -268,7 +269,7 @@ void PartitionWriter::commit_loans(const proto::Transaction& record) {
 bool PartitionWriter::needs_seal(const StoreEditor::TouchedObject& touched) const {
   const Object* root = store_.find(touched.id);
   return root != nullptr && root->layers != 0 &&
-         !district_area_.contains(root->pose.position, eviction_margin) &&
+         !district_area_.contains(root->pose.position, is_obstacle(*root) ? 0 : eviction_margin) &&
          (!touched.before || touched.before->layers == 0 ||
           touched.before->pose.position != root->pose.position);
 }

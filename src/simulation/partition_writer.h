@@ -20,8 +20,8 @@ class PartitionWriter {
     bool is_repositioned = false;
   };
 
-  // Called after a transaction has put these visible roots beyond eviction_margin. It must seal
-  // them in the same batch.
+  // Called after a transaction has put these visible roots beyond eviction_margin, or a door
+  // outside the district. It must seal them in the same batch.
   using SealHandler = std::function<void(std::span<const ObjectId>)>;
 
   PartitionWriter(SessionContext& context, PartitionId partition, SealHandler seal_roots)

@@ -2,16 +2,14 @@
 
 namespace nimbara::simulation {
 
-Instant ShardFeed::request_topic(const Topic& topic, Instant now) {
-  const auto [entry, is_new] = topics_.try_emplace(topic, RequestTimes{now, now});
-  if (is_new) subscription_.add_topic(topic);
-  entry->second.last = now;
-  return entry->second.first;
+bool ShardFeed::request_topic(const Topic& topic, Instant now) {
+  if (request_times_.insert_or_assign(topic, now).second) subscription_.add_topic(topic);
+  return subscription_.is_topic_ready(topic);
 }
 
 void ShardFeed::flush_subscriptions(Instant now) {
-  std::erase_if(topics_, [&](const auto& entry) {
-    if (now - entry.second.last < subscription_timeout) return false;
+  std::erase_if(request_times_, [&](const auto& entry) {
+    if (now - entry.second < subscription_timeout) return false;
     subscription_.remove_topic(entry.first);
     return true;
   });

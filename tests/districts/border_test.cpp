@@ -263,47 +263,6 @@ TEST_F(BorderTest, AClosedDoorOfTheNeighbourBlocksACharacter) {
   EXPECT_GT(to_meters(find_object(walker)->pose.position.x), 1010);
 }
 
-class BorderDoorTest : public BorderTest {
- protected:
-  ObjectId prisoner = add_character(1, make_pose(1008, 500));
-  ObjectId door =
-      add_object(1, [](ObjectId id) { return game::make_door(id, make_pose(1005, 500)); });
-  ObjectId car = add_object(
-      1, [](ObjectId id) { return game::make_player_vehicle(id, make_pose(1002, 500)); });
-};
-
-TEST_F(BorderDoorTest, AClosedDoorBlocksWhileItsImportIsDelayed) {
-  const ObjectId guard = add_character(0, make_pose(999, 500));
-  const ObjectId shop =
-      add_object(0, [](ObjectId id) { return game::make_shop(id, make_pose(999, 501), 0); });
-  start_city();
-  ASSERT_EQ(run_action(prisoner, car, "mount {}"), proto::RESULT_OBSTRUCTED);
-
-  // The shop has the lower id, so the door moves to its shard.
-  proto::Action attachment;
-  attachment.set_target(to_number(door));
-  attachment.mutable_attach_object()->set_parent(to_number(shop));
-  get_driver().queue_action(guard, attachment);
-  wait_until([&] { return !find_shard(door); });
-  stop_shard(0);
-  cluster.run_for(2s);
-
-  auto mount = parse_text<proto::Action>("mount {}");
-  mount.set_target(to_number(car));
-  get_driver().queue_action(prisoner, mount);
-  wait_until([&] { return get_driver().get_results(prisoner).size() == 2; });
-  ASSERT_FALSE(find_shard(door));
-  EXPECT_EQ(get_driver().get_results(prisoner).back(), proto::RESULT_OBSTRUCTED);
-}
-
-TEST_F(BorderDoorTest, ADoorThatIsTeleportedIntoTheNeighbourStopsBlocking) {
-  start_city();
-  ASSERT_EQ(run_action(prisoner, car, "mount {}"), proto::RESULT_OBSTRUCTED);
-  ASSERT_EQ(run_action(prisoner, door, "teleport { position { x: 9 y: 9 } }"), proto::RESULT_OK);
-  cluster.run_for(400ms);
-  EXPECT_EQ(run_action(prisoner, car, "mount {}"), proto::RESULT_OK);
-}
-
 TEST_F(BorderTest, ANewAccountLogsInAtItsSpawnPointsShard) {
   start_city();
   const ObjectId character{

@@ -1,5 +1,7 @@
 #include "log/leader/target_resolver.h"
 
+#include <limits>
+
 #include "authority/group_extent.h"
 #include "protocol/conversions.h"
 #include "protocol/districts.h"
@@ -151,12 +153,17 @@ proto::TargetParty TargetResolver::describe_party(const Object& root) const {
     party.set_home_partition(home->id());
   }
   if (root.has_pose) *party.mutable_pose() = to_proto(root.pose);
-  if (const auto extent = find_visible_extent(store, store.collect_group(root))) {
-    *party.mutable_extent() = to_proto(*extent);
-  }
   party.set_anchor(to_number(anchor.id));
   party.set_anchor_rank(anchor.data->anchor_rank());
   party.set_anchor_epoch(to_number(anchor.epoch));
+  const std::vector<ObjectId> members = store.collect_group(root);
+  if (find_obstacle(store, members) != nullptr) {
+    // A door visits no other shard: the other party moves to it, or borrows it.
+    party.set_anchor_rank(std::numeric_limits<std::uint32_t>::max());
+    *party.mutable_extent() = to_proto(whole_area);
+  } else if (const auto extent = find_visible_extent(store, members)) {
+    *party.mutable_extent() = to_proto(*extent);
+  }
   return party;
 }
 
