@@ -140,6 +140,7 @@ void Replay::consume_loan(proto::Message& pending, bool is_refused) {
                            "a loan is kept by its borrower, or refused by its lender"};
   }
   if (is_refused) return return_message(pending);
+  may_teleport_ = false;  // A restore runs no script, and repeats only restored_poses_.
   const proto::Message message = std::move(shard_->messages.extract(pending.id()).mapped());
   timeline_.message_transits[message.id()].period.end = time_;
   for (const proto::Object& lent_copy : message.loan().lent_roots()) {

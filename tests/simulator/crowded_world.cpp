@@ -57,8 +57,8 @@ constexpr const char* script_source = R"(
   define_action('summon', function(actor, partner, number)
     count(partner, 'summon_effect')
     if partner.parent then nimbara.uncouple(partner) end
-    nimbara.teleport(partner, actor)
-    if number < 2 then nimbara.couple(partner, actor) end
+    if number == 2 then nimbara.teleport(actor, partner) else nimbara.teleport(partner, actor) end
+    if number < 3 then nimbara.couple(partner, actor) end
   end)
   define_action('delete_sign', function(actor, _, number)
     count(actor, 'delete_sign_effect')

@@ -53,6 +53,8 @@ void count_events(const std::vector<proto::DumpEntry>& dump,
     if (record.has_batch()) ++counts[proto::BatchType_Name(record.batch().header().type())];
     for (const proto::Transaction& transaction : record.batch().transactions()) {
       if (transaction.result() == proto::RESULT_OK) ++counts[transaction.action()];
+      if (transaction.action() == "lend" && transaction.operations(0).has_update())
+        ++counts["stopped_loan"];
       counts["claim_key"] +=
           std::ranges::count_if(transaction.operations(), &proto::Operation::has_begin_key_claim);
     }

@@ -58,9 +58,9 @@ TEST_P(RandomFaultsTest, ViolateNoPromise) {
                                  "chat",
                                  "claim_key"};
   if (GetParam() > 1) {
-    names.insert(names.end(),
-                 {"seal", "sealing_wake", "imported_root", "imported_coupling", "repeated_import",
-                  "deletion_notice", "imported_message", "lend", "link", "sealing_batch"});
+    names.insert(names.end(), {"seal", "sealing_wake", "imported_root", "imported_coupling",
+                               "repeated_import", "deletion_notice", "imported_message", "lend",
+                               "stopped_loan", "link", "sealing_batch"});
   }
   for (const std::string& name : names) {
     EXPECT_GT(event_counts[name], 0U) << name << " is not exercised";
