@@ -94,9 +94,41 @@ a link needs one.
 | Let the copy become the body | Two bodies with racing epochs. |
 | **Save the link as pending in both roots** | Chosen. |
 
-Both groups take the poses that the transaction saw, stand still and stay locked until they are in one
+Both groups have the poses that the transaction saw, stand still and stay locked until they are in one
 partition, where the link is made. It can't fail: the log has accepted that very geometry, so they are
 within 160 m and one may move to the other. The cost is a stop of a step or two.
+
+## Stale poses
+
+The first version put a group with a pending link back to its pose at the lend, which the long audit reported
+as a jump (`sweeps-of-rules-3.md`). The cause is a write that is decided on a pose of the loan.
+
+| Write | Jump that one shard can't give | Now |
+|---|---|---|
+| A link of a borrowed group that is not teleported: grapple, mount, attach, `couple` | Yes | Stopped loan |
+| A script's teleport of a borrowed group, relative to its own position | Yes | Stopped loan. The data flow in Lua is unknown, so any read of a member's position counts. |
+| A teleport that changes only the heading | Yes | The restore sets the heading, and keeps the position. |
+| A teleport to a given position, with or without a link | No | Unchanged: one loan |
+| A teleport of another group to a borrowed one | No: it arrives where that group was at the lend | Unchanged |
+| A dismount | No: the owner starts the momentum from the current pose | Unchanged |
+
+| Option (all but the last only reasoned about) | Why not |
+|---|---|
+| Link the groups wherever they are at the restore | A grapple could span more than its range, and the log could refuse the width. |
+| Bring the groups together before the link | An operator or a script may be far from both. |
+| Stop every lent group | A loan for a balance would stop a player. |
+| Actions that link ask for a stopped loan at once | A grapple that is out of range would stop its target, and a script's links are unknown until it runs. |
+| **Discard the transaction, and repeat it with a stopped loan** | Chosen. It costs a second loan, and stops only a group for which the transaction would have succeeded. If the borrower's shard fails during that loan, the group stands still until the shard returns. |
+
+The flag is in the server section, so it survives a takeover and needs no log rule. The request keeps its
+priority, and recalls a loan that is not stopped as a request of another partition would. So only older
+requests keep that loan, and wound-wait holds. A request's set of stopped roots only grows.
+
+The simulator had missed the defect for three reasons: the checker accepted the copy's pose at any restore; it
+accepted every pose in a world with scripts; and `summon` always teleported the borrowed root. I corrected the first
+and the third and expected failures, but about 980 seeds with the former behaviour passed. With the second
+corrected too, 6 of 60 seeds with several shards fail, and 560 pass with the fix. A sweep of 1,200 such seeds had
+26,801 loans, of which 1,743 were stopped.
 
 ## What the lender's client sees
 
