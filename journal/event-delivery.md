@@ -145,6 +145,21 @@ record and at the start of a leadership. The client gets the gap flag. A wall cl
 at a failover, looks the same, and turns the delayed area events from before it into a gap as well. A city
 with one shard has one world clock, and keeps its trails.
 
-Three related cases were found by reading, and are neither reproduced nor fixed: a trail that continues in a
-former shard through an import after the stop; a stop directly after the checkpoint that a replica loaded,
-which leaves no earlier record to compare with; and a reply whose last record is old although the clock ran.
+## Trails and events on different clocks
+
+Reading found three related cases, and writing their tests two more. All came from reducing two clocks that
+disagree to one guessed time.
+
+| Case | Before | Fix |
+|---|---|---|
+| A trail continues in a former shard through an import after the stop | Wrong position in a unit test | Each stay has its own clock reading. A stay whose clock is behind the event's gives a gap. |
+| A reply's last record is old although the clock ran | Chat delivered after the departure, on four simulated shards | Only the leader replies, with its current time. |
+| A stop directly after a loaded checkpoint | Never a wrong position | None. The only sample before the stop is the checkpoint's, which held throughout it; an earlier time finds no sample. |
+| The listener's shard saves a move while behind, and then catches up | Chat delivered before the arrival, on four simulated shards | A forward jump drops the trails as a stop does, also if no record follows it. |
+| An age is too low, since a shard measures it at its last record | Later position in a unit test | In the event's own shard the world time is exact, and the age is ignored. |
+
+Between two shards, the gateway now takes every sample from the event's world time to the time that its age
+gives. It sends the event if all are in the area, skips it if none is, and otherwise reports a gap. The first
+version reported a gap for any move in that interval, which would have flagged every walking player. The
+leader's time alone would have made the last case worse: with one shard, the old record's time had cancelled
+the error of the age.

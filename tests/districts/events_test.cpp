@@ -180,6 +180,82 @@ TEST_F(EventsTest, ListenerGetsNoChatFromAfterItsDepartureWhenBothWorldClocksSto
   EXPECT_GT(gap_count_, 0);
 }
 
+// The speaker is in shard 1, and the listener across the border in shard 3.
+class DivergedClocksTest : public EventsTest {
+ protected:
+  void start_listener(double y_m) {
+    start_client(/*is_service=*/false);
+    ASSERT_EQ(run_action(speaker_, {}, make_teleport(1900, 995)), proto::RESULT_OK);
+    teleport_listener(y_m);
+    cluster.run_for(1s);
+  }
+  void teleport_listener(double y_m) {
+    ASSERT_EQ(run_action(staff_member_, get_client().get_character(),
+                         make_command(make_teleport(1900, y_m))),
+              proto::RESULT_OK);
+    cluster.run_for(100ms);
+  }
+  void isolate_shard(std::uint32_t shard) {
+    for (const Replica& replica : replicas) {
+      for (const Replica& peer : replicas) {
+        if ((replica.shard == shard) != (peer.shard == shard))
+          cluster.get_network().block(*replica.host, *peer.host);
+      }
+    }
+  }
+  void arrive_after_chat_while_clock_is_behind() {
+    start_listener(1100);
+    gateway_host_->kill();
+    stop_shard(3);
+    cluster.run_for(4s);
+    ASSERT_EQ(run_action(speaker_, {}, "chat { text: 'before the arrival' }"), proto::RESULT_OK);
+    isolate_shard(3);
+    restart_shard(3);
+    cluster.run_for(1s);
+    teleport_listener(1005);
+  }
+  void expect_gap_after_gateway_restart() {
+    ASSERT_EQ(gap_count_, 0);
+    gateway_host_->restart();
+    cluster.run_for(8s);
+    EXPECT_THAT(texts_, testing::IsEmpty());
+    EXPECT_GT(gap_count_, 0);
+  }
+
+  ObjectId staff_member_ = add_character(3, make_pose(1900, 1050));
+};
+
+TEST_F(DivergedClocksTest, ListenerWhoseShardSavesNoRecordsGetsNoChatFromAfterItsDeparture) {
+  start_listener(1005);
+  for (const std::uint32_t shard : {0, 1, 2}) stop_shard(shard);
+  cluster.run_for(3s);
+  teleport_listener(1100);
+  gateway_host_->kill();
+  nodes.at(3)->kill();
+  isolate_shard(1);
+  restart_shard(1);
+  cluster.run_for(1s);
+  ASSERT_EQ(run_action(speaker_, {}, "chat { text: 'after the departure' }"), proto::RESULT_OK);
+  cluster.run_for(3s);
+  expect_gap_after_gateway_restart();
+}
+
+TEST_F(DivergedClocksTest, ListenerWhoseShardClockCaughtUpGetsNoChatFromBeforeItsArrival) {
+  arrive_after_chat_while_clock_is_behind();
+  cluster.get_network().heal();
+  cluster.run_for(1s);
+  expect_gap_after_gateway_restart();
+}
+
+TEST_F(DivergedClocksTest, ClockJumpAfterTheLatestRecordInvalidatesTheTrail) {
+  arrive_after_chat_while_clock_is_behind();
+  nodes.at(3)->kill();
+  cluster.run_for(2s);
+  cluster.get_network().heal();
+  cluster.run_for(1s);
+  expect_gap_after_gateway_restart();
+}
+
 TEST_F(EventsTest, ScriptReachesAnAreaInAFarDistrict) {
   set_content(script::make_content(R"(nimbara.define_action('alarm', function()
     nimbara.emit_event('alarm', {text = 'fire'}, {near = {x = 1900, y = 1900}})

@@ -8,6 +8,7 @@ namespace {
 constexpr Duration resend_interval = 250ms;
 // Outlasts a leader change. A former shard that is down must not hold up later events.
 constexpr Duration former_shard_timeout = 3s;
+constexpr std::int64_t max_clock_lag_us = 250'000;  // The tolerance of an area's audience.
 
 }  // namespace
 
@@ -19,15 +20,29 @@ bool TrailStore::has_trail(ObjectId character, SaveTime time) const {
          time.world_time_us >= trail.request.start_world_time_us();
 }
 
-const TrailStore::Sample* TrailStore::find_sample(ObjectId character, SaveTime time) const {
+std::vector<const TrailStore::Sample*> TrailStore::find_samples(ObjectId character,
+                                                                SaveTime time) const {
   const Trail& trail = trails_.at(character);
-  // The world clock of the event's shard is behind after an outage, until it hears of another.
-  const std::int64_t world_time_us =
-      std::max(time.world_time_us,
-               trail.reply_time.world_time_us - to_microseconds(trail.reply_time.time - time.time));
-  const auto sample = std::ranges::lower_bound(trail.samples, world_time_us, std::greater{},
-                                               &Sample::world_time_us);
-  return sample == trail.samples.end() ? nullptr : &*sample;
+  std::vector<const Sample*> candidates;
+  for (const auto& [reply_time, samples] : trail.stays) {
+    std::int64_t time_us = time.world_time_us;
+    if (reply_time.shard != time.shard) {
+      // The stay's world clock was read between the request and the reply.
+      const std::int64_t min_time_us =
+          reply_time.world_time_us - to_microseconds(reply_time.time - time.time);
+      const std::int64_t max_time_us =
+          reply_time.world_time_us - to_microseconds(trail.request_time - time.time);
+      if (time_us > max_time_us + max_clock_lag_us) return {};  // The stay's clock is behind.
+      time_us = std::max(time_us, min_time_us);
+    }
+    // After an outage of the event's shard, either its world time or its age is too low.
+    for (const Sample& sample : samples) {
+      if (sample.world_time_us() > time_us) continue;
+      candidates.push_back(&sample);
+      if (sample.world_time_us() <= time.world_time_us + max_clock_lag_us) return candidates;
+    }
+  }
+  return {};
 }
 
 std::optional<TrailStore::OutgoingRequest> TrailStore::request_trail(ObjectId character,
@@ -47,9 +62,9 @@ std::optional<TrailStore::OutgoingRequest> TrailStore::request_trail(ObjectId ch
     trail.request.set_request(++last_request_);
     trail.request.set_start_world_time_us(start_time_us);
   }
-  if (trail.samples.empty()) {
+  if (trail.stays.empty()) {
     trail.pending_shard = shard;
-  } else if (now - trail.reply_time.time >= former_shard_timeout) {
+  } else if (now - trail.stays.front().reply_time.time >= former_shard_timeout) {
     trail.pending_shard.reset();
   }
   return take_due_request(trail, now);
@@ -69,8 +84,9 @@ std::optional<TrailStore::OutgoingRequest> TrailStore::handle_reply(const proto:
   if (entry == trails_.end() || entry->second.request.request() != reply.request().request())
     return std::nullopt;
   Trail& trail = entry->second;
-  if (trail.samples.empty()) trail.reply_time = {now, reply.world_time_us()};
-  trail.samples.insert(trail.samples.end(), reply.samples().begin(), reply.samples().end());
+  if (!trail.pending_shard) return std::nullopt;  // After former_shard_timeout.
+  trail.stays.push_back({{now, reply.world_time_us(), *trail.pending_shard},
+                         {reply.samples().begin(), reply.samples().end()}});
   trail.request.set_request(++last_request_);
   trail.request.set_before_epoch(reply.import_epoch());
   trail.resend_time = Instant::min();

@@ -13,6 +13,7 @@ namespace nimbara::gateway {
 struct SaveTime {
   Instant time;
   std::int64_t world_time_us = 0;
+  ShardId shard{};
 };
 
 // The const methods are thread-safe.
@@ -26,8 +27,9 @@ class TrailStore {
 
   // Returns whether a completed request covers `time`.
   [[nodiscard]] bool has_trail(ObjectId character, SaveTime time) const;
-  // Requires has_trail. Returns null if the log could not tell the position.
-  [[nodiscard]] const Sample* find_sample(ObjectId character, SaveTime time) const;
+  // Requires has_trail. Returns each sample that may hold at `time`, latest first: several if the
+  // shards' clocks disagree, and none if the log could not tell the position.
+  [[nodiscard]] std::vector<const Sample*> find_samples(ObjectId character, SaveTime time) const;
 
   // Call it repeatedly until has_trail, and send what it returns. `shard` has the character.
   [[nodiscard]] std::optional<OutgoingRequest> request_trail(ObjectId character, ShardId shard,
@@ -37,13 +39,17 @@ class TrailStore {
   void expire_trails(Instant now);
 
  private:
+  // The part of a trail in one shard. Its times compare only on that shard's world clock.
+  struct Stay {
+    SaveTime reply_time;
+    std::vector<Sample> samples;  // Latest first.
+  };
   struct Trail {
     Instant request_time = Instant::min();
     proto::TrailRequest request;           // For the stay that is fetched next.
     std::optional<ShardId> pending_shard;  // Of that stay; absent when the trail is complete.
     Instant resend_time = Instant::min();
-    SaveTime reply_time;          // Of the first reply.
-    std::vector<Sample> samples;  // Latest first.
+    std::vector<Stay> stays;  // Latest first.
   };
 
   [[nodiscard]] static std::optional<OutgoingRequest> take_due_request(Trail& trail, Instant now);

@@ -145,7 +145,8 @@ EventView::Decision EventView::judge_event(const EventWindow::Entry& entry, cons
 EventView::Decision EventView::judge_area_event(const EventWindow::Entry& entry,
                                                 const Object& viewpoint) {
   const proto::Event::Area& area = entry.event.event().area();
-  const SaveTime time{Instant{entry.time}, entry.event.world_time_us()};
+  const SaveTime time{Instant{entry.time}, entry.event.world_time_us(),
+                      ShardId{entry.event.shard()}};
   if (time.time >= recent_time_ || viewpoint.layers == 0) {
     return is_in_area(viewpoint.pose.instance, viewpoint.pose.position, area) ? Decision::send
                                                                               : Decision::skip;
@@ -156,12 +157,14 @@ EventView::Decision EventView::judge_area_event(const EventWindow::Entry& entry,
     });
     return Decision::wait;
   }
-  const TrailStore::Sample* sample = trails_.find_sample(viewpoint.id, time);
-  if (sample == nullptr) return Decision::report_gap;
-  return sample->has_position() &&
-                 is_in_area(InstanceId{sample->instance()}, from_proto(sample->position()), area)
-             ? Decision::send
-             : Decision::skip;
+  const auto samples = trails_.find_samples(viewpoint.id, time);
+  const auto is_inside = [&](const TrailStore::Sample* sample) {
+    return sample->has_position() &&
+           is_in_area(InstanceId{sample->instance()}, from_proto(sample->position()), area);
+  };
+  if (samples.empty()) return Decision::report_gap;
+  if (std::ranges::all_of(samples, is_inside)) return Decision::send;
+  return std::ranges::none_of(samples, is_inside) ? Decision::skip : Decision::report_gap;
 }
 
 // A client chooses the positions that it resumes from, so the present membership is not enough.

@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration trail_retention = event_retention + 5s;
 constexpr Duration expiry_interval = 1s;
-constexpr std::int64_t max_clock_stop_us = 250'000;  // The tolerance of an area's audience.
+constexpr std::int64_t max_clock_step_us = 250'000;  // The tolerance of an area's audience.
 
 bool is_online_character(const Object& object) {
   return (object.layers & proto::LAYER_COARSE) != 0 && object.data->has_input();
@@ -46,21 +46,25 @@ void CharacterTrails::handle_state_replaced() {
 
 void CharacterTrails::observe_clocks(std::int64_t wall_time_us, std::int64_t world_time_us) {
   if (world_time_us <= 0 || wall_time_us < world_time_us) return;  // No valid timestamps.
-  const std::int64_t offset_us = wall_time_us - world_time_us;
-  const std::int64_t stop_us =
-      offset_us - std::exchange(clock_offset_us_, offset_us).value_or(offset_us);
-  const auto& definition = authority_.get_metadata().definition;
-  if (stop_us > max_clock_stop_us && definition && get_shard_count(*definition) > 1) {
-    handle_state_replaced();
-  }
+  if (has_clock_step(wall_time_us - world_time_us)) handle_state_replaced();
+  clock_offset_us_ = wall_time_us - world_time_us;
 }
 
-proto::TrailReply CharacterTrails::answer_request(const proto::TrailRequest& request) const {
+// A city with one shard never compares two world clocks.
+bool CharacterTrails::has_clock_step(std::int64_t offset_us) const {
+  const auto& definition = authority_.get_metadata().definition;
+  return std::abs(offset_us - clock_offset_us_.value_or(offset_us)) > max_clock_step_us &&
+         definition && get_shard_count(*definition) > 1;
+}
+
+proto::TrailReply CharacterTrails::answer_request(const proto::TrailRequest& request,
+                                                  std::int64_t wall_time_us,
+                                                  std::int64_t world_time_us) const {
   proto::TrailReply reply;
   *reply.mutable_request() = request;
-  reply.set_world_time_us(authority_.get_metadata().world_time_us);
+  reply.set_world_time_us(world_time_us);
   const auto entry = trails_.find(ObjectId{request.character()});
-  if (entry == trails_.end()) return reply;
+  if (entry == trails_.end() || has_clock_step(wall_time_us - world_time_us)) return reply;
   for (const Sample& sample : std::views::reverse(entry->second)) {
     if (sample.epoch >= Epoch{request.before_epoch()}) continue;
     proto::TrailReply::Sample& message = *reply.add_samples();

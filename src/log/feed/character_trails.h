@@ -17,10 +17,13 @@ class CharacterTrails {
 
   void handle_applied(const proto::Record& record, const ApplyResult& result);
   void handle_state_replaced();
-  // Restarts the trails if the world clock has stopped since the previous call. A gateway could not
-  // order the earlier samples against the events of a shard whose world clock was behind.
+  // Restarts the trails if the world clock has stopped or jumped since the previous call. A gateway
+  // could not order the earlier samples against the events of another shard.
   void observe_clocks(std::int64_t wall_time_us, std::int64_t world_time_us);
-  [[nodiscard]] proto::TrailReply answer_request(const proto::TrailRequest& request) const;
+  // The times are the leader's current ones, which may be long after the latest record's.
+  [[nodiscard]] proto::TrailReply answer_request(const proto::TrailRequest& request,
+                                                 std::int64_t wall_time_us,
+                                                 std::int64_t world_time_us) const;
 
  private:
   struct Sample {
@@ -31,6 +34,7 @@ class CharacterTrails {
     std::optional<ShardId> source_shard;  // Present for an import.
   };
 
+  [[nodiscard]] bool has_clock_step(std::int64_t offset_us) const;
   [[nodiscard]] Sample make_sample(const Object& character) const;
   // Starts a new trail if `change` is a login.
   [[nodiscard]] std::deque<Sample>& get_trail(const ApplyResult::Change& change, Epoch epoch);

@@ -129,9 +129,7 @@ class ShardService::Implementation {
     } else if (message.has_stream_request() && options_.handle_stream_request) {
       options_.handle_stream_request(connection, message.stream_request());
     } else if (message.has_trail_request()) {
-      proto::FromReplica reply;
-      *reply.mutable_trail_reply() = trails_.answer_request(message.trail_request());
-      peers_.send(connection, reply);
+      answer_trail_request(connection, message.trail_request());
     } else if (message.has_probe_request() && authority_.get_metadata().definition) {
       prober_.handle_request(connection, *authority_.get_metadata().definition,
                              message.probe_request());
@@ -241,6 +239,16 @@ class ShardService::Implementation {
                            clock_.get_world_time_us(environment_.get_time()));
     leader_.emplace(environment_, authority_, log_, peers_, clock_, recent_events_, options_);
     broadcast_leader_status();
+  }
+
+  // Only the leader has the current world time. The gateway repeats an unanswered request.
+  void answer_trail_request(ConnectionId connection, const proto::TrailRequest& request) {
+    if (!leader_) return;
+    proto::FromReplica reply;
+    *reply.mutable_trail_reply() = trails_.answer_request(
+        request, to_microseconds(environment_.get_wall_time().time_since_epoch()),
+        clock_.get_world_time_us(environment_.get_time()));
+    peers_.send(connection, reply);
   }
 
   void refuse_revoked_peers() {
