@@ -174,6 +174,13 @@ export class Cluster {
     }
   }
 
+  // Adds `delayMs` to each direction of the proxied links of `server`.
+  setLinkDelay(server, delayMs) {
+    for (const proxy of this.proxies) {
+      if (proxy.source === server || proxy.target === server) proxy.delayMs = delayMs;
+    }
+  }
+
   healPartitions() {
     for (const proxy of this.proxies) proxy.unblockAll();
   }

@@ -3,6 +3,11 @@ import fs from "node:fs";
 import { IN_TRANSIT } from "./crossings.js";
 import { getTime, sleep } from "./support.js";
 
+const LINK_DELAY_MS = 50;
+// A duty cycle of 25%, whose pauses are below every failure timeout.
+const THROTTLE_PAUSE_MS = 75;
+const THROTTLE_RUN_MS = 25;
+
 function getOtherServers(cluster, server) {
   return cluster.servers.filter((other) => other !== server);
 }
@@ -100,6 +105,21 @@ const processFaults = {
   },
 };
 
+const slowFaults = {
+  delay: async ({ cluster, target, durationMs }) => {
+    cluster.setLinkDelay(target, LINK_DELAY_MS);
+    await sleep(durationMs);
+    cluster.setLinkDelay(target, 0);
+  },
+  throttle: async ({ target, durationMs }) => {
+    const endTime = getTime() + durationMs;
+    while (getTime() < endTime) {
+      await pauseServers([target], THROTTLE_PAUSE_MS);
+      await sleep(THROTTLE_RUN_MS);
+    }
+  },
+};
+
 // By "KIND:TARGET".
 const faults = {
   "pause_majority:leader": async ({ cluster, leader, durationMs, record }) => {
@@ -134,6 +154,9 @@ for (const [kind, prepareChange] of Object.entries(diskChanges)) {
     restartServer(context, "SIGKILL", await prepareChange(context.cluster, context.target));
   faults[`${kind}_then_kill_leader:follower`] = (context) =>
     loseDiskAndLeader(context, prepareChange);
+}
+for (const [kind, inject] of Object.entries(slowFaults)) {
+  for (const role of ["node", "gateway", "leader"]) faults[`${kind}:${role}`] = inject;
 }
 
 const scriptedWorldFaults = {

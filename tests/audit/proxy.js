@@ -2,8 +2,10 @@
 // even a reset, until it is unblocked, as a partition does under TCP retransmission.
 import { once } from "node:events";
 import net from "node:net";
+import { sleep } from "./support.js";
 
 export class Proxy {
+  delayMs = 0; // Added in each direction.
   #server = net.createServer({ noDelay: true }, (socket) => this.#accept(socket));
   #sockets = new Set();
   #heldDeliveries = new Map(); // By blocked direction.
@@ -43,9 +45,21 @@ export class Proxy {
   }
 
   #forward(sender, input, output) {
-    const submit = (deliver) => {
+    const deliverUnlessBlocked = (deliver) => {
       if (this.#heldDeliveries.has(sender)) this.#heldDeliveries.get(sender).push(deliver);
       else deliver();
+    };
+    let lastDelivery; // Defined while a delayed delivery is pending, which later ones must follow.
+    const submit = (deliver) => {
+      if (this.delayMs === 0 && !lastDelivery) {
+        deliverUnlessBlocked(deliver);
+        return;
+      }
+      const delivery = Promise.all([lastDelivery, sleep(this.delayMs)]).then(() => {
+        if (lastDelivery === delivery) lastDelivery = undefined;
+        deliverUnlessBlocked(deliver);
+      });
+      lastDelivery = delivery;
     };
     this.#sockets.add(input);
     input.on("data", (bytes) => submit(() => output.writable && output.write(bytes)));
