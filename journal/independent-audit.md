@@ -184,3 +184,27 @@ on. The logs had each step exactly once. The fix, e1e789c, changes the replay's 
 `UNKNOWN_TARGET`, and shard 1 stamped that character's logout 7 ms later. That is less than the clocks'
 difference, so the logout probably came first. No record orders the two, so this is not proven, and the
 run counts as failed. The check does not allow for the 100 ms by which clocks may differ.
+
+## A self-test that depended on the run
+
+CI once failed with "undetected: deliver channel events to non-members". The check has no hole: any delivered
+channel event violates it after that corruption. But the corrupted copy kept the frames of only three accounts,
+while the required events were counted over all 20. That run had 38 joins, so by elimination none of the three
+had received a channel event; its record was not available to confirm it.
+
+| Option | Why not |
+|---|---|
+| Keep every account's frames | Seven times the frames for each corruption, and the cases would still be random. |
+| Select the accounts after the run | Each corruption needs its own predicate, and the case may be missing altogether. |
+| A fixed scenario by two more accounts, whose frames are kept (kept) | It adds several seconds to a run. |
+
+| Other corruptions that depended on chance | Now |
+|---|---|
+| A skipped `on_logout` without a later login; a group, a gateway switch or an inspection that the three accounts never saw | The scenario has each. |
+| The longest session's first input, which may be absent or already late | The scenario's session, which overlaps no fault |
+| A result code, balance or quantity set to a constant that it may already have | Incremented |
+| Only the first group of a handoff or import was searched; a seal of a rejected record | Every group; only saved seals |
+| A takeover whose node had only generated objects, which the copy omits | An incomplete takeover is appended instead. |
+
+Checkpoints, splits, takeovers, group handoffs and inputs during a majority's stop still follow from the
+thresholds, the faults and the load, not from the scenario.

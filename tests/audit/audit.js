@@ -7,6 +7,7 @@ import { Cluster } from "./cluster.js";
 import { DiskDump } from "./dump.js";
 import { injectFault, listFaultNames } from "./faults.js";
 import { recordRun, writeRecord } from "./record.js";
+import { Scenario } from "./scenario.js";
 import { Random, parseInteger, sleep, waitUntil } from "./support.js";
 import { REQUIRED_ACTIONS, REQUIRED_SCRIPT_ACTIONS, checkRun, printVerdict } from "./verdict.js";
 
@@ -24,6 +25,12 @@ const SHORT_FAULTS = [
   "pause_majority:leader",
   "kill_shard:leader",
   "wipe_then_kill_leader:follower",
+  "delay:node",
+  "delay:gateway",
+  "delay:leader",
+  "throttle:node",
+  "throttle:gateway",
+  "throttle:leader",
 ];
 const COVERAGE_TIMEOUT_MS = 120_000;
 
@@ -37,7 +44,7 @@ function planFaults(faultNames, { long, fault: names }, random) {
   return (names ?? random.drawPermutation(faultNames)).map((name) => ({
     name,
     // Stalls outlast the promised 5 s, so that only a failover can keep the promise.
-    durationMs: /^(pause|partition|block|overload)(?!.*follower)/.test(name)
+    durationMs: /^(pause|partition|block|overload|delay|throttle)(?!.*follower)/.test(name)
       ? random.drawElement([700, 6000, 10_000])
       : random.drawInteger(0, 2000),
   }));
@@ -57,6 +64,7 @@ async function runFaults(cluster, workload, options, random) {
     () => names.every(hasSucceeded),
     COVERAGE_TIMEOUT_MS,
   );
+  await new Scenario(workload).runSteps(cluster);
   return faults;
 }
 

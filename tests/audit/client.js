@@ -119,9 +119,12 @@ export class Client {
     this.#active?.send(this.#latestInspection);
   }
 
-  // Switches as a rebalancing client does, whatever the gateways' session counts.
+  // Switches as a rebalancing client does, whatever the gateways' session counts. Returns whether
+  // the standby was usable.
   switchGateway() {
-    if (this.#standby?.isLogStable && !this.#isViewStalled) this.#switchToStandby();
+    if (!this.#standby?.isLogStable || this.#isViewStalled) return false;
+    this.#switchToStandby();
+    return true;
   }
 
   logOut() {

@@ -1,3 +1,4 @@
+import { SCENARIO_ACCOUNTS } from "./scenario.js";
 import { decodeMessage } from "./schema.js";
 import { decodeFrames } from "./view_decoder.js";
 
@@ -39,8 +40,9 @@ export class CompactEvidence {
       updates: updates.filter((update) => update.state.id > this.#lastCityId),
       removals: removals.filter((id) => id > this.#lastCityId),
     });
-    // Every login's actions explain the log, but the frames of three accounts are enough.
+    // Every login's actions explain the log, but the frames of five accounts are enough.
     const accounts = [...new Set(sessions.map(({ account }) => account))].slice(1, 4);
+    accounts.push(...SCENARIO_ACCOUNTS);
     const compactSession = (session) =>
       accounts.includes(session.account)
         ? { ...session, frames: Array.from(decodeFrames(session), compactFrame) }

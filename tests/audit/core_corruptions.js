@@ -1,4 +1,5 @@
 // Corruptions for the checks of P1 to P23 on one shard.
+import { SCENARIO_ACCOUNTS } from "./scenario.js";
 import { Kind } from "./schema.js";
 
 export function listSessionRecords({ logs }) {
@@ -20,14 +21,38 @@ export function listFrames({ sessions }) {
   return sessions.flatMap(({ frames }) => frames);
 }
 
-export function findLongestSession({ sessions }) {
-  return [...sessions].sort((first, second) => second.frames.length - first.frames.length)[0];
+// Returns a session that has moves and actions, and that overlaps no fault.
+export function findScenarioSession({ sessions }, account = SCENARIO_ACCOUNTS[0]) {
+  return sessions.find((session) => session.account === account);
 }
 
 export function findUpdate(evidence) {
   return listFrames(evidence)
     .flatMap(({ updates }) => updates)
     .find(({ isEntry }) => !isEntry);
+}
+
+// `message[name]` is a 64-bit integer in Protobuf's JSON form.
+export function incrementField(message, name) {
+  message[name] = `${Number(message[name] ?? 0) + 1}`;
+}
+
+function omitTakeoverGrant({ logs: [entries] }) {
+  const entry = entries.find(({ record, grants }) => record?.takeover && grants?.length);
+  if (entry) {
+    entry.grants.pop();
+    return;
+  }
+  // Every failed node had only generated objects, so a takeover of another node ends the log.
+  const hasOwner = ({ session }) => session;
+  const lastEntry = entries.findLast(({ grants }) => grants?.some(hasOwner));
+  const { wall_time_us, world_time_us } = lastEntry.record;
+  const takeover = { session: lastEntry.grants.find(hasOwner).session, map: { partitions: [{}] } };
+  entries.splice(entries.indexOf(lastEntry) + 1, Infinity, {
+    index: Number(lastEntry.index) + 1,
+    verdict: "VERDICT_ACCEPTED",
+    record: { wall_time_us, world_time_us, takeover },
+  });
 }
 
 // Each is [description, promise, function that corrupts the evidence], and optionally a pattern that
@@ -37,7 +62,7 @@ export const CORE_CORRUPTIONS = [
     "save an input while a majority is stopped",
     "P1",
     (evidence) => {
-      const { frames } = findLongestSession(evidence);
+      const { frames } = findScenarioSession(evidence);
       evidence.faults.push({
         shard: 0,
         majorityStopTime: frames[0].time,
@@ -54,16 +79,16 @@ export const CORE_CORRUPTIONS = [
     "change a client's result",
     "P2",
     (evidence) => {
-      listFrames(evidence).find(
-        ({ frame }) => frame.results && !frame.welcome,
-      ).frame.results[0].code = 12;
+      const [result] = listFrames(evidence).find(({ frame }) => frame.results && !frame.welcome)
+        .frame.results;
+      result.code = (result.code ?? 0) + 1;
     },
   ],
   [
     "alter a checkpoint",
     "P3",
     ({ checkpoints }) => {
-      checkpoints[0].state.objects.at(-1).data.balance = "123456";
+      incrementField(checkpoints[0].state.objects.at(-1).data, "balance");
     },
   ],
   [
@@ -79,10 +104,10 @@ export const CORE_CORRUPTIONS = [
   [
     "end a session",
     "P6",
-    (evidence) => (findLongestSession(evidence).end.reason = "REASON_EXPIRED"),
+    (evidence) => (findScenarioSession(evidence).end.reason = "REASON_EXPIRED"),
   ],
   ["decrease a tick in a view", "P7", (evidence) => (findUpdate(evidence).state.tick = 0)],
-  ["delay a result", "P8", (evidence) => (findLongestSession(evidence).actions[0].time -= 60_000)],
+  ["delay a result", "P8", (evidence) => (findScenarioSession(evidence).actions[0].time -= 60_000)],
   [
     "slow a clock to 5%",
     "P9",
@@ -92,23 +117,18 @@ export const CORE_CORRUPTIONS = [
     "hand off half of a group",
     "P11",
     ({ logs: [entries] }) => {
-      const { record, grants } = entries.find(
-        (entry) =>
-          entry.grants?.length && entry.record.session_record?.handoff.groups[0].members.length > 1,
-      );
-      const { object } = record.session_record.handoff.groups[0].members.pop();
+      const findGroup = ({ record }) =>
+        record.session_record?.handoff?.groups.find(({ members }) => members.length > 1);
+      const entry = entries.find((candidate) => candidate.grants?.length && findGroup(candidate));
+      const { grants } = entry;
+      const { object } = findGroup(entry).members.pop();
       grants.splice(
         grants.findIndex((grant) => grant.object === object),
         1,
       );
     },
   ],
-  [
-    "omit a grant of a takeover",
-    "P12",
-    ({ logs: [entries] }) =>
-      entries.find(({ record, grants }) => record?.takeover && grants?.length).grants.pop(),
-  ],
+  ["omit a grant of a takeover", "P12", omitTakeoverGrant],
   [
     "remove one side of a trade",
     "P13",
@@ -121,7 +141,7 @@ export const CORE_CORRUPTIONS = [
     "add an item to a client's inventory",
     "P13",
     (evidence) => {
-      findLongestSession(evidence).frames[0].frame.private_change.inventory = {
+      findScenarioSession(evidence).frames[0].frame.private_change.inventory = {
         upserts: [{ id: "1" }],
       };
     },

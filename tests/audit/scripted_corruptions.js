@@ -1,20 +1,25 @@
 // Corruptions for the checks of the scripted world and of districts, as in core_corruptions.js.
 import {
-  findLongestSession,
+  findScenarioSession,
   findTransaction,
   findUpdate,
+  incrementField,
   listFrames,
   listSessionRecords,
 } from "./core_corruptions.js";
+import { SCENARIO_ACCOUNTS } from "./scenario.js";
 import { Kind, decodeMessage, encodeMessage } from "./schema.js";
 
 function listTransactions(evidence) {
   return listSessionRecords(evidence).flatMap(({ batch }) => batch?.transactions ?? []);
 }
 
-function findByEvent(evidence, name) {
-  return listTransactions(evidence).find(({ events }) =>
-    events?.some((event) => event.name === name),
+// With `account`, returns only a transaction of that account's character.
+function findByEvent(evidence, name, account) {
+  const character = account && findScenarioSession(evidence, account).character;
+  return listTransactions(evidence).find(
+    ({ actor, events }) =>
+      (!account || actor === character) && events?.some((event) => event.name === name),
   );
 }
 
@@ -40,15 +45,16 @@ function findHistoryEntry({ histories }) {
 
 // Returns a log and the position in it of an import that grants a group with contents.
 function findImport({ logs }) {
+  // A group may be a repeat, which the log skips.
+  const findGroup = ({ record, grants = [] }) =>
+    record?.import_entries?.groups?.find(
+      ({ objects }) =>
+        grants.some(({ object }) => object === objects[0].id) &&
+        objects.some(({ holder }) => holder),
+    );
   for (const log of logs) {
-    const index = log.findLastIndex(({ record, grants = [] }) => {
-      const objects = record?.import_entries?.groups?.[0].objects ?? [];
-      // The first group may be a repeat, which the log skips.
-      const isGranted = grants.some(({ object }) => object === objects[0]?.id);
-      return isGranted && objects.some(({ holder }) => holder);
-    });
-    if (index >= 0)
-      return { log, index, objects: log[index].record.import_entries.groups[0].objects };
+    const index = log.findLastIndex(findGroup);
+    if (index >= 0) return { log, index, objects: findGroup(log[index]).objects };
   }
   throw new Error("no log has the import of a group with contents");
 }
@@ -59,7 +65,7 @@ export const SCRIPTED_CORRUPTIONS = [
     "P13",
     (evidence) => {
       const { operations } = findTransaction(evidence, "split_stack").transaction;
-      operations.find(({ create }) => create).create.object.data.quantity = "1000";
+      incrementField(operations.find(({ create }) => create).create.object.data, "quantity");
     },
     /^split_stack/,
   ],
@@ -100,7 +106,10 @@ export const SCRIPTED_CORRUPTIONS = [
   [
     "lose an update of a field",
     "scripts",
-    (evidence) => setPayloadField(findByEvent(evidence, "mail").events[0], "count", { integer: 1 }),
+    (evidence) => {
+      const [event] = findByEvent(evidence, "mail", SCENARIO_ACCOUNTS[0]).events;
+      setPayloadField(event, "count", { integer: 1 });
+    },
     /run count/,
   ],
   [
@@ -127,7 +136,7 @@ export const SCRIPTED_CORRUPTIONS = [
   [
     "skip on_logout",
     "scripts",
-    (evidence) => delete findByEvent(evidence, "logged_out").events,
+    (evidence) => delete findByEvent(evidence, "logged_out", SCENARIO_ACCOUNTS[1]).events,
     /repeats/,
   ],
   [
@@ -199,7 +208,7 @@ export const SCRIPTED_CORRUPTIONS = [
   [
     "leak a server field",
     "privacy",
-    (evidence) => findLongestSession(evidence).secrets.push("secret-server-character"),
+    (evidence) => findScenarioSession(evidence).secrets.push("secret-server-character"),
   ],
   [
     "leak the controller state of an inspected item",
@@ -257,7 +266,9 @@ export const DISTRICT_CORRUPTIONS = [
     "keep a teleported group in its former shard",
     "P23",
     ({ logs }) => {
-      const entry = logs.flat().find(({ record }) => record?.session_record?.batch?.seals);
+      const entry = logs
+        .flat()
+        .find(({ record, departures }) => departures && record.session_record?.batch?.seals);
       delete entry.record.session_record.batch.seals;
       delete entry.departures;
     },
@@ -267,7 +278,7 @@ export const DISTRICT_CORRUPTIONS = [
     "delay the moves during an outage of a shard without players",
     "P8",
     (evidence) => {
-      findLongestSession(evidence).moves[0].time -= 60_000;
+      findScenarioSession(evidence).moves[0].time -= 60_000;
       evidence.faults.push({
         exceedsSingleFailure: true,
         shard: 99,
@@ -302,7 +313,7 @@ export const DISTRICT_CORRUPTIONS = [
   [
     "change a balance in an import",
     "P13",
-    (evidence) => (findImport(evidence).objects[0].data.balance = "987654"),
+    (evidence) => incrementField(findImport(evidence).objects[0].data, "balance"),
     /import changes/,
   ],
   [
@@ -360,7 +371,7 @@ export const DISTRICT_CORRUPTIONS = [
   [
     "show an unsaved balance",
     "P13",
-    (evidence) => (findLongestSession(evidence).frames[0].frame.private_change.balance = "987654"),
+    (evidence) => (findScenarioSession(evidence).frames[0].frame.private_change.balance = "987654"),
     /unsaved inventory/,
   ],
   [
