@@ -75,7 +75,7 @@ GatewayConnection::ReadStatus GatewayConnection::read_message(std::string_view b
     session_count_ = status.session_count();
     log_silence_ = std::chrono::milliseconds(status.log_silence_ms());
     shard_ = status.shard();
-    is_overloaded_ = status.is_overloaded();
+    is_slow_ = status.is_slow();
   };
   if (message.has_advice()) advertised_address_ = message.advice().sender_address();
   if (message.has_frame()) read_status(message.frame());

@@ -30,7 +30,7 @@ class GatewayConnection {
   [[nodiscard]] Instant get_progress_time() const { return receive_time_ - log_silence_; }
   // The gateway's active connections, from its latest message.
   [[nodiscard]] std::uint32_t get_session_count() const { return session_count_; }
-  [[nodiscard]] bool is_overloaded() const { return is_overloaded_; }
+  [[nodiscard]] bool is_slow() const { return is_slow_; }
   // The shard that the latest message's log fields describe.
   [[nodiscard]] std::uint32_t get_shard() const { return shard_; }
   // Returns when the next ping is due, if no other message is sent.
@@ -53,7 +53,7 @@ class GatewayConnection {
   ConnectionId id_;
   std::string address_;
   std::string advertised_address_;
-  bool is_overloaded_ = false;
+  bool is_slow_ = false;
   bool is_connected_ = false;
   Instant send_time_;
   Instant receive_time_;

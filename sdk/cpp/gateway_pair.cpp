@@ -244,10 +244,10 @@ bool GatewayPair::decide_rebalancing(const GatewayConnection& standby) {
   const proto::FromGateway::Heartbeat& heartbeat = message_.heartbeat();
   const Instant now = standby.get_receive_time();
   if (!active_ || !has_active_had_frame_ || !heartbeat.is_log_stable() || heartbeat.is_lagging() ||
-      heartbeat.is_overloaded() || heartbeat.shard() != shard_) {
+      heartbeat.is_slow() || heartbeat.shard() != shard_) {
     return false;
   }
-  if (is_view_stalled_ && !active_->is_overloaded()) return false;
+  if (is_view_stalled_ && !active_->is_slow()) return false;
   if (now >= move_time_ && chooser_.is_swap_advised(active_->get_advertised_address(),
                                                     standby.get_advertised_address())) {
     move_time_ = now + min_move_interval;
@@ -258,7 +258,7 @@ bool GatewayPair::decide_rebalancing(const GatewayConnection& standby) {
   const double active_count = active_->get_session_count();
   const double standby_count = standby.get_session_count();
   double probability = overload_leave_fraction;
-  if (!active_->is_overloaded()) {
+  if (!active_->is_slow()) {
     if (chooser_.has_advice() || now < return_time_ ||
         active_count <= max_session_ratio * standby_count + session_count_margin)
       return false;
@@ -266,7 +266,7 @@ bool GatewayPair::decide_rebalancing(const GatewayConnection& standby) {
   }
   if (std::ldexp(static_cast<double>(environment_.draw_random_number()), -64) >= probability)
     return false;
-  if (active_->is_overloaded()) {
+  if (active_->is_slow()) {
     chooser_.avoid_gateway(active_->get_advertised_address(), overload_avoidance);
     return_time_ = now + overload_avoidance;
   }

@@ -64,7 +64,7 @@ Instant GatewayPair::check_standby(Instant now) {
     return Instant::max();
   }
   const Duration interval =
-      active_ && active_->is_overloaded() ? active_ping_interval : standby_ping_interval;
+      active_ && active_->is_slow() ? active_ping_interval : standby_ping_interval;
   if (now >= standby_->get_ping_time(interval)) standby_->send_ping(shard_);
   return std::min(abandon_time, standby_->get_ping_time(interval));
 }

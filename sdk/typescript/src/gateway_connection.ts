@@ -21,7 +21,7 @@ export class GatewayConnection {
   /** From the gateway's latest frame or heartbeat, as are the next two. */
   sessionCount = 0;
   shard = 0;
-  isOverloaded = false;
+  isSlow = false;
   /** The dialled address, until the gateway names the one that it advertises. */
   advertisedAddress: string;
   /** Whether the connection has carried a welcome since it became the active one. */
@@ -135,7 +135,7 @@ export class GatewayConnection {
     if (message.case === "frame" || message.case === "heartbeat") {
       this.sessionCount = message.value.sessionCount;
       this.shard = message.value.shard;
-      this.isOverloaded = message.value.isOverloaded;
+      this.isSlow = message.value.isSlow;
       this.#logSilence = message.value.logSilenceMs;
     }
     if (message.case === "frame" && message.value.welcome) this.hasWelcome = true;

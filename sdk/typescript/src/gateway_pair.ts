@@ -308,7 +308,7 @@ export class GatewayPair implements SocketListener {
       this.#dropConnection(standby, "the gateway is silent");
       return Infinity;
     }
-    const interval = this.#active?.isOverloaded ? ACTIVE_PING_INTERVAL : STANDBY_PING_INTERVAL;
+    const interval = this.#active?.isSlow ? ACTIVE_PING_INTERVAL : STANDBY_PING_INTERVAL;
     if (now >= standby.getPingTime(interval)) standby.sendPing(this.#shard);
     return Math.min(this.#getAbandonTime(standby), standby.getPingTime(interval));
   }

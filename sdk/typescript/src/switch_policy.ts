@@ -71,7 +71,7 @@ export class SwitchPolicy {
       isUsable &&
       active.hasWelcome &&
       !heartbeat.isLagging &&
-      !heartbeat.isOverloaded &&
+      !heartbeat.isSlow &&
       this.#decideSwap(active, standby);
   }
 
@@ -104,7 +104,7 @@ export class SwitchPolicy {
 
   #decideSwap(active: GatewayConnection, standby: GatewayConnection): boolean {
     const now = standby.receiveTime;
-    if (active.isViewStalled && !active.isOverloaded) return false;
+    if (active.isViewStalled && !active.isSlow) return false;
     if (
       now >= this.moveTime &&
       this.#chooser.isSwapAdvised(active.advertisedAddress, standby.advertisedAddress)
@@ -114,7 +114,7 @@ export class SwitchPolicy {
     }
     if (now < this.#rebalancingTime) return false;
     this.#rebalancingTime = now + REBALANCING_PERIOD;
-    if (active.isOverloaded) {
+    if (active.isSlow) {
       if (Math.random() >= OVERLOAD_LEAVE_FRACTION) return false;
       this.#chooser.avoidGateway(active.advertisedAddress, OVERLOAD_AVOIDANCE);
       this.#returnTime = now + OVERLOAD_AVOIDANCE;

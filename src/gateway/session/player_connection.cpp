@@ -153,7 +153,7 @@ void PlayerConnection::send_heartbeat(Instant now) {
   const ShardFeed& feed = select_reported_feed(now);
   proto::FromGateway message;
   *message.mutable_heartbeat() = feed.monitor.make_heartbeat(now);
-  message.mutable_heartbeat()->set_is_overloaded(context_.overload.is_overloaded());
+  message.mutable_heartbeat()->set_is_slow(context_.overload.is_overloaded());
   message.mutable_heartbeat()->set_shard(to_number(feed.shard));
   message.mutable_heartbeat()->set_session_count(context_.session_count);
   channel_.send_message(message, now);

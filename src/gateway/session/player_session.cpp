@@ -340,7 +340,7 @@ void PlayerSession::send_frame(const FramePlan& plan, const Object& character, F
   frame.set_slot(to_number(context_.scheduler.get_slot()));
   frame.set_clock_rate_permille(rate);
   frame.set_log_silence_ms(context_.links.find_feed(shard)->monitor.get_silence_ms());
-  frame.set_is_overloaded(context_.overload.is_overloaded());
+  frame.set_is_slow(context_.overload.is_overloaded());
   frame.set_session_count(context_.session_count);
   channel_.send_message(worker.message, now);
 }
