@@ -50,6 +50,7 @@ export class Scenario {
   }
 
   async runSteps({ isScripted, shardCount }) {
+    if (isScripted && this.#workload.reloads.length === 1) await this.#workload.reloadScripts();
     [this.#actor, this.#partner] = await Promise.all(
       SCENARIO_ACCOUNTS.map((account) => this.#logIn(account)),
     );
