@@ -1,0 +1,149 @@
+#include "gateway/session/frame_publisher.h"
+
+namespace nimbara::gateway {
+namespace {
+
+bool has_content(const proto::Frame& frame) {
+  return !frame.rows().empty() || !frame.records().empty() || !frame.vacated_handles().empty() ||
+         frame.has_welcome() || frame.has_own_pose() || !frame.results().empty() ||
+         frame.has_definition() || frame.has_private_change() || frame.has_inspection_change() ||
+         !frame.events().empty() || frame.has_event_gap();
+}
+
+}  // namespace
+
+FramePublisher::FramePublisher(GatewayContext& context, PlayerChannel& channel,
+                               const CharacterLookup& lookup, FeedPositions& positions,
+                               bool can_spectate)
+    : context_(context),
+      channel_(channel),
+      lookup_(lookup),
+      positions_(positions),
+      can_spectate_(can_spectate),
+      subscription_(context.world.get_mirror(), context.links, context.policy,
+                    context.options.limits.max_topic_count),
+      view_(context.world),
+      private_view_(context.world),
+      event_view_(context.events, context.trails, context.environment.get_time()),
+      spectator_(context.world) {}
+
+void FramePublisher::follow_character(const Object& character) {
+  const Object& viewpoint = can_spectate_ ? spectator_.follow_target(character) : character;
+  viewpoint_ = &viewpoint;
+  const GroupTable& groups = context_.world.get_groups();
+  const GroupTable::GroupNumber number =
+      groups.find_group_number(context_.world.get_store().get_index(viewpoint));
+  subscription_.follow_character(
+      viewpoint, context_.world.get_mirror().get_holder_shard(viewpoint.id),
+      number == GroupTable::no_group ? std::span<const ObjectId>() : groups.get_group(number).ids);
+  if (subscription_.is_refused()) {
+    channel_.close_connection(CloseMessage::REASON_UNAVAILABLE,
+                              "the views of this gateway's players cover too many cells");
+  }
+}
+
+bool FramePublisher::can_start_view(Instant now) {
+  return subscription_.is_ready() && positions_.can_start_view(subscription_.get_shards(), now);
+}
+
+void FramePublisher::set_welcome(const proto::SessionProof& proof,
+                                 std::uint64_t pending_action_limit) {
+  *welcome_.mutable_session() = proof;
+  welcome_.set_max_pending_action_count(pending_action_limit);
+}
+
+void FramePublisher::prepare_round(const Object* character) {
+  round_character_ = character;
+  if (round_character_ == nullptr || !context_.definition) return;
+  follow_character(*round_character_);
+  if (const auto& time = event_view_.get_awaited_time()) request_trail(*time);
+  if (auto cells = subscription_.take_view_cells()) view_.replace_cells(std::move(*cells));
+  private_view_.follow_inspection(*round_character_, context_.definition->interaction_radius_m(),
+                                  context_.terrain);
+}
+
+void FramePublisher::publish_round(const std::optional<Round>& round, FrameWorker& worker,
+                                   Instant now) {
+  view_.read_changes(worker.workspace);
+  event_view_.start_round(now);
+  if (round_character_ == nullptr) return;
+  if (!is_established_) {
+    if (!context_.world.has_private_state(*round_character_)) return;
+    is_established_ = true;
+    view_phase_ = to_number(round_character_->id);
+    constexpr LayerPlan all_work{true, true, true};
+    send_frame({.is_first_frame = true, .fine = all_work, .coarse = all_work}, *round_character_,
+               worker, now);
+  } else if (round) {
+    if (const auto plan = plan_frame(*round, *round_character_, now)) {
+      send_frame(*plan, *round_character_, worker, now);
+    }
+  }
+}
+
+void FramePublisher::request_trail(SaveTime time) {
+  const MergedStore& store = context_.world.get_mirror().get_merged_store();
+  const std::optional<ShardId> shard = store.get_source(store.get_store().get_index(*viewpoint_));
+  if (!shard) return;
+  context_.send_trail_request(
+      context_.trails.request_trail(viewpoint_->id, *shard, time, context_.environment.get_time()));
+}
+
+std::optional<FramePlan> FramePublisher::plan_frame(const Round& round, const Object& character,
+                                                    Instant now) {
+  const bool is_congested = channel_.is_congested();
+  if (!is_congested && channel_.has_bandwidth(now)) {
+    return make_frame_plan(context_.policy, round, view_phase_);
+  }
+  // The outer tiers are postponed and not skipped, so that no layer starves.
+  view_phase_ -= round.new_slot_count;
+  if (is_congested && !private_view_.has_unsent_results(character)) return std::nullopt;
+  return FramePlan{.slot = round.slot, .has_near_set = !is_congested, .is_throttled = true};
+}
+
+void FramePublisher::send_frame(const FramePlan& plan, const Object& character, FrameWorker& worker,
+                                Instant now) {
+  proto::Frame& frame = *worker.message.mutable_frame();
+  frame.Clear();
+  if (plan.is_first_frame) write_welcome(character, *frame.mutable_welcome());
+  if (std::exchange(sent_definition_change_count_, context_.definition_change_count) !=
+          context_.definition_change_count &&
+      !plan.is_first_frame && context_.definition) {
+    *frame.mutable_definition() = *context_.definition;
+  }
+  worker.selector.select_objects(view_, *viewpoint_, plan);
+  positions_.withhold_objects(character.id, view_, now);
+  view_.write_frame(worker.workspace, frame);
+  private_view_.write_character(character, plan.is_throttled, frame);
+  if (!plan.is_throttled) private_view_.write_inspection(frame);
+  if (context_.world.has_private_state(character)) {
+    event_view_.write_events(character, *viewpoint_, subscription_.get_shards(), frame);
+  }
+  const ShardId shard = lookup_.get_shard();
+  const std::uint32_t rate =
+      context_.scheduler.get_clock_rate_permille(shard, character.pose.position);
+  if (std::exchange(sent_clock_rate_permille_, rate) == rate && !has_content(frame) &&
+      !event_view_.are_positions_due(now)) {
+    return;
+  }
+  event_view_.write_positions(frame);
+  positions_.write_positions(subscription_.get_shards(), frame);
+  frame.set_shard(to_number(shard));
+  frame.set_slot(to_number(context_.scheduler.get_slot()));
+  frame.set_clock_rate_permille(rate);
+  frame.set_log_silence_ms(context_.links.find_feed(shard)->monitor.get_silence_ms());
+  frame.set_is_slow(context_.overload.is_overloaded());
+  frame.set_session_count(context_.session_count);
+  channel_.send_message(worker.message, now);
+}
+
+void FramePublisher::write_welcome(const Object& character, proto::Frame::Welcome& welcome) const {
+  if (!context_.definition) return;
+  welcome = welcome_;
+  welcome.set_character(to_number(character.id));
+  welcome.set_last_move_sequence(character.last_move_sequence);
+  welcome.set_last_action_sequence(character.data->input().last_action_sequence());
+  *welcome.mutable_definition() = *context_.definition;
+}
+
+}  // namespace nimbara::gateway

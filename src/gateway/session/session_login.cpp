@@ -1,0 +1,77 @@
+#include "gateway/session/session_login.h"
+
+#include "gateway/session/access_control.h"
+
+namespace nimbara::gateway {
+
+SessionLogin::SessionLogin(GatewayContext& context, PlayerChannel& channel,
+                           const CharacterLookup& lookup, TokenClaims claims,
+                           std::optional<proto::SessionProof> proof)
+    : context_(context),
+      channel_(channel),
+      lookup_(lookup),
+      claims_(std::move(claims)),
+      proof_(std::move(proof)),
+      nonce_(context.environment.draw_random_number() | 1U) {}
+
+void SessionLogin::write_request(proto::Input::Login& login) const {
+  login.set_nonce(nonce_);
+  login.set_is_service(claims_.is_service);
+}
+
+bool SessionLogin::try_complete_login(const Object& character) {
+  const proto::InputState& input = character.data->input();
+  if (input.login_nonce() != nonce_) return false;
+  proof_.emplace();
+  proof_->set_login_epoch(input.login_epoch());
+  proof_->set_login_nonce(nonce_);
+  if (context_.links.has_districts()) proof_->set_character(to_number(character.id));
+  return true;
+}
+
+bool SessionLogin::check_access(const Object& character) {
+  const std::optional<Denial> denial =
+      find_denial(character, claims_, proof_ ? proof_->login_epoch() : 0,
+                  context_.is_allowlist_required, context_.environment.get_wall_time());
+  if (denial) channel_.close_connection(denial->reason, denial->detail);
+  return !denial;
+}
+
+const Object* SessionLogin::find_controlled_character() {
+  if (verified_data_ != nullptr &&
+      verified_definition_change_count_ == context_.definition_change_count) {
+    const Object& object = context_.world.get_store().get_elements()[verified_index_];
+    if (object.id == lookup_.get_id() && object.data == verified_data_) return &object;
+  }
+  const Object* character = proof_ ? lookup_.find_character() : nullptr;
+  if (character == nullptr) return nullptr;
+  if (!context_.world.has_private_state(*character))
+    return verified_data_ != nullptr ? character : nullptr;
+  if (!check_access(*character)) return nullptr;
+  const proto::InputState& input = character->data->input();
+  if (input.login_epoch() == proof_->login_epoch() && input.login_nonce() != 0 &&
+      input.login_nonce() == proof_->login_nonce()) {
+    verified_index_ = context_.world.get_store().get_index(*character);
+    verified_data_ = character->data;
+    verified_definition_change_count_ = context_.definition_change_count;
+    return character;
+  }
+  end_session(input);
+  return nullptr;
+}
+
+void SessionLogin::end_session(const proto::InputState& input) {
+  if (!proof_ || input.login_epoch() <= proof_->login_epoch()) {
+    channel_.close_connection(CloseMessage::REASON_TOKEN_REJECTED,
+                              "the session proof matches no login of the account");
+  } else if (input.login_nonce() != 0) {
+    channel_.close_connection(CloseMessage::REASON_REPLACED,
+                              "a later login of the account controls the character");
+  } else if (is_logging_out_) {
+    channel_.close_connection(CloseMessage::REASON_LOGGED_OUT, "the logout is saved");
+  } else {
+    channel_.close_connection(CloseMessage::REASON_EXPIRED, "the character is logged out");
+  }
+}
+
+}  // namespace nimbara::gateway

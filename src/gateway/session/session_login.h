@@ -1,0 +1,49 @@
+// The login of a session, and the checks that it still controls its character.
+#pragma once
+
+#include <optional>
+
+#include "auth/token.h"
+#include "gateway/session/character_lookup.h"
+#include "gateway/session/player_channel.h"
+
+namespace nimbara::gateway {
+
+// It ends the session by closing the channel.
+class SessionLogin {
+ public:
+  SessionLogin(GatewayContext& context, PlayerChannel& channel, const CharacterLookup& lookup,
+               TokenClaims claims, std::optional<proto::SessionProof> proof);
+
+  [[nodiscard]] const TokenClaims& get_claims() const { return claims_; }
+  // Absent until the login is saved.
+  [[nodiscard]] const std::optional<proto::SessionProof>& get_proof() const { return proof_; }
+  [[nodiscard]] bool is_logging_out() const { return is_logging_out_; }
+
+  void write_request(proto::Input::Login& login) const;
+  // Returns whether `character`, with its private state, shows that the login is saved.
+  [[nodiscard]] bool try_complete_login(const Object& character);
+  void start_logout() { is_logging_out_ = true; }
+  // Returns false, and ends the session, after a kick, a ban or another denial.
+  [[nodiscard]] bool check_access(const Object& character);
+  // Returns the character if the mirror shows that this session controls it. Ends the session if
+  // the mirror shows that it no longer does.
+  [[nodiscard]] const Object* find_controlled_character();
+
+ private:
+  void end_session(const proto::InputState& input);
+
+  GatewayContext& context_;
+  PlayerChannel& channel_;
+  const CharacterLookup& lookup_;
+  TokenClaims claims_;
+  std::optional<proto::SessionProof> proof_;
+  std::uint64_t nonce_;
+  // Where the character was, and its immutable data, when it last matched proof_.
+  ObjectIndex verified_index_ = 0;
+  std::shared_ptr<const proto::ObjectData> verified_data_;
+  std::uint64_t verified_definition_change_count_ = 0;
+  bool is_logging_out_ = false;
+};
+
+}  // namespace nimbara::gateway
