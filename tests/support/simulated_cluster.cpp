@@ -9,6 +9,8 @@ Duration Scheduler::draw_duration(Duration minimum, Duration maximum) {
   return minimum + Duration{draw_number() % (span + 1)};
 }
 
+double Scheduler::draw_fraction() { return static_cast<double>(draw_number() >> 11U) * 0x1p-53; }
+
 void Scheduler::schedule(Instant time, std::function<void()> event) {
   events_.emplace(std::max(time, now_), std::move(event));
 }

@@ -26,6 +26,7 @@ class Scheduler {
   [[nodiscard]] std::uint64_t draw_number() { return random_(); }
   // Returns a value from `minimum` to `maximum`, both included.
   [[nodiscard]] Duration draw_duration(Duration minimum, Duration maximum);
+  [[nodiscard]] double draw_fraction();  // At least 0, and below 1.
   // Events with equal times run in the order of scheduling.
   void schedule(Instant time, std::function<void()> event);
   // Runs the next event and returns true, or advances to `limit` if none is due by then.
@@ -80,6 +81,7 @@ class SimulatedHost final : public Environment {
 
   Instant get_time() override;
   WallTime get_wall_time() override;
+  Duration get_cpu_time() override { return cpu_time_; }
   std::uint64_t draw_random_number() override { return scheduler_.draw_number(); }
   ConnectionId dial(const std::string& address) override;
   void send(ConnectionId connection, std::string message) override;
@@ -95,9 +97,17 @@ class SimulatedHost final : public Environment {
   Duration script_instruction_duration{};
   DurationRange background_delay{200us, 2ms};  // Duration of one background job.
   DurationRange network_delay{50us, 500us};    // Added to each message that this host sends.
+  // Of the messages from and to this host. A loss delays its connection by retransmission_timeout.
+  double loss_fraction = 0;
+  Duration retransmission_timeout = 200ms;
+  // Below 1, the process is stopped for the remaining time, in random bursts of a 40 ms mean
+  // period.
+  double cpu_share = 1;
 
  private:
   void schedule_run(Instant time);
+  // Returns the first time from now at which cpu_share lets the process run.
+  [[nodiscard]] Instant draw_runnable_time();
   void run_process();
   void run_guarded(const std::function<void()>& action);
 
@@ -111,6 +121,9 @@ class SimulatedHost final : public Environment {
   std::deque<std::function<void()>> inbox_;
   Instant next_run_time_ = Instant::max();
   Instant busy_until_;
+  Duration cpu_time_{};
+  Instant steal_start_time_;  // Of the current or the next burst.
+  Instant steal_end_time_;
   std::map<WorkQueue, Instant> queue_idle_times_;
   Duration wall_clock_offset_{};
   bool is_paused_ = false;

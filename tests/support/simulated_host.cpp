@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "core/check.h"
@@ -10,6 +11,7 @@ namespace {
 // Every poll takes time, so a process that always asks for another can't stop the clock.
 constexpr Duration poll_duration = 5us;
 constexpr Duration wall_clock_origin = 1'800'000'000s;
+constexpr Duration mean_steal_period = 40ms;
 
 }  // namespace
 
@@ -97,7 +99,24 @@ void SimulatedHost::run_in_background(WorkQueue queue, std::function<void()> wor
   });
 }
 
-void SimulatedHost::consume_cpu(Duration duration) { busy_until_ = get_time() + duration; }
+void SimulatedHost::consume_cpu(Duration duration) {
+  cpu_time_ += duration;
+  busy_until_ = get_time() + std::chrono::duration_cast<Duration>(duration / cpu_share);
+}
+
+Instant SimulatedHost::draw_runnable_time() {
+  const Instant now = scheduler_.get_time();
+  if (cpu_share >= 1) return now;
+  const auto draw_period = [&](double share) {
+    return from_seconds(-std::log1p(-scheduler_.draw_fraction()) * share *
+                        to_seconds(mean_steal_period));
+  };
+  while (steal_end_time_ <= now) {
+    steal_start_time_ = std::max(steal_end_time_, now - 1s) + draw_period(cpu_share);
+    steal_end_time_ = steal_start_time_ + draw_period(1 - cpu_share);
+  }
+  return now < steal_start_time_ ? now : steal_end_time_;
+}
 
 void SimulatedHost::schedule_run(Instant time) {
   time = std::max({time, busy_until_, scheduler_.get_time()});
@@ -106,6 +125,9 @@ void SimulatedHost::schedule_run(Instant time) {
   scheduler_.schedule(time, [this, time] {
     if (time != next_run_time_) return;
     next_run_time_ = Instant::max();
+    if (const Instant runnable_time = draw_runnable_time(); runnable_time > time) {
+      return schedule_run(runnable_time);
+    }
     if (!is_paused_) run_guarded([this] { run_process(); });
   });
 }

@@ -117,9 +117,14 @@ bool SimulatedNetwork::is_blocked(ConnectionId source) const {
 void SimulatedNetwork::transmit(ConnectionId source, Packet packet) {
   Endpoint& endpoint = endpoints_.at(source);
   const DurationRange delay = endpoint.host->network_delay;
-  endpoint.last_arrival_time =
-      std::max(endpoint.last_arrival_time,
-               endpoint.host->get_time() + scheduler_.draw_duration(delay.minimum, delay.maximum));
+  Instant arrival_time =
+      endpoint.host->get_time() + scheduler_.draw_duration(delay.minimum, delay.maximum);
+  for (const SimulatedHost* host : {endpoint.host, endpoints_.at(get_peer(source)).host}) {
+    if (host->loss_fraction > 0 && scheduler_.draw_fraction() < host->loss_fraction) {
+      arrival_time += host->retransmission_timeout;
+    }
+  }
+  endpoint.last_arrival_time = std::max(endpoint.last_arrival_time, arrival_time);
   endpoint.packets.push_back(std::move(packet));
   scheduler_.schedule(endpoint.last_arrival_time, [this, source] {
     Endpoint* sender = find_endpoint(source);
