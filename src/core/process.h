@@ -33,6 +33,8 @@ class Environment {
 
   [[nodiscard]] virtual Instant get_time() = 0;
   [[nodiscard]] virtual WallTime get_wall_time() = 0;
+  // Returns how long the process's thread has run on a CPU; by default 0. Costs a system call.
+  [[nodiscard]] virtual Duration get_cpu_time() { return {}; }
   [[nodiscard]] virtual std::uint64_t draw_random_number() = 0;
 
   // Connects to "HOST:PORT" (mutual TLS) or "ws[s]://HOST:PORT" (WebSocket). handle_connect

@@ -5,7 +5,7 @@
 
 #include "core/time.h"
 
-namespace nimbara::gateway {
+namespace nimbara {
 
 class RateLimiter {
  public:
@@ -35,4 +35,4 @@ class RateLimiter {
   Instant refill_time_;
 };
 
-}  // namespace nimbara::gateway
+}  // namespace nimbara

@@ -230,6 +230,8 @@ void SocketHost::run_in_background(WorkQueue queue, std::function<void()> work,
   });
 }
 
+Duration SocketHost::get_cpu_time() { return get_thread_cpu_time(); }
+
 void SocketHost::consume_cpu(Duration duration) {
   flush_connections();
   const Duration end_time = get_thread_cpu_time() + duration;

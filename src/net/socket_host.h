@@ -54,6 +54,7 @@ class SocketHost final : public Host, private ConnectionObserver {
   [[nodiscard]] std::size_t get_queued_byte_count(ConnectionId id) override;
   void run_in_background(WorkQueue queue, std::function<void()> work,
                          std::function<void()> completion) override;
+  [[nodiscard]] Duration get_cpu_time() override;
   void consume_cpu(Duration duration) override;
   [[nodiscard]] std::size_t get_worker_count() const override;
   void run_parallel(std::size_t task_count, const ParallelTask& task) override;

@@ -6,8 +6,8 @@
 #include <memory>
 #include <string>
 
+#include "core/rate_limiter.h"
 #include "gateway/gateway.h"
-#include "gateway/session/rate_limiter.h"
 
 namespace nimbara::gateway {
 

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "core/process.h"
-#include "gateway/session/rate_limiter.h"
+#include "core/rate_limiter.h"
 #include "protocol/client.pb.h"
 
 namespace nimbara::gateway {
