@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "authority/object_store.h"
+#include "authority/object_tally.h"
 #include "protocol/record.pb.h"
 
 namespace nimbara::coordinator {
@@ -11,11 +11,6 @@ namespace nimbara::coordinator {
 inline constexpr std::uint8_t idle_weight = 1;
 inline constexpr std::uint8_t moving_weight = 4;
 inline constexpr std::uint8_t player_weight = 16;
-
-[[nodiscard]] inline bool is_online_player(const Object& object) {
-  // The layer test avoids a cache miss on `data` for nearly every object.
-  return (object.layers & proto::LAYER_COARSE) != 0 && object.data->input().login_nonce() != 0;
-}
 
 // One live root, at the position of its group's anchor.
 struct Sample {

@@ -49,7 +49,7 @@ void count_objects(const ObjectStore& store, proto::Status& status) {
     }
     if (const auto entry = partitions.find(object.partition); entry != partitions.end()) {
       proto::Status::Partition& partition = *entry->second;
-      const bool is_player = coordinator::is_online_player(object);
+      const bool is_player = is_online_player(object);
       partition.set_root_count(partition.root_count() + 1);
       partition.set_player_count(partition.player_count() + (is_player ? 1 : 0));
     }
