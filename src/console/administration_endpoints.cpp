@@ -86,7 +86,7 @@ json describe_shard(std::size_t shard, const std::optional<proto::Status>& statu
 std::string get_gateway_state(const GatewayStatus& gateway) {
   if (!gateway.heartbeat) return gateway.error;
   if (gateway.heartbeat->log_silence_ms() > max_log_silence_ms) return "cut off from the log";
-  return gateway.heartbeat->is_overloaded() ? "overloaded" : "running";
+  return gateway.heartbeat->is_lagging() ? "overloaded" : "running";
 }
 
 json describe_gateways(const std::vector<GatewayStatus>& gateways, json& problems) {
