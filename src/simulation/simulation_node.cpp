@@ -178,9 +178,8 @@ void SimulationNode::dispatch_message(proto::FromReplica& message) {
     unanswered_heartbeat_count_ = 0;
     clock_.add_sample(Instant{Duration{reply.send_time_ns()}}, last_reply_time_,
                       std::chrono::microseconds{reply.world_time_us()});
-  } else if (session_ && session_->is_attached()) {
-    session_->handle_message(message);
   }
+  if (session_ && session_->is_attached()) session_->handle_message(message);
 }
 
 void SimulationNode::handle_attached(const proto::Attached& attached) {
