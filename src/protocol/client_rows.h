@@ -20,7 +20,7 @@ namespace nimbara {
 
 static_assert(std::endian::native == std::endian::little, "rows are copied as native words");
 
-inline constexpr std::uint32_t client_protocol_version = 1;
+inline constexpr std::uint32_t client_protocol_version = 2;
 
 // A handle names an object in a client's view: block number * block_element_count + element.
 using ViewHandle = std::uint32_t;

@@ -168,7 +168,7 @@ export class Client {
     );
     connection.send({
       hello: {
-        protocol_version: 1,
+        protocol_version: 2,
         token: this.#token,
         session: this.#session,
         follows_advice: this.#followsAdvice,

@@ -34,7 +34,7 @@ export interface PairListener {
   endSession(reason: SessionEndReason, detail: string): void;
 }
 
-const PROTOCOL_VERSION = 1;
+const PROTOCOL_VERSION = 2;
 const ACTIVE_PING_INTERVAL = 500;
 const STANDBY_PING_INTERVAL = 2000;
 const CONNECT_TIMEOUT = 2000;

@@ -3,6 +3,7 @@
 #include "client.h"
 #include "gateway/gateway.h"
 #include "protocol/client.pb.h"
+#include "protocol/client_rows.h"
 #include "tests/fuzz/targets/support.h"
 #include "tests/gateway/support/fake_log.h"
 #include "tests/support/simulated_cluster.h"
@@ -78,7 +79,7 @@ bool run_requests(const Input& input) { return GatewayHarness().run_input(input)
 
 std::string make_hello(const proto::SessionProof* session) {
   proto::ToGateway message;
-  message.mutable_hello()->set_protocol_version(1);
+  message.mutable_hello()->set_protocol_version(client_protocol_version);
   message.mutable_hello()->set_token(sign_token({"a", WallTime{4'000'000'000s}}, secret));
   if (session != nullptr) *message.mutable_hello()->mutable_session() = *session;
   return message.SerializeAsString();
