@@ -18,6 +18,9 @@ groups:
       - alert: NimbaraSlowCommits
         expr: histogram_quantile(0.99, rate(nimbara_log_stage_seconds_bucket{stage="commit"}[5m])) > 0.05
         for: 5m
+      - alert: NimbaraSlowMachine
+        expr: max by (shard) (nimbara_log_slow_machines) > 0
+        for: 15m
       - alert: NimbaraTooFewNodes
         expr: nimbara_log_nodes < 2
         for: 1m
