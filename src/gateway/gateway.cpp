@@ -158,6 +158,7 @@ class Gateway::Server {
     }
     if (!message) return;
     if (message->has_feed_update()) apply_feed_update(feed, message->feed_update(), now);
+    if (message->has_move_deadline()) feed.input_schedule.add_deadline(message->move_deadline());
     if (message->has_account_reply()) handle_account_reply(message->account_reply());
     if (message->has_gateway_directory())
       context_.advisor.install_directory(message->gateway_directory());

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 
+#include "gateway/upstream/input_schedule.h"
 #include "gateway/upstream/log_monitor.h"
 #include "protocol/shard_link_pool.h"
 
@@ -18,6 +19,7 @@ struct ShardFeed : ShardLink {
 
   FeedSubscription subscription;
   LogMonitor monitor;
+  InputSchedule input_schedule;
   proto::ToReplica input_message;   // Collects inputs until ShardLinks::poll sends it.
   std::size_t reference_count = 0;  // Of the topics that were added through ShardLinks.
 };

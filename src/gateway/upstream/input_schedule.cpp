@@ -1,0 +1,48 @@
+#include "gateway/upstream/input_schedule.h"
+
+#include <algorithm>
+
+#include "protocol/packed_moves.h"
+
+namespace nimbara::gateway {
+namespace {
+
+// Not a multiple of the step, so that some requests find the leader idle.
+constexpr Duration request_interval = 233ms;
+constexpr std::size_t max_deadline_count = 16;
+// From this long before a deadline until this long after it, moves are sent at once.
+constexpr Duration lead_margin = 3ms;
+constexpr Duration trailing_margin = 1ms;
+
+}  // namespace
+
+void InputSchedule::add_deadline(const proto::MoveDeadline& deadline) {
+  const Duration step_duration{deadline.step_ns()};
+  if (step_duration <= Duration{} || step_duration > 1s) return;
+  step_duration_ = step_duration;
+  if (deadline_phases_.size() == max_deadline_count) deadline_phases_.pop_front();
+  deadline_phases_.push_back(Duration{deadline.deadline_ns()} % step_duration);
+}
+
+Instant InputSchedule::get_send_time(const proto::Inputs& inputs, Instant now) {
+  if (!inputs.inputs().empty() || deadline_phases_.empty() || now >= next_request_time_) return now;
+  if (!move_send_time_) {
+    const Instant start_time = now - trailing_margin;
+    Duration min_distance = step_duration_;
+    for (const Duration phase : deadline_phases_) {
+      const Duration distance = (phase - start_time.time_since_epoch()) % step_duration_;
+      min_distance = std::min(min_distance, (distance + step_duration_) % step_duration_);
+    }
+    move_send_time_ = get_move_send_time(now, start_time + min_distance - lead_margin);
+  }
+  return *move_send_time_;
+}
+
+void InputSchedule::start_send(proto::Inputs& inputs, Instant now) {
+  move_send_time_.reset();
+  if (now < next_request_time_) return;
+  next_request_time_ = now + request_interval;
+  inputs.set_send_time_ns(Duration{now.time_since_epoch()}.count());
+}
+
+}  // namespace nimbara::gateway

@@ -1,0 +1,29 @@
+// Decides when a gateway sends its collected inputs to a shard's leader.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "core/time.h"
+#include "protocol/peer.pb.h"
+
+namespace nimbara::gateway {
+
+// Moves wait until shortly before a step, and any other input is due at once. Each MoveDeadline is
+// too early by its request's queueing delay, so moves meet all recent deadlines.
+class InputSchedule {
+ public:
+  void add_deadline(const proto::MoveDeadline& deadline);
+  // `inputs` is not empty. Call start_send once the result is not after `now`.
+  [[nodiscard]] Instant get_send_time(const proto::Inputs& inputs, Instant now);
+  // Adds the request for a deadline to `inputs`, if one is due.
+  void start_send(proto::Inputs& inputs, Instant now);
+
+ private:
+  Duration step_duration_{};
+  std::deque<Duration> deadline_phases_;  // The latest ones, modulo step_duration_.
+  std::optional<Instant> move_send_time_;
+  Instant next_request_time_;
+};
+
+}  // namespace nimbara::gateway
