@@ -9,7 +9,7 @@
 #include <utility>
 
 #include "protocol/message_fingerprint.h"
-#include "protocol/peer.pb.h"
+#include "protocol/packed_moves.h"
 
 namespace nimbara {
 namespace {
@@ -103,14 +103,14 @@ void TimingRecorder::write_periodically(const std::stop_token& stop_token) {
 void TimingRecorder::write_inputs(const Entry& entry) {
   proto::FromReplica message;
   if (!message.ParseFromString(entry.peer_message)) return;
-  for (const proto::Input& input : message.inputs().inputs()) {
+  visit_inputs(std::move(*message.mutable_inputs()), [&](const proto::Input& input) {
     if (input.has_action()) {
       write_line({"action", input.character(), input.action().sequence(), entry.time});
     } else if (input.has_move() &&
                (input.character() + input.move().sequence()) % sampling_divisor == 0) {
       write_line({"move", input.character(), input.move().sequence(), entry.time});
     }
-  }
+  });
 }
 
 void TimingRecorder::write_line(const Entry& entry) {

@@ -1,5 +1,7 @@
 #include "simulation/session.h"
 
+#include "protocol/packed_moves.h"
+
 namespace nimbara::simulation {
 
 Session::Session(Environment& environment, LogLink& link, const WorldClock& clock,
@@ -29,10 +31,14 @@ void Session::resume(const proto::Attached& attached) {
 void Session::handle_message(proto::FromReplica& message) {
   switch (message.type_case()) {
     case proto::FromReplica::kInputs:
-      for (proto::Input& input : *message.mutable_inputs()->mutable_inputs()) handle_input(input);
+      visit_inputs(std::move(*message.mutable_inputs()),
+                   std::bind_front(&Session::handle_input, this));
       break;
     case proto::FromReplica::kSaved:
       context_.outbox.handle_saved(Sequence{message.saved().sequence()});
+      break;
+    case proto::FromReplica::kHeartbeatReply:
+      context_.outbox.handle_saved(Sequence{message.heartbeat_reply().saved_sequence()});
       break;
     case proto::FromReplica::kGrant:
       handle_grant(message.grant());

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/conversions.h"
+#include "protocol/packed_moves.h"
 
 namespace nimbara {
 namespace {
@@ -85,7 +86,7 @@ void InputDriver::add_inputs(const Object& character, Player& player, proto::Inp
   };
   player.is_online = state.login_nonce() != 0;
   if (!player.is_online) return add_input().mutable_login()->set_nonce(1);
-  *add_input().mutable_move() = player.move;
+  append_packed_move(character.id, state.login_epoch(), player.move, *inputs.mutable_moves());
   if (state.last_action_sequence() > player.results.size()) {
     player.results.push_back(state.results().rbegin()->code());
     player.actions.pop_front();

@@ -9,6 +9,23 @@ using testing::IsEmpty;
 
 class RoutingTest : public ShardTest {
  protected:
+  static std::string pack_moves(std::initializer_list<std::uint64_t> characters) {
+    std::string moves;
+    for (const std::uint64_t id : characters) append_packed_move(ObjectId{id}, 1, {}, moves);
+    return moves;
+  }
+  void send_moves(const std::string& moves) {
+    proto::ToReplica message;
+    message.mutable_inputs()->set_moves(moves);
+    send_message(gateway, message);
+  }
+  std::vector<std::string> take_moves(ConnectionId connection) {
+    std::vector<std::string> moves;
+    for (const auto& reply : take_replies(connection)) {
+      if (reply.has_inputs()) moves.push_back(reply.inputs().moves());
+    }
+    return moves;
+  }
   void request_colocation(ConnectionId connection, std::uint64_t actor, std::uint64_t target) {
     send_text(connection, fmt::format("target_request {{ actor: {} target: {} priority: 8 "
                                       "needs_colocation: true max_distance: 4096 }}",
@@ -26,39 +43,57 @@ TEST_F(RoutingTest, InputsGoToEachOwnerInOneMessage) {
   EXPECT_THAT(take_replies(east), ElementsAre(has_fields("inputs { inputs { character: 5 } }")));
 }
 
+TEST_F(RoutingTest, MovesGoToEachOwnerUnchanged) {
+  // 999 does not exist, 6 is dormant and 11 is held. The last move is truncated.
+  send_moves(pack_moves({1, 5, 999, 6, 11, 2}) + pack_moves({5}).substr(0, 4));
+  advance_time(49ms);
+  EXPECT_THAT(take_moves(west), ElementsAre(pack_moves({1, 2})));
+  EXPECT_THAT(take_moves(east), ElementsAre(pack_moves({5})));
+}
+
 // World time is 0 when a test starts, and a step is due every 50 ms.
 TEST_F(RoutingTest, MovesWaitForMoreInputsUntilShortlyBeforeTheStep) {
-  const std::string move = "inputs { inputs { character: 1 move {} } }";
-  send_text(gateway, move);
-  advance_time(23ms);
-  send_text(gateway, move);
+  send_moves(pack_moves({1}));
+  advance_time(35ms);
+  send_moves(pack_moves({2}));
   EXPECT_THAT(take_replies(west), IsEmpty());
   EXPECT_EQ(service.poll(), environment.now + 1ms);
   advance_time(1ms);
-  EXPECT_THAT(take_replies(west), ElementsAre(has_fields("inputs { inputs {} inputs {} }")));
+  EXPECT_THAT(take_moves(west), ElementsAre(pack_moves({1, 2})));
 
-  advance_time(22ms);
-  send_text(gateway, move);
+  advance_time(8ms);
+  send_moves(pack_moves({1}));
   EXPECT_THAT(take_replies(west), IsEmpty());
-  advance_time(1ms);
+  advance_time(3ms);
   EXPECT_EQ(take_replies(west).size(), 1U);
   advance_time(1ms);
-  send_text(gateway, move);
+  send_moves(pack_moves({1}));
   EXPECT_EQ(take_replies(west).size(), 1U);
 }
 
-TEST_F(RoutingTest, ActionIsRelayedAtOnceAfterTheWaitingMoves) {
-  send_text(gateway, "inputs { inputs { character: 1 move {} } }");
+TEST_F(RoutingTest, ActionIsRelayedAtOnceWithTheWaitingMoves) {
+  send_moves(pack_moves({1}));
   send_text(gateway, "inputs { inputs { character: 1 action {} } }");
-  EXPECT_THAT(take_replies(west),
-              ElementsAre(has_fields("inputs { inputs { move {} } inputs { action {} } }")));
+  const std::vector<proto::FromReplica> replies = take_replies(west);
+  ASSERT_THAT(replies, ElementsAre(has_fields("inputs { inputs { action {} } }")));
+  EXPECT_EQ(replies[0].inputs().moves(), pack_moves({1}));
 }
 
 TEST_F(RoutingTest, MoveToADistantOwnerDoesNotWait) {
   send_text(east, "heartbeat { round_trip_us: 48000 }");
   take_replies(east);
-  send_text(gateway, "inputs { inputs { character: 5 move {} } }");
+  send_moves(pack_moves({5}));
   EXPECT_EQ(take_replies(east).size(), 1U);
+}
+
+TEST_F(RoutingTest, BoundedMovesWaitForTheOwnerToAttach) {
+  change_term();
+  std::string moves = pack_moves({5});
+  while (moves.size() <= max_queued_move_byte_count) moves += moves;
+  send_moves(moves);
+  advance_time(49ms);
+  send_text(east, "attach { session: 3 }");
+  EXPECT_THAT(take_moves(east), ElementsAre(testing::SizeIs(max_queued_move_byte_count)));
 }
 
 TEST_F(RoutingTest, ReturnedInputIsDroppedAtTheLimit) {

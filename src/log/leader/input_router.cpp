@@ -13,6 +13,8 @@ constexpr Duration first_input_timeout = 1s;
 }  // namespace
 
 void InputRouter::route_inputs(proto::Inputs& inputs, bool is_returned) {
+  std::string_view moves = inputs.moves();
+  while (const std::optional<PackedMove> move = take_packed_move(moves)) route_move(*move);
   for (proto::Input& input : *inputs.mutable_inputs()) {
     if (is_returned) {
       if (input.return_count() >= max_input_return_count) continue;
@@ -60,8 +62,7 @@ Instant InputRouter::flush_inputs(Instant now, Instant step_time,
     if (!queue.send_time) {
       const coordinator::SessionHealth* health = coordinator.find_health(session);
       const Duration round_trip = health != nullptr ? health->get_round_trip() : Duration{};
-      // With half of the remaining time, a late wake-up makes few moves miss their step.
-      queue.send_time = now + (step_time - step_margin - round_trip - now) / 2;
+      queue.send_time = get_move_send_time(now, step_time - step_margin - round_trip);
     }
     if (!sessions_.is_attached(session) && authority_.find_open_session(session) != nullptr) {
       ++entry;
@@ -74,6 +75,19 @@ Instant InputRouter::flush_inputs(Instant now, Instant step_time,
     }
   }
   return deadline;
+}
+
+void InputRouter::route_move(const PackedMove& move) {
+  const Object* character = authority_.get_store().find(move.character);
+  const SessionId owner = character == nullptr ? SessionId{} : character->session;
+  if (owner == SessionId{}) return;
+  if (const auto entry = imported_characters_.find(move.character);
+      entry != imported_characters_.end()) {
+    entry->second.has_queued_input = true;
+  }
+  std::string& moves = *queues_[owner].message.mutable_inputs()->mutable_moves();
+  if (moves.size() < max_queued_move_byte_count || sessions_.is_attached(owner))
+    moves += move.bytes;
 }
 
 void InputRouter::route_input(proto::Input input) {
@@ -96,6 +110,27 @@ void InputRouter::route_input(proto::Input input) {
   proto::Inputs& inputs = *queue.message.mutable_inputs();
   if (inputs.inputs_size() < max_queued_input_count || sessions_.is_attached(character->session)) {
     *inputs.add_inputs() = std::move(input);
+  }
+}
+
+void send_move_deadlines(const ShardMetadata& metadata, const coordinator::Coordinator& coordinator,
+                         std::int64_t world_time_us, const proto::Inputs& inputs, PeerTable& peers,
+                         ConnectionId connection) {
+  if (!inputs.has_send_time_ns()) return;
+  Duration max_round_trip{};
+  for (const proto::PartitionMap::Partition& partition : metadata.map.partitions()) {
+    if (const auto* health = coordinator.find_health(SessionId{partition.session()})) {
+      max_round_trip = std::max(max_round_trip, health->get_round_trip());
+    }
+  }
+  const Duration step = coordinator::get_step_duration(metadata);
+  const Duration deadline =
+      Duration{inputs.send_time_ns()} % step - std::chrono::microseconds{world_time_us} % step;
+  proto::FromReplica message;
+  message.mutable_move_deadline()->set_step_ns(step.count());
+  for (const Duration transit_time : {Duration{}, max_round_trip / 2}) {
+    message.mutable_move_deadline()->set_deadline_ns((deadline - transit_time).count());
+    peers.send(connection, message);
   }
 }
 

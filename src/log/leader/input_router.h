@@ -7,12 +7,14 @@
 #include "coordinator/coordinator.h"
 #include "log/leader/dormant_waker.h"
 #include "log/leader/session_table.h"
+#include "protocol/packed_moves.h"
 
 namespace nimbara::shard {
 
 inline constexpr std::uint32_t max_input_return_count = 4;
 // Per session; it bounds the queue of a session that has not attached to this leader yet.
 inline constexpr int max_queued_input_count = 4'096;
+inline constexpr std::size_t max_queued_move_byte_count = std::size_t{128} << 10U;
 
 class InputRouter {
  public:
@@ -34,7 +36,7 @@ class InputRouter {
  private:
   struct Queue {
     proto::FromReplica message;
-    std::optional<Instant> send_time;
+    std::optional<Instant> send_time;  // Absent until flush_inputs has seen the first move.
   };
 
   struct ImportedCharacter {
@@ -42,6 +44,7 @@ class InputRouter {
     bool has_queued_input = false;
   };
 
+  void route_move(const PackedMove& move);
   void route_input(proto::Input input);
 
   const Authority& authority_;
@@ -51,5 +54,10 @@ class InputRouter {
   std::map<ObjectId, ImportedCharacter> imported_characters_;  // Until their first relayed input.
   HashMap<ObjectId, proto::Input> waiting_logins_;  // Of characters whose Wake is in flight.
 };
+
+// Answers Inputs.send_time_ns with the deadlines for the nearest and the farthest node.
+void send_move_deadlines(const ShardMetadata& metadata, const coordinator::Coordinator& coordinator,
+                         std::int64_t world_time_us, const proto::Inputs& inputs, PeerTable& peers,
+                         ConnectionId connection);
 
 }  // namespace nimbara::shard

@@ -5,6 +5,7 @@
 #include "game/objects.h"
 #include "protocol/accounts.h"
 #include "protocol/conversions.h"
+#include "protocol/packed_moves.h"
 #include "protocol/partition_map.h"
 #include "tests/support/world_definition.h"
 
@@ -187,10 +188,10 @@ void FakeLog::handle_message(ConnectionId connection, std::string_view bytes) {
     reply.mutable_account_reply()->set_character(to_number(accounts_.at(account)));
     environment_.send(connection, reply.SerializeAsString());
   }
-  for (const proto::Input& input : message.inputs().inputs()) {
+  visit_inputs(message.inputs(), [&](const proto::Input& input) {
     received_inputs.push_back(input);
     if (!drops_inputs) pending_inputs_.push_back(input);
-  }
+  });
 }
 
 Instant FakeLog::poll() {
