@@ -22,6 +22,15 @@ void MirrorStore::apply_rows(std::span<const MovementRow> rows,
   if (group_size > 0) observer_.handle_movement(std::span(group).first(group_size));
 }
 
+void MirrorStore::apply_pose(const PoseRow& row, const Object& object, Tick tick) {
+  const ObjectIndex index = store_.get_index(object);
+  Object& stored = store_.get_elements()[index];
+  stored.pose = {stored.pose.instance, row.position, row.velocity, row.heading};
+  stored.last_move_sequence = row.last_move_sequence;
+  stored.tick = tick;
+  observer_.handle_movement({&index, 1});
+}
+
 ObjectIndex MirrorStore::put_object(const proto::Object& message) {
   std::optional<Object> before;
   if (const Object* object = store_.find(ObjectId{message.id()})) before = *object;
@@ -48,9 +57,14 @@ std::vector<ObjectId> MirrorStore::collect_absent_ids(const proto::FeedUpdate& u
   return ids;
 }
 
-void MirrorStore::apply_update(const proto::FeedUpdate& update, std::span<const MovementRow> rows) {
+void MirrorStore::apply_update(const proto::FeedUpdate& update, std::span<const MovementRow> rows,
+                               std::span<const PoseRow> poses) {
+  const Tick tick{update.batch().tick()};
   store_.locate_rows(rows, row_indexes_);
-  apply_rows(rows, row_indexes_, Tick{update.batch().tick()});
+  apply_rows(rows, row_indexes_, tick);
+  for (const PoseRow& row : poses) {
+    if (const Object* object = get_store().find(row.id)) apply_pose(row, *object, tick);
+  }
   for (const proto::Object& message : update.upserts()) put_object(message);
   for (const std::uint64_t id : update.removals()) remove_object(ObjectId{id});
   if (!update.is_reset()) return;

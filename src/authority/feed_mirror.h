@@ -12,7 +12,7 @@ namespace nimbara {
 class MirrorObserver {
  public:
   virtual ~MirrorObserver() = default;
-  // Movement rows were applied to these objects; a large update makes several calls. An upsert or
+  // Steps were applied to these objects; a large update makes several calls. An upsert or
   // removal in the same update overrides that state, which may be meaningless.
   virtual void handle_movement(std::span<const ObjectIndex> indexes) = 0;
   // `before` is null for an object that is new to the mirror. After a reset both may be equal.
@@ -29,11 +29,13 @@ class MirrorStore {
   // `indexes` is from ObjectStore::locate_rows. A row with absent_object_index is skipped.
   void apply_rows(std::span<const MovementRow> rows, std::span<const ObjectIndex> indexes,
                   Tick tick);
+  void apply_pose(const PoseRow& row, const Object& object, Tick tick);
   ObjectIndex put_object(const proto::Object& message);
   // Does nothing if the object is absent.
   void remove_object(ObjectId id);
-  // Applies the only feed of the store. `rows` is the update's movement.
-  void apply_update(const proto::FeedUpdate& update, std::span<const MovementRow> rows);
+  // Applies the only feed of the store. `rows` and `poses` are decoded from `update`.
+  void apply_update(const proto::FeedUpdate& update, std::span<const MovementRow> rows,
+                    std::span<const PoseRow> poses);
   // Returns the objects that `update` has no upsert for, in the order of their indexes.
   [[nodiscard]] std::vector<ObjectId> collect_absent_ids(const proto::FeedUpdate& update) const;
 

@@ -61,7 +61,10 @@ void FeedSubscription::flush_subscriptions() {
   for (const Topic& topic : std::exchange(changed_topics_, {})) {
     TopicState& state = topics_.at(topic);
     if (state.reference_count == 0) {
-      if (state.request != 0) *subscribe.add_removed() = to_proto(topic);
+      if (state.request != 0) {
+        *subscribe.add_removed() = to_proto(topic);
+        unanswered_removals_.push_back({topic, state.request, subscribe.request()});
+      }
       topics_.erase(topic);
     } else if (state.request == 0) {
       state.request = subscribe.request();
@@ -76,22 +79,52 @@ void FeedSubscription::flush_subscriptions() {
 
 bool FeedSubscription::is_topic_ready(const Topic& topic) const {
   const auto entry = topics_.find(topic);
-  return entry != topics_.end() && entry->second.request != 0 &&
-         entry->second.request <= answered_request_;
+  return entry != topics_.end() && is_answered(entry->second);
 }
 
+// A replay is for the topics that the subscriber had at `index_`. The unanswered changes follow it.
 void FeedSubscription::resubscribe() {
+  for (const Topic& topic : std::exchange(changed_topics_, {})) {
+    const TopicState state = topics_.at(topic);
+    if (state.reference_count != 0) continue;
+    if (state.request != 0) unanswered_removals_.push_back({topic, state.request});
+    topics_.erase(topic);
+  }
+  std::erase_if(unanswered_removals_, [&](const Removal& removal) {
+    return !world_time_us_ || removal.adding_request > answered_request_;
+  });
+  reset_request_ = last_request_ + 1;
+  if (world_time_us_) request_replay(*world_time_us_);
+
   proto::ToReplica message;
   proto::Subscribe& subscribe = *message.mutable_subscribe();
-  reset_request_ = ++last_request_;
-  subscribe.set_request(reset_request_);
+  synchronizing_request_ = ++last_request_;
+  subscribe.set_request(synchronizing_request_);
+  subscribe.set_is_reset(!world_time_us_);
+  subscribe.set_minimum_index(to_number(index_));
+  for (Removal& removal : unanswered_removals_) {
+    removal.removing_request = synchronizing_request_;
+    *subscribe.add_removed() = to_proto(removal.topic);
+  }
+  for (auto& [topic, state] : topics_) {
+    if (subscribe.is_reset() || !is_answered(state)) *subscribe.add_added() = to_proto(topic);
+    if (!is_answered(state)) state.request = synchronizing_request_;
+  }
+  link_.send(message);
+}
+
+void FeedSubscription::request_replay(std::int64_t world_time_us) {
+  proto::ToReplica message;
+  proto::Subscribe& subscribe = *message.mutable_subscribe();
+  subscribe.set_request(++last_request_);
   subscribe.set_is_reset(true);
   subscribe.set_minimum_index(to_number(index_));
-  changed_topics_.clear();
-  std::erase_if(topics_, [](const auto& entry) { return entry.second.reference_count == 0; });
-  for (auto& [topic, state] : topics_) {
-    if (state.request == 0) state.request = reset_request_;
-    *subscribe.add_added() = to_proto(topic);
+  subscribe.set_resume_world_time_us(world_time_us);
+  for (const Removal& removal : unanswered_removals_) {
+    *subscribe.add_added() = to_proto(removal.topic);
+  }
+  for (const auto& [topic, state] : topics_) {
+    if (is_answered(state)) *subscribe.add_added() = to_proto(topic);
   }
   link_.send(message);
 }
@@ -102,15 +135,24 @@ bool FeedSubscription::accept_update(const proto::FeedUpdate& update,
   rows.clear();
   bool is_valid = LogIndex{update.index()} >= index_;
   for (const std::string& slice : update.slices()) is_valid &= decode_movement(slice, rows);
+  poses_.clear();
+  for (const std::string& poses : update.poses()) is_valid &= decode_pose_rows(poses, poses_);
   for (const proto::Object& object : update.upserts()) is_valid &= object.id() != 0;
   if (!is_valid) {
     spdlog::error("the feed update at index {} is malformed or precedes index {}; resubscribing",
                   update.index(), to_number(index_));
+    world_time_us_.reset();
     link_.reset_leader_connection();
     return false;
   }
   index_ = LogIndex{update.index()};
+  world_time_us_ =
+      update.has_world_time_us() ? std::optional(update.world_time_us()) : std::nullopt;
   answered_request_ = update.request();
+  while (!unanswered_removals_.empty() &&
+         unanswered_removals_.front().removing_request <= answered_request_) {
+    unanswered_removals_.pop_front();
+  }
   return true;
 }
 

@@ -2,12 +2,15 @@
 #pragma once
 
 #include <compare>
+#include <deque>
 #include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
 #include "protocol/log_link.h"
 #include "protocol/movement.h"
+#include "protocol/pose_rows.h"
 
 namespace nimbara {
 
@@ -44,14 +47,17 @@ class FeedSubscription {
   // Returns whether an accepted update had the objects of an added topic.
   [[nodiscard]] bool is_topic_ready(const Topic& topic) const;
 
-  // Call it on each leader change. A new snapshot follows, never at a lower index.
+  // Call it on each leader change. The feed continues after the latest accepted update, or with a
+  // new snapshot, never at a lower index.
   void resubscribe();
-  // Returns whether the snapshot of the latest resubscribe was accepted.
+  // Returns whether the feed has reached the state that the leader had at the latest resubscribe.
   [[nodiscard]] bool is_synchronized() const {
-    return reset_request_ != 0 && answered_request_ >= reset_request_;
+    return reset_request_ != 0 && answered_request_ >= synchronizing_request_;
   }
   // Returns false for an update that must be ignored. Otherwise `rows` has its movement.
   [[nodiscard]] bool accept_update(const proto::FeedUpdate& update, std::vector<MovementRow>& rows);
+  // Of the latest accepted update.
+  [[nodiscard]] std::span<const PoseRow> get_poses() const { return poses_; }
   [[nodiscard]] LogIndex get_index() const { return index_; }
 
  private:
@@ -59,6 +65,17 @@ class FeedSubscription {
     std::size_t reference_count = 0;
     std::uint64_t request = 0;  // The Subscribe that added the topic; 0 if none has.
   };
+  // The subscriber has the topic's objects from the answer to one request until that to the other.
+  struct Removal {
+    Topic topic;
+    std::uint64_t adding_request = 0;
+    std::uint64_t removing_request = 0;
+  };
+
+  [[nodiscard]] bool is_answered(const TopicState& state) const {
+    return state.request != 0 && state.request <= answered_request_;
+  }
+  void request_replay(std::int64_t world_time_us);
 
   LogLink& link_;
   std::map<Topic, TopicState> topics_;
@@ -66,8 +83,12 @@ class FeedSubscription {
   std::size_t topic_count_ = 0;
   std::uint64_t last_request_ = 0;
   std::uint64_t reset_request_ = 0;
+  std::uint64_t synchronizing_request_ = 0;  // The last one of the latest resubscribe.
   std::uint64_t answered_request_ = 0;
+  std::deque<Removal> unanswered_removals_;
   LogIndex index_;
+  std::optional<std::int64_t> world_time_us_;  // At `index_`. Absent if a snapshot is needed.
+  std::vector<PoseRow> poses_;
 };
 
 }  // namespace nimbara

@@ -6,7 +6,7 @@ bool MergedStore::apply_update(ShardId shard, FeedSubscription& subscription,
                                const proto::FeedUpdate& update) {
   if (!subscription.accept_update(update, rows_)) return false;
   if (!is_merging_) {
-    store_.apply_update(update, rows_);
+    store_.apply_update(update, rows_, subscription.get_poses());
     return true;
   }
   get_store().locate_rows(rows_, row_indexes_);
@@ -15,7 +15,11 @@ bool MergedStore::apply_update(ShardId shard, FeedSubscription& subscription,
       index = absent_object_index;
     }
   }
-  store_.apply_rows(rows_, row_indexes_, Tick{update.batch().tick()});
+  const Tick tick{update.batch().tick()};
+  store_.apply_rows(rows_, row_indexes_, tick);
+  for (const PoseRow& row : subscription.get_poses()) {
+    if (const Object* object = find_object(row.id, shard)) store_.apply_pose(row, *object, tick);
+  }
   ++update_count_;
   merge_upserts(shard, subscription, update);
   merge_removals(shard, update);

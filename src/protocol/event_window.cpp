@@ -29,13 +29,15 @@ void EventWindow::merge_batch(const proto::EventBatch& batch, Duration time,
   expire_events(time);
 }
 
-proto::EventBatch EventWindow::make_batch(EventStream stream, LogIndex index, Duration time) const {
+proto::EventBatch EventWindow::make_batch(EventStream stream, LogIndex index, Duration time,
+                                          LogIndex last_index) const {
   proto::EventBatch batch;
   batch.set_stream(to_number(stream));
   batch.set_dropped_index(to_number(dropped_index_));
   batch.set_dropped_age_ms(to_age_ms(time - dropped_time_));
   batch.set_previous_index(to_number(index));
   for (const Entry& entry : get_events_after(index)) {
+    if (LogIndex{entry.event.index()} > last_index) break;
     (*batch.add_events() = entry.event).set_age_ms(to_age_ms(time - entry.time));
   }
   return batch;

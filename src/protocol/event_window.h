@@ -46,9 +46,9 @@ class EventWindow {
   // Appends the events above get_last_index, so a repeated batch changes nothing. The stream is
   // known to have no further event up to `complete_index`, so the sender's gaps below it are none.
   void merge_batch(const proto::EventBatch& batch, Duration time, LogIndex complete_index = {});
-  // Returns the events above `index`.
-  [[nodiscard]] proto::EventBatch make_batch(EventStream stream, LogIndex index,
-                                             Duration time) const;
+  // Returns the events above `index`, up to `last_index`.
+  [[nodiscard]] proto::EventBatch make_batch(EventStream stream, LogIndex index, Duration time,
+                                             LogIndex last_index = LogIndex{UINT64_MAX}) const;
   void expire_events(Duration time);
   // Notes that events up to `index`, saved at `time` or earlier, may be missing.
   void record_gap(LogIndex index, Duration time);

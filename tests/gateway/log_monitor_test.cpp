@@ -16,6 +16,7 @@ class LogMonitorTest : public testing::Test {
       now_ += 20ms;
       if (index % update_period == 0) monitor_.record_update(now_);
       monitor_.check_probe(now_);
+      if (monitor_.take_due_receipt()) ++receipt_count_;
     }
   }
 
@@ -24,6 +25,7 @@ class LogMonitorTest : public testing::Test {
   FeedSubscription subscription_{link_};
   Instant now_{1h};
   LogMonitor monitor_{subscription_, now_};
+  int receipt_count_ = 0;
 };
 
 TEST_F(LogMonitorTest, ReportsLagButNoSilenceBehindOwnBacklog) {
@@ -35,6 +37,13 @@ TEST_F(LogMonitorTest, ReportsLagButNoSilenceBehindOwnBacklog) {
 TEST_F(LogMonitorTest, ReportsSilenceWhenFeedIsReadAndProbeIsUnanswered) {
   run_polls(/*update_period=*/2);
   EXPECT_EQ(monitor_.make_heartbeat(now_).log_silence_ms(), 1'000U);
+}
+
+TEST_F(LogMonitorTest, SendsReceiptsOnlyWhileUpdatesArrive) {
+  run_polls(/*update_period=*/1);
+  EXPECT_EQ(receipt_count_, 4);
+  monitor_.check_probe(now_ + 1s);
+  EXPECT_FALSE(monitor_.take_due_receipt());
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <random>
 
 #include "authority/feed_mirror.h"
+#include "log/feed/feed_history.h"
 #include "tests/shard/shard_fixture.h"
 #include "tests/support/all_objects.h"
 
@@ -28,6 +29,32 @@ class FeedTest : public ShardTest {
     return replies.empty() ? proto::FeedUpdate{} : replies.back().feed_update();
   }
 
+  std::vector<PoseRow> take_poses(ConnectionId connection) {
+    const proto::FeedUpdate update = take_update(connection);
+    EXPECT_THAT(update.upserts(), IsEmpty());
+    std::vector<PoseRow> rows;
+    for (const std::string& bytes : update.poses()) EXPECT_TRUE(decode_pose_rows(bytes, rows));
+    return rows;
+  }
+
+  // Commits steps of the east partition.
+  void expire_history() {
+    for (Duration age{}; age <= feed_history_retention; age += 50ms) {
+      proto::Record record = make_batch(3, {});
+      record.set_world_time_us(authority.get_metadata().world_time_us + 50'000);
+      commit_record(record);
+    }
+  }
+
+  // Returns the request that resumes west_subscription at the present state.
+  std::string make_resume_request(std::int64_t time_error_us = 0) {
+    const ShardMetadata& metadata = authority.get_metadata();
+    return fmt::format(
+        "subscribe {{ request: 1 is_reset: true minimum_index: {} resume_world_time_us: {} "
+        "added {{ cell {{ layer: LAYER_FINE x: -1 }} }} }}",
+        to_number(metadata.index), metadata.world_time_us + time_error_us);
+  }
+
   static constexpr const char* west_subscription =
       "subscribe { request: 1 is_reset: true added { cell { layer: LAYER_FINE x: -1 } } }";
 };
@@ -46,9 +73,78 @@ TEST_F(FeedTest, HolderTopicReportsMovementOutsideTheSubscribedCells) {
   send_text(gateway, "subscribe { request: 1 is_reset: true added { holder: 2 } }");
   take_replies(gateway);
   commit_move(2, {-5, 0, 0});
-  const proto::FeedUpdate update = take_update(gateway);
-  ASSERT_EQ(update.upserts_size(), 1);
-  EXPECT_EQ(update.upserts(0).pose().position().x(), -205);
+  EXPECT_THAT(take_poses(gateway), ElementsAre(PoseRow{ObjectId{2}, {-205, 0, 0}, {-5, 0, 0}}));
+}
+
+TEST_F(FeedTest, CoarseAndHolderTopicsShareOnePoseRowUnlessTheSliceIsSent) {
+  commit_batch(2, {"update { object: 2 layers: 3 }"});
+  send_text(gateway, R"(subscribe { request: 1 is_reset: true added { holder: 2 }
+                                    added { cell { layer: LAYER_COARSE x: -1 } } })");
+  take_replies(gateway);
+  commit_move(2, {-5, 0, 0});
+  EXPECT_THAT(take_poses(gateway), ElementsAre(PoseRow{ObjectId{2}, {-205, 0, 0}, {-5, 0, 0}}));
+  send_text(gateway, "subscribe { request: 2 added { cell { layer: LAYER_FINE x: -1 } } }");
+  take_replies(gateway);
+  commit_move(2, {-5, 0, 0});
+  EXPECT_THAT(take_poses(gateway), IsEmpty());
+}
+
+TEST_F(FeedTest, NewLeaderReplaysEachStepThatItAppliedAsAFollower) {
+  const std::string request = make_resume_request();
+  service.handle_leadership({term, /*is_leader=*/false});
+  commit_move(1, {-5, 0, 0});
+  commit_move(1, {-6, 0, 0});
+  change_term();
+  send_text(gateway, request);
+  const std::vector<proto::FromReplica> replies = take_replies(gateway);
+  ASSERT_EQ(replies.size(), 3U);
+  for (std::size_t index = 0; index < replies.size(); ++index) {
+    const proto::FeedUpdate& update = replies[index].feed_update();
+    EXPECT_FALSE(update.is_reset());
+    EXPECT_THAT(update.upserts(), IsEmpty());
+    EXPECT_EQ(update.slices_size(), index < 2 ? 1 : 0);
+  }
+}
+
+TEST_F(FeedTest, ReplaySendsNoEventBeforeTheStateOfItsRecord) {
+  const std::string request = make_resume_request();
+  for (int count = 0; count < 3; ++count) {
+    proto::Record record = make_batch(2, {});
+    record.mutable_session_record()->mutable_batch()->MergeFrom(
+        parse_text<proto::Batch>(R"(transactions { events { channel: "police" } })"));
+    commit_record(record);
+  }
+  send_text(gateway, request);
+  int event_count = 0;
+  for (const proto::FromReplica& reply : take_replies(gateway)) {
+    for (const proto::EventBatch& batch : reply.feed_update().events()) {
+      event_count += batch.events_size();
+      EXPECT_THAT(batch.events(), testing::Each(testing::Property(&proto::FeedEvent::index,
+                                                                  reply.feed_update().index())));
+    }
+  }
+  EXPECT_EQ(event_count, 3);
+}
+
+TEST_F(FeedTest, ResumeFromAnotherOrAnExpiredStateGetsAReset) {
+  const std::string request = make_resume_request();
+  send_text(gateway, make_resume_request(/*time_error_us=*/1));
+  EXPECT_TRUE(take_update(gateway).is_reset());
+  commit_move(1, {-5, 0, 0});
+  expire_history();
+  take_replies(gateway);
+  send_text(gateway, request);
+  EXPECT_TRUE(take_update(gateway).is_reset());
+}
+
+TEST_F(FeedTest, UnrelatedActionBatchCausesNoUpdate) {
+  send_text(gateway, west_subscription);
+  take_replies(gateway);
+  proto::Record record = make_batch(2, {});
+  record.mutable_session_record()->mutable_batch()->mutable_header()->set_type(
+      proto::BATCH_ACTIONS);
+  commit_record(record);
+  EXPECT_THAT(take_replies(gateway), IsEmpty());
 }
 
 TEST_F(FeedTest, OnlyGatewaysHearOfUnrelatedBatchesAndOnlyOfNearbyPartitions) {
@@ -84,6 +180,7 @@ class DistrictFeedTest : public FeedTest {
         districts { shard: 1 replica_addresses: "b:1"
                     area { min_x: 1000000 min_y: -2147483648 max_x: 2147483647 max_y: 2147483647 } })"));
     authority = Authority(state);
+    service.handle_state_replaced();
     change_term();
     take_replies(gateway);
     send_text(gateway, west_subscription);
@@ -146,12 +243,33 @@ TEST_F(FeedTest, AnswersWaitForMinimumIndex) {
                           has_fields("feed_update { request: 2 upserts { id: 5 } }")));
 }
 
-TEST_F(FeedTest, SlowSubscriberGetsAResetOnceDrained) {
+TEST_F(FeedTest, SlowSubscriberContinuesFromTheHistory) {
   send_text(gateway, west_subscription);
   environment.queued_byte_counts[gateway] = 2 * options.max_feed_queue_byte_count;
   commit_move(1, {-5, 0, 0});
   take_replies(gateway);
   commit_move(1, {-5, 0, 0});
+  send_text(gateway, "subscribe { request: 2 added { holder: 5 } }");
+  advance_time(50ms);
+  EXPECT_THAT(take_replies(gateway), IsEmpty());
+
+  environment.queued_byte_counts[gateway] = options.max_feed_queue_byte_count / 2;
+  advance_time(50ms);
+  const std::vector<proto::FromReplica> replies = take_replies(gateway);
+  ASSERT_THAT(replies, ElementsAre(has_fields("feed_update { request: 1 batch {} }"),
+                                   has_fields("feed_update { request: 1 }"),
+                                   has_fields("feed_update { request: 2 upserts { id: 5 } }")));
+  EXPECT_EQ(replies[0].feed_update().slices_size(), 1);
+  EXPECT_FALSE(replies[1].feed_update().is_reset());
+}
+
+TEST_F(FeedTest, SubscriberBehindTheHistoryGetsAResetOnceDrained) {
+  send_text(gateway, west_subscription);
+  environment.queued_byte_counts[gateway] = 2 * options.max_feed_queue_byte_count;
+  commit_move(1, {-5, 0, 0});
+  take_replies(gateway);
+  commit_move(1, {-5, 0, 0});
+  expire_history();
   advance_time(50ms);
   EXPECT_THAT(take_replies(gateway), IsEmpty());
 
@@ -173,7 +291,7 @@ class FeedMirror : public FeedSubscription {
   FeedMirror(LogLink& link, MirrorObserver& observer) : FeedSubscription(link), store_(observer) {}
 
   void apply_update(const proto::FeedUpdate& update) {
-    if (accept_update(update, rows_)) store_.apply_update(update, rows_);
+    if (accept_update(update, rows_)) store_.apply_update(update, rows_, get_poses());
   }
   [[nodiscard]] const ObjectStore& get_store() const { return store_.get_store(); }
 
@@ -249,13 +367,30 @@ class FeedPropertyTest : public FeedTest, public testing::WithParamInterface<int
     commit_batch(2, operations);
   }
 
-  void exchange_messages() {
+  // With `is_interrupted`, a random suffix of each direction is lost.
+  void exchange_messages(bool is_interrupted = false) {
+    const auto is_lost = [&] { return is_interrupted && draw_integer(0, 2) == 0; };
     mirror.flush_subscriptions();
     for (const std::string& bytes : link_environment.take_messages(link_connection)) {
+      if (is_lost()) break;
       service.handle_message(gateway, bytes);
     }
-    for (const proto::FromReplica& reply : take_replies(gateway))
+    for (const proto::FromReplica& reply : take_replies(gateway)) {
+      if (is_lost()) break;
       mirror.apply_update(reply.feed_update());
+      if (reply.feed_update().is_reset()) ++reset_count;
+    }
+  }
+
+  void make_random_changes() {
+    for (int count = draw_integer(0, 2); count > 0; --count) {
+      commit_random_change();
+      record_last_changes();
+    }
+    for (int count = draw_integer(-3, 3); count > 0; --count) {
+      toggle_random_topic();
+      if (draw_integer(0, 1) == 0) mirror.flush_subscriptions();
+    }
   }
 
   [[nodiscard]] bool is_in_cell_topic(const Object& object) const {
@@ -319,23 +454,33 @@ class FeedPropertyTest : public FeedTest, public testing::WithParamInterface<int
   FeedMirror mirror{link, observer};
   std::set<Topic> topics;
   std::uint32_t counter = 0;
+  int reset_count = 0;
 };
 
 TEST_P(FeedPropertyTest, MirrorEqualsTheUnionOfItsTopics) {
   record_last_changes();
+  exchange_messages();
+  int expiry_count = 0;
   for (int step = 0; step < 1'000; ++step) {
-    for (int count = draw_integer(0, 2); count > 0; --count) {
-      commit_random_change();
-      record_last_changes();
-    }
-    for (int count = draw_integer(-3, 3); count > 0; --count) toggle_random_topic();
-    if (draw_integer(0, 50) == 0) {
+    make_random_changes();
+    while (draw_integer(0, 3) == 0) {
+      exchange_messages(/*is_interrupted=*/true);
+      make_random_changes();
+      if (draw_integer(0, 10) == 0) {
+        expire_history();
+        ++expiry_count;
+      }
       change_term();
+      link_environment.take_messages(link_connection);
       mirror.resubscribe();
+      make_random_changes();
     }
     exchange_messages();
     ASSERT_EQ(describe_mirrored_objects(), describe_expected_objects()) << "step " << step;
+    ASSERT_TRUE(mirror.is_synchronized()) << "step " << step;
+    for (const Topic& topic : topics) ASSERT_TRUE(mirror.is_topic_ready(topic)) << "step " << step;
   }
+  EXPECT_LE(reset_count, 1 + expiry_count);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FeedPropertyTest, testing::Range(1, 6));

@@ -1,3 +1,4 @@
+#include "log/leader/recent_grants.h"
 #include "tests/shard/shard_fixture.h"
 
 namespace nimbara::shard {
@@ -221,10 +222,31 @@ TEST_F(IsolationTest, SilentGatewaysCauseATransferInEachTerm) {
   EXPECT_FALSE(run_until_transfer_request(3s, [] {}));
 }
 
+TEST_F(IsolationTest, GatewayThatReadsABacklogCausesNoTransfer) {
+  send_text(gateway, "subscribe {}");
+  EXPECT_FALSE(run_until_transfer_request(3s, [&] { send_text(gateway, "feed_receipt {}"); }));
+  EXPECT_TRUE(run_until_transfer_request(1100ms, [] {}));
+}
+
 TEST_F(IsolationTest, SilentNodesCauseATransferUnlessTheLogIsSlow) {
   send_record(west, make_batch(2, {}));
   EXPECT_FALSE(run_until_transfer_request(3s, [] {}));
   EXPECT_TRUE(run_until_transfer_request(1100ms, [&] { commit_proposals(); }));
+}
+
+TEST_F(SessionTest, NewLeaderRepeatsAGrantThatIsNoLongerRecent) {
+  const LogIndex adopted_index = authority.get_metadata().index;
+  commit_handoff(1, /*destination=*/2);
+  for (std::size_t count = 0; count < max_recent_grant_count; ++count) {
+    commit_handoff(2, /*destination=*/2);
+    commit_handoff(2, /*destination=*/1);
+  }
+  change_term();
+  send_text(east,
+            fmt::format("attach {{ session: 3 last_grant_index: {} }}", to_number(adopted_index)));
+  const std::vector<proto::FromReplica> replies = take_replies(east);
+  ASSERT_THAT(replies, ElementsAre(has_fields("attached {}"), has_fields("grant {}")));
+  EXPECT_EQ(replies[1].grant().objects(0).id(), 1U);
 }
 
 TEST_F(SessionTest, WorldClockKeepsItsPhaseOnANewLeader) {

@@ -13,14 +13,15 @@ constexpr Duration max_arrival_wait = 100ms;
 FeedPositions::FeedPositions(ShardLinks& links, const CityMirror& mirror,
                              const proto::ToGateway::Activate& activation, Instant now)
     : links_(links), mirror_(mirror), start_time_(now) {
-  if (links.has_districts()) {
-    for (auto& [shard, feed] : links.get_feeds()) feed.monitor.request_confirmation(now);
-  }
   minimum_indexes_[ShardId{}] = LogIndex{activation.minimum_index()};
   for (const proto::ShardPosition& position : activation.positions()) {
     if (position.shard() >= max_shard_count) continue;
     LogIndex& index = minimum_indexes_[ShardId{position.shard()}];
     index = std::max(index, LogIndex{position.index()});
+  }
+  // The feed omits records that don't concern this gateway, but an answer has the latest index.
+  if (links.has_districts() || !is_reached(ShardId{})) {
+    for (auto& [shard, feed] : links.get_feeds()) feed.monitor.request_confirmation(now);
   }
 }
 

@@ -7,10 +7,11 @@ namespace nimbara::gateway {
 namespace {
 
 constexpr Duration probe_interval = 40ms;
+constexpr Duration receipt_interval = 200ms;
 constexpr Duration max_update_gap = 60ms;
 constexpr Duration max_lag = 150ms;
 constexpr Duration max_stable_silence = 300ms;
-// A new leader sends the gateways their snapshots in turn. All of them recover within this time of
+// A new leader may send the gateways snapshots in turn. All of them recover within this time of
 // the first, so no client switches needlessly.
 constexpr Duration stabilization_delay = 1'500ms;
 constexpr Duration stall_timeout = 1s;
@@ -50,6 +51,12 @@ void LogMonitor::check_probe(Instant now) {
 void LogMonitor::record_update(Instant now) {
   update_time_ = now;
   has_new_update_ = true;
+}
+
+bool LogMonitor::take_due_receipt() {
+  if (update_time_ - std::max(probe_time_, receipt_time_) < receipt_interval) return false;
+  receipt_time_ = update_time_;
+  return true;
 }
 
 bool LogMonitor::is_lagging(Instant now) const {

@@ -15,6 +15,9 @@ class LogMonitor {
   // Call it in each poll, and at least every 50 ms.
   void check_probe(Instant now);
   void record_update(Instant now);
+  // Returns true at intervals while updates arrive and a probe has no answer. Without a FeedReceipt
+  // the leader would take the missing probes for a broken link, and transfer its leadership.
+  [[nodiscard]] bool take_due_receipt();
   // Sends a probe as soon as possible, unless the confirmed time is `time` or later by then.
   void request_confirmation(Instant time) { requested_time_ = time; }
   // The feed has reported everything that its leader had applied at this time.
@@ -51,6 +54,7 @@ class LogMonitor {
   Duration last_wait_{};
   Instant answer_time_;
   Instant probe_time_;
+  Instant receipt_time_;
   Instant confirmed_time_;
   Instant requested_time_;
   Instant drained_time_;  // Of the latest poll without a new update.

@@ -22,6 +22,12 @@ void flush_inputs(ShardFeed& feed) {
   batch.Clear();
 }
 
+void send_receipt(ShardFeed& feed) {
+  proto::ToReplica message;
+  message.mutable_feed_receipt();
+  feed.link.send(message);
+}
+
 }  // namespace
 
 ShardLinks::ShardLinks(Environment& environment, const std::vector<std::string>& replica_addresses)
@@ -94,6 +100,7 @@ Instant ShardLinks::poll() {
   for (auto& [shard, feed] : get_feeds()) {
     feed.subscription.flush_subscriptions();
     flush_inputs(feed);
+    if (feed.monitor.take_due_receipt()) send_receipt(feed);
   }
   return pool_.poll();
 }

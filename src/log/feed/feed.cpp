@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <boost/container/small_vector.hpp>
 
 #include "coordinator/failure_detector.h"
 
@@ -12,8 +11,9 @@ namespace {
 
 using Update = proto::FeedUpdate;
 
-// A queue counts as drained below this fraction of its limit.
-constexpr std::size_t drained_queue_divisor = 16;
+// A replay and a reset wait until the queue is below these fractions of its limit.
+constexpr std::size_t replay_queue_divisor = 2;
+constexpr std::size_t reset_queue_divisor = 16;
 
 std::optional<std::string> find_topic_error(const proto::Topic& topic, Role role) {
   if (topic.has_cell()) {
@@ -26,18 +26,6 @@ std::optional<std::string> find_topic_error(const proto::Topic& topic, Role role
   return std::nullopt;
 }
 
-Access get_topic_access(const Topic& topic) {
-  return is_holder_topic(topic) ? Access::controller_sections : Access::public_sections;
-}
-
-Access get_access(const TopicSet& topics, const Object& object) {
-  Access access = Access::none;
-  for (const Topic& topic : collect_topics(object.id, get_placement(object))) {
-    if (topics.contains(topic)) access = std::max(access, get_topic_access(topic));
-  }
-  return access;
-}
-
 }  // namespace
 
 Feed::Feed(const Authority& authority, const RecentEvents& events, PeerTable& peers,
@@ -46,7 +34,8 @@ Feed::Feed(const Authority& authority, const RecentEvents& events, PeerTable& pe
       events_(events),
       peers_(peers),
       max_queue_byte_count_(max_queue_byte_count),
-      index_(authority.get_store()) {}
+      index_(authority.get_store()),
+      history_(authority.get_metadata()) {}
 
 void Feed::handle_subscribe(ConnectionId connection, Role role, proto::Subscribe subscribe) {
   for (const proto::Topic& topic : subscribe.added()) {
@@ -57,6 +46,10 @@ void Feed::handle_subscribe(ConnectionId connection, Role role, proto::Subscribe
   if (role == Role::gateway && !subscriber.event_cursors) subscriber.event_cursors.emplace();
   if (role == Role::gateway && !subscriber.interest) {
     subscriber.interest.emplace().install_map(authority_.get_metadata().map, subscriber.topics);
+  }
+  // Unlike a replay, a reset doesn't make later requests wait.
+  if (subscriber.waiting_requests.size() >= max_waiting_subscribe_count / 2) {
+    subscriber.replay_index.reset();
   }
   if (subscriber.waiting_requests.size() == max_waiting_subscribe_count) {
     return peers_.refuse(
@@ -76,27 +69,38 @@ void Feed::handle_disconnect(ConnectionId connection) {
 }
 
 void Feed::handle_applied(const proto::Record& record, const ApplyResult& result) {
-  if (result.verdict != proto::VERDICT_ACCEPTED) return;
-  proto::FeedUpdate header;
-  if (record.session_record().has_batch()) {
-    *header.mutable_batch() = record.session_record().batch().header();
-    add_slices(record.session_record().batch());
+  if (record.has_create_world() && result.verdict == proto::VERDICT_ACCEPTED) {
+    return handle_state_replaced();
   }
-  if (result.has_map_changed) *header.mutable_map() = authority_.get_metadata().map;
-  if (result.has_definition_changed) {
-    *header.mutable_definition() = *authority_.get_metadata().definition;
+  FeedEntry entry = make_feed_entry(authority_, record, result);
+  for (const FeedEntry::Change& change : entry.changes) {
+    index_.move_object(change.id, change.before.value_or(Placement{}),
+                       change.object ? get_placement(*change.object) : Placement{});
+    if (!change.is_movement_only) note_holder(change.id);
   }
-  add_changes(result, header.has_batch());
-  if (!record.session_record().batch().slices().empty()) add_holder_movement(header.batch());
-  const PartitionId partition{header.batch().partition()};
+  if (!subscribers_.empty()) {
+    router_.route_entry(entry);
+    if (!entry.slices.empty()) add_holder_movement(entry.header.batch());
+  }
   for (auto& [connection, subscriber] : subscribers_) {
-    std::optional<PartitionInterest>& interest = subscriber.interest;
-    if (interest && header.has_map()) interest->install_map(header.map(), subscriber.topics);
-    const bool is_concerned = !subscriber.update.is_empty() || header.has_map() ||
-                              header.has_definition() ||
-                              (interest && interest->has_partition(partition));
-    if (is_concerned && subscriber.is_synchronized) send_update(subscriber, header);
+    if (subscriber.interest && entry.header.has_map()) {
+      subscriber.interest->install_map(entry.header.map(), subscriber.topics);
+    }
+    if (subscriber.is_synchronized) send_entry(subscriber, entry);
   }
+  history_.append_entry(std::move(entry));
+}
+
+void Feed::handle_state_replaced() {
+  end_subscriptions();
+  index_.rebuild_index();
+  history_ = FeedHistory(authority_.get_metadata());
+}
+
+void Feed::end_subscriptions() {
+  router_ = {};
+  subscribers_.clear();
+  fine_holder_ids_.clear();
 }
 
 Instant Feed::poll(Instant now) {
@@ -105,13 +109,12 @@ Instant Feed::poll(Instant now) {
   const Duration step = coordinator::get_step_duration(authority_.get_metadata());
   slot_end_time_ = now < slot_end_time_ + step ? slot_end_time_ + step : now + step;
   for (auto& [connection, subscriber] : subscribers_) {
+    if (subscriber.replay_index) synchronize_subscriber(subscriber);
     answer_requests(subscriber);
     if (!subscriber.is_synchronized) {
-      // A reset may not precede the minimum_index of a waiting request.
-      if (subscriber.waiting_requests.empty()) send_reset_if_drained(subscriber);
+      synchronize_subscriber(subscriber);
     } else if (!subscriber.has_update_in_slot) {
-      proto::FeedUpdate header;
-      send_update(subscriber, header);
+      send_update(subscriber, make_update_header(authority_.get_metadata()));
     }
     subscriber.has_update_in_slot = false;
   }
@@ -120,7 +123,7 @@ Instant Feed::poll(Instant now) {
 
 void Feed::answer_requests(Subscriber& subscriber) {
   std::deque<proto::Subscribe>& requests = subscriber.waiting_requests;
-  while (!requests.empty() &&
+  while (!requests.empty() && (!subscriber.replay_index || requests.front().is_reset()) &&
          LogIndex{requests.front().minimum_index()} <= authority_.get_metadata().index) {
     const proto::Subscribe subscribe = std::move(requests.front());
     requests.pop_front();
@@ -130,10 +133,7 @@ void Feed::answer_requests(Subscriber& subscriber) {
 
 void Feed::apply_request(Subscriber& subscriber, const proto::Subscribe& subscribe) {
   subscriber.request = subscribe.request();
-  if (subscribe.is_reset()) {
-    remove_all_topics(subscriber);
-    subscriber.is_synchronized = false;
-  }
+  if (subscribe.is_reset()) restart_subscription(subscriber, subscribe);
   // The sections of an object that only loses a cell topic stay as they are.
   std::vector<const Object*> changed_objects;
   std::vector<const Object*> objects_of_removed_cells;
@@ -154,25 +154,33 @@ void Feed::apply_request(Subscriber& subscriber, const proto::Subscribe& subscri
     add_topic(subscriber, topic);
     if (subscriber.is_synchronized) index_.append_members(topic, changed_objects);
   }
-  if (!subscriber.is_synchronized) return send_reset_if_drained(subscriber);
+  if (!subscriber.is_synchronized) return synchronize_subscriber(subscriber);
   add_objects(subscriber, std::move(changed_objects), /*are_upserts_needed=*/true);
   add_objects(subscriber, std::move(objects_of_removed_cells), /*are_upserts_needed=*/false);
-  proto::FeedUpdate header;
-  send_update(subscriber, header);
+  send_update(subscriber, make_update_header(authority_.get_metadata()));
+}
+
+// After a forced recovery, the subscriber may have another state with the same index.
+void Feed::restart_subscription(Subscriber& subscriber, const proto::Subscribe& subscribe) {
+  remove_all_topics(subscriber);
+  subscriber.topics.reserve(std::min<std::size_t>(subscribe.added_size(), max_topic_count));
+  subscriber.is_synchronized = false;
+  const LogIndex index{subscribe.minimum_index()};
+  const bool can_resume = subscribe.has_resume_world_time_us() &&
+                          history_.has_entries_after(index) &&
+                          history_.get_world_time_us(index) == subscribe.resume_world_time_us();
+  subscriber.replay_index = can_resume ? std::optional(index) : std::nullopt;
+  if (subscriber.event_cursors) subscriber.event_cursors.emplace();
 }
 
 void Feed::add_topic(Subscriber& subscriber, const Topic& topic) {
-  subscriber.topics.insert(topic);
+  router_.add_topic(subscriber, topic);
   if (subscriber.interest) subscriber.interest->count_topic(topic, 1);
-  topic_subscribers_[topic].push_back(&subscriber);
   if (is_holder_topic(topic)) note_holder(topic.holder);
 }
 
 void Feed::remove_topic(Subscriber& subscriber, const Topic& topic) {
-  std::vector<Subscriber*>& subscribers = topic_subscribers_[topic];
-  std::erase(subscribers, &subscriber);
-  if (subscribers.empty()) topic_subscribers_.erase(topic);
-  subscriber.topics.erase(topic);
+  router_.remove_topic(subscriber, topic);
   if (subscriber.interest) subscriber.interest->count_topic(topic, -1);
 }
 
@@ -187,7 +195,7 @@ void Feed::add_objects(Subscriber& subscriber, std::vector<const Object*> object
   objects.erase(std::unique(objects.begin(), objects.end()), objects.end());
   FeedSnapshot snapshot;
   for (const Object* object : objects) {
-    const Access access = get_access(subscriber.topics, *object);
+    const Access access = subscriber.get_access(*object);
     if (access == Access::none) {
       subscriber.update.add_number(Update::kRemovalsFieldNumber, to_number(object->id));
     } else if (are_upserts_needed) {
@@ -202,18 +210,8 @@ void Feed::add_objects(Subscriber& subscriber, std::vector<const Object*> object
   if (!snapshot.is_empty()) peers_.send_snapshot(subscriber.connection, std::move(snapshot));
 }
 
-void Feed::add_slices(const proto::Batch& batch) {
-  for (const proto::MovementSlice& slice : batch.slices()) {
-    const Cell cell{InstanceId{slice.instance()}, slice.cell_x(), slice.cell_y()};
-    for (Subscriber* subscriber : get_subscribers({proto::LAYER_FINE, cell})) {
-      if (!subscriber->is_synchronized) continue;
-      subscriber->update.add_bytes(Update::kSlicesFieldNumber, slice.rows());
-    }
-  }
-}
-
 void Feed::note_holder(ObjectId id) {
-  if (get_subscribers({.holder = id}).empty()) return;
+  if (!router_.has_recipients({.holder = id})) return;
   const Object* object = authority_.get_store().find(id);
   if (object != nullptr && object->layers == proto::LAYER_FINE) fine_holder_ids_.insert(id);
 }
@@ -221,107 +219,38 @@ void Feed::note_holder(ObjectId id) {
 void Feed::add_holder_movement(const proto::BatchHeader& batch) {
   const ObjectStore& store = authority_.get_store();
   std::erase_if(fine_holder_ids_, [&](ObjectId id) {
-    return !store.contains(id) || get_subscribers({.holder = id}).empty();
+    return !store.contains(id) || !router_.has_recipients({.holder = id});
   });
   for (const ObjectId id : fine_holder_ids_) {
     const Object& root = store.get(id);
     if (root.partition == PartitionId{batch.partition()} && root.tick == Tick{batch.tick()} &&
         root.pose.velocity != Vector3{}) {
-      add_change({id, get_placement(root), /*is_movement_only=*/true}, nullptr);
+      router_.route_holder_step(root);
     }
   }
 }
 
-void Feed::add_changes(const ApplyResult& result, bool is_batch) {
-  HashMap<ObjectId, Departure> departures;
-  for (const proto::Tombstone& tombstone : result.departures) {
-    departures[ObjectId{tombstone.object()}].tombstone = tombstone.SerializeAsString();
-  }
-  // A batch has moved what it seals. The new position tells a subscriber whether the destination's
-  // feed will report the root.
-  for (const SealedGroupKey& key : result.sealed_groups) {
-    for (const proto::Object& object :
-         authority_.get_metadata().transfers.sealed_groups.at(key)->objects()) {
-      if (!is_batch || object.holder() != 0) continue;
-      Object root = from_proto(object);
-      root.epoch = Epoch{object.epoch() - 1};  // The sealed epoch belongs to the destination.
-      encoder_.encode_object(root, Access::public_sections,
-                             departures[ObjectId{object.id()}].upsert);
-    }
-  }
-  for (const ApplyResult::Change& change : result.changes) {
-    const auto departure = departures.empty() ? departures.end() : departures.find(change.id);
-    add_change(change, departure == departures.end() ? nullptr : &departure->second);
+void Feed::send_entry(Subscriber& subscriber, const FeedEntry& entry) {
+  const proto::FeedUpdate& header = entry.header;
+  if (subscriber.has_pending_update() || header.has_map() || header.has_definition() ||
+      (entry.is_announced && subscriber.interest &&
+       subscriber.interest->has_partition(PartitionId{header.batch().partition()}))) {
+    send_update(subscriber, header);
   }
 }
 
-void Feed::add_change(const ApplyResult::Change& change, const Departure* departure) {
-  const Object* object = authority_.get_store().find(change.id);
-  const TopicList old_topics =
-      change.before ? collect_topics(change.id, *change.before) : TopicList{};
-  const TopicList new_topics =
-      object != nullptr ? collect_topics(change.id, get_placement(*object)) : TopicList{};
-  index_.move_object(change.id, old_topics, new_topics);
-  if (!change.is_movement_only) note_holder(change.id);
-
-  struct Recipient {
-    Subscriber* subscriber = nullptr;
-    bool has_object = false;
-    Access access = Access::none;
-  };
-  boost::container::small_vector<Recipient, 8> recipients;
-  const auto get_recipient = [&](Subscriber* subscriber) -> Recipient& {
-    const auto recipient = std::ranges::find(recipients, subscriber, &Recipient::subscriber);
-    return recipient != recipients.end() ? *recipient
-                                         : recipients.emplace_back(Recipient{subscriber});
-  };
-  for (const Topic& topic : old_topics) {
-    for (Subscriber* subscriber : get_subscribers(topic))
-      get_recipient(subscriber).has_object = true;
+void Feed::send_update(Subscriber& subscriber, const proto::FeedUpdate& header) {
+  const LogIndex index{header.index()};
+  subscriber.update.add_number(Update::kRequestFieldNumber, subscriber.request);
+  if (!subscriber.poses.empty()) {
+    subscriber.update.add_bytes(Update::kPosesFieldNumber, subscriber.poses);
+    subscriber.poses.clear();
   }
-  for (const Topic& topic : new_topics) {
-    for (Subscriber* subscriber : get_subscribers(topic)) {
-      Access& access = get_recipient(subscriber).access;
-      access = std::max(access, get_topic_access(topic));
-    }
-  }
-
-  std::string public_encoding;
-  std::string controller_encoding;
-  for (const auto& [subscriber, has_object, access] : recipients) {
-    if (!subscriber->is_synchronized) continue;
-    if (object == nullptr || access == Access::none) {
-      subscriber->update.add_number(Update::kRemovalsFieldNumber, to_number(change.id));
-      if (departure == nullptr) continue;
-      subscriber->update.add_bytes(Update::kDeparturesFieldNumber, departure->tombstone);
-      if (!departure->upsert.empty()) {
-        subscriber->update.add_bytes(Update::kUpsertsFieldNumber, departure->upsert);
-      }
-      continue;
-    }
-    const bool is_covered_by_slice =
-        has_object && change.is_movement_only && change.before &&
-        subscriber->topics.contains({proto::LAYER_FINE, change.before->fine_cell});
-    if (is_covered_by_slice) continue;
-    std::string& encoding =
-        access == Access::public_sections ? public_encoding : controller_encoding;
-    if (encoding.empty()) encoder_.encode_object(*object, access, encoding);
-    subscriber->update.add_bytes(Update::kUpsertsFieldNumber, encoding);
-  }
-}
-
-std::span<Feed::Subscriber* const> Feed::get_subscribers(const Topic& topic) const {
-  const auto entry = topic_subscribers_.find(topic);
-  if (entry == topic_subscribers_.end()) return {};
-  return entry->second;
-}
-
-void Feed::send_update(Subscriber& subscriber, proto::FeedUpdate& header) {
-  header.set_index(to_number(authority_.get_metadata().index));
-  header.set_request(subscriber.request);
-  if (subscriber.event_cursors) {
-    if (header.is_reset()) subscriber.event_cursors.emplace();
-    for (const proto::EventBatch& batch : subscriber.event_cursors->take_batches(events_)) {
+  if (std::optional<EventCursors>& cursors = subscriber.event_cursors) {
+    if (header.is_reset()) cursors.emplace();
+    const bool is_current = index == authority_.get_metadata().index;
+    for (const proto::EventBatch& batch :
+         is_current ? cursors->take_batches(events_) : cursors->take_own_batches(events_, index)) {
       subscriber.update.add_bytes(Update::kEventsFieldNumber, batch.SerializeAsString());
     }
   }
@@ -333,22 +262,51 @@ void Feed::send_update(Subscriber& subscriber, proto::FeedUpdate& header) {
   subscriber.has_update_in_slot = true;
   const std::size_t byte_count = peers_.get_queued_byte_count(subscriber.connection);
   subscriber.is_synchronized = byte_count <= max_queue_byte_count_ + subscriber.snapshot_byte_count;
-  if (!subscriber.is_synchronized) {
-    spdlog::warn("a feed subscriber has {} unsent bytes; its updates stop until a reset",
-                 byte_count);
+  if (subscriber.is_synchronized) return;
+  subscriber.replay_index = index;
+  spdlog::warn("a feed subscriber has {} unsent bytes; its updates pause", byte_count);
+}
+
+void Feed::synchronize_subscriber(Subscriber& subscriber) {
+  const std::size_t byte_count = peers_.get_queued_byte_count(subscriber.connection);
+  if (subscriber.replay_index && history_.has_entries_after(*subscriber.replay_index)) {
+    if (byte_count > max_queue_byte_count_ / replay_queue_divisor) return;
+    return send_replay(subscriber, *subscriber.replay_index);
+  }
+  subscriber.replay_index.reset();
+  // A reset may not precede the minimum_index of a waiting request.
+  const bool is_too_early =
+      std::ranges::any_of(subscriber.waiting_requests, [&](const proto::Subscribe& request) {
+        return LogIndex{request.minimum_index()} > authority_.get_metadata().index;
+      });
+  if (!is_too_early && byte_count <= max_queue_byte_count_ / reset_queue_divisor) {
+    send_reset(subscriber);
   }
 }
 
-void Feed::send_reset_if_drained(Subscriber& subscriber) {
-  if (peers_.get_queued_byte_count(subscriber.connection) >
-      max_queue_byte_count_ / drained_queue_divisor) {
-    return;
+void Feed::send_replay(Subscriber& subscriber, LogIndex start_index) {
+  subscriber.replay_index.reset();
+  for (const FeedHistory::Element& element : history_.get_entries_after(start_index)) {
+    router_.replay_entry(element.entry, subscriber);
+    send_entry(subscriber, element.entry);
+    if (subscriber.replay_index) return;
   }
+  // The history has the steps of these roots only in slices.
+  std::vector<const Object*> roots;
+  for (const ObjectId id : fine_holder_ids_) {
+    const Object* root = authority_.get_store().find(id);
+    if (root != nullptr && subscriber.topics.contains({.holder = id})) roots.push_back(root);
+  }
+  add_objects(subscriber, std::move(roots), /*are_upserts_needed=*/true);
+  send_update(subscriber, make_update_header(authority_.get_metadata()));
+}
+
+void Feed::send_reset(Subscriber& subscriber) {
   subscriber.snapshot_byte_count = 0;
   std::vector<const Object*> objects;
   for (const Topic& topic : subscriber.topics) index_.append_members(topic, objects);
   add_objects(subscriber, std::move(objects), /*are_upserts_needed=*/true);
-  proto::FeedUpdate header;
+  proto::FeedUpdate header = make_update_header(authority_.get_metadata());
   header.set_is_reset(true);
   *header.mutable_map() = authority_.get_metadata().map;
   *header.mutable_definition() = *authority_.get_metadata().definition;

@@ -4,12 +4,11 @@
 
 namespace nimbara::shard {
 
-TopicList collect_topics(ObjectId id, const Placement& placement) {
+TopicList collect_cell_topics(const Placement& placement) {
   constexpr int shift = coarse_cell_shift - fine_cell_shift;
   const Cell& fine_cell = placement.fine_cell;
   const Cell coarse_cell{fine_cell.instance, fine_cell.x >> shift, fine_cell.y >> shift};
-  TopicList topics{{.holder = id}};
-  if (placement.holder != ObjectId{}) topics.push_back({.holder = placement.holder});
+  TopicList topics;
   for (const proto::Layer layer : {proto::LAYER_FINE, proto::LAYER_COARSE, proto::LAYER_OBSTACLE}) {
     if ((placement.layers & layer) == 0) continue;
     topics.push_back({layer, layer == proto::LAYER_FINE ? fine_cell : coarse_cell});
@@ -17,24 +16,31 @@ TopicList collect_topics(ObjectId id, const Placement& placement) {
   return topics;
 }
 
-TopicIndex::TopicIndex(const ObjectStore& store) : store_(store) {
-  for (const Object& object : store.get_elements()) {
-    if (object.layers == 0) continue;
-    move_object(object.id, {}, collect_topics(object.id, get_placement(object)));
+TopicList collect_topics(ObjectId id, const Placement& placement) {
+  TopicList topics = collect_cell_topics(placement);
+  topics.push_back({.holder = id});
+  if (placement.holder != ObjectId{}) topics.push_back({.holder = placement.holder});
+  return topics;
+}
+
+void TopicIndex::rebuild_index() {
+  member_ids_.clear();
+  for (const Object& object : store_.get_elements()) {
+    if (object.layers != 0) move_object(object.id, {}, get_placement(object));
   }
 }
 
-void TopicIndex::move_object(ObjectId id, const TopicList& old_topics,
-                             const TopicList& new_topics) {
+void TopicIndex::move_object(ObjectId id, const Placement& before, const Placement& after) {
+  const TopicList old_topics = collect_cell_topics(before);
+  const TopicList new_topics = collect_cell_topics(after);
   for (const Topic& topic : old_topics) {
-    if (is_holder_topic(topic) || std::ranges::count(new_topics, topic) != 0) continue;
+    if (std::ranges::count(new_topics, topic) != 0) continue;
     HashSet<ObjectId>& ids = member_ids_[topic];
     ids.erase(id);
     if (ids.empty()) member_ids_.erase(topic);
   }
   for (const Topic& topic : new_topics) {
-    if (is_holder_topic(topic) || std::ranges::count(old_topics, topic) != 0) continue;
-    member_ids_[topic].insert(id);
+    if (std::ranges::count(old_topics, topic) == 0) member_ids_[topic].insert(id);
   }
 }
 

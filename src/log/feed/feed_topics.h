@@ -22,14 +22,17 @@ using TopicMap = boost::unordered_flat_map<Topic, Value, TopicHash>;
 using TopicSet = boost::unordered_flat_set<Topic, TopicHash>;
 using TopicList = boost::container::static_vector<Topic, 5>;  // Three layers and two holders.
 
+[[nodiscard]] TopicList collect_cell_topics(const Placement& placement);
 [[nodiscard]] TopicList collect_topics(ObjectId id, const Placement& placement);
 
 // The objects in each cell topic. The store itself indexes the holder topics.
 class TopicIndex {
  public:
-  explicit TopicIndex(const ObjectStore& store);
+  explicit TopicIndex(const ObjectStore& store) : store_(store) { rebuild_index(); }
 
-  void move_object(ObjectId id, const TopicList& old_topics, const TopicList& new_topics);
+  void rebuild_index();
+  // An absent object has no layers.
+  void move_object(ObjectId id, const Placement& before, const Placement& after);
   void append_members(const Topic& topic, std::vector<const Object*>& members) const;
 
  private:

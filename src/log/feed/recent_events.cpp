@@ -69,11 +69,14 @@ void RecentEvents::merge_batch(const proto::EventBatch& batch) {
   window.merge_batch(batch, get_time(stream));
 }
 
+bool RecentEvents::is_own_stream(EventStream stream) const {
+  const ShardId shard{authority_.get_metadata().definition->shard()};
+  return stream == get_area_stream(shard) || stream == get_city_stream(shard);
+}
+
 // A replica may apply its own shard's records long after their save.
 Duration RecentEvents::get_time(EventStream stream) const {
-  const ShardId shard{authority_.get_metadata().definition->shard()};
-  const bool is_own = stream == get_area_stream(shard) || stream == get_city_stream(shard);
-  return is_own ? log_time_ : environment_.get_time().time_since_epoch();
+  return is_own_stream(stream) ? log_time_ : environment_.get_time().time_since_epoch();
 }
 
 // Either clock may jump forward. An event that appeared older than a login would be skipped.
@@ -97,6 +100,19 @@ std::vector<proto::EventBatch> EventCursors::take_batches(
     if (sent_index == window.get_last_index()) continue;
     batches.push_back(window.make_batch(stream, sent_index, events.get_time(stream)));
     sent_index = window.get_last_index();
+  }
+  return batches;
+}
+
+std::vector<proto::EventBatch> EventCursors::take_own_batches(const RecentEvents& events,
+                                                              LogIndex last_index) {
+  std::vector<proto::EventBatch> batches;
+  for (const auto& [stream, window] : events.get_windows()) {
+    LogIndex& sent_index = sent_indexes_[stream];
+    const LogIndex end_index = std::min(last_index, window.get_last_index());
+    if (!events.is_own_stream(stream) || sent_index >= end_index) continue;
+    batches.push_back(window.make_batch(stream, sent_index, events.get_time(stream), end_index));
+    sent_index = end_index;
   }
   return batches;
 }

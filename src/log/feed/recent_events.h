@@ -22,6 +22,7 @@ class RecentEvents {
   [[nodiscard]] const EventWindows& get_windows() const { return windows_; }
   // Rises whenever a window may have gained an event or a gap.
   [[nodiscard]] std::uint64_t get_revision() const { return revision_; }
+  [[nodiscard]] bool is_own_stream(EventStream stream) const;
   // The clock of the window of `stream`.
   [[nodiscard]] Duration get_time(EventStream stream) const;
 
@@ -44,6 +45,9 @@ class EventCursors {
   // `is_needed` selects every stream.
   [[nodiscard]] std::vector<proto::EventBatch> take_batches(
       const RecentEvents& events, const std::function<bool(EventStream)>& is_needed = {});
+  // Likewise for a receiver that is behind: only this shard's streams, up to `last_index`.
+  [[nodiscard]] std::vector<proto::EventBatch> take_own_batches(const RecentEvents& events,
+                                                                LogIndex last_index);
 
  private:
   std::map<EventStream, LogIndex> sent_indexes_;

@@ -10,23 +10,20 @@ void GrantQueue::add_roots(std::vector<ObjectId> roots, LogIndex index,
   grants_.push_back({index, covered_slot, std::move(roots)});
 }
 
-void GrantQueue::add_missing_roots(const proto::Attach& attach, LogIndex index) {
+void GrantQueue::add_missing_roots(const proto::Attach& attach, const RecentGrants& recent_grants,
+                                   LogIndex index) {
   const std::pair last_position{
       LogIndex{attach.last_grant_index()},
       ObjectId{attach.last_grant_root() == 0 ? UINT64_MAX : attach.last_grant_root()}};
   const HashSet<std::uint64_t> higher_roots(attach.higher_grant_roots().begin(),
                                             attach.higher_grant_roots().end());
-  std::vector<std::pair<LogIndex, ObjectId>> positions;
-  for (const Object& object : store_.get_elements()) {
-    const std::pair position{object.grant_index, object.id};
-    if (object.session == SessionId{attach.session()} && position > last_position &&
-        (object.grant_index != last_position.first ||
-         !higher_roots.contains(to_number(object.id)))) {
-      positions.push_back(position);
-    }
-  }
+  std::vector<RecentGrants::Position> positions =
+      recent_grants.collect_roots_after(SessionId{attach.session()}, last_position);
+  std::erase_if(positions, [&](const RecentGrants::Position& position) {
+    return position.first == last_position.first &&
+           higher_roots.contains(to_number(position.second));
+  });
   if (positions.empty()) return;
-  std::ranges::sort(positions, std::greater{});
   grants_.push_back({.index = index});
   for (const auto& [grant_index, id] : positions) grants_.back().roots.push_back(id);
 }

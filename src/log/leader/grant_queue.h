@@ -5,6 +5,7 @@
 
 #include "authority/object_store.h"
 #include "log/feed/message_encoding.h"
+#include "log/leader/recent_grants.h"
 
 namespace nimbara::shard {
 
@@ -16,7 +17,8 @@ class GrantQueue {
   // `roots` are the whole groups that the record at `index` has granted.
   void add_roots(std::vector<ObjectId> roots, LogIndex index, std::uint64_t covered_slot);
   // Adds the session's roots that `attach` does not report as adopted. `index` is the applied one.
-  void add_missing_roots(const proto::Attach& attach, LogIndex index);
+  void add_missing_roots(const proto::Attach& attach, const RecentGrants& recent_grants,
+                         LogIndex index);
 
   [[nodiscard]] bool is_empty() const { return grants_.empty(); }
   // Returns the next serialized FromReplica. It ends with the object that reaches chunk_byte_count.

@@ -14,18 +14,17 @@ constexpr Duration slow_commit_delay = 200ms;
 
 LeaderService::LeaderService(Environment& environment, const Authority& authority, RecordLog& log,
                              PeerTable& peers, LeaderClock& clock, RecentEvents& events,
-                             const ShardServiceOptions& options)
+                             const RecentGrants& grants, const ShardServiceOptions& options)
     : environment_(environment),
       authority_(authority),
       peers_(peers),
       max_unapplied_byte_count_(options.max_unapplied_byte_count),
       proposer_(environment, log, clock),
-      sessions_(authority, peers, proposer_),
+      sessions_(authority, grants, peers, proposer_),
       administration_(authority, peers, proposer_, sessions_),
       waker_(authority, proposer_),
       router_(authority, sessions_, waker_),
       accounts_(authority, peers, proposer_),
-      feed_(authority, events, peers, options.max_feed_queue_byte_count),
       coordinator_(authority, options.coordinator, environment.get_time()),
       districts_(environment, authority, log, peers, clock, proposer_, sessions_, waker_, router_,
                  events, coordinator_),
@@ -64,11 +63,12 @@ void LeaderService::handle_message(ConnectionId connection, Role role, proto::To
         accounts_.handle_request(connection, message.account_request().account());
       }
       return;
+    case proto::ToReplica::kFeedReceipt:
     case proto::ToReplica::kSubscribe:
       // A gateway sends its next round-trip probe, a Subscribe, when the last one is answered.
       if (role == Role::gateway)
         gateway_isolation_.record_contact(connection, environment_.get_time());
-      return feed_.handle_subscribe(connection, role, std::move(*message.mutable_subscribe()));
+      return;
     case proto::ToReplica::kProposal:
       if (admit_proposal(connection))
         administration_.handle_proposal(connection, message.proposal());
@@ -88,14 +88,12 @@ void LeaderService::handle_disconnect(ConnectionId connection) {
   coordinator_.handle_disconnect(sessions_.get_session(connection));
   sessions_.handle_disconnect(connection);
   districts_.handle_disconnect(connection);
-  feed_.handle_disconnect(connection);
   node_isolation_.handle_disconnect(connection);
   gateway_isolation_.handle_disconnect(connection);
 }
 
 void LeaderService::handle_applied(const proto::Record& record, const ApplyResult& result) {
   proposer_.handle_applied();
-  feed_.handle_applied(record, result);
   if (result.verdict == proto::VERDICT_ACCEPTED) record_step_stages(record);
   sessions_.handle_applied(record, result);
   administration_.handle_applied(record, result);
@@ -121,7 +119,7 @@ Instant LeaderService::poll() {
     proposer_.propose(std::move(*record));
   }
   return std::min({delivery_deadline, input_deadline, coordinator_.get_next_poll_time(),
-                   districts_.poll(), feed_.poll(now), gateways_.poll(now)});
+                   districts_.poll(), gateways_.poll(now)});
 }
 
 bool LeaderService::take_transfer_request() {

@@ -5,7 +5,6 @@
 #include "log/directory/account_registry.h"
 #include "log/directory/gateway_registry.h"
 #include "log/districts/district_service.h"
-#include "log/feed/feed.h"
 #include "log/leader/administration.h"
 #include "log/leader/growth_monitor.h"
 #include "log/leader/input_router.h"
@@ -20,7 +19,7 @@ class LeaderService {
  public:
   LeaderService(Environment& environment, const Authority& authority, RecordLog& log,
                 PeerTable& peers, LeaderClock& clock, RecentEvents& events,
-                const ShardServiceOptions& options);
+                const RecentGrants& grants, const ShardServiceOptions& options);
 
   // `role` may send `message`, whose contents this call may move from.
   void handle_message(ConnectionId connection, Role role, proto::ToReplica& message);
@@ -56,7 +55,6 @@ class LeaderService {
   MessageDispatcher dispatcher_{authority_, sessions_, waker_, proposer_};
   InputRouter router_;
   AccountRegistry accounts_;
-  Feed feed_;
   coordinator::Coordinator coordinator_;
   DistrictService districts_;
   GrowthMonitor growth_;

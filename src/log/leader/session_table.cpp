@@ -145,7 +145,7 @@ void SessionTable::attach_session(ConnectionId connection, const proto::Attach& 
 
   new_attachments_.push_back(session);
   grant_queues_.try_emplace(session, authority_.get_store())
-      .first->second.add_missing_roots(attach, metadata.index);
+      .first->second.add_missing_roots(attach, recent_grants_, metadata.index);
   send_grants(session);
 }
 

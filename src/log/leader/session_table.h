@@ -15,8 +15,9 @@ namespace nimbara::shard {
 // writer reach the state machine.
 class SessionTable {
  public:
-  SessionTable(const Authority& authority, PeerTable& peers, RecordProposer& proposer)
-      : authority_(authority), peers_(peers), proposer_(proposer) {}
+  SessionTable(const Authority& authority, const RecentGrants& recent_grants, PeerTable& peers,
+               RecordProposer& proposer)
+      : authority_(authority), recent_grants_(recent_grants), peers_(peers), proposer_(proposer) {}
 
   void handle_attach(ConnectionId connection, const proto::Attach& attach);
   void handle_disconnect(ConnectionId connection);
@@ -57,6 +58,7 @@ class SessionTable {
   void send_grants(SessionId session);
 
   const Authority& authority_;
+  const RecentGrants& recent_grants_;
   PeerTable& peers_;
   RecordProposer& proposer_;
   std::map<ConnectionId, SessionId> sessions_;

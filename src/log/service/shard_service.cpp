@@ -5,6 +5,7 @@
 #include "core/limits.h"
 #include "log/districts/shard_prober.h"
 #include "log/feed/character_trails.h"
+#include "log/feed/feed.h"
 #include "log/leader/leader_service.h"
 #include "log/service/event_history.h"
 #include "log/service/message_arena.h"
@@ -38,6 +39,7 @@ bool is_permitted(Role role, proto::ToReplica::TypeCase type) {
     case proto::ToReplica::kTargetRequest:
       return role == Role::simulation;
     case proto::ToReplica::kAccountRequest:
+    case proto::ToReplica::kFeedReceipt:
     case proto::ToReplica::kGatewayReport:
     case proto::ToReplica::kStageReport:
     case proto::ToReplica::kTrailRequest:
@@ -139,7 +141,11 @@ class ShardService::Implementation {
           log_.remove_replica(message.remove_replica().address());
       peers_.send(connection, reply);
     } else if (leader_) {
-      leader_->handle_message(connection, peer->identity.role, message);
+      const Role role = peer->identity.role;
+      leader_->handle_message(connection, role, message);
+      if (message.has_subscribe()) {
+        feed_.handle_subscribe(connection, role, std::move(*message.mutable_subscribe()));
+      }
     }
   }
 
@@ -154,6 +160,8 @@ class ShardService::Implementation {
     recent_events_.handle_applied(record, result);
     trails_.handle_applied(record, result);
     if (record.has_revoke_credential()) refuse_revoked_peers();
+    feed_.handle_applied(record, result);
+    recent_grants_.handle_applied(result);
     if (leader_) return leader_->handle_applied(record, result);
     clock_.observe_record(environment_.get_time(), record.world_time_us());
     if (record.has_create_world() && leadership_.is_leader) restart_leader_service();
@@ -163,6 +171,8 @@ class ShardService::Implementation {
     events_.handle_state_replaced();
     recent_events_.handle_state_replaced();
     trails_.handle_state_replaced();
+    feed_.handle_state_replaced();
+    recent_grants_.handle_state_replaced();
     refuse_revoked_peers();
     if (leadership_.is_leader) restart_leader_service();
   }
@@ -180,9 +190,11 @@ class ShardService::Implementation {
   Instant poll() {
     for (const ConnectionId connection : peers_.take_ended_connections()) {
       if (leader_) leader_->handle_disconnect(connection);
+      feed_.handle_disconnect(connection);
     }
     if (leader_ && prober_.can_start_round()) probe_disconnected_shards();
-    return std::min({prober_.poll(), leader_ ? leader_->poll() : Instant::max(), peers_.poll()});
+    return std::min({prober_.poll(), leader_ ? leader_->poll() : Instant::max(),
+                     feed_.poll(environment_.get_time()), peers_.poll()});
   }
 
   bool take_transfer_request() {
@@ -231,13 +243,15 @@ class ShardService::Implementation {
     if (leader_ || !is_leader) {
       if (leader_) leader_->get_districts().get_links().close_links();
       leader_.reset();
+      feed_.end_subscriptions();
       broadcast_leader_status();
     }
     if (!is_leader) return;
     clock_.start_leading(environment_.get_time(), metadata.world_time_us);
     trails_.observe_clocks(to_microseconds(environment_.get_wall_time().time_since_epoch()),
                            clock_.get_world_time_us(environment_.get_time()));
-    leader_.emplace(environment_, authority_, log_, peers_, clock_, recent_events_, options_);
+    leader_.emplace(environment_, authority_, log_, peers_, clock_, recent_events_, recent_grants_,
+                    options_);
     broadcast_leader_status();
   }
 
@@ -313,6 +327,8 @@ class ShardService::Implementation {
   shard::EventHistory events_;
   shard::RecentEvents recent_events_;
   shard::CharacterTrails trails_{authority_};
+  shard::Feed feed_{authority_, recent_events_, peers_, options_.max_feed_queue_byte_count};
+  shard::RecentGrants recent_grants_{authority_};
   std::optional<shard::LeaderService> leader_;
 };
 

@@ -16,7 +16,7 @@ namespace nimbara {
 struct ShardServiceOptions {
   CoordinatorOptions coordinator;
   GrowthLimits growth;
-  // A subscriber with more unsent bytes gets no updates until its queue drains, and then a reset.
+  // A subscriber with more unsent bytes gets no updates until its queue drains.
   std::size_t max_feed_queue_byte_count = std::size_t{8} << 20U;
   // Any peer with more unsent bytes is disconnected.
   std::size_t max_peer_queue_byte_count = std::size_t{256} << 20U;

@@ -1,0 +1,106 @@
+#include "log/feed/feed_entry.h"
+
+#include <algorithm>
+
+#include "log/feed/message_encoding.h"
+#include "protocol/pose_rows.h"
+
+namespace nimbara::shard {
+namespace {
+
+void add_batch(const proto::Batch& batch, FeedEntry& entry) {
+  *entry.header.mutable_batch() = batch.header();
+  entry.is_announced = batch.header().type() != proto::BATCH_ACTIONS ||
+                       std::ranges::any_of(batch.transactions(), &proto::Transaction::events_size);
+  entry.slices.reserve(batch.slices().size());
+  for (const proto::MovementSlice& slice : batch.slices()) {
+    entry.slices.push_back(
+        {{InstanceId{slice.instance()}, slice.cell_x(), slice.cell_y()}, slice.rows()});
+    entry.byte_count += sizeof(FeedEntry::Slice) + slice.rows().size();
+  }
+}
+
+void add_departures(const ShardMetadata& metadata, const ApplyResult& result, FeedEntry& entry) {
+  for (const proto::Tombstone& tombstone : result.departures) {
+    entry.departures[ObjectId{tombstone.object()}].tombstone = tombstone.SerializeAsString();
+  }
+  if (!entry.header.has_batch()) return;
+  // A batch has moved what it seals. The new position tells a subscriber whether the destination's
+  // feed will report the root.
+  for (const SealedGroupKey& key : result.sealed_groups) {
+    for (const proto::Object& object : metadata.transfers.sealed_groups.at(key)->objects()) {
+      if (object.holder() != 0) continue;
+      Object root = from_proto(object);
+      root.epoch = Epoch{object.epoch() - 1};  // The sealed epoch belongs to the destination.
+      std::string& upsert = entry.departures[root.id].upsert;
+      ObjectEncoder().encode_object(root, Access::public_sections, upsert);
+      entry.byte_count += upsert.size();
+    }
+  }
+}
+
+void add_step(const Object& object, const Placement& placement, FeedEntry& entry) {
+  std::vector<FeedEntry::PoseBlock>& blocks = entry.pose_blocks;
+  // The changes of one slice are consecutive.
+  auto block = std::find_if(blocks.rbegin(), blocks.rend(), [&](const FeedEntry::PoseBlock& other) {
+    return other.placement.fine_cell != placement.fine_cell ||
+           other.placement.layers == placement.layers;
+  });
+  if (block == blocks.rend() || block->placement.fine_cell != placement.fine_cell) {
+    blocks.push_back({placement});
+    block = blocks.rbegin();
+  }
+  append_pose(object, block->bytes);
+  block->rows.push_back({object.id, block->bytes.size()});
+}
+
+void add_changes(const ObjectStore& store, const ApplyResult& result, FeedEntry& entry) {
+  for (const ApplyResult::Change& change : result.changes) {
+    const Object* object = store.find(change.id);
+    if (object == nullptr) {
+      entry.changes.push_back({change});
+    } else if (change.is_movement_only && change.before &&
+               change.before->fine_cell == get_cell(object->pose, fine_cell_shift)) {
+      add_step(*object, *change.before, entry);
+    } else {
+      entry.changes.push_back({change, *object});
+      entry.byte_count += estimate_byte_count(*object->data);
+    }
+  }
+  entry.byte_count += entry.changes.capacity() * sizeof(FeedEntry::Change);
+  for (const FeedEntry::PoseBlock& block : entry.pose_blocks) {
+    entry.byte_count += sizeof(block) + block.bytes.capacity() +
+                        block.rows.capacity() * sizeof(FeedEntry::PoseBlock::Row);
+  }
+}
+
+}  // namespace
+
+proto::FeedUpdate make_update_header(const ShardMetadata& metadata) {
+  proto::FeedUpdate header;
+  header.set_index(to_number(metadata.index));
+  header.set_world_time_us(metadata.world_time_us);
+  return header;
+}
+
+FeedEntry make_feed_entry(const Authority& authority, const proto::Record& record,
+                          const ApplyResult& result) {
+  const ShardMetadata& metadata = authority.get_metadata();
+  FeedEntry entry{.header = make_update_header(metadata)};
+  if (result.verdict != proto::VERDICT_ACCEPTED) return entry;
+  if (record.session_record().has_batch()) add_batch(record.session_record().batch(), entry);
+  if (result.has_map_changed) *entry.header.mutable_map() = metadata.map;
+  if (result.has_definition_changed) *entry.header.mutable_definition() = *metadata.definition;
+  entry.byte_count += entry.header.ByteSizeLong();
+  add_departures(metadata, result, entry);
+  add_changes(authority.get_store(), result, entry);
+  return entry;
+}
+
+void append_pose(const Object& object, std::string& bytes) {
+  const Pose& pose = object.pose;
+  append_pose_row(
+      {object.id, pose.position, pose.velocity, pose.heading, object.last_move_sequence}, bytes);
+}
+
+}  // namespace nimbara::shard

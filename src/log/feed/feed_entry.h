@@ -1,0 +1,60 @@
+// What one applied record means for any subscriber. It refers to no later state, so a replica can
+// send it long after it has applied the record.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "authority/authority.h"
+#include "protocol/peer.pb.h"
+
+namespace nimbara::shard {
+
+struct FeedEntry {
+  struct Slice {
+    Cell cell;
+    std::string rows;
+  };
+  // The steps within one fine cell of objects with the same layers.
+  struct PoseBlock {
+    struct Row {
+      ObjectId id{};
+      std::size_t end_offset = 0;  // In `bytes`.
+    };
+    Placement placement;
+    std::string bytes;  // See protocol/pose_rows.h.
+    std::vector<Row> rows;
+  };
+  struct Change : ApplyResult::Change {
+    std::optional<Object> object;  // Absent if it was deleted or sent.
+  };
+  // Serialized elements of a FeedUpdate.
+  struct Departure {
+    std::string tombstone;
+    std::string upsert;  // Empty unless the sealing record has also changed the root.
+  };
+
+  [[nodiscard]] LogIndex get_index() const { return LogIndex{header.index()}; }
+
+  proto::FeedUpdate header;  // The fields that are equal for all subscribers.
+  // The record is a step or has events, so gateways near its partition get even an empty update.
+  bool is_announced = false;
+  std::vector<Slice> slices;
+  std::vector<PoseBlock> pose_blocks;
+  std::vector<Change> changes;  // Those of ApplyResult that no pose block has.
+  HashMap<ObjectId, Departure> departures;
+  std::size_t byte_count = sizeof(FeedEntry);  // An estimate of its memory.
+};
+
+// Returns an update that only identifies the present state.
+[[nodiscard]] proto::FeedUpdate make_update_header(const ShardMetadata& metadata);
+
+// Call it before `authority` applies another record.
+[[nodiscard]] FeedEntry make_feed_entry(const Authority& authority, const proto::Record& record,
+                                        const ApplyResult& result);
+
+void append_pose(const Object& object, std::string& bytes);
+
+}  // namespace nimbara::shard

@@ -1,0 +1,145 @@
+#include "log/feed/feed_router.h"
+
+#include <algorithm>
+
+namespace nimbara::shard {
+namespace {
+
+using Update = proto::FeedUpdate;
+
+Access get_topic_access(const Topic& topic) {
+  return is_holder_topic(topic) ? Access::controller_sections : Access::public_sections;
+}
+
+void add_removal(ObjectId id, const FeedEntry::Departure* departure, MessageBuilder& update) {
+  update.add_number(Update::kRemovalsFieldNumber, to_number(id));
+  if (departure == nullptr) return;
+  update.add_bytes(Update::kDeparturesFieldNumber, departure->tombstone);
+  if (!departure->upsert.empty()) update.add_bytes(Update::kUpsertsFieldNumber, departure->upsert);
+}
+
+}  // namespace
+
+Access FeedRecipient::get_access(const Object& object) const {
+  Access result = Access::none;
+  for (const Topic& topic : collect_topics(object.id, get_placement(object))) {
+    if (topics.contains(topic)) result = std::max(result, get_topic_access(topic));
+  }
+  return result;
+}
+
+void FeedRouter::add_topic(FeedRecipient& recipient, const Topic& topic) {
+  recipient.topics.insert(topic);
+  recipients_[topic].push_back(&recipient);
+}
+
+void FeedRouter::remove_topic(FeedRecipient& recipient, const Topic& topic) {
+  auto& recipients = recipients_.at(topic);
+  recipients.erase(std::find(recipients.begin(), recipients.end(), &recipient));
+  if (recipients.empty()) recipients_.erase(topic);
+  recipient.topics.erase(topic);
+}
+
+template <typename Visitor>
+void FeedRouter::visit_recipients(const Topic& topic, Visitor visit) {
+  if (replay_recipient_ != nullptr) {
+    if (replay_recipient_->topics.contains(topic)) visit(*replay_recipient_);
+    return;
+  }
+  const auto entry = recipients_.find(topic);
+  if (entry == recipients_.end()) return;
+  for (FeedRecipient* recipient : entry->second) {
+    if (recipient->is_synchronized) visit(*recipient);
+  }
+}
+
+void FeedRouter::route_entry(const FeedEntry& entry) {
+  for (const FeedEntry::Slice& slice : entry.slices) {
+    visit_recipients({proto::LAYER_FINE, slice.cell}, [&](FeedRecipient& recipient) {
+      recipient.update.add_bytes(Update::kSlicesFieldNumber, slice.rows);
+    });
+  }
+  for (const FeedEntry::PoseBlock& block : entry.pose_blocks) route_poses(block);
+  for (const FeedEntry::Change& change : entry.changes) {
+    const auto departure = entry.departures.find(change.id);
+    route_change(change, departure == entry.departures.end() ? nullptr : &departure->second);
+  }
+}
+
+void FeedRouter::route_holder_step(const Object& root) {
+  FeedEntry::PoseBlock block{.placement = {.fine_cell = get_cell(root.pose, fine_cell_shift)}};
+  append_pose(root, block.bytes);
+  block.rows.push_back({root.id, block.bytes.size()});
+  route_poses(block);
+}
+
+void FeedRouter::replay_entry(const FeedEntry& entry, FeedRecipient& recipient) {
+  replay_recipient_ = &recipient;
+  route_entry(entry);
+  replay_recipient_ = nullptr;
+}
+
+bool FeedRouter::mark_visited(FeedRecipient& recipient) const {
+  return std::exchange(recipient.visit_number, visit_number_) != visit_number_;
+}
+
+void FeedRouter::route_poses(const FeedEntry::PoseBlock& block) {
+  ++visit_number_;
+  visit_recipients({proto::LAYER_FINE, block.placement.fine_cell},
+                   [&](FeedRecipient& recipient) { mark_visited(recipient); });
+  for (const Topic& topic : collect_cell_topics(block.placement)) {
+    visit_recipients(topic, [&](FeedRecipient& recipient) {
+      if (mark_visited(recipient)) recipient.poses += block.bytes;
+    });
+  }
+  std::size_t offset = 0;
+  for (const FeedEntry::PoseBlock::Row& row : block.rows) {
+    visit_recipients({.holder = row.id}, [&](FeedRecipient& recipient) {
+      if (recipient.visit_number == visit_number_) return;
+      recipient.poses.append(block.bytes, offset, row.end_offset - offset);
+    });
+    offset = row.end_offset;
+  }
+}
+
+void FeedRouter::collect_change_recipients(const FeedEntry::Change& change) {
+  ++visit_number_;
+  change_recipients_.clear();
+  const auto visit_placement = [&](const Placement& placement, bool is_current) {
+    for (const Topic& topic : collect_topics(change.id, placement)) {
+      visit_recipients(topic, [&](FeedRecipient& recipient) {
+        if (mark_visited(recipient)) {
+          change_recipients_.push_back(&recipient);
+          recipient.has_object = !is_current;
+          recipient.has_slice = false;
+          recipient.access = Access::none;
+        }
+        if (is_current) recipient.access = std::max(recipient.access, get_topic_access(topic));
+      });
+    }
+  };
+  if (change.before) visit_placement(*change.before, /*is_current=*/false);
+  if (change.object) visit_placement(get_placement(*change.object), /*is_current=*/true);
+  if (!change.is_movement_only || !change.before) return;
+  visit_recipients({proto::LAYER_FINE, change.before->fine_cell},
+                   [](FeedRecipient& recipient) { recipient.has_slice = true; });
+}
+
+void FeedRouter::route_change(const FeedEntry::Change& change,
+                              const FeedEntry::Departure* departure) {
+  collect_change_recipients(change);
+  std::string public_encoding;
+  std::string controller_encoding;
+  for (FeedRecipient* recipient : change_recipients_) {
+    if (!change.object || recipient->access == Access::none) {
+      add_removal(change.id, departure, recipient->update);
+    } else if (!recipient->has_object || !recipient->has_slice) {
+      std::string& encoding =
+          recipient->access == Access::public_sections ? public_encoding : controller_encoding;
+      if (encoding.empty()) encoder_.encode_object(*change.object, recipient->access, encoding);
+      recipient->update.add_bytes(Update::kUpsertsFieldNumber, encoding);
+    }
+  }
+}
+
+}  // namespace nimbara::shard

@@ -1,0 +1,61 @@
+// Copies the parts of a feed entry to the pending updates of the recipients whose topics have them.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <span>
+
+#include "log/feed/feed_entry.h"
+#include "log/feed/feed_topics.h"
+#include "log/feed/message_encoding.h"
+
+namespace nimbara::shard {
+
+struct FeedRecipient {
+  [[nodiscard]] bool has_pending_update() const { return !update.is_empty() || !poses.empty(); }
+  [[nodiscard]] Access get_access(const Object& object) const;
+
+  TopicSet topics;               // Only FeedRouter changes them.
+  bool is_synchronized = false;  // It gets each entry when that is applied.
+  MessageBuilder update;
+  std::string poses;  // For FeedUpdate.poses.
+
+  // FeedRouter's notes on the object or pose block with the number `visit_number`.
+  std::uint64_t visit_number = 0;
+  bool has_object = false;
+  bool has_slice = false;
+  Access access = Access::none;
+};
+
+// It keeps no list of a recipient's objects: their placements and its topics determine them.
+class FeedRouter {
+ public:
+  // The address of `recipient` must not change while it has a topic.
+  void add_topic(FeedRecipient& recipient, const Topic& topic);
+  void remove_topic(FeedRecipient& recipient, const Topic& topic);
+  [[nodiscard]] bool has_recipients(const Topic& topic) const {
+    return recipients_.contains(topic);
+  }
+
+  // These two serve the synchronized recipients. The second is for a step that `entry` has only in
+  // a slice.
+  void route_entry(const FeedEntry& entry);
+  void route_holder_step(const Object& root);
+  void replay_entry(const FeedEntry& entry, FeedRecipient& recipient);
+
+ private:
+  template <typename Visitor>
+  void visit_recipients(const Topic& topic, Visitor visit);
+  // Returns false if the recipient was visited since `visit_number_` last rose.
+  bool mark_visited(FeedRecipient& recipient) const;
+  void route_poses(const FeedEntry::PoseBlock& block);
+  void collect_change_recipients(const FeedEntry::Change& change);
+  void route_change(const FeedEntry::Change& change, const FeedEntry::Departure* departure);
+
+  TopicMap<boost::container::small_vector<FeedRecipient*, 2>> recipients_;
+  FeedRecipient* replay_recipient_ = nullptr;
+  std::uint64_t visit_number_ = 0;
+  std::vector<FeedRecipient*> change_recipients_;
+  ObjectEncoder encoder_;
+};
+
+}  // namespace nimbara::shard
