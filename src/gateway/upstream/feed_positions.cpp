@@ -34,7 +34,8 @@ bool FeedPositions::can_start_view(std::span<const ShardId> shards, Instant now)
     return is_current(shard) || links_.find_feed(shard)->monitor.is_stalled();
   };
   if (!std::ranges::all_of(shards, is_current_or_stalled)) return false;
-  return !check_feeds(now) || !mirror_.has_departure(now - max_arrival_wait, confirmation_time_);
+  return !check_feeds(now) ||
+         !mirror_.get_locator().has_departure(now - max_arrival_wait, confirmation_time_);
 }
 
 // An object without a source may be in any shard that is not current.
@@ -47,9 +48,9 @@ void FeedPositions::withhold_objects(ObjectId character, ClientView& view, Insta
       const ObjectIndex index = viewed.block->indexes[element];
       const ObjectId id = mirror_.get_store().get_elements()[index].id;
       const std::optional<ShardId> source = mirror_.get_merged_store().get_source(index);
-      const bool is_recent =
-          source ? is_current(*source)
-                 : are_feeds_current && mirror_.get_departure_time(id) > confirmation_time_;
+      const bool is_recent = source ? is_current(*source)
+                                    : are_feeds_current && mirror_.get_locator().get_departure_time(
+                                                               id) > confirmation_time_;
       if (!is_recent && id != character) viewed.selected &= ~to_mask(element);
     });
   }

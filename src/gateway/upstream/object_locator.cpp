@@ -1,0 +1,139 @@
+#include "gateway/upstream/object_locator.h"
+
+#include "protocol/districts.h"
+
+namespace nimbara::gateway {
+namespace {
+
+// A move between shards normally ends sooner, so most departures cost no request.
+constexpr Duration locate_interval = 150ms;
+
+}  // namespace
+
+ShardId ObjectLocator::locate_holder(ObjectId holder, std::optional<ShardId> likely_shard) {
+  if (const auto search = searches_.find(holder); search != searches_.end()) {
+    return search->second.shard;
+  }
+  if (const Object* object = get_store().find(holder)) {
+    return store_.get_source(get_store().get_index(*object)).value_or(ShardId{});
+  }
+  ShardId shard = likely_shard.value_or(get_object_shard(holder));
+  if (!links_.has_shard(shard)) shard = ShardId{};
+  searches_[holder] = {shard};
+  search_time_ = Instant::min();
+  return shard;
+}
+
+// The reply follows every update that the shard sent before it. So if the shard has the object and
+// the search goes on, none of the topics there contains it.
+void ObjectLocator::handle_locate_reply(ShardId shard, const proto::LocateReply& reply) {
+  const ObjectId id{reply.object()};
+  const auto entry = searches_.find(id);
+  // A new leader may answer before it has the subscription.
+  if (entry == searches_.end() || !links_.find_feed(shard)->subscription.is_synchronized()) return;
+  const Search search = entry->second;
+  const Epoch epoch{reply.epoch()};
+  const ShardId named_shard{reply.shard()};
+  const bool is_present = reply.has_shard() && named_shard == shard;
+  const bool is_guess = epoch == Epoch{} && !is_present;
+  // The destination can't tell a root that has yet to arrive from one whose tombstone is removed.
+  if (shard == search.former_shard && (is_guess || !reply.has_shard()))
+    return store_.drop_object(id);
+  if (epoch < search.epoch || (is_guess && shard != search.shard)) return;
+  if (reply.has_shard() && named_shard != search.shard) {
+    start_search(id, {named_shard, epoch, now_, search.departure_time,
+                      is_guess ? search.former_shard : shard});
+  } else if (!reply.has_shard() ||
+             (is_present && !router_.has_holder(id) && is_cell_subscribed(id, shard))) {
+    store_.drop_object(id);
+  }
+}
+
+void ObjectLocator::poll(Instant now) {
+  now_ = now;
+  if (now < search_time_) return;
+  search_time_ = Instant::max();
+  std::vector<ObjectId> abandoned_ids;
+  for (auto& [id, search] : searches_) {
+    if (now >= search.request_time) {
+      search.request_time = now + locate_interval;
+      is_search_needed(id, search.shard) ? send_locate_requests(id, search)
+                                         : abandoned_ids.push_back(id);
+    }
+    search_time_ = std::min(search_time_, search.request_time);
+  }
+  for (const ObjectId id : abandoned_ids) {
+    searches_.erase(id);
+    store_.drop_object(id);
+  }
+}
+
+bool ObjectLocator::has_departure(Instant earliest_time, Instant latest_time) const {
+  return std::ranges::any_of(searches_, [&](const auto& entry) {
+    const Instant time = entry.second.departure_time;
+    return time >= earliest_time && time <= latest_time && get_store().find(entry.first) != nullptr;
+  });
+}
+
+Instant ObjectLocator::get_departure_time(ObjectId id) const {
+  const auto search = searches_.find(id);
+  return search == searches_.end() ? Instant{} : search->second.departure_time;
+}
+
+void ObjectLocator::handle_arrival(ObjectId id, ShardId shard) {
+  searches_.erase(id);
+  if (!router_.has_holder(id)) return;
+  router_.route_holder(id, shard);
+  arrivals_.insert(id);
+}
+
+void ObjectLocator::handle_departure(ObjectId id, ShardId shard, Epoch epoch) {
+  if (!is_search_needed(id, shard)) return store_.drop_object(id);
+  const bool is_sealed = epoch != Epoch{};
+  start_search(id, {shard, epoch, is_sealed ? now_ + locate_interval : now_, now_, updated_shard_});
+}
+
+void ObjectLocator::handle_removal(ObjectId id) {
+  if (!router_.has_holder(id)) {
+    searches_.erase(id);
+  } else if (!searches_.contains(id)) {
+    start_search(id, {router_.get_holder_shard(id)});
+  }
+}
+
+void ObjectLocator::start_search(ObjectId id, const Search& search) {
+  Search& stored = searches_[id] = search;
+  if (!links_.has_shard(stored.shard)) stored.shard = ShardId{};
+  search_time_ = std::min(search_time_, search.request_time);
+  router_.route_holder(id, stored.shard);
+}
+
+bool ObjectLocator::is_cell_subscribed(ObjectId id, ShardId shard) const {
+  const Object* object = get_store().find(id);
+  return object != nullptr && router_.is_cell_subscribed(*object, shard);
+}
+
+bool ObjectLocator::is_search_needed(ObjectId id, ShardId shard) const {
+  return router_.has_holder(id) || is_cell_subscribed(id, shard);
+}
+
+// The trail of a holder may lead through a shard that is down, so a repetition asks every link.
+void ObjectLocator::send_locate_requests(ObjectId id, Search& search) {
+  const ShardFeed* first = links_.find_feed(search.shard);
+  if (first != nullptr && !first->subscription.is_synchronized() && !first->monitor.is_stalled()) {
+    search.request_time = now_;  // The link is new, so the next poll tries again.
+    return;
+  }
+  proto::ToReplica message;
+  message.mutable_locate_request()->set_object(to_number(id));
+  const bool is_repeated = std::exchange(search.is_repeated, true);
+  for (auto& [shard, feed] : links_.get_feeds()) {
+    const bool is_asked = shard == search.shard ||
+                          (is_repeated && (shard == search.former_shard || router_.has_holder(id)));
+    if (!is_asked || !feed.subscription.is_synchronized()) continue;
+    feed.subscription.flush_subscriptions();
+    feed.link.send(message);
+  }
+}
+
+}  // namespace nimbara::gateway

@@ -1,0 +1,73 @@
+#include "gateway/upstream/topic_router.h"
+
+#include "protocol/districts.h"
+
+namespace nimbara::gateway {
+
+void TopicRouter::add_topic(const Topic& topic, ShardId holder_shard) {
+  if (!links_.has_districts()) {
+    links_.add_topic(ShardId{}, topic);
+  } else if (is_holder_topic(topic)) {
+    HolderRoute& route = holders_[topic.holder];
+    if (route.reference_count++ > 0) return;
+    route.shard = holder_shard;
+    links_.add_topic(route.shard, topic);
+  } else if (CellRoute& route = cells_[topic]; route.reference_count++ == 0) {
+    route.shards =
+        find_nearby_districts(links_.get_layout(), get_cell_area(topic), district_margin);
+    for (const ShardId shard : route.shards) links_.add_topic(shard, topic);
+  }
+}
+
+void TopicRouter::remove_topic(const Topic& topic) {
+  if (!links_.has_districts()) {
+    links_.remove_topic(ShardId{}, topic);
+  } else if (is_holder_topic(topic)) {
+    HolderRoute& route = holders_.at(topic.holder);
+    if (--route.reference_count > 0) return;
+    links_.remove_topic(route.shard, topic);
+    holders_.erase(topic.holder);
+  } else if (CellRoute& route = cells_.at(topic); --route.reference_count == 0) {
+    for (const ShardId shard : route.shards) links_.remove_topic(shard, topic);
+    cells_.erase(topic);
+  }
+}
+
+void TopicRouter::route_holder(ObjectId id, ShardId shard) {
+  const auto route = holders_.find(id);
+  if (route == holders_.end() || route->second.shard == shard) return;
+  links_.add_topic(shard, {.holder = id});
+  links_.remove_topic(std::exchange(route->second.shard, shard), {.holder = id});
+}
+
+bool TopicRouter::is_topic_ready(const Topic& topic) const {
+  if (is_holder_topic(topic) || !links_.has_districts()) {
+    return links_.find_feed(get_holder_shard(topic.holder))->subscription.is_topic_ready(topic);
+  }
+  return std::ranges::all_of(get_cell_shards(topic), [&](ShardId shard) {
+    const ShardFeed& feed = *links_.find_feed(shard);
+    return feed.subscription.is_topic_ready(topic) || feed.monitor.is_stalled();
+  });
+}
+
+std::span<const ShardId> TopicRouter::get_cell_shards(const Topic& cell) const {
+  static constexpr ShardId only_shard{};
+  if (!links_.has_districts()) return {&only_shard, 1};
+  return cells_.at(cell).shards;
+}
+
+ShardId TopicRouter::get_holder_shard(ObjectId holder) const {
+  return links_.has_districts() ? holders_.at(holder).shard : ShardId{};
+}
+
+bool TopicRouter::is_cell_subscribed(const Object& object, ShardId shard) const {
+  const auto has_cell = [&](proto::Layer layer, int shift) {
+    const auto route = cells_.find({layer, get_cell(object.pose, shift)});
+    return (object.layers & layer) != 0 && route != cells_.end() &&
+           std::ranges::binary_search(route->second.shards, shard);
+  };
+  return has_cell(proto::LAYER_FINE, fine_cell_shift) ||
+         has_cell(proto::LAYER_COARSE, coarse_cell_shift);
+}
+
+}  // namespace nimbara::gateway
