@@ -8,7 +8,28 @@ namespace nimbara::sdk {
 namespace {
 
 constexpr ViewHandle handle_limit = max_view_block_count * block_element_count;
-constexpr std::size_t prefetch_distance = 6;  // In records.
+constexpr std::size_t min_record_byte_count = 16;  // An estimate, for reserving memory.
+constexpr std::size_t prefetch_distance = 6;       // In records.
+constexpr std::size_t row_prefetch_distance = 24;
+
+// A row changes only the low 32 bits of a counter.
+std::uint64_t advance_counter(std::uint64_t counter, std::uint32_t change) {
+  return (counter & ~std::uint64_t{UINT32_MAX}) | static_cast<std::uint32_t>(counter + change);
+}
+
+[[gnu::always_inline]] inline ObjectState apply_change(const ObjectState& state,
+                                                       const RowFields& change) {
+  const auto get_displacement = [&](RowField field) {
+    return from_view_units(static_cast<std::int32_t>(change[field]));
+  };
+  return {state.id,
+          Tick{advance_counter(to_number(state.tick), change[tick_field])},
+          state.position + Vector3{get_displacement(x_field), get_displacement(y_field),
+                                   get_displacement(z_field)},
+          static_cast<std::uint16_t>(state.heading + (change[heading_field] << 8U)),
+          advance_counter(state.last_move_sequence, change[move_sequence_field]),
+          advance_counter(state.last_action_sequence, change[action_sequence_field])};
+}
 
 }  // namespace
 
@@ -44,12 +65,16 @@ std::optional<std::string> ViewTable::apply_changes(const proto::Frame& frame,
                          frame.vacated_handles(index), frame.destination_handles(index));
     }
   }
-  // A record has at least as many bytes as two rows.
-  changes.updates.reserve((frame.rows().size() + frame.records().size() / 2) / row_byte_count);
+  // Shared by the clients of a thread, so that it stays in the cache.
+  thread_local DecodedRows rows;
+  if (!decode_rows(frame.rows(), rows)) return "a group of rows is malformed";
+  changes.updates.reserve(rows.handles.size() + frame.records().size() / min_record_byte_count);
+  has_new_details_.assign(objects_.size(), false);
   if (!apply_records(frame.records(), changes)) {
     return "a record is malformed, or its handle does not match its id";
   }
-  if (!apply_rows(frame.rows(), changes)) return "a row is truncated or has an unused handle";
+  has_new_details_.resize(objects_.size());
+  if (!apply_rows(rows, changes)) return "a row has an unused handle";
   return std::nullopt;
 }
 
@@ -81,8 +106,8 @@ bool ViewTable::vacate_handle(ViewHandle handle, std::int32_t destination, ViewC
   return true;
 }
 
-// With many clients in one process no view stays in the cache, so a first pass over the records
-// and over the rows starts all loads. Unless this function is inlined, GCC drops the call.
+// With many clients in one process no view stays in the cache, so records and rows start
+// their loads early. Unless this function is inlined, GCC drops the call.
 [[gnu::always_inline]] inline void ViewTable::prefetch_object(std::uint32_t index) const {
   __builtin_prefetch(&objects_[index].id, 1);
   __builtin_prefetch(&objects_[index].last_action_sequence, 1);
@@ -95,7 +120,7 @@ bool ViewTable::apply_records(std::string_view records, ViewChanges& changes) {
     std::uint32_t index = no_index;
   };
   std::vector<LocatedRecord> located_records;
-  located_records.reserve(records.size() / (2 * row_byte_count));
+  located_records.reserve(records.size() / min_record_byte_count);
   for (VarintReader reader(records); reader.get_remaining_byte_count() > 0;) {
     const std::uint64_t handle = reader.read_varint();
     const std::string_view bytes = reader.read_bytes(reader.read_varint());
@@ -129,6 +154,7 @@ bool ViewTable::apply_records(std::string_view records, ViewChanges& changes) {
 
 bool ViewTable::apply_record(ViewHandle handle, ViewChanges& changes) {
   const ObjectId id = record_.state.id;
+  if (id == ObjectId{}) return apply_details(handle);
   const bool is_entry = find_index(handle) == no_index;
   if (is_entry) {
     const auto index = static_cast<std::uint32_t>(objects_.size());
@@ -149,39 +175,33 @@ bool ViewTable::apply_record(ViewHandle handle, ViewChanges& changes) {
   return true;
 }
 
-bool ViewTable::apply_rows(std::string_view rows, ViewChanges& changes) {
-  struct LocatedRow {
-    const char* bytes = nullptr;
-    std::uint32_t index = 0;
-  };
-  std::vector<LocatedRow> located_rows;
-  located_rows.reserve(rows.size() / row_byte_count);
-  for (VarintReader reader(rows); reader.get_remaining_byte_count() > 0;) {
-    const std::uint64_t block_number = reader.read_varint();
-    const std::string_view mask_bytes = reader.read_bytes(sizeof(ElementMask));
-    if (reader.has_failed() || block_number >= max_view_block_count) return false;
-    ElementMask mask = 0;
-    std::memcpy(&mask, mask_bytes.data(), sizeof mask);
-    const char* bytes = reader.read_bytes(std::popcount(mask) * row_byte_count).data();
-    if (reader.has_failed()) return false;
-    for (; mask != 0; mask &= mask - 1, bytes += row_byte_count) {
-      const std::uint32_t index =
-          find_index(block_number * block_element_count + std::countr_zero(mask));
-      if (index == no_index) return false;
-      prefetch_object(index);
-      located_rows.push_back({bytes, index});
-    }
+bool ViewTable::apply_details(ViewHandle handle) {
+  const std::uint32_t index = find_index(handle);
+  if (index >= has_new_details_.size()) return false;
+  if (record_.has_details(*objects_[index].details)) return true;
+  objects_[index].details = record_.intern_details();
+  has_new_details_[index] = true;
+  return true;
+}
+
+// Replaces rows.handles with the indexes of their objects.
+bool ViewTable::apply_rows(DecodedRows& rows, ViewChanges& changes) {
+  const std::span<std::uint32_t> indexes = rows.handles;
+  for (std::uint32_t& handle : indexes) {
+    handle = find_index(handle);
+    if (handle == no_index) return false;
   }
-  for (const auto [bytes, index] : located_rows) {
-    const ViewRow row(bytes);
+  for (const std::uint32_t index : indexes.first(std::min(indexes.size(), row_prefetch_distance))) {
+    prefetch_object(index);
+  }
+  for (std::size_t row = 0; row < indexes.size(); ++row) {
+    if (row + row_prefetch_distance < indexes.size()) {
+      prefetch_object(indexes[row + row_prefetch_distance]);
+    }
+    const std::uint32_t index = indexes[row];
     ObjectState& object = objects_[index];
-    const ObjectState state{object.id,
-                            row.restore_tick(object.tick),
-                            row.restore_position(object.position),
-                            row.get_heading(),
-                            row.restore_move_sequence(object.last_move_sequence),
-                            object.last_action_sequence};
-    changes.updates.push_back({state, false, false, index, object.tick});
+    const ObjectState state = apply_change(object, rows.changes[row]);
+    changes.updates.emplace_back(state, false, has_new_details_[index], index, object.tick);
     object = state;
   }
   return true;

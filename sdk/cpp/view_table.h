@@ -44,13 +44,16 @@ class ViewTable {
                                    ViewChanges& changes);
   [[nodiscard]] bool apply_records(std::string_view records, ViewChanges& changes);
   [[nodiscard]] bool apply_record(ViewHandle handle, ViewChanges& changes);
-  [[nodiscard]] bool apply_rows(std::string_view rows, ViewChanges& changes);
+  [[nodiscard]] bool apply_details(ViewHandle handle);
+  [[nodiscard]] bool apply_rows(DecodedRows& rows, ViewChanges& changes);
   void prefetch_object(std::uint32_t index) const;
 
   std::vector<ViewObject> objects_;
   std::vector<ViewHandle> object_handles_;  // Parallel to objects_.
   std::vector<std::uint32_t> indexes_;      // Into objects_, by handle.
   HashMap<ObjectId, std::uint32_t> indexes_by_id_;
+  // By index, during a frame: a record has changed the details, and the row follows.
+  std::vector<bool> has_new_details_;
   ViewRecord record_;  // The record that is being applied.
 };
 

@@ -2,7 +2,17 @@
 import { createReader, decodeMessage } from "./schema.js";
 
 const HANDLES_PER_BLOCK = 64;
-const ROW_BYTE_COUNT = 5;
+const advanceCounter = (old, change) => old - (old % 2 ** 32) + (((old % 2 ** 32) + change) >>> 0);
+const displace = (old, change) => (old + change) | 0;
+const ROW_FIELDS = [
+  ["tick", advanceCounter],
+  ["x", displace],
+  ["y", displace],
+  ["z", displace],
+  ["heading", (old, change) => (old + change) & 255],
+  ["last_move_sequence", advanceCounter],
+  ["last_action_sequence", advanceCounter],
+];
 
 function decodeRecord(bytes) {
   const record = decodeMessage("ObjectRecord", bytes);
@@ -40,31 +50,59 @@ function* readRecords(bytes) {
   }
 }
 
-function decodeRow(old, bytes, offset) {
-  const word = bytes.readUInt32LE(offset);
-  const advance = (value, field) => value + ((field - value) & 31);
-  const displace = (value, field) => value + ((field - value + 1024) & 2047) - 1024;
-  return {
-    ...old,
-    tick: advance(old.tick, word & 31),
-    last_move_sequence: advance(old.last_move_sequence, (word >>> 5) & 31),
-    x: displace(old.x, (word >>> 10) & 2047),
-    y: displace(old.y, word >>> 21),
-    heading: bytes[offset + 4],
-  };
+function readPackedValues(reader, valueCount, bitCount) {
+  const start = reader.pos;
+  reader.skip(Math.ceil((valueCount * bitCount) / 8));
+  const values = new Array(valueCount).fill(0);
+  for (let bit = 0; bit < valueCount * bitCount; bit++) {
+    if (reader.buf[start + (bit >> 3)] & (1 << (bit & 7)))
+      values[Math.floor(bit / bitCount)] += 2 ** (bit % bitCount);
+  }
+  return values;
+}
+
+function readHandles(reader) {
+  const handles = [];
+  for (let selector = 0; !(selector & 1);) {
+    selector = reader.uint32();
+    if (selector & 2) {
+      readPackedValues(reader, HANDLES_PER_BLOCK, 1).forEach((isSelected, element) => {
+        if (isSelected) handles.push((selector >>> 2) * HANDLES_PER_BLOCK + element);
+      });
+    } else {
+      handles.push(selector >>> 2);
+    }
+  }
+  return handles;
+}
+
+function readColumn(reader, rowCount) {
+  const header = reader.uint32();
+  const minimum = reader.sint32();
+  const defaultChange = header & 64 ? reader.sint32() : undefined;
+  const flags = header & 64 ? readPackedValues(reader, rowCount, 1) : new Array(rowCount).fill(1);
+  const values = readPackedValues(reader, flags.filter(Boolean).length, header & 63).values();
+  return flags.map((hasValue) => (hasValue ? minimum + values.next().value : defaultChange));
 }
 
 function* readRows(view, bytes) {
   for (const reader = createReader(bytes); reader.pos < reader.len;) {
-    const firstHandle = reader.uint32() * HANDLES_PER_BLOCK;
-    const maskOffset = reader.pos;
-    reader.skip(HANDLES_PER_BLOCK / 8);
-    for (let bit = 0; bit < HANDLES_PER_BLOCK; bit++) {
-      if (!(bytes[maskOffset + (bit >> 3)] & (1 << (bit & 7)))) continue;
-      yield [firstHandle + bit, decodeRow(view.get(firstHandle + bit), bytes, reader.pos)];
-      reader.skip(ROW_BYTE_COUNT);
-    }
+    const rows = readHandles(reader).map((handle) => [handle, { ...getState(view, handle) }]);
+    const fieldMask = reader.uint32();
+    ROW_FIELDS.forEach(([field, applyChange], bit) => {
+      if (!(fieldMask & (1 << bit))) return;
+      readColumn(reader, rows.length).forEach((change, row) => {
+        const [, state] = rows[row];
+        state[field] = applyChange(state[field], change);
+      });
+    });
+    yield* rows;
   }
+}
+
+function getState(view, handle) {
+  if (!view.has(handle)) throw new Error(`a frame changes the unused handle ${handle}`);
+  return view.get(handle);
 }
 
 export class ViewDecoder {
@@ -79,12 +117,22 @@ export class ViewDecoder {
     const [records, rows] = [frame.records, frame.rows].map((text) =>
       Buffer.from(text ?? "", "base64"),
     );
+    const handlesWithoutRow = new Set();
     for (const changes of [readRecords(records), readRows(view, rows)]) {
       for (const [handle, state] of changes) {
+        if (state.id === undefined) {
+          const { public_state, links } = state;
+          view.set(handle, { ...getState(view, handle), public_state, links });
+          handlesWithoutRow.add(handle);
+          continue;
+        }
+        handlesWithoutRow.delete(handle);
         updates.push({ isEntry: !view.has(handle), state });
         view.set(handle, state);
       }
     }
+    // Such an update repeats its tick, which the checks report.
+    for (const handle of handlesWithoutRow) updates.push({ isEntry: false, state: view.get(handle) });
     return { updates, removals };
   }
 }

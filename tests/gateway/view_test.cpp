@@ -1,6 +1,5 @@
 #include <random>
 
-#include "protocol/client_rows.h"
 #include "tests/gateway/gateway_fixture.h"
 
 namespace nimbara {
@@ -12,6 +11,27 @@ class ViewTest : public GatewayFixture {
 
   void set_pose(ObjectId id, const Pose& pose) {
     get_log().edit_object(id, [=](Object& object, proto::ObjectData&) { object.pose = pose; });
+  }
+
+  void set_name(ObjectId id, const std::string& name) {
+    proto::PublicState state;
+    state.set_name(name);
+    get_log().edit_object(id, [=](Object&, proto::ObjectData& data) {
+      data.set_public_state(state.SerializeAsString());
+    });
+  }
+
+  // Rows alone are too small to load a connection. Each object's update takes 300 bytes more.
+  void rename_objects(std::uint64_t object_count, Tick tick) {
+    for (std::uint64_t id = 1; id <= object_count; ++id) {
+      set_name(ObjectId{id}, std::string(290, 'n') + std::to_string(to_number(tick)));
+    }
+  }
+
+  void count_action(ObjectId id) {
+    get_log().edit_object(id, [](Object&, proto::ObjectData& data) {
+      data.mutable_input()->set_last_action_sequence(data.input().last_action_sequence() + 1);
+    });
   }
 };
 
@@ -174,6 +194,7 @@ TEST_F(ViewTest, CoalescesPositionsAndKeepsResultsForSlowClient) {
   }
   Player& player = log_in("ada");
   const Client& client = player.get_client();
+  get_log().on_step = [this](Tick tick) { rename_objects(16, tick); };
   SimulatedHost& gateway = get_active_gateway(player);
   const std::uint64_t initial_byte_count = client.get_received_byte_count();
   cluster_.get_network().block(gateway, *player.host);
@@ -196,11 +217,13 @@ TEST_F(ViewTest, LimitsDownlinkWithoutStarvingAnyObject) {
   for (int index = 0; index < 8'000; ++index) {
     get_log().add_object(proto::KIND_NPC_PEDESTRIAN, make_pose(60, index * 0.005, 0.1));
   }
+  get_log().on_step = [this](Tick tick) { rename_objects(200, tick); };
   const Client& client = log_in("ada").get_client();
   cluster_.run_for(1s);
   const std::uint64_t initial_byte_count = client.get_received_byte_count();
   cluster_.run_for(5s);
   EXPECT_LE(client.get_received_byte_count() - initial_byte_count, 5 * 250'000U);
+  EXPECT_GE(client.get_received_byte_count() - initial_byte_count, 5 * 200'000U);
   for (const ViewObject& object : client.get_view()) {
     ASSERT_LE(to_number(get_log().get_object(object.id).tick) - to_number(object.tick), 10U);
   }
@@ -228,7 +251,10 @@ TEST_F(ViewTest, ShowsExactStatesAfterCongestion) {
   }
   Player& player = log_in("ada");
   std::map<Tick, Snapshot> history;
-  get_log().on_step = [&](Tick tick) { history[tick] = get_log().get_objects(); };
+  get_log().on_step = [&](Tick tick) {
+    history[tick] = get_log().get_objects();
+    rename_objects(16, tick);
+  };
   player.updates.clear();
   cluster_.get_network().block(*player.host, get_active_gateway(player));
   cluster_.run_for(8s);
@@ -246,20 +272,72 @@ TEST_F(ViewTest, ShowsExactStatesAfterCongestion) {
   }
 }
 
-TEST(ViewRowTest, RestoresValuesAtEdgesOfRange) {
-  for (const std::int32_t previous : {0, -1, 4'095, -70'000, 1 << 23}) {
-    for (const std::int32_t change : {0, 1, -1, 1'023, -1'023}) {
-      const Vector3 position{previous + change, previous - change, 0};
-      std::array<char, row_byte_count> bytes{};
-      ViewRow(Tick{1'031}, 509, position, 0xABCD).write_bytes(bytes.data());
-      const ViewRow row(bytes.data());
-      EXPECT_EQ(row.restore_position({from_view_units(previous), from_view_units(previous), 5}),
-                (Vector3{from_view_units(position.x), from_view_units(position.y), 5}));
-      EXPECT_EQ(row.restore_tick(Tick{1'000}), Tick{1'031});
-      EXPECT_EQ(row.restore_move_sequence(509), 509U);
-      EXPECT_EQ(row.get_heading(), 0xAB00);
+// The crowd passes through one point, so its tiles are split and merged again.
+TEST_F(ViewTest, ShowsExactStatesOfCrowdThatGathersAndDisperses) {
+  std::mt19937 random(3);
+  std::uniform_real_distribution<double> coordinate_m(-100, 100);
+  std::vector<ObjectId> ids;
+  for (int index = 0; index < 600; ++index) {
+    const double x_m = coordinate_m(random);
+    const double y_m = coordinate_m(random);
+    ids.push_back(get_log().add_object(proto::KIND_PLAYER_VEHICLE,
+                                       make_pose(20 + x_m, 20 + y_m, -x_m / 2, -y_m / 2)));
+    if (index % 10 == 1) get_log().link_objects(ids[index - 1], ids[index]);
+  }
+  std::map<Tick, Snapshot> history;
+  get_log().on_step = [&](Tick tick) {
+    history[tick] = get_log().get_objects();
+    for (int count = 0; count < 5; ++count) {
+      count_action(ids[random() % ids.size()]);
+      set_name(ids[random() % ids.size()], std::to_string(to_number(tick)));
+      get_log().edit_object(ids[random() % ids.size()], [&](Object& object, proto::ObjectData&) {
+        object.pose.position.z = to_quanta(coordinate_m(random) / 10);
+        object.pose.heading = random();
+        object.last_move_sequence += 2 * random();
+      });
+    }
+  };
+  cluster_.run_for(fake_slot_duration);
+  for (int index = 0; index < 6; ++index) log_in(std::to_string(index), make_pose(20 * index, 0));
+  for (int step = 0; step < 70; ++step) {
+    cluster_.run_for(fake_slot_duration);
+    for (const Player& player : players_) {
+      ASSERT_GT(player.get_client().get_view().size(), ids.size());
+      ASSERT_TRUE(player.removal_counts.empty());
+      for (const ViewObject& object : player.get_client().get_view()) {
+        const Object& saved = history.at(object.tick).at(object.id);
+        ASSERT_LE(to_meters(get_distance(object.position, saved.pose.position)), 0.03);
+        ASSERT_EQ(object.heading, saved.pose.heading & 0xFF00U);
+        ASSERT_EQ(object.last_move_sequence, saved.last_move_sequence);
+        ASSERT_EQ(object.last_action_sequence, saved.data->input().last_action_sequence());
+        ASSERT_EQ(object.details->serialized_public_state, saved.data->public_state());
+        for (const ObjectId link : object.details->links) {
+          ASSERT_EQ(player.get_client().find_object(link)->tick, object.tick);
+        }
+      }
     }
   }
+}
+
+TEST_F(ViewTest, SendsChangedFieldsWithoutRecords) {
+  std::vector<ObjectId> ids;
+  for (int index = 0; index < 500; ++index) {
+    ids.push_back(get_log().add_object(proto::KIND_PLAYER_VEHICLE, make_pose(60, index * 0.1)));
+  }
+  const Client& client = log_in("ada").get_client();
+  const std::uint64_t initial_byte_count = client.get_received_byte_count();
+  for (const ObjectId id : ids) {
+    count_action(id);
+    // As after a long stall.
+    get_log().edit_object(
+        id, [](Object& object, proto::ObjectData&) { object.last_move_sequence = 200; });
+  }
+  cluster_.run_for(300ms);
+  for (const ObjectId id : ids) {
+    ASSERT_EQ(client.find_object(id)->last_action_sequence, 1U);
+    ASSERT_EQ(client.find_object(id)->last_move_sequence, 200U);
+  }
+  EXPECT_LT(client.get_received_byte_count() - initial_byte_count, 2 * ids.size());
 }
 
 }  // namespace

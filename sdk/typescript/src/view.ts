@@ -5,6 +5,7 @@ import { FULL_TURN } from "./geometry.js";
 import { Track } from "./interpolation.js";
 import { decodeDetails, type Details, type WorldObject } from "./objects.js";
 import * as proto from "./protocol.js";
+import { HANDLE_LIMIT, type RowChanges, visitRows } from "./rows.js";
 import type { ObjectId } from "./values.js";
 import { decodeKind, type World } from "./world.js";
 
@@ -27,10 +28,6 @@ export interface ViewChanges {
 
 const UNITS_PER_METER = 32;
 const HEADING_STEP = FULL_TURN / 256;
-const BLOCK_ELEMENT_COUNT = 64;
-const HANDLE_LIMIT = 16_384 * BLOCK_ELEMENT_COUNT;
-const MASK_BYTE_COUNT = 8;
-const ROW_BYTE_COUNT = 5;
 
 function areEqual<Element>(first: ArrayLike<Element>, second: ArrayLike<Element>): boolean {
   if (first.length !== second.length) return false;
@@ -40,14 +37,10 @@ function areEqual<Element>(first: ArrayLike<Element>, second: ArrayLike<Element>
   return true;
 }
 
-// Bitwise operators reduce their operands modulo 2^32, so these hold for every safe integer.
-function restoreCounter(previous: number, lowBits: number): number {
-  return previous + ((lowBits - (previous & 31)) & 31);
-}
-
-function restoreCoordinate(previous: number, lowBits: number): number {
-  const change = ((lowBits - previous * UNITS_PER_METER + 1024) & 2047) - 1024;
-  return previous + change / UNITS_PER_METER;
+// A row changes only the low 32 bits of a counter.
+function advanceCounter(counter: number, change: number): number {
+  const lowBits = counter >>> 0;
+  return counter - lowBits + ((lowBits + change) >>> 0);
 }
 
 export class View {
@@ -79,14 +72,15 @@ export class View {
     this.#vacateHandles(frame, changes);
     for (const reader = new BinaryReader(frame.records); reader.pos < reader.len;) {
       const handle = Number(reader.uint64());
-      this.#applyRecord(
-        handle,
-        fromBinary(proto.ObjectRecordSchema, reader.bytes()),
-        world,
-        changes,
-      );
+      const record = fromBinary(proto.ObjectRecordSchema, reader.bytes());
+      if (record.id === 0n) applyDetails(this.#getEntry(handle), record, world, changes);
+      else this.#applyRecord(handle, record, world, changes);
     }
-    this.#applyRows(frame.rows, changes);
+    visitRows(frame.rows, (handle, rowChanges) => {
+      const entry = this.#getEntry(handle);
+      this.#applyRow(entry, rowChanges);
+      changes.updated.push(entry.object);
+    });
     for (const { object } of this.#formerEntries.values()) changes.removed.push(object);
     this.#formerEntries.clear();
     for (const object of changes.removed) this.doors.delete(object);
@@ -133,8 +127,7 @@ export class View {
   }
 
   #applyRecord(handle: number, record: proto.ObjectRecord, world: World, changes: ViewChanges) {
-    const { id, links, publicState } = record;
-    const kind = decodeKind(record.kind);
+    const { id } = record;
     let entry = this.#entriesByHandle.get(handle);
     let isNew = false;
     if (!entry) {
@@ -148,13 +141,8 @@ export class View {
     }
     const { object } = entry;
     if (object.id !== id) throw new Error(`handle ${handle} has object ${object.id}, not ${id}`);
-    if (isNew) {
-      changes.added.push(object);
-    } else if (!areEqual(entry.publicState, publicState) || !areEqual(object.links, links)) {
-      changes.changed.push([object, { ...object }]);
-      Object.assign(object, decodeDetails(kind, publicState, world), { links });
-      entry.publicState = publicState.slice();
-    }
+    if (isNew) changes.added.push(object);
+    else applyDetails(entry, record, world, changes);
     object.x = record.x / UNITS_PER_METER;
     object.y = record.y / UNITS_PER_METER;
     object.z = record.z / UNITS_PER_METER;
@@ -167,31 +155,15 @@ export class View {
     changes.updated.push(object);
   }
 
-  #applyRows(rows: Uint8Array, changes: ViewChanges): void {
-    // Both readers throw RangeError past the end.
-    const words = new DataView(rows.buffer, rows.byteOffset, rows.length);
-    for (const reader = new BinaryReader(rows); reader.pos < reader.len;) {
-      const firstHandle = Number(reader.uint64()) * BLOCK_ELEMENT_COUNT;
-      if (firstHandle >= HANDLE_LIMIT) throw new Error(`handle ${firstHandle} exceeds the limit`);
-      let offset = reader.pos + MASK_BYTE_COUNT;
-      for (const half of [0, 1]) {
-        for (let mask = words.getInt32(reader.pos + 4 * half, true); mask !== 0; mask &= mask - 1) {
-          const entry = this.#getEntry(firstHandle + 32 * half + 31 - Math.clz32(mask & -mask));
-          this.#applyRow(entry, words.getInt32(offset, true), words.getUint8(offset + 4));
-          changes.updated.push(entry.object);
-          offset += ROW_BYTE_COUNT;
-        }
-      }
-      reader.pos = offset;
-    }
-  }
-
-  #applyRow({ object, track }: ViewEntry, word: number, heading: number): void {
-    const tick = restoreCounter(object.tick, word & 31);
-    object.lastMoveSequence = restoreCounter(object.lastMoveSequence, (word >> 5) & 31);
-    object.x = restoreCoordinate(object.x, (word >> 10) & 2047);
-    object.y = restoreCoordinate(object.y, word >>> 21);
-    object.heading = heading * HEADING_STEP;
+  #applyRow({ object, track }: ViewEntry, changes: RowChanges): void {
+    const tick = advanceCounter(object.tick, changes.tick);
+    object.lastMoveSequence = advanceCounter(object.lastMoveSequence, changes.move);
+    object.lastActionSequence = advanceCounter(object.lastActionSequence, changes.action);
+    object.x += changes.x / UNITS_PER_METER;
+    object.y += changes.y / UNITS_PER_METER;
+    object.z += changes.z / UNITS_PER_METER;
+    const headingSteps = Math.round(object.heading / HEADING_STEP) + changes.heading;
+    object.heading = (headingSteps & 255) * HEADING_STEP;
     track.setTarget(object, this.#now, this.#getInterval(tick - object.tick));
     object.tick = tick;
   }
@@ -202,6 +174,16 @@ export class View {
     const interval = Math.max(1, tickGap) * this.#stepDuration;
     return interval <= this.#maxInterval ? interval : this.#restartInterval;
   }
+}
+
+function applyDetails(entry: ViewEntry, record: proto.ObjectRecord, world: World, changes: ViewChanges): void {
+  const { object } = entry;
+  const { id, links, publicState } = record;
+  if (areEqual(entry.publicState, publicState) && areEqual(object.links, links)) return;
+  changes.changed.push([object, { ...object }]);
+  const kind = id === 0n ? object.kind : decodeKind(record.kind);
+  Object.assign(object, decodeDetails(kind, publicState, world), { links });
+  entry.publicState = publicState.slice();
 }
 
 function createEntry(record: proto.ObjectRecord, world: World): ViewEntry {

@@ -1,4 +1,4 @@
-// The gateway's copy of the world, indexed by cell and encoded once for all clients.
+// The gateway's copy of the world, with its visible objects grouped in blocks.
 #pragma once
 
 #include <vector>
@@ -14,14 +14,16 @@ namespace nimbara::gateway {
 // finish_round. The const methods are thread-safe.
 class MirroredWorld final : private MirrorObserver {
  public:
-  explicit MirroredWorld(ShardLinks& links) : mirror_(links, *this), groups_(mirror_.get_store()) {}
+  explicit MirroredWorld(ShardLinks& links)
+      : mirror_(links, *this), blocks_(mirror_.get_store()), groups_(mirror_.get_store()) {}
 
   // Returns false if the update is ignored.
   bool apply_update(ShardFeed& feed, const proto::FeedUpdate& update);
-  // Moves each object to the blocks of its cell, and completes the groups.
+  // Moves each object to the blocks of its tile, and completes the groups.
   void begin_round();
   void finish_round() { blocks_.finish_round(); }
 
+  [[nodiscard]] std::uint64_t get_round_number() const { return round_number_; }
   [[nodiscard]] CityMirror& get_mirror() { return mirror_; }
   [[nodiscard]] const CityMirror& get_mirror() const { return mirror_; }
   [[nodiscard]] const ObjectStore& get_store() const { return mirror_.get_store(); }
@@ -45,11 +47,9 @@ class MirroredWorld final : private MirrorObserver {
   struct TrackedObject {
     ObjectBlock* block = nullptr;
     Tick tick{};
-    std::uint64_t last_move_sequence = 0;
-    std::uint32_t element = 0;
-    // Each change adds the fraction of a row's range that it uses, and the sum wraps at half of
-    // that range. So the row is valid for a receiver that has missed at most one wrap.
-    std::uint32_t drift = 0;
+    std::uint32_t move_sequence_high_bits = 0;
+    std::uint8_t element = 0;
+    bool is_unassigned = false;
   };
 
   void handle_movement(std::span<const ObjectIndex> indexes) override;
@@ -58,9 +58,12 @@ class MirroredWorld final : private MirrorObserver {
 
   void prefetch_objects(std::span<const ObjectIndex> indexes) const;
   void record_step(ObjectIndex index);
-  void record_change(const Object& object, TrackedObject& tracked, bool needs_record);
-  void store_state(const Object& object, TrackedObject& tracked);
-  void assign_location(ObjectIndex index);
+  void record_change(const Object& object, TrackedObject& tracked);
+  void mark_unassigned(ObjectIndex index);
+  // Returns whether the object stays in its element.
+  [[nodiscard]] bool check_location(ObjectIndex index);
+  void store_details(ObjectIndex index);
+  void mark_groups_across_blocks(std::span<const ObjectIndex> indexes);
   void mark_holder_changed(ObjectId holder);
 
   CityMirror mirror_;
@@ -70,9 +73,10 @@ class MirroredWorld final : private MirrorObserver {
   // Both are indexed by ObjectIndex.
   std::vector<TrackedObject> objects_;
   std::vector<std::uint64_t> holder_revisions_;
+  std::uint64_t round_number_ = 0;
   std::uint64_t last_holder_revision_ = 0;
   std::vector<ObjectIndex>
-      unassigned_indexes_;  // Their cell, visibility or links may have changed.
+      unassigned_indexes_;  // Their tile, visibility or links may have changed.
   Slot update_slot_{};      // Of the update that is being applied.
 };
 

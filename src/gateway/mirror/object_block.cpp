@@ -1,6 +1,6 @@
 #include "gateway/mirror/object_block.h"
 
-#include <limits>
+#include <cstring>
 
 namespace nimbara::gateway {
 namespace {
@@ -13,12 +13,6 @@ ElementMask pack_flags(const std::uint8_t* flags) {
   std::uint64_t word = 0;
   std::memcpy(&word, flags, sizeof word);
   return (word * 0x0102040810204080U) >> 56U;
-}
-
-// Returns the distance from `coordinate` to the cell interval [cell, cell + 1] * 2^shift.
-float get_axis_distance(std::int32_t coordinate, std::int32_t cell, int shift) {
-  const std::int32_t minimum = cell << shift;
-  return static_cast<float>(coordinate - std::clamp(coordinate, minimum, minimum + (1 << shift)));
 }
 
 }  // namespace
@@ -42,19 +36,21 @@ ElementMask BlockDistances::select_within(float radius) const {
   return mask;
 }
 
-float ObjectBlock::get_cell_distance(InstanceId instance, Vector3 center) const {
-  if (instance != cell.cell.instance) return std::numeric_limits<float>::infinity();
-  const int shift = get_cell_shift() - view_unit_shift;
-  const float x_distance = get_axis_distance(center.x, cell.cell.x, shift);
-  const float y_distance = get_axis_distance(center.y, cell.cell.y, shift);
-  return std::sqrt(x_distance * x_distance + y_distance * y_distance);
+float BlockContents::get_max_distance(Vector3 center) const {
+  const auto x_offset =
+      static_cast<float>(std::max(center.x - min_position.x, max_position.x - center.x));
+  const auto y_offset =
+      static_cast<float>(std::max(center.y - min_position.y, max_position.y - center.y));
+  const auto z_offset =
+      static_cast<float>(std::max(center.z - min_position.z, max_position.z - center.z));
+  return std::sqrt(x_offset * x_offset + y_offset * y_offset + z_offset * z_offset);
 }
 
-void ObjectBlock::compute_distances(Vector3 center, BlockDistances& __restrict distances) const {
+void BlockContents::compute_distances(Vector3 center, BlockDistances& __restrict distances) const {
   const auto center_x = static_cast<float>(center.x);
   const auto center_y = static_cast<float>(center.y);
   const auto center_z = static_cast<float>(center.z);
-  const auto count = static_cast<std::uint32_t>(std::bit_width(occupied));
+  const std::uint32_t count = element_limit;
   for (std::size_t first = 0; first < count; first += lane_count) {
     for (std::size_t lane = 0; lane < lane_count; ++lane) {
       const float x_offset = x[first + lane] - center_x;
@@ -65,6 +61,44 @@ void ObjectBlock::compute_distances(Vector3 center, BlockDistances& __restrict d
     }
   }
   distances.count = count;
+}
+
+void ObjectBlock::copy_contents(const ObjectStore& store) const {
+  const std::scoped_lock lock(contents_mutex_);
+  if (has_current_contents.load(std::memory_order_relaxed)) return;
+  const auto& objects = store.get_elements();
+  visit_elements(
+      occupied, [&](std::uint32_t element) __attribute__((always_inline)) {
+        __builtin_prefetch(&objects[indexes[element]].tick);
+        __builtin_prefetch(&objects[indexes[element]].last_move_sequence);
+      });
+  auto states = std::make_shared<BlockColumn<RowFields>>();
+  Vector3 min = occupied == 0
+                    ? Vector3{}
+                    : to_view_units(objects[indexes[std::countr_zero(occupied)]].pose.position);
+  Vector3 max = min;
+  visit_elements(occupied, [&](std::uint32_t element) {
+    const Object& object = objects[indexes[element]];
+    const auto [x, y, z] = to_view_units(object.pose.position);
+    RowFields& state = (*states)[element];
+    state[tick_field] = to_number(object.tick);
+    state[x_field] = x;
+    state[y_field] = y;
+    state[z_field] = z;
+    state[heading_field] = object.pose.heading >> 8U;
+    state[move_sequence_field] = object.last_move_sequence;
+    state[action_sequence_field] = action_sequences[element];
+    contents_.x[element] = static_cast<float>(x);
+    contents_.y[element] = static_cast<float>(y);
+    contents_.z[element] = static_cast<float>(z);
+    min = {std::min(min.x, x), std::min(min.y, y), std::min(min.z, z)};
+    max = {std::max(max.x, x), std::max(max.y, y), std::max(max.z, z)};
+  });
+  contents_.snapshot = std::move(states);
+  contents_.min_position = min;
+  contents_.max_position = max;
+  contents_.element_limit = std::bit_width(occupied);
+  has_current_contents.store(true, std::memory_order_release);
 }
 
 }  // namespace nimbara::gateway

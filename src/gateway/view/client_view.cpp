@@ -8,29 +8,11 @@ namespace {
 // A client that gets no frames accumulates handle changes. Beyond this count, an object that
 // changes its block leaves the view instead, and enters it again later.
 constexpr std::size_t max_relocation_count = 65'536;
-constexpr std::size_t max_block_byte_count =
-    max_varint_byte_count + sizeof(ElementMask) + sizeof(ObjectBlock::rows);
 
 void clear_elements(ViewedBlock& viewed, ElementMask elements) {
   viewed.changed &= ~elements;
-  viewed.wrapped &= ~elements;
+  viewed.needs_details &= ~elements;
   viewed.needs_record &= ~elements;
-}
-
-// Returns the end of the written bytes.
-char* write_rows(const ObjectBlock& block, std::uint32_t block_number, ElementMask elements,
-                 char* output) {
-  output = write_varint(block_number, output);
-  std::memcpy(output, &elements, sizeof elements);
-  output += sizeof elements;
-  if (elements == ~ElementMask{0}) {
-    return std::copy_n(block.rows.data(), block_element_count * row_byte_count, output);
-  }
-  visit_elements(elements, [&](std::uint32_t element) {
-    std::memcpy(output, &block.rows[element * row_byte_count], sizeof(std::uint64_t));
-    output += row_byte_count;
-  });
-  return output;
 }
 
 }  // namespace
@@ -61,6 +43,7 @@ void ClientView::replace_cells(std::vector<Topic> cells) {
 }
 
 void ClientView::read_changes(ViewWorkspace& workspace) {
+  workspace.enter_round(world_.get_round_number());
   workspace.block_numbers.resize(std::as_const(world_).get_blocks().get_id_limit());
   workspace.departure_block_numbers.clear();
   // By index, because add_blocks may reallocate.
@@ -69,10 +52,15 @@ void ClientView::read_changes(ViewWorkspace& workspace) {
     if (viewed.block == nullptr) continue;
     const ObjectBlock& block = *viewed.block;
     workspace.block_numbers[block.id] = number;
-    viewed.changed |= block.changed & viewed.in_view;
-    viewed.needs_record |= (block.needs_record | (block.wrapped & viewed.wrapped)) & viewed.in_view;
-    viewed.wrapped |= block.wrapped & viewed.in_view;
-    if ((block.departed & viewed.in_view) != 0) workspace.departure_block_numbers.push_back(number);
+    if (block.is_modified && viewed.in_view != 0) {
+      viewed.changed |= block.changed & viewed.in_view;
+      viewed.needs_details |= block.needs_details & viewed.in_view;
+      viewed.needs_record |= block.needs_record & viewed.in_view;
+      if ((block.departed & viewed.in_view) != 0) {
+        workspace.departure_block_numbers.push_back(number);
+        __builtin_prefetch(&sent_states_[number]);
+      }
+    }
     if (block.next != nullptr && !viewed.has_next && !viewed.is_dropped) {
       viewed.has_next = true;
       add_blocks(block.next, &workspace);
@@ -91,11 +79,13 @@ ViewedBlock* ClientView::find_block(const ObjectBlock* block, const ViewWorkspac
 }
 
 void ClientView::remove_objects(ViewedBlock& viewed, ElementMask elements) {
+  if (elements == 0) return;
   visit_elements(elements, [&](std::uint32_t element) {
     handle_changes_.push_back({get_handle(viewed, element)});
   });
   viewed.in_view &= ~elements;
   clear_elements(viewed, elements);
+  if (viewed.in_view == 0) sent_states_[get_block_number(viewed)] = {};
 }
 
 void ClientView::write_frame(ViewWorkspace& workspace, proto::Frame& frame) {
@@ -104,21 +94,12 @@ void ClientView::write_frame(ViewWorkspace& workspace, proto::Frame& frame) {
     frame.add_destination_handles(destination);
   }
   handle_changes_.clear();
-  workspace.rows.resize(std::max(workspace.rows.size(), blocks_.size() * max_block_byte_count));
-  char* rows_end = workspace.rows.data();
   for (ViewedBlock& viewed : blocks_) {
-    const ElementMask outgoing = viewed.get_outgoing();
+    if (viewed.selected == 0) continue;
+    if (viewed.get_outgoing() != 0) write_block(viewed, workspace, frame);
     viewed.selected = 0;
-    if (outgoing == 0) continue;
-    const ElementMask records = outgoing & (viewed.needs_record | ~viewed.in_view);
-    if (records != 0) write_records(viewed, records, workspace.records, *frame.mutable_records());
-    if (records != outgoing) {
-      rows_end = write_rows(*viewed.block, get_block_number(viewed), outgoing & ~records, rows_end);
-    }
-    viewed.in_view |= outgoing;
-    clear_elements(viewed, outgoing);
   }
-  frame.mutable_rows()->assign(workspace.rows.data(), rows_end);
+  workspace.rows.finish_frame(*frame.mutable_rows());
 }
 
 // Adds `first` and the blocks after it in its cell.
@@ -128,6 +109,7 @@ void ClientView::add_blocks(const ObjectBlock* first, ViewWorkspace* workspace) 
       if (blocks_.size() == max_view_block_count) return;
       unused_block_numbers_.push_back(static_cast<std::uint32_t>(blocks_.size()));
       blocks_.emplace_back();
+      sent_states_.emplace_back();
     }
     const std::uint32_t number = unused_block_numbers_.back();
     unused_block_numbers_.pop_back();
@@ -144,8 +126,11 @@ void ClientView::follow_departures(ViewedBlock& source, const ViewWorkspace& wor
     const bool is_relocation =
         destination != nullptr && handle_changes_.size() < max_relocation_count;
     if (is_relocation) {
-      for (const auto mask : {&ViewedBlock::in_view, &ViewedBlock::changed, &ViewedBlock::wrapped,
-                              &ViewedBlock::needs_record}) {
+      const RowFields state = sent_states_[get_block_number(source)].get_state(departure.element);
+      sent_states_[get_block_number(*destination)].override_state(departure.destination.element,
+                                                                  state);
+      for (const auto mask : {&ViewedBlock::in_view, &ViewedBlock::changed,
+                              &ViewedBlock::needs_details, &ViewedBlock::needs_record}) {
         if ((source.*mask & source_mask) != 0) {
           destination->*mask |= to_mask(departure.destination.element);
         }
@@ -168,13 +153,31 @@ void ClientView::release_dropped_blocks() {
   }
 }
 
-void ClientView::write_records(const ViewedBlock& viewed, ElementMask elements, RecordCache& cache,
-                               std::string& records) const {
-  visit_elements(elements, [&](std::uint32_t element) {
+void ClientView::write_block(ViewedBlock& viewed, ViewWorkspace& workspace, proto::Frame& frame) {
+  const ObjectStore& store = world_.get_store();
+  const ElementMask outgoing = viewed.get_outgoing();
+  const ElementMask records = outgoing & (viewed.needs_record | ~viewed.in_view);
+  visit_elements(records | (outgoing & viewed.needs_details), [&](std::uint32_t element) {
+    const Object& object = store.get_elements()[viewed.block->indexes[element]];
+    std::string& bytes = *frame.mutable_records();
     std::array<char, max_varint_byte_count> handle{};
-    records.append(handle.data(), write_varint(get_handle(viewed, element), handle.data()));
-    records += cache.get_record(world_.get_store(), viewed.block->indexes[element]);
+    bytes.append(handle.data(),
+                 write_varint(get_handle(viewed, element), handle.data()) - handle.data());
+    bytes += (records & to_mask(element)) != 0 ? workspace.records.get_record(object)
+                                               : workspace.records.get_details(object);
   });
+  viewed.in_view |= outgoing;
+  clear_elements(viewed, outgoing);
+  const bool is_whole_block = viewed.changed == 0;
+  const BlockSnapshot& snapshot = viewed.block->get_contents(store).snapshot;
+  SentStates& sent = sent_states_[get_block_number(viewed)];
+  workspace.rows.add_rows(get_block_number(viewed), outgoing & ~records, sent, *snapshot,
+                          is_whole_block, *frame.mutable_rows());
+  if (is_whole_block) {
+    sent.replace_states(snapshot);
+  } else {
+    sent.override_states(outgoing, *snapshot);
+  }
 }
 
 }  // namespace nimbara::gateway

@@ -7,6 +7,7 @@
 
 #include "gateway/mirror/mirrored_world.h"
 #include "gateway/view/record_cache.h"
+#include "gateway/view/row_writer.h"
 
 namespace nimbara::gateway {
 
@@ -15,7 +16,7 @@ struct ViewedBlock {
   ElementMask in_view = 0;
   // These three are subsets of in_view, and accumulate the block's masks until the object is sent.
   ElementMask changed = 0;
-  ElementMask wrapped = 0;
+  ElementMask needs_details = 0;
   ElementMask needs_record = 0;
   ElementMask selected = 0;  // For the frame that is being written.
   bool has_next = false;     // The view has block->next too.
@@ -27,10 +28,18 @@ struct ViewedBlock {
 
 // Memory that the views on one worker use in turn.
 struct ViewWorkspace {
+  // Drops the encodings of earlier rounds.
+  void enter_round(std::uint64_t number) {
+    if (std::exchange(round_number, number) == number) return;
+    rows.clear_shared_columns();
+    records.clear_records();
+  }
+
+  std::uint64_t round_number = 0;
   // By ObjectBlock::id: the block numbers of the current view, among stale ones of other views.
   std::vector<std::uint32_t> block_numbers;
   std::vector<std::uint32_t> departure_block_numbers;
-  std::vector<char> rows;
+  RowWriter rows;
   RecordCache records;
 };
 
@@ -72,11 +81,11 @@ class ClientView {
   void add_blocks(const ObjectBlock* first, ViewWorkspace* workspace);
   void follow_departures(ViewedBlock& source, const ViewWorkspace& workspace);
   void release_dropped_blocks();
-  void write_records(const ViewedBlock& viewed, ElementMask elements, RecordCache& cache,
-                     std::string& records) const;
+  void write_block(ViewedBlock& viewed, ViewWorkspace& workspace, proto::Frame& frame);
 
   MirroredWorld& world_;
   std::vector<ViewedBlock> blocks_;
+  std::vector<SentStates> sent_states_;       // Parallel to blocks_, which every round reads.
   std::vector<HandleChange> handle_changes_;  // Since the latest frame, in order.
   bool has_dropped_blocks_ = false;
   std::vector<std::uint32_t> unused_block_numbers_;

@@ -5,27 +5,26 @@
 #include <string_view>
 
 #include "authority/object_store.h"
+#include "gateway/view/encoding_cache.h"
 #include "protocol/client.pb.h"
 
 namespace nimbara::gateway {
 
 class RecordCache {
  public:
-  // Returns the size of the object's serialized ObjectRecord as a varint, followed by the record.
-  // The result is valid until the next call.
-  [[nodiscard]] std::string_view get_record(const ObjectStore& store, ObjectIndex index);
+  // Both return the size of a serialized ObjectRecord as a varint, followed by the record. The
+  // result is valid until the next call.
+  [[nodiscard]] std::string_view get_record(const Object& object);
+  // The record has only the public state and the links.
+  [[nodiscard]] std::string_view get_details(const Object& object);
   void clear_records();
 
  private:
-  struct Extent {
-    std::size_t offset = 0;
-    std::size_t size = 0;
-  };
+  // Completes record_ with the public state and the links, and clears it afterwards.
+  void append_record(const Object& object, std::string& bytes);
 
-  void append_record(const Object& object);
-
-  HashMap<ObjectIndex, Extent> extents_;
-  std::string bytes_;
+  EncodingCache<const Object*> records_;
+  EncodingCache<const Object*> details_;
   proto::ObjectRecord record_;
 };
 

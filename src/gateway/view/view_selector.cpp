@@ -4,6 +4,9 @@ namespace nimbara::gateway {
 namespace {
 
 constexpr std::size_t near_bucket_count = 64;
+// A tile up to this height is in the mid tier as a whole if any part of it is, so that its viewers
+// share its rows. In view units.
+constexpr double max_undivided_tile_height = 40 * view_units_per_meter;
 
 void add_due_work(const ViewPolicy& policy, std::uint64_t phase, LayerPlan& plan) {
   plan.is_mid_due |= phase % policy.mid_period == 0;
@@ -11,19 +14,30 @@ void add_due_work(const ViewPolicy& policy, std::uint64_t phase, LayerPlan& plan
   plan.is_membership_due |= phase % policy.mid_period % policy.discovery_period == 0;
 }
 
+LayerPlan make_layer_plan(const ViewPolicy& policy, const Round& round, std::uint64_t phase) {
+  LayerPlan plan{round.is_full, round.is_full, round.is_full};
+  LayerPlan new_slots_plan = plan;
+  for (const Slot slot : round.due_slots) {
+    add_due_work(policy, to_number(slot) + phase, plan);
+    if (to_number(round.slot) - to_number(slot) < round.new_slot_count) {
+      add_due_work(policy, to_number(slot) + phase, new_slots_plan);
+    }
+  }
+  plan.is_late = round.new_slot_count > 0 && !new_slots_plan.is_mid_due;
+  return plan;
+}
+
 }  // namespace
 
 // All blocks of a layer are due together, so an object keeps its interval when it changes its cell.
 // The layers are half a period apart, which halves the largest frame.
 FramePlan make_frame_plan(const ViewPolicy& policy, const Round& round, std::uint64_t phase) {
-  const LayerPlan initial{round.is_full, round.is_full, round.is_full};
-  FramePlan plan{.slot = round.slot, .fine = initial, .coarse = initial};
-  for (const Slot slot : round.due_slots) {
-    add_due_work(policy, to_number(slot) + phase, plan.fine);
-    add_due_work(policy, to_number(slot) + phase + policy.mid_period / 2, plan.coarse);
-  }
+  FramePlan plan{.slot = round.slot,
+                 .fine = make_layer_plan(policy, round, phase),
+                 .coarse = make_layer_plan(policy, round, phase + policy.mid_period / 2)};
   // The mid tier contains the near set.
-  plan.has_near_set = !plan.fine.is_mid_due || !plan.coarse.is_mid_due;
+  plan.has_near_set =
+      !plan.fine.is_mid_due || !plan.coarse.is_mid_due || plan.fine.is_late || plan.coarse.is_late;
   return plan;
 }
 
@@ -63,20 +77,30 @@ void ViewSelector::select_outer_tiers(ClientView& view, ViewedBlock& viewed,
   if (!due.is_membership_due || block.occupied == 0) return;
   const ViewPolicy::Tier& tier = block.is_coarse() ? policy_.far : policy_.mid;
   const ElementMask removable = viewed.in_view & ~viewed.selected;
-  if (block.get_cell_distance(instance_, center_) > tier.exit_radius) {
+  if (!block.intersects_circle(instance_, center_, tier.exit_radius)) {
     view.remove_objects(viewed, removable);
     return;
   }
-  block.compute_distances(center_, distances_);
-  view.remove_objects(viewed, removable & ~distances_.select_within(tier.exit_radius));
-  if (const ElementMask absent = block.occupied & ~viewed.in_view; absent != 0) {
-    viewed.selected |= absent & distances_.select_within(plan.is_first_frame ? tier.exit_radius
-                                                                             : tier.entry_radius);
-  }
-  if (due.is_far_due) {
-    viewed.selected |= viewed.changed;
-  } else if (due.is_mid_due) {
-    viewed.selected |= viewed.changed & distances_.select_within(policy_.mid.entry_radius);
+  const BlockContents& contents = block.get_contents(world_.get_store());
+  const float max_distance = contents.get_max_distance(center_);
+  bool has_distances = false;
+  const auto select_within = [&](ElementMask elements, float radius) {
+    if (elements == 0 || max_distance <= radius) return elements;
+    if (!std::exchange(has_distances, true)) contents.compute_distances(center_, distances_);
+    return elements & distances_.select_within(radius);
+  };
+  view.remove_objects(viewed, removable & ~select_within(removable, tier.exit_radius));
+  viewed.selected |= select_within(block.occupied & ~viewed.in_view,
+                                   plan.is_first_frame ? tier.exit_radius : tier.entry_radius);
+  const ElementMask changed = viewed.changed & ~(due.is_late ? block.get_stepped(plan.slot) : 0);
+  // Every object in view of a fine block is at the mid radius at most, apart from the margins.
+  if (due.is_far_due || (due.is_mid_due && !block.is_coarse())) {
+    viewed.selected |= changed;
+  } else if (due.is_mid_due &&
+             block.intersects_circle(instance_, center_, policy_.mid.entry_radius)) {
+    viewed.selected |= block.bounds.max_y - block.bounds.min_y <= max_undivided_tile_height
+                           ? changed
+                           : select_within(changed, policy_.mid.entry_radius);
   }
 }
 
@@ -86,12 +110,12 @@ void ViewSelector::select_near_set(ClientView& view, Slot slot, std::size_t requ
   for (ViewedBlock& viewed : view.get_blocks()) {
     if (viewed.block == nullptr) continue;
     const ObjectBlock& block = *viewed.block;
-    const ElementMask stepped = block.step_slot >= slot ? block.stepped : 0;
-    if ((stepped | viewed.changed) == 0 && !block.is_modified) continue;
-    if (block.get_cell_distance(instance_, center_) > search_radius) continue;
+    if (!block.intersects_circle(instance_, center_, search_radius)) continue;
+    const ElementMask stepped = block.get_stepped(slot);
+    if (block.occupied == 0 || ((stepped | viewed.changed) == 0 && !block.is_modified)) continue;
     if (block_count == near_blocks_.size()) near_blocks_.emplace_back();
     NearBlock& near = near_blocks_[block_count];
-    block.compute_distances(center_, near.distances);
+    block.get_contents(world_.get_store()).compute_distances(center_, near.distances);
     const ElementMask candidates = near.distances.select_within(search_radius) & block.occupied;
     near.viewed = &viewed;
     near.stepped_candidates = candidates & stepped;
@@ -129,6 +153,7 @@ void ViewSelector::select_coupled_objects(ClientView& view, const Object& charac
   const GroupTable& groups = world_.get_groups();
   group_frame_numbers_.resize(groups.get_number_limit());
   ++frame_number_;
+  const bool is_merging = world_.get_mirror().get_merged_store().is_merging();
   const auto select_group = [&](ObjectIndex index) {
     const GroupTable::GroupNumber number = groups.find_group_number(index);
     if (std::exchange(group_frame_numbers_[number], frame_number_) == frame_number_) return;
@@ -142,7 +167,10 @@ void ViewSelector::select_coupled_objects(ClientView& view, const Object& charac
   };
   for (const ViewedBlock& viewed : view.get_blocks()) {
     if (viewed.selected == 0) continue;
-    visit_elements(viewed.get_outgoing() & viewed.block->coupled,
+    // A whole block has all members of the groups that are inside it.
+    const bool is_whole_block = (viewed.changed & ~viewed.selected) == 0 && !is_merging;
+    visit_elements(viewed.get_outgoing() & (is_whole_block ? viewed.block->coupled_across_blocks
+                                                           : viewed.block->coupled),
                    [&](std::uint32_t element) { select_group(viewed.block->indexes[element]); });
   }
 }

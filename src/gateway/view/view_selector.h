@@ -16,6 +16,8 @@ struct LayerPlan {
   bool is_membership_due = false;  // Entries and removals; implied by the other two.
   bool is_mid_due = false;
   bool is_far_due = false;
+  // The work is due only for a late step, so it omits the objects that stepped in a new slot.
+  bool is_late = false;
 };
 
 struct FramePlan {
