@@ -18,6 +18,8 @@ constexpr double negligible_miss_distance = 0.03 * quanta_per_meter;
 constexpr std::uint32_t base_leg_step_count = 128;
 constexpr double max_leg_length = 128.0 * quanta_per_meter;  // Bounds the building query.
 constexpr double full_turn = 2 * std::numbers::pi;
+constexpr double heading_units_per_radian = 65'536 / full_turn;
+constexpr double heading_units_per_degree = 65'536 / 360.0;
 
 // Returns a value in [0, 1) that depends on every bit of the three arguments.
 double draw_fraction(std::uint64_t seed, ObjectId id, std::uint64_t stream) {
@@ -27,7 +29,7 @@ double draw_fraction(std::uint64_t seed, ObjectId id, std::uint64_t stream) {
     state = (state + word + 1) * multiplier;
     state ^= state >> 29U;
   }
-  return std::ldexp(static_cast<double>(state >> 11U), -53);
+  return static_cast<double>(state >> 11U) * 0x1p-53;
 }
 
 bool has_wander_area(const proto::Route& route) {
@@ -56,9 +58,8 @@ std::optional<Vector3> get_waypoint(const Rectangle& bounds, ObjectId id,
 }
 
 std::uint16_t get_heading(Vector3 direction) {
-  constexpr double units_per_radian = 65'536 / full_turn;
   return static_cast<std::uint16_t>(
-      std::lround(std::atan2(direction.y, direction.x) * units_per_radian));
+      std::lround(std::atan2(direction.y, direction.x) * heading_units_per_radian));
 }
 
 // Returns whether `velocity` leads to the waypoint at `offset` about as well as a new aim would.
@@ -104,37 +105,12 @@ Leg aim_at(const Terrain& terrain, const Object& npc, Vector3 waypoint, double s
   return leg;
 }
 
-// Returns one step, or step_count 0 if it is obstructed. Its deviation from the waypoint's bearing
-// is a random walk that depends only on the saved pose and route.
-Leg weave_toward(const Terrain& terrain, const Object& npc, const proto::Route& route,
-                 Vector3 waypoint, double step_length) {
-  constexpr double radians_per_degree = full_turn / 360;
-  constexpr double max_deviation = max_weave_degrees * radians_per_degree;
-  const Vector3 position = npc.pose.position;
-  const double bearing = std::atan2(waypoint.y - position.y, waypoint.x - position.x);
-  const double deviation =
-      std::clamp(std::remainder(npc.pose.heading * full_turn / 65'536 - bearing, full_turn),
-                 -max_deviation, max_deviation);
-  const std::uint64_t position_bits =
-      static_cast<std::uint64_t>(position.x) << 32U | static_cast<std::uint32_t>(position.y);
-  const double fraction = draw_fraction(route.wander_seed(), npc.id, position_bits);
-  double turn =
-      (fraction < 0.5 ? fraction - 1 : fraction) * route.weave_degrees() * radians_per_degree;
-  if (std::abs(deviation + turn) > max_deviation) turn = -turn;
-  const double angle = bearing + deviation + turn;
-  const Vector3 velocity{static_cast<std::int32_t>(std::lround(step_length * std::cos(angle))),
-                         static_cast<std::int32_t>(std::lround(step_length * std::sin(angle))), 0};
-  return {velocity, get_heading(velocity), terrain.is_path_clear(npc.pose, velocity) ? 1U : 0U};
-}
-
-Leg steer_toward(const Terrain& terrain, const Object& npc, const proto::Route& route,
-                 Vector3 waypoint, double step_length) {
-  if (route.weave_degrees() == 0 || waypoint.z != npc.pose.position.z ||
-      get_distance(npc.pose.position, waypoint) < step_length) {
-    return aim_at(terrain, npc, waypoint, step_length);
+Leg steer_along(const Terrain& terrain, const Object& npc, const Course& course) {
+  if (course.weave_degrees == 0 || course.waypoint.z != npc.pose.position.z) {
+    return aim_at(terrain, npc, course.waypoint, course.step_length);
   }
-  Leg leg = weave_toward(terrain, npc, route, waypoint, step_length);
-  if (leg.step_count == 0) leg = aim_at(terrain, npc, waypoint, step_length);
+  Leg leg = weave_along(terrain, npc, course);
+  if (leg.step_count == 0) leg = aim_at(terrain, npc, course.waypoint, course.step_length);
   leg.step_count = std::min(leg.step_count, 1U);
   return leg;
 }
@@ -159,13 +135,41 @@ Leg plan_leg(const Terrain& terrain, std::uint32_t tick_hz, const Object& npc,
     // Only the end of a route is reached by a shorter step, so the speed is constant elsewhere.
     const bool is_last = route.waypoints_size() == 1 && !has_wander_area(route);
     if (get_distance(npc.pose.position, *waypoint) >= (is_last ? 1 : step_length)) {
-      Leg leg = steer_toward(terrain, npc, route, *waypoint, step_length);
+      const Course course{*waypoint, route.weave_degrees(), step_length, route.wander_seed()};
+      Leg leg = steer_along(terrain, npc, course);
+      leg.course = course;
       leg.has_route_changed = attempt > 0;
       if (leg.step_count > 0) return leg;
     }
     advance_route(route);
   }
   return {{}, npc.pose.heading, /*step_count=*/1, /*has_route_changed=*/true};
+}
+
+// The deviation from the waypoint's bearing is a random walk that depends only on the saved pose
+// and route. Angles are in the units of Pose::heading, which wrap by themselves.
+Leg weave_along(const Terrain& terrain, const Object& npc, const Course& course) {
+  constexpr auto max_deviation = static_cast<int>(max_weave_degrees * heading_units_per_degree);
+  const Vector3 position = npc.pose.position;
+  const Vector3 offset = course.waypoint - position;
+  if (offset.z != 0 || get_distance({}, offset) < course.step_length) return {};
+  const auto bearing =
+      static_cast<int>(std::atan2(static_cast<float>(offset.y), static_cast<float>(offset.x)) *
+                       heading_units_per_radian);
+  const int deviation = std::clamp<int>(static_cast<std::int16_t>(npc.pose.heading - bearing),
+                                        -max_deviation, max_deviation);
+  const std::uint64_t position_bits =
+      static_cast<std::uint64_t>(position.x) << 32U | static_cast<std::uint32_t>(position.y);
+  const double fraction = draw_fraction(course.wander_seed, npc.id, position_bits) - 0.5;
+  auto turn = static_cast<int>((fraction + std::copysign(0.5, fraction)) * course.weave_degrees *
+                               heading_units_per_degree);
+  if (std::abs(deviation + turn) > max_deviation) turn = -turn;
+  const auto heading = static_cast<std::uint16_t>(bearing + deviation + turn);
+  const auto angle = static_cast<float>(heading * (1 / heading_units_per_radian));
+  const Vector3 velocity{
+      static_cast<std::int32_t>(std::lrint(course.step_length * std::cos(angle))),
+      static_cast<std::int32_t>(std::lrint(course.step_length * std::sin(angle))), 0};
+  return {velocity, heading, terrain.is_path_clear(npc.pose, velocity) ? 1U : 0U};
 }
 
 }  // namespace nimbara::game

@@ -50,7 +50,7 @@ void MovementSystem::adopt_root(const Object& root, Slot covered_slot) {
 }
 
 void MovementSystem::refresh_root(const Object& root) {
-  get_state(root).leg_step_count = 0;
+  get_state(root).discard_plan();
   if (!root.has_pose) return;
   get_state(root).is_stopped = game::get_public_state(*root.data).is_frozen() ||
                                (root.is_lent() && game::is_stopped_by_loan(*root.data));
@@ -138,7 +138,7 @@ void MovementSystem::start_pass() {
   ++pass_;
   const std::uint64_t version = context_.definition.version();
   if (std::exchange(definition_version_, version) == version) return;
-  for (RootState& state : states_) state.leg_step_count = 0;
+  for (RootState& state : states_) state.discard_plan();
 }
 
 void MovementSystem::add_npc(const Object& npc) {
@@ -163,6 +163,22 @@ inline void MovementSystem::continue_leg(Object& npc) {
   planner_.check_position(npc);
 }
 
+inline bool MovementSystem::continue_weaving(Object& npc, const game::Course& course) {
+  const game::Leg leg = game::weave_along(context_.terrain, npc, course);
+  if (leg.step_count == 0) return false;
+  move_member(npc, {leg.velocity, leg.heading});
+  return true;
+}
+
+void MovementSystem::keep_plan(const Object& npc, const game::Leg& leg) {
+  RootState& state = get_state(npc);
+  state.leg_step_count = std::max(leg.step_count, 1U) - 1;
+  state.is_weaving = leg.course.weave_degrees > 0 && !leg.has_route_changed;
+  if (!state.is_weaving) return;
+  courses_.resize(states_.size());
+  courses_[store_.get_index(npc)] = leg.course;
+}
+
 // After step_early, added_npcs_ has every NPC that it omitted or that has arrived since.
 void MovementSystem::step_remaining_npcs(Slot slot) {
   if (!early_slot_) {
@@ -176,7 +192,7 @@ void MovementSystem::step_remaining_npcs(Slot slot) {
   early_slot_.reset();
 }
 
-// The hot loop: nearly every iteration continues a leg.
+// The hot loop: nearly every iteration continues a leg or a course.
 void MovementSystem::step_npcs(std::vector<NpcEntry>& entries, Slot slot,
                                std::optional<Tick> early_tick) {
   const std::span<Object> objects = store_.get_elements();
@@ -188,6 +204,7 @@ void MovementSystem::step_npcs(std::vector<NpcEntry>& entries, Slot slot,
     __builtin_prefetch(&objects[upcoming].id);
     __builtin_prefetch(&objects[upcoming].pose.heading);
     __builtin_prefetch(&states_[upcoming]);
+    if (upcoming < courses_.size()) __builtin_prefetch(&courses_[upcoming]);
     const NpcEntry entry = entries[index];
     Object& npc = objects[entry.index];
     if (npc.id != entry.id) continue;
@@ -199,6 +216,8 @@ void MovementSystem::step_npcs(std::vector<NpcEntry>& entries, Slot slot,
       state.last_pass = pass_;
       --state.leg_step_count;
       continue_leg(npc);
+    } else if (state.is_weaving && continue_weaving(npc, courses_[entry.index])) {
+      state.last_pass = pass_;
     } else if (!early_tick || (npc.data->links().empty() && writer_.can_change_early(npc.id))) {
       has_route_ended = step_group(npc, slot);
     } else {
@@ -290,7 +309,7 @@ std::optional<MovementSystem::Motion> MovementSystem::steer_by_command(
     max_speed = std::clamp(command.momentum_step_count > 0 ? controller.momentum_mm_per_s : 0,
                            game::max_walking_speed_mm_per_s, max_speed);
   }
-  Motion motion;
+  Motion motion{.driver_command = command};
   if (controller.unapplied_move) motion.heading = controller.unapplied_move->move().heading();
   const Vector3 vector = context_.terrain.clip_climb(driver.pose.position, command.vector);
   if (command.is_report && !is_report_plausible(get_distance({}, vector), max_speed)) return motion;
@@ -308,7 +327,7 @@ MovementSystem::Motion MovementSystem::steer_by_route(ObjectId npc_id) {
       game::plan_leg(context_.terrain, context_.definition.tick_hz(), npc, *state.mutable_route());
   Motion motion{leg.velocity, leg.heading, leg.step_count == 0};
   if (members_.size() == 1) {
-    get_state(npc).leg_step_count = std::max(leg.step_count, 1U) - 1;
+    keep_plan(npc, leg);
   } else {
     // The leg is clear only for the NPC itself, so a group plans every step.
     motion.displacement = clip_motion(leg.velocity, /*is_blocked_by_doors=*/false);
@@ -353,7 +372,9 @@ void MovementSystem::move_member(Object& member, const Motion& motion,
 
 void MovementSystem::move_character(Object& character, Controller& controller, const Motion& motion,
                                     bool is_driver, Slot slot) {
-  game::CharacterMotion command = get_motion(character, controller);
+  game::CharacterMotion command = is_driver && motion.driver_command
+                                      ? *motion.driver_command
+                                      : get_motion(character, controller);
   const std::optional<proto::Input> move = std::exchange(controller.unapplied_move, {});
   move_member(character, motion, move ? move->move().sequence() - character.last_move_sequence : 0);
   if (command.is_report)

@@ -48,10 +48,16 @@ class MovementSystem {
   struct RootState {
     // Steps for which plan_leg would return a free NPC's current velocity. 0 for every other root.
     std::uint32_t leg_step_count = 0;
+    bool is_weaving = false;      // A free NPC whose element of courses_ matches its route.
     bool is_stopped = false;      // Frozen, or stopped by a loan.
     std::uint64_t last_pass = 0;  // The latest call of step_all or step_roots that visited it.
     Slot covered_slot{};
     Slot early_slot{};  // Of the latest step_early that moved it.
+
+    void discard_plan() {
+      leg_step_count = 0;
+      is_weaving = false;
+    }
   };
   struct NpcEntry {
     Cell cell;
@@ -63,6 +69,7 @@ class MovementSystem {
     Vector3 displacement;
     std::optional<std::uint16_t> heading;
     bool has_route_ended = false;
+    std::optional<game::CharacterMotion> driver_command;  // From get_motion, if it has steered.
   };
 
   [[nodiscard]] RootState& get_state(const Object& root);
@@ -70,6 +77,9 @@ class MovementSystem {
   void add_npc(const Object& npc);
   void merge_added_npcs();
   void continue_leg(Object& npc);
+  // Returns false if the step needs the whole route.
+  bool continue_weaving(Object& npc, const game::Course& course);
+  void keep_plan(const Object& npc, const game::Leg& leg);
   // `early_tick` is set if step_early calls it.
   void step_npcs(std::vector<NpcEntry>& entries, Slot slot, std::optional<Tick> early_tick);
   void step_remaining_npcs(Slot slot);
@@ -105,6 +115,7 @@ class MovementSystem {
   Slot previous_slot_{};                  // Of the step before the running one.
   std::optional<Slot> early_slot_;        // From step_early until the next step_all.
   std::vector<RootState> states_;         // By ObjectIndex.
+  std::vector<game::Course> courses_;     // By ObjectIndex; empty until an NPC weaves.
   // Ascending, so that each slice is filled in one run. The next step drops outdated entries.
   std::vector<NpcEntry> npcs_;
   std::vector<NpcEntry> added_npcs_;

@@ -15,15 +15,16 @@ namespace {
 constexpr int step_count = 100;
 
 // The NPCs start in an eighth of a 4 km city, in random id order, as after many handoffs.
-std::vector<Object> make_npcs(int npc_count) {
+std::vector<Object> make_npcs(int npc_count, std::uint32_t weave_degrees) {
   std::mt19937_64 random(1);
   std::uniform_real_distribution<double> coordinate(0, 1400);
   std::vector<Object> npcs;
   for (int index = 0; index < npc_count; ++index) {
     const Pose pose = game::make_pose(coordinate(random), coordinate(random));
-    Object& npc = npcs.emplace_back(
-        from_proto(game::make_npc(proto::KIND_NPC_PEDESTRIAN, ObjectId{8U * index + 1U}, pose,
-                                  game::make_wander_route(index % 8 == 0 ? 8000 : 1300))));
+    proto::Route route = game::make_wander_route(index % 8 == 0 ? 8000 : 1300);
+    route.set_weave_degrees(weave_degrees);
+    Object& npc = npcs.emplace_back(from_proto(
+        game::make_npc(proto::KIND_NPC_PEDESTRIAN, ObjectId{8U * index + 1U}, pose, route)));
     npc.session = SessionId{2};
     npc.partition = PartitionId{1};
     npc.epoch = Epoch{2};
@@ -32,7 +33,7 @@ std::vector<Object> make_npcs(int npc_count) {
   return npcs;
 }
 
-void measure_steps(int npc_count) {
+void measure_steps(int npc_count, std::uint32_t weave_degrees) {
   OfflineEnvironment environment;
   LogLink link(environment, {"replica:1"});
   connect_link(link);
@@ -49,7 +50,7 @@ void measure_steps(int npc_count) {
   context.map.add_partitions()->set_id(1);
   *context.map.mutable_partitions(0)->mutable_area() = context.definition.bounds();
   Partition partition(context, PartitionId{1});
-  partition.adopt_objects(make_npcs(npc_count), {});
+  partition.adopt_objects(make_npcs(npc_count, weave_degrees), {});
 
   // Sleeping until each slot leaves the caches as cold as they are on a real node.
   std::vector<Duration> durations;
@@ -64,15 +65,21 @@ void measure_steps(int npc_count) {
   }
   const Duration first_duration = durations.front();
   std::ranges::sort(durations);
-  fmt::print("{} NPCs: median {} ns and {:.2f} bytes per NPC and step; first step {:.1f} ms\n",
-             npc_count, durations[step_count / 2].count() / npc_count,
-             static_cast<double>(environment.sent_byte_count) / npc_count,
-             to_milliseconds(first_duration));
+  fmt::print(
+      "{} NPCs, weave_degrees {}: median {} ns and {:.2f} bytes per NPC and step; first step "
+      "{:.1f} ms\n",
+      npc_count, weave_degrees, durations[step_count / 2].count() / npc_count,
+      static_cast<double>(environment.sent_byte_count) / npc_count,
+      to_milliseconds(first_duration));
 }
 
 }  // namespace
 }  // namespace nimbara::simulation
 
 int main() {
-  for (const int npc_count : {6'500, 52'000}) nimbara::simulation::measure_steps(npc_count);
+  for (const std::uint32_t weave_degrees : {0, 6}) {
+    for (const int npc_count : {6'500, 52'000}) {
+      nimbara::simulation::measure_steps(npc_count, weave_degrees);
+    }
+  }
 }
