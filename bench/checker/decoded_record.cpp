@@ -4,9 +4,8 @@
 
 namespace nimbara::bench {
 
-DecodedRecord decode_record(const proto::Record& record,
-                            std::span<const InitialObject> initial_objects) {
-  DecodedRecord decoded{.byte_count = record.ByteSizeLong()};
+void decode_record(const proto::Record& record, std::span<const InitialObject> initial_objects,
+                   DecodedRecord& decoded) {
   const auto& slices = record.session_record().batch().slices();
   std::size_t row_count = 0;
   for (const proto::MovementSlice& slice : slices) row_count += count_slice_rows(slice.rows());
@@ -21,7 +20,6 @@ DecodedRecord decode_record(const proto::Record& record,
   std::ranges::transform(decoded.rows, decoded.initial_objects.begin(), [&](const DecodedRow& row) {
     return find_initial_object(initial_objects, row.id);
   });
-  return decoded;
 }
 
 }  // namespace nimbara::bench

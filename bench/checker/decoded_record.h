@@ -13,13 +13,15 @@ struct DecodedSlice {
 };
 
 struct DecodedRecord {
-  std::size_t byte_count = 0;
+  std::size_t byte_count = 0;           // As saved.
+  bool has_wrong_latest_steps = false;  // Of a checkpoint.
   std::vector<DecodedSlice> slices;
   std::vector<DecodedRow> rows;
   std::vector<ObjectNumber> initial_objects;  // By row; no_object for any other object.
 };
 
-[[nodiscard]] DecodedRecord decode_record(const proto::Record& record,
-                                          std::span<const InitialObject> initial_objects);
+// Sets the slices, rows and initial_objects of `decoded`.
+void decode_record(const proto::Record& record, std::span<const InitialObject> initial_objects,
+                   DecodedRecord& decoded);
 
 }  // namespace nimbara::bench

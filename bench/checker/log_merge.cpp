@@ -5,6 +5,7 @@
 
 #include "bench/checker/replay.h"
 #include "bench/checker/saved_log.h"
+#include "bench/checker/step_expander.h"
 
 namespace nimbara::bench {
 namespace {
@@ -108,7 +109,7 @@ class ShardReader {
     Chunk chunk = read_chunk();
     read_end.set_value();
     for (TimedEntry& timed : chunk) {
-      timed.decoded_record = decode_record(timed.entry.record(), initial_objects_);
+      decode_record(timed.entry.record(), initial_objects_, timed.decoded_record);
     }
     return chunk;
   }
@@ -120,13 +121,18 @@ class ShardReader {
       is_at_end_ = !entry;
       if (is_at_end_) break;
       if (entry->has_record()) time_ = std::max(time_, clock_.convert_time(entry->record()));
-      entries.push_back({std::move(*entry), time_});
+      DecodedRecord decoded{
+          entry->record().ByteSizeLong(),
+          entry->has_checkpoint() && !expander_.matches_checkpoint(entry->checkpoint())};
+      expander_.expand_entry(*entry);
+      entries.push_back({std::move(*entry), time_, std::move(decoded)});
     }
     return entries;
   }
 
   SavedLog log_;
   RecordClock clock_;
+  StepExpander expander_;
   std::span<const InitialObject> initial_objects_;
   std::launch read_policy_;
   Instant time_;

@@ -40,6 +40,7 @@ class VarintReader {
     return bytes;
   }
 
+  [[nodiscard]] const char* get_position() const { return bytes_.data(); }
   [[nodiscard]] bool is_at_end() const { return bytes_.empty(); }
 
  private:
@@ -100,6 +101,15 @@ bool read_rows(VarintReader& input, std::span<DecodedRow> rows) {
 std::size_t count_slice_rows(std::string_view bytes) {
   std::uint64_t row_count = 0;
   return VarintReader(bytes).read_unsigned(row_count) && row_count <= bytes.size() ? row_count : 0;
+}
+
+std::string_view get_slice_keys(std::string_view bytes) {
+  std::vector<DecodedRow> rows(count_slice_rows(bytes));
+  VarintReader input(bytes);
+  std::uint64_t row_count = 0;
+  if (!input.read_unsigned(row_count) || !read_ids(input, rows) || !read_epochs(input, rows))
+    return {};
+  return {bytes.data(), input.get_position()};
 }
 
 bool append_slice_rows(std::string_view bytes, std::vector<DecodedRow>& rows) {

@@ -19,6 +19,8 @@ struct DecodedRow {
 
 // Returns the row count in the header, or 0 if that is malformed.
 [[nodiscard]] std::size_t count_slice_rows(std::string_view bytes);
+// Returns the bytes of the row count, the ids and the epochs; none if they are malformed.
+[[nodiscard]] std::string_view get_slice_keys(std::string_view bytes);
 // Returns false, and appends nothing, if `bytes` is malformed.
 bool append_slice_rows(std::string_view bytes, std::vector<DecodedRow>& rows);
 

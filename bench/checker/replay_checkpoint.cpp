@@ -162,6 +162,9 @@ void Replay::check_checkpoint(const proto::ShardState& checkpoint) {
   }
   std::string difference = describe_difference(describe_metadata(), select_metadata(checkpoint));
   if (!difference.empty()) report({promise}, "replay and checkpoint differ: {}", difference);
+  if (decoded_record_->has_wrong_latest_steps) {
+    report({promise}, "replay and checkpoint differ in latest_steps");
+  }
 
   if (!std::ranges::equal(sort_packed_groups(checkpoint.dormant_groups()),
                           shard_->id == ShardId{}

@@ -16,5 +16,7 @@ target_link_libraries(history_benchmark PRIVATE nimbara_history_service)
 add_executable(checker_benchmark checker_benchmark.cpp)
 target_link_libraries(checker_benchmark PRIVATE nimbara_checker nimbara_game CLI11::CLI11)
 if(NOT NIMBARA_SANITIZERS)
-  target_link_libraries(checker_benchmark PRIVATE ${JEMALLOC_LIBRARY}) # As the nimbara executable does.
+  # As the nimbara executable does.
+  target_link_libraries(apply_benchmark PRIVATE ${JEMALLOC_LIBRARY})
+  target_link_libraries(checker_benchmark PRIVATE ${JEMALLOC_LIBRARY})
 endif()

@@ -1,15 +1,16 @@
-// Measures Authority::apply per movement row: 60,000 objects at random positions in a 4 km city,
-// in 8 batches per tick. Between ticks it evicts the caches, as the other processes of a machine
-// do.
+// Measures the median CPU time to parse and apply a movement row, in the log and in a mirror:
+// 60,000 objects at random positions in a 4 km city, in 8 batches per tick. Between ticks it evicts
+// the caches, as the other processes of a machine do.
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <ctime>
 #include <map>
 #include <random>
 
 #include "authority/authority.h"
+#include "authority/feed_mirror.h"
 #include "core/check.h"
-#include "core/time.h"
 #include "protocol/conversions.h"
 #include "protocol/partition_map.h"
 
@@ -18,7 +19,8 @@ namespace {
 
 constexpr std::uint32_t object_count = 60'000;
 constexpr std::size_t batch_count = 8;
-constexpr std::uint64_t tick_count = 40;
+constexpr std::uint64_t tick_count = 100;
+constexpr std::uint32_t mean_leg_step_count = 300;
 constexpr std::uint32_t session = 2;
 
 void apply_record(Authority& authority, const proto::Record& record) {
@@ -26,7 +28,8 @@ void apply_record(Authority& authority, const proto::Record& record) {
   NIMBARA_CHECK(result.verdict == proto::VERDICT_ACCEPTED, "{}", result.rejection_detail);
 }
 
-void create_city(Authority& authority) {
+Authority create_city() {
+  Authority authority;
   std::mt19937 random(1);
   std::uniform_int_distribution<std::int32_t> coordinate(0, to_quanta(4'000));
   std::uniform_int_distribution<std::int32_t> speed(-300, 300);
@@ -36,9 +39,13 @@ void create_city(Authority& authority) {
     proto::Object& object = *record.mutable_create_world()->add_objects();
     object.set_id(id);
     object.set_layers(proto::LAYER_FINE);
-    *object.mutable_pose() = to_proto(Pose{.position = {coordinate(random), coordinate(random), 0},
-                                           .velocity = {speed(random), speed(random), 0}});
+    const std::int32_t speed_factor = id % 8 == 0 ? 8 : 1;  // A vehicle or a pedestrian.
+    *object.mutable_pose() =
+        to_proto(Pose{.position = {coordinate(random), coordinate(random), 0},
+                      .velocity = {speed(random) * speed_factor, speed(random) * speed_factor, 0}});
   }
+  apply_record(authority, record);
+  record.mutable_activate_rules()->set_version(newest_rules_version);
   apply_record(authority, record);
   record.mutable_open_session();
   apply_record(authority, record);
@@ -51,51 +58,115 @@ void create_city(Authority& authority) {
   partition.set_session(session);
   *partition.mutable_area() = to_proto(whole_area);
   apply_record(authority, record);
+  return authority;
 }
 
-std::vector<proto::Record> make_batches(const Authority& authority, std::uint64_t tick) {
+std::vector<proto::Record> make_batches(std::vector<Object>& objects, std::uint64_t tick,
+                                        bool is_steering) {
+  std::mt19937 random(tick);
+  std::uniform_int_distribution<std::int32_t> change(-30, 30);
   std::map<Cell, std::vector<MovementRow>> cells;
-  for (const Object& object : authority.get_store().get_elements()) {
-    cells[get_cell(object.pose, fine_cell_shift)].push_back({object.id, object.epoch});
+  for (Object& object : objects) {
+    MovementRow row{object.id, object.epoch};
+    if (is_steering || random() % mean_leg_step_count == 0) {
+      row.velocity_change = {change(random), change(random), 0};
+      row.heading = static_cast<std::uint16_t>(random());
+    }
+    cells[get_cell(object.pose, fine_cell_shift)].push_back(row);
+    apply_movement(row, Tick{tick}, object);
   }
   std::vector<proto::Record> records(batch_count);
-  std::size_t cell_index = 0;
   for (const auto& [cell, rows] : cells) {
-    const std::size_t batch_index = cell_index++ * batch_count / cells.size();
+    const std::size_t batch_index = std::clamp<std::int32_t>(cell.x / 4, 0, batch_count - 1);
     proto::SessionRecord& record = *records[batch_index].mutable_session_record();
     record.set_session(session);
     record.set_sequence((tick - 1) * batch_count + batch_index + 1);
-    record.mutable_batch()->mutable_header()->set_partition(1);
-    record.mutable_batch()->mutable_header()->set_tick(tick);
-    proto::MovementSlice& slice = *record.mutable_batch()->add_slices();
-    slice.set_cell_x(cell.x);
-    slice.set_cell_y(cell.y);
-    slice.set_rows(encode_movement(rows));
+    proto::BatchHeader& header = *record.mutable_batch()->mutable_header();
+    header.set_partition(1);
+    header.set_tick(tick);
+    // Each batch has its own previous step, as in eight partitions, but needs no handoffs.
+    header.set_type(static_cast<proto::BatchType>(batch_index));
+    add_movement_slice(cell, encode_movement(rows), *record.mutable_batch());
   }
   return records;
 }
 
-double measure_median_ns_per_row(std::size_t evicted_byte_count) {
-  Authority authority;
-  create_city(authority);
-  std::vector<char> eviction_buffer(evicted_byte_count);
-  std::vector<Duration> durations;
-  for (std::uint64_t tick = 1; tick <= tick_count; ++tick) {
-    const std::vector<proto::Record> records = make_batches(authority, tick);
-    for (std::size_t offset = 0; offset < evicted_byte_count; offset += 64)
-      ++eviction_buffer[offset];
-    const Instant start_time = std::chrono::steady_clock::now();
-    for (const proto::Record& record : records) apply_record(authority, record);
-    durations.push_back(std::chrono::steady_clock::now() - start_time);
+// Calls `apply_message` for each serialized message. Returns its CPU time per object in ns.
+template <typename Message>
+double measure_tick(const std::vector<std::string>& messages, std::span<char> eviction_buffer,
+                    const std::function<void(const Message&)>& apply_message) {
+  for (std::size_t offset = 0; offset < eviction_buffer.size(); offset += 64) {
+    ++eviction_buffer[offset];
   }
-  std::ranges::sort(durations);
-  return static_cast<double>(durations[tick_count / 2].count()) / object_count;
+  const std::clock_t start_time = std::clock();
+  for (const std::string& bytes : messages) {
+    google::protobuf::Arena arena;
+    Message& message = *google::protobuf::Arena::CreateMessage<Message>(&arena);
+    NIMBARA_CHECK(message.ParseFromString(bytes), "a message is malformed");
+    apply_message(message);
+  }
+  return 1e9 * static_cast<double>(std::clock() - start_time) / CLOCKS_PER_SEC / object_count;
+}
+
+class IdleObserver final : public MirrorObserver {
+  void handle_movement(std::span<const ObjectIndex> /*indexes*/) override {}
+  void handle_upsert(ObjectIndex /*index*/, const Object* /*before*/) override {}
+  void handle_removal(ObjectIndex /*index*/) override {}
+};
+
+void measure_load(bool is_steering, std::size_t evicted_byte_count) {
+  Authority authority = create_city();
+  std::vector<Object> objects = authority.take_snapshot().objects;
+  IdleObserver observer;
+  MirrorStore mirror(observer);
+  for (const Object& object : objects) mirror.put_object(to_proto(object));
+  StepHistory history;
+  std::vector<char> eviction_buffer(evicted_byte_count);
+  std::vector<MovementRow> rows;
+  std::vector<double> log_times;
+  std::vector<double> mirror_times;
+  std::size_t byte_count = 0;
+  for (std::uint64_t tick = 1; tick <= tick_count; ++tick) {
+    std::vector<std::string> records;
+    std::vector<std::string> updates;
+    for (proto::Record& record : make_batches(objects, tick, is_steering)) {
+      proto::FeedUpdate update;
+      for (const auto& slice : record.session_record().batch().slices()) {
+        update.add_slices(slice.rows());
+      }
+      updates.push_back(update.SerializeAsString());
+      history.compress_record(*record.mutable_session_record());
+      byte_count += records.emplace_back(record.SerializeAsString()).size();
+    }
+    log_times.push_back(measure_tick<proto::Record>(
+        records, eviction_buffer, [&](const auto& record) { apply_record(authority, record); }));
+    mirror_times.push_back(
+        measure_tick<proto::FeedUpdate>(updates, eviction_buffer, [&](const auto& update) {
+          rows.clear();
+          for (const std::string& slice : update.slices())
+            std::ignore = decode_movement(slice, rows);
+          mirror.apply_update(update, rows);
+        }));
+  }
+  for (const Object& object : objects) {
+    NIMBARA_CHECK(authority.get_store().get(object.id).pose == object.pose &&
+                      mirror.get_store().get(object.id).pose == object.pose,
+                  "object {} has a wrong pose", to_number(object.id));
+  }
+  std::ranges::sort(log_times);
+  std::ranges::sort(mirror_times);
+  fmt::print("{}, {} caches: log {:.1f} ns, mirror {:.1f} ns, {:.2f} log bytes per row\n",
+             is_steering ? "steering" : "straight", evicted_byte_count > 0 ? "cold" : "warm",
+             log_times[tick_count / 2], mirror_times[tick_count / 2],
+             static_cast<double>(byte_count) / tick_count / object_count);
 }
 
 }  // namespace
 }  // namespace nimbara
 
 int main() {
-  fmt::print("cold caches: {:.1f} ns per row\n", nimbara::measure_median_ns_per_row(128 << 20));
-  fmt::print("warm caches: {:.1f} ns per row\n", nimbara::measure_median_ns_per_row(0));
+  for (const bool is_steering : {false, true}) {
+    for (const std::size_t byte_count : {128 << 20, 0})
+      nimbara::measure_load(is_steering, byte_count);
+  }
 }

@@ -24,7 +24,7 @@ Object& ObjectStore::put_dense(Object object) {
     unused_indexes_.pop_back();
     indexes_.insert(object.id, index);
   }
-  Object& element = objects_[index];
+  Object& element = edit_element(index);
   if (element.holder != object.holder) {
     remove_from_holder(element);
     if (!object.is_root()) {
@@ -40,10 +40,20 @@ void ObjectStore::erase(ObjectId id) {
   unpack_group_of(id);
   const ObjectIndex index = indexes_.find(id);
   if (index == absent_object_index) return;
-  remove_from_holder(objects_[index]);
+  remove_from_holder(edit_element(index));
   objects_[index] = {};
   unused_indexes_.push_back(index);
   indexes_.erase(id);
+}
+
+void ObjectStore::write_back_blocks() const {
+  blocks_.write_back_all(objects_);
+  has_outdated_objects_ = false;
+}
+
+void ObjectStore::release_blocks() {
+  write_back_blocks();
+  blocks_ = {};
 }
 
 void ObjectStore::locate_rows(std::span<const MovementRow> rows,

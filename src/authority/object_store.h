@@ -10,6 +10,7 @@
 #include "authority/dormant_table.h"
 #include "authority/id_index.h"
 #include "authority/message_table.h"
+#include "authority/motion_blocks.h"
 #include "authority/object.h"
 #include "core/containers.h"
 
@@ -19,11 +20,14 @@ namespace nimbara {
 //
 // The log packs dormant groups. Lookups and changes by id still work for their objects, but those
 // have no index, and get_elements omits them. Erasing one counts as a put.
+//
+// The log also keeps moving objects in motion blocks. A reference that outlives a batch then shows
+// an old pose, and even const methods are not thread-safe.
 class ObjectStore {
  public:
   [[nodiscard]] const Object* find(ObjectId id) const {
     const ObjectIndex index = indexes_.find(id);
-    return index == absent_object_index ? dormant_.find(id) : &objects_[index];
+    return index == absent_object_index ? dormant_.find(id) : &get_element(index);
   }
   [[nodiscard]] bool contains(ObjectId id) const {
     return indexes_.find(id) != absent_object_index || dormant_.contains(id);
@@ -36,7 +40,7 @@ class ObjectStore {
   // Change `holder` only through put, which maintains the containment index.
   [[nodiscard]] Object* find(ObjectId id) {
     const ObjectIndex index = indexes_.find(id);
-    return index == absent_object_index ? dormant_.find_writable(id) : &objects_[index];
+    return index == absent_object_index ? dormant_.find_writable(id) : &edit_element(index);
   }
   // Like find, for an object that must exist.
   [[nodiscard]] const Object& get(ObjectId id) const;
@@ -51,12 +55,32 @@ class ObjectStore {
       prefetch_object(indexes[position + prefetch_distance]);
     }
   }
+  // The fields from `id` to `layers` lie in two cache lines.
+  [[gnu::always_inline]] void prefetch_object(ObjectIndex index) const {
+    if (index == absent_object_index) return;
+    __builtin_prefetch(&objects_[index].id, 1, 3);
+    __builtin_prefetch(&objects_[index].layers, 1, 3);
+  }
   [[nodiscard]] ObjectIndex get_index(const Object& object) const {
     return static_cast<ObjectIndex>(&object - objects_.data());
   }
-  // The dense array. An unused element has id 0.
-  [[nodiscard]] std::span<const Object> get_elements() const { return objects_; }
-  [[nodiscard]] std::span<Object> get_elements() { return objects_; }
+  // The dense array. An unused element has id 0. In the log, the first call after a step visits
+  // every moving object, so a partial scan there uses get_element.
+  [[nodiscard]] std::span<const Object> get_elements() const {
+    if (has_outdated_objects_) [[unlikely]]
+      write_back_blocks();
+    return objects_;
+  }
+  [[nodiscard]] std::span<Object> get_elements() {
+    if (!blocks_.is_empty()) [[unlikely]]
+      release_blocks();
+    return objects_;
+  }
+  [[nodiscard]] std::size_t get_element_count() const { return objects_.size(); }
+  [[nodiscard]] const Object& get_element(ObjectIndex index) const {
+    if (is_in_block(index)) blocks_.write_back(index, objects_[index]);
+    return objects_[index];
+  }
   [[nodiscard]] std::size_t get_object_count() const {
     return objects_.size() - unused_indexes_.size() + dormant_.get_object_count();
   }
@@ -96,21 +120,28 @@ class ObjectStore {
   void erase_message(MessageId id) { messages_.erase_message(id); }
 
  private:
+  friend class MovementApplier;
+
   static constexpr std::size_t prefetch_distance = 64;
 
-  // The fields from `id` to `layers` lie in two cache lines.
-  [[gnu::always_inline]] void prefetch_object(ObjectIndex index) const {
-    if (index == absent_object_index) return;
-    __builtin_prefetch(&objects_[index].id, 1, 3);
-    __builtin_prefetch(&objects_[index].layers, 1, 3);
+  [[nodiscard]] bool is_in_block(ObjectIndex index) const {
+    return blocks_.find_block(index) != MotionBlocks::no_block;
   }
+  Object& edit_element(ObjectIndex index) {
+    if (is_in_block(index)) blocks_.release_member(index, objects_[index]);
+    return objects_[index];
+  }
+  void write_back_blocks() const;
+  void release_blocks();
   Object& put_dense(Object object);
   void remove_from_holder(const Object& object);
   // Does nothing unless `id` is packed.
   void unpack_group_of(ObjectId id);
   void pack_group_if_dormant(ObjectId root_id);
 
-  std::vector<Object> objects_;
+  mutable std::vector<Object> objects_;
+  MotionBlocks blocks_;
+  mutable bool has_outdated_objects_ = false;
   std::vector<ObjectIndex> unused_indexes_;
   IdIndex indexes_;
   HashMap<ObjectId, std::vector<ObjectId>> held_ids_;

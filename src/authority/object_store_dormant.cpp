@@ -12,7 +12,7 @@ void ObjectStore::pack_dormant_groups(std::span<const ObjectId> candidate_ids) {
 }
 
 void ObjectStore::pack_all_dormant_groups() {
-  for (const Object& object : objects_) pack_group_if_dormant(object.id);
+  for (const Object& object : get_elements()) pack_group_if_dormant(object.id);
   unused_indexes_ = decltype(unused_indexes_)();  // Unlike clear, this frees the memory.
   indexes_ = {};
   held_ids_ = decltype(held_ids_)();

@@ -1,6 +1,7 @@
 #include "protocol/movement.h"
 
 #include <memory>
+#include <tuple>
 
 #include "protocol/varint.h"
 
@@ -42,9 +43,10 @@ char* write_values(const MovementRow& row, unsigned flags, char* output) {
   return output;
 }
 
-bool read_ids(VarintReader& reader, std::span<MovementRow> rows) {
+template <typename Row>
+bool read_ids(VarintReader& reader, std::span<Row> rows) {
   std::uint64_t previous_id = 0;
-  for (MovementRow& row : rows) {
+  for (Row& row : rows) {
     const std::uint64_t id = previous_id + reader.read_varint();
     if (id <= previous_id) return false;
     row.id = ObjectId{id};
@@ -53,18 +55,33 @@ bool read_ids(VarintReader& reader, std::span<MovementRow> rows) {
   return true;
 }
 
-bool read_epochs(VarintReader& reader, std::span<MovementRow> rows) {
+template <typename Row>
+bool read_epochs(VarintReader& reader, std::span<Row> rows) {
   while (!rows.empty()) {
     const std::uint64_t header = reader.read_varint();
     const std::uint64_t length = (header & 1U) != 0 ? reader.read_varint() : 1;
     if (length == 0 || length > rows.size()) return false;
-    for (MovementRow& row : rows.first(length)) row.epoch = Epoch{header >> 1U};
+    for (Row& row : rows.first(length)) row.epoch = Epoch{header >> 1U};
     rows = rows.subspan(length);
   }
   return true;
 }
 
-void read_values(VarintReader& reader, unsigned flags, MovementRow& row) {
+// Returns the size of the keys in bytes, or 0 if they are malformed.
+template <typename Row>
+[[gnu::flatten]] std::size_t append_keys(std::string_view bytes, std::vector<Row>& rows) {
+  VarintReader reader(bytes);
+  const std::uint64_t row_count = reader.read_varint();
+  if (row_count > reader.get_remaining_byte_count()) return 0;
+  rows.resize(rows.size() + row_count);
+  const std::span<Row> new_rows = std::span(rows).last(row_count);
+  if (!read_ids(reader, new_rows) || !read_epochs(reader, new_rows) || reader.has_failed())
+    return 0;
+  return bytes.size() - reader.get_remaining_byte_count();
+}
+
+template <typename Row>
+void read_values(VarintReader& reader, unsigned flags, Row& row) {
   if ((flags & horizontal_flag) != 0) {
     row.velocity_change.x = reader.read_signed_varint();
     row.velocity_change.y = reader.read_signed_varint();
@@ -72,6 +89,19 @@ void read_values(VarintReader& reader, unsigned flags, MovementRow& row) {
   if ((flags & vertical_flag) != 0) row.velocity_change.z = reader.read_signed_varint();
   if ((flags & heading_flag) != 0) row.heading = static_cast<std::uint16_t>(reader.read_varint());
   if ((flags & sequence_flag) != 0) row.move_sequence_increase = reader.read_varint();
+}
+
+template <typename Row>
+[[gnu::flatten]] bool read_changes(std::string_view bytes, std::span<Row> rows) {
+  VarintReader reader(bytes);
+  const std::string_view flag_column = reader.read_bytes(get_flag_byte_count(rows.size()));
+  if (reader.has_failed()) return false;
+  for (std::size_t index = 0; index < rows.size(); ++index) {
+    const unsigned flags =
+        static_cast<std::uint8_t>(flag_column[index / 2]) >> (index % 2 * 4) & 0xFU;
+    if (flags != 0) read_values(reader, flags, rows[index]);
+  }
+  return !reader.has_failed() && reader.get_remaining_byte_count() == 0;
 }
 
 }  // namespace
@@ -86,7 +116,7 @@ std::string encode_movement(std::span<const MovementRow> rows) {
     previous_id = to_number(row.id);
   }
   char* const flag_column = write_epochs(rows, output);
-  output = flag_column + (rows.size() + 1) / 2;
+  output = flag_column + get_flag_byte_count(rows.size());
   for (std::size_t index = 0; index < rows.size(); ++index) {
     const unsigned flags = get_flags(rows[index]);
     char& flag_pair = flag_column[index / 2];
@@ -97,20 +127,25 @@ std::string encode_movement(std::span<const MovementRow> rows) {
 }
 
 bool decode_movement(std::string_view bytes, std::vector<MovementRow>& rows) {
+  const std::size_t first_index = rows.size();
+  const std::size_t key_byte_count = append_keys(bytes, rows);
+  return key_byte_count != 0 &&
+         read_changes(bytes.substr(key_byte_count), std::span(rows).subspan(first_index));
+}
+
+std::size_t decode_row_keys(std::string_view bytes, std::vector<RowKey>& keys) {
+  keys.clear();
+  return append_keys(bytes, keys);
+}
+
+ObjectId decode_first_id(std::string_view bytes) {
   VarintReader reader(bytes);
-  const std::uint64_t row_count = reader.read_varint();
-  if (row_count > reader.get_remaining_byte_count()) return false;
-  rows.resize(rows.size() + row_count);
-  const std::span<MovementRow> new_rows = std::span(rows).last(row_count);
-  if (!read_ids(reader, new_rows) || !read_epochs(reader, new_rows)) return false;
-  const std::string_view flag_column = reader.read_bytes((row_count + 1) / 2);
-  if (reader.has_failed()) return false;
-  for (std::size_t index = 0; index < row_count; ++index) {
-    const unsigned flags =
-        static_cast<std::uint8_t>(flag_column[index / 2]) >> (index % 2 * 4) & 0xFU;
-    if (flags != 0) read_values(reader, flags, new_rows[index]);
-  }
-  return !reader.has_failed() && reader.get_remaining_byte_count() == 0;
+  std::ignore = reader.read_varint();
+  return ObjectId{reader.read_varint()};
+}
+
+bool decode_row_changes(std::string_view bytes, std::span<RowChange> changes) {
+  return read_changes(bytes, changes);
 }
 
 }  // namespace nimbara

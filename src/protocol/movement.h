@@ -12,7 +12,8 @@
 //              8: increase of last_move_sequence
 //
 // A row adds the change to the velocity and then the velocity to the position, so uniform motion
-// needs no values.
+// needs no values. The row count, ids and epochs are the slice's *keys*, and the rest its
+// *changes*.
 #pragma once
 
 #include <optional>
@@ -34,11 +35,34 @@ struct MovementRow {
   bool operator==(const MovementRow&) const = default;
 };
 
+// The two halves of a MovementRow.
+struct RowKey {
+  ObjectId id{};
+  Epoch epoch{};
+  bool operator==(const RowKey&) const = default;
+};
+struct RowChange {
+  Vector3 velocity_change;
+  std::optional<std::uint16_t> heading;
+  std::uint64_t move_sequence_increase = 0;
+};
+
 // `rows` must have strictly ascending ids.
 [[nodiscard]] std::string encode_movement(std::span<const MovementRow> rows);
 
 // Appends the decoded rows to `rows`, a buffer that callers reuse. Returns false if `bytes` is
 // malformed; the appended rows are then unspecified.
 [[nodiscard]] bool decode_movement(std::string_view bytes, std::vector<MovementRow>& rows);
+
+// Sets `keys` to those at the start of `bytes`. Returns their size in bytes, or 0 if malformed.
+std::size_t decode_row_keys(std::string_view bytes, std::vector<RowKey>& keys);
+// `bytes` starts with well-formed keys of at least one row.
+[[nodiscard]] ObjectId decode_first_id(std::string_view bytes);
+// `changes` has one blank element per row. Returns false if `bytes` is malformed.
+[[nodiscard]] bool decode_row_changes(std::string_view bytes, std::span<RowChange> changes);
+
+[[nodiscard]] constexpr std::size_t get_flag_byte_count(std::size_t row_count) {
+  return (row_count + 1) / 2;
+}
 
 }  // namespace nimbara

@@ -1,7 +1,9 @@
 // LEB128 and zigzag integers, for the packed columns that Protobuf would encode too slowly.
 #pragma once
 
+#include <bit>
 #include <cstdint>
+#include <cstring>
 #include <string_view>
 
 namespace nimbara {
@@ -27,14 +29,23 @@ class VarintReader {
       : position_(bytes.data()), end_(bytes.data() + bytes.size()) {}
 
   [[nodiscard]] std::uint64_t read_varint() {
-    std::uint64_t value = 0;
-    for (unsigned shift = 0; shift < 64 && position_ != end_; shift += 7) {
-      const auto byte = static_cast<std::uint8_t>(*position_++);
-      value |= std::uint64_t{byte & 0x7FU} << shift;
-      if (byte < 0x80) return value;
+    std::uint32_t word = 0;
+    if (get_remaining_byte_count() < sizeof word) [[unlikely]]
+      return read_bytewise();
+    static_assert(std::endian::native == std::endian::little);
+    std::memcpy(&word, position_, sizeof word);
+    if ((word & 0x80U) == 0) {
+      ++position_;
+      return word & 0x7FU;
     }
-    mark_failed();
-    return 0;
+    // Ids and headings have 2 or 3 bytes at random, so a branch per byte would be mispredicted.
+    const std::uint32_t end_bits = ~word & 0x8080'8080U;
+    if (end_bits == 0) [[unlikely]]
+      return read_bytewise();
+    position_ += static_cast<unsigned>(std::countr_zero(end_bits)) / 8 + 1;
+    word &= end_bits ^ (end_bits - 1);
+    return (word & 0x7FU) | (word >> 1U & 0x3F80U) | (word >> 2U & 0x1F'C000U) |
+           (word >> 3U & 0xFE0'0000U);
   }
 
   [[nodiscard]] std::int32_t read_signed_varint() {
@@ -58,6 +69,17 @@ class VarintReader {
   [[nodiscard]] bool has_failed() const { return has_failed_; }
 
  private:
+  [[nodiscard]] std::uint64_t read_bytewise() {
+    std::uint64_t value = 0;
+    for (unsigned shift = 0; shift < 64 && position_ != end_; shift += 7) {
+      const auto byte = static_cast<std::uint8_t>(*position_++);
+      value |= std::uint64_t{byte & 0x7FU} << shift;
+      if (byte < 0x80) return value;
+    }
+    mark_failed();
+    return 0;
+  }
+
   void mark_failed() {
     has_failed_ = true;
     position_ = end_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/slice_list.h"
+
 namespace nimbara::simulation {
 
 void SliceBuilder::write_slices(proto::Batch& batch) {
@@ -15,12 +17,7 @@ void SliceBuilder::write_slices(proto::Batch& batch) {
     const auto unsorted = std::ranges::is_sorted_until(rows, {}, &MovementRow::id);
     std::ranges::sort(unsorted, rows.end(), {}, &MovementRow::id);
     std::ranges::inplace_merge(rows, unsorted, {}, &MovementRow::id);
-
-    proto::MovementSlice& slice = *batch.add_slices();
-    slice.set_instance(to_number(cell.instance));
-    slice.set_cell_x(cell.x);
-    slice.set_cell_y(cell.y);
-    slice.set_rows(encode_movement(rows));
+    add_movement_slice(cell, encode_movement(rows), batch);
     rows.clear();
   }
 }

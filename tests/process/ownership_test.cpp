@@ -1,6 +1,7 @@
 // Handoffs, splits and overload: P5, P6, P9, P10, P11 and P21.
 #include <gmock/gmock.h>
 
+#include "bench/checker/step_expander.h"
 #include "protocol/conversions.h"
 #include "protocol/movement.h"
 #include "tests/process/test_city.h"
@@ -97,7 +98,10 @@ std::vector<std::uint64_t> collect_step_gaps(const Dump& dump, ObjectId object,
                                              std::uint64_t first_index, std::uint64_t last_index) {
   std::vector<std::uint64_t> gaps;
   std::optional<std::uint64_t> previous_slot;
-  for (const proto::DumpEntry& entry : dump) {
+  bench::StepExpander expander;
+  for (proto::DumpEntry entry : dump) {
+    if (entry.verdict() != proto::VERDICT_ACCEPTED) continue;
+    expander.expand_entry(entry);
     if (entry.index() <= first_index || entry.index() > last_index) continue;
     const proto::Batch& batch = entry.record().session_record().batch();
     std::vector<MovementRow> rows;

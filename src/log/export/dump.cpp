@@ -16,12 +16,20 @@ namespace {
 
 using EntryVisitor = std::function<void(const proto::DumpEntry&)>;
 
+void restore_keys(const SliceList& slices, proto::Record& record) {
+  auto message = record.mutable_session_record()->mutable_batch()->mutable_slices()->begin();
+  for (const SliceList::Slice& slice : slices.get_slices()) {
+    (message++)->set_rows(std::string(slice.rows));
+  }
+}
+
 class DumpReplay {
  public:
   DumpReplay(storage::FileSystem& file_system, std::vector<storage::Path> directories,
-             const EntryVisitor& visit_entry)
+             bool expands_slices, const EntryVisitor& visit_entry)
       : file_system_(file_system),
         directories_(std::move(directories)),
+        expands_slices_(expands_slices),
         visit_entry_(visit_entry),
         checkpoint_indexes_(storage::merge_numbered_files(file_system, directories_,
                                                           storage::checkpoint_extension)) {
@@ -60,7 +68,9 @@ class DumpReplay {
       *entry.mutable_record() = parse_record(frame.payload);
       const auto& packed_groups = entry.record().create_world().dormant_groups();
       initial_packed_groups_.insert(packed_groups.begin(), packed_groups.end());
-      add_apply_result(authority_, authority_.apply(frame.index, entry.record()), entry);
+      const ApplyResult result = authority_.apply(frame.index, entry.record());
+      add_apply_result(authority_, result, entry);
+      if (expands_slices_ && result.slices) restore_keys(*result.slices, *entry.mutable_record());
     } else {
       authority_.skip_entry(frame.index);
     }
@@ -102,6 +112,7 @@ class DumpReplay {
 
   storage::FileSystem& file_system_;
   std::vector<storage::Path> directories_;
+  bool expands_slices_;
   const EntryVisitor& visit_entry_;
   std::set<std::uint64_t> checkpoint_indexes_;  // Not visited yet.
   std::string checkpoint_bytes_;
@@ -109,6 +120,19 @@ class DumpReplay {
   // A group that is still as CreateWorld supplied it stays packed in the checkpoints too.
   HashSet<std::string> initial_packed_groups_;
 };
+
+void replay_directory(storage::FileSystem& file_system, const DumpSource& source,
+                      bool expands_slices, const EntryVisitor& visit_entry) {
+  const storage::DataDirectory directory(file_system,
+                                         {source.data_directory, source.archive_directory});
+  if (!directory.has_replica_files()) {
+    throw std::runtime_error(fmt::format("{} holds no replica", source.data_directory.string()));
+  }
+  const std::uint64_t replica_id = directory.read_identity().replica_id;
+  DumpReplay(file_system, directory.get_history_directories(replica_id), expands_slices,
+             visit_entry)
+      .replay_log(replica_id);
+}
 
 void require_written(bool is_written) {
   if (!is_written) throw std::runtime_error("writing the dump to its output failed");
@@ -133,14 +157,7 @@ void add_apply_result(const Authority& authority, const ApplyResult& result,
 
 void read_dump(storage::FileSystem& file_system, const DumpSource& source,
                const EntryVisitor& visit_entry) {
-  const storage::DataDirectory directory(file_system,
-                                         {source.data_directory, source.archive_directory});
-  if (!directory.has_replica_files()) {
-    throw std::runtime_error(fmt::format("{} holds no replica", source.data_directory.string()));
-  }
-  const std::uint64_t replica_id = directory.read_identity().replica_id;
-  DumpReplay(file_system, directory.get_history_directories(replica_id), visit_entry)
-      .replay_log(replica_id);
+  replay_directory(file_system, source, /*expands_slices=*/false, visit_entry);
 }
 
 void write_dump(storage::FileSystem& file_system, const DumpSource& source, DumpFormat format,
@@ -152,9 +169,10 @@ void write_dump(storage::FileSystem& file_system, const DumpSource& source, Dump
       require_written(google::protobuf::util::SerializeDelimitedToZeroCopyStream(entry, &stream));
     });
   } else {
-    read_dump(file_system, source, [&](const proto::DumpEntry& entry) {
-      require_written(static_cast<bool>(output << format_dump_entry(entry) << '\n'));
-    });
+    replay_directory(
+        file_system, source, /*expands_slices=*/true, [&](const proto::DumpEntry& entry) {
+          require_written(static_cast<bool>(output << format_dump_entry(entry) << '\n'));
+        });
   }
   require_written(static_cast<bool>(output.flush()));
 }

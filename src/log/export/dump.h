@@ -17,7 +17,7 @@ struct DumpSource {
 
 enum class DumpFormat : std::uint8_t {
   binary,      // Each proto::DumpEntry after its byte count as a varint.
-  json_lines,  // One object per line, with movement rows decoded.
+  json_lines,  // One object per line, with the rows of movement slices expanded.
 };
 
 // Sets the verdict and the grants of `entry` from the latest result of `authority`.

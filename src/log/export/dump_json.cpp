@@ -26,11 +26,13 @@ Json format_row(const MovementRow& row) {
   return json;
 }
 
-// Malformed rows, which only a rejected record has, stay in base64.
+// Malformed rows, which only a rejected record has, stay in base64. A slice that still omits its
+// keys belongs to a record that was not accepted, and gets no rows.
 void decode_slices(const proto::Batch& batch, Json& slices) {
   for (int index = 0; index < batch.slices_size(); ++index) {
     std::vector<MovementRow> rows;
-    if (!decode_movement(batch.slices(index).rows(), rows)) continue;
+    const proto::MovementSlice& slice = batch.slices(index);
+    if (!slice.has_changes() && !decode_movement(slice.rows(), rows)) continue;
     Json& decoded_rows = slices[index]["rows"] = Json::array();
     for (const MovementRow& row : rows) decoded_rows.push_back(format_row(row));
   }

@@ -12,11 +12,13 @@ void add_batch(const proto::Batch& batch, FeedEntry& entry) {
   *entry.header.mutable_batch() = batch.header();
   entry.is_announced = batch.header().type() != proto::BATCH_ACTIONS ||
                        std::ranges::any_of(batch.transactions(), &proto::Transaction::events_size);
-  entry.slices.reserve(batch.slices().size());
-  for (const proto::MovementSlice& slice : batch.slices()) {
-    entry.slices.push_back(
-        {{InstanceId{slice.instance()}, slice.cell_x(), slice.cell_y()}, slice.rows()});
-    entry.byte_count += sizeof(FeedEntry::Slice) + slice.rows().size();
+}
+
+void add_slices(std::shared_ptr<const SliceList> slices, FeedEntry& entry) {
+  entry.slices = slices->get_slices();
+  entry.slice_list = std::move(slices);
+  for (const SliceList::Slice& slice : entry.slices) {
+    entry.byte_count += sizeof slice + slice.rows.size();
   }
 }
 
@@ -93,6 +95,7 @@ FeedEntry make_feed_entry(const Authority& authority, const proto::Record& recor
   if (result.has_definition_changed) *entry.header.mutable_definition() = *metadata.definition;
   entry.byte_count += entry.header.ByteSizeLong();
   add_departures(metadata, result, entry);
+  if (result.slices) add_slices(result.slices, entry);
   add_changes(authority.get_store(), result, entry);
   return entry;
 }

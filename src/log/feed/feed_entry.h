@@ -13,10 +13,6 @@
 namespace nimbara::shard {
 
 struct FeedEntry {
-  struct Slice {
-    Cell cell;
-    std::string rows;
-  };
   // The steps within one fine cell of objects with the same layers.
   struct PoseBlock {
     struct Row {
@@ -41,7 +37,8 @@ struct FeedEntry {
   proto::FeedUpdate header;  // The fields that are equal for all subscribers.
   // The record is a step or has events, so gateways near its partition get even an empty update.
   bool is_announced = false;
-  std::vector<Slice> slices;
+  std::shared_ptr<const SliceList> slice_list;  // Owns `slices`.
+  std::span<const SliceList::Slice> slices;
   std::vector<PoseBlock> pose_blocks;
   std::vector<Change> changes;  // Those of ApplyResult that no pose block has.
   HashMap<ObjectId, Departure> departures;

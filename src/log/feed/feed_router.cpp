@@ -54,7 +54,7 @@ void FeedRouter::visit_recipients(const Topic& topic, Visitor visit) {
 }
 
 void FeedRouter::route_entry(const FeedEntry& entry) {
-  for (const FeedEntry::Slice& slice : entry.slices) {
+  for (const SliceList::Slice& slice : entry.slices) {
     visit_recipients({proto::LAYER_FINE, slice.cell}, [&](FeedRecipient& recipient) {
       recipient.update.add_bytes(Update::kSlicesFieldNumber, slice.rows);
     });

@@ -1,6 +1,6 @@
 #include "log/leader/message_recovery.h"
 
-#include "authority/message_routing.h"
+#include "authority/message_router.h"
 #include "protocol/game.pb.h"
 
 namespace nimbara::shard {
@@ -48,7 +48,7 @@ void MessageRecovery::propose_recovery() {
 // A full account refuses a message, and so becomes its sender. An empty one accepts any message.
 bool MessageRecovery::needs_new_account(const proto::Message& message) const {
   const std::vector<ObjectId>& accounts = authority_.get_metadata().recovery_accounts;
-  return has_goods(message) && is_undeliverable(authority_, message) &&
+  return has_goods(message) && is_undeliverable(authority_.get_state(), message) &&
          (accounts.empty() || !store_.has_root(accounts.back()) ||
           ObjectId{message.sender()} == accounts.back());
 }

@@ -1,9 +1,10 @@
-// Changes of the world definition, and the objects that they create.
+#include "authority/world_installer.h"
+
 #include <google/protobuf/util/message_differencer.h>
 
 #include <algorithm>
 
-#include "authority/authority.h"
+#include "authority/grant_assigner.h"
 #include "authority/initial_world.h"
 
 namespace nimbara {
@@ -66,39 +67,52 @@ proto::CreateWorld allocate_ids(const proto::ChangeDefinition& change, std::uint
 
 }  // namespace
 
-void Authority::change_definition(const proto::ChangeDefinition& change, ApplyResult& result) {
+void WorldInstaller::create_world(const proto::CreateWorld& world) {
+  AuthorityState loaded;  // So that a rejection changes nothing.
+  loaded.store = load_initial_world(world);
+  loaded.store.pack_all_dormant_groups();
+  ObjectId highest_id = make_object_id(ShardId{world.definition().shard()}, {}, 0);
+  for (const proto::Object& object : world.objects()) {
+    loaded.keys.put_key(object.data().unique_key(), ObjectId{object.id()});
+    highest_id = std::max(highest_id, ObjectId{object.id()});
+  }
+  highest_id = std::max(highest_id, loaded.load_packed_groups(world.dormant_groups()));
+  if (highest_id > make_object_id(ShardId{world.definition().shard()}, {}, max_object_counter)) {
+    throw_rejection(proto::VERDICT_INVALID_OPERATION, "object {} has an id outside session 0",
+                    to_number(highest_id));
+  }
+  store_ = std::move(loaded.store);
+  keys_ = std::move(loaded.keys);
+  metadata_.last_counter = get_object_counter(highest_id);
+  metadata_.has_packed_origin = !world.dormant_groups().empty();
+  metadata_.definition = std::make_shared<const proto::WorldDefinition>(world.definition());
+  metadata_.last_session = genesis_session;
+  GrantAssigner(state_, result_).list_genesis_session();
+}
+
+void WorldInstaller::change_definition(const proto::ChangeDefinition& change) {
   check_version(*metadata_.definition, change);
   check_immutable_fields(*metadata_.definition, change.definition());
   const ObjectStore new_objects = load_initial_world(allocate_ids(change, metadata_.last_counter));
   for (const Object& object : new_objects.get_elements()) {
-    if (key_owners_.contains(object.data->unique_key())) {
+    if (keys_.is_taken(object.data->unique_key())) {
       throw_rejection(proto::VERDICT_KEY_TAKEN, "key '{}' is taken", object.data->unique_key());
     }
   }
 
   metadata_.definition = std::make_shared<const proto::WorldDefinition>(change.definition());
   metadata_.last_counter += change.new_objects_size();
-  result.has_definition_changed = true;
+  result_.has_definition_changed = true;
   for (const Object& object : new_objects.get_elements()) {
-    store_.put(object);
-    index_key(object.data->unique_key(), object.id);
-    result.changes.push_back({.id = object.id});
+    state_.insert_object(object);
+    result_.changes.push_back({.id = object.id});
   }
   for (const Object& object : new_objects.get_elements()) {
     if (store_.get(object.id).session != genesis_session) continue;
-    if (const Partition* home = find_home_partition(object.id)) {
-      grant_group(store_.collect_group(object), SessionId{home->session()}, PartitionId{home->id()},
-                  result);
-    } else {
-      list_genesis_session();  // Its next takeover distributes the group.
-    }
+    // Without a partition, the genesis session's next takeover distributes the group.
+    if (!GrantAssigner(state_, result_).grant_at_home(object))
+      GrantAssigner(state_, result_).list_genesis_session();
   }
-}
-
-void Authority::list_genesis_session() {
-  proto::Session& session = metadata_.sessions[genesis_session];
-  session.set_id(to_number(genesis_session));
-  session.set_is_closed(true);
 }
 
 }  // namespace nimbara

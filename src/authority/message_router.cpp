@@ -1,10 +1,10 @@
-// Routes pending messages to their targets, to other shards, back to their senders, or to a
-// recovery account.
+#include "authority/message_router.h"
+
 #include <algorithm>
 #include <set>
 
-#include "authority/authority.h"
-#include "authority/message_routing.h"
+#include "authority/key_registrar.h"
+#include "authority/outbox_writer.h"
 #include "protocol/districts.h"
 
 namespace nimbara {
@@ -15,14 +15,14 @@ constexpr std::size_t max_rerouted_message_count = 1'024;
 // Adds to `ids` the messages for the roots that the record has deleted or sealed. If they are too
 // many, it removes them from `ids` instead, and leaves them to RecoverMessages records. It can't
 // choose a part, because the order of a queue differs between replicas.
-void select_messages_of_removed_roots(const Authority& authority, std::set<ObjectId> deleted_roots,
+void select_messages_of_removed_roots(const AuthorityState& state, std::set<ObjectId> deleted_roots,
                                       std::set<MessageId>& ids, ApplyResult& result) {
   std::set<ObjectId> roots = std::move(deleted_roots);
   for (const proto::Tombstone& departure : result.departures)
     roots.insert(ObjectId{departure.object()});
-  const MessageTable& table = authority.get_store().get_message_table();
+  const MessageTable& table = state.store.get_message_table();
   const std::size_t excessive_count =
-      authority.get_metadata().rules_version >= 3 ? max_rerouted_message_count + 1 : SIZE_MAX;
+      state.metadata.rules_version >= 3 ? max_rerouted_message_count + 1 : SIZE_MAX;
   std::vector<MessageId> queued_ids;
   for (const ObjectId root : roots) {
     for (const auto& queued : table.collect_queue(root, excessive_count - queued_ids.size())) {
@@ -42,32 +42,25 @@ void select_messages_of_removed_roots(const Authority& authority, std::set<Objec
 }
 
 // A loan locks its lender, so it avoids the detour through the shards that the target was once in.
-std::optional<ShardId> find_next_shard(const Authority& authority, const proto::Message& message) {
-  if (authority.get_store().contains(ObjectId{message.target()})) return std::nullopt;
-  const proto::WorldDefinition& definition = *authority.get_metadata().definition;
+std::optional<ShardId> find_next_shard(const AuthorityState& state, const proto::Message& message) {
+  if (state.store.contains(ObjectId{message.target()})) return std::nullopt;
+  const proto::WorldDefinition& definition = *state.metadata.definition;
   const proto::Loan& loan = message.loan();
   if (loan.has_next_shard() && loan.next_shard() != definition.shard() &&
       loan.next_shard() < get_shard_count(definition)) {
     return ShardId{loan.next_shard()};
   }
-  return authority.locate_object(ObjectId{message.target()}).shard;
+  return state.locate_object(ObjectId{message.target()}).shard;
 }
 
 }  // namespace
 
-bool is_undeliverable(const Authority& authority, const proto::Message& message) {
-  return message.is_returned() && !find_next_shard(authority, message);
-}
-
-void Authority::insert_message(const proto::Message& message) {
-  store_.put_message(std::make_shared<const proto::Message>(message));
-  for (const proto::Object& item : message.items()) {
-    index_key(item.data().unique_key(), ObjectId{item.id()});
-  }
+bool is_undeliverable(const AuthorityState& state, const proto::Message& message) {
+  return message.is_returned() && !find_next_shard(state, message);
 }
 
 // Routes the sent and refused messages, and those whose target is deleted or sealed.
-void Authority::commit_messages(const StoreEditor& editor, ApplyResult& result) {
+void MessageRouter::commit_messages(const StoreEditor& editor) {
   std::set<MessageId> ids;
   std::set<ObjectId> deleted_roots;
   for (const StoreEditor::TouchedMessage& touched : editor.get_touched_messages()) {
@@ -78,38 +71,39 @@ void Authority::commit_messages(const StoreEditor& editor, ApplyResult& result) 
       deleted_roots.insert(touched.id);
     }
   }
-  select_messages_of_removed_roots(*this, std::move(deleted_roots), ids, result);
-  for (const MessageId id : ids) route_message(id, result);
+  select_messages_of_removed_roots(state_, std::move(deleted_roots), ids, result_);
+  for (const MessageId id : ids) route_message(id);
 }
 
-void Authority::forward_messages_of_departures(ApplyResult& result) {
+void MessageRouter::forward_messages_of_departures() {
   std::set<MessageId> ids;
-  select_messages_of_removed_roots(*this, {}, ids, result);
-  for (const MessageId id : ids) route_message(id, result);
+  select_messages_of_removed_roots(state_, {}, ids, result_);
+  for (const MessageId id : ids) route_message(id);
 }
 
-void Authority::route_message(MessageId id, ApplyResult& result) {
+void MessageRouter::route_message(MessageId id) {
   const std::shared_ptr<const proto::Message> message = store_.get_messages().at(id);
   const ObjectId target{message->target()};
   if (store_.has_root(target)) {
-    result.deliverable_messages.push_back(id);
-  } else if (const auto shard = find_next_shard(*this, *message)) {
+    result_.deliverable_messages.push_back(id);
+  } else if (const auto shard = find_next_shard(state_, *message)) {
     proto::ForwardedMessage forwarded;
     *forwarded.mutable_message() = *message;
     if (message->has_loan()) forwarded.mutable_message()->mutable_loan()->clear_next_shard();
-    for (const proto::Object& item : message->items()) export_key(ObjectId{item.id()});
+    for (const proto::Object& item : message->items())
+      KeyRegistrar(state_, result_).export_key(ObjectId{item.id()});
     store_.erase_message(id);
-    append_to_outbox(*shard, std::move(forwarded), result);
+    OutboxWriter(state_, result_).append_to_outbox(*shard, std::move(forwarded));
   } else if (message->is_returned()) {
-    result.undeliverable_messages.push_back(id);
+    result_.undeliverable_messages.push_back(id);
   } else {
     store_.put_message(make_returned_message(*message));
-    route_message(id, result);
+    route_message(id);
   }
 }
 
-void Authority::recover_messages(const proto::RecoverMessages& recovery, ApplyResult& result) {
-  if (recovery.has_new_account()) open_recovery_account(recovery.new_account(), result);
+void MessageRouter::recover_messages(const proto::RecoverMessages& recovery) {
+  if (recovery.has_new_account()) open_recovery_account(recovery.new_account());
   const std::vector<ObjectId>& accounts = metadata_.recovery_accounts;
   for (const std::uint64_t number : recovery.messages()) {
     const MessageId id{number};
@@ -118,8 +112,8 @@ void Authority::recover_messages(const proto::RecoverMessages& recovery, ApplyRe
         store_.has_root(ObjectId{entry->second->target()})) {
       continue;
     }
-    if (!is_undeliverable(*this, *entry->second)) {
-      route_message(id, result);
+    if (!is_undeliverable(state_, *entry->second)) {
+      route_message(id);
       continue;
     }
     if (!has_goods(*entry->second)) {
@@ -130,11 +124,11 @@ void Authority::recover_messages(const proto::RecoverMessages& recovery, ApplyRe
     recovered->set_target(accounts.empty() ? 0 : to_number(accounts.back()));
     recovered->set_is_recovered(true);
     store_.put_message(std::move(recovered));
-    route_message(id, result);
+    route_message(id);
   }
 }
 
-void Authority::open_recovery_account(const proto::ObjectData& data, ApplyResult& result) {
+void MessageRouter::open_recovery_account(const proto::ObjectData& data) {
   if (metadata_.last_counter == max_object_counter) {
     throw_rejection(proto::VERDICT_LIMIT_EXCEEDED, "all {} ids of the log are used",
                     max_object_counter);
@@ -146,7 +140,7 @@ void Authority::open_recovery_account(const proto::ObjectData& data, ApplyResult
       make_object_id(ShardId{metadata_.definition->shard()}, {}, ++metadata_.last_counter);
   store_.put({.id = id, .epoch = Epoch{1}, .data = std::move(account_data)});
   metadata_.recovery_accounts.push_back(id);
-  result.changes.push_back({.id = id});
+  result_.changes.push_back({.id = id});
 }
 
 }  // namespace nimbara

@@ -1,8 +1,12 @@
-// Batches: fencing, then all of the changes or none.
+#include "authority/batch_applier.h"
+
 #include <algorithm>
 
-#include "authority/authority.h"
+#include "authority/departure_recorder.h"
 #include "authority/fencing.h"
+#include "authority/key_registrar.h"
+#include "authority/message_router.h"
+#include "authority/movement_applier.h"
 #include "protocol/event_limits.h"
 
 namespace nimbara {
@@ -56,6 +60,16 @@ void apply_transactions(const proto::Batch& batch, StoreEditor& editor, const Ob
   }
 }
 
+std::shared_ptr<const SliceList> expand_slices(const proto::SessionRecord& record,
+                                               const StepHistory& steps) {
+  auto slices = SliceList::expand_batch(record.batch(), steps.find_previous_slices(record));
+  if (slices == nullptr) {
+    throw_rejection(proto::VERDICT_MALFORMED,
+                    "a slice has malformed keys, or omits keys that the previous step lacks");
+  }
+  return slices;
+}
+
 std::vector<MotionStateRow> check_motion_states(const proto::Batch& batch, const ObjectStore& store,
                                                 const Writer& writer) {
   std::optional<std::vector<MotionStateRow>> rows = decode_motion_states(batch.motion_states());
@@ -64,7 +78,7 @@ std::vector<MotionStateRow> check_motion_states(const proto::Batch& batch, const
                     batch.motion_states_size());
   }
   for (const MotionStateRow& row : *rows) {
-    // The root's movement row may have given it the batch's tick.
+    // Unlike a movement row, it keeps the root's tick, which may therefore equal the batch's.
     check_write(get_fenced_object(store, row.id), row.epoch, writer,
                 get_successor(Tick{batch.header().tick()}));
   }
@@ -96,8 +110,9 @@ void erase_repeated_changes(ApplyResult& result) {
 
 }  // namespace
 
-void Authority::apply_batch(proto::Session& session, const proto::Batch& batch,
-                            ApplyResult& result) {
+void BatchApplier::apply_batch(proto::Session& session, const proto::SessionRecord& record,
+                               const OperationObserver& observer) {
+  const proto::Batch& batch = record.batch();
   const Tick tick{batch.header().tick()};
   const Writer writer{ShardId{metadata_.definition->shard()},     SessionId{session.id()},
                       PartitionId{batch.header().partition()},    session.last_counter(),
@@ -108,110 +123,50 @@ void Authority::apply_batch(proto::Session& session, const proto::Batch& batch,
   }
   if (metadata_.rules_version >= 2) check_events(batch);
   StoreEditor editor(store_, writer);
-  movement_undo_log_.clear();
+  std::optional<MovementApplier> movement;
   std::vector<MotionStateRow> motion_rows;
   std::vector<HandoffGroups> sealed_groups;
   try {
-    apply_transactions(batch, editor, store_, observer_);
-    decode_slices(batch);
-    move_objects(batch, writer, editor, result);
+    apply_transactions(batch, editor, store_, observer);
+    if (!batch.slices().empty()) {
+      result_.slices = expand_slices(record, metadata_.steps);
+      movement.emplace(store_, writer, tick, *result_.slices);
+    }
     motion_rows = check_motion_states(batch, store_, writer);
     sealed_groups = check_seals(writer.session, batch);
   } catch (const Rejection&) {
-    undo_movement();
     editor.roll_back();
     throw;
   }
+  if (movement) {
+    movement->move_objects(editor, result_);
+    if (metadata_.rules_version >= 3) metadata_.steps.add_step(record, result_.slices);
+  }
   session.set_last_counter(editor.get_last_counter());
   for (const MotionStateRow& row : motion_rows) store_.get(row.id).motion_state = row.state;
-  commit_key_claims(editor, result);
-  commit_transactions(editor, tick, result);
+  KeyRegistrar(state_, result_).commit_key_claims(editor);
+  commit_transactions(editor, tick);
   for (int index = 0; const HandoffGroups& groups : sealed_groups) {
-    move_groups(writer.session, batch.seals(index++), groups, result);
+    GrantAssigner(state_, result_).move_groups(writer.session, batch.seals(index++), groups);
   }
-  if (!sealed_groups.empty()) erase_repeated_changes(result);
-  commit_messages(editor, result);
+  if (!sealed_groups.empty()) erase_repeated_changes(result_);
+  MessageRouter(state_, result_).commit_messages(editor);
 }
 
-std::vector<Authority::HandoffGroups> Authority::check_seals(SessionId session,
-                                                             const proto::Batch& batch) const {
+std::vector<HandoffGroups> BatchApplier::check_seals(SessionId session,
+                                                     const proto::Batch& batch) const {
   std::vector<HandoffGroups> groups;
   HashSet<ObjectId> named_ids;
   for (const proto::Handoff& seal : batch.seals()) {
     if (!std::ranges::all_of(seal.groups(), &proto::Handoff::Group::has_destination_shard)) {
       throw_rejection(proto::VERDICT_MALFORMED, "a seal of the batch has no destination_shard");
     }
-    groups.push_back(check_handoff(session, seal, named_ids));
+    groups.push_back(GrantAssigner(state_, result_).check_handoff(session, seal, named_ids));
   }
   return groups;
 }
 
-void Authority::decode_slices(const proto::Batch& batch) {
-  rows_.clear();
-  slice_ends_.clear();
-  for (const proto::MovementSlice& slice : batch.slices()) {
-    if (!decode_movement(slice.rows(), rows_)) {
-      throw_rejection(proto::VERDICT_MALFORMED, "the slice of cell ({}, {}) is malformed",
-                      slice.cell_x(), slice.cell_y());
-    }
-    slice_ends_.push_back(rows_.size());
-  }
-  store_.locate_rows(rows_, row_indexes_);
-}
-
-// Checks and applies each row in one visit, since loading the object is most of the cost. A second
-// row for one object fails the tick check.
-void Authority::move_objects(const proto::Batch& batch, const Writer& writer,
-                             const StoreEditor& editor, ApplyResult& result) {
-  if (rows_.empty()) return;
-  const std::span<Object> objects = store_.get_elements();
-  touched_marks_.reset().resize(objects.size());
-  for (const StoreEditor::TouchedObject& touched : editor.get_touched_objects()) {
-    const Object* object = store_.find(touched.id);
-    if (object != nullptr && object->session != SessionId{})
-      touched_marks_.set(store_.get_index(*object));
-  }
-  const Tick tick{batch.header().tick()};
-  std::size_t row_index = 0;
-  for (std::size_t slice_index = 0; slice_index < slice_ends_.size(); ++slice_index) {
-    const proto::MovementSlice& slice = batch.slices(static_cast<int>(slice_index));
-    const Cell cell{InstanceId{slice.instance()}, slice.cell_x(), slice.cell_y()};
-    for (const std::size_t end = slice_ends_[slice_index]; row_index < end; ++row_index) {
-      store_.prefetch_ahead(row_indexes_, row_index);
-      const MovementRow& row = rows_[row_index];
-      const ObjectIndex index = row_indexes_[row_index];
-      if (index == absent_object_index) throw_absent_object(row.id);
-      Object& object = objects[index];
-      check_write(object, row.epoch, writer, tick);
-      if (!object.has_pose || get_cell(object.pose, fine_cell_shift) != cell) {
-        throw_rejection(proto::VERDICT_INVALID_OPERATION, "object {} is not in cell ({}, {})",
-                        to_number(object.id), cell.x, cell.y);
-      }
-      movement_undo_log_.push_back({object.tick, object.pose.heading});
-      apply_movement(row, tick, object);
-      if (touched_marks_[index]) continue;
-      ++result.state_change_count;
-      if (object.layers != proto::LAYER_FINE || get_cell(object.pose, fine_cell_shift) != cell) {
-        result.changes.push_back(
-            {object.id, Placement{object.layers, cell}, /*is_movement_only=*/true});
-      }
-    }
-  }
-}
-
-void Authority::undo_movement() {
-  for (std::size_t row_index = movement_undo_log_.size(); row_index-- > 0;) {
-    const MovementRow& row = rows_[row_index];
-    Object& object = store_.get_elements()[row_indexes_[row_index]];
-    object.pose.position = object.pose.position - object.pose.velocity;
-    object.pose.velocity = object.pose.velocity - row.velocity_change;
-    object.pose.heading = movement_undo_log_[row_index].heading;
-    object.last_move_sequence -= row.move_sequence_increase;
-    object.tick = movement_undo_log_[row_index].tick;
-  }
-}
-
-void Authority::commit_transactions(const StoreEditor& editor, Tick tick, ApplyResult& result) {
+void BatchApplier::commit_transactions(const StoreEditor& editor, Tick tick) {
   const HashSet<ObjectId> ids_in_transit = stamp_items_in_transit(store_, editor, tick);
   std::vector<const StoreEditor::TouchedObject*> deletions;
   for (const StoreEditor::TouchedObject& touched : editor.get_touched_objects()) {
@@ -222,9 +177,9 @@ void Authority::commit_transactions(const StoreEditor& editor, Tick tick, ApplyR
       deletions.push_back(&touched);
     }
     if (object == nullptr && !touched.before) continue;
-    result.changes.push_back({.id = touched.id});
-    if (touched.before) result.changes.back().before = get_placement(*touched.before);
-    ++result.state_change_count;
+    result_.changes.push_back({.id = touched.id});
+    if (touched.before) result_.changes.back().before = get_placement(*touched.before);
+    ++result_.state_change_count;
   }
   // The order of the notices in the outbox must follow from the record alone.
   if (metadata_.rules_version >= 3)
@@ -232,7 +187,8 @@ void Authority::commit_transactions(const StoreEditor& editor, Tick tick, ApplyR
   for (const StoreEditor::TouchedObject* deleted : deletions) {
     const bool is_claiming_key =
         std::ranges::count(editor.get_deleted_claimants(), deleted->id) > 0;
-    record_deletion(deleted->id, deleted->before, is_claiming_key, result);
+    DepartureRecorder(state_, result_)
+        .record_deletion(deleted->id, deleted->before, is_claiming_key);
   }
 }
 

@@ -1,0 +1,83 @@
+#include "authority/import_applier.h"
+
+#include <algorithm>
+
+#include "authority/grant_assigner.h"
+#include "authority/key_registrar.h"
+#include "authority/message_router.h"
+#include "authority/outbox_writer.h"
+
+namespace nimbara {
+
+void ImportApplier::apply_import(const proto::Import& import) {
+  check_other_shard(*metadata_.definition, import.source_shard());
+  for (const proto::ForwardedMessage& forwarded : import.messages()) {
+    check_forwarded_message(forwarded);
+  }
+  for (const proto::SealedGroup* group : select_new_groups(import)) {
+    metadata_.transfers.record_import(ShardId{import.source_shard()}, *group);
+    import_group(*group);
+  }
+  for (const proto::ForwardedMessage& forwarded : import.messages()) {
+    import_message(ShardId{import.source_shard()}, forwarded);
+  }
+}
+
+std::vector<const proto::SealedGroup*> ImportApplier::select_new_groups(
+    const proto::Import& import) const {
+  const auto is_new = [&](const proto::Object& object) {
+    return object.holder() != 0 ||
+           Epoch{object.epoch()} > state_.locate_object(ObjectId{object.id()}).epoch;
+  };
+  std::vector<const proto::SealedGroup*> groups;
+  HashSet<ObjectId> new_ids;
+  for (const proto::SealedGroup& group : import.groups()) {
+    check_sealed_group(group);
+    const bool is_repeated =
+        group.sequence() != 0 &&
+        metadata_.transfers.has_imported_group(ShardId{import.source_shard()}, group.sequence());
+    if (is_repeated || !std::ranges::all_of(group.objects(), is_new)) continue;
+    for (const proto::Object& object : group.objects()) {
+      const ObjectId id{object.id()};
+      if (get_store().find(id) != nullptr || !new_ids.insert(id).second) {
+        throw_rejection(proto::VERDICT_INVALID_OPERATION,
+                        "imported object {} is in this shard already", object.id());
+      }
+    }
+    groups.push_back(&group);
+  }
+  return groups;
+}
+
+void ImportApplier::import_group(const proto::SealedGroup& group) {
+  for (const proto::Object& object : group.objects()) {
+    state_.insert_object(from_proto(object));
+    result_.changes.push_back({.id = ObjectId{object.id()}});
+  }
+  GrantAssigner(state_, result_)
+      .assign_imported_group(ObjectId{group.objects(0).id()},
+                             PartitionId{group.destination_partition()});
+}
+
+void ImportApplier::import_message(ShardId source, const proto::ForwardedMessage& forwarded) {
+  if (forwarded.sequence() != metadata_.transfers.get_last_imported_sequence(source) + 1) return;
+  metadata_.transfers.edit_sequences(source).set_last_imported(forwarded.sequence());
+  if (forwarded.key_claim().object() != 0)
+    return KeyRegistrar(state_, result_).apply_claim_notice(forwarded.key_claim());
+  if (const ObjectId id{forwarded.deleted_object()}; id != ObjectId{}) {
+    std::set<ShardId> shards = metadata_.transfers.retire_tombstone(id);
+    shards.erase(source);
+    OutboxWriter(state_, result_).send_deletion_notices(id, shards);
+    return KeyRegistrar(state_, result_).release_key(id);
+  }
+  if (!forwarded.has_message()) {
+    // Sent before rules version 3, where the tombstone refuses a late repetition of the ClaimKey.
+    const ObjectId id{forwarded.deleted_key_owner()};
+    metadata_.transfers.tombstones.put(id, {std::max(state_.locate_object(id).epoch, Epoch{1})});
+    return KeyRegistrar(state_, result_).release_key(id);
+  }
+  state_.insert_message(forwarded.message());
+  MessageRouter(state_, result_).route_message(MessageId{forwarded.message().id()});
+}
+
+}  // namespace nimbara

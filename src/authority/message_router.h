@@ -1,0 +1,27 @@
+// Routes pending messages to their targets, to other shards, back to their senders, or to a
+// recovery account.
+#pragma once
+
+#include "authority/record_applier.h"
+
+namespace nimbara {
+
+class MessageRouter : RecordApplier {
+ public:
+  using RecordApplier::RecordApplier;
+
+  void commit_messages(const StoreEditor& editor);
+  void forward_messages_of_departures();
+  // Announces, forwards or returns a message of the store.
+  void route_message(MessageId id);
+  void recover_messages(const proto::RecoverMessages& recovery);
+
+ private:
+  void open_recovery_account(const proto::ObjectData& data);
+};
+
+// For a message whose target is not a root of this shard. Returns whether it can be neither
+// forwarded nor returned.
+[[nodiscard]] bool is_undeliverable(const AuthorityState& state, const proto::Message& message);
+
+}  // namespace nimbara
