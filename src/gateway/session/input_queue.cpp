@@ -4,6 +4,7 @@
 
 #include "core/limits.h"
 #include "protocol/conversions.h"
+#include "protocol/packed_moves.h"
 
 namespace nimbara::gateway {
 
@@ -92,7 +93,7 @@ void InputQueue::forward_move(const Object& character, Instant now, const InputW
       move_.sequence() < character.last_move_sequence ||
       (move_.sequence() == character.last_move_sequence && velocity == Vector3{});
   if (is_obsolete || !try_send(move_delivery_, move_limiter_, now)) return;
-  *writer.add_input().mutable_move() = move_;
+  append_packed_move(writer.character, writer.login_epoch, move_, *writer.batch.mutable_moves());
 }
 
 }  // namespace nimbara::gateway

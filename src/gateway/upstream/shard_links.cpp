@@ -13,13 +13,18 @@ constexpr ShardLinkTimeouts timeouts{.idle_timeout = 10s, .silence_timeout = 2s}
 // Inputs are dropped above this backlog to the leader; they are resent later.
 constexpr std::size_t max_leader_queue_byte_count = std::size_t{4} << 20U;
 
-void flush_inputs(ShardFeed& feed) {
+// Returns when to call it again.
+Instant flush_inputs(ShardFeed& feed, Instant now) {
   proto::Inputs& batch = *feed.input_message.mutable_inputs();
-  if (batch.inputs().empty()) return;
+  if (batch.inputs().empty() && batch.moves().empty()) return Instant::max();
+  const Instant send_time = feed.input_schedule.get_send_time(batch, now);
+  if (now < send_time) return send_time;
+  feed.input_schedule.start_send(batch, now);
   if (feed.link.get_queued_byte_count() <= max_leader_queue_byte_count) {
     feed.link.send(feed.input_message);
   }
   batch.Clear();
+  return Instant::max();
 }
 
 void send_receipt(ShardFeed& feed) {
@@ -31,7 +36,7 @@ void send_receipt(ShardFeed& feed) {
 }  // namespace
 
 ShardLinks::ShardLinks(Environment& environment, const std::vector<std::string>& replica_addresses)
-    : pool_(environment, timeouts) {
+    : environment_(environment), pool_(environment, timeouts) {
   ShardFeed& feed =
       get_feeds()
           .try_emplace(ShardId{}, environment, ShardId{}, replica_addresses, LogIndex{})
@@ -97,12 +102,13 @@ std::vector<ShardId> ShardLinks::check_links(Instant now) {
 }
 
 Instant ShardLinks::poll() {
+  Instant deadline = Instant::max();
   for (auto& [shard, feed] : get_feeds()) {
     feed.subscription.flush_subscriptions();
-    flush_inputs(feed);
+    deadline = std::min(deadline, flush_inputs(feed, environment_.get_time()));
     if (feed.monitor.take_due_receipt()) send_receipt(feed);
   }
-  return pool_.poll();
+  return std::min(deadline, pool_.poll());
 }
 
 }  // namespace nimbara::gateway

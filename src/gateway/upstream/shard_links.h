@@ -58,6 +58,7 @@ class ShardLinks {
   [[nodiscard]] Instant poll();
 
  private:
+  Environment& environment_;
   ShardLinkPool<ShardFeed> pool_;
   bool has_definition_ = false;
   std::map<ShardId, LogIndex> checked_indexes_;  // Of each link at its latest check_links.

@@ -51,7 +51,7 @@ bool InputRouter::is_awaiting_inputs(ObjectId root) const {
                              [&](ObjectId id) { return imported_characters_.contains(id); });
 }
 
-Instant InputRouter::flush_inputs(Instant now, Instant step_time,
+Instant InputRouter::flush_inputs(Instant now, std::optional<Instant> step_time,
                                   const coordinator::Coordinator& coordinator) {
   std::erase_if(imported_characters_, [&](const auto& entry) {
     return entry.second.has_queued_input || now >= entry.second.deadline;
@@ -59,10 +59,12 @@ Instant InputRouter::flush_inputs(Instant now, Instant step_time,
   Instant deadline = Instant::max();
   for (auto entry = queues_.begin(); entry != queues_.end();) {
     auto& [session, queue] = *entry;
-    if (!queue.send_time) {
+    if (!step_time) {
+      queue.send_time = now;
+    } else if (!queue.send_time) {
       const coordinator::SessionHealth* health = coordinator.find_health(session);
       const Duration round_trip = health != nullptr ? health->get_round_trip() : Duration{};
-      queue.send_time = get_move_send_time(now, step_time - step_margin - round_trip);
+      queue.send_time = get_move_send_time(now, *step_time - step_margin - round_trip);
     }
     if (!sessions_.is_attached(session) && authority_.find_open_session(session) != nullptr) {
       ++entry;

@@ -30,7 +30,8 @@ class InputRouter {
   [[nodiscard]] bool is_awaiting_inputs(ObjectId root) const;
   // Sends one message to each attached owner whose queue is due, and returns when the next one is.
   // Moves take effect only at `step_time`, so until shortly before it they wait for more inputs.
-  [[nodiscard]] Instant flush_inputs(Instant now, Instant step_time,
+  // Without it, every queue is due.
+  [[nodiscard]] Instant flush_inputs(Instant now, std::optional<Instant> step_time,
                                      const coordinator::Coordinator& coordinator);
 
  private:

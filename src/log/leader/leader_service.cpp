@@ -42,16 +42,19 @@ LeaderService::LeaderService(Environment& environment, const Authority& authorit
   }
 }
 
-void LeaderService::handle_message(ConnectionId connection, Role role, proto::ToReplica& message) {
+void LeaderService::handle_message(ConnectionId connection, Role role, proto::ToReplica& message,
+                                   std::string_view bytes) {
   switch (message.type_case()) {
     case proto::ToReplica::kInputs:
+      send_move_deadlines(authority_.get_metadata(), coordinator_, proposer_.get_world_time_us(),
+                          message.inputs(), peers_, connection);
       return router_.route_inputs(*message.mutable_inputs(), role == Role::simulation);
     case proto::ToReplica::kAttach:
     case proto::ToReplica::kKeyRequest:
       if (admit_proposal(connection)) districts_.handle_message(connection, message);
       return;
     case proto::ToReplica::kSessionRecord:
-      return propose_session_record(connection, message.session_record());
+      return propose_session_record(connection, message.session_record(), bytes);
     case proto::ToReplica::kHeartbeat:
       return handle_heartbeat(connection, message.heartbeat());
     case proto::ToReplica::kTargetRequest:
@@ -119,7 +122,13 @@ Instant LeaderService::poll() {
     proposer_.propose(std::move(*record));
   }
   return std::min({delivery_deadline, input_deadline, coordinator_.get_next_poll_time(),
-                   districts_.poll(), gateways_.poll(now)});
+                   districts_.poll(), gateways_.poll(now), proposer_.poll(now)});
+}
+
+void LeaderService::end_leadership() {
+  std::ignore =
+      router_.flush_inputs(environment_.get_time(), /*step_time=*/std::nullopt, coordinator_);
+  districts_.get_links().close_links();
 }
 
 bool LeaderService::take_transfer_request() {
@@ -141,7 +150,8 @@ bool LeaderService::take_transfer_request() {
 }
 
 void LeaderService::propose_session_record(ConnectionId connection,
-                                           const proto::SessionRecord& session_record) {
+                                           const proto::SessionRecord& session_record,
+                                           std::string_view bytes) {
   const SessionId session = sessions_.get_session(connection);
   // The node sent it before it learned of this leadership, and resends it after Attached.
   if (session == SessionId{}) return;
@@ -150,7 +160,7 @@ void LeaderService::propose_session_record(ConnectionId connection,
                                                  session_record.session(), to_number(session)));
   }
   if (!admit_proposal(connection)) return;
-  proposer_.propose_session_record(session_record);
+  proposer_.propose_session_record(session_record, bytes, authority_.get_metadata());
   coordinator_.handle_record_proposed(session);
   node_isolation_.record_contact(connection, environment_.get_time());
 }
@@ -159,6 +169,8 @@ void LeaderService::handle_heartbeat(ConnectionId connection, const proto::Heart
   coordinator_.handle_heartbeat(sessions_.get_session(connection), heartbeat);
   proto::FromReplica message;
   message.mutable_heartbeat_reply()->set_send_time_ns(heartbeat.send_time_ns());
+  message.mutable_heartbeat_reply()->set_saved_sequence(
+      to_number(sessions_.take_unreported_sequence(sessions_.get_session(connection))));
   message.mutable_heartbeat_reply()->set_world_time_us(proposer_.get_world_time_us());
   peers_.send(connection, message);
 }

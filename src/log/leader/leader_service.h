@@ -21,11 +21,14 @@ class LeaderService {
                 PeerTable& peers, LeaderClock& clock, RecentEvents& events,
                 const RecentGrants& grants, const ShardServiceOptions& options);
 
-  // `role` may send `message`, whose contents this call may move from.
-  void handle_message(ConnectionId connection, Role role, proto::ToReplica& message);
+  // `role` may send `message`, whose contents this call may move from. `bytes` is its encoding.
+  void handle_message(ConnectionId connection, Role role, proto::ToReplica& message,
+                      std::string_view bytes);
   void handle_disconnect(ConnectionId connection);
   void handle_applied(const proto::Record& record, const ApplyResult& result);
   [[nodiscard]] Instant poll();
+  // Relays the waiting moves, and closes the links to other shards.
+  void end_leadership();
   [[nodiscard]] bool take_transfer_request();
 
   [[nodiscard]] const coordinator::Coordinator& get_coordinator() const { return coordinator_; }
@@ -38,7 +41,8 @@ class LeaderService {
   [[nodiscard]] const StageTimers& get_stage_timers() const { return stage_timers_; }
 
  private:
-  void propose_session_record(ConnectionId connection, const proto::SessionRecord& session_record);
+  void propose_session_record(ConnectionId connection, const proto::SessionRecord& session_record,
+                              std::string_view bytes);
   void handle_heartbeat(ConnectionId connection, const proto::Heartbeat& heartbeat);
   void record_step_stages(const proto::Record& record);
   // Returns false, and refuses the connection, if too many proposed bytes are unapplied.

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "authority/authority.h"
 #include "core/process.h"
 #include "log/service/leader_clock.h"
 #include "log/service/record_log.h"
@@ -15,8 +16,12 @@ class RecordProposer {
       : environment_(environment), log_(log), clock_(clock) {}
 
   void propose(proto::Record record);
-  // Like propose, without copying `session_record` into a Record.
-  void propose_session_record(const proto::SessionRecord& session_record);
+  // `message` is the serialized ToReplica that `session_record` was parsed from. The batches of one
+  // step wait briefly for each other, so that they share an append, a sync and a commit.
+  void propose_session_record(const proto::SessionRecord& session_record, std::string_view message,
+                              const ShardMetadata& metadata);
+  // Proposes the waiting records if they are due, and returns when they are.
+  [[nodiscard]] Instant poll(Instant now);
   // Call it for every applied record.
   void handle_applied();
 
@@ -35,14 +40,28 @@ class RecordProposer {
     Instant proposal_time;
   };
 
+  // The early batches of a slot, or its other ones.
+  struct Step {
+    Slot slot{};
+    bool is_final = true;
+    auto operator<=>(const Step&) const = default;
+  };
+
+  // Returns whether the batch may wait for those of other partitions.
+  [[nodiscard]] bool collect_batch(const proto::BatchHeader& header, const ShardMetadata& metadata);
   [[nodiscard]] std::string serialize_with_times(proto::Record record) const;
-  void propose_bytes(std::string bytes);
+  void queue_record(std::string bytes);
+  void flush_records();
 
   Environment& environment_;
   RecordLog& log_;
   const LeaderClock& clock_;
   std::deque<UnappliedRecord> unapplied_records_;
   std::size_t unapplied_byte_count_ = 0;
+  std::vector<std::string> waiting_records_;
+  Step collected_step_;
+  int missing_batch_count_ = 0;
+  Instant collection_deadline_;
 };
 
 }  // namespace nimbara::shard

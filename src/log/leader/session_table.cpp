@@ -2,10 +2,15 @@
 
 #include <fmt/core.h>
 
+#include "coordinator/failure_detector.h"
+
 namespace nimbara::shard {
 namespace {
 
 constexpr std::size_t max_node_name_byte_count = 256;
+constexpr Duration heartbeat_interval = 50ms;
+// Far fewer than the steps that a node may be ahead of the log.
+constexpr std::int64_t max_unreported_slot_count = 2;
 
 std::string describe_closure(const proto::Record& record, const ApplyResult& result) {
   if (record.has_takeover()) return proto::Takeover::Reason_Name(record.takeover().reason());
@@ -44,13 +49,14 @@ void SessionTable::handle_disconnect(ConnectionId connection) {
 
 void SessionTable::handle_applied(const proto::Record& record, const ApplyResult& result) {
   if (record.has_open_session()) complete_openings(record.open_session().nonce(), result);
-  if (record.has_session_record() && result.verdict == proto::VERDICT_ACCEPTED) {
-    proto::FromReplica message;
-    message.mutable_saved()->set_sequence(record.session_record().sequence());
-    send(SessionId{record.session_record().session()}, message);
+  const SessionId writer{record.session_record().session()};
+  if (result.verdict == proto::VERDICT_ACCEPTED && is_attached(writer)) {
+    unreported_sequences_[writer] = Sequence{record.session_record().sequence()};
+    if (!can_await_heartbeat(record.session_record().batch().header())) send_saved(writer);
   }
   if (auto entry = connections_.extract(result.closed_session)) {
     grant_queues_.erase(entry.key());
+    unreported_sequences_.erase(entry.key());
     send_session_closed(entry.mapped(), entry.key(), describe_closure(record, result));
   }
   if (quarantine_.handle_applied(record, result, authority_.get_metadata().definition->version())) {
@@ -80,7 +86,32 @@ SessionId SessionTable::get_session(ConnectionId connection) const {
   return entry == sessions_.end() ? SessionId{} : entry->second;
 }
 
+Sequence SessionTable::take_unreported_sequence(SessionId session) {
+  const auto entry = unreported_sequences_.find(session);
+  return entry == unreported_sequences_.end() ? Sequence{} : std::exchange(entry->second, {});
+}
+
+// A record that is no batch has slot 0.
+bool SessionTable::can_await_heartbeat(const proto::BatchHeader& header) const {
+  const Duration reply_time =
+      std::chrono::microseconds{proposer_.get_world_time_us()} + heartbeat_interval;
+  const std::int64_t reply_slot =
+      reply_time / coordinator::get_step_duration(authority_.get_metadata());
+  return header.slot() != 0 &&
+         std::cmp_greater_equal(header.slot(), reply_slot - max_unreported_slot_count);
+}
+
+void SessionTable::send_saved(SessionId session) {
+  const Sequence sequence = take_unreported_sequence(session);
+  if (sequence == Sequence{}) return;
+  proto::FromReplica message;
+  message.mutable_saved()->set_sequence(to_number(sequence));
+  peers_.send(connections_.at(session), message);
+}
+
 void SessionTable::send(SessionId session, const proto::FromReplica& message) {
+  // The node ignores the id of a message until it knows that its consumption is saved.
+  if (message.has_message()) send_saved(session);
   const auto entry = connections_.find(session);
   if (entry != connections_.end()) peers_.send(entry->second, message);
 }
@@ -153,6 +184,7 @@ void SessionTable::detach_connection(ConnectionId connection) {
   if (auto entry = sessions_.extract(connection)) {
     connections_.erase(entry.mapped());
     grant_queues_.erase(entry.mapped());
+    unreported_sequences_.erase(entry.mapped());
   }
 }
 

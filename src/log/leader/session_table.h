@@ -30,6 +30,8 @@ class SessionTable {
   [[nodiscard]] bool is_attached(SessionId session) const { return connections_.contains(session); }
   // Drops the message unless the session is open and attached.
   void send(SessionId session, const proto::FromReplica& message);
+  // Returns 0 if the session has been told of all its saved records.
+  [[nodiscard]] Sequence take_unreported_sequence(SessionId session);
   [[nodiscard]] bool has_unsent_grants(SessionId session) const {
     return grant_queues_.contains(session);
   }
@@ -51,6 +53,8 @@ class SessionTable {
   void attach_session(ConnectionId connection, const proto::Attach& attach);
   void detach_connection(ConnectionId connection);
   void send_session_closed(ConnectionId connection, SessionId session, const std::string& reason);
+  [[nodiscard]] bool can_await_heartbeat(const proto::BatchHeader& header) const;
+  void send_saved(SessionId session);
   void send_quarantine(ConnectionId connection);
   void broadcast_map();
   void broadcast_definition();
@@ -64,7 +68,8 @@ class SessionTable {
   std::map<ConnectionId, SessionId> sessions_;
   std::map<SessionId, ConnectionId> connections_;  // Of open sessions only.
   std::map<ConnectionId, std::uint64_t> opening_nonces_;
-  std::map<SessionId, GrantQueue> grant_queues_;  // Of attached sessions; never empty.
+  std::map<SessionId, GrantQueue> grant_queues_;       // Of attached sessions; never empty.
+  HashMap<SessionId, Sequence> unreported_sequences_;  // Of attached sessions.
   std::vector<SessionId> new_attachments_;
   proto::GrowthRestrictions restrictions_;
   HandlerQuarantine quarantine_;

@@ -142,7 +142,7 @@ class ShardService::Implementation {
       peers_.send(connection, reply);
     } else if (leader_) {
       const Role role = peer->identity.role;
-      leader_->handle_message(connection, role, message);
+      leader_->handle_message(connection, role, message, bytes);
       if (message.has_subscribe()) {
         feed_.handle_subscribe(connection, role, std::move(*message.mutable_subscribe()));
       }
@@ -241,7 +241,7 @@ class ShardService::Implementation {
     const ShardMetadata& metadata = authority_.get_metadata();
     const bool is_leader = leadership_.is_leader && metadata.definition;
     if (leader_ || !is_leader) {
-      if (leader_) leader_->get_districts().get_links().close_links();
+      if (leader_) leader_->end_leadership();
       leader_.reset();
       feed_.end_subscriptions();
       broadcast_leader_status();
