@@ -54,7 +54,10 @@ void LogMonitor::record_update(Instant now) {
 }
 
 bool LogMonitor::take_due_receipt() {
-  if (update_time_ - std::max(probe_time_, receipt_time_) < receipt_interval) return false;
+  if (!is_probe_pending_ ||
+      update_time_ - std::max(probe_time_, receipt_time_) < receipt_interval) {
+    return false;
+  }
   receipt_time_ = update_time_;
   return true;
 }
