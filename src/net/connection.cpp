@@ -100,12 +100,13 @@ void Connection::close_and_report(const std::string& cause) {
 
 void Connection::report_established(const PeerIdentity& peer) {
   state_ = State::established;
+  peer_role_ = peer.role;
   timer_.cancel();
   setup_.observer->handle_established(setup_.id, peer);
 }
 
 void Connection::report_message(std::string_view message) {
-  if (setup_.observer != nullptr) setup_.observer->handle_message(setup_.id, message);
+  if (setup_.observer != nullptr) setup_.observer->handle_message(setup_.id, peer_role_, message);
 }
 
 void Connection::fail(const std::string& cause, bool is_protocol_error) {
@@ -120,9 +121,9 @@ void Connection::release_socket() {
   --*setup_.open_connection_count;
   timer_.cancel();
   resolver_.cancel();
+  release_transport();
   ErrorCode ignored_error;
   socket_.close(ignored_error);
-  release_transport();
 }
 
 }  // namespace nimbara::net

@@ -12,6 +12,7 @@
 
 namespace nimbara::net {
 
+class SenderPool;
 class SocketPoller;
 
 // Called only from completion handlers, and never after Connection::close or handle_failure.
@@ -19,7 +20,7 @@ class ConnectionObserver {
  public:
   virtual ~ConnectionObserver() = default;
   virtual void handle_established(ConnectionId id, const PeerIdentity& peer) = 0;
-  virtual void handle_message(ConnectionId id, std::string_view message) = 0;
+  virtual void handle_message(ConnectionId id, Role peer_role, std::string_view message) = 0;
   // `is_protocol_error` excludes the routine causes: a refusal, a reset, a timeout or a close.
   virtual void handle_failure(ConnectionId id, const std::string& cause,
                               bool is_protocol_error) = 0;
@@ -47,9 +48,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void dial(const Address& address);
   void accept(Socket socket);
 
-  // The next three may run on a worker thread while the loop's thread is in run_parallel, except
+  // The next four may run on a worker thread while the loop's thread is in run_parallel, except
   // for flush of a peer link.
   virtual void enqueue(std::string message) = 0;
+  // Returns false if the link has no use for the parts of a message, and needs a call of enqueue.
+  [[nodiscard]] virtual bool try_enqueue_parts(std::span<const std::string_view> /*parts*/) {
+    return false;
+  }
   // Starts writing the queue.
   virtual void flush() = 0;
   [[nodiscard]] virtual std::size_t get_queued_byte_count() const = 0;
@@ -62,7 +67,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // `dialled_address` is null for an accepted connection.
   virtual void start_handshake(const Address* dialled_address) = 0;
   virtual void start_closing() { flush(); }
-  // Releases what the connection holds besides socket_.
+  // Releases what the connection holds besides socket_, which is closed afterwards.
   virtual void release_transport() {}
 
   void report_established(const PeerIdentity& peer);
@@ -89,6 +94,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void release_socket();
 
   ConnectionSetup setup_;
+  Role peer_role_ = Role::player;
   TcpLimits limits_;
   Timer timer_;
   asio::ip::basic_resolver<asio::ip::tcp, Executor> resolver_;
@@ -96,6 +102,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
 // Messages with a 4-byte big-endian length prefix, over mutually authenticated TLS.
 [[nodiscard]] std::shared_ptr<Connection> make_peer_connection(const ConnectionSetup& setup,
+                                                               SenderPool& senders,
                                                                SSL_CTX& tls_context);
 // Binary WebSocket messages, over TLS unless `tls_context` is null.
 [[nodiscard]] std::shared_ptr<Connection> make_player_connection(const ConnectionSetup& setup,

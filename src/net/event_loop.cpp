@@ -62,6 +62,8 @@ class EventLoop::Implementation {
   void run_ready() {
     deliver_ready_events();
     poll_hosts();
+    state_.poller.schedule_read();
+    state_.senders.measure_utilization();
   }
 
   [[nodiscard]] MessageArrival get_arrival() const { return state_.poller.get_arrival(); }
@@ -114,6 +116,7 @@ class EventLoop::Implementation {
   void finish_closing_connections() {
     const Instant deadline = Instant::clock::now() + exit_flush_timeout;
     while (state_.open_connection_count > 0 && state_.context.run_one_until(deadline) > 0) {
+      state_.poller.schedule_read();
     }
   }
 

@@ -37,8 +37,12 @@ struct HostOptions {
 
 struct LoopOptions {
   std::size_t worker_count = 1;  // Of Environment::run_parallel, the loop's thread included.
-  // After the loop has read from player links, it leaves them unread for this long. One wake-up and
-  // one poll then serve many messages, at the cost of that much delay.
+  // These threads encrypt and write for peer links while the loop's thread uses at least
+  // min_sender_utilization of a CPU. Below that, their wake-ups cost more than they save.
+  std::size_t sender_count = 0;
+  double min_sender_utilization = 0.35;
+  // After the loop has read from player links, it leaves them unread for this long, or until the
+  // time of Environment::defer_player_reads. One wake-up and one poll then serve many messages.
   Duration player_read_interval{};
   // For a load generator (journal/load-generator.md): a send to a player link is written before it
   // returns, and get_arrival has the kernel's timestamps. Other programs leave it off, because it

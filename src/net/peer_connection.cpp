@@ -1,12 +1,13 @@
 #include <fmt/core.h>
 
+#include <boost/asio/post.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/endian/conversion.hpp>
-#include <deque>
 
 #include "core/limits.h"
 #include "net/connection.h"
-#include "net/tls_session.h"
+#include "net/peer_stream.h"
+#include "net/sender_pool.h"
 
 namespace nimbara::net {
 namespace {
@@ -14,50 +15,67 @@ namespace {
 using boost::beast::flat_buffer;
 
 constexpr TcpLimits peer_limits{.acknowledgement_timeout = 20s, .max_unsent_byte_count = 1 << 20};
-constexpr std::size_t prefix_byte_count = 4;
 constexpr std::size_t read_byte_count = std::size_t{128} << 10U;
-constexpr std::size_t write_byte_count = std::size_t{256} << 10U;
-constexpr std::size_t max_idle_buffer_byte_count = std::size_t{4} << 20U;
-// RFC 8446, section 5.5, limits an AES-GCM key to about 362 GiB, and OpenSSL never replaces one.
-constexpr std::size_t max_byte_count_per_key = std::size_t{1} << 30U;
+constexpr std::size_t max_idle_buffer_byte_count = std::size_t{512} << 10U;
 
 class PeerConnection final : public Connection {
  public:
-  PeerConnection(const ConnectionSetup& setup, SSL_CTX& tls_context)
-      : Connection(setup, peer_limits), tls_context_(tls_context) {}
+  PeerConnection(const ConnectionSetup& setup, SenderPool& senders, SSL_CTX& tls_context)
+      : Connection(setup, peer_limits), senders_(senders), tls_context_(tls_context) {}
 
-  void enqueue(std::string message) override {
-    queued_byte_count_ += message.size();
-    queue_.push_back(std::move(message));
+  void enqueue(std::string message) override { stream_->enqueue(std::move(message)); }
+
+  bool try_enqueue_parts(std::span<const std::string_view> parts) override {
+    stream_->enqueue_parts(parts);
+    return true;
   }
 
   void flush() override {
-    ErrorCode error;
-    while (!is_write_blocked_ && !error && encrypt_output()) {
-      tls_->get_output().consume(socket_.write_some(tls_->get_output().data(), error));
-    }
-    // The pending read reports any other error, after the messages that arrived before it.
-    if (error == asio::error::would_block) {
-      wait_until_writable();
-    } else if (state_ == State::closing && !is_write_blocked_) {
-      socket_.shutdown(Socket::shutdown_send, error);
-    }
+    if (get_queued_byte_count() > 0) start_write();
   }
 
   [[nodiscard]] std::size_t get_queued_byte_count() const override {
-    return queued_byte_count_ - front_offset_ + tls_->get_output_byte_count();
+    return stream_->get_queued_byte_count();
   }
 
  private:
+  using WriteResult = PeerStream::WriteResult;
+
+  // One part of a write, on a sender thread. Other links get their turn between the parts.
+  struct WriteJob {
+    void operator()() const {
+      const WriteResult result = stream->write_queue();
+      if (result == WriteResult::unfinished) asio::post(*threads, *this);
+      if (result != WriteResult::blocked) return;
+      asio::post(loop_executor, [connection = connection] {
+        if (const auto self = connection.lock()) self->wait_until_writable();
+      });
+    }
+
+    asio::thread_pool* threads;
+    Executor loop_executor;
+    std::shared_ptr<PeerStream> stream;
+    std::weak_ptr<PeerConnection> connection;
+  };
+
   void start_handshake(const Address* dialled_address) override {
-    tls_.emplace(tls_context_, dialled_address);
+    stream_ = std::make_shared<PeerStream>(tls_context_, dialled_address, socket_.native_handle());
     process_input({});
+  }
+
+  void start_closing() override {
+    stream_->enqueue_end();
+    start_write();
+  }
+
+  void release_transport() override {
+    if (stream_) stream_->detach_socket();
   }
 
   // input_ grows with the bytes that arrive, never with a length prefix.
   void process_input(std::string_view records) {
     if (state_ != State::closing) {
-      const std::string error = tls_->decrypt(records, input_);
+      const std::string error = stream_->decrypt(records, input_);
       if (state_ == State::connecting) continue_handshake();
       deliver_messages();
       if (!error.empty()) fail(error, true);
@@ -77,15 +95,15 @@ class PeerConnection final : public Connection {
   }
 
   void continue_handshake() {
-    flush();  // Also sends the alert of a failed handshake.
-    if (!tls_->is_established()) return;
-    const auto peer = read_identity(tls_->get_peer_certificate());
+    start_write();  // Also sends the alert of a failed handshake.
+    if (!stream_->is_established()) return;
+    const auto peer = stream_->read_peer_identity();
     if (!peer) return fail("the peer's certificate names no role", true);
     report_established(*peer);
   }
 
   void deliver_messages() {
-    while (state_ == State::established && input_.size() >= prefix_byte_count) {
+    while (state_ == State::established && input_.size() >= peer_prefix_byte_count) {
       const auto* prefix = static_cast<const unsigned char*>(input_.cdata().data());
       const std::size_t byte_count = boost::endian::load_big_u32(prefix);
       if (byte_count > max_peer_message_byte_count) {
@@ -93,74 +111,48 @@ class PeerConnection final : public Connection {
                                 max_peer_message_byte_count),
                     true);
       }
-      if (input_.size() < prefix_byte_count + byte_count) return;
-      report_message({reinterpret_cast<const char*>(prefix + prefix_byte_count), byte_count});
-      input_.consume(prefix_byte_count + byte_count);
+      if (input_.size() < peer_prefix_byte_count + byte_count) return;
+      report_message({reinterpret_cast<const char*>(prefix + peer_prefix_byte_count), byte_count});
+      input_.consume(peer_prefix_byte_count + byte_count);
     }
   }
 
-  // Moves up to write_byte_count bytes of the queue to output_.
-  void coalesce_messages() {
-    output_.clear();
-    while (!queue_.empty() && output_.size() + prefix_byte_count < write_byte_count) {
-      const std::string_view message = queue_.front();
-      if (front_offset_ == 0) {
-        const auto prefix =
-            boost::endian::native_to_big(static_cast<std::uint32_t>(message.size()));
-        output_.append(reinterpret_cast<const char*>(&prefix), prefix_byte_count);
-      }
-      const auto part = message.substr(front_offset_, write_byte_count - output_.size());
-      output_.append(part);
-      front_offset_ += part.size();
-      if (front_offset_ == message.size()) {
-        queued_byte_count_ -= std::exchange(front_offset_, 0);
-        queue_.pop_front();
-      }
-    }
+  void start_write() {
+    if (stream_->begin_write()) continue_write();
   }
 
-  // Returns whether tls_ has bytes to write.
-  bool encrypt_output() {
-    if (tls_->get_output_byte_count() > 0) return true;
-    coalesce_messages();
-    key_byte_count_ += output_.size();
-    const bool is_key_exhausted = key_byte_count_ > max_byte_count_per_key;
-    if (is_key_exhausted) key_byte_count_ = 0;
-    if ((is_key_exhausted && !tls_->update_key()) || !tls_->encrypt(output_)) {
-      ErrorCode ignored_error;
-      socket_.shutdown(Socket::shutdown_both, ignored_error);  // Fails the pending read.
-      return false;
+  // The records of a handshake bypass the queue, so a write in progress could miss them.
+  void continue_write() {
+    if (auto* threads = state_ == State::established ? senders_.find_threads() : nullptr) {
+      return asio::post(*threads,
+                        WriteJob{threads, socket_.get_executor(), stream_,
+                                 std::static_pointer_cast<PeerConnection>(shared_from_this())});
     }
-    return tls_->get_output_byte_count() > 0;
+    WriteResult result = WriteResult::unfinished;
+    while (result == WriteResult::unfinished) result = stream_->write_queue();
+    if (result == WriteResult::blocked) wait_until_writable();
   }
 
   void wait_until_writable() {
-    is_write_blocked_ = true;
     socket_.async_wait(Socket::wait_write, make_handler([this](const ErrorCode& error) {
                          if (error) return fail(error.message());
-                         is_write_blocked_ = false;
-                         flush();
+                         continue_write();
                        }));
   }
 
+  SenderPool& senders_;
   SSL_CTX& tls_context_;
-  std::optional<TlsSession> tls_;  // From the start of the handshake.
+  std::shared_ptr<PeerStream> stream_;  // From the start of the handshake.
   std::unique_ptr<char[]> encrypted_input_ =
       std::make_unique_for_overwrite<char[]>(read_byte_count);
   flat_buffer input_;
-  std::deque<std::string> queue_;
-  std::size_t queued_byte_count_ = 0;
-  std::size_t front_offset_ = 0;  // Bytes of queue_.front() that are encrypted already.
-  std::string output_;
-  std::size_t key_byte_count_ = 0;  // Encrypted since the latest key update.
-  bool is_write_blocked_ = false;
 };
 
 }  // namespace
 
-std::shared_ptr<Connection> make_peer_connection(const ConnectionSetup& setup,
+std::shared_ptr<Connection> make_peer_connection(const ConnectionSetup& setup, SenderPool& senders,
                                                  SSL_CTX& tls_context) {
-  return std::make_shared<PeerConnection>(setup, tls_context);
+  return std::make_shared<PeerConnection>(setup, senders, tls_context);
 }
 
 }  // namespace nimbara::net

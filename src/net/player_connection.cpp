@@ -93,7 +93,9 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
     if (state_ == State::established && ping_payload_) flush();
   }
 
-  void handle_writable() override { write_output(); }
+  void handle_writable() override {
+    if (is_write_blocked_) write_output();
+  }
 
   void handle_message(std::string_view message) override {
     poller_.begin_message(decoder_->is_at_end_of_input());
@@ -143,10 +145,7 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
       ::shutdown(descriptor_, SHUT_RDWR);
       consume_output(get_queued_byte_count());
     }
-    if (is_write_blocked_ == output_.empty()) {
-      is_write_blocked_ = !output_.empty();
-      poller_.set_write_interest(descriptor_, is_write_blocked_);
-    }
+    is_write_blocked_ = !output_.empty();
     if (state_ == State::closing && output_.empty()) ::shutdown(descriptor_, SHUT_WR);
   }
 

@@ -3,25 +3,20 @@
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/post.hpp>
-#include <ctime>
 
 namespace nimbara::net {
 namespace {
 
-// The first messages to a peer are written at once, so that a commit or a feed update does not wait
-// for the rest of a poll. Later ones are coalesced until the poll ends (journal/transport.md).
+// The first messages to a replica are written at once, so that a commit does not wait for the rest
+// of a poll. Others are coalesced until a poll starts or ends (journal/peer-writes.md).
 constexpr std::size_t max_immediate_send_count = 4;
+// During a long poll, a send writes the messages that are older than this.
+constexpr Duration max_coalescing_delay = 1ms;
 
 std::mt19937_64 make_random_generator() {
   std::random_device device;
   std::seed_seq seed{device(), device(), device(), device()};
   return std::mt19937_64(seed);
-}
-
-Duration get_thread_cpu_time() {
-  timespec time{};
-  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
 }  // namespace
@@ -93,11 +88,12 @@ void SocketHost::poll() {
     options_.observer->observe_timer(get_time() - next_poll_time_);
   }
   const Instant start_time = options_.observer == nullptr ? Instant::max() : get_time();
+  flush_messages();
   is_polling_ = true;
   next_poll_time_ = process_->poll();
   is_polling_ = false;
   is_timer_observed_ = next_poll_time_ > start_time;
-  flush_connections();
+  flush_messages();
   if (process_ == nullptr || process_->is_finished()) return stop();
   schedule_poll();
 }
@@ -122,7 +118,7 @@ std::shared_ptr<Connection> SocketHost::make_connection(ConnectionId id, const A
                               &loop_.open_connection_count};
   if (!address.is_websocket) {
     if (!tls_context_) throw std::runtime_error("a peer link needs credentials");
-    return make_peer_connection(setup, *tls_context_);
+    return make_peer_connection(setup, loop_.senders, *tls_context_);
   }
   if (!address.is_secure_websocket) return make_player_connection(setup, loop_.poller, nullptr);
   if (is_accepted) return make_player_connection(setup, loop_.poller, server_context_.get());
@@ -181,16 +177,30 @@ void SocketHost::send(ConnectionId id, std::string message) {
   if (link->is_player && (is_running_tasks_ || loop_.poller.is_timing())) {
     return link->connection->flush();
   }
-  if (!is_running_tasks_ && !link->is_player && link->send_count < max_immediate_send_count) {
-    link->connection->flush();
-  }
-  if (link->send_count++ > 0) return;
-  const std::lock_guard lock(flush_mutex_);
-  connections_to_flush_.push_back(id);
-  if (!is_polling_) request_poll();
+  schedule_write(id, *link);
 }
 
-void SocketHost::flush_connections() {
+void SocketHost::send_parts(ConnectionId id, std::span<const std::string_view> parts) {
+  Link* link = find_established_link(id);
+  if (link == nullptr) return;
+  if (link->connection->try_enqueue_parts(parts)) return schedule_write(id, *link);
+  Environment::send_parts(id, parts);
+}
+
+void SocketHost::schedule_write(ConnectionId id, Link& link) {
+  const Instant now = get_time();
+  if (link.send_count++ == 0) {
+    const std::lock_guard lock(flush_mutex_);
+    if (connections_to_flush_.empty()) flush_deadline_ = now + max_coalescing_delay;
+    connections_to_flush_.push_back(id);
+    if (!is_polling_) request_poll();
+  }
+  if (is_running_tasks_ || link.is_player) return;
+  if (link.is_replica && link.send_count <= max_immediate_send_count) link.connection->flush();
+  if (now >= flush_deadline_) flush_messages();
+}
+
+void SocketHost::flush_messages() {
   for (const ConnectionId id : connections_to_flush_) {
     if (Link* link = find_established_link(id)) {
       link->send_count = 0;
@@ -233,7 +243,7 @@ void SocketHost::run_in_background(WorkQueue queue, std::function<void()> work,
 Duration SocketHost::get_cpu_time() { return get_thread_cpu_time(); }
 
 void SocketHost::consume_cpu(Duration duration) {
-  flush_connections();
+  flush_messages();
   const Duration end_time = get_thread_cpu_time() + duration;
   while (get_thread_cpu_time() < end_time) {
   }
@@ -242,7 +252,7 @@ void SocketHost::consume_cpu(Duration duration) {
 std::size_t SocketHost::get_worker_count() const { return loop_.workers.get_worker_count(); }
 
 void SocketHost::run_parallel(std::size_t task_count, const ParallelTask& task) {
-  flush_connections();  // Earlier messages don't wait for the tasks.
+  flush_messages();  // Earlier messages don't wait for the tasks.
   is_running_tasks_ = true;
   try {
     loop_.workers.run_tasks(task_count, task);
@@ -254,16 +264,18 @@ void SocketHost::run_parallel(std::size_t task_count, const ParallelTask& task) 
 }
 
 void SocketHost::handle_established(ConnectionId id, const PeerIdentity& peer) {
-  links_.at(id).is_established = true;
+  Link& link = links_.at(id);
+  link.is_established = true;
+  link.is_replica = peer.role == Role::replica;
   if (process_ == nullptr) return;
   request_poll();
   process_->handle_connect(id, peer);
 }
 
-void SocketHost::handle_message(ConnectionId id, std::string_view message) {
+void SocketHost::handle_message(ConnectionId id, Role peer_role, std::string_view message) {
   if (process_ == nullptr) return;
   request_poll();
-  if (options_.observer != nullptr && !links_.at(id).is_player) {
+  if (options_.observer != nullptr && peer_role != Role::player) {
     options_.observer->observe_peer_message(message);
   }
   process_->handle_message(id, message);

@@ -12,6 +12,7 @@
 #include "net/event_loop.h"
 #include "net/listener.h"
 #include "net/openssl.h"
+#include "net/sender_pool.h"
 #include "net/socket_poller.h"
 #include "net/worker_pool.h"
 
@@ -23,7 +24,8 @@ class SocketHost;
 struct LoopState {
   explicit LoopState(const LoopOptions& options)
       : poller(context.get_executor(), options.player_read_interval),
-        workers(options.worker_count) {}
+        workers(options.worker_count),
+        senders(options.sender_count, options.min_sender_utilization) {}
 
   std::vector<SocketHost*> hosts_to_poll;
   // Of dialled wss:// links, by HostOptions::gateway_authority_file.
@@ -34,6 +36,7 @@ struct LoopState {
   asio::io_context context{1};
   SocketPoller poller;
   WorkerPool workers;
+  SenderPool senders;  // After `context`, which its threads use.
 };
 
 class SocketHost final : public Host, private ConnectionObserver {
@@ -50,6 +53,9 @@ class SocketHost final : public Host, private ConnectionObserver {
   [[nodiscard]] std::uint64_t draw_random_number() override { return random_generator_(); }
   [[nodiscard]] ConnectionId dial(const std::string& address) override;
   void send(ConnectionId id, std::string message) override;
+  void send_parts(ConnectionId id, std::span<const std::string_view> parts) override;
+  void flush_messages() override;
+  void defer_player_reads(Instant time) override { loop_.poller.defer_read(time); }
   void close(ConnectionId id) override;
   [[nodiscard]] std::size_t get_queued_byte_count(ConnectionId id) override;
   void run_in_background(WorkQueue queue, std::function<void()> work,
@@ -70,12 +76,13 @@ class SocketHost final : public Host, private ConnectionObserver {
     std::shared_ptr<Connection> connection;  // Null if the dialled address was unusable.
     bool is_accepted = false;
     bool is_player = false;
+    bool is_replica = false;
     bool is_established = false;
-    std::size_t send_count = 0;  // Since the last flush_connections, which resets it.
+    std::size_t send_count = 0;  // Since the last flush_messages, which resets it.
   };
 
   void handle_established(ConnectionId id, const PeerIdentity& peer) override;
-  void handle_message(ConnectionId id, std::string_view message) override;
+  void handle_message(ConnectionId id, Role peer_role, std::string_view message) override;
   void handle_failure(ConnectionId id, const std::string& cause, bool is_protocol_error) override;
 
   [[nodiscard]] std::shared_ptr<Connection> make_connection(ConnectionId id, const Address& address,
@@ -83,7 +90,8 @@ class SocketHost final : public Host, private ConnectionObserver {
   [[nodiscard]] Link* find_established_link(ConnectionId id);
   std::optional<Link> remove_link(ConnectionId id);
   void accept_socket(Socket socket);
-  void flush_connections();
+  // Follows each enqueue.
+  void schedule_write(ConnectionId id, Link& link);
   void schedule_poll();
 
   LoopState& loop_;
@@ -94,6 +102,7 @@ class SocketHost final : public Host, private ConnectionObserver {
   std::unique_ptr<Listener> listener_;
   HashMap<ConnectionId, Link> links_;
   std::vector<ConnectionId> connections_to_flush_;
+  Instant flush_deadline_;  // Meaningful while connections_to_flush_ has an element.
   std::mutex flush_mutex_;  // Serializes the tasks that schedule a flush.
   ConnectionId last_connection_id_{};
   std::size_t accepted_connection_count_ = 0;

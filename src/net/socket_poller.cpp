@@ -39,8 +39,7 @@ SocketPoller::~SocketPoller() {
 }
 
 ErrorCode SocketPoller::add_socket(int descriptor, std::shared_ptr<PolledSocket> socket) {
-  epoll_event event{.events = EPOLLIN, .data = {.fd = descriptor}};
-  if (::epoll_ctl(epoll_descriptor_, EPOLL_CTL_ADD, descriptor, &event) != 0) {
+  if (!watch_socket(EPOLL_CTL_ADD, descriptor)) {
     const ErrorCode error = get_errno_code();
     ::close(descriptor);
     return error;
@@ -62,15 +61,22 @@ void SocketPoller::close_socket(int descriptor) {
   --socket_count_;
 }
 
-void SocketPoller::set_write_interest(int descriptor, bool is_enabled) const {
-  epoll_event event{.events = is_enabled ? EPOLLIN | EPOLLOUT : EPOLLIN,
+// Edge-triggered, because the kernel would otherwise poll each socket again at the next epoll_wait.
+// Each call reports the socket once more if it is ready.
+bool SocketPoller::watch_socket(int operation, int descriptor) const {
+  epoll_event event{.events = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET,
                     .data = {.fd = descriptor}};
-  const int result = ::epoll_ctl(epoll_descriptor_, EPOLL_CTL_MOD, descriptor, &event);
-  NIMBARA_CHECK(result == 0, "epoll_ctl failed for descriptor {} with errno {}", descriptor, errno);
+  return ::epoll_ctl(epoll_descriptor_, operation, descriptor, &event) == 0;
 }
 
 ssize_t SocketPoller::read_socket(int descriptor, std::span<char> buffer) {
-  if (!is_timing_) return ::recv(descriptor, buffer.data(), buffer.size(), 0);
+  const ssize_t byte_count = is_timing_ ? read_with_timestamp(descriptor, buffer)
+                                        : ::recv(descriptor, buffer.data(), buffer.size(), 0);
+  is_socket_drained_ = byte_count < std::ssize(buffer);
+  return byte_count;
+}
+
+ssize_t SocketPoller::read_with_timestamp(int descriptor, std::span<char> buffer) {
   iovec vector{buffer.data(), buffer.size()};
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control{};
   msghdr message{.msg_iov = &vector,
@@ -102,10 +108,16 @@ void SocketPoller::wait_for_events() {
 
 void SocketPoller::handle_wakeup(const ErrorCode& error) {
   if (error) throw boost::system::system_error(error, "cannot wait for player sockets");
+  read_time_ = Instant::clock::now();
   if (!deliver_events() || batch_interval_ == Duration::zero()) return wait_for_events();
   // A descriptor that Asio holds wakes the thread even if no operation waits for it.
   if (watcher_.is_open()) watcher_.release();
-  batch_timer_.expires_after(batch_interval_);
+  needs_scheduling_ = true;
+}
+
+void SocketPoller::schedule_read() {
+  if (!std::exchange(needs_scheduling_, false)) return;
+  batch_timer_.expires_at(std::max(deferred_read_time_, read_time_ + batch_interval_));
   batch_timer_.async_wait([this](const ErrorCode& timer_error) { handle_wakeup(timer_error); });
 }
 
@@ -118,7 +130,12 @@ bool SocketPoller::deliver_events() {
     const std::shared_ptr<PolledSocket>& entry = sockets_[event.data.fd];
     const std::shared_ptr<PolledSocket> socket = entry;
     if (entry && (event.events & EPOLLOUT) != 0) socket->handle_writable();
-    if (entry && event.events != EPOLLOUT) socket->handle_readable(read_buffer_);
+    if (!entry || event.events == EPOLLOUT) continue;
+    socket->handle_readable(read_buffer_);
+    const bool is_ending = (event.events & ~(EPOLLIN | EPOLLOUT)) != 0;
+    if (!entry || (is_socket_drained_ && !is_ending)) continue;
+    const bool is_watched = watch_socket(EPOLL_CTL_MOD, event.data.fd);
+    NIMBARA_CHECK(is_watched, "epoll_ctl failed with errno {}", errno);
   }
   return event_count > 0;
 }

@@ -1,6 +1,6 @@
-// Level-triggered readiness of player sockets, in an epoll instance that the Asio loop watches.
-// Asio's own reactor is edge-triggered, so it needs a failed read per message and wakes the thread
-// for each one (journal/transport.md). Private to src/net.
+// The readiness of player sockets, in an epoll instance that the Asio loop watches. Asio's own
+// reactor needs a failed read per message, and wakes the thread for each one
+// (journal/transport.md). Private to src/net.
 #pragma once
 
 #include <sys/epoll.h>
@@ -18,8 +18,9 @@ namespace nimbara::net {
 class PolledSocket {
  public:
   virtual ~PolledSocket() = default;
-  // Also reports an error or the end of the stream. `buffer` is scratch space for one read.
+  // Must call read_socket once, with `buffer`. Also reports an error or the end of the stream.
   virtual void handle_readable(std::span<char> buffer) = 0;
+  // Follows a write that the socket did not accept whole, and may be called at other times.
   virtual void handle_writable() = 0;
 };
 
@@ -34,8 +35,10 @@ class SocketPoller {
   // Takes ownership of `descriptor`, also on failure, and keeps `socket` until close_socket.
   [[nodiscard]] ErrorCode add_socket(int descriptor, std::shared_ptr<PolledSocket> socket);
   void close_socket(int descriptor);
-  // Enables or disables handle_writable. Any thread may call it.
-  void set_write_interest(int descriptor, bool is_enabled) const;
+  // Extends the `batch_interval` that the next schedule_read starts.
+  void defer_read(Instant time) { deferred_read_time_ = time; }
+  // Call it before the thread waits for events.
+  void schedule_read();
 
   // See LoopOptions::is_timing_player_links.
   void enable_timing() { is_timing_ = true; }
@@ -49,6 +52,8 @@ class SocketPoller {
   }
 
  private:
+  [[nodiscard]] bool watch_socket(int operation, int descriptor) const;
+  [[nodiscard]] ssize_t read_with_timestamp(int descriptor, std::span<char> buffer);
   void wait_for_events();
   void handle_wakeup(const ErrorCode& error);
   // Returns whether any socket was ready.
@@ -56,6 +61,10 @@ class SocketPoller {
 
   int epoll_descriptor_;
   Duration batch_interval_;
+  Instant read_time_;  // When the latest delivery began.
+  Instant deferred_read_time_;
+  bool needs_scheduling_ = false;   // Neither watcher_ nor batch_timer_ waits.
+  bool is_socket_drained_ = false;  // By the latest read_socket.
   bool is_timing_ = false;
   bool is_end_of_read_ = false;
   MessageArrival read_arrival_;  // Of the last byte that read_socket returned.

@@ -49,6 +49,8 @@ std::string TlsSession::decrypt(std::string_view records, boost::beast::flat_buf
     const auto space = plaintext.prepare(SSL3_RT_MAX_PLAIN_LENGTH);
     result = SSL_read(session_.get(), space.data(), static_cast<int>(space.size()));
     plaintext.commit(std::max(result, 0));
+    // Without read-ahead OpenSSL holds no further record, so another call would only fail.
+    if (result > 0 && input_.empty()) return "";
   }
   input_ = {};
   // After the peer's close_notify, the end of the TCP stream ends the connection.

@@ -2,6 +2,7 @@
 #include <openssl/pem.h>
 
 #include <random>
+#include <thread>
 
 #include "core/limits.h"
 #include "net/address.h"
@@ -20,7 +21,7 @@ using testing::IsEmpty;
 
 class LinkFixture : public testing::Test {
  protected:
-  LinkFixture() {
+  explicit LinkFixture(const LoopOptions& options = {}) : loop_(options) {
     generate_credentials(directory_.get_path() / "own");
     generate_credentials(directory_.get_path() / "other");
   }
@@ -35,9 +36,13 @@ class LinkFixture : public testing::Test {
   std::function<void()> stop_loop_ = [this] { loop_.stop(); };
 };
 
-// The parameter is the scheme of the address: none for peer links.
+// The parameter is the scheme of a player link's address, or names a variant of peer links.
 class LinkTest : public LinkFixture, public testing::WithParamInterface<std::string> {
  protected:
+  LinkTest()
+      : LinkFixture(
+            {.sender_count = GetParam() == "senders" ? 2U : 0U, .min_sender_utilization = 0}) {}
+
   [[nodiscard]] HostOptions make_server_options() const {
     return {.credentials = load_role(Role::replica),
             .listen_address = is_player_link() ? GetParam() + "://:0" : ":0",
@@ -48,12 +53,11 @@ class LinkTest : public LinkFixture, public testing::WithParamInterface<std::str
     return {.credentials = load_role(Role::simulation),
             .gateway_authority_file = certificate_.chain_file};
   }
-  [[nodiscard]] static bool is_player_link() { return !GetParam().empty(); }
+  [[nodiscard]] static bool is_player_link() { return GetParam().starts_with("ws"); }
 };
 
-INSTANTIATE_TEST_SUITE_P(, LinkTest, testing::Values("", "ws", "wss"), [](const auto& parameter) {
-  return parameter.param.empty() ? "peer" : parameter.param;
-});
+INSTANTIATE_TEST_SUITE_P(, LinkTest, testing::Values("peer", "senders", "ws", "wss"),
+                         [](const auto& parameter) { return parameter.param; });
 
 TEST_F(LinkFixture, SecureClientRefusesUntrustedOrMisnamedServer) {
   const ServerCertificate misnamed =
@@ -104,11 +108,23 @@ TEST_P(LinkTest, EchoesMessagesWholeAndInOrder) {
   ScriptedProcess client(loop_, make_client_options());
   client.connect_callback = [&](ConnectionId id) {
     for (const auto& message : expected_messages) client.host.send(id, message);
-    EXPECT_GT(client.host.get_queued_byte_count(id), largest_size);
+    // A sender thread writes meanwhile.
+    if (GetParam() != "senders") {
+      EXPECT_GT(client.host.get_queued_byte_count(id), largest_size);
+    }
   };
-  server.message_callback = [&](ConnectionId id) { server.host.send(id, server.messages.back()); };
+  server.message_callback = [&](ConnectionId id) {
+    const std::string_view message = server.messages.back();
+    if (server.messages.size() % 2 == 0) return server.host.send(id, std::string(message));
+    const std::size_t split_offset = message.size() / 3;
+    server.host.send_parts(
+        id, std::array{message.substr(0, split_offset), message.substr(split_offset)});
+  };
   client.message_callback = [&](ConnectionId id) {
     if (client.messages.size() < expected_messages.size()) return;
+    while (GetParam() == "senders" && client.host.get_queued_byte_count(id) > 0) {
+      std::this_thread::yield();  // The echo can overtake the return of the system call.
+    }
     EXPECT_EQ(client.host.get_queued_byte_count(id), 0U);
     loop_.stop();
   };
@@ -134,6 +150,20 @@ TEST_P(LinkTest, CloseWritesTheQueueAndReportsOnlyToThePeer) {
   EXPECT_THAT(client.messages, ElementsAre("first", "last"));
   EXPECT_THAT(server.messages, IsEmpty());
   EXPECT_EQ(server.disconnect_count, 0U);
+}
+
+TEST_P(LinkTest, DeliversMoreThanOneReadBeforeTheEndOfTheStream) {
+  const std::vector<std::string> expected_messages(8, std::string(60'000, 'x'));
+  ScriptedProcess server(loop_, make_server_options());
+  ScriptedProcess client(loop_, make_client_options());
+  client.connect_callback = [&](ConnectionId id) {
+    for (const auto& message : expected_messages) client.host.send(id, message);
+    client.host.close(id);
+  };
+  server.disconnect_callback = stop_loop_;
+  client.dial_process(server);
+  loop_.run();
+  EXPECT_TRUE(server.messages == expected_messages);
 }
 
 TEST_P(LinkTest, OversizedMessageClosesOnlyItsConnection) {
@@ -268,6 +298,21 @@ TEST_F(PeerLinkTest, WritesTheFirstMessagesAtOnceAndCoalescesABurst) {
   client.dial_process(server);
   loop_.run();
   EXPECT_EQ(server.messages.front(), "first");
+}
+
+TEST_F(PeerLinkTest, ReplicaCoalescesItsMessagesUntilAFlush) {
+  ScriptedProcess server(loop_, {.credentials = load_role(Role::replica), .listen_address = ":0"});
+  ScriptedProcess client(loop_, {.credentials = load_role(Role::gateway)});
+  server.connect_callback = [&](ConnectionId id) {
+    server.host.send(id, "update");
+    EXPECT_GT(server.host.get_queued_byte_count(id), 0U);
+    server.host.flush_messages();
+    EXPECT_EQ(server.host.get_queued_byte_count(id), 0U);
+  };
+  client.message_callback = [&](ConnectionId) { loop_.stop(); };
+  client.dial_process(server);
+  loop_.run();
+  EXPECT_THAT(client.messages, ElementsAre("update"));
 }
 
 TEST_F(PeerLinkTest, ServerRefusesACertificateOfAnotherCluster) {

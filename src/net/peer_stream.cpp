@@ -1,0 +1,133 @@
+#include "net/peer_stream.h"
+
+#include <sys/socket.h>
+
+#include <array>
+#include <boost/endian/conversion.hpp>
+#include <utility>
+
+namespace nimbara::net {
+namespace {
+
+// Smaller messages are copied into shared chunks, and so share TLS records.
+constexpr std::size_t chunk_byte_count = std::size_t{16} << 10U;
+constexpr std::size_t write_byte_count = std::size_t{128} << 10U;
+// RFC 8446, section 5.5, limits an AES-GCM key to about 362 GiB, and OpenSSL never replaces one.
+constexpr std::size_t max_byte_count_per_key = std::size_t{1} << 30U;
+
+}  // namespace
+
+PeerStream::PeerStream(SSL_CTX& tls_context, const Address* dialled_address, int descriptor)
+    : tls_(tls_context, dialled_address), descriptor_(descriptor) {}
+
+std::string PeerStream::decrypt(std::string_view records, boost::beast::flat_buffer& plaintext) {
+  const std::scoped_lock lock(tls_mutex_);
+  return tls_.decrypt(records, plaintext);
+}
+
+std::optional<PeerIdentity> PeerStream::read_peer_identity() {
+  const std::scoped_lock lock(tls_mutex_);
+  return read_identity(tls_.get_peer_certificate());
+}
+
+void PeerStream::enqueue(std::string message) {
+  if (message.size() < chunk_byte_count) {
+    return enqueue_parts(std::array{std::string_view(message)});
+  }
+  const std::scoped_lock lock(queue_mutex_);
+  append_prefix(message.size());
+  chunks_.push_back(std::move(message));
+}
+
+void PeerStream::enqueue_parts(std::span<const std::string_view> parts) {
+  std::size_t byte_count = 0;
+  for (const std::string_view part : parts) byte_count += part.size();
+  const std::scoped_lock lock(queue_mutex_);
+  std::string& chunk = append_prefix(byte_count);
+  chunk.reserve(chunk.size() + byte_count);
+  for (const std::string_view part : parts) chunk += part;
+}
+
+void PeerStream::enqueue_end() {
+  const std::scoped_lock lock(queue_mutex_);
+  has_end_ = true;
+}
+
+bool PeerStream::begin_write() {
+  const std::scoped_lock lock(queue_mutex_);
+  return !std::exchange(is_writing_, true);
+}
+
+PeerStream::WriteResult PeerStream::write_queue() {
+  if (records_.size() > 0) return send_records() ? WriteResult::unfinished : WriteResult::blocked;
+  encrypt_chunks();
+  if (!send_records()) return WriteResult::blocked;
+  const std::scoped_lock lock(queue_mutex_);
+  if (!chunk_.empty() || !chunks_.empty()) return WriteResult::unfinished;
+  if (has_end_) shut_down_socket(SHUT_WR);
+  is_writing_ = false;
+  return WriteResult::finished;
+}
+
+void PeerStream::detach_socket() {
+  const std::scoped_lock lock(descriptor_mutex_);
+  descriptor_ = -1;
+}
+
+std::string& PeerStream::append_prefix(std::size_t message_byte_count) {
+  queued_byte_count_ += peer_prefix_byte_count + message_byte_count;
+  if (chunks_.empty() || chunks_.back().size() >= chunk_byte_count) chunks_.emplace_back();
+  const auto prefix = boost::endian::native_to_big(static_cast<std::uint32_t>(message_byte_count));
+  return chunks_.back().append(reinterpret_cast<const char*>(&prefix), peer_prefix_byte_count);
+}
+
+bool PeerStream::take_chunk() {
+  const std::scoped_lock lock(queue_mutex_);
+  if (chunks_.empty()) return false;
+  chunk_ = std::move(chunks_.front());
+  chunks_.pop_front();
+  return true;
+}
+
+void PeerStream::encrypt_chunks() {
+  const std::scoped_lock lock(tls_mutex_);
+  std::size_t byte_count = 0;
+  while (byte_count < write_byte_count && (!chunk_.empty() || take_chunk())) {
+    const auto part = std::string_view(chunk_).substr(chunk_offset_, write_byte_count - byte_count);
+    key_byte_count_ += part.size();
+    const bool is_key_exhausted = key_byte_count_ > max_byte_count_per_key;
+    if (is_key_exhausted) key_byte_count_ = 0;
+    if ((is_key_exhausted && !tls_.update_key()) || !tls_.encrypt(part)) {
+      shut_down_socket(SHUT_RDWR);  // Fails the pending read.
+    }
+    byte_count += part.size();
+    chunk_offset_ += part.size();
+    if (chunk_offset_ < chunk_.size()) continue;
+    std::string().swap(chunk_);
+    chunk_offset_ = 0;
+  }
+  swap(records_, tls_.get_output());
+  queued_byte_count_ += records_.size() - byte_count;
+}
+
+bool PeerStream::send_records() {
+  if (records_.size() == 0) return true;
+  const std::scoped_lock lock(descriptor_mutex_);
+  ssize_t byte_count = ::send(descriptor_, records_.cdata().data(), records_.size(), MSG_NOSIGNAL);
+  if (byte_count < 0 && errno == EAGAIN) return false;
+  if (byte_count < 0) {
+    // The pending read reports the error, after the messages that arrived before it.
+    ::shutdown(descriptor_, SHUT_RDWR);
+    byte_count = static_cast<ssize_t>(records_.size());
+  }
+  records_.consume(byte_count);
+  queued_byte_count_ -= byte_count;
+  return records_.size() == 0;
+}
+
+void PeerStream::shut_down_socket(int direction) {
+  const std::scoped_lock lock(descriptor_mutex_);
+  ::shutdown(descriptor_, direction);
+}
+
+}  // namespace nimbara::net

@@ -1,0 +1,75 @@
+// The TLS session and the send queue of a peer link. Private to src/net.
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <mutex>
+#include <span>
+
+#include "net/tls_session.h"
+
+namespace nimbara::net {
+
+inline constexpr std::size_t peer_prefix_byte_count = 4;
+
+// write_queue may run on any thread; the other methods belong to the loop's thread.
+class PeerStream {
+ public:
+  enum class WriteResult : std::uint8_t {
+    finished,
+    unfinished,  // Call write_queue again.
+    blocked,     // Call write_queue again when the socket is writable.
+  };
+
+  // `descriptor` must stay open until detach_socket.
+  PeerStream(SSL_CTX& tls_context, const Address* dialled_address, int descriptor);
+
+  // See TlsSession::decrypt. Its output is sent by the next write.
+  [[nodiscard]] std::string decrypt(std::string_view records, boost::beast::flat_buffer& plaintext);
+  [[nodiscard]] bool is_established() const { return tls_.is_established(); }
+  [[nodiscard]] std::optional<PeerIdentity> read_peer_identity();
+
+  void enqueue(std::string message);
+  void enqueue_parts(std::span<const std::string_view> parts);
+  // The next write shuts the socket down for sending, after the queue.
+  void enqueue_end();
+  [[nodiscard]] std::size_t get_queued_byte_count() const { return queued_byte_count_; }
+
+  // Returns false if an unfinished write will send the queue. Otherwise the caller must call
+  // write_queue until that returns WriteResult::finished.
+  [[nodiscard]] bool begin_write();
+  // Encrypts and sends a bounded part of the queue.
+  [[nodiscard]] WriteResult write_queue();
+  // Waits for a system call in progress. Later writes discard their bytes.
+  void detach_socket();
+
+ private:
+  // Returns the chunk that has the prefix. Requires queue_mutex_.
+  std::string& append_prefix(std::size_t message_byte_count);
+  // Replaces chunk_, and returns whether the queue had one.
+  [[nodiscard]] bool take_chunk();
+  void encrypt_chunks();
+  // Returns false if the socket does not accept all of records_ yet.
+  [[nodiscard]] bool send_records();
+  void shut_down_socket(int direction);
+
+  std::mutex tls_mutex_;
+  TlsSession tls_;
+
+  std::mutex queue_mutex_;          // Guards the next three.
+  std::deque<std::string> chunks_;  // Plaintext, with the length prefixes.
+  bool is_writing_ = false;
+  bool has_end_ = false;
+  std::atomic<std::size_t> queued_byte_count_ = 0;  // In chunks_, chunk_ and records_.
+
+  std::mutex descriptor_mutex_;
+  int descriptor_;
+
+  // Used by write_queue only.
+  std::string chunk_;
+  std::size_t chunk_offset_ = 0;  // The bytes of chunk_ that are encrypted already.
+  boost::beast::flat_buffer records_;
+  std::size_t key_byte_count_ = 0;  // Encrypted since the latest key update.
+};
+
+}  // namespace nimbara::net
