@@ -14,6 +14,10 @@ constexpr std::string_view identity_file_name = "identity";
 constexpr std::string_view damaged_extension = ".damaged";
 constexpr std::size_t checkpoint_generation_count = 2;
 constexpr std::size_t max_spare_count = 8;
+// The page cache keeps a write's bytes in one folio, and each log write later visits all of it.
+constexpr std::size_t spare_write_byte_count = std::size_t{16} << 10U;
+// A log sync waits for the bytes that the disk has queued before it (journal/segment-files.md).
+constexpr std::size_t spare_write_back_byte_count = std::size_t{128} << 10U;
 
 bool is_replica_file(const std::string& name) {
   return name == identity_file_name || name.ends_with(segment_extension) ||
@@ -117,10 +121,27 @@ void DataDirectory::trim(std::uint64_t replica_id, std::optional<LogIndex> reade
   trim_segments(replica_id, LogIndex{indexes[obsolete_count]}, reader_index);
 }
 
-void DataDirectory::prepare_spare_segment() const {
+void DataDirectory::extend_spare_segment(std::uint64_t byte_count) const {
   if (!list_files(spare_extension).empty()) return;
-  write_file_atomically(file_system_, make_path(0, spare_extension),
-                        std::string(options_.segment_byte_count, '\0'));
+  const Path path = make_path(0, spare_extension);
+  const Path temporary_path = make_temporary_path(path);
+  const bool exists = std::ranges::binary_search(
+      file_system_.list_directory(options_.data_directory), temporary_path.filename().native());
+  const auto file =
+      file_system_.open_file(temporary_path, exists ? OpenMode::overwrite : OpenMode::create);
+  const std::string zeros(spare_write_byte_count, '\0');
+  std::uint64_t offset = file->get_size();
+  const std::uint64_t end_offset = std::min(offset + byte_count, options_.segment_byte_count);
+  while (offset < end_offset) {
+    const auto bytes = std::string_view(zeros).substr(0, options_.segment_byte_count - offset);
+    file->write_at(offset, bytes);
+    offset += bytes.size();
+    if (offset % spare_write_back_byte_count == 0) file->write_back();
+  }
+  if (offset < options_.segment_byte_count) return;
+  file->sync();
+  file_system_.rename_file(temporary_path, path);
+  file_system_.sync_directory(options_.data_directory);
 }
 
 SegmentReader DataDirectory::make_reader(std::uint64_t replica_id) const {

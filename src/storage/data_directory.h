@@ -54,8 +54,9 @@ class DataDirectory {
   // Drops all but two checkpoints, and the segments beyond the retained size that precede both.
   // The entries from `reader_index` on stay, within reader_log_byte_count.
   void trim(std::uint64_t replica_id, std::optional<LogIndex> reader_index = {}) const;
-  // Writes a spare file unless one exists, so that the next segment overwrites instead of growing.
-  void prepare_spare_segment() const;
+  // Unless a spare file exists, writes at least `byte_count` more bytes of one, so that the next
+  // segment overwrites instead of growing.
+  void extend_spare_segment(std::uint64_t byte_count) const;
 
   [[nodiscard]] SegmentReader make_reader(std::uint64_t replica_id) const;
   [[nodiscard]] SegmentReader make_history_reader(std::uint64_t replica_id) const;

@@ -35,6 +35,8 @@ class File {
   virtual void write_at(std::uint64_t offset, std::string_view bytes) = 0;
   // Makes the contents and the size durable, but not the directory entry.
   virtual void sync() = 0;
+  // Passes the written bytes to the disk, so that a later sync is short. Makes nothing durable.
+  virtual void write_back() {}
 };
 
 // Holds the lock until it is destroyed or the process ends.

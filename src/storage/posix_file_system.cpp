@@ -91,6 +91,13 @@ class PosixFile final : public File {
     }
   }
 
+  void write_back() override {
+    run_system_call("sync_file_range", path_, [&] {
+      return ::sync_file_range(descriptor_.get_number(), 0, 0,
+                               SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER);
+    });
+  }
+
  private:
   Path path_;
   Descriptor descriptor_;

@@ -76,5 +76,17 @@ TEST(DataDirectoryTest, SetAsideKeepsEveryByteAndOtherFiles) {
   EXPECT_NE(disk.directory.set_aside(), destination);
 }
 
+TEST(SpareSegmentTest, GrowsInStepsAndAppearsOnlyWhenComplete) {
+  constexpr std::uint64_t step_byte_count = 65'536;
+  TestDisk disk;
+  const DataDirectory directory(disk.file_system, {"/data", "", 2 * step_byte_count + 100});
+  for (int step = 0; step < 3; ++step) {
+    EXPECT_THAT(disk.list_files(spare_extension), testing::IsEmpty());
+    directory.extend_spare_segment(step_byte_count);
+  }
+  EXPECT_EQ(read_file(disk.file_system, make_numbered_path("/data", 0, spare_extension)),
+            std::string(2 * step_byte_count + 100, '\0'));
+}
+
 }  // namespace
 }  // namespace nimbara::storage

@@ -10,6 +10,9 @@ namespace {
 // Each checkpoint rewrites the packed dormant groups. One more interval for this many of their
 // bytes keeps that below the log's own disk bandwidth, at the default interval.
 constexpr std::uint64_t dormant_byte_count_per_interval = 64U << 20U;
+// A spare segment grows in small steps, at a multiple of the log's rate.
+constexpr std::uint64_t spare_interval_byte_count = 64U << 10U;
+constexpr std::uint64_t spare_rate_factor = 2;
 
 }  // namespace
 
@@ -33,15 +36,18 @@ Checkpointer::Checkpointer(Environment& environment, raft::Node& node, const Aut
       directory_(std::move(directory)),
       replica_id_(replica_id),
       schedule_(schedule),
-      next_checkpoint_byte_count_(schedule.first_byte_count),
-      next_spare_byte_count_(schedule.segment_byte_count / 2) {}
+      next_checkpoint_byte_count_(schedule.first_byte_count) {}
 
 void Checkpointer::count_applied_entry(const raft::Entry& entry) {
   applied_byte_count_ += storage::frame_header_byte_count + entry.payload->size();
 }
 
 void Checkpointer::advance_checkpoint() {
-  if (!is_spare_in_progress_ && applied_byte_count_ >= next_spare_byte_count_) start_spare_write();
+  if (!is_spare_in_progress_ &&
+      applied_byte_count_ - spare_start_byte_count_ >=
+          std::min(schedule_.segment_byte_count / 2, spare_interval_byte_count)) {
+    start_spare_write();
+  }
   if (!is_checkpoint_in_progress_ && applied_byte_count_ >= next_checkpoint_byte_count_) {
     // Whole intervals keep this replica's phase, and so its distance from the others' checkpoints.
     const std::uint64_t interval_count =
@@ -101,10 +107,13 @@ void Checkpointer::start_checkpoint_write() {
 }
 
 void Checkpointer::start_spare_write() {
-  next_spare_byte_count_ = applied_byte_count_ + schedule_.segment_byte_count / 2;
+  const std::uint64_t byte_count =
+      spare_rate_factor *
+      (applied_byte_count_ - std::exchange(spare_start_byte_count_, applied_byte_count_));
   is_spare_in_progress_ = true;
   environment_.run_in_background(
-      WorkQueue::checkpoints, [directory = directory_] { directory.prepare_spare_segment(); },
+      WorkQueue::checkpoints,
+      [directory = directory_, byte_count] { directory.extend_spare_segment(byte_count); },
       [this] { is_spare_in_progress_ = false; });
 }
 

@@ -49,7 +49,7 @@ class Checkpointer {
   Schedule schedule_;
   std::uint64_t applied_byte_count_ = 0;
   std::uint64_t next_checkpoint_byte_count_;
-  std::uint64_t next_spare_byte_count_;
+  std::uint64_t spare_start_byte_count_ = 0;  // applied_byte_count_ at the latest spare write.
   std::shared_ptr<CapturedState> unwritten_checkpoint_;  // Waits for the log to be synced up to it.
   bool is_checkpoint_in_progress_ = false;
   bool is_spare_in_progress_ = false;
