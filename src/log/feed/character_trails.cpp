@@ -23,14 +23,15 @@ void CharacterTrails::handle_applied(const proto::Record& record, const ApplyRes
   for (const ApplyResult::Change& change : result.changes) {
     const Object* object = authority_.get_store().find(change.id);
     if (object == nullptr || !is_online_character(*object)) continue;
-    std::deque<Sample>& trail = get_trail(change, object->epoch);
-    Sample sample = make_sample(*object);
+    Trail& trail = get_trail(change, object->epoch);
+    TrailSample sample = make_sample(*object);
     if (!change.before && record.has_import_entries()) {
       sample.source_shard = ShardId{record.import_entries().source_shard()};
     }
-    if (trail.empty() || sample.source_shard || sample.position != trail.back().position ||
-        sample.instance != trail.back().instance) {
-      trail.push_back(sample);
+    if (trail.is_empty() || sample.source_shard ||
+        sample.position != trail.get_last_sample().position ||
+        sample.instance != trail.get_last_sample().instance) {
+      trail.add_sample(sample);
     }
   }
   if (!result.sealed_groups.empty()) record_departures(result);
@@ -40,7 +41,7 @@ void CharacterTrails::handle_applied(const proto::Record& record, const ApplyRes
 void CharacterTrails::handle_state_replaced() {
   trails_.clear();
   for (const Object& object : authority_.get_store().get_elements()) {
-    if (is_online_character(object)) trails_[object.id].push_back(make_sample(object));
+    if (is_online_character(object)) trails_[object.id].add_sample(make_sample(object));
   }
 }
 
@@ -65,7 +66,8 @@ proto::TrailReply CharacterTrails::answer_request(const proto::TrailRequest& req
   reply.set_world_time_us(world_time_us);
   const auto entry = trails_.find(ObjectId{request.character()});
   if (entry == trails_.end() || has_clock_step(wall_time_us - world_time_us)) return reply;
-  for (const Sample& sample : std::views::reverse(entry->second)) {
+  const std::vector<TrailSample> samples = entry->second.decode_samples();
+  for (const TrailSample& sample : std::views::reverse(samples)) {
     if (sample.epoch >= Epoch{request.before_epoch()}) continue;
     proto::TrailReply::Sample& message = *reply.add_samples();
     message.set_world_time_us(sample.world_time_us);
@@ -80,32 +82,34 @@ proto::TrailReply CharacterTrails::answer_request(const proto::TrailRequest& req
   return reply;
 }
 
-CharacterTrails::Sample CharacterTrails::make_sample(const Object& character) const {
+TrailSample CharacterTrails::make_sample(const Object& character) const {
   return {authority_.get_metadata().world_time_us, character.epoch, character.pose.instance,
           character.pose.position};
 }
 
-std::deque<CharacterTrails::Sample>& CharacterTrails::get_trail(const ApplyResult::Change& change,
-                                                                Epoch epoch) {
-  std::deque<Sample>& trail = trails_[change.id];
-  if (change.before && change.before->layers == 0) trail = {Sample{.epoch = epoch}};
+Trail& CharacterTrails::get_trail(const ApplyResult::Change& change, Epoch epoch) {
+  Trail& trail = trails_[change.id];
+  if (change.before && change.before->layers == 0) {
+    trail = {};
+    trail.add_sample({.epoch = epoch});
+  }
   return trail;
 }
 
 // A record may teleport a character and seal it. The sealed position holds until the import.
 void CharacterTrails::record_departures(const ApplyResult& result) {
-  HashMap<ObjectId, Sample> samples;
+  HashMap<ObjectId, TrailSample> samples;
   for (const SealedGroupKey& key : result.sealed_groups) {
     for (const proto::Object& message :
          authority_.get_metadata().transfers.sealed_groups.at(key)->objects()) {
       if (message.layers() == 0 || !message.data().has_input()) continue;
-      Sample& sample = samples[ObjectId{message.id()}] = make_sample(from_proto(message));
+      TrailSample& sample = samples[ObjectId{message.id()}] = make_sample(from_proto(message));
       sample.epoch = Epoch{message.epoch() - 1};  // The sealed epoch belongs to the next stay.
     }
   }
   for (const ApplyResult::Change& change : result.changes) {
     const auto entry = samples.find(change.id);
-    if (entry != samples.end()) get_trail(change, entry->second.epoch).push_back(entry->second);
+    if (entry != samples.end()) get_trail(change, entry->second.epoch).add_sample(entry->second);
   }
 }
 
@@ -114,9 +118,9 @@ void CharacterTrails::expire_samples() {
   next_expiry_time_us_ = time_us + to_microseconds(expiry_interval);
   const std::int64_t start_time_us = time_us - to_microseconds(trail_retention);
   boost::unordered::erase_if(trails_, [&](auto& entry) {
-    std::deque<Sample>& trail = entry.second;
-    while (trail.size() > 1 && trail[1].world_time_us <= start_time_us) trail.pop_front();
-    if (trail.back().world_time_us > start_time_us) return false;
+    Trail& trail = entry.second;
+    trail.expire_samples(start_time_us);
+    if (trail.get_last_sample().world_time_us > start_time_us) return false;
     const Object* object = authority_.get_store().find(entry.first);
     return object == nullptr || !is_online_character(*object);
   });

@@ -2,9 +2,8 @@
 // area of a delayed event. Followers record them too.
 #pragma once
 
-#include <deque>
-
 #include "authority/authority.h"
+#include "log/feed/trail.h"
 #include "protocol/peer.pb.h"
 
 namespace nimbara::shard {
@@ -26,23 +25,15 @@ class CharacterTrails {
                                                  std::int64_t world_time_us) const;
 
  private:
-  struct Sample {
-    std::int64_t world_time_us = 0;
-    Epoch epoch{};
-    InstanceId instance{};
-    std::optional<Vector3> position;      // Absent while the character is offline.
-    std::optional<ShardId> source_shard;  // Present for an import.
-  };
-
   [[nodiscard]] bool has_clock_step(std::int64_t offset_us) const;
-  [[nodiscard]] Sample make_sample(const Object& character) const;
+  [[nodiscard]] TrailSample make_sample(const Object& character) const;
   // Starts a new trail if `change` is a login.
-  [[nodiscard]] std::deque<Sample>& get_trail(const ApplyResult::Change& change, Epoch epoch);
+  [[nodiscard]] Trail& get_trail(const ApplyResult::Change& change, Epoch epoch);
   void record_departures(const ApplyResult& result);
   void expire_samples();
 
   const Authority& authority_;
-  HashMap<ObjectId, std::deque<Sample>> trails_;  // Oldest first, and never empty.
+  HashMap<ObjectId, Trail> trails_;  // None is empty.
   std::int64_t next_expiry_time_us_ = 0;
   std::optional<std::int64_t> clock_offset_us_;  // Wall time minus world time; never negative.
 };

@@ -1,0 +1,56 @@
+#include "log/feed/trail.h"
+
+namespace nimbara::shard {
+
+std::vector<TrailSample> Trail::decode_samples() const {
+  std::vector<TrailSample> samples;
+  for (const Block& block : blocks_) {
+    samples.push_back(block.first_sample);
+    for (std::size_t index = block.begin_index; index < block.end_index; ++index) {
+      samples.push_back(apply_delta(samples.back(), block.deltas[index]));
+    }
+  }
+  return samples;
+}
+
+void Trail::add_sample(const TrailSample& sample) {
+  if (!try_add_delta(sample)) blocks_.push_back({sample});
+  last_sample_ = sample;
+}
+
+void Trail::expire_samples(std::int64_t time_us) {
+  for (; !blocks_.empty(); blocks_.pop_front()) {
+    Block& block = blocks_.front();
+    for (; block.begin_index < block.end_index; ++block.begin_index) {
+      const TrailSample successor =
+          apply_delta(block.first_sample, block.deltas[block.begin_index]);
+      if (successor.world_time_us > time_us) return;
+      block.first_sample = successor;
+    }
+    const auto next_block = std::next(blocks_.begin());
+    if (next_block == blocks_.end() || next_block->first_sample.world_time_us > time_us) return;
+  }
+}
+
+TrailSample Trail::apply_delta(const TrailSample& sample, Delta delta) {
+  const Vector3 displacement{static_cast<std::int32_t>(delta.x), static_cast<std::int32_t>(delta.y),
+                             static_cast<std::int32_t>(delta.z)};
+  return {sample.world_time_us + delta.time_us, sample.epoch, sample.instance,
+          *sample.position + displacement};
+}
+
+bool Trail::try_add_delta(const TrailSample& sample) {
+  if (!last_sample_.position || !sample.position) return false;
+  Block& block = blocks_.back();
+  const Vector3 displacement = *sample.position - *last_sample_.position;
+  // The bit-fields truncate, which the comparison detects.
+  const Delta delta{sample.world_time_us - last_sample_.world_time_us, displacement.x,
+                    displacement.y, displacement.z};
+  if (block.end_index == block.deltas.size() || apply_delta(last_sample_, delta) != sample) {
+    return false;
+  }
+  block.deltas[block.end_index++] = delta;
+  return true;
+}
+
+}  // namespace nimbara::shard

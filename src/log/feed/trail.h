@@ -1,0 +1,56 @@
+// One character's recent positions, at about 10 bytes each.
+#pragma once
+
+#include <array>
+#include <list>
+#include <optional>
+#include <vector>
+
+#include "core/geometry.h"
+#include "core/ids.h"
+
+namespace nimbara::shard {
+
+struct TrailSample {
+  std::int64_t world_time_us = 0;
+  Epoch epoch{};
+  InstanceId instance{};
+  std::optional<Vector3> position;      // Absent while the character is offline.
+  std::optional<ShardId> source_shard;  // Present for an import.
+  bool operator==(const TrailSample&) const = default;
+};
+
+class Trail {
+ public:
+  [[nodiscard]] bool is_empty() const { return blocks_.empty(); }
+  [[nodiscard]] const TrailSample& get_last_sample() const { return last_sample_; }
+  // Oldest first.
+  [[nodiscard]] std::vector<TrailSample> decode_samples() const;
+
+  void add_sample(const TrailSample& sample);
+  // Removes the oldest sample as long as its successor is not after `time_us`.
+  void expire_samples(std::int64_t time_us);
+
+ private:
+  // From the previous sample, which has the same epoch and instance.
+  struct Delta {
+    std::int64_t time_us : 19;
+    std::int64_t x : 15;
+    std::int64_t y : 15;
+    std::int64_t z : 15;
+  };
+  struct Block {
+    TrailSample first_sample;
+    std::uint8_t begin_index = 0;
+    std::uint8_t end_index = 0;
+    std::array<Delta, 31> deltas;
+  };
+
+  [[nodiscard]] static TrailSample apply_delta(const TrailSample& sample, Delta delta);
+  [[nodiscard]] bool try_add_delta(const TrailSample& sample);
+
+  std::list<Block> blocks_;
+  TrailSample last_sample_;
+};
+
+}  // namespace nimbara::shard
