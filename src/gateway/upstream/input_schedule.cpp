@@ -13,6 +13,9 @@ constexpr std::size_t max_deadline_count = 16;
 // From this long before a deadline until this long after it, moves are sent at once.
 constexpr Duration lead_margin = 3ms;
 constexpr Duration trailing_margin = 1ms;
+constexpr Duration min_read_interval = 1ms;
+constexpr Duration max_read_interval = 8ms;
+constexpr Duration last_read_margin = 300us;  // For the wake-up and the reads.
 
 }  // namespace
 
@@ -26,16 +29,27 @@ void InputSchedule::add_deadline(const proto::MoveDeadline& deadline) {
 
 Instant InputSchedule::get_send_time(const proto::Inputs& inputs, Instant now) {
   if (!inputs.inputs().empty() || deadline_phases_.empty() || now >= next_request_time_) return now;
-  if (!move_send_time_) {
-    const Instant start_time = now - trailing_margin;
-    Duration min_distance = step_duration_;
-    for (const Duration phase : deadline_phases_) {
-      const Duration distance = (phase - start_time.time_since_epoch()) % step_duration_;
-      min_distance = std::min(min_distance, (distance + step_duration_) % step_duration_);
-    }
-    move_send_time_ = get_move_send_time(now, start_time + min_distance - lead_margin);
-  }
+  if (!move_send_time_) move_send_time_ = get_move_send_time(now, get_deadline(now) - lead_margin);
   return *move_send_time_;
+}
+
+// The intervals halve towards the deadline, so that an action keeps the time for a handoff.
+Instant InputSchedule::get_read_time(Instant now) const {
+  if (deadline_phases_.empty()) return now + min_read_interval;
+  const Duration remainder = get_deadline(now) - last_read_margin - now;
+  const Duration interval =
+      remainder < 2 * min_read_interval ? remainder : std::min(remainder / 2, max_read_interval);
+  return std::min(now + interval, move_send_time_.value_or(Instant::max()));
+}
+
+Instant InputSchedule::get_deadline(Instant now) const {
+  const Instant start_time = now - trailing_margin;
+  Duration min_distance = step_duration_;
+  for (const Duration phase : deadline_phases_) {
+    const Duration distance = (phase - start_time.time_since_epoch()) % step_duration_;
+    min_distance = std::min(min_distance, (distance + step_duration_) % step_duration_);
+  }
+  return start_time + min_distance;
 }
 
 void InputSchedule::start_send(proto::Inputs& inputs, Instant now) {

@@ -18,8 +18,13 @@ class InputSchedule {
   [[nodiscard]] Instant get_send_time(const proto::Inputs& inputs, Instant now);
   // Adds the request for a deadline to `inputs`, if one is due.
   void start_send(proto::Inputs& inputs, Instant now);
+  // Returns until when players' inputs may stay in their sockets.
+  [[nodiscard]] Instant get_read_time(Instant now) const;
 
  private:
+  // Returns the earliest deadline that is not long past. Requires one.
+  [[nodiscard]] Instant get_deadline(Instant now) const;
+
   Duration step_duration_{};
   std::deque<Duration> deadline_phases_;  // The latest ones, modulo step_duration_.
   std::optional<Instant> move_send_time_;
