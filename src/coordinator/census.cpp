@@ -32,14 +32,13 @@ void Census::restart(const proto::PartitionMap& map, const Rectangle& district_a
 }
 
 void Census::advance(const ObjectStore& store, std::size_t element_count) {
-  const std::span<const Object> elements = store.get_elements();
-  const std::size_t end = std::min(elements.size(), next_element_index_ + element_count);
+  const std::size_t end = std::min(store.get_element_count(), next_element_index_ + element_count);
   for (std::size_t index = next_element_index_; index < end; ++index) {
-    const Object& object = elements[index];
+    const Object& object = store.get_element(static_cast<ObjectIndex>(index));
     if (object.id != ObjectId{} && object.session != SessionId{}) add_root(store, object);
   }
   next_element_index_ = end;
-  is_complete_ = end == elements.size();
+  is_complete_ = end == store.get_element_count();
 }
 
 void Census::add_root(const ObjectStore& store, const Object& root) {

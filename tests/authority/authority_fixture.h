@@ -7,6 +7,7 @@
 
 #include "authority/authority.h"
 #include "core/check.h"
+#include "tests/authority/tally_check.h"
 #include "tests/support/empty_authority.h"
 
 namespace nimbara {
@@ -44,7 +45,9 @@ class AuthorityTest : public testing::Test {
   }
 
   ApplyResult apply_record(const proto::Record& record) {
-    return authority.apply(get_successor(authority.get_metadata().index), record);
+    ApplyResult result = authority.apply(get_successor(authority.get_metadata().index), record);
+    expect_exact_tally(authority);
+    return result;
   }
   ApplyResult apply_text(const std::string& text) {
     return apply_record(parse_text<proto::Record>(text));

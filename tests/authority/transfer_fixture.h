@@ -26,7 +26,9 @@ class TestShard {
   }
 
   ApplyResult apply_record(const proto::Record& record) {
-    return authority.apply(get_successor(authority.get_metadata().index), record);
+    ApplyResult result = authority.apply(get_successor(authority.get_metadata().index), record);
+    expect_exact_tally(authority);
+    return result;
   }
   ApplyResult apply_text(const std::string& text) {
     return apply_record(parse_text<proto::Record>(text));

@@ -5,10 +5,7 @@
 namespace nimbara::shard {
 namespace {
 
-// Together they make a scan take about 3 s, whatever the number of live objects.
-constexpr Duration scan_interval = 50ms;
-constexpr std::size_t scan_slice_count = 64;
-constexpr std::size_t min_slice_element_count = 1'024;
+constexpr Duration check_interval = 50ms;
 
 // A full shard still takes players and loans. The default leaves 256 MiB of a checkpoint's 2 GiB.
 std::size_t get_import_limit(const GrowthLimits& limits) {
@@ -21,12 +18,12 @@ GrowthMonitor::GrowthMonitor(const Authority& authority, SessionTable& sessions,
                              RestrictionRelay& relay, ImportReceiver& imports,
                              const GrowthLimits& limits)
     : store_(authority.get_store()),
+      tally_(authority.get_tally()),
       transfers_(authority.get_metadata().transfers),
       sessions_(sessions),
       relay_(relay),
       imports_(imports),
       limits_(limits) {
-  measure_objects(store_.get_elements().size());
   for (const auto& [key, group] : transfers_.sealed_groups) charge_sealed_group(key);
   for (const auto& [key, forwarded] : transfers_.forwarded_messages) charge_outbox_entry(key);
 }
@@ -51,13 +48,8 @@ void GrowthMonitor::handle_applied(const proto::Record& record, const ApplyResul
 }
 
 Instant GrowthMonitor::poll(Instant now) {
-  const bool is_scan_due = now >= next_scan_time_;
-  if (is_scan_due) {
-    next_scan_time_ = now + scan_interval;
-    measure_objects(
-        std::max(min_slice_element_count, store_.get_elements().size() / scan_slice_count));
-  }
-  if (std::exchange(has_new_messages_, false) || is_scan_due) {
+  if (std::exchange(has_new_messages_, false) || now >= next_check_time_) {
+    next_check_time_ = now + check_interval;
     proto::GrowthRestrictions restrictions = make_message_restrictions();
     relay_.exchange_restrictions(restrictions, now);
     auto& senders = *restrictions.mutable_blocked_senders();
@@ -66,10 +58,8 @@ Instant GrowthMonitor::poll(Instant now) {
     restrictions.set_is_state_full(get_state_byte_count() >= limits_.max_state_byte_count);
     sessions_.set_restrictions(std::move(restrictions));
   }
-  imports_.set_suspended(get_state_byte_count() + imported_byte_count_ +
-                             previous_imported_byte_count_ >=
-                         get_import_limit(limits_));
-  return next_scan_time_;
+  imports_.set_suspended(get_state_byte_count() >= get_import_limit(limits_));
+  return next_check_time_;
 }
 
 void GrowthMonitor::describe_growth(proto::Status& status) const {
@@ -89,27 +79,13 @@ void GrowthMonitor::charge_sealed_group(const SealedGroupKey& key) {
       transfers_.sealed_groups.at(key)->ByteSizeLong();
 }
 
-void GrowthMonitor::measure_objects(std::size_t element_count) {
-  const std::span<const Object> elements = store_.get_elements();
-  const std::size_t end_index = std::min(elements.size(), next_element_index_ + element_count);
-  for (; next_element_index_ < end_index; ++next_element_index_) {
-    const Object& object = elements[next_element_index_];
-    if (object.id != ObjectId{}) scanned_byte_count_ += estimate_byte_count(*object.data);
-  }
-  if (end_index < elements.size()) return;
-  live_byte_count_ = std::exchange(scanned_byte_count_, 0);
-  previous_imported_byte_count_ = std::exchange(imported_byte_count_, 0);
-  next_element_index_ = 0;
-}
-
 std::size_t GrowthMonitor::get_backlog_byte_count() const {
   return pending_usage_.get_total_byte_count() + outbox_usage_.get_total_byte_count();
 }
 
 std::size_t GrowthMonitor::get_state_byte_count() const {
-  return std::max(live_byte_count_, scanned_byte_count_) +
-         store_.get_dormant_table().get_byte_count() + total_sealed_byte_count_ +
-         get_backlog_byte_count();
+  return tally_.get_byte_count() + store_.get_dormant_table().get_byte_count() +
+         total_sealed_byte_count_ + get_backlog_byte_count();
 }
 
 proto::GrowthRestrictions GrowthMonitor::make_message_restrictions() const {

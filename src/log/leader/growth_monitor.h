@@ -22,13 +22,12 @@ class GrowthMonitor {
  private:
   void charge_outbox_entry(const ForwardedMessageKey& key);
   void charge_sealed_group(const SealedGroupKey& key);
-  // Continues the scan of the live objects.
-  void measure_objects(std::size_t element_count);
   [[nodiscard]] std::size_t get_backlog_byte_count() const;
   [[nodiscard]] std::size_t get_state_byte_count() const;
   [[nodiscard]] proto::GrowthRestrictions make_message_restrictions() const;
 
   const ObjectStore& store_;
+  const ObjectTally& tally_;
   const TransferState& transfers_;
   const MessageUsage& pending_usage_ = store_.get_message_table().get_usage();
   SessionTable& sessions_;
@@ -39,13 +38,7 @@ class GrowthMonitor {
   std::size_t total_sealed_byte_count_ = 0;
   std::map<ForwardedMessageKey, MessageCharge> outbox_charges_;
   MessageUsage outbox_usage_;
-  std::size_t next_element_index_ = 0;
-  std::size_t scanned_byte_count_ = 0;  // Of the elements before next_element_index_.
-  std::size_t live_byte_count_ = 0;     // The result of the previous scan.
-  // A scan misses the objects that arrive behind its index, so only the next one counts them all.
-  std::size_t imported_byte_count_ = 0;           // During the current scan.
-  std::size_t previous_imported_byte_count_ = 0;  // During the previous one.
-  Instant next_scan_time_;
+  Instant next_check_time_;
   bool has_new_messages_ = false;  // Since the restrictions were last computed.
 };
 

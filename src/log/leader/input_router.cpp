@@ -80,8 +80,7 @@ Instant InputRouter::flush_inputs(Instant now, std::optional<Instant> step_time,
 }
 
 void InputRouter::route_move(const PackedMove& move) {
-  const Object* character = authority_.get_store().find(move.character);
-  const SessionId owner = character == nullptr ? SessionId{} : character->session;
+  const SessionId owner = authority_.get_tally().find_owner(move.character);
   if (owner == SessionId{}) return;
   if (const auto entry = imported_characters_.find(move.character);
       entry != imported_characters_.end()) {

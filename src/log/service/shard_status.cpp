@@ -1,9 +1,12 @@
 #include "log/service/shard_status.h"
 
+#include "authority/element_sample.h"
 #include "log/leader/message_recovery.h"
 
 namespace nimbara::shard {
 namespace {
+
+constexpr std::size_t min_moving_sample_count = 4'096;
 
 void add_nodes(const ShardMetadata& metadata, const coordinator::Coordinator* coordinator,
                proto::Status& status) {
@@ -31,28 +34,26 @@ void add_partitions(const ShardMetadata& metadata, const coordinator::Coordinato
   }
 }
 
-void count_objects(const ObjectStore& store, proto::Status& status) {
-  HashMap<SessionId, proto::Status::Node*> nodes;
-  for (proto::Status::Node& node : *status.mutable_nodes())
-    nodes[SessionId{node.session()}] = &node;
-  HashMap<PartitionId, proto::Status::Partition*> partitions;
+void count_objects(const Authority& authority, proto::Status& status) {
+  const ObjectTally& tally = authority.get_tally();
   for (proto::Status::Partition& partition : *status.mutable_partitions()) {
-    partitions[PartitionId{partition.partition().id()}] = &partition;
+    const auto totals = tally.get_totals(PartitionId{partition.partition().id()});
+    partition.set_root_count(totals.root_count);
+    partition.set_player_count(totals.player_count);
   }
-  for (const Object& object : store.get_elements()) {
-    const SessionId owner = object.is_root() ? object.session : store.get_root(object).session;
-    if (const auto entry = nodes.find(owner); entry != nodes.end()) {
-      proto::Status::Node& node = *entry->second;
-      const bool is_moving = object.has_pose && object.pose.velocity != Vector3{};
-      node.set_object_count(node.object_count() + 1);
-      node.set_moving_object_count(node.moving_object_count() + (is_moving ? 1 : 0));
+  const ObjectStore& store = authority.get_store();
+  const ElementSample sample(store.get_element_count(), min_moving_sample_count);
+  HashMap<SessionId, std::size_t> moving_counts;
+  sample.visit_objects(store, 0, sample.get_sample_count(), [&](const Object& object) {
+    if (object.has_pose && object.pose.velocity != Vector3{}) {
+      moving_counts[object.session] += sample.get_stride();
     }
-    if (const auto entry = partitions.find(object.partition); entry != partitions.end()) {
-      proto::Status::Partition& partition = *entry->second;
-      const bool is_player = is_online_player(object);
-      partition.set_root_count(partition.root_count() + 1);
-      partition.set_player_count(partition.player_count() + (is_player ? 1 : 0));
-    }
+  });
+  for (proto::Status::Node& node : *status.mutable_nodes()) {
+    const auto totals = tally.get_totals(SessionId{node.session()});
+    node.set_object_count(totals.object_count);
+    node.set_moving_object_count(
+        std::min(moving_counts[SessionId{node.session()}], totals.root_count));
   }
 }
 
@@ -82,7 +83,7 @@ void describe_shard(const Authority& authority, const coordinator::Coordinator* 
   describe_recovery_accounts(authority, status);
   add_nodes(metadata, coordinator, status);
   add_partitions(metadata, coordinator, status);
-  count_objects(authority.get_store(), status);
+  count_objects(authority, status);
   if (includes_objects && metadata.definition) {
     *status.mutable_definition() = *metadata.definition;
     add_object_columns(authority.get_store(), *status.mutable_objects());
