@@ -139,6 +139,7 @@ std::string MovementWriter::make_batch() {
   header.set_tick(last_sequence_);
   header.set_slot(last_sequence_);
   slices_.write_slices(*record.mutable_batch());
+  steps_.compress_record(record);
   return message.SerializeAsString();
 }
 

@@ -7,6 +7,7 @@
 
 #include "bench/log_benchmark/load.h"
 #include "protocol/log_link.h"
+#include "protocol/step_history.h"
 #include "simulation/slice_builder.h"
 
 namespace nimbara::bench {
@@ -64,6 +65,7 @@ class MovementWriter final : public Process {
   std::vector<MovingObject> objects_;
   std::mt19937_64 random_;
   simulation::SliceBuilder slices_;
+  StepHistory steps_;
   std::optional<SendSchedule> schedule_;
   std::string next_batch_;  // Encoded ahead of its send time, which the latency starts at.
   std::vector<Commit> commits_;

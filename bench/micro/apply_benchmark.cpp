@@ -145,7 +145,7 @@ void measure_load(bool is_steering, std::size_t evicted_byte_count) {
           rows.clear();
           for (const std::string& slice : update.slices())
             std::ignore = decode_movement(slice, rows);
-          mirror.apply_update(update, rows);
+          mirror.apply_update(update, rows, {});
         }));
   }
   for (const Object& object : objects) {

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "protocol/log_link.h"
+#include "protocol/step_history.h"
 
 namespace nimbara::simulation {
 
@@ -57,6 +58,7 @@ class Outbox {
   Sequence last_sequence_{};
   Sequence last_handoff_sequence_{};
   Sequence saved_sequence_{};
+  StepHistory steps_;
   std::deque<UnsavedRecord> unsaved_records_;
   std::deque<ReturnedInput> returned_inputs_;
   std::set<MessageKey> consumed_messages_;
