@@ -32,7 +32,6 @@ void GrowthMonitor::handle_applied(const proto::Record& record, const ApplyResul
   has_new_messages_ |= !result.deliverable_messages.empty() || !result.forwarded_messages.empty();
   for (const ForwardedMessageKey& key : result.forwarded_messages) charge_outbox_entry(key);
   for (const SealedGroupKey& key : result.sealed_groups) charge_sealed_group(key);
-  if (record.has_import_entries()) imported_byte_count_ += record.import_entries().ByteSizeLong();
   if (!record.has_release_entries()) return;
   const ShardId destination{record.release_entries().destination_shard()};
   for (const proto::Fence& fence : record.release_entries().groups()) {
