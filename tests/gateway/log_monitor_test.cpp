@@ -16,7 +16,6 @@ class LogMonitorTest : public testing::Test {
       now_ += 20ms;
       if (index % update_period == 0) monitor_.record_update(now_);
       monitor_.check_probe(now_);
-      if (monitor_.take_due_receipt()) ++receipt_count_;
     }
   }
 
@@ -24,7 +23,7 @@ class LogMonitorTest : public testing::Test {
   LogLink link_{cluster_.add_host("gateway:1", Role::gateway), {"log:1"}};
   FeedSubscription subscription_{link_};
   Instant now_{1h};
-  LogMonitor monitor_{subscription_, now_};
+  LogMonitor monitor_{subscription_, [this] { ++receipt_count_; }, now_};
   int receipt_count_ = 0;
 };
 
@@ -43,7 +42,7 @@ TEST_F(LogMonitorTest, SendsReceiptsOnlyWhileUpdatesArrive) {
   run_polls(/*update_period=*/1);
   EXPECT_EQ(receipt_count_, 4);
   monitor_.check_probe(now_ + 1s);
-  EXPECT_FALSE(monitor_.take_due_receipt());
+  EXPECT_EQ(receipt_count_, 4);
 }
 
 }  // namespace

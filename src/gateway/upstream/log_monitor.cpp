@@ -51,15 +51,9 @@ void LogMonitor::check_probe(Instant now) {
 void LogMonitor::record_update(Instant now) {
   update_time_ = now;
   has_new_update_ = true;
-}
-
-bool LogMonitor::take_due_receipt() {
-  if (!is_probe_pending_ ||
-      update_time_ - std::max(probe_time_, receipt_time_) < receipt_interval) {
-    return false;
-  }
-  receipt_time_ = update_time_;
-  return true;
+  if (!is_probe_pending_ || now - std::max(probe_time_, receipt_time_) < receipt_interval) return;
+  receipt_time_ = now;
+  send_receipt_();
 }
 
 bool LogMonitor::is_lagging(Instant now) const {

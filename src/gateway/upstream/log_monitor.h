@@ -2,6 +2,8 @@
 // link, so it alternates between two empty topics and times the answers.
 #pragma once
 
+#include <functional>
+
 #include "authority/feed_subscription.h"
 #include "protocol/client.pb.h"
 
@@ -9,15 +11,17 @@ namespace nimbara::gateway {
 
 class LogMonitor {
  public:
-  LogMonitor(FeedSubscription& subscription, Instant now)
-      : subscription_(subscription), answer_time_(now), confirmed_time_(now) {}
+  // It calls `send_receipt` at intervals while updates arrive and a probe has no answer. Otherwise
+  // the leader would take the missing probes for a broken link, and transfer its leadership.
+  LogMonitor(FeedSubscription& subscription, std::function<void()> send_receipt, Instant now)
+      : subscription_(subscription),
+        send_receipt_(std::move(send_receipt)),
+        answer_time_(now),
+        confirmed_time_(now) {}
 
   // Call it in each poll, and at least every 50 ms.
   void check_probe(Instant now);
   void record_update(Instant now);
-  // Returns true at intervals while updates arrive and a probe has no answer. Without a FeedReceipt
-  // the leader would take the missing probes for a broken link, and transfer its leadership.
-  [[nodiscard]] bool take_due_receipt();
   // Sends a probe as soon as possible, unless the confirmed time is `time` or later by then.
   void request_confirmation(Instant time) { requested_time_ = time; }
   // The feed has reported everything that its leader had applied at this time.
@@ -44,6 +48,7 @@ class LogMonitor {
   [[nodiscard]] Duration get_silence() const;
 
   FeedSubscription& subscription_;
+  std::function<void()> send_receipt_;
   bool has_answer_ = false;
   bool is_leader_new_ = false;  // It has not answered yet.
   bool is_probe_pending_ = false;

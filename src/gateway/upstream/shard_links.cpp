@@ -27,13 +27,14 @@ Instant flush_inputs(ShardFeed& feed, Instant now) {
   return Instant::max();
 }
 
-void send_receipt(ShardFeed& feed) {
+}  // namespace
+
+void send_feed_receipt(Environment& environment, LogLink& link) {
   proto::ToReplica message;
   message.mutable_feed_receipt();
-  feed.link.send(message);
+  link.send(message);
+  environment.flush_messages();  // The backlog also delays the next poll.
 }
-
-}  // namespace
 
 ShardLinks::ShardLinks(Environment& environment, const std::vector<std::string>& replica_addresses)
     : environment_(environment), pool_(environment, timeouts) {
@@ -106,7 +107,6 @@ Instant ShardLinks::poll() {
   for (auto& [shard, feed] : get_feeds()) {
     feed.subscription.flush_subscriptions();
     deadline = std::min(deadline, flush_inputs(feed, environment_.get_time()));
-    if (feed.monitor.take_due_receipt()) send_receipt(feed);
   }
   return std::min(deadline, pool_.poll());
 }

@@ -10,12 +10,16 @@
 
 namespace nimbara::gateway {
 
+void send_feed_receipt(Environment& environment, LogLink& link);
+
 struct ShardFeed : ShardLink {
   ShardFeed(Environment& environment, ShardId shard_id, const std::vector<std::string>& addresses,
             LogIndex minimum_index)
       : ShardLink(environment, shard_id, addresses),
         subscription(link, minimum_index),
-        monitor(subscription, environment.get_time()) {}
+        monitor(
+            subscription, [this, &environment] { send_feed_receipt(environment, link); },
+            environment.get_time()) {}
 
   FeedSubscription subscription;
   LogMonitor monitor;
