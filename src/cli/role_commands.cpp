@@ -19,7 +19,7 @@ namespace nimbara::cli {
 namespace {
 
 // One wake-up per player input would cost more than the input itself (journal/transport.md).
-constexpr Duration gateway_read_interval = 1ms;
+constexpr Duration gateway_read_interval = 500us;
 constexpr std::size_t max_default_thread_count = 4;
 
 JoinToken load_access(const LogAccess& access, Role role) {
@@ -102,7 +102,8 @@ void run_log(const LogArguments& arguments) {
       .dial_overrides = arguments.access.dial_overrides};
   storage::PosixFileSystem file_system;
   run_process<ReplicaProcess>(Role::replica, arguments.access,
-                              arguments.options.storage.data_directory, {}, host_options,
+                              arguments.options.storage.data_directory,
+                              {.sender_count = get_default_thread_count() / 2}, host_options,
                               file_system, std::move(options));
 }
 

@@ -107,6 +107,7 @@ class Gateway::Server {
     context_.world.get_mirror().poll(now);
     is_finished_ = finish_time_ && now >= *finish_time_;
     const Instant link_time = context_.links.poll();
+    defer_player_reads();
     const Instant round_time = std::min(get_join_round_time(), context_.scheduler.get_deadline());
     return std::min({link_time, timer_time_, round_time});
   }
@@ -130,6 +131,16 @@ class Gateway::Server {
     for (const auto* connections : {&established_, &joined_, &joining_}) {
       for (PlayerConnection* connection : *connections) visit(*connection);
     }
+  }
+
+  void defer_player_reads() {
+    const Instant now = context_.environment.get_time();
+    std::optional<Instant> read_time;
+    for (const auto& [shard, feed] : context_.links.get_feeds()) {
+      read_time =
+          std::min(read_time.value_or(Instant::max()), feed.input_schedule.get_read_time(now));
+    }
+    context_.environment.defer_player_reads(read_time.value_or(now));
   }
 
   void handle_player_message(PlayerConnection& connection, std::string_view bytes, Instant now) {
