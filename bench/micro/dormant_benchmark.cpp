@@ -53,7 +53,15 @@ void run_benchmark(const char* scenario_file) {
   fmt::print("{} objects, {:.1f} MB of heap, checkpoint of {:.1f} MB\n",
              authority.get_store().get_object_count(), get_heap_size_mb() - heap_before_mb,
              static_cast<double>(checkpoint.size()) / 1e6);
-  print_duration("checkpoint pause", [&] { return authority.take_snapshot(); });
+  print_duration("snapshot pause", [&] { return authority.take_snapshot(); });
+  std::vector<SnapshotBuffer> buffers(repetition_count);
+  for (SnapshotBuffer& buffer : buffers) {
+    while (!buffer.copy_slice(authority.get_store())) {
+    }
+  }
+  auto buffer = buffers.begin();
+  print_duration("checkpoint pause",
+                 [&] { return authority.take_snapshot(buffer++->take_objects()); });
   print_duration("checkpoint encoding", [&] { return serialize_state(authority.take_snapshot()); });
   print_duration("checkpoint load", load_checkpoint);
   print_duration("new leader's feed index",

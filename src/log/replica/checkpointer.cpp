@@ -58,7 +58,11 @@ void Checkpointer::advance_checkpoint() {
     next_checkpoint_byte_count_ +=
         (interval_count + dormant_interval_count) * schedule_.interval_byte_count;
     is_checkpoint_in_progress_ = true;
-    unwritten_checkpoint_ = capture_state();
+    buffer_.emplace();
+  }
+  if (buffer_ && buffer_->copy_slice(authority_.get_store())) {
+    unwritten_checkpoint_ = capture_state(buffer_->take_objects());
+    buffer_.reset();
   }
   if (unwritten_checkpoint_ &&
       node_.get_status().synced_index >= unwritten_checkpoint_->metadata.index) {
@@ -67,7 +71,7 @@ void Checkpointer::advance_checkpoint() {
 }
 
 void Checkpointer::start_snapshot() {
-  const auto captured = capture_state();
+  const auto captured = capture_state({});
   const auto bytes = std::make_shared<std::string>();
   environment_.run_in_background(
       WorkQueue::checkpoints,
@@ -90,9 +94,11 @@ void Checkpointer::start_trim() {
       [] {});
 }
 
-std::shared_ptr<Checkpointer::CapturedState> Checkpointer::capture_state() const {
-  return std::make_shared<CapturedState>(CapturedState{
-      node_.get_snapshot_metadata(authority_.get_metadata().index), authority_.take_snapshot()});
+std::shared_ptr<Checkpointer::CapturedState> Checkpointer::capture_state(
+    std::vector<Object> buffer) const {
+  return std::make_shared<CapturedState>(
+      CapturedState{node_.get_snapshot_metadata(authority_.get_metadata().index),
+                    authority_.take_snapshot(std::move(buffer))});
 }
 
 void Checkpointer::start_checkpoint_write() {

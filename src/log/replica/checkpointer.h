@@ -3,6 +3,7 @@
 
 #include "authority/authority.h"
 #include "core/process.h"
+#include "log/replica/snapshot_buffer.h"
 #include "raft/raft.h"
 #include "storage/data_directory.h"
 
@@ -37,7 +38,7 @@ class Checkpointer {
     AuthoritySnapshot state;
   };
 
-  [[nodiscard]] std::shared_ptr<CapturedState> capture_state() const;
+  [[nodiscard]] std::shared_ptr<CapturedState> capture_state(std::vector<Object> buffer) const;
   void start_checkpoint_write();
   void start_spare_write();
 
@@ -50,6 +51,7 @@ class Checkpointer {
   std::uint64_t applied_byte_count_ = 0;
   std::uint64_t next_checkpoint_byte_count_;
   std::uint64_t spare_start_byte_count_ = 0;  // applied_byte_count_ at the latest spare write.
+  std::optional<SnapshotBuffer> buffer_;      // Of the checkpoint that is due.
   std::shared_ptr<CapturedState> unwritten_checkpoint_;  // Waits for the log to be synced up to it.
   bool is_checkpoint_in_progress_ = false;
   bool is_spare_in_progress_ = false;
