@@ -28,8 +28,8 @@ Duration Election::get_timeout() const {
 bool Election::has_recent_leader_contact() const {
   if (leader_address_ == context_.options.address) return true;
   // Followers hear the last heartbeat up to one interval apart.
-  return !leader_address_.empty() &&
-         context_.now - leader_contact_time_ < base_timeout_ - context_.options.heartbeat_interval;
+  return !leader_address_.empty() && context_.now - leader_contact_time_ <
+                                         silence_timeout_ - context_.options.heartbeat_interval;
 }
 
 void Election::restart_timer() {
@@ -48,16 +48,22 @@ void Election::handle_term_change() {
   restart_timer();
 }
 
-void Election::handle_leader_contact(const std::string& address, Duration election_timeout) {
+void Election::handle_leader_contact(const std::string& address, Duration election_timeout,
+                                     Duration silence_timeout) {
   leader_address_ = address;
   leader_contact_time_ = context_.now;
   base_timeout_ = election_timeout;
+  silence_timeout_ = silence_timeout;
   leaderless_term_count_ = 0;
   attempt_count_ = 0;
   phase_ = Phase::idle;
   // A vote that was decided while unverified must not leave after the verification.
   is_vote_unsent_ = false;
   restart_timer();
+  // Without a random factor: decide_pre_vote separates simultaneous candidates.
+  if (silence_timeout < election_timeout) {
+    timer_factor_ = to_seconds(silence_timeout) / to_seconds(election_timeout);
+  }
 }
 
 void Election::handle_leader_loss() {

@@ -13,8 +13,10 @@ class Election {
   explicit Election(Context& context);
 
   void handle_term_change();
-  // `address` leads the current term. It may be this replica's.
-  void handle_leader_contact(const std::string& address, Duration election_timeout);
+  // `address` leads the current term. It may be this replica's. The first pre-vote follows after
+  // silence_timeout, which is at most election_timeout.
+  void handle_leader_contact(const std::string& address, Duration election_timeout,
+                             Duration silence_timeout);
   // The leader is known to be gone, so a voter starts a pre-vote without waiting.
   void handle_leader_loss();
   // This replica stopped leading; the others get the first attempt.
@@ -58,6 +60,7 @@ class Election {
   std::string leader_address_;
   Duration leader_contact_time_{};
   Duration base_timeout_;
+  Duration silence_timeout_{};
   int leaderless_term_count_ = 0;
   Duration timer_start_time_{};
   double timer_factor_ = 1;

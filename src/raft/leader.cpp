@@ -212,16 +212,17 @@ bool Leader::start_transfer(Successor successor, std::string_view address) {
   return transfer_.has_value();
 }
 
-void Leader::continue_transfer(Transfer& transfer) {
-  if (context_.now >= transfer.expiry_time) {
-    transfer_.reset();
-  } else if (context_.now >= transfer.order_time &&
-             replicators_.at(transfer.address).get_match_index() == context_.log.get_last_index()) {
-    transfer.order_time = context_.now + context_.options.heartbeat_interval;
-    wire::Envelope envelope;
-    envelope.mutable_campaign_order();
-    context_.send_message(transfer.address, std::move(envelope));
+// The order follows the last entry on the same connection. Waiting for that entry's acknowledgement
+// would add a round trip of a leader that may be slow.
+void Leader::send_campaign_order(Transfer& transfer) {
+  if (context_.now < transfer.order_time ||
+      !replicators_.at(transfer.address).has_sent_all_entries()) {
+    return;
   }
+  transfer.order_time = context_.now + context_.options.heartbeat_interval;
+  wire::Envelope envelope;
+  envelope.mutable_campaign_order()->set_last_index(to_number(context_.log.get_last_index()));
+  context_.send_message(transfer.address, std::move(envelope));
 }
 
 void Leader::poll() {
@@ -232,7 +233,7 @@ void Leader::poll() {
     context_.mark_verified();
     advance_commit_index();
   }
-  if (transfer_) continue_transfer(*transfer_);
+  if (transfer_ && context_.now >= transfer_->expiry_time) transfer_.reset();
   if (!transfer_) {
     append_barrier();
     promote_members();
@@ -241,6 +242,7 @@ void Leader::poll() {
     start_transfer(Successor::most_advanced);
   }
   for (auto& [address, replicator] : replicators_) replicator.send_messages();
+  if (transfer_) send_campaign_order(*transfer_);
 }
 
 }  // namespace nimbara::raft

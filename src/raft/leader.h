@@ -46,7 +46,7 @@ class Leader {
   [[nodiscard]] bool is_caught_up(const Member& member) const;
   void promote_members();
   void append_membership(const Membership& membership);
-  void continue_transfer(Transfer& transfer);
+  void send_campaign_order(Transfer& transfer);
 
   Context& context_;
   std::uint64_t sequence_ = 0;

@@ -9,6 +9,7 @@
 #include "raft/election.h"
 #include "raft/follower.h"
 #include "raft/leader.h"
+#include "raft/silence_timeout.h"
 
 namespace nimbara::raft {
 
@@ -25,6 +26,7 @@ struct Node::Roles {
   void advance_time(Instant now) {
     context.now +=
         std::clamp<Duration>(now - driver_time, {}, 2 * context.options.heartbeat_interval);
+    if (leader) silence_timeout.record_gap(now - driver_time, context.options.min_election_timeout);
     driver_time = std::max(driver_time, now);
   }
 
@@ -50,7 +52,9 @@ struct Node::Roles {
       return "";
     }
     if (term == context.term) return route_current_message(message);
-    if (envelope.has_vote_request() || envelope.has_append() || envelope.has_snapshot_chunk()) {
+    const bool is_from_leader = envelope.has_append() || envelope.has_snapshot_chunk();
+    if (is_from_leader) silence_timeout.record_contact(term, context.options.min_election_timeout);
+    if (is_from_leader || envelope.has_vote_request()) {
       wire::Envelope notice;
       notice.mutable_term_notice();
       context.send_message(envelope.sender_address(), std::move(notice));
@@ -75,7 +79,8 @@ struct Node::Roles {
       election.handle_vote_grant(envelope);
     } else if (envelope.has_resignation() && is_from_leader) {
       election.handle_leader_loss();
-    } else if (envelope.has_campaign_order() && is_from_leader) {
+    } else if (envelope.has_campaign_order() && is_from_leader && follower &&
+               follower->has_accepted(LogIndex{envelope.campaign_order().last_index()})) {
       follower.reset();
       election.start_candidacy();
     }
@@ -88,7 +93,8 @@ struct Node::Roles {
     const std::chrono::microseconds timeout{std::clamp<std::uint64_t>(
         header.election_timeout_us(), to_microseconds(context.options.min_election_timeout),
         to_microseconds(context.options.max_election_timeout))};
-    election.handle_leader_contact(address, timeout);
+    silence_timeout.record_contact(context.term, timeout);
+    election.handle_leader_contact(address, timeout, silence_timeout.get_timeout(timeout));
     if (!follower) follower = std::make_unique<Follower>(context, address);
     return follower->handle_message(message, header);
   }
@@ -118,7 +124,8 @@ struct Node::Roles {
     if (!has_won) return;
     spdlog::info("raft {}: leading term {}", context.options.address, to_number(context.term));
     leader = std::make_unique<Leader>(context, election.get_timeout());
-    election.handle_leader_contact(context.options.address, context.options.min_election_timeout);
+    election.handle_leader_contact(context.options.address, context.options.min_election_timeout,
+                                   context.options.min_election_timeout);
   }
 
   // A refused request is repeated by its sender.
@@ -166,6 +173,7 @@ struct Node::Roles {
 
   Context context;
   Election election;
+  SilenceTimeout silence_timeout{context};
   std::unique_ptr<Follower> follower;  // From the first message of the current term's leader.
   std::unique_ptr<Leader> leader;
   Instant driver_time;

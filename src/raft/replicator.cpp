@@ -35,6 +35,10 @@ Trust Replicator::get_trust(const Member& member) const {
   return classify_replica(member, id_, is_verified_);
 }
 
+bool Replicator::has_sent_all_entries() const {
+  return mode_ == Mode::streaming && sent_index_ == context_.log.get_last_index();
+}
+
 Duration Replicator::get_election_timeout() const {
   return std::min(
       context_.options.min_election_timeout + 2 * round_trip_ + 8 * round_trip_deviation_,

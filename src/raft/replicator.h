@@ -27,6 +27,7 @@ class Replicator {
   [[nodiscard]] ReplicaId get_id() const { return id_; }  // 0 before the first reply.
   [[nodiscard]] Trust get_trust(const Member& member) const;
   [[nodiscard]] LogIndex get_match_index() const { return match_index_; }
+  [[nodiscard]] bool has_sent_all_entries() const;
   [[nodiscard]] Duration get_election_timeout() const;
   // Returns the index after which the follower still needs the entries in memory.
   [[nodiscard]] std::optional<LogIndex> get_pinned_index() const;

@@ -72,6 +72,9 @@ struct Options {
   // The timeout is this minimum plus a multiple of the round trip, times a random 1 to 1.4.
   Duration min_election_timeout = 350ms;
   Duration max_election_timeout = 3s;
+  // Down to this, a follower suspects a leader sooner whose messages have had little jitter. It
+  // exceeds a heartbeat interval plus TCP's retransmission timeout.
+  Duration min_silence_timeout = 255ms;
   // How long a new commit index waits for an append that can carry it.
   Duration commit_notice_delay = 2ms;
 

@@ -55,6 +55,39 @@ TEST(RaftElectionTest, FailsOverWithin750MsWhenLeaderSendsButCannotReceive) {
             750ms);
 }
 
+TEST(RaftElectionTest, SuspectsLeaderWithLittleJitterSooner) {
+  for (const bool is_paused : {true, false}) {
+    EXPECT_LT(measure_longest_failover([&](Scenario& scenario) {
+                scenario.run_for(2s);
+                is_paused ? scenario.pause_replica(0) : scenario.isolate_replica(0);
+              }),
+              300ms);
+  }
+}
+
+TEST(RaftElectionTest, TransferDoesNotWaitForAcknowledgements) {
+  Scenario scenario;
+  scenario.start_load(2500us, 100);
+  scenario.set_filter([](int, int destination, const Message&) { return destination != 0; });
+  scenario.run_for(20ms);
+  scenario.call_node(0, [](Node& node) { ASSERT_TRUE(node.transfer_leadership()); });
+  const LogIndex last_index = scenario.get_status(0).last_index;
+  EXPECT_LT(scenario.wait_until("transfer", [&] { return scenario.find_leader() > 0; }), 50ms);
+  EXPECT_GT(scenario.get_status(scenario.find_leader()).commit_index, last_index);
+}
+
+TEST(RaftElectionTest, FollowerWithoutTheLastEntryIgnoresCampaignOrder) {
+  Scenario scenario;
+  const Term term = scenario.get_status(0).term;
+  scenario.set_filter([](int, int, const Message& message) { return message.entries.empty(); });
+  scenario.call_node(0, [](Node& node) {
+    ASSERT_TRUE(node.propose(std::make_shared<const std::string>("lost in transit")));
+    ASSERT_TRUE(node.transfer_leadership());
+  });
+  scenario.run_for(200ms);
+  for (const int index : {1, 2}) EXPECT_EQ(scenario.get_status(index).term, term);
+}
+
 TEST(RaftElectionTest, TransfersLeadershipWithin50Ms) {
   EXPECT_LT(measure_longest_failover([](Scenario& scenario) {
               scenario.call_node(0, [](Node& node) { ASSERT_TRUE(node.transfer_leadership()); });
@@ -122,6 +155,15 @@ TEST_F(RaftStableLeaderTest, SurvivesShortPausesOfLeader) {
   expect_unchanged_term();
 }
 
+TEST_F(RaftStableLeaderTest, SurvivesGrowingPausesOfLeader) {
+  scenario_.run_for(1min);
+  for (const Duration duration : {150ms, 290ms, 290ms}) {
+    pause_replicas({0}, duration);
+    scenario_.run_for(duration == 150ms ? 2s : 5min);
+  }
+  expect_unchanged_term();
+}
+
 TEST_F(RaftStableLeaderTest, SurvivesPauseOfFollower) {
   pause_replicas({1}, 10s);
   expect_unchanged_term();
@@ -153,6 +195,20 @@ TEST(RaftElectionTest, PauseOfFollowerDoesNotLengthenTheNextFailover) {
   scenario.run_for(100ms);
   scenario.pause_replica(0);
   EXPECT_LT(scenario.commit_command("later"), 750ms);
+}
+
+TEST(RaftElectionTest, DoesNotRepeatFalseSuspicionWithTheNextLeader) {
+  Scenario scenario;
+  const Term first_term = scenario.get_status(0).term;
+  for (int count = 0; count < 5; ++count) {
+    scenario.run_for(1min);
+    const int leader_index = scenario.find_leader();
+    scenario.pause_replica(leader_index);
+    scenario.run_for(290ms);
+    scenario.resume_replica(leader_index);
+  }
+  scenario.run_for(1s);
+  EXPECT_EQ(scenario.get_status(0).term, get_successor(first_term));
 }
 
 TEST(RaftElectionTest, AdaptsTimeoutToRoundTrip) {

@@ -1,0 +1,50 @@
+#include "raft/silence_timeout.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace nimbara::raft {
+namespace {
+
+// A new leader attaches all its peers at once.
+constexpr Duration warmup_duration = 2s;
+// The part of the election timeout that is replaced by gap_factor times the longest gap.
+constexpr Duration jitter_allowance = 220ms;
+constexpr int gap_factor = 2;
+constexpr int gap_decay_divisor = 200;  // The longest gap shrinks by 5 ms per second.
+// For a gap at which the shortest timeout expires.
+constexpr Duration false_suspicion_hold = 10min;
+
+}  // namespace
+
+void SilenceTimeout::record_contact(Term term, Duration election_timeout) {
+  const Duration now = context_.now;
+  Contacts& contacts = contacts_.try_emplace(term, Contacts{now, now}).first->second;
+  const Duration gap = now - std::exchange(contacts.last_time, now);
+  if (contacts_.size() > 2) contacts_.erase(contacts_.begin());
+  record_gap(gap, election_timeout);
+}
+
+void SilenceTimeout::record_gap(Duration gap, Duration election_timeout) {
+  // A far longer gap is a failure, which no timeout should outlast.
+  if (gap <= get_longest_gap() || gap > 2 * election_timeout) return;
+  longest_gap_ = gap;
+  const bool is_false_suspicion = gap >= context_.options.min_silence_timeout;
+  gap_decay_time_ = context_.now + (is_false_suspicion ? false_suspicion_hold : Duration{});
+}
+
+Duration SilenceTimeout::get_timeout(Duration election_timeout) const {
+  const auto contacts = contacts_.find(context_.term);
+  if (contacts == contacts_.end() || context_.now < contacts->second.first_time + warmup_duration) {
+    return election_timeout;
+  }
+  const Duration timeout = election_timeout - jitter_allowance + gap_factor * get_longest_gap();
+  return std::min(std::max(timeout, context_.options.min_silence_timeout), election_timeout);
+}
+
+Duration SilenceTimeout::get_longest_gap() const {
+  const Duration age = std::max(context_.now - gap_decay_time_, Duration{});
+  return std::max(longest_gap_ - age / gap_decay_divisor, Duration{});
+}
+
+}  // namespace nimbara::raft
