@@ -2,10 +2,11 @@
 
 #include <algorithm>
 
+#include "tests/support/slow_faults.h"
+
 namespace nimbara {
 namespace {
 
-constexpr DurationRange normal_network_delay{50us, 500us};
 constexpr DurationRange normal_disk_delay{200us, 2ms};
 
 }  // namespace
@@ -21,7 +22,7 @@ void FaultInjector::inject_fault() {
   if (city_.list_shards().size() > 1 && draw_chance(4)) {
     return draw_chance(3) ? stop_shard() : partition_shards();
   }
-  switch (scheduler_.draw_number() % 16) {
+  switch (scheduler_.draw_number() % 18) {
     case 0:
     case 1:
       return kill_server();
@@ -51,6 +52,9 @@ void FaultInjector::inject_fault() {
     case 14:
       description_ += "reset a connection\n";
       return city_.cluster.get_network().reset_random_connection();
+    case 15:
+    case 16:
+      return start_slow_episode();
     default:
       SimulatedHost& host = draw_server();
       describe_fault("step the wall clock of", host);
@@ -61,7 +65,7 @@ void FaultInjector::inject_fault() {
 void FaultInjector::heal() {
   city_.cluster.get_network().heal();
   for (SimulatedHost* host : list_servers()) {
-    host->network_delay = normal_network_delay;
+    SlowFault{}.apply_to(*host);
     host->background_delay = normal_disk_delay;
     host->resume();
     restart_server(*host);
@@ -123,9 +127,21 @@ void FaultInjector::slow_down_server() {
   describe_fault("slow down", host);
   (draw_chance(2) ? host.network_delay : host.background_delay) = {1ms, 120ms};
   schedule_undo([&host] {
-    host.network_delay = normal_network_delay;
+    SlowFault{}.apply_to(host);
     host.background_delay = normal_disk_delay;
   });
+}
+
+// Long enough for the leadership, the partitions or the clients to move away.
+void FaultInjector::start_slow_episode() {
+  const std::array hosts{draw_replica().host, draw_element(city_.nodes),
+                         draw_element(city_.gateways)};
+  SimulatedHost& host = *draw_element(hosts);
+  const SlowFault& fault = draw_element(slow_faults);
+  describe_fault(fmt::format("start {} on", fault.name), host);
+  fault.apply_to(host);
+  scheduler_.schedule(scheduler_.get_time() + scheduler_.draw_duration(1s, 6s),
+                      [&host] { SlowFault{}.apply_to(host); });
 }
 
 // Stops a replica at one of its next writes, syncs or renames.

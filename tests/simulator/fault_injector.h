@@ -32,6 +32,7 @@ class FaultInjector {
   void shut_down_server();
   void partition_network();
   void slow_down_server();
+  void start_slow_episode();
   void fail_disk();
   void lose_disk();
   void change_membership();
