@@ -7,6 +7,7 @@
 
 #include "cli/text_table.h"
 #include "core/geometry.h"
+#include "protocol/slow_machine.h"
 #include "protocol/stage_timers.h"
 
 namespace nimbara::cli {
@@ -123,6 +124,14 @@ std::string format_quarantine(const proto::Status& status) {
   return text;
 }
 
+std::string format_slow_machines(const proto::Status& status) {
+  std::string text;
+  for (const proto::SlowMachine& machine : status.slow_machines()) {
+    text += fmt::format("The {}\n", describe_slow_machine(machine));
+  }
+  return text;
+}
+
 std::string format_outbox(const proto::Status& status) {
   if (status.outbox_entry_count() == 0) return "";
   return fmt::format("Outbox: {} entries for other shards, waiting for {} ms\n",
@@ -135,9 +144,9 @@ std::string format_status_table(const proto::Status& status) {
   return fmt::format("Term {}, applied index {}, {} objects, rules version {}\n", status.term(),
                      status.applied_index(), status.object_count(),
                      std::max(1U, status.rules_version())) +
-         format_quarantine(status) + format_outbox(status) + format_messages(status) +
-         format_replicas(status) + format_nodes(status) + format_partitions(status) +
-         format_stages(status) + format_events(status);
+         format_slow_machines(status) + format_quarantine(status) + format_outbox(status) +
+         format_messages(status) + format_replicas(status) + format_nodes(status) +
+         format_partitions(status) + format_stages(status) + format_events(status);
 }
 
 }  // namespace nimbara::cli

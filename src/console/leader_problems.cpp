@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "protocol/slow_machine.h"
+
 namespace nimbara::console {
 
 std::vector<std::string> list_leader_problems(std::size_t shard, const proto::Status& status) {
@@ -32,6 +34,9 @@ std::vector<std::string> list_leader_problems(std::size_t shard, const proto::St
     problems.push_back(fmt::format(
         "account id:{} holds undeliverable goods (cash: {}, items: {}); return them to a player",
         account.id(), account.balance(), account.item_count()));
+  }
+  for (const proto::SlowMachine& machine : status.slow_machines()) {
+    problems.push_back(describe_slow_machine(machine));
   }
   return problems;
 }

@@ -40,5 +40,19 @@ TEST(LeaderProblemsTest, NamesQuarantinedHandlersAndRecoveryAccounts) {
                           HasSubstr("id:4012 holds undeliverable goods (cash: 250, items: 1)")));
 }
 
+TEST(LeaderProblemsTest, NamesSlowMachineWithItsFiguresAndTheAction) {
+  proto::Status status;
+  proto::SlowMachine& machine = *status.add_slow_machines();
+  machine.set_role(proto::SlowMachine::ROLE_NODE);
+  machine.set_name("host3-1");
+  machine.set_delay_us(52'000);
+  machine.set_peer_delay_us(1'500);
+  machine.set_lateness_us(31'000);
+  machine.set_action("players moved");
+  EXPECT_THAT(list_leader_problems(0, status),
+              ElementsAre("node host3-1 is slow (delay 52.0 ms, its peers 1.5 ms, wait for a CPU "
+                          "31.0 ms): players moved"));
+}
+
 }  // namespace
 }  // namespace nimbara::console

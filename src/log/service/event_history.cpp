@@ -4,8 +4,10 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/conversions.h"
+#include "protocol/slow_machine.h"
 
 namespace nimbara::shard {
 namespace {
@@ -14,6 +16,7 @@ using Event = proto::Status::Event;
 using Partition = proto::PartitionMap::Partition;
 
 constexpr std::size_t max_event_count = 256;
+constexpr Duration slow_machine_check_interval = 250ms;
 
 Event make_event(const std::string& type, const std::string& description) {
   Event event;
@@ -106,7 +109,7 @@ void EventHistory::handle_applied(LogIndex index, const proto::Record& record,
     handoff_count_ += result.granted_roots.size();
   }
 
-  std::vector<Event> events;
+  std::vector<Event> events = std::exchange(pending_events_, {});
   if (result.verdict > proto::VERDICT_DUPLICATE) {
     // The batches of a node that was taken over are expected to be rejected.
     if (result.closed_session != SessionId{}) ++rejected_batch_count_;
@@ -138,8 +141,31 @@ void EventHistory::handle_applied(LogIndex index, const proto::Record& record,
   }
 }
 
+bool EventHistory::take_slow_machine_check(Instant now) {
+  if (now < slow_machine_check_time_) return false;
+  slow_machine_check_time_ = now + slow_machine_check_interval;
+  return true;
+}
+
+void EventHistory::handle_slow_machines(const proto::Status& status) {
+  auto earlier_actions = std::exchange(slow_machine_actions_, {});
+  for (const proto::SlowMachine& machine : status.slow_machines()) {
+    const std::string key = fmt::format("{} {}", get_role_name(machine), machine.name());
+    if (!slow_machine_actions_.emplace(key, machine.action()).second) continue;
+    const auto earlier_action = earlier_actions.extract(key);
+    if (!earlier_action) ++slow_episode_count_;
+    if (!earlier_action || earlier_action.mapped() != machine.action()) {
+      pending_events_.push_back(make_event("slow", describe_slow_machine(machine)));
+    }
+  }
+  for (const auto& [key, action] : earlier_actions) {
+    pending_events_.push_back(make_event("slow", key + " no longer counts as slow"));
+  }
+}
+
 void EventHistory::describe_events(LogIndex after_index, proto::Status& status) const {
   status.set_state_change_count(state_change_count_);
+  status.set_slow_episode_count(slow_episode_count_);
   status.set_handoff_count(handoff_count_);
   status.set_failover_count(failover_count_);
   status.set_rejected_batch_count(rejected_batch_count_);

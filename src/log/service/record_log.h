@@ -23,7 +23,7 @@ class RecordLog {
   // Appends a serialized proto::Record. While Leadership is unchanged, records are applied in the
   // order proposed and none is lost. Ignored unless Leadership::is_leader.
   virtual void propose(std::string record) = 0;
-  // Sets `replicas` and `is_checkpoint_in_progress`.
+  // Sets `replicas` and `is_checkpoint_in_progress`, and adds the slow replicas.
   virtual void describe_replication(proto::Status& status) const = 0;
   // Starts or continues the removal of a member; answers proto::RemoveReplica on any replica.
   [[nodiscard]] virtual proto::RemoveReplicaReply remove_replica(const std::string& address) = 0;

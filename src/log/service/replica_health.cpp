@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/slow_machine.h"
+
 namespace nimbara::shard {
 namespace {
 
@@ -47,6 +49,20 @@ void add_growth(const proto::Status& status, HealthReport& report) {
                     status.recovery_accounts_size());
 }
 
+void add_slow_machines(const proto::Status& status, HealthReport& report) {
+  report.add_metric("log_slow_episodes_total", "Times that a machine became slower than its peers",
+                    status.slow_episode_count());
+  if (!status.is_leader()) return;
+  report.add_metric("log_slow_machines", "Machines that are slower than their peers",
+                    status.slow_machines_size());
+  for (const proto::SlowMachine& machine : status.slow_machines()) {
+    Metric& metric = report.add_metric("log_slow_machine_delay_seconds", "Delay of a slow machine",
+                                       machine.delay_us() / 1e6);
+    metric.labels = {
+        {"role", get_role_name(machine)}, {"name", machine.name()}, {"action", machine.action()}};
+  }
+}
+
 }  // namespace
 
 HealthReport make_health_report(const proto::Status& status) {
@@ -65,6 +81,7 @@ HealthReport make_health_report(const proto::Status& status) {
                     status.rejected_batch_count());
   report.add_metric("log_outbox_entries", "Groups and messages on their way to other shards",
                     status.outbox_entry_count());
+  add_slow_machines(status, report);
   if (status.is_leader()) {
     report.add_metric("log_outbox_wait_seconds",
                       "Longest current wait for another shard to save an outbox entry",

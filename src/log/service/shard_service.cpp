@@ -156,6 +156,9 @@ class ShardService::Implementation {
   }
 
   void handle_applied(LogIndex index, const proto::Record& record, const ApplyResult& result) {
+    if (events_.take_slow_machine_check(environment_.get_time())) {
+      events_.handle_slow_machines(describe_machines());
+    }
     events_.handle_applied(index, record, result, /*is_logged=*/leader_.has_value());
     recent_events_.handle_applied(record, result);
     trails_.handle_applied(record, result);
@@ -296,12 +299,17 @@ class ShardService::Implementation {
     peers_.send(connection, message);
   }
 
-  [[nodiscard]] proto::Status describe_status(const proto::StatusRequest& request) const {
+  [[nodiscard]] proto::Status describe_machines() const {
     proto::Status status;
+    log_.describe_replication(status);
+    return status;
+  }
+
+  [[nodiscard]] proto::Status describe_status(const proto::StatusRequest& request) const {
+    proto::Status status = describe_machines();
     status.set_term(to_number(leadership_.term));
     status.set_is_leader(leader_.has_value());
     status.set_wall_time_us(to_microseconds(environment_.get_wall_time().time_since_epoch()));
-    log_.describe_replication(status);
     shard::describe_shard(authority_, leader_ ? &leader_->get_coordinator() : nullptr,
                           request.includes_objects(), status);
     if (leader_) {
