@@ -73,6 +73,20 @@ TEST_F(IsolatedShardLeaderTest, TransfersOnceToTheOnlyFollowerThatReachesTheOthe
   EXPECT_EQ(collect_terms(), expected_terms);
 }
 
+TEST_F(IsolatedShardLeaderTest, SlowLeaderStaysOnceTheFastReplicasHaveProvedCutOff) {
+  const std::uint64_t initial_term = collect_terms()[1];
+  const Replica& connected = get_member(1, 2);
+  for (const int offset : {0, 1}) cut_off_other_shards(get_member(1, offset));
+  connected.host->network_delay = {20ms, 20ms};
+
+  expect_crossing_within(5s);
+  cluster.run_for(40s);
+
+  EXPECT_EQ(find_leader(1), &connected);
+  // To the slow replica, once to the other follower, and back.
+  EXPECT_LE(collect_terms()[1], initial_term + 3);
+}
+
 TEST_F(IsolatedShardLeaderTest, AllLeadersTransferWhenAllAreCutOff) {
   for (std::uint32_t shard = 0; shard < shard_count; ++shard)
     cut_off_other_shards(*find_leader(shard));

@@ -19,12 +19,14 @@ constexpr std::size_t max_connections_per_peer = 2;  // Both ends may dial at on
 
 ReplicaPeers::ReplicaPeers(Environment& environment, raft::Node& node, std::string address,
                            std::uint64_t cluster_id,
-                           std::function<void(std::uint64_t)> store_cluster_id)
+                           std::function<void(std::uint64_t)> store_cluster_id,
+                           HandleProbe handle_probe)
     : environment_(environment),
       node_(node),
       address_(std::move(address)),
       cluster_id_(cluster_id),
-      store_cluster_id_(std::move(store_cluster_id)) {}
+      store_cluster_id_(std::move(store_cluster_id)),
+      handle_probe_(std::move(handle_probe)) {}
 
 bool ReplicaPeers::owns_connection(ConnectionId connection) const {
   return connections_.contains(connection);
@@ -37,7 +39,7 @@ void ReplicaPeers::handle_connect(ConnectionId connection, const PeerIdentity& p
     return;
   }
   // An accepted connection may come from the leader of another shard, so the dialler speaks first.
-  if (Connection& state = connections_.at(connection); state.address.empty()) {
+  if (Connection& state = connections_.at(connection); state.link.address.empty()) {
     state.accepted_peer = peer;
   } else {
     send_hello(connection);
@@ -61,6 +63,7 @@ void ReplicaPeers::send_hello(ConnectionId connection) {
   hello.set_protocol_version(peer_protocol_version);
   hello.set_cluster_id(cluster_id_);
   hello.set_address(address_);
+  hello.set_is_probe_link(connections_.at(connection).link.is_for_probes);
   environment_.send(connection, hello.SerializeAsString());
 }
 
@@ -70,15 +73,22 @@ void ReplicaPeers::handle_message(ConnectionId connection, std::string_view byte
     handle_hello(connection, bytes);
     return;
   }
-  peers_.at(state.address).silence_deadline.reset();
+  peers_.at(state.link).silence_deadline.reset();
+  if (state.link.is_for_probes) {
+    proto::LinkProbe probe;
+    if (!probe.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+      return refuse_connection(connection, "a message on its probe link is not a LinkProbe");
+    }
+    return handle_probe_(state.link.address, probe);
+  }
   const raft::ReceiveResult result = node_.receive_message(bytes, environment_.get_time());
   if (!result.error.empty()) refuse_connection(connection, result.error);
 }
 
 void ReplicaPeers::handle_disconnect(ConnectionId connection) {
-  const std::string address = connections_.at(connection).address;
+  const Link link = connections_.at(connection).link;
   connections_.erase(connection);
-  const auto entry = peers_.find(address);
+  const auto entry = peers_.find(link);
   if (entry == peers_.end()) return;
   Peer& peer = entry->second;
   const bool was_used = peer.connections.empty() || peer.connections.back() == connection;
@@ -86,14 +96,26 @@ void ReplicaPeers::handle_disconnect(ConnectionId connection) {
   std::erase(peer.connections, connection);
   if (!was_used) return;
   peer.silence_deadline.reset();
-  node_.handle_connection_lost(address, environment_.get_time());
-  if (!peer.connections.empty()) node_.handle_connection_established(address);
+  if (link.is_for_probes) return;
+  node_.handle_connection_lost(link.address, environment_.get_time());
+  if (!peer.connections.empty()) node_.handle_connection_established(link.address);
 }
 
 void ReplicaPeers::send(raft::OutgoingMessage message) {
-  const auto entry = peers_.find(message.address);
+  send_bytes({std::move(message.address)}, std::move(message.bytes));
+}
+
+// A replica that is down or refused is dialled only once, for Raft.
+void ReplicaPeers::send_probe(const std::string& address, const proto::LinkProbe& probe) {
+  const auto entry = peers_.find({address});
+  if (entry == peers_.end() || entry->second.connections.empty()) return;
+  send_bytes({address, /*is_for_probes=*/true}, probe.SerializeAsString());
+}
+
+void ReplicaPeers::send_bytes(const Link& link, std::string bytes) {
+  const auto entry = peers_.find(link);
   if (entry == peers_.end() || entry->second.connections.empty()) {
-    dial_peer(message.address);
+    dial_peer(link);
     return;
   }
   Peer& peer = entry->second;
@@ -104,7 +126,7 @@ void ReplicaPeers::send(raft::OutgoingMessage message) {
     return;
   }
   if (!peer.silence_deadline) peer.silence_deadline = environment_.get_time() + silence_timeout;
-  environment_.send(connection, std::move(message.bytes));
+  environment_.send(connection, std::move(bytes));
 }
 
 Instant ReplicaPeers::poll() {
@@ -117,7 +139,7 @@ Instant ReplicaPeers::poll() {
     return peer.connections.empty() && peer.dialled_connection == ConnectionId{} &&
            peer.next_dial_time <= now;
   });
-  for (const std::string& address : node_.get_peer_addresses()) dial_peer(address);
+  for (const std::string& address : node_.get_peer_addresses()) dial_peer({address});
   return next_poll_time_;
 }
 
@@ -136,7 +158,7 @@ std::string ReplicaPeers::find_hello_error(const proto::ReplicaHello& hello,
       hello.address() == address_) {
     return "its advertised address is empty, too long or this replica's";
   }
-  if (!connection.address.empty() && connection.address != hello.address()) {
+  if (!connection.link.address.empty() && connection.link.address != hello.address()) {
     return fmt::format("it advertises the address {}; use that spelling", hello.address());
   }
   return {};
@@ -157,34 +179,35 @@ void ReplicaPeers::handle_hello(ConnectionId connection, std::string_view bytes)
     cluster_id_ = hello.cluster_id();
     store_cluster_id_(cluster_id_);
   }
-  state = {hello.address(), std::nullopt};
-  Peer& peer = peers_[hello.address()];
+  const Link link = state.accepted_peer ? Link{hello.address(), hello.is_probe_link()} : state.link;
+  state = {link, std::nullopt};
+  Peer& peer = peers_[link];
   if (peer.dialled_connection == connection) peer.dialled_connection = {};
   peer.silence_deadline.reset();
   peer.connections.push_back(connection);
   if (peer.connections.size() > max_connections_per_peer) close_connection(peer.connections[0]);
-  node_.handle_connection_established(hello.address());
+  if (!link.is_for_probes) node_.handle_connection_established(link.address);
 }
 
-void ReplicaPeers::dial_peer(const std::string& address) {
-  if (address == address_) return;
-  Peer& peer = peers_[address];
+void ReplicaPeers::dial_peer(const Link& link) {
+  if (link.address == address_) return;
+  Peer& peer = peers_[link];
   const Instant now = environment_.get_time();
   if (!peer.connections.empty() || peer.dialled_connection != ConnectionId{} ||
       now < peer.next_dial_time) {
     return;
   }
   peer.next_dial_time = now + redial_interval;
-  peer.dialled_connection = environment_.dial(address);
-  connections_[peer.dialled_connection] = {address, now + silence_timeout};
+  peer.dialled_connection = environment_.dial(link.address);
+  connections_[peer.dialled_connection] = {link, now + silence_timeout};
 }
 
 void ReplicaPeers::refuse_connection(ConnectionId connection, std::string_view reason) {
-  const std::string& address = connections_.at(connection).address;
+  const Link& link = connections_.at(connection).link;
   spdlog::warn("closing the connection with replica {}: {}",
-               address.empty() ? "(accepted)" : address, reason);
-  if (!address.empty()) {
-    peers_[address].next_dial_time = environment_.get_time() + refusal_redial_interval;
+               link.address.empty() ? "(accepted)" : link.address, reason);
+  if (!link.address.empty()) {
+    peers_[link].next_dial_time = environment_.get_time() + refusal_redial_interval;
   }
   close_connection(connection);
 }
@@ -199,7 +222,7 @@ void ReplicaPeers::close_expired_connections(Instant now) {
   for (const auto& [connection, state] : connections_) {
     const std::optional<Instant> deadline = state.handshake_deadline
                                                 ? state.handshake_deadline
-                                                : peers_.at(state.address).silence_deadline;
+                                                : peers_.at(state.link).silence_deadline;
     if (deadline && *deadline <= now) expired_connections.push_back(connection);
   }
   for (const ConnectionId connection : expired_connections) close_connection(connection);

@@ -12,12 +12,15 @@
 namespace nimbara {
 
 // Dials, checks the handshake, and passes messages and connection changes to the Raft core. Either
-// end may dial; each sends on its newest connection to the other.
+// end may dial; each sends on its newest connection to the other. Probes have a second connection.
 class ReplicaPeers {
  public:
+  using HandleProbe = std::function<void(const std::string& address, const proto::LinkProbe&)>;
+
   // If `cluster_id` is 0, `store_cluster_id` gets the adopted one before `node` gets any message.
   ReplicaPeers(Environment& environment, raft::Node& node, std::string address,
-               std::uint64_t cluster_id, std::function<void(std::uint64_t)> store_cluster_id);
+               std::uint64_t cluster_id, std::function<void(std::uint64_t)> store_cluster_id,
+               HandleProbe handle_probe);
 
   [[nodiscard]] bool owns_connection(ConnectionId connection) const;
   // For a connection that it owns, or whose peer is a replica.
@@ -28,13 +31,19 @@ class ReplicaPeers {
                                                                std::string_view bytes);
   void handle_message(ConnectionId connection, std::string_view bytes);
   void handle_disconnect(ConnectionId connection);
-  // Drops the message if its address has no connection.
+  // These drop the message if its address has no connection.
   void send(raft::OutgoingMessage message);
+  void send_probe(const std::string& address, const proto::LinkProbe& probe);
   [[nodiscard]] Instant poll();
 
  private:
+  struct Link {
+    std::string address;
+    bool is_for_probes = false;
+    auto operator<=>(const Link&) const = default;
+  };
   struct Connection {
-    std::string address;                        // Empty for an accepted one, until its hello.
+    Link link;                                  // Empty for an accepted one, until its hello.
     std::optional<Instant> handshake_deadline;  // Absent after the handshake.
     std::optional<PeerIdentity> accepted_peer;  // Of an accepted one, until its first message.
   };
@@ -49,7 +58,8 @@ class ReplicaPeers {
                                              const Connection& connection) const;
   void send_hello(ConnectionId connection);
   void handle_hello(ConnectionId connection, std::string_view bytes);
-  void dial_peer(const std::string& address);
+  void send_bytes(const Link& link, std::string bytes);
+  void dial_peer(const Link& link);
   void refuse_connection(ConnectionId connection, std::string_view reason);
   void close_connection(ConnectionId connection);
   void close_expired_connections(Instant now);
@@ -59,8 +69,9 @@ class ReplicaPeers {
   std::string address_;
   std::uint64_t cluster_id_;
   std::function<void(std::uint64_t)> store_cluster_id_;
+  HandleProbe handle_probe_;
   std::map<ConnectionId, Connection> connections_;
-  std::map<std::string, Peer> peers_;
+  std::map<Link, Peer> peers_;
   Instant next_poll_time_;
 };
 

@@ -7,6 +7,7 @@
 #include "log/export/log_stream_server.h"
 #include "log/replica/checkpointer.h"
 #include "log/replica/group_committer.h"
+#include "log/replica/leader_selector.h"
 #include "log/replica/replica_peers.h"
 #include "log/replica/replica_startup.h"
 #include "log/service/message_arena.h"
@@ -71,11 +72,15 @@ class ReplicaProcess::Implementation final : public RecordLog {
         committer_(environment, node_, directory, std::move(replica.writer)),
         checkpointer_(environment, node_, authority_, directory, identity_.replica_id,
                       make_schedule(options_, node_.get_membership(), get_applied_index())),
-        peers_(environment, node_, options_.address, identity_.cluster_id,
-               [this](std::uint64_t cluster_id) {
-                 identity_.cluster_id = cluster_id;
-                 committer_.store_identity(identity_);
-               }),
+        peers_(
+            environment, node_, options_.address, identity_.cluster_id,
+            [this](std::uint64_t cluster_id) {
+              identity_.cluster_id = cluster_id;
+              committer_.store_identity(identity_);
+            },
+            std::bind_front(&LeaderSelector::handle_probe, &selector_)),
+        selector_(environment, node_, options_.address,
+                  std::bind_front(&ReplicaPeers::send_probe, &peers_)),
         stream_server_(environment, authority_, identity_, directory,
                        options_.raft.retained_byte_count),
         service_(environment, authority_, *this, make_service_options()) {
@@ -102,6 +107,7 @@ class ReplicaProcess::Implementation final : public RecordLog {
       replica.set_match_index(to_number(member.match_index));
     }
     status.set_is_checkpoint_in_progress(checkpointer_.is_checkpoint_in_progress());
+    selector_.describe_slow_machines(status);
   }
 
   proto::RemoveReplicaReply remove_replica(const std::string& address) override {
@@ -136,6 +142,7 @@ class ReplicaProcess::Implementation final : public RecordLog {
 
   // Each Effects has a bounded amount of entries, so a long replay alternates with other events.
   [[nodiscard]] Instant poll() {
+    const Instant selector_deadline = selector_.poll(get_applied_index());
     const Instant peers_deadline = peers_.poll();
     Instant raft_deadline = execute_effects();
     Instant service_deadline = service_.poll();
@@ -143,6 +150,7 @@ class ReplicaProcess::Implementation final : public RecordLog {
     const bool is_transferring =
         (successor || service_.take_transfer_request()) &&
         node_.transfer_leadership(raft::Successor::next_member, successor.value_or(""));
+    if (is_transferring) selector_.suspend_candidacy();
     if (has_new_proposal_ || is_transferring) {
       const LogIndex applied_index = get_applied_index();
       const bool was_leader = leadership_.is_leader;
@@ -152,8 +160,8 @@ class ReplicaProcess::Implementation final : public RecordLog {
         service_deadline = environment_.get_time();
       }
     }
-    return std::min({peers_deadline, raft_deadline, service_deadline, stream_server_.poll(),
-                     shutdown_deadline_.value_or(Instant::max())});
+    return std::min({selector_deadline, peers_deadline, raft_deadline, service_deadline,
+                     stream_server_.poll(), shutdown_deadline_.value_or(Instant::max())});
   }
 
   [[nodiscard]] Instant execute_effects() {
@@ -219,6 +227,7 @@ class ReplicaProcess::Implementation final : public RecordLog {
   void request_shutdown() {
     if (shutdown_deadline_) return;
     shutdown_deadline_ = environment_.get_time() + shutdown_timeout;
+    selector_.suspend_candidacy();
     is_awaiting_successor_ = node_.transfer_leadership();
   }
 
@@ -240,6 +249,7 @@ class ReplicaProcess::Implementation final : public RecordLog {
   GroupCommitter committer_;
   Checkpointer checkpointer_;
   ReplicaPeers peers_;
+  LeaderSelector selector_;
   Leadership leadership_;  // As the service knows it.
   bool has_new_proposal_ = false;
   bool has_lost_proposal_ = false;     // Later ones are dropped too, until the service is told.

@@ -1,0 +1,1 @@
+nimbara_add_tests(core nimbara_core nimbara_test_support)
