@@ -105,6 +105,19 @@ std::vector<PlannedHandoff> HandoffPlanner::plan_departures() {
   return handoffs;
 }
 
+std::vector<PlannedHandoff> HandoffPlanner::plan_seals(std::span<const ObjectId> root_ids) {
+  std::vector<PlannedHandoff> handoffs;
+  HashSet<ObjectId> planned_ids;
+  for (const ObjectId id : root_ids) {
+    if (planned_ids.contains(id)) continue;
+    std::optional<PlannedHandoff> planned = plan_departure(store_.get(id));
+    if (!planned || !planned->destination_shard) continue;
+    planned_ids.insert(planned->members.begin(), planned->members.end());
+    handoffs.push_back(std::move(*planned));
+  }
+  return handoffs;
+}
+
 void HandoffPlanner::add_order(const proto::HandoffOrder& order) {
   const PendingOrder pending{
       order, context_.environment.get_time() + context_.step_duration * max_deferral_slot_count};

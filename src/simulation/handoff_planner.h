@@ -35,8 +35,8 @@ class HandoffPlanner {
   void adopt_root(const Object& root);
   // Call it once per step. Returns groups whose anchor has left the area.
   [[nodiscard]] std::vector<PlannedHandoff> plan_departures();
-  // Returns nothing if the group's anchor is in the area, and destination 0 if the map is empty.
-  [[nodiscard]] std::optional<PlannedHandoff> plan_departure(const Object& root);
+  // Returns the groups of `root_ids` that belong to another district.
+  [[nodiscard]] std::vector<PlannedHandoff> plan_seals(std::span<const ObjectId> root_ids);
 
   void add_order(const proto::HandoffOrder& order);
   // Returns the next order that is valid and not deferred. Carry it out before the next call.
@@ -56,6 +56,8 @@ class HandoffPlanner {
     return is_in_map_ && (district_area_.contains(root.pose.position, margin) ||
                           (!root.has_pose && area_.contains(root.pose.position, margin)));
   }
+  // Returns nothing if the group's anchor is in the area, and destination 0 if the map is empty.
+  [[nodiscard]] std::optional<PlannedHandoff> plan_departure(const Object& root);
   [[nodiscard]] bool is_near_district(std::span<const ObjectId> members, ShardId shard,
                                       std::int32_t margin) const;
   [[nodiscard]] bool can_postpone_departure(std::span<const ObjectId> members) const;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "core/planted_bugs.h"
 #include "game/objects.h"
 
 namespace nimbara::simulation {
@@ -12,27 +11,9 @@ namespace {
 // their rows when the players' arrive (journal/early-steps.md).
 constexpr int early_step_lead_percent = 30;
 
-constexpr Duration account_dormancy_delay = 2s;
-// Every replica packs the groups of a record at once, so the excess waits for the next step.
-constexpr std::size_t max_dormancy_root_count = 512;
-constexpr std::size_t max_dormancy_byte_count = std::size_t{2} << 20U;
-
 std::uint32_t saturate_microseconds(Duration duration) {
   return static_cast<std::uint32_t>(
       std::min<std::int64_t>(to_microseconds(duration), std::numeric_limits<std::uint32_t>::max()));
-}
-
-void add_group(const ObjectStore& store, const PlannedHandoff& planned, proto::Handoff& handoff) {
-  proto::Handoff::Group& group = *handoff.add_groups();
-  group.set_destination(to_number(planned.destination));
-  if (planned.destination_shard) group.set_destination_shard(to_number(*planned.destination_shard));
-  std::span<const ObjectId> members = planned.members;
-  if (is_bug_planted("hand_off_half_a_group")) members = members.first((members.size() + 1) / 2);
-  for (const ObjectId id : members) {
-    proto::Fence& fence = *group.add_members();
-    fence.set_object(to_number(id));
-    fence.set_epoch(to_number(store.get(id).epoch));
-  }
 }
 
 }  // namespace
@@ -53,7 +34,8 @@ proto::PartitionLoad Partition::get_load() const {
   load.set_step_cost_us(saturate_microseconds(scheduler_.get_step_cost()));
   load.set_clock_rate_permille(scheduler_.get_clock_rate_permille());
   load.set_is_shedding(scheduler_.is_shedding() || is_shedding_handlers_);
-  const auto [costliest_id, group_cost] = find_costliest_group();
+  const auto [costliest_id, group_cost] =
+      script_costs_.find_costliest_group(scheduler_.get_step_cost());
   load.set_costliest_object(to_number(costliest_id));
   load.set_costliest_group_cost_us(saturate_microseconds(group_cost));
   return load;
@@ -92,7 +74,7 @@ void Partition::adopt_objects(std::vector<Object> objects, Slot covered_slot) {
     planner_.adopt_root(root);
     refresh_scripts(root);
     scripts_.adopt_root(id);
-    update_script_cost(id);
+    script_costs_.update_cost(id);
   }
   catch_up(root_ids, covered_slot);
   retry_handlers();
@@ -157,7 +139,7 @@ Instant Partition::poll() {
   scripts_.follow_clock(context_.step_duration * regressed_slot_count);
   for (const auto& [slot, root_ids] : movement_.take_resumed_roots()) catch_up(root_ids, slot);
   if (can_start_step() && scheduler_.get_covered_slot() < current_slot) {
-    scheduler_.start_step(now, total_script_cost_);
+    scheduler_.start_step(now, script_costs_.get_total_cost());
     scripts_.start_step(get_successor(scheduler_.get_covered_slot()));
   }
   // Like steps, handlers wait for a log that has fallen behind.
@@ -212,17 +194,14 @@ void Partition::resume_unlocked_roots() {
 }
 
 void Partition::refresh_changed_roots() {
-  for (const ObjectId id : std::exchange(sealed_ids_, {})) remove_root(id);
+  for (const ObjectId id : handoffs_.take_sealed_ids()) remove_root(id);
   for (const PartitionWriter::ChangedRoot& changed : writer_.take_changed_roots()) {
-    update_script_cost(changed.id);
     const Object* root = store_.find(changed.id);
     if (root == nullptr) {
-      movement_.release_root(changed.id);
-      scripts_.release_root(changed.id);
-      loans_.release_root(changed.id);
-      account_change_times_.erase(changed.id);
+      release_root(changed.id);
       continue;
     }
+    script_costs_.update_cost(changed.id);
     inputs_.refresh_character(*root, changed.is_repositioned);
     movement_.refresh_root(*root);
     planner_.check_position(*root);
@@ -232,49 +211,7 @@ void Partition::refresh_changed_roots() {
 
 void Partition::refresh_scripts(const Object& root) {
   scripts_.refresh_root(root);
-  if (root.layers != 0 || game::get_kind(root) == proto::KIND_PLAYER_CHARACTER) return;
-  if (scripts_.has_timers(root.id) || !root.data->links().empty()) {
-    account_change_times_.erase(root.id);
-  } else {
-    account_change_times_[root.id] = context_.environment.get_time();
-  }
-}
-
-// Hidden and removed objects run no script.
-void Partition::update_script_cost(ObjectId id) {
-  if (const auto entry = script_costs_.find(id); entry != script_costs_.end()) {
-    total_script_cost_ -= entry->second;
-    script_costs_.erase(entry);
-  }
-  const Object* root = store_.find(id);
-  if (root == nullptr || root->layers == 0) return;
-  const std::chrono::microseconds cost{game::get_server_state(*root->data).script_cost_us()};
-  if (cost == Duration{}) return;
-  script_costs_.emplace(id, cost);
-  total_script_cost_ += cost;
-}
-
-std::pair<ObjectId, Duration> Partition::find_costliest_group() const {
-  std::map<ObjectId, Duration> costs = script_costs_;
-  // The coordinator cuts by script cost if there is any, which helps only if that is the load.
-  if (scripts_.get_costs().get_total_cost() > scheduler_.get_step_cost() / 2) {
-    for (const auto& [id, cost] : scripts_.get_costs().get_root_costs()) {
-      if (has_object(id)) costs[id] += cost;
-    }
-  }
-  std::pair<ObjectId, Duration> costliest{};
-  HashSet<ObjectId> visited_ids;
-  for (const auto& [id, own_cost] : costs) {
-    if (visited_ids.contains(id)) continue;
-    Duration group_cost{};
-    for (const ObjectId member : store_.collect_group(store_.get(id))) {
-      visited_ids.insert(member);
-      const auto entry = costs.find(member);
-      if (entry != costs.end()) group_cost += entry->second;
-    }
-    if (group_cost > costliest.second) costliest = {id, group_cost};
-  }
-  return costliest;
+  dormancy_.refresh_root(root);
 }
 
 // Takes the steps that this partition took while the roots were in transit.
@@ -335,25 +272,8 @@ void Partition::finish_step() {
                               std::exchange(early_step_cost_, {}));
   refresh_changed_roots();
 
-  make_dormant(std::move(idle_ids));
+  hand_off(dormancy_.plan_handoffs(std::move(idle_ids)));
   hand_off(planner_.plan_departures());
-}
-
-// `idle_ids` are characters. It adds the idle accounts.
-void Partition::make_dormant(std::vector<ObjectId> idle_ids) {
-  const Instant idle_time = context_.environment.get_time() - account_dormancy_delay;
-  for (const auto& [id, change_time] : account_change_times_) {
-    if (change_time <= idle_time) idle_ids.push_back(id);
-  }
-  std::vector<PlannedHandoff> groups;
-  std::size_t byte_count = 0;
-  for (const ObjectId id : idle_ids) {
-    if (groups.size() == max_dormancy_root_count || byte_count >= max_dormancy_byte_count) break;
-    if (scripts_.has_work(id)) continue;
-    groups.push_back({{id}, PartitionId{}});
-    byte_count += game::measure_with_contents(store_, id);
-  }
-  hand_off(groups);
 }
 
 void Partition::obey_orders() {
@@ -363,57 +283,14 @@ void Partition::obey_orders() {
 }
 
 void Partition::hand_off(std::span<const PlannedHandoff> handoffs) {
-  std::map<Slot, proto::Handoff> records = prepare_handoffs(handoffs);
-  for (const PlannedHandoff& planned : handoffs) writer_.flush_changes(planned.members);
-  for (auto& [slot, handoff] : records) {
-    proto::SessionRecord record;
-    *record.mutable_handoff() = std::move(handoff);
-    context_.outbox.send_record(std::move(record));
-  }
+  handoffs_.send_handoffs(handoffs);
   for (const PlannedHandoff& planned : handoffs) {
     for (const ObjectId id : planned.members) remove_root(id);
   }
 }
 
 void Partition::seal_groups(std::span<const ObjectId> root_ids) {
-  std::vector<PlannedHandoff> handoffs;
-  HashSet<ObjectId> planned_ids;
-  for (const ObjectId id : root_ids) {
-    if (planned_ids.contains(id)) continue;
-    std::optional<PlannedHandoff> planned = planner_.plan_departure(store_.get(id));
-    if (!planned || !planned->destination_shard) continue;
-    planned_ids.insert(planned->members.begin(), planned->members.end());
-    handoffs.push_back(std::move(*planned));
-  }
-  for (auto& [slot, handoff] : prepare_handoffs(handoffs)) {
-    *writer_.get_batch().add_seals() = std::move(handoff);
-  }
-  writer_.flush_transactions();
-  for (const PlannedHandoff& planned : handoffs) {
-    for (const ObjectId id : planned.members) store_.get(sealed_ids_.emplace_back(id)).session = {};
-  }
-}
-
-std::map<Slot, proto::Handoff> Partition::prepare_handoffs(
-    std::span<const PlannedHandoff> handoffs) {
-  std::map<Slot, proto::Handoff> records;
-  for (const PlannedHandoff& planned : handoffs) {
-    for (const ObjectId id : planned.members) {
-      scripts_.save_timers(id);
-      loans_.return_loans(id);
-    }
-    const Slot slot = get_covered_slot(planned);
-    records[slot].set_covered_slot(to_number(slot));
-    add_group(store_, planned, records[slot]);
-  }
-  return records;
-}
-
-Slot Partition::get_covered_slot(const PlannedHandoff& handoff) {
-  const ObjectId root = game::find_steering(store_, store_.get(handoff.members.front())).root;
-  const Slot own_slot = movement_.get_covered_slot(store_.get(root));
-  if (movement_.is_suspended(store_.get(root))) return own_slot;
-  return std::max(scheduler_.get_covered_slot(), own_slot);
+  handoffs_.seal_groups(planner_.plan_seals(root_ids));
 }
 
 void Partition::remove_root(ObjectId id) {
@@ -422,11 +299,15 @@ void Partition::remove_root(ObjectId id) {
   for (const ObjectId held_id : contents) store_.erase(held_id);
   store_.erase(id);
   inputs_.release_character(id);
+  release_root(id);
+}
+
+void Partition::release_root(ObjectId id) {
   movement_.release_root(id);
   scripts_.release_root(id);
   loans_.release_root(id);
-  account_change_times_.erase(id);
-  update_script_cost(id);
+  dormancy_.release_root(id);
+  script_costs_.update_cost(id);
 }
 
 }  // namespace nimbara::simulation

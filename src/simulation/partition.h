@@ -4,8 +4,9 @@
 #include <deque>
 
 #include "simulation/attack_queue.h"
-#include "simulation/loan_system.h"
-#include "simulation/movement_system.h"
+#include "simulation/dormancy_planner.h"
+#include "simulation/handoff_writer.h"
+#include "simulation/script_cost_table.h"
 
 namespace nimbara::simulation {
 
@@ -43,25 +44,19 @@ class Partition {
   void retry_handlers();
   void refresh_changed_roots();
   void refresh_scripts(const Object& root);
-  void update_script_cost(ObjectId id);
-  // Returns a root and the script cost of the group with the highest cost; zeros if none has any.
-  [[nodiscard]] std::pair<ObjectId, Duration> find_costliest_group() const;
   void catch_up(std::span<const ObjectId> root_ids, Slot covered_slot);
   [[nodiscard]] bool can_start_step();
   // Returns Instant::max() if no early step is outstanding or allowed.
   [[nodiscard]] Instant get_early_step_time();
   void step_early();
   void finish_step();
-  void make_dormant(std::vector<ObjectId> idle_ids);
   void obey_orders();
   void hand_off(std::span<const PlannedHandoff> handoffs);
   void seal_groups(std::span<const ObjectId> root_ids);
-  // Saves what must precede the handoffs, and returns their records by covered slot.
-  [[nodiscard]] std::map<Slot, proto::Handoff> prepare_handoffs(
-      std::span<const PlannedHandoff> handoffs);
   void resume_unlocked_roots();
-  [[nodiscard]] Slot get_covered_slot(const PlannedHandoff& handoff);
   void remove_root(ObjectId id);
+  // For a root that is no longer in the store.
+  void release_root(ObjectId id);
 
   SessionContext& context_;
   PartitionId id_;
@@ -74,15 +69,12 @@ class Partition {
   MovementSystem movement_{context_, writer_, inputs_.get_controllers(), planner_};
   AttackQueue attacks_{context_.ghost_feed, store_};
   StepScheduler scheduler_;
+  HandoffWriter handoffs_{context_.outbox, writer_, scripts_, loans_, movement_, scheduler_};
+  DormancyPlanner dormancy_{context_.environment, store_, scripts_};
+  ScriptCostTable script_costs_{store_, scripts_.get_costs()};
   std::deque<Sequence> unsaved_steps_;
-  // They stay in the store, locked, until the caller of their last transaction has returned.
-  std::vector<ObjectId> sealed_ids_;
-  std::map<ObjectId, Duration> script_costs_;  // Only those above zero.
-  Duration total_script_cost_{};
   Duration early_step_cost_{};  // Since the latest finish_step.
   bool is_shedding_handlers_ = false;
-  // The latest change of each hidden root that is not a character and has no timer.
-  std::map<ObjectId, Instant> account_change_times_;
 };
 
 }  // namespace nimbara::simulation
