@@ -39,7 +39,7 @@ std::optional<WeightSummary> summarize_weights(const Layout& layout) {
   std::vector<std::pair<std::int64_t, SessionId>> weights;
   double total_weight = 0;
   for (const auto& [session, node] : layout.get_nodes()) {
-    if (!has_spare_capacity(node)) continue;
+    if (!can_take_work(node)) continue;
     weights.emplace_back(node.weight, session);
     total_weight += static_cast<double>(node.weight);
   }
@@ -114,11 +114,15 @@ void give_shares(Layout& layout, SessionId donor, std::span<const SessionId> rec
 
 std::optional<SessionId> find_receiver(const Layout& layout, SessionId excluded_session,
                                        bool is_for_crowd) {
-  std::optional<std::tuple<double, bool, std::int64_t, std::size_t, SessionId>> best;
+  std::optional<std::tuple<double, NodeSpeed, bool, std::int64_t, std::size_t, SessionId>> best;
   for (const auto& [session, node] : layout.get_nodes()) {
     if (session == excluded_session) continue;
     const std::tuple rank{has_spare_capacity(node) ? 0.0 : node.utilization,
-                          is_for_crowd && node.is_distant, node.weight, node.leaf_count, session};
+                          node.speed,
+                          is_for_crowd && node.is_distant,
+                          node.weight,
+                          node.leaf_count,
+                          session};
     if (!best || rank < *best) best = rank;
   }
   if (!best) return std::nullopt;
@@ -135,7 +139,7 @@ void fill_empty_nodes(Layout& layout, std::int64_t min_width) {
   std::vector<SessionId> empty_sessions;
   for (const auto& [session, node] : layout.get_nodes()) {
     if (node.leaf_count == 0) {
-      empty_sessions.push_back(session);
+      if (node.speed == NodeSpeed::normal) empty_sessions.push_back(session);
     } else {
       // The added unit spreads the receivers over the donors of an empty world.
       donors.push_back({session, static_cast<double>(node.weight + 1)});

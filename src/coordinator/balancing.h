@@ -15,15 +15,19 @@ inline constexpr double overload_utilization = 0.8;
   return node.utilization < spare_capacity_utilization;
 }
 
-// Returns the best node other than `excluded_session`: one with spare capacity, then one that is
-// not distant if `is_for_crowd`, then the lightest.
+[[nodiscard]] inline bool can_take_work(const Node& node) {
+  return has_spare_capacity(node) && node.speed == NodeSpeed::normal;
+}
+
+// Returns the best node other than `excluded_session`: one with spare capacity, then one of normal
+// speed, then one that is not distant if `is_for_crowd`, then the lightest.
 [[nodiscard]] std::optional<SessionId> find_receiver(const Layout& layout,
                                                      SessionId excluded_session, bool is_for_crowd);
 
-// Gives each node without a leaf a share of one of the heaviest nodes.
+// Gives each node of normal speed without a leaf a share of one of the heaviest nodes.
 void fill_empty_nodes(Layout& layout, std::int64_t min_width);
 
-// The next three consider only nodes with spare capacity.
+// The next three consider only nodes that can_take_work.
 [[nodiscard]] bool is_imbalanced(const Layout& layout);
 // Moves weight from the heaviest node to the lightest, if that narrows their difference.
 void reduce_imbalance(Layout& layout, std::int64_t min_width);

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "coordinator/overload.h"
 #include "protocol/conversions.h"
 #include "protocol/districts.h"
+#include "protocol/heartbeat.h"
 #include "protocol/partition_map.h"
 
 namespace nimbara::coordinator {
@@ -41,7 +43,11 @@ proto::Record make_record(proto::PartitionMap map, std::optional<proto::Takeover
 }  // namespace
 
 Coordinator::Coordinator(const Authority& authority, const CoordinatorOptions& options, Instant now)
-    : authority_(authority), options_(options), detector_(options, now), planner_(options) {
+    : authority_(authority),
+      options_(options),
+      detector_(options, now),
+      slow_nodes_(now),
+      planner_(options) {
   detector_.update_sessions(authority_.get_metadata());
   handle_map_change(now);
 }
@@ -77,9 +83,10 @@ void Coordinator::handle_applied(const proto::Record& record, const ApplyResult&
 }
 
 std::optional<proto::Record> Coordinator::poll(Instant now) {
+  detector_.advance_time(now);
   if (now < next_poll_time_) return std::nullopt;
-  next_poll_time_ = now + detection_interval;
-  detector_.advance_time(now, authority_.get_metadata());
+  next_poll_time_ = now + detector_.check_timeouts(authority_.get_metadata());
+  slow_nodes_.compare_nodes(now, detector_.get_sessions());
   if (is_record_pending_ || now < retry_time_ || !authority_.get_metadata().definition) {
     return std::nullopt;
   }
@@ -101,6 +108,20 @@ const proto::PartitionLoad* Coordinator::find_load(
     if (load.partition() == partition.id()) return &load;
   }
   return nullptr;
+}
+
+void Coordinator::describe_slow_machines(proto::Status& status) const {
+  for (const auto& [id, node] : slow_nodes_.get_nodes()) {
+    const SessionHealth* health = find_health(id);
+    if (!node.detector.is_slow() || health == nullptr || !health->heartbeat) continue;
+    proto::SlowMachine& machine = *status.add_slow_machines();
+    machine.set_role(proto::SlowMachine::ROLE_NODE);
+    machine.set_name(authority_.get_metadata().sessions.at(id).node_name());
+    machine.set_delay_us(saturate_microseconds(node.delay));
+    machine.set_peer_delay_us(saturate_microseconds(slow_nodes_.get_peer_delay()));
+    machine.set_lateness_us(health->heartbeat->lateness_us());
+    if (node.has_lost_players) machine.set_action("players moved");
+  }
 }
 
 std::optional<proto::Record> Coordinator::decide_record(Instant now) {
@@ -187,6 +208,8 @@ std::optional<proto::Record> Coordinator::plan_changes(const Roster& roster, Ins
     return !layout.get_nodes().contains(leaf.session);
   });
   if (has_unknown_owner || is_join_in_progress(now)) return std::nullopt;
+  for (const SessionId session : evacuate_slow_nodes(layout))
+    slow_nodes_.record_evacuation(session);
   planner_.place_new_nodes(layout);
   planner_.improve_layout(layout, now);
   if (!layout.has_changed()) return std::nullopt;
@@ -206,16 +229,7 @@ Layout Coordinator::make_layout(const Roster& roster, Instant now) {
 
   Layout layout{intersect_rectangles(from_proto(metadata.definition->bounds()),
                                      get_own_area(*metadata.definition))};
-  Duration min_round_trip = Duration::max();
-  for (const SessionId session : roster.receivers) {
-    const Duration round_trip = find_health(session)->get_round_trip();
-    if (round_trip > Duration{}) min_round_trip = std::min(min_round_trip, round_trip);
-  }
-  for (const SessionId session : roster.receivers) {
-    const Duration excess = find_health(session)->get_round_trip() - min_round_trip;
-    layout.add_node(session, excess > distant_round_trip_excess);
-  }
-
+  add_receivers(roster, layout);
   for (int index = 0; index < std::ssize(census_.get_areas()); ++index) {
     AreaCensus& census = census_.get_areas()[index];
     Leaf leaf{.area = census.area,
@@ -235,6 +249,22 @@ Layout Coordinator::make_layout(const Roster& roster, Instant now) {
     layout.add_leaf(leaf);
   }
   return layout;
+}
+
+void Coordinator::add_receivers(const Roster& roster, Layout& layout) {
+  Duration min_round_trip = Duration::max();
+  for (const SessionId session : roster.receivers) {
+    const Duration round_trip = find_health(session)->get_round_trip();
+    if (round_trip > Duration{}) min_round_trip = std::min(min_round_trip, round_trip);
+  }
+  // Only players notice a slow node.
+  const bool has_players = std::ranges::any_of(
+      census_.get_areas(), [](const AreaCensus& area) { return area.player_count > 0; });
+  for (const SessionId session : roster.receivers) {
+    const Duration excess = find_health(session)->get_round_trip() - min_round_trip;
+    layout.add_node(session, excess > distant_round_trip_excess,
+                    has_players ? slow_nodes_.get_speed(session) : NodeSpeed::normal);
+  }
 }
 
 void Coordinator::set_step_cost(const proto::PartitionLoad& load, Leaf& leaf) const {

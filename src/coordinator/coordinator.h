@@ -8,6 +8,7 @@
 #include "coordinator/census.h"
 #include "coordinator/failure_detector.h"
 #include "coordinator/planner.h"
+#include "coordinator/slow_node_detector.h"
 
 namespace nimbara::coordinator {
 
@@ -29,6 +30,7 @@ class Coordinator {
   [[nodiscard]] const SessionHealth* find_health(SessionId session) const;
   [[nodiscard]] const proto::PartitionLoad* find_load(
       const proto::PartitionMap::Partition& partition) const;
+  void describe_slow_machines(proto::Status& status) const;
 
  private:
   struct Roster {
@@ -51,6 +53,7 @@ class Coordinator {
   [[nodiscard]] bool is_join_in_progress(Instant now) const;
 
   [[nodiscard]] Layout make_layout(const Roster& roster, Instant now);
+  void add_receivers(const Roster& roster, Layout& layout);
   void set_step_cost(const proto::PartitionLoad& load, Leaf& leaf) const;
   void restart_census();
   void handle_map_change(Instant now);
@@ -58,6 +61,7 @@ class Coordinator {
   const Authority& authority_;
   CoordinatorOptions options_;
   FailureDetector detector_;
+  SlowNodeDetector slow_nodes_;
   Planner planner_;
   Census census_;
   HashMap<PartitionId, PartitionAge> partition_ages_;

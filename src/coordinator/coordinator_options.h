@@ -9,7 +9,7 @@ namespace nimbara {
 
 struct CoordinatorOptions {
   // Failure detection.
-  Duration min_failure_timeout = 400ms;
+  Duration min_failure_timeout = 270ms;  // Outlasts one TCP retransmission timeout of 200 ms.
   Duration max_failure_timeout = 3s;
   Duration attach_timeout = 1s;    // For a session's first heartbeat to this leader.
   Duration progress_timeout = 3s;  // For a node with an area to save a record.

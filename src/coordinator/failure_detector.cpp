@@ -2,11 +2,17 @@
 
 #include <spdlog/spdlog.h>
 
+#include "coordinator/median.h"
+#include "protocol/heartbeat.h"
+
 namespace nimbara::coordinator {
 namespace {
 
 constexpr std::uint32_t default_tick_hz = 20;
-constexpr int heartbeat_gap_factor = 3;
+constexpr int jitter_factor = 3;
+// A session has at least initial_jitter until it has been measured for measurement_duration.
+constexpr Duration initial_jitter = 50ms;
+constexpr Duration measurement_duration = 5s;
 // Three steps at the lowest clock rate.
 constexpr int progress_timeout_step_count = 30;
 
@@ -28,6 +34,7 @@ void FailureDetector::update_sessions(const ShardMetadata& metadata) {
   for (const auto& [id, session] : metadata.sessions) {
     if (session.is_closed() || sessions_.contains(id)) continue;
     SessionHealth& health = sessions_[id];
+    health.start_time = running_time_;
     health.last_heartbeat_time = running_time_;
     health.last_progress_time = running_time_;
   }
@@ -36,15 +43,12 @@ void FailureDetector::update_sessions(const ShardMetadata& metadata) {
 void FailureDetector::handle_heartbeat(SessionId session, const proto::Heartbeat& heartbeat) {
   SessionHealth* health = find_health(session);
   if (health == nullptr) return;
-  if (health->heartbeat) {
-    health->heartbeat_gap.add_sample(running_time_, running_time_ - health->last_heartbeat_time);
-  }
+  heartbeat_senders_.push_back(session);
   if (heartbeat.round_trip_us() != 0) {
     health->negated_round_trip.add_sample(running_time_,
                                           -std::chrono::microseconds{heartbeat.round_trip_us()});
   }
   health->heartbeat = heartbeat;
-  health->last_heartbeat_time = running_time_;
 }
 
 void FailureDetector::handle_disconnect(SessionId session) {
@@ -63,17 +67,36 @@ void FailureDetector::handle_record_applied(SessionId session) {
   health->last_progress_time = running_time_;
 }
 
-void FailureDetector::advance_time(Instant now, const ShardMetadata& metadata) {
+void FailureDetector::advance_time(Instant now) {
   // A longer interval is a pause of this process, during which it could not receive heartbeats.
   running_time_ += std::min(now - last_advance_time_, 2 * detection_interval);
   last_advance_time_ = now;
+  for (const SessionId session : heartbeat_senders_) {
+    SessionHealth* health = find_health(session);
+    if (health == nullptr) continue;
+    const bool is_first = health->last_heartbeat_time == health->start_time;
+    if (!is_first) {
+      const Duration gap = running_time_ - health->last_heartbeat_time;
+      health->heartbeat_gap.add_sample(running_time_, gap);
+      health->recent_stall.add_sample(running_time_, gap - node_heartbeat_interval);
+    }
+    health->last_heartbeat_time = running_time_;
+  }
+  heartbeat_senders_.clear();
+}
 
+Duration FailureDetector::check_timeouts(const ShardMetadata& metadata) {
+  std::vector<Duration> gaps;
+  gaps.reserve(sessions_.size());
+  for (const auto& [id, health] : sessions_) gaps.push_back(health.get_longest_gap());
+  const Duration median_gap = find_lower_median(gaps);
   HashSet<SessionId> area_owners;
   for (const auto& partition : metadata.map.partitions()) {
     area_owners.insert(SessionId{partition.session()});
   }
   const Duration progress_timeout = std::max(
       options_.progress_timeout, progress_timeout_step_count * get_step_duration(metadata));
+  Duration interval = detection_interval;
   for (auto& [id, health] : sessions_) {
     const bool has_work = area_owners.contains(id) || health.is_draining();
     // A node that waits for the log is not at fault.
@@ -81,12 +104,16 @@ void FailureDetector::advance_time(Instant now, const ShardMetadata& metadata) {
     const Duration heartbeat_age = running_time_ - health.last_heartbeat_time;
     const Duration progress_age = running_time_ - health.last_progress_time;
     if (health.failure) continue;
-    if (heartbeat_age > get_heartbeat_timeout(health) || progress_age > progress_timeout) {
+    const Duration remaining_time = get_heartbeat_timeout(health, median_gap) - heartbeat_age;
+    if (remaining_time > Duration{} && progress_age <= progress_timeout) {
+      interval = std::min(interval, remaining_time);
+    } else {
       spdlog::warn("session {} timed out: last heartbeat {:.0f} ms ago, last record {:.0f} ms ago",
                    to_number(id), to_milliseconds(heartbeat_age), to_milliseconds(progress_age));
       health.failure = proto::Takeover::REASON_TIMEOUT;
     }
   }
+  return interval;
 }
 
 SessionHealth* FailureDetector::find_health(SessionId session) {
@@ -94,11 +121,16 @@ SessionHealth* FailureDetector::find_health(SessionId session) {
   return entry == sessions_.end() ? nullptr : &entry->second;
 }
 
-Duration FailureDetector::get_heartbeat_timeout(const SessionHealth& health) const {
+// The jitter of most other nodes predicts this one's, since they may share a machine or a network.
+Duration FailureDetector::get_heartbeat_timeout(const SessionHealth& health,
+                                                Duration median_gap) const {
   if (!health.heartbeat) return options_.attach_timeout;
-  const Duration longest_gap = health.heartbeat_gap.get_maximum().value_or(Duration{});
-  return std::max(options_.min_failure_timeout,
-                  std::min(heartbeat_gap_factor * longest_gap, options_.max_failure_timeout));
+  const bool is_measured = running_time_ - health.start_time >= measurement_duration;
+  const Duration jitter =
+      std::max(std::max(health.get_longest_gap(), median_gap) - node_heartbeat_interval,
+               is_measured ? Duration{} : initial_jitter);
+  return std::min(options_.min_failure_timeout + jitter_factor * jitter,
+                  options_.max_failure_timeout);
 }
 
 }  // namespace nimbara::coordinator

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "authority/authority.h"
 #include "coordinator/coordinator_options.h"
@@ -11,7 +12,7 @@
 
 namespace nimbara::coordinator {
 
-// The longest interval at which FailureDetector::advance_time must be called.
+// The longest interval at which FailureDetector::check_timeouts must be called.
 inline constexpr Duration detection_interval = 25ms;
 
 [[nodiscard]] Duration get_step_duration(const ShardMetadata& metadata);
@@ -20,14 +21,19 @@ inline constexpr Duration detection_interval = 25ms;
 struct SessionHealth {
   std::optional<proto::Heartbeat> heartbeat;  // The latest.
   std::optional<proto::Takeover::Reason> failure;
+  Instant start_time;
   Instant last_heartbeat_time;
   Instant last_progress_time;
   std::size_t unapplied_record_count = 0;
   WindowedMaximum heartbeat_gap{15s};
+  WindowedMaximum recent_stall{1s};  // By how much a heartbeat gap exceeded the interval.
   WindowedMaximum negated_round_trip{5s};
 
   [[nodiscard]] bool is_ready() const { return heartbeat && !heartbeat->is_loading(); }
   [[nodiscard]] bool is_draining() const { return heartbeat && heartbeat->is_draining(); }
+  [[nodiscard]] Duration get_longest_gap() const {
+    return heartbeat_gap.get_maximum().value_or(Duration{});
+  }
   // The recent minimum, which excludes scheduling delay.
   [[nodiscard]] Duration get_round_trip() const {
     return -negated_round_trip.get_maximum().value_or(Duration{});
@@ -46,19 +52,24 @@ class FailureDetector {
   void handle_record_proposed(SessionId session);
   void handle_record_applied(SessionId session);
 
-  // Sets SessionHealth::failure of the sessions whose timeout has expired.
-  void advance_time(Instant now, const ShardMetadata& metadata);
+  // Call it after each batch of messages. Their heartbeats count as received at `now`.
+  void advance_time(Instant now);
+  // Sets SessionHealth::failure of the sessions whose timeout has expired. Returns the time until
+  // the next call.
+  [[nodiscard]] Duration check_timeouts(const ShardMetadata& metadata);
 
   [[nodiscard]] const std::map<SessionId, SessionHealth>& get_sessions() const { return sessions_; }
 
  private:
   [[nodiscard]] SessionHealth* find_health(SessionId session);
-  [[nodiscard]] Duration get_heartbeat_timeout(const SessionHealth& health) const;
+  [[nodiscard]] Duration get_heartbeat_timeout(const SessionHealth& health,
+                                               Duration median_gap) const;
 
   CoordinatorOptions options_;
   Instant last_advance_time_;
   Instant running_time_;
   std::map<SessionId, SessionHealth> sessions_;
+  std::vector<SessionId> heartbeat_senders_;  // Since advance_time.
 };
 
 }  // namespace nimbara::coordinator

@@ -7,6 +7,7 @@
 
 #include "coordinator/census.h"
 #include "coordinator/kd_tree.h"
+#include "coordinator/slow_node_detector.h"
 
 namespace nimbara::coordinator {
 
@@ -26,6 +27,7 @@ struct Leaf {
 // A node that may receive areas. Its load is the sum over its leaves.
 struct Node {
   bool is_distant = false;  // Has a much longer round trip to the log than the nearest node.
+  NodeSpeed speed = NodeSpeed::normal;
   std::size_t leaf_count = 0;
   std::int64_t weight = 0;
   double utilization = 0;
@@ -39,7 +41,9 @@ class Layout {
   explicit Layout(const Rectangle& city_bounds) : city_bounds_(city_bounds) {}
 
   // Add all nodes first. A leaf's session need not be one of them.
-  void add_node(SessionId session, bool is_distant) { nodes_[session] = {is_distant}; }
+  void add_node(SessionId session, bool is_distant, NodeSpeed speed) {
+    nodes_[session] = {is_distant, speed};
+  }
   void add_leaf(const Leaf& leaf);
 
   void move_leaf(std::size_t index, SessionId session);

@@ -8,6 +8,9 @@
 namespace nimbara::coordinator {
 namespace {
 
+// Below overload_utilization, so that the receiver of a slow node's leaf does not give it back.
+constexpr double max_evacuation_utilization = 0.6;
+
 // Returns whether another node can take `utilization`. It may become overloaded, and then moves its
 // own leaves away, so it may not be the last node with spare capacity.
 bool can_offload(const Layout& layout, double utilization) {
@@ -75,6 +78,24 @@ void relieve_node(Layout& layout, SessionId session, std::int64_t min_width) {
   } else if (const auto cut = find_cost_cut(layout, leaf, min_width)) {
     offload_leaf(layout, layout.split_leaf(costliest_index, *cut, find_heavier_side(leaf, *cut)));
   }
+}
+
+std::vector<SessionId> evacuate_slow_nodes(Layout& layout) {
+  const std::map<SessionId, Node>& nodes = layout.get_nodes();
+  std::vector<SessionId> sessions;
+  for (std::size_t index = 0; index < layout.get_leaves().size(); ++index) {
+    const Leaf& leaf = layout.get_leaves()[index];
+    if (leaf.player_count == 0 || nodes.at(leaf.session).speed != NodeSpeed::slow) continue;
+    const auto receiver = find_receiver(layout, leaf.session, /*is_for_crowd=*/true);
+    if (!receiver) continue;
+    const Node& node = nodes.at(*receiver);
+    if (can_take_work(node) && (node.leaf_count == 0 ||
+                                node.utilization + leaf.utilization < max_evacuation_utilization)) {
+      sessions.push_back(leaf.session);
+      layout.move_leaf(index, *receiver);
+    }
+  }
+  return sessions;
 }
 
 }  // namespace nimbara::coordinator

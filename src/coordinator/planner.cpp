@@ -29,7 +29,10 @@ std::optional<std::size_t> find_settled_leaf(const Layout& layout, PartitionId i
 bool can_absorb(const Layout& layout, const Leaf& kept, const Leaf& removed) {
   if (kept.session == removed.session) return true;
   const std::map<SessionId, Node>& nodes = layout.get_nodes();
-  if (nodes.at(removed.session).leaf_count == 1) return false;
+  if (nodes.at(removed.session).leaf_count == 1 ||
+      nodes.at(kept.session).speed != NodeSpeed::normal) {
+    return false;
+  }
   if (nodes.at(kept.session).utilization + removed.utilization >= spare_capacity_utilization) {
     return false;
   }
@@ -110,7 +113,7 @@ void Planner::split_crowds(Layout& layout) const {
     if (!cut) continue;
     const std::size_t added_index = layout.split_leaf(index, *cut, find_heavier_side(leaf, *cut));
     const auto receiver = find_receiver(layout, leaf.session, /*is_for_crowd=*/true);
-    if (receiver && has_spare_capacity(layout.get_nodes().at(*receiver))) {
+    if (receiver && can_take_work(layout.get_nodes().at(*receiver))) {
       layout.move_leaf(added_index, *receiver);
     }
   }
@@ -121,7 +124,7 @@ void Planner::move_crowd_to_near_node(Layout& layout) const {
   const std::vector<Leaf>& leaves = layout.get_leaves();
   const auto is_movable = [&](const Leaf& leaf, bool is_distant) {
     const Node& node = layout.get_nodes().at(leaf.session);
-    return leaf.is_settled && node.is_distant == is_distant && has_spare_capacity(node);
+    return leaf.is_settled && node.is_distant == is_distant && can_take_work(node);
   };
   for (std::size_t crowd_index = 0; crowd_index < leaves.size(); ++crowd_index) {
     const Leaf crowd = leaves[crowd_index];

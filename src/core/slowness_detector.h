@@ -27,7 +27,8 @@ class SlownessDetector {
   // ms.
   void compare_delays(Instant now, Duration delay, Duration peer_delay);
   [[nodiscard]] bool is_slow() const { return is_slow_; }
-  // Is slow, and was above the threshold in the last comparison.
+  // Was above the threshold in the last comparison.
+  [[nodiscard]] bool has_excess() const { return has_excess_; }
   [[nodiscard]] bool should_move_work() const { return is_slow_ && has_excess_; }
 
  private:

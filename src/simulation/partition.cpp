@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "game/objects.h"
+#include "protocol/heartbeat.h"
 
 namespace nimbara::simulation {
 namespace {
@@ -10,11 +11,6 @@ namespace {
 // Uncoupled NPCs step this fraction of a slot early. The log and the gateways are then done with
 // their rows when the players' arrive (journal/early-steps.md).
 constexpr int early_step_lead_percent = 30;
-
-std::uint32_t saturate_microseconds(Duration duration) {
-  return static_cast<std::uint32_t>(
-      std::min<std::int64_t>(to_microseconds(duration), std::numeric_limits<std::uint32_t>::max()));
-}
 
 }  // namespace
 

@@ -2,14 +2,16 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/heartbeat.h"
 #include "simulation/session.h"
 
 namespace nimbara {
 namespace {
 
-constexpr Duration heartbeat_interval = 50ms;
 // A node that can send but not receive must fall silent, so that the leader takes its objects over.
 constexpr int max_unanswered_heartbeat_count = 8;
+// Longer stalls would make the tails of equally lossy nodes differ widely.
+constexpr Duration max_stall_sample = 50ms;
 // The replicas announce a new leader, so this only covers a connection that is silently broken.
 constexpr Duration leader_silence_timeout = 3s;
 // A draining node waits this long for a successor: most of a reclaim's two-minute notice.
@@ -48,6 +50,7 @@ void SimulationNode::handle_disconnect(ConnectionId connection) {
 
 Instant SimulationNode::poll() {
   if (is_finished_) return Instant::max();
+  const Instant sample_time = lateness_.poll();
   const Instant now = environment_.get_time();
   if (now >= drain_deadline_) {
     spdlog::warn("node {} exits without a drain: no node has taken over for {} s",
@@ -62,7 +65,7 @@ Instant SimulationNode::poll() {
   }
   const Instant deadline = std::min(shard_->link.poll(), next_heartbeat_time_);
   const Instant session_deadline = session_ ? session_->poll() : Instant::max();
-  return std::min({deadline, session_deadline, shard_->ghost_feed.poll()});
+  return std::min({deadline, sample_time, session_deadline, shard_->ghost_feed.poll()});
 }
 
 void SimulationNode::request_shutdown() {
@@ -176,7 +179,11 @@ void SimulationNode::dispatch_message(proto::FromReplica& message) {
     const proto::HeartbeatReply& reply = message.heartbeat_reply();
     last_reply_time_ = environment_.get_time();
     unanswered_heartbeat_count_ = 0;
-    clock_.add_sample(Instant{Duration{reply.send_time_ns()}}, last_reply_time_,
+    const Instant send_time{Duration{reply.send_time_ns()}};
+    const Duration round_trip = last_reply_time_ - send_time - lateness_.get_recent_work();
+    round_trips_.add_sample(last_reply_time_,
+                            std::min(round_trip, clock_.get_round_trip() + max_stall_sample));
+    clock_.add_sample(send_time, last_reply_time_,
                       std::chrono::microseconds{reply.world_time_us()});
   }
   if (session_ && session_->is_attached()) session_->handle_message(message);
@@ -229,8 +236,9 @@ void SimulationNode::check_leader_silence(Instant now) {
 void SimulationNode::send_heartbeat(Instant now) {
   // Between two slot boundaries no batch delays the heartbeat, so its clock sample is accurate.
   const Duration phase =
-      std::chrono::abs(clock_.get_world_time(now) + heartbeat_interval / 2) % heartbeat_interval;
-  next_heartbeat_time_ = now + heartbeat_interval - phase;
+      std::chrono::abs(clock_.get_world_time(now) + node_heartbeat_interval / 2) %
+      node_heartbeat_interval;
+  next_heartbeat_time_ = now + node_heartbeat_interval - phase;
   if (!session_ || !session_->is_attached()) return;
   session_->request_doors();
   if (unanswered_heartbeat_count_ == max_unanswered_heartbeat_count) return;
@@ -239,7 +247,11 @@ void SimulationNode::send_heartbeat(Instant now) {
   proto::ToReplica message;
   proto::Heartbeat& heartbeat = *message.mutable_heartbeat();
   heartbeat.set_send_time_ns(Duration{environment_.get_time().time_since_epoch()}.count());
-  heartbeat.set_round_trip_us(static_cast<std::uint32_t>(to_microseconds(clock_.get_round_trip())));
+  heartbeat.set_round_trip_us(saturate_microseconds(clock_.get_round_trip()));
+  if (const std::optional<Duration> tail = round_trips_.get_tail(now)) {
+    heartbeat.set_round_trip_tail_us(std::max(1U, saturate_microseconds(*tail)));
+  }
+  heartbeat.set_lateness_us(saturate_microseconds(lateness_.get_lateness()));
   heartbeat.set_is_draining(is_draining_ || next_assignment_);
   heartbeat.set_is_loading(session_->is_loading());
   session_->add_loads(heartbeat);

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "core/health_report.h"
+#include "core/lateness_monitor.h"
 #include "core/process.h"
 #include "protocol/pool.pb.h"
 #include "simulation/ghost_feed.h"
@@ -69,6 +70,8 @@ class SimulationNode final : public Process {
   SimulationNodeOptions options_;
   std::unique_ptr<ShardAccess> shard_;
   simulation::WorldClock clock_;
+  LatenessMonitor lateness_{environment_};
+  DelayWindow round_trips_;
   std::unique_ptr<simulation::Session> session_;
   std::uint64_t nonce_ = 0;   // Of the session that is open or being opened; 0 before the first.
   bool is_assigned_ = false;  // The pool has chosen this shard, or the node has had a session.

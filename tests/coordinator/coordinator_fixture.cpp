@@ -166,6 +166,8 @@ void CoordinatorTest::send_heartbeat(SessionId session, const ModelNode& node) {
   proto::Heartbeat heartbeat;
   heartbeat.set_is_draining(node.is_draining);
   heartbeat.set_round_trip_us(to_microseconds(node.round_trip));
+  heartbeat.set_round_trip_tail_us(to_microseconds(node.round_trip));
+  heartbeat.set_lateness_us(to_microseconds(node.lateness));
   for (const auto& [id, load] : loads) *heartbeat.add_loads() = load;
   coordinator->handle_heartbeat(session, heartbeat);
 }

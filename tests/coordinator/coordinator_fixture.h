@@ -16,6 +16,7 @@ struct ModelNode {
   bool is_saving = true;
   bool is_draining = false;
   Duration round_trip = 200us;
+  Duration lateness{};
 };
 
 // The city is 4,000 m square. Call add_objects before start_world.

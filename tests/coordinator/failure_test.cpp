@@ -36,10 +36,11 @@ TEST_F(FailureTest, DisconnectCausesImmediateTakeover) {
 }
 
 TEST_F(FailureTest, SilentNodeIsTakenOverAfterMinimumTimeout) {
+  run_for(5s);
   nodes[sessions[0]] = {.is_heartbeating = false, .is_saving = false};
   const Duration delay = run_until_closed(sessions[0], 5s);
-  EXPECT_GE(delay, 350ms);
-  EXPECT_LE(delay, 450ms);
+  EXPECT_GE(delay, 250ms);
+  EXPECT_LE(delay, 275ms);
   EXPECT_THAT(takeovers, ElementsAre(has_reason(proto::Takeover::REASON_TIMEOUT)));
 }
 
@@ -50,7 +51,15 @@ TEST_F(FailureTest, TimeoutGrowsWithJitterAndRecovers) {
 
   run_for(31s);
   nodes[sessions[0]].is_heartbeating = false;
-  EXPECT_LE(run_until_closed(sessions[0], 5s), 450ms);
+  EXPECT_LE(run_until_closed(sessions[0], 5s), 275ms);
+}
+
+TEST_F(FailureTest, JitterOfMostNodesRaisesTheTimeoutOfTheOthers) {
+  run_for(5s);
+  suspend_heartbeats(sessions[1], 150ms);
+  suspend_heartbeats(sessions[2], 150ms);
+  suspend_heartbeats(sessions[0], 600ms);
+  EXPECT_THAT(takeovers, IsEmpty());
 }
 
 TEST_F(FailureTest, PausedLeaderExpiresNoSession) {

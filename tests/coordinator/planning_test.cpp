@@ -165,11 +165,15 @@ TEST_F(PlanningTest, DivisibleCostIsSpreadOverNodes) {
 TEST_F(PlanningTest, CrowdMovesToANodeWithAShortRoundTrip) {
   add_objects(ObjectType::npc, 8'000, {});
   const ObjectId player = add_objects(ObjectType::player, 100, {500, 500, 20}).front();
-  start_world(4);
+  const std::vector<SessionId> sessions = start_world(4);
   const SessionId distant_session = get_object(player).session;
-  nodes[distant_session].round_trip = 40ms;
+  // A single distant node would be slow, and lose every partition with players.
+  const SessionId near_session = sessions[sessions[0] == distant_session ? 1 : 0];
+  for (auto& [session, node] : nodes) {
+    if (session != near_session) node.round_trip = 40ms;
+  }
   run_for(15s);
-  EXPECT_NE(get_object(player).session, distant_session);
+  EXPECT_EQ(get_object(player).session, near_session);
   EXPECT_GT(count_roots(distant_session), 0U);
   expect_stable_map();
 }
