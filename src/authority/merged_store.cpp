@@ -26,6 +26,12 @@ bool MergedStore::apply_update(ShardId shard, FeedSubscription& subscription,
   return true;
 }
 
+// The feed has not reported what the root traded before it left.
+void MergedStore::detach_root(const Object& root, ShardId destination, Epoch epoch) {
+  origins_[get_store().get_index(root)].has_private_state = false;
+  retain_root(root, destination, epoch);
+}
+
 void MergedStore::drop_object(ObjectId id) {
   if (const Object* object = get_store().find(id)) remove_object(*object);
 }
@@ -152,13 +158,10 @@ void MergedStore::merge_removals(ShardId shard, const proto::FeedUpdate& update)
   }
   std::vector<ObjectId> absent_ids;
   if (update.is_reset()) absent_ids = store_.collect_absent_ids(update);
-  // A snapshot doesn't tell whether a root was sealed since the previous update, nor what it traded
-  // before that.
+  // A snapshot doesn't tell whether a root was sealed since the previous update.
   for (const ObjectId id : absent_ids) {
     const Object* object = find_object(id, shard);
-    if (object == nullptr || !object->is_root()) continue;
-    origins_[get_store().get_index(*object)].has_private_state = false;
-    retain_root(*object, shard, Epoch{});
+    if (object != nullptr && object->is_root()) detach_root(*object, shard, Epoch{});
   }
   for (const std::uint64_t id : update.removals()) absent_ids.push_back(ObjectId{id});
   for (const ObjectId id : absent_ids) {

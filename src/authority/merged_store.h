@@ -37,6 +37,8 @@ class MergedStore {
   [[nodiscard]] bool is_merging() const { return is_merging_; }
   // Returns false if `subscription` rejects the update.
   bool apply_update(ShardId shard, FeedSubscription& subscription, const proto::FeedUpdate& update);
+  // For a root that has left its source without a departure in that feed.
+  void detach_root(const Object& root, ShardId destination, Epoch epoch);
   // Removes a root that has no source, and its contents.
   void drop_object(ObjectId id);
   // Removes the objects whose source is `shard`.

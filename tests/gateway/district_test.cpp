@@ -206,6 +206,61 @@ TEST_F(DistrictTest, LeavesGatewayThatIsCutOffFromOwnShard) {
   EXPECT_EQ(player.count_events(Event::switched), 1U);
 }
 
+TEST_F(DistrictTest, FindsCharacterWhoseDepartureAStalledFeedHasNotReported) {
+  const SimulatedHost& gateway = add_gateway();
+  Player& player = log_in_at("a", make_pose(2'000, 0), 1);
+  block_both_directions(gateway, *shard_hosts_[1]);
+  get_shard(2).import_group(get_shard(1).teleport_group({player.get_client().get_character()},
+                                                        make_pose(7'000, 0), ShardId{2}));
+  player.post_command([](Client& client) { client.send_action({}); });
+  cluster_.run_for(1'500ms);
+  EXPECT_EQ(player.result_sequences.size(), 1U);
+
+  cluster_.get_network().heal();
+  cluster_.run_for(1s);
+  player.post_command([](Client& client) { client.send_action({}); });
+  cluster_.run_for(200ms);
+  EXPECT_EQ(player.result_sequences.size(), 2U);
+}
+
+TEST_F(DistrictTest, LoginDoesNotTrustTheCopyFromAStalledFeed) {
+  const SimulatedHost& gateway = add_gateway();
+  const ObjectId character = place_object(get_log().add_account("a", make_pose(2'001, 0)), 1);
+  get_shard(1).edit_object(
+      character, [](Object& object, proto::ObjectData&) { object.layers = proto::LAYER_FINE; });
+  const Player& observer = log_in_at("observer", make_pose(2'000, 0), 1);
+  cluster_.run_for(500ms);
+  ASSERT_NE(observer.get_client().find_object(character), nullptr);
+  block_both_directions(gateway, *shard_hosts_[1]);
+  get_shard(2).import_group(
+      get_shard(1).teleport_group({character}, make_pose(7'000, 0), ShardId{2}));
+  cluster_.run_for(1'200ms);
+  const Player& player = start_player({.token = make_token("a")});
+  cluster_.run_for(600ms);
+  EXPECT_TRUE(player.get_client().is_logged_in());
+}
+
+// The gateway gets the cells of shard 1, but its request for the holder topic does not arrive.
+TEST_F(DistrictTest, ReplacedSessionGetsNoFrameBeforeThePrivateStateOfItsNewShard) {
+  const SimulatedHost& gateway = add_gateway();
+  Player& player = log_in_at("a", make_pose(-1, 0), 0);
+  const ObjectId character = player.get_client().get_character();
+  cluster_.run_for(200ms);
+  cluster_.get_network().block(gateway, *shard_hosts_[1]);
+  get_shard(1).import_group(get_log().seal_group(character, ShardId{1}));
+  get_shard(1).edit_object(character, [](Object& object, proto::ObjectData& data) {
+    object.pose = make_pose(1, 0, 1);
+    data.mutable_input()->set_login_epoch(data.input().login_epoch() + 1);
+    data.mutable_input()->set_login_nonce(7);
+  });
+  player.updates.clear();
+  cluster_.run_for(200ms);
+  EXPECT_THAT(player.updates, IsEmpty());
+  cluster_.get_network().heal();
+  cluster_.run_for(300ms);
+  EXPECT_EQ(player.get_end_reason(), SessionEndReason::replaced);
+}
+
 TEST_F(DistrictTest, ResumesWithoutShardZero) {
   start_gateway({.replica_addresses = {"log:2"}}, /*is_advertised=*/false);
   start_gateway({.replica_addresses = {"log:3"}}, /*is_advertised=*/false);

@@ -416,7 +416,7 @@ class FeedPropertyTest : public FeedTest, public testing::WithParamInterface<int
       if (!is_private) {
         data.clear_balance();
         data.clear_controller_state();
-        if (data.has_input()) data.mutable_input()->Clear();
+        if (data.has_input()) data.mutable_input()->clear_login_nonce();
       }
       descriptions[object.id] = message.ShortDebugString();
     }

@@ -45,10 +45,13 @@ const Object* SessionLogin::find_controlled_character() {
   }
   const Object* character = proof_ ? lookup_.find_character() : nullptr;
   if (character == nullptr) return nullptr;
-  if (!context_.world.has_private_state(*character))
-    return verified_data_ != nullptr ? character : nullptr;
-  if (!check_access(*character)) return nullptr;
   const proto::InputState& input = character->data->input();
+  // Public sections tell whether the session has ended, but not why.
+  if (!context_.world.has_private_state(*character)) {
+    return verified_data_ != nullptr && input.login_epoch() == proof_->login_epoch() ? character
+                                                                                     : nullptr;
+  }
+  if (!check_access(*character)) return nullptr;
   if (input.login_epoch() == proof_->login_epoch() && input.login_nonce() != 0 &&
       input.login_nonce() == proof_->login_nonce()) {
     verified_index_ = context_.world.get_store().get_index(*character);

@@ -7,6 +7,17 @@ namespace {
 
 // A move between shards normally ends sooner, so most departures cost no request.
 constexpr Duration locate_interval = 150ms;
+constexpr Duration stall_check_interval = 40ms;
+// Nearly all holders of a stalled shard are still there.
+constexpr Duration stalled_locate_interval = 1s;
+
+void send_locate_request(ObjectId id, ShardFeed& feed) {
+  if (!feed.subscription.is_synchronized()) return;
+  proto::ToReplica message;
+  message.mutable_locate_request()->set_object(to_number(id));
+  feed.subscription.flush_subscriptions();
+  feed.link.send(message);
+}
 
 }  // namespace
 
@@ -28,9 +39,10 @@ ShardId ObjectLocator::locate_holder(ObjectId holder, std::optional<ShardId> lik
 // the search goes on, none of the topics there contains it.
 void ObjectLocator::handle_locate_reply(ShardId shard, const proto::LocateReply& reply) {
   const ObjectId id{reply.object()};
-  const auto entry = searches_.find(id);
   // A new leader may answer before it has the subscription.
-  if (entry == searches_.end() || !links_.find_feed(shard)->subscription.is_synchronized()) return;
+  if (!links_.find_feed(shard)->subscription.is_synchronized()) return;
+  const auto entry = searches_.find(id);
+  if (entry == searches_.end()) return detach_if_outdated(id, reply);
   const Search search = entry->second;
   const Epoch epoch{reply.epoch()};
   const ShardId named_shard{reply.shard()};
@@ -51,6 +63,7 @@ void ObjectLocator::handle_locate_reply(ShardId shard, const proto::LocateReply&
 
 void ObjectLocator::poll(Instant now) {
   now_ = now;
+  if (now >= stall_check_time_) search_stalled_holders();
   if (now < search_time_) return;
   search_time_ = Instant::max();
   std::vector<ObjectId> abandoned_ids;
@@ -124,16 +137,49 @@ void ObjectLocator::send_locate_requests(ObjectId id, Search& search) {
     search.request_time = now_;  // The link is new, so the next poll tries again.
     return;
   }
-  proto::ToReplica message;
-  message.mutable_locate_request()->set_object(to_number(id));
   const bool is_repeated = std::exchange(search.is_repeated, true);
   for (auto& [shard, feed] : links_.get_feeds()) {
     const bool is_asked = shard == search.shard ||
                           (is_repeated && (shard == search.former_shard || router_.has_holder(id)));
-    if (!is_asked || !feed.subscription.is_synchronized()) continue;
-    feed.subscription.flush_subscriptions();
-    feed.link.send(message);
+    if (is_asked) send_locate_request(id, feed);
   }
+}
+
+// A stalled feed can't report that a holder has left, and the holder may be in any shard.
+void ObjectLocator::search_stalled_holders() {
+  stall_check_time_ = now_ + stall_check_interval;
+  boost::unordered::erase_if(stalled_request_times_,
+                             [&](const auto& entry) { return now_ >= entry.second; });
+  for (const auto& [shard, feed] : links_.get_feeds()) {
+    if (!feed.monitor.is_stalled()) continue;
+    for (const ObjectId id : router_.collect_holders(shard)) {
+      if (!stalled_request_times_.contains(id)) ask_all_shards(id);
+    }
+  }
+}
+
+void ObjectLocator::ask_all_shards(ObjectId id) {
+  bool has_new_link = false;
+  for (ShardId shard{}; links_.has_shard(shard); shard = get_successor(shard)) {
+    ShardFeed& feed = links_.open_feed(shard);
+    if (feed.monitor.is_stalled()) continue;
+    has_new_link |= !feed.subscription.is_synchronized();
+    send_locate_request(id, feed);
+  }
+  stalled_request_times_[id] = now_ + (has_new_link ? locate_interval : stalled_locate_interval);
+}
+
+// The epochs of earlier stays are lower than that of the stored copy.
+void ObjectLocator::detach_if_outdated(ObjectId id, const proto::LocateReply& reply) {
+  const Object* root = get_store().find(id);
+  if (root == nullptr || !root->is_root() || !router_.has_holder(id) || !reply.has_shard() ||
+      Epoch{reply.epoch()} <= root->epoch) {
+    return;
+  }
+  const ShardId source = router_.get_holder_shard(id);
+  if (ShardId{reply.shard()} == source || !links_.find_feed(source)->monitor.is_stalled()) return;
+  updated_shard_ = source;
+  store_.detach_root(*root, ShardId{reply.shard()}, Epoch{reply.epoch()});
 }
 
 }  // namespace nimbara::gateway

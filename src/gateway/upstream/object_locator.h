@@ -51,6 +51,9 @@ class ObjectLocator final : public MergedStore::Listener {
   [[nodiscard]] bool is_cell_subscribed(ObjectId id, ShardId shard) const;
   [[nodiscard]] bool is_search_needed(ObjectId id, ShardId shard) const;
   void send_locate_requests(ObjectId id, Search& search);
+  void search_stalled_holders();
+  void ask_all_shards(ObjectId id);
+  void detach_if_outdated(ObjectId id, const proto::LocateReply& reply);
 
   ShardLinks& links_;
   TopicRouter& router_;
@@ -60,6 +63,8 @@ class ObjectLocator final : public MergedStore::Listener {
   ShardId updated_shard_{};  // Of the latest update.
   Instant now_;              // Of the latest poll.
   Instant search_time_ = Instant::max();
+  Instant stall_check_time_;
+  HashMap<ObjectId, Instant> stalled_request_times_;  // The next of each holder in a stalled shard.
 };
 
 }  // namespace nimbara::gateway

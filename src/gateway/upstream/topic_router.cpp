@@ -60,6 +60,14 @@ ShardId TopicRouter::get_holder_shard(ObjectId holder) const {
   return links_.has_districts() ? holders_.at(holder).shard : ShardId{};
 }
 
+std::vector<ObjectId> TopicRouter::collect_holders(ShardId shard) const {
+  std::vector<ObjectId> ids;
+  for (const auto& [id, route] : holders_) {
+    if (route.shard == shard) ids.push_back(id);
+  }
+  return ids;
+}
+
 bool TopicRouter::is_cell_subscribed(const Object& object, ShardId shard) const {
   const auto has_cell = [&](proto::Layer layer, int shift) {
     const auto route = cells_.find({layer, get_cell(object.pose, shift)});

@@ -27,6 +27,7 @@ class TopicRouter {
   [[nodiscard]] std::span<const ShardId> get_cell_shards(const Topic& cell) const;
   // Returns the shard at which an added holder topic is subscribed.
   [[nodiscard]] ShardId get_holder_shard(ObjectId holder) const;
+  [[nodiscard]] std::vector<ObjectId> collect_holders(ShardId shard) const;
   // These two return false in a city with one shard.
   [[nodiscard]] bool has_holder(ObjectId id) const { return holders_.contains(id); }
   [[nodiscard]] bool is_cell_subscribed(const Object& object, ShardId shard) const;

@@ -28,8 +28,10 @@ void clear_controller_sections(proto::ObjectData& data) {
   data.clear_balance();
   data.clear_controller_state();
   if (!data.has_input()) return;
+  const std::uint64_t login_epoch = data.input().login_epoch();
   const std::uint64_t last_action_sequence = data.input().last_action_sequence();
   data.mutable_input()->Clear();
+  data.mutable_input()->set_login_epoch(login_epoch);
   data.mutable_input()->set_last_action_sequence(last_action_sequence);
 }
 
