@@ -17,8 +17,10 @@ struct ClientOptions {
   // From Client::export_actions of an earlier session of the account. They are resent with the same
   // sequences, so each applies at most once and its result is reported.
   ActionBacklog backlog;
-  // A connection without a message for this long becomes the standby. Gateways send heartbeats.
-  Duration silence_timeout = 400ms;
+  // A connection without a message for this long, and for twice its longest recent gap, becomes the
+  // standby. Gateways send heartbeats. The default outlasts a slot and one TCP retransmission
+  // timeout.
+  Duration silence_timeout = 290ms;
 };
 
 // The methods run inside Client::handle_message, handle_disconnect and poll, after the client's

@@ -1,5 +1,6 @@
 #include "gateway_connection.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace nimbara::sdk {
@@ -8,6 +9,7 @@ namespace {
 // A quarter of the bytes that a gateway leaves unacknowledged by default.
 constexpr std::uint64_t max_unacknowledged_byte_count = 16'384;
 constexpr std::size_t max_reassembled_byte_count = std::size_t{256} << 20U;
+constexpr std::size_t peak_memory_message_count = 32;
 
 }  // namespace
 
@@ -33,19 +35,29 @@ void GatewayConnection::restart_timeout() {
 
 void GatewayConnection::send_message(proto::ToGateway message) {
   if (!is_connected_) return;
-  acknowledged_byte_count_ = received_byte_count_;
   send_time_ = environment_->get_time();
+  if (std::exchange(acknowledged_byte_count_, received_byte_count_) < received_byte_count_) {
+    message.set_acknowledgement_delay_ms(
+        static_cast<std::uint32_t>((send_time_ - unacknowledged_time_) / 1ms));
+  }
   message.set_received_byte_count(received_byte_count_);
   environment_->send(id_, message.SerializeAsString());
 }
 
-void GatewayConnection::send_ping(std::uint32_t shard) {
+void GatewayConnection::send_ping(std::uint32_t shard,
+                                  std::optional<std::size_t> padding_byte_count) {
   proto::ToGateway message;
   message.mutable_ping()->set_shard(shard);
+  if (padding_byte_count) {
+    message.mutable_ping()->set_padding_byte_count(static_cast<std::uint32_t>(*padding_byte_count));
+  }
+  if (!ping_time_ && is_connected_) ping_time_ = environment_->get_time();
   send_message(std::move(message));
 }
 
 void GatewayConnection::send_deactivation() {
+  has_welcome_ = false;
+  ping_time_.reset();
   // A connection that is still dialling was never activated, and no answer would come.
   if (!is_connected_) return;
   ++pending_deactivation_count_;
@@ -56,8 +68,11 @@ void GatewayConnection::send_deactivation() {
 
 GatewayConnection::ReadStatus GatewayConnection::read_message(std::string_view bytes,
                                                               proto::FromGateway& message) {
-  received_byte_count_ += bytes.size();
   receive_time_ = environment_->get_time();
+  if (received_byte_count_ == acknowledged_byte_count_) unacknowledged_time_ = receive_time_;
+  received_byte_count_ += bytes.size();
+  peak_byte_count_ =
+      std::max(bytes.size(), peak_byte_count_ - peak_byte_count_ / peak_memory_message_count);
   if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     return ReadStatus::malformed;
   }
@@ -76,10 +91,18 @@ GatewayConnection::ReadStatus GatewayConnection::read_message(std::string_view b
     log_silence_ = std::chrono::milliseconds(status.log_silence_ms());
     shard_ = status.shard();
     is_slow_ = status.is_slow();
+    min_delay_ = std::chrono::milliseconds(status.min_delay_ms());
+    max_delay_ = std::chrono::milliseconds(status.max_delay_ms());
   };
   if (message.has_advice()) advertised_address_ = message.advice().sender_address();
-  if (message.has_frame()) read_status(message.frame());
-  if (message.has_heartbeat()) read_status(message.heartbeat());
+  if (message.has_frame()) {
+    read_status(message.frame());
+    has_welcome_ |= message.frame().has_welcome();
+    is_view_stalled_ = message.frame().is_view_stalled();
+  } else if (message.has_heartbeat()) {
+    read_status(message.heartbeat());
+    round_trip_ = receive_time_ - std::exchange(ping_time_, std::nullopt).value_or(send_time_);
+  }
   return ReadStatus::complete;
 }
 

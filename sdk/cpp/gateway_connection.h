@@ -28,9 +28,20 @@ class GatewayConnection {
   [[nodiscard]] Instant get_receive_time() const { return receive_time_; }
   // When the gateway last had an answer from the log, as far as the client knows.
   [[nodiscard]] Instant get_progress_time() const { return receive_time_ - log_silence_; }
+  [[nodiscard]] Duration get_log_silence() const { return log_silence_; }
   // The gateway's active connections, from its latest message.
   [[nodiscard]] std::uint32_t get_session_count() const { return session_count_; }
   [[nodiscard]] bool is_slow() const { return is_slow_; }
+  [[nodiscard]] Duration get_min_delay() const { return min_delay_; }
+  [[nodiscard]] Duration get_max_delay() const { return max_delay_; }
+  // Of a standby's latest answer.
+  [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
+  // The size of the largest recent message.
+  [[nodiscard]] std::size_t get_peak_byte_count() const { return peak_byte_count_; }
+  // Whether it has carried a welcome since it became the active connection.
+  [[nodiscard]] bool has_welcome() const { return has_welcome_; }
+  // In the latest frame: another gateway could not show some of its objects.
+  [[nodiscard]] bool is_view_stalled() const { return is_view_stalled_; }
   // The shard that the latest message's log fields describe.
   [[nodiscard]] std::uint32_t get_shard() const { return shard_; }
   // Returns when the next ping is due, if no other message is sent.
@@ -41,7 +52,8 @@ class GatewayConnection {
   void restart_timeout();
   // Drops the message unless the connection is established.
   void send_message(proto::ToGateway message);
-  void send_ping(std::uint32_t shard);
+  // With `padding_byte_count`, an active connection gets an answer too.
+  void send_ping(std::uint32_t shard, std::optional<std::size_t> padding_byte_count = {});
   // Makes the connection a standby. The frames that are in transit are discarded.
   void send_deactivation();
   // Consumes fragments and discarded frames. `message` is meaningful only if the status is
@@ -55,9 +67,17 @@ class GatewayConnection {
   std::string advertised_address_;
   bool is_slow_ = false;
   bool is_connected_ = false;
+  bool has_welcome_ = false;
+  bool is_view_stalled_ = false;
   Instant send_time_;
   Instant receive_time_;
+  Instant unacknowledged_time_;       // Of the first message that is not acknowledged.
+  std::optional<Instant> ping_time_;  // Of the first ping since the latest heartbeat.
+  Duration round_trip_{};
   Duration log_silence_{};
+  Duration min_delay_{};
+  Duration max_delay_{};
+  std::size_t peak_byte_count_ = 0;
   std::uint32_t session_count_ = 0;
   std::uint32_t shard_ = 0;
   std::uint32_t pending_deactivation_count_ = 0;

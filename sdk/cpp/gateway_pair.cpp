@@ -1,7 +1,6 @@
 #include "gateway_pair.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "protocol/client_rows.h"
 
@@ -11,23 +10,8 @@ namespace {
 using Close = proto::FromGateway::Close;
 using ReadStatus = GatewayConnection::ReadStatus;
 
-// When the log fails, the gateways' last answers from it are less than this far apart.
-constexpr Duration min_standby_lead = 150ms;
 constexpr Duration min_redial_delay = 50ms;
 constexpr Duration max_redial_delay = 500ms;
-// Sessions move while the active gateway's count exceeds this multiple of the standby's, plus the
-// margin. Each period moves the given fraction of the sessions that would equalize the two.
-constexpr double max_session_ratio = 1.2;
-constexpr double session_count_margin = 16;
-constexpr Duration rebalancing_period = 1'500ms;
-constexpr double rebalancing_fraction = 0.25;
-// Of an overloaded gateway's sessions, per period. The standby's gateway can report its own lag
-// before it has more than it can serve.
-constexpr double overload_leave_fraction = 0.25;
-constexpr Duration overload_avoidance = 30s;
-// Spreads the moves that one change of the advice causes.
-constexpr Duration max_move_delay = 3s;
-constexpr Duration min_move_interval = 5s;
 
 bool has_id(const std::optional<GatewayConnection>& connection, ConnectionId id) {
   return connection && connection->get_id() == id;
@@ -60,7 +44,8 @@ GatewayPair::GatewayPair(Environment& environment, const ClientOptions& options,
     : environment_(environment),
       options_(options),
       listener_(listener),
-      chooser_(environment, options.gateway_addresses) {}
+      chooser_(environment, options.gateway_addresses),
+      policy_(environment, chooser_, options.silence_timeout) {}
 
 void GatewayPair::send_message(proto::ToGateway message) {
   if (active_) active_->send_message(std::move(message));
@@ -153,8 +138,11 @@ void GatewayPair::activate_connection(GatewayConnection& connection) {
 
 void GatewayPair::handle_active_message(GatewayConnection& active, std::string_view bytes) {
   const Instant previous_time = active.get_receive_time();
+  const Duration previous_silence = active.get_log_silence();
   const ReadStatus status = active.read_message(bytes, message_);
-  record_gap(active.get_receive_time() - previous_time, active.get_receive_time());
+  const Instant now = active.get_receive_time();
+  policy_.record_gap(now - previous_time, now);
+  if (active.get_log_silence() < previous_silence) policy_.record_gap(previous_silence, now);
   if (status == ReadStatus::consumed) return;
   if (status == ReadStatus::malformed) {
     listener_.end_session(SessionEndReason::protocol_error, "the gateway sent a malformed message");
@@ -165,21 +153,19 @@ void GatewayPair::handle_active_message(GatewayConnection& active, std::string_v
   } else if (message_.has_frame()) {
     const proto::Frame& frame = message_.frame();
     resume_point_.record_frame(frame);
-    is_view_stalled_ = frame.is_view_stalled();
     if (frame.has_welcome()) {
       proof_ = frame.welcome().session();
-      has_active_had_frame_ = true;
       failed_dial_count_ = 0;
     }
     listener_.handle_frame(frame);
   }
   // The standby links to the character's shard before it is needed.
-  if (active_ && has_active_had_frame_ && active_->get_shard() != shard_) {
+  if (active_ && active_->has_welcome() && active_->get_shard() != shard_) {
     shard_ = active_->get_shard();
     if (standby_) standby_->send_ping(shard_);
   }
   // Right after a frame, the new gateway has almost a whole slot until the next one.
-  if (std::exchange(is_swap_due_, false)) swap_connections();
+  if (active_ && policy_.take_swap(*active_)) swap_connections();
 }
 
 void GatewayPair::handle_standby_message(GatewayConnection& standby, std::string_view bytes) {
@@ -191,14 +177,7 @@ void GatewayPair::handle_standby_message(GatewayConnection& standby, std::string
     drop_standby(message_.close().detail(), was_ready);
     return;
   }
-  is_probe_pending_ = false;
-  if (!message_.heartbeat().is_log_stable() || !active_ || standby.get_shard() != shard_ ||
-      standby.get_progress_time() < active_->get_progress_time() + min_standby_lead) {
-    standby_good_time_.reset();
-  } else if (!standby_good_time_) {
-    standby_good_time_ = standby.get_receive_time();
-  }
-  is_swap_due_ = decide_rebalancing(standby);
+  if (active_) policy_.record_heartbeat(message_.heartbeat(), standby, *active_, shard_);
   if (was_ready) return;
   failed_dial_count_ = 0;
   if (standby.get_shard() != shard_) standby.send_ping(shard_);
@@ -218,14 +197,14 @@ void GatewayPair::handle_candidate_message(GatewayConnection& candidate, std::st
   }
   if (standby_) environment_.close(standby_->get_id());
   standby_ = std::exchange(candidate_, std::nullopt);
-  forget_standby_state();
+  policy_.forget_standby();
   standby_->send_ping(shard_);
   listener_.handle_event({ConnectionEvent::Type::standby_ready, get_standby_address()});
 }
 
 void GatewayPair::handle_advice(const proto::FromGateway::Advice& advice) {
   chooser_.install_advice(advice);
-  move_time_ = std::max(move_time_, environment_.get_time() + chooser_.draw_delay(max_move_delay));
+  policy_.delay_move();
   is_redirected_ = !proof_ && std::exchange(accepts_redirect_, false) &&
                    !advice.addresses().empty() && advice.addresses(0) != advice.sender_address();
 }
@@ -239,61 +218,26 @@ void GatewayPair::handle_close(const Close& close) {
   }
 }
 
-// `message_` is the standby's heartbeat.
-bool GatewayPair::decide_rebalancing(const GatewayConnection& standby) {
-  const proto::FromGateway::Heartbeat& heartbeat = message_.heartbeat();
-  const Instant now = standby.get_receive_time();
-  if (!active_ || !has_active_had_frame_ || !heartbeat.is_log_stable() || heartbeat.is_lagging() ||
-      heartbeat.is_slow() || heartbeat.shard() != shard_) {
-    return false;
-  }
-  if (is_view_stalled_ && !active_->is_slow()) return false;
-  if (now >= move_time_ && chooser_.is_swap_advised(active_->get_advertised_address(),
-                                                    standby.get_advertised_address())) {
-    move_time_ = now + min_move_interval;
-    return true;
-  }
-  if (now < rebalancing_time_) return false;
-  rebalancing_time_ = now + rebalancing_period;
-  const double active_count = active_->get_session_count();
-  const double standby_count = standby.get_session_count();
-  double probability = overload_leave_fraction;
-  if (!active_->is_slow()) {
-    if (chooser_.has_advice() || now < return_time_ ||
-        active_count <= max_session_ratio * standby_count + session_count_margin)
-      return false;
-    probability = rebalancing_fraction * (active_count - standby_count) / 2 / active_count;
-  }
-  if (std::ldexp(static_cast<double>(environment_.draw_random_number()), -64) >= probability)
-    return false;
-  if (active_->is_slow()) {
-    chooser_.avoid_gateway(active_->get_advertised_address(), overload_avoidance);
-    return_time_ = now + overload_avoidance;
-  }
-  return true;
-}
-
 // Both connections stay open.
 void GatewayPair::swap_connections() {
   if (!active_ || !standby_ || !standby_->is_authenticated()) return;
   active_->send_deactivation();
   std::swap(active_, standby_);
-  has_active_had_frame_ = false;
-  forget_standby_state();
+  policy_.forget_standby();
   activate_connection(*active_);
 }
 
 // The standby takes over, even if it is still connecting.
 void GatewayPair::drop_active(const std::string& detail) {
   const std::string address = get_active_address();
-  const bool was_in_use = std::exchange(has_active_had_frame_, false);
+  const bool was_in_use = active_ && active_->has_welcome();
   if (std::exchange(is_redirected_, false)) {
     failed_dial_count_ = 0;
   } else {
     chooser_.avoid_gateway(get_advertised_active_address(), failure_avoidance);
   }
   active_ = std::exchange(standby_, std::nullopt);
-  forget_standby_state();
+  policy_.forget_standby();
   if (active_ && active_->is_connected()) activate_connection(*active_);
   if (!active_ && failed_dial_count_ < options_.gateway_addresses.size()) dial_time_ = {};
   if (was_in_use) {
@@ -307,7 +251,7 @@ void GatewayPair::drop_standby(const std::string& detail, bool was_ready) {
   const std::string address = standby_->get_address();
   chooser_.avoid_gateway(standby_->get_advertised_address(), failure_avoidance);
   standby_.reset();
-  forget_standby_state();
+  policy_.forget_standby();
   if (!was_ready) return;
   listener_.handle_event(
       {.type = ConnectionEvent::Type::standby_closed, .address = address, .detail = detail});
@@ -318,12 +262,6 @@ void GatewayPair::drop_candidate() {
   chooser_.avoid_gateway(candidate_->get_address(), failure_avoidance);
   environment_.close(candidate_->get_id());
   candidate_.reset();
-}
-
-void GatewayPair::forget_standby_state() {
-  is_swap_due_ = false;
-  is_probe_pending_ = false;
-  standby_good_time_.reset();
 }
 
 // Dials the missing connection.

@@ -1,4 +1,4 @@
-// The active and the standby connection of a session, and the decision to switch between them.
+// The active and the standby connection of a session.
 #pragma once
 
 #include <optional>
@@ -9,6 +9,7 @@
 #include "gateway_chooser.h"
 #include "gateway_connection.h"
 #include "resume_point.h"
+#include "switch_policy.h"
 
 namespace nimbara::sdk {
 
@@ -58,48 +59,35 @@ class GatewayPair {
   void handle_candidate_message(GatewayConnection& candidate, std::string_view bytes);
   void handle_advice(const proto::FromGateway::Advice& advice);
   void handle_close(const proto::FromGateway::Close& close);
-  [[nodiscard]] bool decide_rebalancing(const GatewayConnection& standby);
   void swap_connections();
   void drop_active(const std::string& detail);
   void drop_standby(const std::string& detail, bool was_ready);
-  void forget_standby_state();
   void drop_candidate();
   void dial_connection(Instant now);
 
   // gateway_pair_timeouts.cpp
-  void record_gap(Duration gap, Instant now);
   // These return their next deadline.
   [[nodiscard]] Instant check_active(Instant now);
   [[nodiscard]] Instant check_standby(Instant now);
   [[nodiscard]] Instant check_candidate(Instant now);
-  [[nodiscard]] Instant probe_standby(Instant progress_time, Instant now);
 
   Environment& environment_;
   const ClientOptions& options_;
   Listener& listener_;
   GatewayChooser chooser_;
+  SwitchPolicy policy_;
   Connection active_;
   Connection standby_;
   Connection candidate_;  // Replaces the standby once it answers.
   bool is_closed_ = false;
-  bool has_active_had_frame_ = false;
-  bool is_view_stalled_ = false;  // In the latest frame.
   bool accepts_redirect_ = true;
   bool is_redirected_ = false;  // The active gateway closes the connection next.
   Instant candidate_time_;      // Of the next search for a better standby.
-  Instant move_time_;           // Advice moves no connection earlier.
   Instant dial_time_;
   std::size_t failed_dial_count_ = 0;
   std::optional<proto::SessionProof> proof_;
   ResumePoint resume_point_;
-  std::uint32_t shard_ = 0;                   // Of the character, according to the active gateway.
-  bool is_probe_pending_ = false;             // The standby has not answered the latest probe.
-  std::optional<Instant> standby_good_time_;  // Since when the standby has been the better gateway.
-  bool is_swap_due_ = false;                  // The standby's gateway suits the session better.
-  Instant return_time_;  // Until then, session counts don't send it back to an overloaded gateway.
-  Instant rebalancing_time_;  // Of the next decision.
-  Duration longest_gap_{};    // Between recent messages of the active connection.
-  Instant longest_gap_expiry_time_;
+  std::uint32_t shard_ = 0;  // Of the character, according to the active gateway.
   std::uint64_t received_byte_count_ = 0;
   proto::FromGateway message_;
 };

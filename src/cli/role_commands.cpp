@@ -84,7 +84,7 @@ net::ServerCertificate get_server_certificate(const GatewayArguments& arguments)
   return get_default_certificate(arguments.access.credentials_directory);
 }
 
-std::string make_default_node_name() {
+std::string make_process_name() {
   std::array<char, 256> host_name{};
   ::gethostname(host_name.data(), host_name.size() - 1);
   return fmt::format("{}-{}", host_name.data(), ::getpid());
@@ -114,7 +114,7 @@ void run_simulate(const SimulateArguments& arguments) {
       {.credentials = access.credentials, .dial_overrides = arguments.access.dial_overrides},
       SimulationNodeOptions{
           .replica_addresses = access.replica_addresses,
-          .node_name = arguments.node_name.empty() ? make_default_node_name() : arguments.node_name,
+          .node_name = arguments.node_name.empty() ? make_process_name() : arguments.node_name,
           .pinned_shard = arguments.pinned_shard});
 }
 
@@ -144,10 +144,12 @@ void run_gateway(const GatewayArguments& arguments) {
        .server_certificate = get_server_certificate(arguments),
        .max_accepted_connection_count = arguments.limits.max_connection_count,
        .dial_overrides = arguments.access.dial_overrides},
-      GatewayOptions{.replica_addresses = replica_addresses,
-                     .token_secret = credentials.token_secret,
-                     .limits = arguments.limits,
-                     .advertised_address = advertised_address});
+      GatewayOptions{
+          .replica_addresses = replica_addresses,
+          .token_secret = credentials.token_secret,
+          .limits = arguments.limits,
+          .advertised_address = advertised_address,
+          .name = net::is_wildcard(address) ? make_process_name() : net::format_address(address)});
 }
 
 }  // namespace nimbara::cli

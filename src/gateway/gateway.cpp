@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "gateway/balancing/load_report.h"
 #include "gateway/session/access_control.h"
 #include "gateway/session/player_connection.h"
 #include "protocol/client_definition.h"
@@ -96,6 +97,7 @@ class Gateway::Server {
       feed.monitor.check_probe(now);
       if (feed.monitor.is_stalled()) context_.scheduler.set_lagging(shard, false);
     }
+    const Instant sample_time = context_.delays.poll();
     resend_after_arrivals(now);
     if (std::exchange(can_joining_advance_, false)) advance_joining_sessions(now);
     if (now >= context_.scheduler.get_deadline()) {
@@ -109,14 +111,14 @@ class Gateway::Server {
     const Instant link_time = context_.links.poll();
     defer_player_reads();
     const Instant round_time = std::min(get_join_round_time(), context_.scheduler.get_deadline());
-    return std::min({link_time, timer_time_, round_time});
+    return std::min({link_time, sample_time, timer_time_, round_time});
   }
 
   void request_shutdown() {
     if (finish_time_) return;
     spdlog::info("shutting down; {} sessions switch to other gateways", get_session_count());
     finish_time_ = context_.environment.get_time() + shutdown_delay;
-    if (context_.definition) context_.advisor.send_report({}, /*is_leaving=*/true);
+    if (context_.definition) gateway::LoadReport().send_report(context_, /*is_leaving=*/true);
     for (auto& [id, connection] : connections_) {
       connection->get_channel().close_connection(CloseMessage::REASON_UNAVAILABLE,
                                                  "the gateway is shutting down");
@@ -289,16 +291,14 @@ class Gateway::Server {
 
   void advise_sessions(Instant now) {
     if (!context_.definition || finish_time_) return;
-    std::map<ShardId, proto::GatewayReport::Load> loads;
+    gateway::LoadReport report;
     for (PlayerConnection* connection : established_) {
       PlayerSession* session = connection->find_session();
       if (session == nullptr) continue;
-      proto::GatewayReport::Load& load = loads[session->get_shard()];
-      load.set_session_count(load.session_count() + 1);
-      load.set_visible_object_count(load.visible_object_count() + session->count_visible_objects());
+      report.add_session(session->get_shard(), session->count_visible_objects());
       session->send_advice(now);
     }
-    context_.advisor.send_report(loads, /*is_leaving=*/false);
+    report.send_report(context_, /*is_leaving=*/false);
   }
 
   void advance_joining_sessions(Instant now) {
@@ -322,7 +322,6 @@ class Gateway::Server {
 
   void check_timers(Instant now) {
     timer_time_ = now + timer_interval;
-    context_.overload.record_timer(now, context_.scheduler.is_coalescing());
     visit_active_connections([&](PlayerConnection& connection) { connection.check_session(now); });
     if (now >= limit_check_time_) {
       check_limits(now);

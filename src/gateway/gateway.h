@@ -31,6 +31,7 @@ struct GatewayOptions {
   // Where clients can reach this gateway. With it, the log assigns districts to the gateway and
   // clients are told to use it.
   std::string advertised_address;
+  std::string name = "gateway";  // In reports of slow machines, without an advertised_address.
 };
 
 // Its Environment listens for WebSocket connections, which arrive with Role::player.

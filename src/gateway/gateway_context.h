@@ -5,8 +5,9 @@
 #include <optional>
 #include <utility>
 
+#include "gateway/balancing/delay_monitor.h"
 #include "gateway/balancing/gateway_advisor.h"
-#include "gateway/balancing/overload_monitor.h"
+#include "gateway/balancing/recovery_timer.h"
 #include "gateway/gateway.h"
 #include "gateway/mirror/event_store.h"
 #include "gateway/mirror/trail_store.h"
@@ -48,7 +49,8 @@ struct GatewayContext {
   EventStore events;
   TrailStore trails;
   RoundScheduler scheduler;
-  OverloadMonitor overload;
+  DelayMonitor delays{environment, links};
+  RecoveryTimer recovery;
   ActionQuotaTable action_quotas;
   GatewayAdvisor advisor{links, options.advertised_address};
   std::optional<proto::WorldDefinition> definition;  // The part that clients receive.

@@ -51,7 +51,7 @@ TEST_F(FailoverTest, SwitchesOnPause) {
   SimulatedHost& gateway = get_active_gateway(player);
   gateway.pause();
   expect_same_session(player, 1);
-  EXPECT_LT(player.longest_frame_gap, 500ms);
+  EXPECT_LT(player.longest_frame_gap, 350ms);
   gateway.resume();
   cluster_.run_for(3s);
   EXPECT_EQ(player.count_events(Event::standby_closed), 0U);
@@ -79,7 +79,7 @@ TEST_F(FailoverTest, SwitchesWhenGatewayCannotReceiveFromLog) {
   Player& player = start_walker(2);
   cluster_.get_network().block(log_host_, get_active_gateway(player));
   expect_same_session(player, 1);
-  EXPECT_LT(player.longest_frame_gap, 600ms);
+  EXPECT_LT(player.longest_frame_gap, 400ms);
 }
 
 TEST_F(FailoverTest, SwitchesOnShutdown) {

@@ -1,4 +1,4 @@
-#include "protocol/gateway_directory.pb.h"
+#include "log/directory/slow_gateways.h"
 #include "tests/shard/shard_fixture.h"
 
 namespace nimbara::shard {
@@ -61,6 +61,31 @@ TEST_F(GatewayRegistryTest, NewLeaderWaitsForEveryReport) {
 TEST_F(GatewayRegistryTest, RefusesReportWithoutAddress) {
   send_report(gateway, "");
   expect_refusal(gateway, "needs an address");
+}
+
+TEST(SlowGatewaysTest, NamesOnlyAGatewayThatIsSlowerThanItsPeers) {
+  SlowGateways gateways;
+  Instant now{1h};
+  const auto report_delays = [&](const std::vector<std::uint32_t>& delays_ms) {
+    for (const Instant end_time = now + 4s; now < end_time; now += 250ms) {
+      for (std::size_t index = 0; index < delays_ms.size(); ++index) {
+        proto::GatewayReport report;
+        report.set_address(std::to_string(index));
+        report.set_delay_us(1'000 * delays_ms[index]);
+        report.set_has_lost_clients(delays_ms[index] > delays_ms[0]);
+        gateways.record_report(ConnectionId{index + 1}, report, now);
+      }
+    }
+    proto::Status status;
+    gateways.describe_slow_machines(status);
+    std::vector<std::string> lines;
+    for (const proto::SlowMachine& machine : status.slow_machines())
+      lines.push_back(machine.name() + ": " + machine.action());
+    return lines;
+  };
+  EXPECT_THAT(report_delays({60, 70}), ElementsAre());
+  EXPECT_THAT(report_delays({2, 70}), ElementsAre("1: clients switched"));
+  EXPECT_THAT(report_delays({2, 3}), ElementsAre());
 }
 
 }  // namespace

@@ -32,7 +32,7 @@ export interface ClientOptions {
   token: string;
   /** From exportActions of an earlier session. Each action applies at most once. */
   backlog?: ActionBacklog;
-  /** An active connection without progress for this long becomes the standby. 400 by default. */
+  /** An active connection without progress for this long becomes the standby. 290 by default. */
   silenceTimeoutMs?: number;
   /** 30,000 by default. After the login the client redials without a limit. */
   loginTimeoutMs?: number;
@@ -103,7 +103,7 @@ export class Client extends Emitter<ClientEvents> {
 
   constructor(options: ClientOptions) {
     super();
-    const { token, silenceTimeoutMs = 400, loginTimeoutMs = 30_000 } = options;
+    const { token, silenceTimeoutMs = 290, loginTimeoutMs = 30_000 } = options;
     const addresses = options.gateways;
     const Socket = options.WebSocket ?? DefaultWebSocket;
     this.#queue = new ActionQueue(this.#sendRequest, options.backlog);

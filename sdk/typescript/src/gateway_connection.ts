@@ -14,14 +14,22 @@ export interface SocketListener {
 // A quarter of the bytes that a gateway leaves unacknowledged by default.
 const MAX_UNACKNOWLEDGED_BYTE_COUNT = 16_384;
 const MAX_REASSEMBLED_BYTE_COUNT = 256 * 2 ** 20;
+const PEAK_DECAY_PER_MESSAGE = 31 / 32;
 
 export class GatewayConnection {
   /** Of the latest message, or of the dial. */
   receiveTime = performance.now();
-  /** From the gateway's latest frame or heartbeat, as are the next two. */
+  /** From the gateway's latest frame or heartbeat, as are the next five. */
   sessionCount = 0;
   shard = 0;
   isSlow = false;
+  minDelay = 0;
+  maxDelay = 0;
+  logSilence = 0;
+  /** Of a standby's latest answer. */
+  roundTrip = 0;
+  /** The size of the largest recent message. */
+  peakByteCount = 0;
   /** The dialled address, until the gateway names the one that it advertises. */
   advertisedAddress: string;
   /** Whether the connection has carried a welcome since it became the active one. */
@@ -33,7 +41,8 @@ export class GatewayConnection {
   readonly #socket: WebSocketLike;
   #isClosed = false;
   #sendTime = this.receiveTime;
-  #logSilence = 0;
+  #unacknowledgedTime = 0; // Of the first message that is not acknowledged.
+  #pingTime?: number; // Of the first ping since the latest heartbeat.
   #pendingDeactivationCount = 0;
   #receivedByteCount = 0;
   #acknowledgedByteCount = 0;
@@ -69,7 +78,7 @@ export class GatewayConnection {
 
   /** When the gateway last had an answer from the log, as far as the client knows. */
   get progressTime(): number {
-    return this.receiveTime - this.#logSilence;
+    return this.receiveTime - this.logSilence;
   }
 
   /** Returns when the next ping is due, if no other message is sent. */
@@ -84,26 +93,33 @@ export class GatewayConnection {
   /** Counts silence from now on. */
   restartTimeout(): void {
     this.receiveTime = performance.now();
-    this.#logSilence = 0;
+    this.logSilence = 0;
   }
 
   /** Drops the request unless the connection is established. */
   sendRequest(type: Request): void {
     if (!this.isConnected || this.#isClosed) return;
-    this.#acknowledgedByteCount = this.#receivedByteCount;
     this.#sendTime = performance.now();
+    const acknowledgementDelayMs =
+      this.#acknowledgedByteCount < this.#receivedByteCount
+        ? Math.floor(this.#sendTime - this.#unacknowledgedTime)
+        : undefined;
+    this.#acknowledgedByteCount = this.#receivedByteCount;
     const receivedByteCount = BigInt(this.#receivedByteCount);
-    const message = create(proto.ToGatewaySchema, { receivedByteCount, type });
+    const message = create(proto.ToGatewaySchema, { receivedByteCount, acknowledgementDelayMs, type });
     this.#socket.send(toBinary(proto.ToGatewaySchema, message));
   }
 
-  sendPing(shard: number): void {
-    this.sendRequest({ case: "ping", value: { shard } });
+  /** With `paddingByteCount`, an active connection gets an answer too. */
+  sendPing(shard: number, paddingByteCount?: number): void {
+    if (this.isConnected) this.#pingTime ??= performance.now();
+    this.sendRequest({ case: "ping", value: { shard, paddingByteCount } });
   }
 
   /** Makes the connection a standby. The frames that are in transit are discarded. */
   sendDeactivation(): void {
     this.hasWelcome = false;
+    this.#pingTime = undefined;
     if (!this.isConnected) return;
     ++this.#pendingDeactivationCount;
     this.sendRequest({ case: "deactivate", value: {} });
@@ -120,8 +136,11 @@ export class GatewayConnection {
   readMessage(data: unknown): proto.FromGateway["type"] | undefined {
     if (typeof data === "string") throw new Error("expected a binary message, received text");
     const bytes = new Uint8Array(data as ArrayBuffer);
-    this.#receivedByteCount += bytes.length;
     this.receiveTime = performance.now();
+    if (this.#receivedByteCount === this.#acknowledgedByteCount)
+      this.#unacknowledgedTime = this.receiveTime;
+    this.#receivedByteCount += bytes.length;
+    this.peakByteCount = Math.max(bytes.length, Math.floor(this.peakByteCount * PEAK_DECAY_PER_MESSAGE));
     let message = fromBinary(proto.FromGatewaySchema, bytes).type;
     if (message.case === "fragment") {
       this.#appendFragment(message.value.part);
@@ -136,7 +155,13 @@ export class GatewayConnection {
       this.sessionCount = message.value.sessionCount;
       this.shard = message.value.shard;
       this.isSlow = message.value.isSlow;
-      this.#logSilence = message.value.logSilenceMs;
+      this.minDelay = message.value.minDelayMs;
+      this.maxDelay = message.value.maxDelayMs;
+      this.logSilence = message.value.logSilenceMs;
+    }
+    if (message.case === "heartbeat") {
+      this.roundTrip = this.receiveTime - (this.#pingTime ?? this.#sendTime);
+      this.#pingTime = undefined;
     }
     if (message.case === "frame" && message.value.welcome) this.hasWelcome = true;
     if (message.case === "frame") this.isViewStalled = message.value.isViewStalled;

@@ -37,6 +37,7 @@ export interface PairListener {
 const PROTOCOL_VERSION = 2;
 const ACTIVE_PING_INTERVAL = 500;
 const STANDBY_PING_INTERVAL = 2000;
+const COMPARISON_INTERVAL = 300; // Of a standby's pings beside a slow gateway.
 const CONNECT_TIMEOUT = 2000;
 const ABANDON_TIMEOUT = 15_000;
 const FAILURE_AVOIDANCE = 10_000;
@@ -148,9 +149,11 @@ export class GatewayPair implements SocketListener {
   }
 
   #handleActiveMessage(active: GatewayConnection, data: unknown): void {
-    const previousTime = active.receiveTime;
+    const { receiveTime: previousTime, logSilence: previousSilence } = active;
     const message = active.readMessage(data);
     this.#policy.recordGap(active.receiveTime - previousTime, active.receiveTime);
+    if (active.logSilence < previousSilence)
+      this.#policy.recordGap(previousSilence, active.receiveTime);
     if (!message) return;
     if (message.case === "frame") {
       const { welcome } = message.value;
@@ -179,7 +182,7 @@ export class GatewayPair implements SocketListener {
       this.#standby?.sendPing(this.#shard);
     }
     // Right after a frame, the new gateway has almost a whole slot until the next one.
-    if (this.#policy.isSwapDue) this.#swapConnections();
+    if (this.#policy.takeSwap(active)) this.#swapConnections();
   }
 
   // `standby` may also be the candidate, so wrong advice costs no redundancy.
@@ -284,7 +287,7 @@ export class GatewayPair implements SocketListener {
       ? active.progressTime + this.#getConnectTimeout(active)
       : this.#getAbandonTime(active);
     const switchTime = this.#policy.probeStandby(
-      active.progressTime,
+      active,
       this.#standby,
       this.#shard,
       now,
@@ -308,7 +311,7 @@ export class GatewayPair implements SocketListener {
       this.#dropConnection(standby, "the gateway is silent");
       return Infinity;
     }
-    const interval = this.#active?.isSlow ? ACTIVE_PING_INTERVAL : STANDBY_PING_INTERVAL;
+    const interval = this.#active?.isSlow ? COMPARISON_INTERVAL : STANDBY_PING_INTERVAL;
     if (now >= standby.getPingTime(interval)) standby.sendPing(this.#shard);
     return Math.min(this.#getAbandonTime(standby), standby.getPingTime(interval));
   }

@@ -1,12 +1,15 @@
-// Decides when a session moves to its standby: after silence, on advice, or to even out the load.
-// docs/protocol.md has the rules. Times are in ms.
+// Decides when a session moves to its standby: after silence, away from a slow gateway, on advice,
+// or to even out the load. docs/protocol.md has the rules. Times are in ms.
 import type { GatewayChooser } from "./gateway_chooser.js";
 import type { GatewayConnection } from "./gateway_connection.js";
 import type * as proto from "./protocol.js";
 
 const PROBE_INTERVAL = 100;
-// After the standby's answer the active connection gets this long to recover.
-const SWITCH_DELAY = 100;
+// After the standby's answer the active connection gets this long to answer too, plus the standby's
+// round trip and three times its delay.
+const MIN_SWITCH_DELAY = 30;
+const MAX_SWITCH_DELAY = 750;
+const MAX_HEALTHY_LOG_SILENCE = 50;
 const MIN_STANDBY_LEAD = 150;
 const MAX_RECORDED_GAP = 2000;
 const GAP_MEMORY = 5000;
@@ -14,23 +17,39 @@ const MAX_SESSION_RATIO = 1.2;
 const SESSION_COUNT_MARGIN = 16;
 const REBALANCING_PERIOD = 1500;
 const REBALANCING_FRACTION = 0.25;
-const OVERLOAD_LEAVE_FRACTION = 0.25;
-const OVERLOAD_AVOIDANCE = 30_000;
+const DELAY_MARGIN = 25;
+const MAX_HEALTHY_DELAY = 100;
+const OVERLOAD_MARGIN_FACTOR = 4;
+const MIN_DEPARTURE_DELAY = 150;
+const DEPARTURE_SPREAD = 500;
+const MIN_DEPARTURE_INTERVAL = 2000;
+const MAX_DEPARTURE_INTERVAL = 64_000;
 // Spreads the moves that one change of the advice causes.
 const MAX_MOVE_DELAY = 3000;
 const MIN_MOVE_INTERVAL = 5000;
 
+interface StandbyState {
+  isProbePending?: boolean;
+  isSwapDue?: boolean;
+  /** Since when the standby has been ahead, and when the client switches if it stays so. */
+  lead?: { startTime: number; switchTime: number };
+  /** A switch away from a slow gateway, unless its delay falls to `threshold` by `time`. */
+  departure?: { time: number; threshold: number };
+}
+
+function getStandbyDelay(standby: GatewayConnection): number {
+  return standby.maxDelay + standby.roundTrip;
+}
+
 export class SwitchPolicy {
-  /** A planned swap, to be made right after the active connection's next message. */
-  isSwapDue = false;
   /** From when the client may follow the advice. */
   moveTime = 0;
   readonly #chooser: GatewayChooser;
   readonly #silenceTimeout: number;
-  #isProbePending = false;
-  #standbyGoodTime?: number; // Since when the standby has been the better gateway.
+  #standby: StandbyState = {};
   #rebalancingTime = 0;
-  #returnTime = 0; // Until then, session counts don't lead back to an overloaded gateway.
+  #departureTime = 0; // No departure is planned earlier.
+  #departureInterval = 0;
   #longestGap = 0; // Between recent messages of the active connection.
   #longestGapExpiryTime = 0;
 
@@ -40,9 +59,7 @@ export class SwitchPolicy {
   }
 
   forgetStandby(): void {
-    this.isSwapDue = false;
-    this.#isProbePending = false;
-    this.#standbyGoodTime = undefined;
+    this.#standby = {};
   }
 
   delayMove(): void {
@@ -63,16 +80,42 @@ export class SwitchPolicy {
     active: GatewayConnection | undefined,
     shard: number,
   ): void {
-    const isUsable = active !== undefined && heartbeat.isLogStable && heartbeat.shard === shard;
-    const isAhead = isUsable && standby.progressTime >= active.progressTime + MIN_STANDBY_LEAD;
-    this.#isProbePending = false;
-    this.#standbyGoodTime = isAhead ? (this.#standbyGoodTime ?? standby.receiveTime) : undefined;
-    this.isSwapDue =
-      isUsable &&
-      active.hasWelcome &&
-      !heartbeat.isLagging &&
-      !heartbeat.isSlow &&
-      this.#decideSwap(active, standby);
+    if (!active) return;
+    const state = this.#standby;
+    const now = standby.receiveTime;
+    const isUsable = heartbeat.isLogStable && heartbeat.shard === shard;
+    if (!isUsable || standby.progressTime < active.progressTime + MIN_STANDBY_LEAD) {
+      state.lead = undefined;
+    } else if (state.isProbePending && !state.lead) {
+      const delay = MIN_SWITCH_DELAY + standby.roundTrip + 3 * standby.maxDelay;
+      state.lead = { startTime: now, switchTime: now + Math.min(delay, MAX_SWITCH_DELAY) };
+      active.sendPing(shard, 0);
+    }
+    state.isProbePending = state.isSwapDue = false;
+    if (!isUsable || !active.hasWelcome || heartbeat.isLagging) {
+      state.departure = undefined;
+      return;
+    }
+    state.departure ??= this.#planDeparture(active, standby);
+    state.isSwapDue = !heartbeat.isRecovering && this.#decideRebalancing(active, standby);
+  }
+
+  /** Returns whether a planned swap is due. Call it after each message of `active`. */
+  takeSwap(active: GatewayConnection): boolean {
+    const { isSwapDue, departure } = this.#standby;
+    const now = active.receiveTime;
+    if (isSwapDue) return true;
+    if (!departure || now < departure.time) return false;
+    this.#standby.departure = undefined;
+    if (active.minDelay <= departure.threshold) return false;
+    const isRepeated =
+      this.#departureInterval > 0 && now <= this.#departureTime + MAX_DEPARTURE_INTERVAL;
+    this.#departureInterval = isRepeated
+      ? Math.min(2 * this.#departureInterval, MAX_DEPARTURE_INTERVAL)
+      : MIN_DEPARTURE_INTERVAL;
+    this.#departureTime = now + this.#departureInterval * (1 + Math.random() / 2);
+    this.moveTime = Math.max(this.moveTime, now + MIN_MOVE_INTERVAL);
+    return true;
   }
 
   /**
@@ -80,47 +123,54 @@ export class SwitchPolicy {
    * `now` only if the client must switch.
    */
   probeStandby(
-    progressTime: number,
+    active: GatewayConnection,
     standby: GatewayConnection | undefined,
     shard: number,
     now: number,
   ): number {
     if (!standby?.isAuthenticated) return Infinity;
-    const timeoutTime = progressTime + Math.max(this.#silenceTimeout, 2 * this.#longestGap);
-    const suspicionTime = timeoutTime - SWITCH_DELAY - PROBE_INTERVAL / 2;
-    if ((this.#standbyGoodTime ?? Infinity) < suspicionTime) this.#standbyGoodTime = undefined;
+    const state = this.#standby;
+    const suspicionTime =
+      Math.min(active.receiveTime, active.progressTime + MAX_HEALTHY_LOG_SILENCE) +
+      Math.max(this.#silenceTimeout - MIN_SWITCH_DELAY, 2 * this.#longestGap);
+    if (state.lead && state.lead.startTime < suspicionTime) state.lead = undefined;
     if (now < suspicionTime) return suspicionTime;
-    if (this.#standbyGoodTime !== undefined) {
-      return Math.max(timeoutTime, this.#standbyGoodTime + SWITCH_DELAY);
-    }
+    if (state.lead) return state.lead.switchTime;
     const isProbeDue =
-      standby.receiveTime < suspicionTime || now >= standby.getPingTime(PROBE_INTERVAL);
-    if (!this.#isProbePending && isProbeDue) {
-      this.#isProbePending = true;
-      standby.sendPing(shard);
+      standby.getPingTime(0) < suspicionTime || now >= standby.getPingTime(PROBE_INTERVAL);
+    if (!state.isProbePending && isProbeDue) {
+      state.isProbePending = true;
+      // On a slow link, a short answer would overtake the message that the active gateway has sent.
+      const isSilent = now - active.receiveTime >= MIN_STANDBY_LEAD;
+      standby.sendPing(shard, isSilent ? active.peakByteCount : 0);
     }
-    return this.#isProbePending ? Infinity : standby.getPingTime(PROBE_INTERVAL);
+    return state.isProbePending ? Infinity : standby.getPingTime(PROBE_INTERVAL);
   }
 
-  #decideSwap(active: GatewayConnection, standby: GatewayConnection): boolean {
+  #planDeparture(active: GatewayConnection, standby: GatewayConnection): StandbyState["departure"] {
     const now = standby.receiveTime;
-    if (active.isViewStalled && !active.isSlow) return false;
-    if (
-      now >= this.moveTime &&
-      this.#chooser.isSwapAdvised(active.advertisedAddress, standby.advertisedAddress)
-    ) {
+    if (!active.isSlow || now < this.#departureTime) return undefined;
+    const margin =
+      standby.maxDelay > MAX_HEALTHY_DELAY
+        ? OVERLOAD_MARGIN_FACTOR * standby.maxDelay
+        : Math.max(DELAY_MARGIN, 0.75 * standby.maxDelay);
+    const threshold = getStandbyDelay(standby) + margin;
+    if (active.minDelay <= threshold) return undefined;
+    return { time: now + MIN_DEPARTURE_DELAY + Math.random() * DEPARTURE_SPREAD, threshold };
+  }
+
+  // A first frame would stall a client whose messages are far apart already.
+  #decideRebalancing(active: GatewayConnection, standby: GatewayConnection): boolean {
+    const now = standby.receiveTime;
+    const gap = Math.max(this.#longestGap, now - active.receiveTime);
+    if (active.isViewStalled || gap > 2 * this.#silenceTimeout || now < this.moveTime) return false;
+    if (getStandbyDelay(standby) > active.maxDelay + DELAY_MARGIN) return false;
+    if (this.#chooser.isSwapAdvised(active.advertisedAddress, standby.advertisedAddress)) {
       this.moveTime = now + MIN_MOVE_INTERVAL;
       return true;
     }
-    if (now < this.#rebalancingTime) return false;
+    if (this.#chooser.hasAdvice || now < this.#rebalancingTime) return false;
     this.#rebalancingTime = now + REBALANCING_PERIOD;
-    if (active.isSlow) {
-      if (Math.random() >= OVERLOAD_LEAVE_FRACTION) return false;
-      this.#chooser.avoidGateway(active.advertisedAddress, OVERLOAD_AVOIDANCE);
-      this.#returnTime = now + OVERLOAD_AVOIDANCE;
-      return true;
-    }
-    if (this.#chooser.hasAdvice || now < this.#returnTime) return false;
     const count = active.sessionCount;
     if (count <= MAX_SESSION_RATIO * standby.sessionCount + SESSION_COUNT_MARGIN) return false;
     return Math.random() < (REBALANCING_FRACTION * (count - standby.sessionCount)) / 2 / count;

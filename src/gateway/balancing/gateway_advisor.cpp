@@ -24,21 +24,10 @@ std::uint64_t compute_affinity(ObjectId character, const std::string& address) {
 
 }  // namespace
 
-void GatewayAdvisor::send_report(const std::map<ShardId, proto::GatewayReport::Load>& loads,
-                                 bool is_leaving) {
-  if (address_.empty()) return;
-  proto::GatewayReport report;
-  report.set_address(address_);
-  report.set_is_leaving(is_leaving);
-  for (const auto& [shard, load] : loads) {
-    (*report.add_loads() = load).set_shard(to_number(shard));
-  }
+void GatewayAdvisor::write_assignment(proto::GatewayReport& report) const {
   for (const auto& [shard, addresses] : district_addresses_) {
     if (std::ranges::count(addresses, address_) > 0) report.add_shards(to_number(shard));
   }
-  proto::ToReplica message;
-  message.set_gateway_report(report.SerializeAsString());
-  links_.open_feed(directory_shard).link.send(message);
 }
 
 void GatewayAdvisor::install_directory(const std::string& bytes) {

@@ -1,4 +1,4 @@
-// Registers an advertised gateway with shard 0, and chooses the gateways that suit a character.
+// Chooses the gateways that suit a character, from the directory of shard 0.
 #pragma once
 
 #include <map>
@@ -21,12 +21,12 @@ struct AdviceState {
 
 class GatewayAdvisor {
  public:
-  // With an empty `address` the gateway neither registers nor gives advice.
-  GatewayAdvisor(ShardLinks& links, std::string address)
+  // With an empty `address` the gateway gets no directory, and gives no advice.
+  GatewayAdvisor(const ShardLinks& links, std::string address)
       : links_(links), address_(std::move(address)) {}
 
-  // Call it a few times per second, after the first definition.
-  void send_report(const std::map<ShardId, proto::GatewayReport::Load>& loads, bool is_leaving);
+  // Adds what the latest directory assigns to this gateway.
+  void write_assignment(proto::GatewayReport& report) const;
   // `bytes` is a serialized GatewayDirectory.
   void install_directory(const std::string& bytes);
 
@@ -39,7 +39,7 @@ class GatewayAdvisor {
                                         std::optional<ShardId> current) const;
   [[nodiscard]] std::vector<std::string> rank_gateways(ObjectId character, ShardId district) const;
 
-  ShardLinks& links_;
+  const ShardLinks& links_;
   std::string address_;
   std::map<ShardId, std::vector<std::string>> district_addresses_;
   std::uint64_t directory_version_ = 0;  // 0 before the first directory.

@@ -132,7 +132,9 @@ void FramePublisher::send_frame(const FramePlan& plan, const Object& character, 
   frame.set_slot(to_number(context_.scheduler.get_slot()));
   frame.set_clock_rate_permille(rate);
   frame.set_log_silence_ms(context_.links.find_feed(shard)->monitor.get_silence_ms());
-  frame.set_is_slow(context_.overload.is_overloaded());
+  const DelayRange delays = context_.delays.get_delays(shard);
+  write_delays(delays, channel_.get_min_round_trip(), frame);
+  frame.set_is_slow(delays.is_slow() && context_.delays.is_departure_allowed(character.id));
   frame.set_session_count(context_.session_count);
   channel_.send_message(worker.message, now);
 }

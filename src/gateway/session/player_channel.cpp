@@ -63,6 +63,16 @@ void PlayerChannel::close_connection(CloseMessage::Reason reason, const std::str
   is_closed_ = true;
 }
 
+std::optional<RoundTripSample> PlayerChannel::measure_round_trip(const proto::ToGateway& message,
+                                                                 Instant now) {
+  if (!message.has_acknowledgement_delay_ms() ||
+      message.received_byte_count() <= acknowledged_byte_count_) {
+    return std::nullopt;
+  }
+  return round_trips_.record_acknowledgement(
+      acknowledged_byte_count_, std::chrono::milliseconds(message.acknowledgement_delay_ms()), now);
+}
+
 void PlayerChannel::record_receipt(std::uint64_t acknowledged_byte_count, Instant now) {
   receive_time_ = now;
   period_.was_congested = period_.was_congested || is_congested();
@@ -85,6 +95,7 @@ bool PlayerChannel::is_congested() const {
 }
 
 void PlayerChannel::send_bytes(std::string bytes) {
+  round_trips_.record_message(sent_byte_count_, environment_.get_time());
   sent_byte_count_ += bytes.size();
   bandwidth_.consume_units(static_cast<double>(bytes.size()));
   environment_.send(connection_, std::move(bytes));

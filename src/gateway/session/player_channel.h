@@ -5,6 +5,7 @@
 
 #include "core/process.h"
 #include "core/rate_limiter.h"
+#include "gateway/balancing/round_trip_meter.h"
 #include "protocol/client.pb.h"
 
 namespace nimbara::gateway {
@@ -21,6 +22,9 @@ class PlayerChannel {
   // Closes the connection if the client has left too much unread.
   void check_queue_limit();
   void close_connection(CloseMessage::Reason reason, const std::string& detail);
+  // Returns the round trip that `message` completes, if any. Call it before record_receipt.
+  [[nodiscard]] std::optional<RoundTripSample> measure_round_trip(const proto::ToGateway& message,
+                                                                  Instant now);
   // Records a message of the client, which reports the bytes that it has read.
   void record_receipt(std::uint64_t acknowledged_byte_count, Instant now);
 
@@ -29,6 +33,7 @@ class PlayerChannel {
   [[nodiscard]] bool is_congested() const;
   // Returns whether the mean rate is below the downlink limit.
   [[nodiscard]] bool has_bandwidth(Instant now) { return bandwidth_.has_capacity(now); }
+  [[nodiscard]] Duration get_min_round_trip() const { return round_trips_.get_minimum(); }
   [[nodiscard]] Instant get_send_time() const { return send_time_; }
   [[nodiscard]] Instant get_receive_time() const { return receive_time_; }
 
@@ -49,6 +54,7 @@ class PlayerChannel {
   Instant send_time_;
   Instant receive_time_;
   RateLimiter bandwidth_;
+  RoundTripMeter round_trips_;
   std::uint64_t window_byte_count_;
   WindowPeriod period_;
   std::uint64_t sent_byte_count_ = 0;

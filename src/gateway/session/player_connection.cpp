@@ -14,6 +14,7 @@ constexpr double max_messages_per_second = 2'000;
 // Each activation costs subscriptions and a first frame.
 constexpr double max_deactivations_per_second = 1;
 constexpr double deactivation_burst = 4;
+constexpr std::size_t max_padding_byte_count = 8'000;
 
 RateLimiter make_message_limiter(double factor, Instant now) {
   return {max_messages_per_second * factor, 2 * max_messages_per_second * factor, now};
@@ -38,6 +39,9 @@ void PlayerConnection::handle_message(std::string_view bytes, Instant now) {
     reject_message(
         fmt::format("the client sent more than {} messages per second", max_messages_per_second));
   } else {
+    if (const auto sample = channel_.measure_round_trip(message, now)) {
+      context_.delays.record_client_sample(*sample);
+    }
     channel_.record_receipt(message.received_byte_count(), now);
     dispatch_message(message, now);
   }
@@ -71,7 +75,9 @@ void PlayerConnection::dispatch_message(const proto::ToGateway& message, Instant
     reject_message("the message has no known type");
   } else if (message.has_ping()) {
     if (message.ping().has_shard()) pinged_shard_ = ShardId{message.ping().shard()};
-    if (!session_) send_heartbeat(now);
+    if (!session_ || message.ping().has_padding_byte_count()) {
+      send_heartbeat(now, message.ping().padding_byte_count());
+    }
   } else if (message.has_activate()) {
     !session_ ? start_session(*claims_, message.activate(), now)
               : reject_message("the connection is already active");
@@ -149,13 +155,22 @@ const ShardFeed& PlayerConnection::select_reported_feed(Instant now) {
       ->second;
 }
 
-void PlayerConnection::send_heartbeat(Instant now) {
+void PlayerConnection::send_heartbeat(Instant now, std::size_t padding_byte_count) {
   const ShardFeed& feed = select_reported_feed(now);
   proto::FromGateway message;
-  *message.mutable_heartbeat() = feed.monitor.make_heartbeat(now);
-  message.mutable_heartbeat()->set_is_slow(context_.overload.is_overloaded());
-  message.mutable_heartbeat()->set_shard(to_number(feed.shard));
-  message.mutable_heartbeat()->set_session_count(context_.session_count);
+  proto::FromGateway::Heartbeat& heartbeat = *message.mutable_heartbeat();
+  heartbeat = feed.monitor.make_heartbeat(now);
+  // The client measures a standby's round trip itself.
+  const DelayRange delays = context_.delays.get_delays(feed.shard);
+  write_delays(delays, session_ ? channel_.get_min_round_trip() : Duration{}, heartbeat);
+  heartbeat.set_is_slow(delays.is_slow() && (!session_ || context_.delays.is_departure_allowed(
+                                                              session_->get_character())));
+  heartbeat.set_is_recovering(context_.recovery.is_recovering(now));
+  heartbeat.set_shard(to_number(feed.shard));
+  heartbeat.set_session_count(context_.session_count);
+  if (padding_byte_count > 0 && channel_.has_bandwidth(now)) {
+    heartbeat.mutable_padding()->resize(std::min(padding_byte_count, max_padding_byte_count));
+  }
   channel_.send_message(message, now);
 }
 

@@ -31,7 +31,7 @@ class PlayerConnection {
                      Instant now);
   void stop_session(Instant now);
   [[nodiscard]] const ShardFeed& select_reported_feed(Instant now);
-  void send_heartbeat(Instant now);
+  void send_heartbeat(Instant now, std::size_t padding_byte_count = 0);
   void reject_message(const std::string& detail);
 
   GatewayContext& context_;

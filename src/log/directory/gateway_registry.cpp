@@ -28,6 +28,8 @@ void GatewayRegistry::handle_report(ConnectionId connection, const std::string& 
                          fmt::format("a GatewayReport needs an address of 1 to {} bytes",
                                      max_gateway_address_byte_count));
   }
+  slow_gateways_.record_report(connection, report, now);
+  if (report.is_unadvertised()) return;
   if (report.is_leaving()) {
     gateways_.erase(report.address());
     return;

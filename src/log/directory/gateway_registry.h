@@ -5,6 +5,7 @@
 #include <set>
 
 #include "authority/authority.h"
+#include "log/directory/slow_gateways.h"
 #include "log/service/peer_table.h"
 #include "protocol/gateway_directory.pb.h"
 
@@ -19,6 +20,9 @@ class GatewayRegistry {
   // `bytes` is a serialized GatewayReport.
   void handle_report(ConnectionId connection, const std::string& bytes, Instant now);
   [[nodiscard]] Instant poll(Instant now);
+  void describe_slow_machines(proto::Status& status) const {
+    slow_gateways_.describe_slow_machines(status);
+  }
 
  private:
   struct Gateway {
@@ -37,6 +41,7 @@ class GatewayRegistry {
   std::map<std::string, Gateway> gateways_;  // By address.
   std::string directory_;                    // The latest serialized GatewayDirectory.
   Instant plan_time_;
+  SlowGateways slow_gateways_;
 };
 
 }  // namespace nimbara::shard

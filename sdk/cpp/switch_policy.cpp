@@ -1,0 +1,156 @@
+#include "switch_policy.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace nimbara::sdk {
+namespace {
+
+constexpr Duration probe_interval = 100ms;
+constexpr Duration max_healthy_log_silence = 50ms;
+// When the log fails, the gateways' last answers from it are less than this far apart.
+constexpr Duration min_standby_lead = 150ms;
+// After the standby's answer the active connection gets this long to answer too, plus the standby's
+// round trip and three times its delay. So nothing switches if the client's link, the leader or
+// every gateway is slow.
+constexpr Duration min_switch_delay = 30ms;
+constexpr Duration max_switch_delay = 750ms;
+constexpr Duration max_recorded_gap = 2s;
+constexpr Duration gap_memory = 5s;
+// A gateway is slower than another if its delay is higher by this, and by three quarters.
+constexpr Duration delay_margin = 25ms;
+// More clients may overload a standby above this delay, so it must be several times faster.
+constexpr Duration max_healthy_delay = 100ms;
+constexpr int overload_margin_factor = 4;
+// The minimum lets a later frame confirm the delay. The spread spares the standby a burst.
+constexpr Duration min_departure_delay = 150ms;
+constexpr Duration departure_spread = 500ms;
+// The interval between two departures doubles, until there is none for max_departure_interval.
+constexpr Duration min_departure_interval = 2s;
+constexpr Duration max_departure_interval = 64s;
+// Sessions move while the active gateway's count exceeds this multiple of the standby's, plus the
+// margin. Each period moves the given fraction of the sessions that would equalize the two.
+constexpr double max_session_ratio = 1.2;
+constexpr double session_count_margin = 16;
+constexpr Duration rebalancing_period = 1'500ms;
+constexpr double rebalancing_fraction = 0.25;
+constexpr Duration max_move_delay = 3s;
+constexpr Duration min_move_interval = 5s;
+
+Duration get_standby_delay(const GatewayConnection& standby) {
+  return standby.get_max_delay() + standby.get_round_trip();
+}
+
+}  // namespace
+
+void SwitchPolicy::forget_standby() { standby_ = {}; }
+
+void SwitchPolicy::delay_move() {
+  move_time_ = std::max(move_time_, environment_.get_time() + chooser_.draw_delay(max_move_delay));
+}
+
+void SwitchPolicy::record_gap(Duration gap, Instant now) {
+  if (gap < longest_gap_ && now < longest_gap_expiry_time_) return;
+  longest_gap_ = std::min(gap, max_recorded_gap);
+  longest_gap_expiry_time_ = now + gap_memory;
+}
+
+void SwitchPolicy::record_heartbeat(const proto::FromGateway::Heartbeat& heartbeat,
+                                    const GatewayConnection& standby, GatewayConnection& active,
+                                    std::uint32_t shard) {
+  const Instant now = standby.get_receive_time();
+  const bool is_usable = heartbeat.is_log_stable() && heartbeat.shard() == shard;
+  const bool is_probe_answer = std::exchange(standby_.is_probe_pending, false);
+  if (!is_usable || standby.get_progress_time() < active.get_progress_time() + min_standby_lead) {
+    standby_.good_time.reset();
+  } else if (is_probe_answer && !standby_.good_time) {
+    standby_.good_time = now;
+    standby_.switch_delay =
+        std::min(min_switch_delay + standby.get_round_trip() + 3 * standby.get_max_delay(),
+                 max_switch_delay);
+    active.send_ping(shard, /*padding_byte_count=*/0);
+  }
+  standby_.is_swap_due = false;
+  if (!is_usable || !active.has_welcome() || heartbeat.is_lagging()) {
+    standby_.departure.reset();
+    return;
+  }
+  plan_departure(active, standby);
+  standby_.is_swap_due = !heartbeat.is_recovering() && decide_rebalancing(active, standby);
+}
+
+bool SwitchPolicy::take_swap(const GatewayConnection& active) {
+  if (std::exchange(standby_.is_swap_due, false)) return true;
+  const Instant now = active.get_receive_time();
+  if (!standby_.departure || now < standby_.departure->time) return false;
+  const Duration threshold = standby_.departure->threshold;
+  standby_.departure.reset();
+  if (active.get_min_delay() <= threshold) return false;
+  if (now > departure_time_ + max_departure_interval) departure_interval_ = {};
+  departure_interval_ =
+      std::clamp(2 * departure_interval_, min_departure_interval, max_departure_interval);
+  departure_time_ = now + departure_interval_ + chooser_.draw_delay(departure_interval_ / 2);
+  move_time_ = std::max(move_time_, now + min_move_interval);
+  return true;
+}
+
+Instant SwitchPolicy::probe_standby(const GatewayConnection& active, GatewayConnection& standby,
+                                    std::uint32_t shard, Instant now) {
+  if (!standby.is_authenticated()) return Instant::max();
+  const Instant suspicion_time = get_suspicion_time(active);
+  if (standby_.good_time && *standby_.good_time < suspicion_time) standby_.good_time.reset();
+  if (now < suspicion_time) return suspicion_time;
+  if (standby_.good_time) return *standby_.good_time + standby_.switch_delay;
+  if (!standby_.is_probe_pending && (standby.get_ping_time({}) < suspicion_time ||
+                                     now >= standby.get_ping_time(probe_interval))) {
+    standby_.is_probe_pending = true;
+    // On a slow link, a short answer would overtake the message that the active gateway has sent.
+    const bool is_silent = now - active.get_receive_time() >= min_standby_lead;
+    standby.send_ping(shard, is_silent ? active.get_peak_byte_count() : 0);
+  }
+  return standby_.is_probe_pending ? Instant::max() : standby.get_ping_time(probe_interval);
+}
+
+Instant SwitchPolicy::get_suspicion_time(const GatewayConnection& active) const {
+  const Instant start_time =
+      std::min(active.get_receive_time(), active.get_progress_time() + max_healthy_log_silence);
+  return start_time + std::max(silence_timeout_ - min_switch_delay, 2 * longest_gap_);
+}
+
+void SwitchPolicy::plan_departure(const GatewayConnection& active,
+                                  const GatewayConnection& standby) {
+  const Instant now = standby.get_receive_time();
+  if (standby_.departure || !active.is_slow() || now < departure_time_) return;
+  const Duration delay = standby.get_max_delay();
+  const Duration margin = delay > max_healthy_delay ? overload_margin_factor * delay
+                                                    : std::max(delay_margin, 3 * delay / 4);
+  const Duration threshold = get_standby_delay(standby) + margin;
+  if (active.get_min_delay() <= threshold) return;
+  standby_.departure = {now + min_departure_delay + chooser_.draw_delay(departure_spread),
+                        threshold};
+}
+
+// A first frame would stall a client whose messages are far apart already.
+bool SwitchPolicy::decide_rebalancing(const GatewayConnection& active,
+                                      const GatewayConnection& standby) {
+  const Instant now = standby.get_receive_time();
+  const Duration gap = std::max(longest_gap_, now - active.get_receive_time());
+  if (active.is_view_stalled() || gap > 2 * silence_timeout_ || now < move_time_ ||
+      get_standby_delay(standby) > active.get_max_delay() + delay_margin) {
+    return false;
+  }
+  if (chooser_.is_swap_advised(active.get_advertised_address(), standby.get_advertised_address())) {
+    move_time_ = now + min_move_interval;
+    return true;
+  }
+  if (chooser_.has_advice() || now < rebalancing_time_) return false;
+  rebalancing_time_ = now + rebalancing_period;
+  const double active_count = active.get_session_count();
+  const double standby_count = standby.get_session_count();
+  if (active_count <= max_session_ratio * standby_count + session_count_margin) return false;
+  const double probability =
+      rebalancing_fraction * (active_count - standby_count) / 2 / active_count;
+  return std::ldexp(static_cast<double>(environment_.draw_random_number()), -64) < probability;
+}
+
+}  // namespace nimbara::sdk

@@ -1,0 +1,67 @@
+// Decides when a session moves to its standby: after silence, away from a slow gateway, on advice,
+// or to even out the load. docs/protocol.md has the rules.
+#pragma once
+
+#include <optional>
+
+#include "gateway_chooser.h"
+#include "gateway_connection.h"
+
+namespace nimbara::sdk {
+
+// `shard` is the character's.
+class SwitchPolicy {
+ public:
+  SwitchPolicy(Environment& environment, GatewayChooser& chooser, Duration silence_timeout)
+      : environment_(environment), chooser_(chooser), silence_timeout_(silence_timeout) {}
+
+  // From when the client may follow the advice.
+  [[nodiscard]] Instant get_move_time() const { return move_time_; }
+
+  void forget_standby();
+  // Spreads the moves that one change of the advice causes.
+  void delay_move();
+  // A slow link delivers messages far apart, and another gateway would not do better.
+  void record_gap(Duration gap, Instant now);
+  void record_heartbeat(const proto::FromGateway::Heartbeat& heartbeat,
+                        const GatewayConnection& standby, GatewayConnection& active,
+                        std::uint32_t shard);
+  // Returns whether a planned swap is due. Call it after each message of `active`.
+  [[nodiscard]] bool take_swap(const GatewayConnection& active);
+  // Pings the standby while the active gateway makes no progress. Returns a time that is not after
+  // `now` only if the client must switch.
+  [[nodiscard]] Instant probe_standby(const GatewayConnection& active, GatewayConnection& standby,
+                                      std::uint32_t shard, Instant now);
+
+ private:
+  // A switch away from a slow gateway, unless its delay falls to `threshold` by `time`.
+  struct Departure {
+    Instant time;
+    Duration threshold{};
+  };
+  struct StandbyState {
+    bool is_probe_pending = false;
+    bool is_swap_due = false;
+    std::optional<Instant> good_time;  // Since when the standby has been ahead.
+    Duration switch_delay{};           // From good_time.
+    std::optional<Departure> departure;
+  };
+
+  [[nodiscard]] Instant get_suspicion_time(const GatewayConnection& active) const;
+  void plan_departure(const GatewayConnection& active, const GatewayConnection& standby);
+  [[nodiscard]] bool decide_rebalancing(const GatewayConnection& active,
+                                        const GatewayConnection& standby);
+
+  Environment& environment_;
+  GatewayChooser& chooser_;
+  Duration silence_timeout_;
+  StandbyState standby_;
+  Instant move_time_;
+  Instant rebalancing_time_;  // Of the next decision.
+  Instant departure_time_;    // No departure is planned earlier.
+  Duration departure_interval_{};
+  Duration longest_gap_{};  // Between recent messages of the active connection.
+  Instant longest_gap_expiry_time_;
+};
+
+}  // namespace nimbara::sdk

@@ -1,0 +1,105 @@
+#include "gateway/balancing/delay_monitor.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace nimbara::gateway {
+namespace {
+
+constexpr Duration interval_duration = 100ms;
+constexpr std::size_t range_interval_count = 4;
+// A client has at most three samples per interval, so no single one decides either statistic.
+constexpr std::size_t min_median_sample_count = 25;
+constexpr std::size_t min_trial_count = 50;
+// So 5% of loss counts as much as the repair of one loss takes.
+constexpr Duration full_loss_delay = 20 * min_loss_delay;
+constexpr Duration max_loss_delay = 100ms;
+constexpr Duration loss_memory = 2s;
+constexpr double max_healthy_loss_fraction = 0.025;
+constexpr double saturated_cpu_share = 0.7;
+constexpr Duration cpu_share_memory = 300ms;
+constexpr Duration saturation_memory = 2s;  // Outlasts the samples of a DelayWindow.
+// A saturated gateway allows one of 16 groups of clients to leave in each period.
+constexpr unsigned departure_group_bit_count = 4;
+constexpr Duration departure_period = 500ms;
+
+}  // namespace
+
+Instant DelayMonitor::poll() {
+  const Instant deadline = lateness_.poll();
+  const Instant now = environment_.get_time();
+  for (const auto& [shard, feed] : links_.get_feeds()) {
+    const Instant time = feed.monitor.get_confirmed_time();
+    const auto [entry, is_new] = shards_.try_emplace(shard);
+    if (std::exchange(entry->second.confirmed_time, time) == time || is_new) continue;
+    entry->second.round_trips.add_sample(now, now - time - lateness_.get_recent_work());
+  }
+  if (now - interval_start_time_ >= interval_duration) finish_interval(now);
+  return deadline;
+}
+
+void DelayMonitor::record_client_sample(const RoundTripSample& sample) {
+  client_samples_.excesses.push_back(sample.excess);
+  if (!sample.follows_timely_samples) return;
+  ++client_samples_.trial_count;
+  if (sample.excess >= min_loss_delay) ++client_samples_.loss_count;
+}
+
+DelayRange DelayMonitor::get_delays(ShardId shard) const {
+  const auto entry = shards_.find(shard);
+  return entry == shards_.end() ? DelayRange{} : entry->second.range;
+}
+
+bool DelayMonitor::is_lossy() const {
+  return recent_loss_count_ >
+         max_healthy_loss_fraction * std::max<double>(recent_trial_count_, min_trial_count);
+}
+
+bool DelayMonitor::is_departure_allowed(ObjectId character) const {
+  if (interval_start_time_ >= saturation_end_time_) return true;
+  const std::uint64_t group =
+      to_number(character) * 0x9E3779B97F4A7C15U >> (64U - departure_group_bit_count);
+  const auto period =
+      static_cast<std::uint64_t>(interval_start_time_.time_since_epoch() / departure_period);
+  return group == period % (1U << departure_group_bit_count);
+}
+
+void DelayMonitor::finish_interval(Instant now) {
+  const double elapsed_s = to_seconds(now - std::exchange(interval_start_time_, now));
+  const Duration cpu_time = environment_.get_cpu_time();
+  const double share =
+      to_seconds(cpu_time - std::exchange(interval_start_cpu_time_, cpu_time)) / elapsed_s;
+  cpu_share_ = std::lerp(share, cpu_share_, std::exp(-elapsed_s / to_seconds(cpu_share_memory)));
+  if (cpu_share_ > saturated_cpu_share) saturation_end_time_ = now + saturation_memory;
+
+  const double decay = std::exp(-elapsed_s / to_seconds(loss_memory));
+  recent_trial_count_ =
+      decay * recent_trial_count_ + static_cast<double>(client_samples_.trial_count);
+  recent_loss_count_ = decay * recent_loss_count_ + static_cast<double>(client_samples_.loss_count);
+  client_delays_.add_sample(now, take_client_delay());
+  const Duration own_delay = get_lateness() + client_delays_.get_tail(now).value_or(Duration{});
+  std::erase_if(shards_,
+                [&](const auto& entry) { return links_.find_feed(entry.first) == nullptr; });
+  for (auto& [shard, delays] : shards_) {
+    // Without a tail, the probes are answered more rarely than twice per second.
+    delays.totals.push_back(own_delay +
+                            delays.round_trips.get_tail(now).value_or(now - delays.confirmed_time));
+    if (elapsed_s > 2 * to_seconds(interval_duration))
+      delays.totals.push_back(delays.totals.back());
+    while (delays.totals.size() > range_interval_count) delays.totals.pop_front();
+    const auto [minimum, maximum] = std::ranges::minmax(delays.totals);
+    delays.range = {delays.totals.size() < range_interval_count ? Duration{} : minimum, maximum};
+  }
+}
+
+Duration DelayMonitor::take_client_delay() {
+  auto [excesses, trial_count, loss_count] = std::exchange(client_samples_, {});
+  const Duration loss_delay = std::min<Duration>(
+      full_loss_delay * loss_count / std::max(trial_count, min_trial_count), max_loss_delay);
+  if (excesses.size() < min_median_sample_count) return loss_delay;
+  const auto median = excesses.begin() + std::ssize(excesses) / 2;
+  std::ranges::nth_element(excesses, median);
+  return *median + loss_delay;
+}
+
+}  // namespace nimbara::gateway

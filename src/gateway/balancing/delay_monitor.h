@@ -1,0 +1,81 @@
+// Measures what this gateway adds to its clients' latency; see docs/gateways.md.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "core/lateness_monitor.h"
+#include "gateway/balancing/round_trip_meter.h"
+#include "gateway/upstream/shard_links.h"
+
+namespace nimbara::gateway {
+
+// The extremes of the delay over the last half second. A client compares the minimum of its active
+// gateway with the maximum of its standby, so a delay that reaches both in turn moves nobody.
+struct DelayRange {
+  Duration minimum{};
+  Duration maximum{};
+
+  // Below this minimum no client would switch, so none has to ask its standby.
+  [[nodiscard]] bool is_slow() const { return minimum > 25ms; }
+};
+
+// The delay is the sum of the round trip to a shard's leader, the wait for a CPU, and what most
+// clients' links have in excess of their own minimum. The const methods are thread-safe.
+class DelayMonitor {
+ public:
+  DelayMonitor(Environment& environment, const ShardLinks& links)
+      : environment_(environment), links_(links), lateness_(environment) {}
+
+  // Call it in each poll, after LogMonitor::check_probe. Returns its next deadline.
+  [[nodiscard]] Instant poll();
+  void record_client_sample(const RoundTripSample& sample);
+
+  [[nodiscard]] DelayRange get_delays(ShardId shard) const;
+  [[nodiscard]] Duration get_lateness() const { return lateness_.get_lateness(); }
+  // Judges a few seconds, so the pings of standby connections suffice.
+  [[nodiscard]] bool is_lossy() const;
+  // Returns whether the client of `character` is told now that the gateway is slow. A saturated
+  // gateway tells a few at a time, since all of them would saturate the next one.
+  [[nodiscard]] bool is_departure_allowed(ObjectId character) const;
+
+ private:
+  struct ShardDelays {
+    Instant confirmed_time;
+    DelayWindow round_trips;
+    std::deque<Duration> totals;  // One per interval, oldest first.
+    DelayRange range;
+  };
+  // Of the current interval.
+  struct ClientSamples {
+    std::vector<Duration> excesses;
+    std::size_t trial_count = 0;  // With follows_timely_samples.
+    std::size_t loss_count = 0;   // Of those.
+  };
+
+  void finish_interval(Instant now);
+  [[nodiscard]] Duration take_client_delay();
+
+  Environment& environment_;
+  const ShardLinks& links_;
+  LatenessMonitor lateness_;
+  std::map<ShardId, ShardDelays> shards_;
+  ClientSamples client_samples_;
+  DelayWindow client_delays_;
+  double recent_trial_count_ = 0;  // Both decay exponentially.
+  double recent_loss_count_ = 0;
+  Instant interval_start_time_;
+  Duration interval_start_cpu_time_{};
+  double cpu_share_ = 0;  // A moving average.
+  Instant saturation_end_time_;
+};
+
+// Sets the delay fields of a Frame or a Heartbeat.
+template <typename Message>
+void write_delays(const DelayRange& range, Duration round_trip, Message& message) {
+  message.set_min_delay_ms(static_cast<std::uint32_t>((range.minimum + round_trip) / 1ms));
+  message.set_max_delay_ms(static_cast<std::uint32_t>((range.maximum + round_trip) / 1ms));
+}
+
+}  // namespace nimbara::gateway
