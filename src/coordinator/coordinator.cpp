@@ -225,7 +225,7 @@ bool Coordinator::is_join_in_progress(Instant now) const {
 Layout Coordinator::make_layout(const Roster& roster, Instant now) {
   const ShardMetadata& metadata = authority_.get_metadata();
   const ObjectStore& store = authority_.get_store();
-  if (!census_.is_complete()) census_.advance(store, store.get_elements().size());
+  if (!census_.is_complete()) census_.advance(store, store.get_element_count());
 
   Layout layout{intersect_rectangles(from_proto(metadata.definition->bounds()),
                                      get_own_area(*metadata.definition))};
