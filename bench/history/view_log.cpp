@@ -1,7 +1,10 @@
 #include "bench/history/view_log.h"
 
 #include <algorithm>
+#include <array>
 #include <stdexcept>
+
+#include "protocol/varint.h"
 
 namespace nimbara::bench {
 namespace {
@@ -31,36 +34,60 @@ EventCode choose_update_code(const ObservedState& state, const ObservedState& pr
                                                                  : position_update_code;
 }
 
+class EventBuilder {
+ public:
+  EventBuilder(std::uint32_t object_number, EventCode code) {
+    write_number(std::uint64_t{object_number} << code_bit_count | code);
+  }
+
+  void write_number(std::uint64_t value) {
+    byte_count_ = write_varint(value, bytes_.data() + byte_count_) - bytes_.data();
+  }
+  void write_difference(std::uint64_t value, std::uint64_t previous) {
+    const std::uint64_t difference = value - previous;
+    write_number((difference << 1U) ^ (0 - (difference >> 63U)));
+  }
+  [[nodiscard]] std::string_view get_bytes() const { return {bytes_.data(), byte_count_}; }
+
+ private:
+  std::size_t byte_count_ = 0;
+  std::array<char, max_event_byte_count> bytes_;
+};
+
 }  // namespace
 
 void ViewLogWriter::write_frame(Instant time) {
-  begin_event(0, frame_code);
-  write_difference(time.time_since_epoch().count(), frame_time_.time_since_epoch().count());
+  EventBuilder event(0, frame_code);
+  event.write_difference(time.time_since_epoch().count(), frame_time_.time_since_epoch().count());
+  append_event(event.get_bytes());
   frame_time_ = time;
 }
 
-void ViewLogWriter::write_reset() { begin_event(0, reset_code); }
+void ViewLogWriter::write_reset() { append_event(EventBuilder(0, reset_code).get_bytes()); }
 
-void ViewLogWriter::write_removal(ObjectId id) { begin_event(declare_object(id), removal_code); }
+void ViewLogWriter::write_removal(ObjectId id) {
+  append_event(EventBuilder(declare_object(id), removal_code).get_bytes());
+}
 
 void ViewLogWriter::write_update(const ObservedState& state, std::uint32_t number_hint) {
   const bool is_hint_right = number_hint < states_.size() && states_[number_hint].id == state.id;
   const std::uint32_t object_number = is_hint_right ? number_hint : declare_object(state.id);
   ObservedState& previous = states_[object_number];
   const EventCode code = choose_update_code(state, previous);
-  begin_event(object_number, code);
-  write_difference(to_number(state.tick), to_number(previous.tick));
-  write_difference(state.position.x, previous.position.x);
-  write_difference(state.position.y, previous.position.y);
+  EventBuilder event(object_number, code);
+  event.write_difference(to_number(state.tick), to_number(previous.tick));
+  event.write_difference(state.position.x, previous.position.x);
+  event.write_difference(state.position.y, previous.position.y);
   if (code >= move_update_code) {
-    write_difference(state.last_move_sequence, previous.last_move_sequence);
+    event.write_difference(state.last_move_sequence, previous.last_move_sequence);
   }
   if (code == full_update_code) {
-    write_difference(state.position.z, previous.position.z);
-    write_difference(to_number(state.instance), to_number(previous.instance));
-    write_difference(state.last_action_sequence, previous.last_action_sequence);
-    write_difference(state.public_state_hash, previous.public_state_hash);
+    event.write_difference(state.position.z, previous.position.z);
+    event.write_difference(to_number(state.instance), to_number(previous.instance));
+    event.write_difference(state.last_action_sequence, previous.last_action_sequence);
+    event.write_difference(state.public_state_hash, previous.public_state_hash);
   }
+  append_event(event.get_bytes());
   previous = state;
 }
 
@@ -68,30 +95,20 @@ std::uint32_t ViewLogWriter::declare_object(ObjectId id) {
   const auto [entry, is_new] = object_numbers_.try_emplace(id, states_.size());
   if (is_new) {
     states_.push_back({.id = id});
-    begin_event(0, declaration_code);
-    write_number(to_number(id));
+    EventBuilder event(0, declaration_code);
+    event.write_number(to_number(id));
+    append_event(event.get_bytes());
   }
   return entry->second;
 }
 
-void ViewLogWriter::begin_event(std::uint32_t object_number, std::uint8_t code) {
-  if (chunks_.empty() || chunks_.back().size() + max_event_byte_count > chunks_.back().capacity()) {
+void ViewLogWriter::append_event(std::string_view bytes) {
+  if (chunks_.empty() || chunks_.back().size() + bytes.size() > chunks_.back().capacity()) {
     const std::size_t previous_capacity = chunks_.empty() ? 0 : chunks_.back().capacity();
     chunks_.emplace_back().reserve(
         std::clamp(2 * previous_capacity, min_chunk_byte_count, max_chunk_byte_count));
   }
-  write_number(std::uint64_t{object_number} << code_bit_count | code);
-}
-
-void ViewLogWriter::write_number(std::uint64_t value) {
-  std::string& chunk = chunks_.back();
-  for (; value >= 0x80; value >>= 7U) chunk.push_back(static_cast<char>(value | 0x80U));
-  chunk.push_back(static_cast<char>(value));
-}
-
-void ViewLogWriter::write_difference(std::uint64_t value, std::uint64_t previous) {
-  const std::uint64_t difference = value - previous;
-  write_number((difference << 1U) ^ (0 - (difference >> 63U)));
+  chunks_.back() += bytes;
 }
 
 std::uint64_t ViewLogReader::read_number() {

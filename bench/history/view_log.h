@@ -36,9 +36,7 @@ class ViewLogWriter {
 
  private:
   std::uint32_t declare_object(ObjectId id);
-  void begin_event(std::uint32_t object_number, std::uint8_t code);
-  void write_number(std::uint64_t value);
-  void write_difference(std::uint64_t value, std::uint64_t previous);
+  void append_event(std::string_view bytes);
 
   std::vector<std::string> chunks_;
   HashMap<ObjectId, std::uint32_t> object_numbers_;

@@ -17,18 +17,22 @@ std::uint64_t advance_counter(std::uint64_t counter, std::uint32_t change) {
   return (counter & ~std::uint64_t{UINT32_MAX}) | static_cast<std::uint32_t>(counter + change);
 }
 
-[[gnu::always_inline]] inline ObjectState apply_change(const ObjectState& state,
-                                                       const RowFields& change) {
-  const auto get_displacement = [&](RowField field) {
-    return from_view_units(static_cast<std::int32_t>(change[field]));
+// Writes each field to both states, because copying a state right after its fields stalls the CPU.
+[[gnu::always_inline]] inline void apply_change(const RowFields& change, ObjectState& state,
+                                                ObjectState& copy) {
+  const auto displace = [&](std::int32_t coordinate, RowField field) {
+    return static_cast<std::int32_t>(coordinate + (change[field] << view_unit_shift));
   };
-  return {state.id,
-          Tick{advance_counter(to_number(state.tick), change[tick_field])},
-          state.position + Vector3{get_displacement(x_field), get_displacement(y_field),
-                                   get_displacement(z_field)},
-          static_cast<std::uint16_t>(state.heading + (change[heading_field] << 8U)),
-          advance_counter(state.last_move_sequence, change[move_sequence_field]),
-          advance_counter(state.last_action_sequence, change[action_sequence_field])};
+  copy.id = state.id;
+  copy.tick = state.tick = Tick{advance_counter(to_number(state.tick), change[tick_field])};
+  copy.position.x = state.position.x = displace(state.position.x, x_field);
+  copy.position.y = state.position.y = displace(state.position.y, y_field);
+  copy.position.z = state.position.z = displace(state.position.z, z_field);
+  copy.heading = state.heading += change[heading_field] << 8U;
+  copy.last_move_sequence = state.last_move_sequence =
+      advance_counter(state.last_move_sequence, change[move_sequence_field]);
+  copy.last_action_sequence = state.last_action_sequence =
+      advance_counter(state.last_action_sequence, change[action_sequence_field]);
 }
 
 }  // namespace
@@ -187,6 +191,10 @@ bool ViewTable::apply_details(ViewHandle handle) {
 // Replaces rows.handles with the indexes of their objects.
 bool ViewTable::apply_rows(DecodedRows& rows, ViewChanges& changes) {
   const std::span<std::uint32_t> indexes = rows.handles;
+  // Consecutive rows mostly have nearby handles.
+  for (std::size_t row = 0; row < indexes.size(); row += 8) {
+    if (indexes[row] < indexes_.size()) __builtin_prefetch(&indexes_[indexes[row]]);
+  }
   for (std::uint32_t& handle : indexes) {
     handle = find_index(handle);
     if (handle == no_index) return false;
@@ -199,10 +207,11 @@ bool ViewTable::apply_rows(DecodedRows& rows, ViewChanges& changes) {
       prefetch_object(indexes[row + row_prefetch_distance]);
     }
     const std::uint32_t index = indexes[row];
-    ObjectState& object = objects_[index];
-    const ObjectState state = apply_change(object, rows.changes[row]);
-    changes.updates.emplace_back(state, false, has_new_details_[index], index, object.tick);
-    object = state;
+    ObjectUpdate& update = changes.updates.emplace_back();
+    update.has_new_details = has_new_details_[index];
+    update.view_index = index;
+    update.previous_tick = objects_[index].tick;
+    apply_change(rows.changes[row], objects_[index], update);
   }
   return true;
 }

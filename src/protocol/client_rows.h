@@ -66,6 +66,7 @@ using RowFields = std::array<std::uint32_t, row_field_count>;
 // The change of the heading is the shorter turn.
 [[nodiscard]] constexpr RowFields subtract_fields(const RowFields& after, const RowFields& before) {
   RowFields change{};
+#pragma GCC unroll 8
   for (std::size_t field = 0; field < row_field_count; ++field) {
     change[field] = after[field] - before[field];
   }

@@ -43,6 +43,7 @@ void ClientView::replace_cells(std::vector<Topic> cells) {
 }
 
 void ClientView::read_changes(ViewWorkspace& workspace) {
+  prefetch_range(blocks_);
   workspace.enter_round(world_.get_round_number());
   workspace.block_numbers.resize(std::as_const(world_).get_blocks().get_id_limit());
   workspace.departure_block_numbers.clear();
@@ -94,11 +95,15 @@ void ClientView::write_frame(ViewWorkspace& workspace, proto::Frame& frame) {
     frame.add_destination_handles(destination);
   }
   handle_changes_.clear();
+  std::vector<std::uint32_t>& numbers = workspace.outgoing_block_numbers;
+  numbers.clear();
   for (ViewedBlock& viewed : blocks_) {
+    viewed.selected = viewed.get_outgoing();
     if (viewed.selected == 0) continue;
-    if (viewed.get_outgoing() != 0) write_block(viewed, workspace, frame);
-    viewed.selected = 0;
+    prefetch_range(std::span(&sent_states_[numbers.emplace_back(get_block_number(viewed))], 1));
   }
+  for (const std::uint32_t number : numbers) sent_states_[number].prefetch_overrides();
+  for (const std::uint32_t number : numbers) write_block(blocks_[number], workspace, frame);
   workspace.rows.finish_frame(*frame.mutable_rows());
 }
 
@@ -155,7 +160,7 @@ void ClientView::release_dropped_blocks() {
 
 void ClientView::write_block(ViewedBlock& viewed, ViewWorkspace& workspace, proto::Frame& frame) {
   const ObjectStore& store = world_.get_store();
-  const ElementMask outgoing = viewed.get_outgoing();
+  const ElementMask outgoing = std::exchange(viewed.selected, 0);
   const ElementMask records = outgoing & (viewed.needs_record | ~viewed.in_view);
   visit_elements(records | (outgoing & viewed.needs_details), [&](std::uint32_t element) {
     const Object& object = store.get_elements()[viewed.block->indexes[element]];

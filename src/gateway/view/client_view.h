@@ -39,6 +39,7 @@ struct ViewWorkspace {
   // By ObjectBlock::id: the block numbers of the current view, among stale ones of other views.
   std::vector<std::uint32_t> block_numbers;
   std::vector<std::uint32_t> departure_block_numbers;
+  std::vector<std::uint32_t> outgoing_block_numbers;
   RowWriter rows;
   RecordCache records;
 };

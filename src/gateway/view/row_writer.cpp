@@ -16,9 +16,11 @@ void RowWriter::add_rows(std::uint32_t block_number, ElementMask elements, const
     append_row_selector(block_number, shared, /*is_last=*/true, rows);
     const BlockColumn<RowFields>& before = *sent.get_snapshot();
     rows += shared_columns_.get_bytes({&before, shared}, [&](std::string& bytes) {
+      prefetch_range(before);
+      prefetch_range(states);
       shared_changes_.clear();
       visit_elements(shared, [&](std::uint32_t element) {
-        shared_changes_.push_back(subtract_fields(states[element], before[element]));
+        shared_changes_.emplace_back() = subtract_fields(states[element], before[element]);
       });
       append_row_columns(shared_changes_, bytes);
     });
@@ -27,7 +29,7 @@ void RowWriter::add_rows(std::uint32_t block_number, ElementMask elements, const
   if (elements == 0) return;
   selectors_.push_back({block_number, elements});
   sent.visit_states(elements, [&](std::uint32_t element, const RowFields& state) {
-    changes_.push_back(subtract_fields(states[element], state));
+    changes_.emplace_back() = subtract_fields(states[element], state);
   });
 }
 

@@ -1,11 +1,23 @@
 // The states that one client has of the elements of one block, from which its next rows start.
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "gateway/mirror/object_block.h"
 
 namespace nimbara::gateway {
+
+// No state of a client stays in the cache from one round to the next, so a frame starts its loads
+// together. Unless this function is inlined, GCC drops the call.
+template <typename Range>
+[[gnu::always_inline]] inline void prefetch_range(const Range& range) {
+  constexpr std::size_t cache_line_byte_count = 64;
+  const std::span bytes = std::as_bytes(std::span(range));
+  for (std::size_t offset = 0; offset < bytes.size(); offset += cache_line_byte_count) {
+    __builtin_prefetch(&bytes[offset]);
+  }
+}
 
 // A shared snapshot, and the client's own copies of the elements that were sent or moved later.
 class SentStates {
@@ -13,6 +25,7 @@ class SentStates {
   [[nodiscard]] const BlockSnapshot& get_snapshot() const { return snapshot_; }
   // Returns the elements whose state is not that of the snapshot.
   [[nodiscard]] ElementMask get_overridden() const { return overridden_; }
+  [[gnu::always_inline]] void prefetch_overrides() const { prefetch_range(overrides_); }
 
   // The client must have the elements that these two read.
   [[nodiscard]] const RowFields& get_state(std::uint32_t element) const;
