@@ -381,11 +381,13 @@ TEST_F(LoansTest, HandlerOfLockedRootPinsNothing) {
   const ObjectId summoner = add_character(3, make_pose(1500, 1200));
   const ObjectId unreachable = add_character(2, make_pose(500, 1500));
   start_city();
-  nodes[1]->network_delay = {20ms, 20ms};
+  for (const int index : {1, 3}) nodes[index]->network_delay = {20ms, 20ms};
   cluster.run_for(2s);
   stop_shard(2);
 
+  // The first request has the older priority, and arrives after the second handler has started.
   queue_script(summoner, "summon", {borrower_});
+  cluster.run_for(10ms);
   queue_script(borrower_, "collect", {unreachable});
 
   wait_until([&] { return !get_object(summoner).data->links().empty(); }, 900ms);
