@@ -11,10 +11,18 @@ architecture=$(dpkg --print-architecture)
 staging_directory=$(mktemp -d)
 trap 'rm -rf "$staging_directory"' EXIT
 
+# The binary loads libcurl at run time, so ldd omits it.
+list_libraries() {
+  local curl_library
+  curl_library=$(c++ -print-file-name=libcurl.so.4)
+  echo "$curl_library"
+  ldd "$binary" "$curl_library" | awk '$2 == "=>" { print $3 }' | sort -u
+}
+
 # The binary's RPATH finds them. glibc belongs to the system's loader, so it stays out.
 bundle_libraries() {
   local prefix=$1 library package
-  ldd "$binary" | awk '$2 == "=>" { print $3 }' | while read -r library; do
+  list_libraries | while read -r library; do
     package=$(dpkg --search "*/$(basename "$(realpath "$library")")" | head -n 1 | cut -d : -f 1)
     [[ $package != libc6 ]] || continue
     install -D -m 644 "$library" -t "$prefix/lib/nimbara"

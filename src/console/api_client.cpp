@@ -20,17 +20,18 @@ std::size_t append_body(char* bytes, std::size_t size, std::size_t count, void* 
 }
 
 CurlPointer<CURLU> make_url(const ApiAccess& access, const ApiCall& call) {
-  CurlPointer<CURLU> url(curl_url(), curl_url_cleanup);
+  CurlPointer<CURLU> url(load_curl().url(), load_curl().url_cleanup);
   const std::string text =
       fmt::format("{}{}api/{}", access.url, access.url.ends_with('/') ? "" : "/", call.endpoint);
-  if (curl_url_set(url.get(), CURLUPART_URL, text.c_str(), 0) != CURLUE_OK) {
+  if (load_curl().url_set(url.get(), CURLUPART_URL, text.c_str(), 0) != CURLUE_OK) {
     throw std::runtime_error(fmt::format("\"{}\" is not an http:// or https:// URL", access.url));
   }
   if (call.is_post) return url;
   for (const auto& [name, value] : call.arguments.items()) {
     const std::string pair =
         name + "=" + (value.is_string() ? value.get<std::string>() : value.dump());
-    curl_url_set(url.get(), CURLUPART_QUERY, pair.c_str(), CURLU_APPENDQUERY | CURLU_URLENCODE);
+    load_curl().url_set(url.get(), CURLUPART_QUERY, pair.c_str(),
+                        CURLU_APPENDQUERY | CURLU_URLENCODE);
   }
   return url;
 }
@@ -39,11 +40,12 @@ CurlPointer<curl_slist> make_headers(const ApiAccess& access, const ApiCall& cal
   if ((access.token + call.idempotency_key).find_first_of("\r\n") != std::string::npos) {
     throw std::runtime_error("the token or the idempotency key has a line break");
   }
-  CurlPointer<curl_slist> headers(curl_slist_append(nullptr, "Content-Type: application/json"),
-                                  curl_slist_free_all);
-  curl_slist_append(headers.get(), "Expect:");
-  curl_slist_append(headers.get(), ("Authorization: Bearer " + access.token).c_str());
-  curl_slist_append(headers.get(), ("Idempotency-Key: " + call.idempotency_key).c_str());
+  CurlPointer<curl_slist> headers(
+      load_curl().slist_append(nullptr, "Content-Type: application/json"),
+      load_curl().slist_free_all);
+  load_curl().slist_append(headers.get(), "Expect:");
+  load_curl().slist_append(headers.get(), ("Authorization: Bearer " + access.token).c_str());
+  load_curl().slist_append(headers.get(), ("Idempotency-Key: " + call.idempotency_key).c_str());
   return headers;
 }
 
@@ -73,22 +75,23 @@ ApiReply call_api(const ApiAccess& access, const ApiCall& call) {
   std::string body;
   const CurlPointer<CURL> handle = make_curl_handle(access.pinned_certificate_file);
   CURL* curl = handle.get();
-  curl_easy_setopt(curl, CURLOPT_CURLU, url.get());
-  curl_easy_setopt(curl, CURLOPT_PROXY, "");  // A proxy of the environment would see the token.
-  curl_easy_setopt(curl, CURLOPT_HTTPHEADER, headers.get());
-  curl_easy_setopt(curl, CURLOPT_TIMEOUT, request_timeout_s);
-  curl_easy_setopt(curl, CURLOPT_WRITEFUNCTION, append_body);
-  curl_easy_setopt(curl, CURLOPT_WRITEDATA, &body);
-  if (call.is_post) curl_easy_setopt(curl, CURLOPT_POSTFIELDS, request_body.c_str());
+  load_curl().easy_setopt(curl, CURLOPT_CURLU, url.get());
+  load_curl().easy_setopt(curl, CURLOPT_PROXY,
+                          "");  // A proxy of the environment would see the token.
+  load_curl().easy_setopt(curl, CURLOPT_HTTPHEADER, headers.get());
+  load_curl().easy_setopt(curl, CURLOPT_TIMEOUT, request_timeout_s);
+  load_curl().easy_setopt(curl, CURLOPT_WRITEFUNCTION, append_body);
+  load_curl().easy_setopt(curl, CURLOPT_WRITEDATA, &body);
+  if (call.is_post) load_curl().easy_setopt(curl, CURLOPT_POSTFIELDS, request_body.c_str());
   if (!access.pinned_certificate_file.empty()) {
-    curl_easy_setopt(curl, CURLOPT_SSL_VERIFYHOST, 0L);
+    load_curl().easy_setopt(curl, CURLOPT_SSL_VERIFYHOST, 0L);
   }
-  if (const CURLcode result = curl_easy_perform(curl); result != CURLE_OK) {
+  if (const CURLcode result = load_curl().easy_perform(curl); result != CURLE_OK) {
     throw std::runtime_error(fmt::format("the console at {} did not answer: {}", access.url,
-                                         curl_easy_strerror(result)));
+                                         load_curl().easy_strerror(result)));
   }
   ApiReply reply{.body = json::parse(body, nullptr, /*allow_exceptions=*/false)};
-  curl_easy_getinfo(curl, CURLINFO_RESPONSE_CODE, &reply.status_code);
+  load_curl().easy_getinfo(curl, CURLINFO_RESPONSE_CODE, &reply.status_code);
   if (!reply.body.is_object()) {
     throw std::runtime_error(
         fmt::format("{} answered with status {} and no JSON", access.url, reply.status_code));

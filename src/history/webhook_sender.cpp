@@ -24,30 +24,31 @@ class HttpClient {
   HttpClient(const WebhookOptions& options, std::stop_token stop)
       : handle_(make_curl_handle(options.authority_file)), stop_(std::move(stop)) {
     CURL* handle = handle_.get();
-    curl_easy_setopt(handle, CURLOPT_URL, options.url.c_str());
-    curl_easy_setopt(handle, CURLOPT_USERAGENT, "nimbara");
-    curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
-    curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, request_timeout_ms);
-    curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, discard_response);
-    curl_easy_setopt(handle, CURLOPT_XFERINFOFUNCTION, check_stop);
-    curl_easy_setopt(handle, CURLOPT_XFERINFODATA, &stop_);
-    curl_easy_setopt(handle, CURLOPT_NOPROGRESS, 0L);
+    load_curl().easy_setopt(handle, CURLOPT_URL, options.url.c_str());
+    load_curl().easy_setopt(handle, CURLOPT_USERAGENT, "nimbara");
+    load_curl().easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
+    load_curl().easy_setopt(handle, CURLOPT_TIMEOUT_MS, request_timeout_ms);
+    load_curl().easy_setopt(handle, CURLOPT_WRITEFUNCTION, discard_response);
+    load_curl().easy_setopt(handle, CURLOPT_XFERINFOFUNCTION, check_stop);
+    load_curl().easy_setopt(handle, CURLOPT_XFERINFODATA, &stop_);
+    load_curl().easy_setopt(handle, CURLOPT_NOPROGRESS, 0L);
   }
 
   // Throws std::runtime_error unless the status is 2xx.
   void post_json(const std::string& body, const std::string& signature) {
     const CurlPointer<curl_slist> headers(
-        curl_slist_append(nullptr, "Content-Type: application/json"), curl_slist_free_all);
-    curl_slist_append(headers.get(), ("Nimbara-Signature: " + signature).c_str());
-    curl_slist_append(headers.get(), "Expect:");
+        load_curl().slist_append(nullptr, "Content-Type: application/json"),
+        load_curl().slist_free_all);
+    load_curl().slist_append(headers.get(), ("Nimbara-Signature: " + signature).c_str());
+    load_curl().slist_append(headers.get(), "Expect:");
     CURL* handle = handle_.get();
-    curl_easy_setopt(handle, CURLOPT_HTTPHEADER, headers.get());
-    curl_easy_setopt(handle, CURLOPT_POSTFIELDS, body.c_str());
-    if (const CURLcode result = curl_easy_perform(handle); result != CURLE_OK) {
-      throw std::runtime_error(curl_easy_strerror(result));
+    load_curl().easy_setopt(handle, CURLOPT_HTTPHEADER, headers.get());
+    load_curl().easy_setopt(handle, CURLOPT_POSTFIELDS, body.c_str());
+    if (const CURLcode result = load_curl().easy_perform(handle); result != CURLE_OK) {
+      throw std::runtime_error(load_curl().easy_strerror(result));
     }
     long status = 0;
-    curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &status);
+    load_curl().easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &status);
     if (status / 100 != 2) throw std::runtime_error(fmt::format("HTTP status {}", status));
   }
 
@@ -66,13 +67,14 @@ class HttpClient {
 }  // namespace
 
 void check_webhook_url(const std::string& url) {
-  const CurlPointer<CURLU> parser(curl_url(), curl_url_cleanup);
+  const CurlPointer<CURLU> parser(load_curl().url(), load_curl().url_cleanup);
   char* scheme = nullptr;
-  const bool is_parsed = url.find('\0') == std::string::npos &&
-                         curl_url_set(parser.get(), CURLUPART_URL, url.c_str(), 0) == CURLUE_OK &&
-                         curl_url_get(parser.get(), CURLUPART_SCHEME, &scheme, 0) == CURLUE_OK;
+  const bool is_parsed =
+      url.find('\0') == std::string::npos &&
+      load_curl().url_set(parser.get(), CURLUPART_URL, url.c_str(), 0) == CURLUE_OK &&
+      load_curl().url_get(parser.get(), CURLUPART_SCHEME, &scheme, 0) == CURLUE_OK;
   const std::string name = is_parsed ? scheme : "";
-  curl_free(scheme);
+  load_curl().free(scheme);
   if (name != "http" && name != "https") {
     throw std::invalid_argument("expected a URL that starts with https:// or http://");
   }
@@ -95,8 +97,7 @@ WebhookSender::WebhookSender(WebhookOptions options, HistoryReader reader,
     : options_(std::move(options)),
       reader_(std::move(reader)),
       status_{options_.name, delivered_sequence} {
-  static const CURLcode result = curl_global_init(CURL_GLOBAL_DEFAULT);
-  if (result != CURLE_OK) throw std::runtime_error(curl_easy_strerror(result));
+  std::ignore = load_curl();  // Throws here instead of on the thread.
   thread_ = std::jthread([this](const std::stop_token& stop) { run_deliveries(stop); });
 }
 

@@ -1,10 +1,9 @@
 // A libcurl handle with the settings that every HTTP client of the servers needs.
 #pragma once
 
-#include <curl/curl.h>
-
 #include <memory>
 
+#include "http/curl_library.h"
 #include "net/system_authorities.h"
 
 namespace nimbara {
@@ -14,12 +13,12 @@ using CurlPointer = std::unique_ptr<Handle, void (*)(Handle*)>;
 
 // The handle trusts only `authority_file`, or the system's authorities if that is empty.
 [[nodiscard]] inline CurlPointer<CURL> make_curl_handle(std::filesystem::path authority_file) {
-  CurlPointer<CURL> handle(curl_easy_init(), curl_easy_cleanup);
-  curl_easy_setopt(handle.get(), CURLOPT_PROTOCOLS_STR, "http,https");
+  CurlPointer<CURL> handle(load_curl().easy_init(), load_curl().easy_cleanup);
+  load_curl().easy_setopt(handle.get(), CURLOPT_PROTOCOLS_STR, "http,https");
   if (authority_file.empty()) authority_file = net::find_system_authority_file();
   if (!authority_file.empty()) {
-    curl_easy_setopt(handle.get(), CURLOPT_CAINFO, authority_file.c_str());
-    curl_easy_setopt(handle.get(), CURLOPT_CAPATH, nullptr);
+    load_curl().easy_setopt(handle.get(), CURLOPT_CAINFO, authority_file.c_str());
+    load_curl().easy_setopt(handle.get(), CURLOPT_CAPATH, nullptr);
   }
   return handle;
 }
