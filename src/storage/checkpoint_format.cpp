@@ -15,8 +15,7 @@ std::string encode_checkpoint(const CheckpointView& checkpoint) {
   append_integer(body, checkpoint.position.term);
   append_integer<std::uint64_t>(body, checkpoint.metadata.size());
   body += checkpoint.metadata;
-  body += checkpoint.state;
-  return encode_envelope(checkpoint_magic, body);
+  return encode_envelope(checkpoint_magic, body, checkpoint.state);
 }
 
 CheckpointView decode_checkpoint(std::string_view bytes, std::string_view source_name) {

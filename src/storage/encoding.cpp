@@ -17,13 +17,14 @@ std::uint32_t compute_checksum(std::string_view bytes, std::uint32_t prefix_chec
   return ~state;
 }
 
-std::string encode_envelope(std::string_view magic, std::string_view body) {
+std::string encode_envelope(std::string_view magic, std::string_view body,
+                            std::string_view body_suffix) {
   std::string bytes;
-  bytes.reserve(envelope_byte_count + body.size());
+  bytes.reserve(envelope_byte_count + body.size() + body_suffix.size());
   bytes += magic;
   append_integer(bytes, format_version);
-  append_integer<std::uint64_t>(bytes, body.size());
-  bytes += body;
+  append_integer<std::uint64_t>(bytes, body.size() + body_suffix.size());
+  bytes.append(body).append(body_suffix);
   append_integer(bytes, compute_checksum(bytes));
   return bytes;
 }

@@ -34,8 +34,10 @@ template <typename Integer>
 [[nodiscard]] std::uint32_t compute_checksum(std::string_view bytes,
                                              std::uint32_t prefix_checksum = 0);
 
-// Returns `magic` (8 bytes), the format version, the length of `body`, `body` and a checksum.
-[[nodiscard]] std::string encode_envelope(std::string_view magic, std::string_view body);
+// Returns `magic` (8 bytes), the format version, the length of the body, the body and a checksum.
+// The body is `body` followed by `body_suffix`.
+[[nodiscard]] std::string encode_envelope(std::string_view magic, std::string_view body,
+                                          std::string_view body_suffix = {});
 
 // Returns the body. Throws DamageError, or std::runtime_error for an intact envelope of another
 // format version. `source_name` goes into the message.

@@ -2,6 +2,9 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <limits>
+
 #include "log/replica/replica_storage.h"
 
 namespace nimbara {
@@ -16,13 +19,26 @@ constexpr std::uint64_t spare_rate_factor = 2;
 
 }  // namespace
 
+// Protobuf merges concatenated messages. One message with all objects would take several times the
+// memory of its encoding.
 std::string serialize_state(AuthoritySnapshot state) {
-  const proto::ShardState message = state.to_packed_proto();
-  state = {};
+  // Under rules version 1, to_packed_proto sorts the dormant objects in between the others.
+  std::vector<Object> objects;
+  if (state.metadata.rules_version > 1) objects.swap(state.objects);
+  std::erase_if(objects, [](const Object& object) { return object.id == ObjectId{}; });
+  std::ranges::sort(objects, {}, &Object::id);
   std::string bytes;
-  if (!message.SerializeToString(&bytes)) {
-    throw std::runtime_error(fmt::format("the state at index {} has {} bytes; the limit is 2 GiB",
-                                         message.index(), message.ByteSizeLong()));
+  const auto append_message = [&](const proto::ShardState& message) {
+    if (message.AppendToString(&bytes) && bytes.size() <= std::numeric_limits<int>::max()) return;
+    throw std::runtime_error(fmt::format("the state at index {} exceeds the limit of 2 GiB",
+                                         to_number(state.metadata.index)));
+  };
+  append_message(state.to_packed_proto());
+  proto::ShardState part;
+  proto::Object& part_object = *part.add_objects();
+  for (const Object& object : objects) {
+    part_object = to_proto(object);
+    append_message(part);
   }
   return bytes;
 }
