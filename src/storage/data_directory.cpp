@@ -14,10 +14,6 @@ constexpr std::string_view identity_file_name = "identity";
 constexpr std::string_view damaged_extension = ".damaged";
 constexpr std::size_t checkpoint_generation_count = 2;
 constexpr std::size_t max_spare_count = 8;
-// The page cache keeps a write's bytes in one folio, and each log write later visits all of it.
-constexpr std::size_t spare_write_byte_count = std::size_t{16} << 10U;
-// A log sync waits for the bytes that the disk has queued before it (journal/segment-files.md).
-constexpr std::size_t spare_write_back_byte_count = std::size_t{128} << 10U;
 
 bool is_replica_file(const std::string& name) {
   return name == identity_file_name || name.ends_with(segment_extension) ||
@@ -129,16 +125,10 @@ void DataDirectory::extend_spare_segment(std::uint64_t byte_count) const {
       file_system_.list_directory(options_.data_directory), temporary_path.filename().native());
   const auto file =
       file_system_.open_file(temporary_path, exists ? OpenMode::overwrite : OpenMode::create);
-  const std::string zeros(spare_write_byte_count, '\0');
-  std::uint64_t offset = file->get_size();
+  const std::uint64_t offset = file->get_size();
   const std::uint64_t end_offset = std::min(offset + byte_count, options_.segment_byte_count);
-  while (offset < end_offset) {
-    const auto bytes = std::string_view(zeros).substr(0, options_.segment_byte_count - offset);
-    file->write_at(offset, bytes);
-    offset += bytes.size();
-    if (offset % spare_write_back_byte_count == 0) file->write_back();
-  }
-  if (offset < options_.segment_byte_count) return;
+  write_zeros(*file, offset, end_offset);
+  if (end_offset < options_.segment_byte_count) return;
   file->sync();
   file_system_.rename_file(temporary_path, path);
   file_system_.sync_directory(options_.data_directory);

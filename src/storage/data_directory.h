@@ -54,7 +54,7 @@ class DataDirectory {
   // Drops all but two checkpoints, and the segments beyond the retained size that precede both.
   // The entries from `reader_index` on stay, within reader_log_byte_count.
   void trim(std::uint64_t replica_id, std::optional<LogIndex> reader_index = {}) const;
-  // Unless a spare file exists, writes at least `byte_count` more bytes of one, so that the next
+  // Unless a spare file exists, writes `byte_count` more bytes of one, so that the next
   // segment overwrites instead of growing.
   void extend_spare_segment(std::uint64_t byte_count) const;
 

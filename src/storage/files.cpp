@@ -11,6 +11,9 @@ namespace {
 // A large file is synced in pieces, because a log sync waits for the writes that the disk has
 // queued before it. See journal/segment-files.md.
 constexpr std::size_t piece_byte_count = std::size_t{1} << 20U;
+constexpr std::size_t write_back_byte_count = std::size_t{128} << 10U;
+// The page cache keeps a write's bytes in one folio, and each later write visits all of that.
+constexpr std::size_t folio_byte_count = std::size_t{16} << 10U;
 
 }  // namespace
 
@@ -57,6 +60,16 @@ Path make_temporary_path(const Path& path) { return Path(path) += temporary_exte
 std::string read_file(FileSystem& file_system, const Path& path) {
   const auto file = file_system.open_file(path, OpenMode::read);
   return file->read_at(0, file->get_size());
+}
+
+void write_zeros(File& file, std::uint64_t offset, std::uint64_t end_offset) {
+  const std::string zeros(folio_byte_count, '\0');
+  while (offset < end_offset) {
+    const auto bytes = std::string_view(zeros).substr(offset % zeros.size(), end_offset - offset);
+    file.write_at(offset, bytes);
+    offset += bytes.size();
+    if (offset % write_back_byte_count == 0) file.write_back();
+  }
 }
 
 void write_file_atomically(FileSystem& file_system, const Path& path, std::string_view bytes) {

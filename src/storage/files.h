@@ -34,6 +34,9 @@ inline constexpr std::string_view temporary_extension = ".temporary";
 
 [[nodiscard]] std::string read_file(FileSystem& file_system, const Path& path);
 
+// Fills the range from `offset` to `end_offset`, in a form that suits later log writes.
+void write_zeros(File& file, std::uint64_t offset, std::uint64_t end_offset);
+
 // Writes a temporary file, syncs it, renames it to `path` and syncs the directory.
 void write_file_atomically(FileSystem& file_system, const Path& path, std::string_view bytes);
 

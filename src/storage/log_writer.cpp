@@ -1,9 +1,17 @@
 #include "storage/log_writer.h"
 
+#include <algorithm>
+
 #include "core/check.h"
 #include "storage/files.h"
 
 namespace nimbara::storage {
+namespace {
+
+// A sync that changes the file's size takes twice as long (journal/segment-files.md).
+constexpr std::uint64_t growth_byte_count = std::uint64_t{128} << 10U;
+
+}  // namespace
 
 LogWriter::LogWriter(FileSystem& file_system, Path directory, std::uint64_t replica_id,
                      std::uint64_t segment_byte_count, const LogContents& contents)
@@ -44,6 +52,7 @@ void LogWriter::add_entry(LogPosition position, std::uint8_t entry_type, std::st
 void LogWriter::sync(LogIndex commit_index) {
   if (buffer_.empty()) return;
   file_->write_at(offset_, buffer_);
+  grow_file();
   file_->sync();
   offset_ += buffer_.size();
   buffer_.clear();
@@ -53,6 +62,14 @@ void LogWriter::sync(LogIndex commit_index) {
       FrameCodec(replica_id_, segment_number_).encode_sync_marker(commit_index, offset_);
   file_->write_at(offset_, marker);
   offset_ += marker.size();
+}
+
+// The next large write would pass the zeros at once.
+void LogWriter::grow_file() {
+  const std::uint64_t end_offset = offset_ + buffer_.size();
+  if (end_offset < file_byte_count_ || buffer_.size() > growth_byte_count / 2) return;
+  file_byte_count_ = std::min(end_offset + growth_byte_count, segment_byte_count_);
+  write_zeros(*file_, end_offset, file_byte_count_);
 }
 
 void LogWriter::add_frame(const Frame& frame) {
@@ -82,6 +99,7 @@ void LogWriter::start_segment() {
   file_system_.sync_directory(directory_);
   file_ = file_system_.open_file(path, OpenMode::overwrite);
   offset_ = bytes.size();
+  file_byte_count_ = file_->get_size();
 }
 
 }  // namespace nimbara::storage

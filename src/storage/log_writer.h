@@ -22,6 +22,7 @@ class LogWriter {
 
  private:
   void add_frame(const Frame& frame);
+  void grow_file();
   void start_segment();
 
   FileSystem& file_system_;
@@ -29,7 +30,8 @@ class LogWriter {
   std::uint64_t replica_id_;
   std::uint64_t segment_byte_count_;
   std::uint64_t segment_number_;
-  std::uint64_t offset_;  // Where buffer_ goes.
+  std::uint64_t offset_;               // Where buffer_ goes.
+  std::uint64_t file_byte_count_ = 0;  // At least.
   LogIndex last_index_;
   std::string hard_state_;
   std::unique_ptr<File> file_;

@@ -132,7 +132,7 @@ std::uint64_t run_until_crash(TestDisk& disk, std::uint64_t synced_index, std::u
       if (++synced_index % 15 != 0) continue;
       disk.store_checkpoint(make_position(synced_index));
       disk.directory.trim(test_replica_id);
-      disk.directory.extend_spare_segment(1);
+      disk.directory.extend_spare_segment(400);
     }
   } catch (const InjectedCrash&) {  // NOLINT(bugprone-empty-catch): the caller recovers.
   }
