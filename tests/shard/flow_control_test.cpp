@@ -1,4 +1,5 @@
 // Grants, snapshots and messages leave the leader in bounded amounts, whatever their total.
+#include "log/feed/reset_pacer.h"
 #include "log/leader/message_dispatcher.h"
 #include "protocol/log_link.h"
 #include "simulation/grant_receiver.h"
@@ -135,6 +136,29 @@ TEST_F(FlowControlTest, LargeSnapshotArrivesInChunksWithTheStateAtItsIndex) {
   EXPECT_TRUE(updates[0].is_reset());
   EXPECT_EQ(updates[0].upserts_size(), 201);
   EXPECT_THAT(updates[1].removals(), ElementsAre(items.back()));
+}
+
+TEST_F(FlowControlTest, LargeSnapshotsStartOneAtATimeInTheOrderOfTheirRequests) {
+  create_objects(reset_object_count_per_slot, "layers: 1 pose { position { x: -1 } }");
+  const ConnectionId second = connect_peer(Role::gateway);
+  const ConnectionId third = connect_peer(Role::gateway);
+  const auto take_reset = [&](ConnectionId connection) {
+    return std::ranges::any_of(take_replies(connection), [](const proto::FromReplica& reply) {
+      return reply.feed_update().is_reset();
+    });
+  };
+  for (const ConnectionId connection : {gateway, third, second}) {
+    send_text(connection,
+              "subscribe { is_reset: true added { cell { layer: LAYER_FINE x: -1 } } }");
+  }
+  send_text(east, "subscribe { is_reset: true added { cell { layer: LAYER_FINE } } }");
+  EXPECT_TRUE(take_reset(gateway));
+  EXPECT_TRUE(take_reset(east)) << "a small snapshot does not wait";
+  for (const ConnectionId connection : {third, second}) {
+    EXPECT_FALSE(take_reset(connection));
+    for (int slot = 0; slot < 2; ++slot) advance_time(50ms);
+    EXPECT_TRUE(take_reset(connection));
+  }
 }
 
 TEST_F(FlowControlTest, NewLeaderDeliversABacklogOneWindowAtATime) {

@@ -65,6 +65,7 @@ void Feed::handle_disconnect(ConnectionId connection) {
   const auto entry = subscribers_.find(connection);
   if (entry == subscribers_.end()) return;
   remove_all_topics(entry->second);
+  pacer_.cancel_reset(connection);
   subscribers_.erase(entry);
 }
 
@@ -99,15 +100,17 @@ void Feed::handle_state_replaced() {
 
 void Feed::end_subscriptions() {
   router_ = {};
+  pacer_ = {};
   subscribers_.clear();
   fine_holder_ids_.clear();
 }
 
 Instant Feed::poll(Instant now) {
-  if (subscribers_.empty()) return Instant::max();
+  if (subscribers_.empty() && !pacer_.is_busy()) return Instant::max();
   if (now < slot_end_time_) return slot_end_time_;
   const Duration step = coordinator::get_step_duration(authority_.get_metadata());
   slot_end_time_ = now < slot_end_time_ + step ? slot_end_time_ + step : now + step;
+  pacer_.advance_slot();
   for (auto& [connection, subscriber] : subscribers_) {
     if (subscriber.replay_index) synchronize_subscriber(subscriber);
     answer_requests(subscriber);
@@ -135,14 +138,13 @@ void Feed::apply_request(Subscriber& subscriber, const proto::Subscribe& subscri
   subscriber.request = subscribe.request();
   if (subscribe.is_reset()) restart_subscription(subscriber, subscribe);
   // The sections of an object that only loses a cell topic stay as they are.
-  std::vector<const Object*> changed_objects;
-  std::vector<const Object*> objects_of_removed_cells;
+  std::vector<ObjectId> changed_ids;
+  std::vector<ObjectId> ids_of_removed_cells;
   for (const proto::Topic& message : subscribe.removed()) {
     const Topic topic = from_proto(message);
     if (!subscriber.topics.contains(topic)) continue;
     remove_topic(subscriber, topic);
-    index_.append_members(topic,
-                          is_holder_topic(topic) ? changed_objects : objects_of_removed_cells);
+    index_.append_members(topic, is_holder_topic(topic) ? changed_ids : ids_of_removed_cells);
   }
   for (const proto::Topic& message : subscribe.added()) {
     const Topic topic = from_proto(message);
@@ -152,11 +154,11 @@ void Feed::apply_request(Subscriber& subscriber, const proto::Subscribe& subscri
                            fmt::format("a subscriber may have {} topics", max_topic_count));
     }
     add_topic(subscriber, topic);
-    if (subscriber.is_synchronized) index_.append_members(topic, changed_objects);
+    if (subscriber.is_synchronized) index_.append_members(topic, changed_ids);
   }
   if (!subscriber.is_synchronized) return synchronize_subscriber(subscriber);
-  add_objects(subscriber, std::move(changed_objects), /*are_upserts_needed=*/true);
-  add_objects(subscriber, std::move(objects_of_removed_cells), /*are_upserts_needed=*/false);
+  add_objects(subscriber, std::move(changed_ids), /*are_upserts_needed=*/true);
+  add_objects(subscriber, std::move(ids_of_removed_cells), /*are_upserts_needed=*/false);
   send_update(subscriber, make_update_header(authority_.get_metadata()));
 }
 
@@ -165,6 +167,7 @@ void Feed::restart_subscription(Subscriber& subscriber, const proto::Subscribe& 
   remove_all_topics(subscriber);
   subscriber.topics.reserve(std::min<std::size_t>(subscribe.added_size(), max_topic_count));
   subscriber.is_synchronized = false;
+  pacer_.cancel_reset(subscriber.connection);
   const LogIndex index{subscribe.minimum_index()};
   const bool can_resume = subscribe.has_resume_world_time_us() &&
                           history_.has_entries_after(index) &&
@@ -189,17 +192,17 @@ void Feed::remove_all_topics(Subscriber& subscriber) {
 }
 
 // Adds a removal for each object outside the subscriber's topics, and an upsert for the others.
-void Feed::add_objects(Subscriber& subscriber, std::vector<const Object*> objects,
-                       bool are_upserts_needed) {
-  std::ranges::sort(objects, {}, &Object::id);
-  objects.erase(std::unique(objects.begin(), objects.end()), objects.end());
+void Feed::add_objects(Subscriber& subscriber, std::vector<ObjectId> ids, bool are_upserts_needed) {
+  std::ranges::sort(ids);  // This is about the order of the store.
+  ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
   FeedSnapshot snapshot;
-  for (const Object* object : objects) {
-    const Access access = subscriber.get_access(*object);
+  for (const ObjectId id : ids) {
+    const Object& object = authority_.get_store().get(id);
+    const Access access = subscriber.get_access(object);
     if (access == Access::none) {
-      subscriber.update.add_number(Update::kRemovalsFieldNumber, to_number(object->id));
+      subscriber.update.add_number(Update::kRemovalsFieldNumber, to_number(id));
     } else if (are_upserts_needed) {
-      snapshot.add_object(*object, access);
+      snapshot.add_object(object, access);
     }
   }
   subscriber.snapshot_byte_count =
@@ -279,9 +282,12 @@ void Feed::synchronize_subscriber(Subscriber& subscriber) {
       std::ranges::any_of(subscriber.waiting_requests, [&](const proto::Subscribe& request) {
         return LogIndex{request.minimum_index()} > authority_.get_metadata().index;
       });
-  if (!is_too_early && byte_count <= max_queue_byte_count_ / reset_queue_divisor) {
-    send_reset(subscriber);
+  if (is_too_early || byte_count > max_queue_byte_count_ / reset_queue_divisor) {
+    return pacer_.cancel_reset(subscriber.connection);
   }
+  std::size_t object_count = 0;
+  for (const Topic& topic : subscriber.topics) object_count += index_.count_cell_members(topic);
+  if (pacer_.admit_reset(subscriber.connection, object_count)) send_reset(subscriber);
 }
 
 void Feed::send_replay(Subscriber& subscriber, LogIndex start_index) {
@@ -292,20 +298,19 @@ void Feed::send_replay(Subscriber& subscriber, LogIndex start_index) {
     if (subscriber.replay_index) return;
   }
   // The history has the steps of these roots only in slices.
-  std::vector<const Object*> roots;
-  for (const ObjectId id : fine_holder_ids_) {
-    const Object* root = authority_.get_store().find(id);
-    if (root != nullptr && subscriber.topics.contains({.holder = id})) roots.push_back(root);
-  }
+  std::vector<ObjectId> roots;
+  std::ranges::copy_if(fine_holder_ids_, std::back_inserter(roots), [&](ObjectId id) {
+    return authority_.get_store().contains(id) && subscriber.topics.contains({.holder = id});
+  });
   add_objects(subscriber, std::move(roots), /*are_upserts_needed=*/true);
   send_update(subscriber, make_update_header(authority_.get_metadata()));
 }
 
 void Feed::send_reset(Subscriber& subscriber) {
   subscriber.snapshot_byte_count = 0;
-  std::vector<const Object*> objects;
-  for (const Topic& topic : subscriber.topics) index_.append_members(topic, objects);
-  add_objects(subscriber, std::move(objects), /*are_upserts_needed=*/true);
+  std::vector<ObjectId> ids;
+  for (const Topic& topic : subscriber.topics) index_.append_members(topic, ids);
+  add_objects(subscriber, std::move(ids), /*are_upserts_needed=*/true);
   proto::FeedUpdate header = make_update_header(authority_.get_metadata());
   header.set_is_reset(true);
   *header.mutable_map() = authority_.get_metadata().map;

@@ -11,6 +11,7 @@
 #include "log/feed/feed_interest.h"
 #include "log/feed/feed_router.h"
 #include "log/feed/recent_events.h"
+#include "log/feed/reset_pacer.h"
 #include "log/service/peer_table.h"
 
 namespace nimbara::shard {
@@ -31,6 +32,8 @@ class Feed {
   void handle_state_replaced();
   void end_subscriptions();
   [[nodiscard]] Instant poll(Instant now);
+  // Its subscriber gets no answer meanwhile.
+  [[nodiscard]] bool is_sending_large_snapshot() const { return pacer_.is_busy(); }
 
  private:
   struct Subscriber : FeedRecipient {
@@ -53,8 +56,7 @@ class Feed {
   void add_topic(Subscriber& subscriber, const Topic& topic);
   void remove_topic(Subscriber& subscriber, const Topic& topic);
   void remove_all_topics(Subscriber& subscriber);
-  void add_objects(Subscriber& subscriber, std::vector<const Object*> objects,
-                   bool are_upserts_needed);
+  void add_objects(Subscriber& subscriber, std::vector<ObjectId> ids, bool are_upserts_needed);
 
   void note_holder(ObjectId id);
   void add_holder_movement(const proto::BatchHeader& batch);
@@ -74,6 +76,7 @@ class Feed {
   TopicIndex index_;
   FeedHistory history_;
   FeedRouter router_;
+  ResetPacer pacer_;
   ObjectEncoder encoder_;
   std::map<ConnectionId, Subscriber> subscribers_;
   Instant slot_end_time_;

@@ -44,13 +44,18 @@ void TopicIndex::move_object(ObjectId id, const Placement& before, const Placeme
   }
 }
 
-void TopicIndex::append_members(const Topic& topic, std::vector<const Object*>& members) const {
+void TopicIndex::append_members(const Topic& topic, std::vector<ObjectId>& ids) const {
   if (is_holder_topic(topic)) {
-    if (const Object* holder = store_.find(topic.holder)) members.push_back(holder);
-    for (const ObjectId id : store_.get_held_ids(topic.holder)) members.push_back(&store_.get(id));
+    if (store_.contains(topic.holder)) ids.push_back(topic.holder);
+    std::ranges::copy(store_.get_held_ids(topic.holder), std::back_inserter(ids));
   } else if (const auto entry = member_ids_.find(topic); entry != member_ids_.end()) {
-    for (const ObjectId id : entry->second) members.push_back(&store_.get(id));
+    std::ranges::copy(entry->second, std::back_inserter(ids));
   }
+}
+
+std::size_t TopicIndex::count_cell_members(const Topic& topic) const {
+  const auto entry = member_ids_.find(topic);
+  return entry == member_ids_.end() ? 0 : entry->second.size();
 }
 
 }  // namespace nimbara::shard

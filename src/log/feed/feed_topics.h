@@ -33,7 +33,9 @@ class TopicIndex {
   void rebuild_index();
   // An absent object has no layers.
   void move_object(ObjectId id, const Placement& before, const Placement& after);
-  void append_members(const Topic& topic, std::vector<const Object*>& members) const;
+  void append_members(const Topic& topic, std::vector<ObjectId>& ids) const;
+  // Returns 0 for a holder topic.
+  [[nodiscard]] std::size_t count_cell_members(const Topic& topic) const;
 
  private:
   const ObjectStore& store_;
