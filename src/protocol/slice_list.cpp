@@ -13,10 +13,14 @@ Cell get_slice_cell(const proto::MovementSlice& slice) {
   return {InstanceId{slice.instance()}, slice.cell_x(), slice.cell_y()};
 }
 
-// Drops the leading slices with a lower cell. Returns the next one if it has `cell`.
-const Slice* skip_to_cell(std::span<const Slice>& slices, const Cell& cell) {
-  while (!slices.empty() && slices.front().cell < cell) slices = slices.subspan(1);
-  return !slices.empty() && slices.front().cell == cell ? slices.data() : nullptr;
+// Drops the leading slices up to `cell`, and returns the first one that has it. No keys are
+// repeated twice, so a small record can't expand to more than the previous step.
+const Slice* take_slice(std::span<const Slice>& slices, const Cell& cell) {
+  const Slice* found = nullptr;
+  for (; !slices.empty() && slices.front().cell <= cell; slices = slices.subspan(1)) {
+    if (found == nullptr && slices.front().cell == cell) found = slices.data();
+  }
+  return found;
 }
 
 bool is_uniform(std::string_view changes, std::size_t row_count) {
@@ -35,7 +39,7 @@ std::shared_ptr<const SliceList> SliceList::expand_batch(const proto::Batch& bat
   // Until the second loop, `rows` is what precedes the message's `changes`.
   for (const proto::MovementSlice& message : batch.slices()) {
     Slice& slice = list->slices_.emplace_back(Slice{get_slice_cell(message)});
-    const Slice* base = skip_to_cell(previous, slice.cell);
+    const Slice* base = take_slice(previous, slice.cell);
     if (message.has_changes()) {
       if (base == nullptr) return nullptr;
       slice = {slice.cell, base->row_count, base->key_byte_count, message.changes().empty(),
@@ -66,7 +70,7 @@ std::shared_ptr<const SliceList> SliceList::expand_batch(const proto::Batch& bat
 
 void SliceList::omit_repeated_keys(proto::Batch& batch, std::span<const Slice> previous) {
   for (proto::MovementSlice& message : *batch.mutable_slices()) {
-    const Slice* base = skip_to_cell(previous, get_slice_cell(message));
+    const Slice* base = take_slice(previous, get_slice_cell(message));
     const std::string_view rows = message.rows();
     if (base == nullptr || !rows.starts_with(base->get_keys())) continue;
     const std::string_view changes = rows.substr(base->key_byte_count);

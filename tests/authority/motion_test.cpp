@@ -72,6 +72,14 @@ TEST_F(MotionTest, OmittedKeysNeedARecentStep) {
   expect_rejection(record, proto::VERDICT_MALFORMED);
 }
 
+TEST_F(MotionTest, KeysOfOneSliceAreRepeatedOnlyOnce) {
+  take_uniform_steps();
+  proto::Record record = make_step();
+  proto::Batch& batch = *record.mutable_session_record()->mutable_batch();
+  *batch.add_slices() = batch.slices(0);
+  expect_rejection(record, proto::VERDICT_MALFORMED);
+}
+
 TEST_F(MotionTest, RulesVersion2RejectsOmittedKeys) {
   reload_with_rules_version(2);
   EXPECT_EQ(apply_record(make_step(-10)).verdict, proto::VERDICT_ACCEPTED);
