@@ -12,7 +12,6 @@
 namespace nimbara::simulation {
 namespace {
 
-constexpr std::uint64_t buffer_release_slot_count = 1'024;
 constexpr std::size_t prefetch_distance = 16;
 
 // A report only chooses the direction of each step, so no rate of reports gains speed. One from
@@ -99,7 +98,6 @@ void MovementSystem::step_early(Slot slot) {
 void MovementSystem::step_all(Slot previous_slot, Slot slot) {
   start_pass();
   previous_slot_ = previous_slot;
-  if (to_number(slot) % buffer_release_slot_count == 0) slices_.release_buffers();
   step_remaining_npcs(slot);
   for (auto& [id, controller] : controllers_) {
     Object& character = store_.get(id);

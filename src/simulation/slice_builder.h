@@ -3,7 +3,6 @@
 
 #include <vector>
 
-#include "core/containers.h"
 #include "protocol/movement.h"
 #include "protocol/record.pb.h"
 
@@ -15,22 +14,26 @@ class SliceBuilder {
   // for rows in the order of cell and then id.
   [[nodiscard]] MovementRow& add_row(const Pose& pose) {
     const Cell cell = get_cell(pose, fine_cell_shift);
-    if (current_rows_ == nullptr || cell != current_cell_) [[unlikely]] {
-      select_cell(cell);
-    }
-    return current_rows_->emplace_back();
+    if (runs_.empty() || cell != runs_.back().cell) [[unlikely]]
+      runs_.push_back({cell, rows_.size()});
+    ++runs_.back().row_count;
+    return rows_.emplace_back();
   }
   // Adds the slices to `batch` in cell order, and keeps the buffers for the next step.
   void write_slices(proto::Batch& batch);
-  // Frees the buffers, including those of cells that no object occupies any more.
-  void release_buffers();
 
  private:
-  void select_cell(const Cell& cell);
+  // Consecutive rows with one cell.
+  struct Run {
+    Cell cell;
+    std::size_t first_index = 0;
+    std::size_t row_count = 0;
+    auto operator<=>(const Run&) const = default;
+  };
 
-  HashMap<Cell, std::vector<MovementRow>> rows_by_cell_;
-  Cell current_cell_;
-  std::vector<MovementRow>* current_rows_ = nullptr;  // Those of current_cell_.
+  std::vector<MovementRow> rows_;
+  std::vector<Run> runs_;
+  std::vector<MovementRow> merged_rows_;  // A buffer for a cell with several runs.
 };
 
 }  // namespace nimbara::simulation
