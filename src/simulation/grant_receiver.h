@@ -13,12 +13,17 @@ class GrantReceiver {
   // Returns whole groups with their contents, holders first; nothing for a partial grant.
   [[nodiscard]] std::vector<Object> receive_grant(const proto::Grant& grant);
   // Call it for each Attached. The leader repeats an incomplete group from its start.
-  void discard_partial_group() { objects_.clear(); }
+  void discard_partial_group() {
+    objects_.clear();
+    is_incomplete_ = false;
+  }
+  [[nodiscard]] bool is_incomplete() const { return is_incomplete_; }
   void write_position(proto::Attach& attach) const { attach.MergeFrom(position_); }
 
  private:
   std::vector<Object> objects_;
   proto::Attach position_;
+  bool is_incomplete_ = false;
 };
 
 }  // namespace nimbara::simulation

@@ -6,7 +6,7 @@ namespace nimbara::simulation {
 namespace {
 
 // Gateways resend, so an input beyond the limit is dropped.
-constexpr std::size_t max_returned_input_count = 16'384;
+constexpr int max_returned_input_count = 16'384;
 
 }  // namespace
 
@@ -29,7 +29,6 @@ void Outbox::handle_saved(Sequence sequence) {
 Sequence Outbox::send_record(proto::SessionRecord record,
                              std::vector<MessageKey> consumed_messages) {
   last_sequence_ = get_successor(last_sequence_);
-  if (record.has_handoff()) last_handoff_sequence_ = last_sequence_;
   record.set_session(to_number(session_));
   record.set_sequence(to_number(last_sequence_));
   steps_.compress_record(record);
@@ -46,19 +45,13 @@ void Outbox::send_request(const proto::ToReplica& message) {
 }
 
 void Outbox::return_input(proto::Input input) {
-  if (returned_inputs_.size() >= max_returned_input_count) return;
-  returned_inputs_.push_back({last_handoff_sequence_, std::move(input)});
+  if (returned_inputs_.inputs().inputs_size() >= max_returned_input_count) return;
+  *returned_inputs_.mutable_inputs()->add_inputs() = std::move(input);
 }
 
 void Outbox::flush_returned_inputs() {
-  if (!is_attached_) return;
-  proto::ToReplica message;
-  while (!returned_inputs_.empty() &&
-         returned_inputs_.front().handoff_sequence <= saved_sequence_) {
-    *message.mutable_inputs()->add_inputs() = std::move(returned_inputs_.front().input);
-    returned_inputs_.pop_front();
-  }
-  if (message.has_inputs()) link_.send(message);
+  if (is_attached_ && returned_inputs_.has_inputs())
+    link_.send(std::exchange(returned_inputs_, {}));
 }
 
 }  // namespace nimbara::simulation

@@ -30,8 +30,7 @@ class Outbox {
   // Drops the message while suspended.
   void send_request(const proto::ToReplica& message);
 
-  // Queues an input for the leader. It leaves once every earlier handoff is saved, because until
-  // then the leader would route it back to this node.
+  // Queues an input for the leader, which holds it until every earlier handoff is saved.
   void return_input(proto::Input input);
   void flush_returned_inputs();
 
@@ -47,20 +46,15 @@ class Outbox {
     std::string message;
     std::vector<MessageKey> consumed_messages;
   };
-  struct ReturnedInput {
-    Sequence handoff_sequence{};
-    proto::Input input;
-  };
 
   LogLink& link_;
   SessionId session_;
   bool is_attached_ = false;
   Sequence last_sequence_{};
-  Sequence last_handoff_sequence_{};
   Sequence saved_sequence_{};
   StepHistory steps_;
   std::deque<UnsavedRecord> unsaved_records_;
-  std::deque<ReturnedInput> returned_inputs_;
+  proto::ToReplica returned_inputs_;
   std::set<MessageKey> consumed_messages_;
 };
 

@@ -53,7 +53,7 @@ void Partition::handle_scripts() {
   }
 }
 
-void Partition::adopt_objects(std::vector<Object> objects, Slot covered_slot) {
+void Partition::adopt_objects(std::vector<Object> objects, Slot covered_slot, MoveTable& moves) {
   // Only a slot that this partition has yet to step makes the roots skip.
   const Slot latest_slot{to_number(context_.get_current_slot()) + max_clock_skew_slot_count};
   const Slot skipped_slot =
@@ -71,6 +71,7 @@ void Partition::adopt_objects(std::vector<Object> objects, Slot covered_slot) {
     refresh_scripts(root);
     scripts_.adopt_root(id);
     script_costs_.update_cost(id);
+    if (auto move = moves.extract(id)) inputs_.handle_input(move.mapped());
   }
   catch_up(root_ids, covered_slot);
   retry_handlers();

@@ -10,6 +10,8 @@
 
 namespace nimbara::simulation {
 
+using MoveTable = std::map<ObjectId, proto::Input>;  // By character.
+
 class Partition {
  public:
   Partition(SessionContext& context, PartitionId id);
@@ -25,8 +27,8 @@ class Partition {
   // Call it after a reload.
   void handle_scripts();
   void handle_resume() { inputs_.restart_input_timers(); }
-  // `objects` are whole groups with their contents, holders first.
-  void adopt_objects(std::vector<Object> objects, Slot covered_slot);
+  // `objects` are whole groups with their contents, holders first. Takes their `moves`.
+  void adopt_objects(std::vector<Object> objects, Slot covered_slot, MoveTable& moves);
   // Both return false if they concern no character of this partition.
   bool handle_input(proto::Input& input);
   bool handle_target_reply(const proto::TargetReply& reply);

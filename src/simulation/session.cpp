@@ -23,6 +23,7 @@ void Session::resume(const proto::Attached& attached) {
   context_.outbox.resume(Sequence{attached.last_sequence()});
   context_.restrictions = attached.restrictions();
   grants_.discard_partial_group();
+  arriving_moves_.clear();
   handle_definition(attached.definition());
   handle_map(attached.map());
   for (auto& [id, partition] : partitions_) partition.handle_resume();
@@ -140,15 +141,23 @@ void Session::handle_grant(const proto::Grant& grant) {
   }
   ghost_feed_.flush_subscriptions(now);
   for (auto& [id, objects] : objects_by_partition) {
-    ensure_partition(id).adopt_objects(std::move(objects), Slot{grant.covered_slot()});
+    ensure_partition(id).adopt_objects(std::move(objects), Slot{grant.covered_slot()},
+                                       arriving_moves_);
   }
+  if (grants_.is_incomplete()) return;
+  for (auto& [id, move] : std::exchange(arriving_moves_, {})) handle_input(move);
 }
 
 void Session::handle_input(proto::Input& input) {
   for (auto& [id, partition] : partitions_) {
     if (partition.handle_input(input)) return;
   }
-  context_.outbox.return_input(std::move(input));
+  if (input.has_move() && grants_.is_incomplete()) {
+    proto::Input& latest = arriving_moves_[ObjectId{input.character()}];
+    if (input.move().sequence() >= latest.move().sequence()) latest = std::move(input);
+  } else {
+    context_.outbox.return_input(std::move(input));
+  }
 }
 
 void Session::handle_target_reply(const proto::TargetReply& reply) {

@@ -47,6 +47,7 @@ class Session {
   GhostFeed& ghost_feed_;
   std::map<PartitionId, Partition> partitions_;
   GrantReceiver grants_;
+  MoveTable arriving_moves_;  // Of unknown characters, while a grant is incomplete.
   PartitionId last_script_partition_{};
 };
 

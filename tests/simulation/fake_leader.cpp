@@ -29,7 +29,9 @@ void FakeLeader::handle_message(ConnectionId connection, std::string_view bytes)
   if (peer.session == SessionId{}) return;
   if (message.has_heartbeat()) handle_heartbeat(peer, message.heartbeat());
   if (message.has_target_request()) handle_target_request(peer.session, message.target_request());
-  for (const proto::Input& input : message.inputs().inputs()) route_input(input);
+  for (const proto::Input& input : message.inputs().inputs()) {
+    returned_inputs_.emplace_back(environment_.get_time(), input);
+  }
   if (message.has_session_record()) {
     proto::Record record;
     *record.mutable_session_record() = message.session_record();
@@ -45,6 +47,11 @@ Instant FakeLeader::poll() {
     const proto::Record record = std::move(proposals_.front().second);
     proposals_.pop_front();
     apply_record(record);
+  }
+  while (!returned_inputs_.empty() &&
+         (proposals_.empty() || proposals_.front().first > returned_inputs_.front().first)) {
+    route_input(returned_inputs_.front().second);
+    returned_inputs_.pop_front();
   }
   return proposals_.empty() ? Instant::max() : proposals_.front().first + commit_delay;
 }

@@ -71,7 +71,8 @@ class FakeLeader final : public Process {
   Instant world_origin_;
   std::uint64_t term_ = 1;
   std::map<ConnectionId, Peer> peers_;
-  std::deque<std::pair<Instant, proto::Record>> proposals_;  // With the time of the proposal.
+  std::deque<std::pair<Instant, proto::Record>> proposals_;       // With the time of the proposal.
+  std::deque<std::pair<Instant, proto::Input>> returned_inputs_;  // They follow earlier proposals.
   std::vector<SavedRecord> saved_records_;
   std::vector<std::string> rejections_;
   std::map<SessionId, proto::Heartbeat> heartbeats_;

@@ -12,15 +12,59 @@ constexpr Duration first_input_timeout = 1s;
 
 }  // namespace
 
-void InputRouter::route_inputs(proto::Inputs& inputs, bool is_returned) {
+void InputRouter::route_inputs(proto::Inputs& inputs) {
   std::string_view moves = inputs.moves();
   while (const std::optional<PackedMove> move = take_packed_move(moves)) route_move(*move);
+  for (proto::Input& input : *inputs.mutable_inputs()) route_input(std::move(input));
+}
+
+void InputRouter::route_returned_inputs(SessionId former_owner, proto::Inputs& inputs) {
+  const auto handoffs = returned_inputs_.find(former_owner);
   for (proto::Input& input : *inputs.mutable_inputs()) {
-    if (is_returned) {
-      if (input.return_count() >= max_input_return_count) continue;
-      input.set_return_count(input.return_count() + 1);
+    if (input.return_count() >= max_input_return_count) continue;
+    input.set_return_count(input.return_count() + 1);
+    if (handoffs == returned_inputs_.end()) {
+      route_input(std::move(input));
+    } else if (std::ssize(handoffs->second.back()) < max_queued_input_count) {
+      handoffs->second.back().push_back(std::move(input));
     }
-    route_input(std::move(input));
+  }
+}
+
+void InputRouter::handle_handoff_applied(SessionId session) {
+  const auto handoffs = returned_inputs_.find(session);
+  if (handoffs == returned_inputs_.end()) return;
+  std::map<SessionId, proto::FromReplica> moves_by_owner;
+  for (proto::Input& input : handoffs->second.front()) {
+    const std::optional<SessionId> owner = find_new_owner(ObjectId{input.character()});
+    if (owner && input.has_move()) {
+      *moves_by_owner[*owner].mutable_inputs()->add_inputs() = std::move(input);
+    } else {
+      route_input(std::move(input));
+    }
+  }
+  handoffs->second.pop_front();
+  if (handoffs->second.empty()) returned_inputs_.erase(handoffs);
+
+  if (const auto queue = queues_.find(session); queue != queues_.end()) {
+    const std::string bytes =
+        std::exchange(*queue->second.message.mutable_inputs()->mutable_moves(), {});
+    std::string_view moves = bytes;
+    while (const std::optional<PackedMove> move = take_packed_move(moves)) {
+      if (const std::optional<SessionId> owner = find_new_owner(move->character)) {
+        *moves_by_owner[*owner].mutable_inputs()->mutable_moves() += move->bytes;
+      } else {
+        route_move(*move);
+      }
+    }
+  }
+
+  // A node keeps the moves of unknown characters while a Grant is incomplete.
+  proto::FromReplica grant_start;
+  grant_start.mutable_grant()->set_is_partial(true);
+  for (const auto& [owner, message] : moves_by_owner) {
+    sessions_.send(owner, grant_start);
+    sessions_.send(owner, message);
   }
 }
 
@@ -77,6 +121,15 @@ Instant InputRouter::flush_inputs(Instant now, std::optional<Instant> step_time,
     }
   }
   return deadline;
+}
+
+std::optional<SessionId> InputRouter::find_new_owner(ObjectId character) const {
+  const SessionId owner = authority_.get_tally().find_owner(character);
+  if (!sessions_.is_attached(owner) || sessions_.has_unsent_grants(owner) ||
+      authority_.get_store().get(character).grant_index != authority_.get_metadata().index) {
+    return std::nullopt;
+  }
+  return owner;
 }
 
 void InputRouter::route_move(const PackedMove& move) {

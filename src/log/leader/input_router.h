@@ -1,6 +1,7 @@
 // Relays players' inputs to the current owners of their characters. Delivery is best effort.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 
@@ -21,8 +22,14 @@ class InputRouter {
   InputRouter(const Authority& authority, SessionTable& sessions, DormantWaker& waker)
       : authority_(authority), sessions_(sessions), waker_(waker) {}
 
-  // Moves from the elements of `inputs`. `is_returned` means that they come from a former owner.
-  void route_inputs(proto::Inputs& inputs, bool is_returned);
+  // Both move from the elements of `inputs`.
+  void route_inputs(proto::Inputs& inputs);
+  // They wait for the handoffs that `former_owner` has proposed.
+  void route_returned_inputs(SessionId former_owner, proto::Inputs& inputs);
+  void handle_handoff_proposed(SessionId session) { returned_inputs_[session].emplace_back(); }
+  // Call it before SessionTable::handle_applied. It sends the characters' moves ahead of their
+  // Grant, so that a step that catches up applies them.
+  void handle_handoff_applied(SessionId session);
   // Call it after SessionTable::handle_applied, so that a login follows its character's Grant.
   void handle_applied(const proto::Record& record, const ApplyResult& result, Instant now);
   // The former shard of an imported character has dropped its inputs. Returns whether a member of
@@ -45,6 +52,8 @@ class InputRouter {
     bool has_queued_input = false;
   };
 
+  // Returns the owner if the latest record has granted `character`, and that Grant is the next one.
+  [[nodiscard]] std::optional<SessionId> find_new_owner(ObjectId character) const;
   void route_move(const PackedMove& move);
   void route_input(proto::Input input);
 
@@ -52,6 +61,8 @@ class InputRouter {
   SessionTable& sessions_;
   DormantWaker& waker_;
   std::map<SessionId, Queue> queues_;
+  // One element for each handoff that is proposed and not applied; never empty.
+  std::map<SessionId, std::deque<std::vector<proto::Input>>> returned_inputs_;
   std::map<ObjectId, ImportedCharacter> imported_characters_;  // Until their first relayed input.
   HashMap<ObjectId, proto::Input> waiting_logins_;  // Of characters whose Wake is in flight.
 };

@@ -46,9 +46,13 @@ void LeaderService::handle_message(ConnectionId connection, Role role, proto::To
                                    std::string_view bytes) {
   switch (message.type_case()) {
     case proto::ToReplica::kInputs:
+      if (role == Role::simulation) {
+        return router_.route_returned_inputs(sessions_.get_session(connection),
+                                             *message.mutable_inputs());
+      }
       send_move_deadlines(authority_.get_metadata(), coordinator_, proposer_.get_world_time_us(),
                           message.inputs(), peers_, connection);
-      return router_.route_inputs(*message.mutable_inputs(), role == Role::simulation);
+      return router_.route_inputs(*message.mutable_inputs());
     case proto::ToReplica::kAttach:
     case proto::ToReplica::kKeyRequest:
       if (admit_proposal(connection)) districts_.handle_message(connection, message);
@@ -98,6 +102,9 @@ void LeaderService::handle_disconnect(ConnectionId connection) {
 void LeaderService::handle_applied(const proto::Record& record, const ApplyResult& result) {
   proposer_.handle_applied();
   if (result.verdict == proto::VERDICT_ACCEPTED) record_step_stages(record);
+  if (record.session_record().has_handoff()) {
+    router_.handle_handoff_applied(SessionId{record.session_record().session()});
+  }
   sessions_.handle_applied(record, result);
   administration_.handle_applied(record, result);
   waker_.handle_applied(record);
@@ -161,6 +168,7 @@ void LeaderService::propose_session_record(ConnectionId connection,
   }
   if (!admit_proposal(connection)) return;
   proposer_.propose_session_record(session_record, bytes, authority_.get_metadata());
+  if (session_record.has_handoff()) router_.handle_handoff_proposed(session);
   coordinator_.handle_record_proposed(session);
   node_isolation_.record_contact(connection, environment_.get_time());
 }

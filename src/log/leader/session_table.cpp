@@ -3,12 +3,12 @@
 #include <fmt/core.h>
 
 #include "coordinator/failure_detector.h"
+#include "protocol/heartbeat.h"
 
 namespace nimbara::shard {
 namespace {
 
 constexpr std::size_t max_node_name_byte_count = 256;
-constexpr Duration heartbeat_interval = 50ms;
 // Far fewer than the steps that a node may be ahead of the log.
 constexpr std::int64_t max_unreported_slot_count = 2;
 
@@ -52,7 +52,10 @@ void SessionTable::handle_applied(const proto::Record& record, const ApplyResult
   const SessionId writer{record.session_record().session()};
   if (result.verdict == proto::VERDICT_ACCEPTED && is_attached(writer)) {
     unreported_sequences_[writer] = Sequence{record.session_record().sequence()};
-    if (!can_await_heartbeat(record.session_record().batch().header())) send_saved(writer);
+    if (!record.session_record().has_handoff() &&
+        !can_await_heartbeat(record.session_record().batch().header())) {
+      send_saved(writer);
+    }
   }
   if (auto entry = connections_.extract(result.closed_session)) {
     grant_queues_.erase(entry.key());
@@ -94,7 +97,7 @@ Sequence SessionTable::take_unreported_sequence(SessionId session) {
 // A record that is no batch has slot 0.
 bool SessionTable::can_await_heartbeat(const proto::BatchHeader& header) const {
   const Duration reply_time =
-      std::chrono::microseconds{proposer_.get_world_time_us()} + heartbeat_interval;
+      std::chrono::microseconds{proposer_.get_world_time_us()} + node_heartbeat_interval;
   const std::int64_t reply_slot =
       reply_time / coordinator::get_step_duration(authority_.get_metadata());
   return header.slot() != 0 &&
