@@ -54,6 +54,9 @@ void Partition::handle_scripts() {
 }
 
 void Partition::adopt_objects(std::vector<Object> objects, Slot covered_slot, MoveTable& moves) {
+  if (store_.get_object_count() == 0) {
+    scheduler_.prepare_first_step(context_.environment.get_time(), covered_slot);
+  }
   // Only a slot that this partition has yet to step makes the roots skip.
   const Slot latest_slot{to_number(context_.get_current_slot()) + max_clock_skew_slot_count};
   const Slot skipped_slot =
@@ -135,7 +138,8 @@ Instant Partition::poll() {
       to_number(previous_slot) - to_number(scheduler_.get_covered_slot()));
   scripts_.follow_clock(context_.step_duration * regressed_slot_count);
   for (const auto& [slot, root_ids] : movement_.take_resumed_roots()) catch_up(root_ids, slot);
-  if (can_start_step() && scheduler_.get_covered_slot() < current_slot) {
+  if (can_start_step() && scheduler_.get_covered_slot() < current_slot &&
+      now >= scheduler_.get_earliest_step_time()) {
     scheduler_.start_step(now, script_costs_.get_total_cost());
     scripts_.start_step(get_successor(scheduler_.get_covered_slot()));
   }
@@ -156,8 +160,9 @@ Instant Partition::poll() {
   const Instant step_time =
       can_start_step() ? context_.get_start_time(get_successor(scheduler_.get_covered_slot()))
                        : Instant::max();
-  return std::min({step_time, get_early_step_time(), inputs_.get_retry_time(),
-                   planner_.get_order_deadline(), loans_.get_poll_time()});
+  return std::min(
+      {std::max(std::min(step_time, get_early_step_time()), scheduler_.get_earliest_step_time()),
+       inputs_.get_retry_time(), planner_.get_order_deadline(), loans_.get_poll_time()});
 }
 
 bool Partition::has_script_work() const {

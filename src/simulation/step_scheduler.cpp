@@ -10,6 +10,8 @@ constexpr Duration max_script_slice = 2ms;
 // A clock rate of 11%, which leaves slack above the promised 10%.
 constexpr int max_slot_count_per_step = 9;
 constexpr std::size_t clock_rate_step_count = 8;
+// Gateways resend the moves when they see the takeover's map.
+constexpr Duration move_resend_delay = 6ms;
 
 }  // namespace
 
@@ -20,6 +22,12 @@ void StepScheduler::follow_clock(Slot current_slot) {
   if (to_number(covered_slot_) <= to_number(current_slot) + max_clock_skew_slot_count) return;
   covered_slot_ = current_slot;
   recent_slots_.clear();
+}
+
+void StepScheduler::prepare_first_step(Instant now, Slot covered_slot) {
+  if (covered_slot == Slot{} || !recent_slots_.empty() || is_step_running()) return;
+  if (covered_slot < covered_slot_) covered_slot_ = Slot{to_number(covered_slot_) - 1};
+  earliest_step_time_ = now + move_resend_delay;
 }
 
 void StepScheduler::start_step(Instant now, Duration script_cost) {

@@ -27,6 +27,10 @@ class StepScheduler {
   [[nodiscard]] Slot get_covered_slot() const { return covered_slot_; }
   // Follows a world clock that a new leader has set back, instead of waiting for it.
   void follow_clock(Slot current_slot);
+  // For the first groups of a new partition, whose steps end at `covered_slot`. The first step
+  // waits for their resent moves, and is that of the current slot if they lack it.
+  void prepare_first_step(Instant now, Slot covered_slot);
+  [[nodiscard]] Instant get_earliest_step_time() const { return earliest_step_time_; }
 
   [[nodiscard]] bool is_step_running() const { return start_time_.has_value(); }
   void start_step(Instant now, Duration script_cost);
@@ -56,6 +60,7 @@ class StepScheduler {
   Slot covered_slot_;
   std::deque<Slot> recent_slots_;  // Of the latest steps.
   std::optional<Instant> start_time_;
+  Instant earliest_step_time_;
   Instant last_finish_time_;
   Instant last_poll_time_;
   // The longest time between two polls, in this step and in the previous one.

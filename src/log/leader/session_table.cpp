@@ -17,12 +17,6 @@ std::string describe_closure(const proto::Record& record, const ApplyResult& res
   return fmt::format("{}: {}", proto::Verdict_Name(result.verdict), result.rejection_detail);
 }
 
-std::uint64_t get_covered_slot(const proto::Record& record) {
-  const auto& imported_groups = record.import_entries().groups();
-  return imported_groups.empty() ? record.session_record().handoff().covered_slot()
-                                 : imported_groups[0].covered_slot();
-}
-
 }  // namespace
 
 void SessionTable::handle_attach(ConnectionId connection, const proto::Attach& attach) {
@@ -56,6 +50,11 @@ void SessionTable::handle_applied(const proto::Record& record, const ApplyResult
         !can_await_heartbeat(record.session_record().batch().header())) {
       send_saved(writer);
     }
+  }
+  const proto::BatchHeader& header = record.session_record().batch().header();
+  if (result.verdict == proto::VERDICT_ACCEPTED && record.session_record().has_batch() &&
+      header.type() != proto::BATCH_EARLY_STEP) {
+    raise_covered_slot(writer, header.slot());
   }
   if (auto entry = connections_.extract(result.closed_session)) {
     grant_queues_.erase(entry.key());
@@ -218,6 +217,22 @@ void SessionTable::broadcast_definition() {
   for (const auto& [session, connection] : connections_) peers_.send(connection, message);
 }
 
+std::uint64_t SessionTable::take_covered_slot(const proto::Record& record,
+                                              std::uint64_t current_slot) {
+  // The successor takes the current slot's step if the failed node has not.
+  if (const auto entry = covered_slots_.extract(SessionId{record.takeover().session()})) {
+    return entry.mapped() < current_slot ? current_slot - 1 : entry.mapped();
+  }
+  const auto& imported_groups = record.import_entries().groups();
+  return imported_groups.empty() ? record.session_record().handoff().covered_slot()
+                                 : imported_groups[0].covered_slot();
+}
+
+void SessionTable::raise_covered_slot(SessionId session, std::uint64_t slot) {
+  std::uint64_t& covered_slot = covered_slots_[session];
+  covered_slot = std::max(covered_slot, slot);
+}
+
 void SessionTable::queue_grants(const proto::Record& record, const ApplyResult& result) {
   const ObjectStore& store = authority_.get_store();
   std::map<SessionId, std::vector<ObjectId>> roots_by_session;
@@ -227,11 +242,15 @@ void SessionTable::queue_grants(const proto::Record& record, const ApplyResult& 
       roots_by_session[store.get(id).session].push_back(id);
     }
   }
+  const auto current_slot =
+      static_cast<std::uint64_t>(std::chrono::microseconds{record.world_time_us()} /
+                                 coordinator::get_step_duration(authority_.get_metadata()));
+  const std::uint64_t covered_slot = take_covered_slot(record, current_slot);
   for (auto& [session, roots] : roots_by_session) {
+    if (session != SessionId{}) raise_covered_slot(session, std::max(covered_slot, current_slot));
     if (!is_attached(session)) continue;
     const auto [queue, is_first_grant] = grant_queues_.try_emplace(session, store);
-    queue->second.add_roots(std::move(roots), authority_.get_metadata().index,
-                            get_covered_slot(record));
+    queue->second.add_roots(std::move(roots), authority_.get_metadata().index, covered_slot);
     if (is_first_grant) send_grants(session);
   }
 }

@@ -58,6 +58,10 @@ class SessionTable {
   void send_quarantine(ConnectionId connection);
   void broadcast_map();
   void broadcast_definition();
+  // Returns Grant.covered_slot for a record of `current_slot`.
+  [[nodiscard]] std::uint64_t take_covered_slot(const proto::Record& record,
+                                                std::uint64_t current_slot);
+  void raise_covered_slot(SessionId session, std::uint64_t slot);
   void queue_grants(const proto::Record& record, const ApplyResult& result);
   void send_grants(SessionId session);
 
@@ -70,6 +74,7 @@ class SessionTable {
   std::map<ConnectionId, std::uint64_t> opening_nonces_;
   std::map<SessionId, GrantQueue> grant_queues_;       // Of attached sessions; never empty.
   HashMap<SessionId, Sequence> unreported_sequences_;  // Of attached sessions.
+  std::map<SessionId, std::uint64_t> covered_slots_;   // Upper bounds for the sessions' characters.
   std::vector<SessionId> new_attachments_;
   proto::GrowthRestrictions restrictions_;
   HandlerQuarantine quarantine_;
