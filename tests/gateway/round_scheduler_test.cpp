@@ -51,6 +51,53 @@ TEST_F(RoundSchedulerTest, RepeatsSlotForLatePartition) {
   EXPECT_THAT(round.due_slots, ElementsAre(Slot{101}));
 }
 
+TEST_F(RoundSchedulerTest, DoesNotWaitForOftenLatePartitionUntilItRecovers) {
+  std::vector<Duration> waits;
+  for (int index = 0; index < 12; ++index) {
+    const Instant time = start + index * 50ms;
+    scheduler_.record_update(shard, make_step(1, 101 + index), time);
+    waits.push_back(scheduler_.get_deadline() - time);
+    std::ignore = scheduler_.start_round(time + waits.back());
+    const Instant late_time = time + waits.back() + (index < 4 ? 20ms : 1ms);
+    scheduler_.record_update(shard, make_step(2, 101 + index), late_time);
+    std::ignore = scheduler_.start_round(late_time);
+  }
+  EXPECT_THAT(waits, ElementsAre(8ms, 8ms, 0ms, 0ms, 0ms, 0ms, 0ms, 0ms, 0ms, 0ms, 0ms, 8ms));
+}
+
+TEST_F(RoundSchedulerTest, WaitsBrieflyForTheSlowestShards) {
+  for (std::uint32_t number = 1; number <= 6; ++number) {
+    proto::FeedUpdate update;
+    update.mutable_map()->add_partitions()->set_id(1);
+    scheduler_.record_update(ShardId{number}, update, start);
+  }
+  for (std::uint32_t number = 0; number < 6; ++number) {
+    scheduler_.record_update(ShardId{number}, make_step(1, 101), start);
+  }
+  scheduler_.record_update(shard, make_step(2, 101), start + 3ms);
+  EXPECT_EQ(scheduler_.get_deadline(), start + 4ms);
+}
+
+TEST_F(RoundSchedulerTest, CatchUpStepsShareAFollowUpRound) {
+  proto::FeedUpdate catch_up = make_step(1, 100);
+  catch_up.mutable_batch()->set_type(proto::BATCH_CATCH_UP);
+  scheduler_.record_update(shard, catch_up, start - 48ms);
+  scheduler_.record_update(shard, catch_up, start - 45ms);
+  EXPECT_EQ(scheduler_.get_deadline(), start - 37'500us);
+  EXPECT_THAT(scheduler_.start_round(start - 37'500us).due_slots, ElementsAre(Slot{100}));
+}
+
+TEST_F(RoundSchedulerTest, OverdueActionStartsARoundUnlessTheNextStepIsNear) {
+  proto::FeedUpdate actions = make_step(1, 100);
+  actions.mutable_batch()->set_type(proto::BATCH_ACTIONS);
+  actions.mutable_batch()->set_has_overdue_action(true);
+  scheduler_.record_update(shard, actions, start - 45ms);
+  EXPECT_EQ(scheduler_.get_deadline(), start - 37'500us);
+  EXPECT_FALSE(scheduler_.start_round(start - 37ms).is_full);
+  scheduler_.record_update(shard, actions, start - 10ms);
+  EXPECT_GT(scheduler_.get_deadline(), start);
+}
+
 TEST_F(RoundSchedulerTest, DoesNotWaitForDilatedOrFailedPartition) {
   scheduler_.record_update(shard, make_step(1, 103), start);
   EXPECT_EQ(scheduler_.get_deadline(), start);

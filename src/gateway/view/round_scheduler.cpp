@@ -11,6 +11,12 @@ namespace {
 // While steps keep arriving, an early round would only add a second one.
 constexpr Duration step_timeout = 8ms;
 constexpr Duration slot_timeout = 30ms;
+// The wait for the last quarter of the partitions: about what a second round for them would cost.
+constexpr Duration straggler_timeout = 4ms;
+// Of a slot: how long a follow-up round collects batches, and when it must have ended, so that the
+// gateway is free to relay the last inputs for the next step.
+constexpr int follow_up_delay_percent = 25;
+constexpr int follow_up_end_percent = 70;
 constexpr std::size_t max_due_slot_count = 4;
 constexpr Duration lagging_round_interval = 150ms;
 // Of a slot. With longer rounds, a lag is taken for the gateway's own.
@@ -35,7 +41,10 @@ bool RoundScheduler::is_round_due_before(ShardId shard, const proto::BatchHeader
   const auto partition = progress->second.partitions.find(PartitionId{header.partition()});
   if (partition == progress->second.partitions.end()) return false;
   const Slot slot{header.slot()};
-  return partition->second.unsent_slot.value_or(slot) < slot && now >= get_earliest_round_time();
+  // After an outage each partition has several steps, and one round per slot must suffice.
+  return partition->second.unsent_slot.value_or(slot) < slot &&
+         (slot > highest_slot_ || highest_slot_ == published_slot_) &&
+         now >= get_earliest_round_time();
 }
 
 void RoundScheduler::record_update(ShardId shard, const proto::FeedUpdate& update, Instant now) {
@@ -45,17 +54,19 @@ void RoundScheduler::record_update(ShardId shard, const proto::FeedUpdate& updat
   if (is_step(update.batch()) && update.batch().type() != proto::BATCH_EARLY_STEP) {
     record_step(update.batch(), now, progress);
   }
+  if (update.batch().has_overdue_action() && !progress.is_lagging) record_overdue_action(now);
 }
 
 Instant RoundScheduler::get_deadline() const {
-  return std::max(unsent_slots_.empty() ? round_time_ + 2 * slot_duration_ : step_deadline_,
-                  get_earliest_round_time());
+  const Instant step_time =
+      unsent_slots_.empty() ? round_time_ + 2 * slot_duration_ : step_deadline_;
+  return std::max(std::min(step_time, follow_up_deadline_), get_earliest_round_time());
 }
 
 Round RoundScheduler::start_round(Instant now) {
   Round round{.slot = highest_slot_,
               .new_slot_count = to_number(highest_slot_) - to_number(published_slot_)};
-  round.is_full = unsent_slots_.empty() ||
+  round.is_full = (unsent_slots_.empty() && follow_up_deadline_ == Instant::max()) ||
                   std::max(round.new_slot_count, unsent_slots_.size()) > max_due_slot_count;
   if (!round.is_full) {
     for (std::uint64_t age = 0; age < round.new_slot_count; ++age) {
@@ -66,6 +77,9 @@ Round RoundScheduler::start_round(Instant now) {
   }
   round.first_step_time = unsent_slots_.empty() ? now : first_step_time_;
   round_time_ = now;
+  if (round.is_full || round.new_slot_count > 0) main_round_time_ = now;
+  step_deadline_ = follow_up_deadline_ = Instant::max();
+  quorum_time_.reset();
   published_slot_ = highest_slot_;
   unsent_slots_.clear();
   has_dilated_partition_ = false;
@@ -77,6 +91,10 @@ Round RoundScheduler::start_round(Instant now) {
     }
   }
   return round;
+}
+
+void RoundScheduler::finish_round(Instant now) {
+  if (round_time_ == main_round_time_) main_round_duration_ = now - round_time_;
 }
 
 std::uint32_t RoundScheduler::get_clock_rate_permille(ShardId shard, Vector3 position) const {
@@ -102,45 +120,80 @@ void RoundScheduler::record_step(const proto::BatchHeader& header, Instant now,
   const bool starts_round = !progress.is_lagging || is_coalescing();
   const auto partition = progress.partitions.find(PartitionId{header.partition()});
   if (partition != progress.partitions.end()) {
-    if (header.type() == proto::BATCH_STEP)
-      partition->second = {slot, header.clock_rate_permille()};
+    if (header.type() == proto::BATCH_STEP) {
+      partition->second = {
+          .last_slot = slot,
+          .clock_rate_permille = header.clock_rate_permille(),
+          .late_steps = (partition->second.late_steps << 1).set(0, is_step_late(slot, now))};
+    }
     if (starts_round) partition->second.unsent_slot = slot;
   }
   if (!starts_round) return;
   progress.highest_slot = std::max(progress.highest_slot, slot);
-  progress.has_unsent_step = true;
   highest_slot_ = std::max(highest_slot_, slot);
   if (unsent_slots_.empty()) first_step_time_ = now;
   if (std::ranges::find(unsent_slots_, slot) == unsent_slots_.end()) unsent_slots_.push_back(slot);
+  if (header.type() == proto::BATCH_CATCH_UP && slot <= published_slot_) {
+    follow_up_deadline_ = get_follow_up_time();
+  } else {
+    progress.has_unsent_step = true;
+    update_step_deadline(now);
+  }
+}
+
+void RoundScheduler::record_overdue_action(Instant now) {
+  const Instant end_time = std::max(now, get_follow_up_time()) + main_round_duration_;
+  if (end_time <= main_round_time_ + slot_duration_ * follow_up_end_percent / 100) {
+    follow_up_deadline_ = get_follow_up_time();
+  }
+}
+
+// A step that arrives during a round is read after it.
+bool RoundScheduler::is_step_late(Slot slot, Instant now) const {
+  return slot < published_slot_ ||
+         (slot == published_slot_ &&
+          now > main_round_time_ + main_round_duration_ + straggler_timeout);
+}
+
+// A new slot's round waits for the partitions that are rarely late. A late step waits for the rest
+// of its shard, so that a slow shard gets one round for all its partitions.
+void RoundScheduler::update_step_deadline(Instant now) {
+  const bool has_new_slot = highest_slot_ > published_slot_;
+  int stepped_count = 0;
+  int awaited_count = 0;
+  for (const auto& [shard, progress] : shards_) {
+    if (!progress.has_unsent_step && (progress.is_lagging || !has_new_slot)) continue;
+    const Slot slot = progress.has_unsent_step ? progress.highest_slot : highest_slot_;
+    for (const auto& [id, partition] : progress.partitions) {
+      if (partition.last_slot >= slot) {
+        ++stepped_count;
+      } else if (partition.clock_rate_permille >= full_rate_permille &&
+                 is_slightly_behind(partition.last_slot, slot) &&
+                 (!has_new_slot || partition.late_steps.count() <= 1)) {
+        ++awaited_count;
+      }
+    }
+  }
+  if (!quorum_time_ && stepped_count >= 3 * awaited_count) quorum_time_ = now;
+  const Instant wait_end_time =
+      quorum_time_ ? *quorum_time_ + straggler_timeout : now + step_timeout;
   step_deadline_ =
-      is_step_expected() ? std::min(now + step_timeout, first_step_time_ + slot_timeout) : now;
+      awaited_count == 0 ? now : std::min(wait_end_time, first_step_time_ + slot_timeout);
+}
+
+Instant RoundScheduler::get_follow_up_time() const {
+  return round_time_ + slot_duration_ * follow_up_delay_percent / 100;
 }
 
 bool RoundScheduler::is_coalescing() const {
   const auto lagging_count = static_cast<std::size_t>(
       std::ranges::count_if(shards_, [](const auto& entry) { return entry.second.is_lagging; }));
-  return lagging_count > 0 &&
-         (lagging_count == shards_.size() || round_duration_ > max_round_share * slot_duration_);
+  return lagging_count > 0 && (lagging_count == shards_.size() ||
+                               main_round_duration_ > max_round_share * slot_duration_);
 }
 
 Instant RoundScheduler::get_earliest_round_time() const {
   return is_coalescing() ? round_time_ + lagging_round_interval : Instant::min();
-}
-
-// A shard whose clock is out of phase still gets one round for all its partitions.
-bool RoundScheduler::is_step_expected() const {
-  for (const auto& [shard, progress] : shards_) {
-    if (progress.is_lagging && !progress.has_unsent_step) continue;
-    for (const auto& [id, partition] : progress.partitions) {
-      if (partition.clock_rate_permille < full_rate_permille) continue;
-      if (is_slightly_behind(partition.last_slot, highest_slot_) ||
-          (progress.has_unsent_step &&
-           is_slightly_behind(partition.last_slot, progress.highest_slot))) {
-        return true;
-      }
-    }
-  }
-  return false;
 }
 
 }  // namespace nimbara::gateway

@@ -1,6 +1,7 @@
 // Decides when the gateway sends frames. A round is one pass over the sessions.
 #pragma once
 
+#include <bitset>
 #include <map>
 #include <optional>
 #include <vector>
@@ -14,7 +15,7 @@ namespace nimbara::gateway {
 struct Round {
   Slot slot{};  // The highest slot seen.
   // The slots that began since the previous round, followed by those of late steps. Each selects a
-  // part of the objects outside the near set.
+  // part of the objects outside the near set. Empty in a round for overdue actions.
   std::vector<Slot> due_slots;
   std::size_t new_slot_count = 0;
   bool is_full = false;     // No step arrives, or many have coalesced, so every part is due.
@@ -32,7 +33,7 @@ class RoundScheduler {
   void record_update(ShardId shard, const proto::FeedUpdate& update, Instant now);
   [[nodiscard]] Instant get_deadline() const;
   [[nodiscard]] Round start_round(Instant now);
-  void finish_round(Instant now) { round_duration_ = now - round_time_; }
+  void finish_round(Instant now);
   // The steps of a feed that the gateway lags behind start no round. If every feed lags, or rounds
   // take the time that the lagging one needs, rounds are rare: steps coalesce and it catches up.
   void set_lagging(ShardId shard, bool is_lagging) { shards_[shard].is_lagging = is_lagging; }
@@ -51,6 +52,7 @@ class RoundScheduler {
     Slot last_slot{};
     std::uint32_t clock_rate_permille = full_rate_permille;
     std::optional<Slot> unsent_slot;  // Of the latest step or catch-up step.
+    std::bitset<8> late_steps;        // Which of its latest steps were not worth a wait.
   };
   struct ShardProgress {
     proto::PartitionMap map;
@@ -62,7 +64,10 @@ class RoundScheduler {
 
   void install_map(const proto::PartitionMap& map, ShardProgress& progress) const;
   void record_step(const proto::BatchHeader& header, Instant now, ShardProgress& progress);
-  [[nodiscard]] bool is_step_expected() const;
+  void record_overdue_action(Instant now);
+  [[nodiscard]] bool is_step_late(Slot slot, Instant now) const;
+  void update_step_deadline(Instant now);
+  [[nodiscard]] Instant get_follow_up_time() const;
   [[nodiscard]] Instant get_earliest_round_time() const;
 
   Duration slot_duration_ = 50ms;
@@ -72,9 +77,13 @@ class RoundScheduler {
   std::vector<Slot> unsent_slots_;  // Distinct.
   // Meaningful while unsent_slots_ has an element.
   Instant first_step_time_;
-  Instant step_deadline_;
-  Instant round_time_;  // Of the latest round.
-  Duration round_duration_{};
+  Instant step_deadline_ = Instant::max();
+  std::optional<Instant> quorum_time_;           // Since then, most awaited steps have arrived.
+  Instant follow_up_deadline_ = Instant::max();  // For catch-up steps and overdue actions.
+  Instant round_time_;                           // Of the latest round.
+  // Of the latest round that was full or had a new slot.
+  Instant main_round_time_;
+  Duration main_round_duration_{};
   bool has_dilated_partition_ = false;  // At the latest round.
 };
 
