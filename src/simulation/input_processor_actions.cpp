@@ -124,9 +124,14 @@ void InputProcessor::accept_action(const Object& character, Controller& controll
   if (action.sequence() - last_sequence > max_action_window) return;
   const std::uint64_t acknowledged_sequence = action.acknowledged_sequence();
   const std::uint64_t sequence = action.sequence();
+  const bool is_returned = input.return_count() > 0;
   proto::Input::Action& queued =
       *controller.actions.try_emplace(sequence, std::move(input)).first->second.mutable_action();
   queued.set_acknowledged_sequence(std::max(queued.acknowledged_sequence(), acknowledged_sequence));
+  // A gateway resends the actions of a character that has changed its shard, so those are overdue.
+  if (queued.due_slot() == 0) {
+    queued.set_due_slot(to_number(context_.get_current_slot()) + (is_returned ? 0 : 1));
+  }
   run_actions(id, controller, nullptr);
 }
 
@@ -145,7 +150,12 @@ void InputProcessor::run_actions(ObjectId id, Controller& controller,
     const bool is_scripted = scripts_.prepare_action(id, action.is_privileged(), parsed);
     if (!resolve_parties(id, controller, parsed, reply) || !load_doors(id, parsed)) return;
     const Pose previous_pose = character.pose;
+    // An action that has waited only for its actor's budget stays paced by the steps.
+    const bool is_overdue =
+        Slot{action.due_slot()} <= context_.get_current_slot() &&
+        (waits_.contains(id) || controller.actions.begin()->second.return_count() > 0);
     if (!execute_action(id, action, parsed, is_scripted)) return;
+    if (is_overdue) writer_.mark_overdue();
     // The next action may run before refresh_character.
     if (writer_.get_store().get(id).pose != previous_pose) controller.mark_repositioned();
     scripts_.finish_action(id);

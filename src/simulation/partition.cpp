@@ -154,6 +154,7 @@ Instant Partition::poll() {
   obey_orders();
   loans_.poll();
   resume_unlocked_roots();
+  if (now >= writer_.get_flush_time()) writer_.flush_transactions();
   if (now >= get_early_step_time() && scheduler_.get_covered_slot() == current_slot) step_early();
 
   if (scheduler_.is_step_running() || (scripts_.has_due_handlers() && can_start_step())) return now;
@@ -162,7 +163,8 @@ Instant Partition::poll() {
                        : Instant::max();
   return std::min(
       {std::max(std::min(step_time, get_early_step_time()), scheduler_.get_earliest_step_time()),
-       inputs_.get_retry_time(), planner_.get_order_deadline(), loans_.get_poll_time()});
+       inputs_.get_retry_time(), planner_.get_order_deadline(), loans_.get_poll_time(),
+       writer_.get_flush_time()});
 }
 
 bool Partition::has_script_work() const {

@@ -14,6 +14,8 @@ namespace {
 
 // Leaves most of max_session_record_byte_count for the last transaction and the movement.
 constexpr std::size_t max_unsent_transaction_byte_count = std::size_t{1} << 20U;
+// All partitions flush overdue actions at the same phases, so that they share a commit and a round.
+constexpr int flush_phase_count = 5;
 
 }  // namespace
 
@@ -112,6 +114,8 @@ Sequence PartitionWriter::send_batch(proto::BatchType type, Slot slot) {
   highest_tick_ = std::max({Tick{to_number(slot)}, get_successor(highest_tick_), early_tick_});
   if (context_.writer_with_unsent_ids == this) context_.writer_with_unsent_ids = nullptr;
   read_roots_.clear();
+  const bool is_overdue = std::exchange(flush_time_, Instant::max()) != Instant::max();
+  batch_.mutable_header()->set_has_overdue_action(is_overdue && type == proto::BATCH_ACTIONS);
   return context_.outbox.send_record(take_record(type, slot, highest_tick_),
                                      std::exchange(consumed_messages_, {}));
 }
@@ -162,6 +166,13 @@ proto::SessionRecord PartitionWriter::take_record(proto::BatchType type, Slot sl
 
 void PartitionWriter::flush_transactions() {
   if (has_unsent_changes()) send_batch(proto::BATCH_ACTIONS, context_.get_current_slot());
+}
+
+void PartitionWriter::mark_overdue() {
+  if (!has_unsent_changes()) return;
+  const Duration interval = context_.step_duration / flush_phase_count;
+  const Duration next_phase_time = (context_.get_world_time() / interval + 1) * interval;
+  flush_time_ = std::min(flush_time_, context_.clock.get_instant(next_phase_time));
 }
 
 void PartitionWriter::flush_changes(std::span<const ObjectId> roots) {

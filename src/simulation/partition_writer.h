@@ -94,6 +94,9 @@ class PartitionWriter {
   [[nodiscard]] bool can_change_early(ObjectId root) const;
   // Sends the collected transactions, if any, as BATCH_ACTIONS.
   void flush_transactions();
+  // The batch has an action that missed its step. Flush it at get_flush_time.
+  void mark_overdue();
+  [[nodiscard]] Instant get_flush_time() const { return flush_time_; }
   // Like flush_transactions, if an unsent transaction has changed or read one of `roots`. A refusal
   // is then saved before the state that caused it can change.
   void flush_changes(std::span<const ObjectId> roots);
@@ -135,6 +138,7 @@ class PartitionWriter {
   std::vector<std::uint64_t> open_loan_ids_;
 
   proto::Batch batch_;
+  Instant flush_time_ = Instant::max();
   std::size_t transaction_byte_count_ = 0;
   HashSet<ObjectId> unsent_roots_;  // Fenced or created by batch_.
   HashSet<ObjectId> read_roots_;    // The parties of its transactions.
