@@ -34,7 +34,8 @@ void MirrorStore::apply_pose(const PoseRow& row, const Object& object, Tick tick
 ObjectIndex MirrorStore::put_object(const proto::Object& message) {
   std::optional<Object> before;
   if (const Object* object = store_.find(ObjectId{message.id()})) before = *object;
-  const ObjectIndex index = store_.get_index(store_.put(from_proto(message)));
+  const ObjectIndex index =
+      store_.get_index(store_.put(from_proto(message, data_cache_.share_data(message.data()))));
   observer_.handle_upsert(index, before ? &*before : nullptr);
   return index;
 }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "authority/feed_subscription.h"
+#include "authority/object_data_cache.h"
 #include "authority/object_store.h"
 
 namespace nimbara {
@@ -44,6 +45,7 @@ class MirrorStore {
  private:
   MirrorObserver& observer_;
   ObjectStore store_;
+  ObjectDataCache data_cache_;
   std::vector<ObjectIndex> row_indexes_;
 };
 
