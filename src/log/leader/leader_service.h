@@ -34,6 +34,7 @@ class LeaderService {
   [[nodiscard]] const coordinator::Coordinator& get_coordinator() const { return coordinator_; }
   [[nodiscard]] DistrictService& get_districts() { return districts_; }
   [[nodiscard]] const OutboxSender& get_outbox() const { return districts_.get_outbox(); }
+  [[nodiscard]] const GatewayRegistry& get_gateways() const { return gateways_; }
   [[nodiscard]] const GrowthMonitor& get_growth_monitor() const { return growth_; }
   [[nodiscard]] const proto::Quarantine& get_quarantine() const {
     return sessions_.get_quarantine();

@@ -302,6 +302,10 @@ class ShardService::Implementation {
   [[nodiscard]] proto::Status describe_machines() const {
     proto::Status status;
     log_.describe_replication(status);
+    if (leader_) {
+      leader_->get_coordinator().describe_slow_machines(status);
+      leader_->get_gateways().describe_slow_machines(status);
+    }
     return status;
   }
 
