@@ -92,7 +92,8 @@ TEST(SlowLeaderTest, LeavesMachineWithModerateSteal) {
     cluster.get_follower().host->cpu_share = 0.97;
     SimulatedHost& leader = cluster.get_leader_host();
     leader.cpu_share = 0.82;
-    EXPECT_EQ(cluster.count_elections(40s), 1);
+    for (Duration time{}; time < 3min && cluster.count_elections(1s) == 0;) time += 1s;
+    EXPECT_EQ(cluster.count_elections(20s), 0);
     EXPECT_NE(&cluster.get_leader_host(), &leader);
   });
 }

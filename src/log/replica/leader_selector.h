@@ -27,7 +27,7 @@ class LeaderSelector {
     proto::LinkProbe report;  // The latest.
     Instant report_time;
     // The reference of compare_voters already includes the noise.
-    SlownessDetector detector{{.ratio = 1.25, .margin = 2ms}};
+    SlownessDetector detector{{.ratio = 1.4, .margin = 2ms}};
     std::optional<proto::SlowMachine> description;  // While it is slow.
     Instant min_description_end_time;
   };
