@@ -4,6 +4,9 @@ target_link_libraries(gateway_benchmark PRIVATE nimbara_gateway_test_support CLI
 add_executable(apply_benchmark apply_benchmark.cpp)
 target_link_libraries(apply_benchmark PRIVATE nimbara_authority)
 
+add_executable(feed_benchmark feed_benchmark.cpp)
+target_link_libraries(feed_benchmark PRIVATE nimbara_log)
+
 add_executable(dormant_benchmark dormant_benchmark.cpp)
 target_link_libraries(dormant_benchmark PRIVATE nimbara_bench_world nimbara_log)
 
@@ -18,5 +21,6 @@ target_link_libraries(checker_benchmark PRIVATE nimbara_checker nimbara_game CLI
 if(NOT NIMBARA_SANITIZERS)
   # As the nimbara executable does.
   target_link_libraries(apply_benchmark PRIVATE ${JEMALLOC_LIBRARY})
+  target_link_libraries(feed_benchmark PRIVATE ${JEMALLOC_LIBRARY})
   target_link_libraries(checker_benchmark PRIVATE ${JEMALLOC_LIBRARY})
 endif()

@@ -8,11 +8,8 @@
 #include <map>
 #include <random>
 
-#include "authority/authority.h"
 #include "authority/feed_mirror.h"
-#include "core/check.h"
-#include "protocol/conversions.h"
-#include "protocol/partition_map.h"
+#include "owned_world.h"
 
 namespace nimbara {
 namespace {
@@ -21,15 +18,8 @@ constexpr std::uint32_t object_count = 60'000;
 constexpr std::size_t batch_count = 8;
 constexpr std::uint64_t tick_count = 100;
 constexpr std::uint32_t mean_leg_step_count = 300;
-constexpr std::uint32_t session = 2;
-
-void apply_record(Authority& authority, const proto::Record& record) {
-  const ApplyResult result = authority.apply(get_successor(authority.get_metadata().index), record);
-  NIMBARA_CHECK(result.verdict == proto::VERDICT_ACCEPTED, "{}", result.rejection_detail);
-}
 
 Authority create_city() {
-  Authority authority;
   std::mt19937 random(1);
   std::uniform_int_distribution<std::int32_t> coordinate(0, to_quanta(4'000));
   std::uniform_int_distribution<std::int32_t> speed(-300, 300);
@@ -44,21 +34,7 @@ Authority create_city() {
         to_proto(Pose{.position = {coordinate(random), coordinate(random), 0},
                       .velocity = {speed(random) * speed_factor, speed(random) * speed_factor, 0}});
   }
-  apply_record(authority, record);
-  record.mutable_activate_rules()->set_version(newest_rules_version);
-  apply_record(authority, record);
-  record.mutable_open_session();
-  apply_record(authority, record);
-  record.mutable_takeover()->set_session(to_number(genesis_session));
-  proto::PartitionMap& map = *record.mutable_takeover()->mutable_map();
-  map.set_version(1);
-  map.set_last_partition_id(1);
-  proto::PartitionMap::Partition& partition = *map.add_partitions();
-  partition.set_id(1);
-  partition.set_session(session);
-  *partition.mutable_area() = to_proto(whole_area);
-  apply_record(authority, record);
-  return authority;
+  return create_owned_world(std::move(record));
 }
 
 std::vector<proto::Record> make_batches(std::vector<Object>& objects, std::uint64_t tick,
@@ -79,7 +55,7 @@ std::vector<proto::Record> make_batches(std::vector<Object>& objects, std::uint6
   for (const auto& [cell, rows] : cells) {
     const std::size_t batch_index = std::clamp<std::int32_t>(cell.x / 4, 0, batch_count - 1);
     proto::SessionRecord& record = *records[batch_index].mutable_session_record();
-    record.set_session(session);
+    record.set_session(owner_session);
     record.set_sequence((tick - 1) * batch_count + batch_index + 1);
     proto::BatchHeader& header = *record.mutable_batch()->mutable_header();
     header.set_partition(1);

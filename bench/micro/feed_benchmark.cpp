@@ -1,0 +1,179 @@
+// Measures the CPU time and the bytes of one replica's feed, per slot and per leader change, with
+// 10,000 moving players, 500,000 moving NPCs and 20 gateways. Sockets and TLS are excluded.
+#include <fmt/core.h>
+
+#include <ctime>
+#include <random>
+
+#include "log/feed/feed.h"
+#include "owned_world.h"
+
+namespace nimbara {
+namespace {
+
+constexpr std::uint64_t player_count = 10'000;  // They have the lowest ids.
+constexpr std::uint64_t plaza_player_count = 2'000;
+constexpr std::uint64_t object_count = 510'000;
+constexpr std::size_t gateway_count = 20;
+constexpr std::int32_t city_width = 12'600 * quanta_per_meter;
+constexpr int measured_slot_count = 30;
+
+class CountingEnvironment final : public Environment {
+ public:
+  Instant get_time() override { return now; }
+  WallTime get_wall_time() override { return {}; }
+  std::uint64_t draw_random_number() override { return 0; }
+  ConnectionId dial(const std::string& /*address*/) override { return {}; }
+  void send(ConnectionId /*connection*/, std::string message) override {
+    sent_byte_count += message.size();
+  }
+  void close(ConnectionId /*connection*/) override { NIMBARA_CHECK(false, "a gateway is refused"); }
+  std::size_t get_queued_byte_count(ConnectionId /*connection*/) override { return 0; }
+  void run_in_background(WorkQueue /*queue*/, std::function<void()> /*work*/,
+                         std::function<void()> /*completion*/) override {}
+  void consume_cpu(Duration /*duration*/) override {}
+
+  Instant now;
+  std::size_t sent_byte_count = 0;
+};
+
+Authority create_city() {
+  std::mt19937 random(1);
+  proto::Record record;
+  record.mutable_create_world()->mutable_definition()->set_tick_hz(20);
+  for (std::uint64_t id = 1; id <= object_count; ++id) {
+    const std::int32_t width = id <= plaza_player_count ? to_quanta(200) : city_width;
+    std::uniform_int_distribution<std::int32_t> coordinate(-width / 2, width / 2);
+    proto::Object& object = *record.mutable_create_world()->add_objects();
+    object.set_id(id);
+    object.set_layers(proto::LAYER_FINE);
+    *object.mutable_pose() = to_proto(
+        Pose{.position = {coordinate(random), coordinate(random), 0}, .velocity = {200, -200, 0}});
+    if (id > player_count) continue;
+    object.set_layers(proto::LAYER_FINE | proto::LAYER_COARSE);
+    object.mutable_data()->set_unique_key(fmt::format("account:player-{}", id));
+    object.mutable_data()->set_public_state(fmt::format("Player {}", id));
+    object.mutable_data()->set_balance(10'000);
+  }
+  return create_owned_world(std::move(record));
+}
+
+void add_cells(proto::Layer layer, int shift, Vector3 center, double radius_m,
+               std::set<Topic>& topics) {
+  const std::int32_t radius = to_quanta(radius_m);
+  for (std::int32_t y = (center.y - radius) >> shift; y <= (center.y + radius) >> shift; ++y) {
+    for (std::int32_t x = (center.x - radius) >> shift; x <= (center.x + radius) >> shift; ++x) {
+      topics.insert({layer, {.x = x, .y = y}});
+    }
+  }
+}
+
+class FeedBenchmark {
+ public:
+  // Each gateway serves a strip of the city, and is the standby for its neighbour's.
+  FeedBenchmark() {
+    std::ranges::sort(objects_, {}, &Object::id);
+    std::vector<Object> players(objects_.begin(), objects_.begin() + player_count);
+    std::ranges::sort(players, {}, [](const Object& player) { return player.pose.position.x; });
+    for (std::size_t index = 0; const Object& player : players) {
+      const std::size_t gateway = index++ * gateway_count / player_count;
+      add_cells(proto::LAYER_FINE, fine_cell_shift, player.pose.position, 120, topics_[gateway]);
+      add_cells(proto::LAYER_COARSE, coarse_cell_shift, player.pose.position, 330,
+                topics_[gateway]);
+      topics_[gateway].insert({.holder = player.id});
+      topics_[(gateway + 1) % gateway_count].insert({.holder = player.id});
+      peers_.add_peer(ConnectionId{gateway + 1}, {Role::gateway});
+    }
+  }
+
+  void run_benchmark() {
+    measure_slots("one slot on a follower");
+    subscribe_gateways({});
+    print_costs("snapshots for all gateways", 1);
+    measure_slots("one slot on the leader");
+
+    proto::Subscribe resumption;
+    resumption.set_minimum_index(to_number(authority_.get_metadata().index));
+    resumption.set_resume_world_time_us(authority_.get_metadata().world_time_us);
+    for (const ConnectionId connection : peers_.collect_connections()) {
+      feed_.handle_disconnect(connection);
+    }
+    run_slot();
+    cpu_time_ = 0;
+    subscribe_gateways(resumption);
+    print_costs("all gateways resume after one slot", 1);
+  }
+
+ private:
+  void measure_work(const std::function<void()>& work) {
+    const std::clock_t start_time = std::clock();
+    work();
+    cpu_time_ += std::clock() - start_time;
+  }
+
+  void print_costs(std::string_view label, int repetition_count) {
+    fmt::print(
+        "{}: {:.2f} ms, {} kB\n", label,
+        1e3 * static_cast<double>(std::exchange(cpu_time_, 0)) / CLOCKS_PER_SEC / repetition_count,
+        std::exchange(environment_.sent_byte_count, 0) / 1'000 / repetition_count);
+  }
+
+  void measure_slots(std::string_view label) {
+    for (int count = 0; count < measured_slot_count; ++count) run_slot();
+    print_costs(label, measured_slot_count);
+  }
+
+  void subscribe_gateways(const proto::Subscribe& request) {
+    for (std::size_t gateway = 0; gateway < gateway_count; ++gateway) {
+      proto::Subscribe subscribe = request;
+      subscribe.set_is_reset(true);
+      for (const Topic& topic : topics_[gateway]) *subscribe.add_added() = to_proto(topic);
+      measure_work([&] {
+        feed_.handle_subscribe(ConnectionId{gateway + 1}, Role::gateway, std::move(subscribe));
+        for (Instant time{}; time != Instant::max();) time = peers_.poll();
+      });
+      while (feed_.is_sending_large_snapshot()) std::ignore = feed_.poll(environment_.now += 50ms);
+    }
+  }
+
+  // One batch for each column of cells.
+  void run_slot() {
+    ++tick_;
+    std::map<std::int32_t, std::map<std::int32_t, std::vector<MovementRow>>> columns;
+    for (Object& object : objects_) {
+      const Cell cell = get_cell(object.pose, fine_cell_shift);
+      columns[cell.x][cell.y].push_back({object.id, object.epoch});
+      apply_movement({}, Tick{tick_}, object);
+    }
+    for (const auto& [x, cells] : columns) {
+      proto::Record record;
+      record.set_world_time_us(static_cast<std::int64_t>(tick_) * 50'000);
+      record.mutable_session_record()->set_session(owner_session);
+      record.mutable_session_record()->set_sequence(++sequence_);
+      proto::Batch& batch = *record.mutable_session_record()->mutable_batch();
+      batch.mutable_header()->set_partition(1);
+      batch.mutable_header()->set_tick(tick_);
+      for (const auto& [y, rows] : cells) {
+        add_movement_slice({.x = x, .y = y}, encode_movement(rows), batch);
+      }
+      const ApplyResult result = apply_record(authority_, record);
+      measure_work([&] { feed_.handle_applied(record, result); });
+    }
+  }
+
+  CountingEnvironment environment_;
+  Authority authority_ = create_city();
+  std::vector<Object> objects_ = authority_.take_snapshot().objects;
+  std::vector<std::set<Topic>> topics_{gateway_count};
+  shard::RecentEvents events_{environment_, authority_};
+  shard::PeerTable peers_{environment_, std::size_t{256} << 20U};
+  shard::Feed feed_{authority_, events_, peers_, std::size_t{8} << 20U};
+  std::uint64_t tick_ = 0;
+  std::uint64_t sequence_ = 0;
+  std::clock_t cpu_time_ = 0;
+};
+
+}  // namespace
+}  // namespace nimbara
+
+int main() { nimbara::FeedBenchmark().run_benchmark(); }
