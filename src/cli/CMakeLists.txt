@@ -6,6 +6,8 @@ target_link_libraries(nimbara PRIVATE nimbara_bench nimbara_gateway nimbara_map 
 if(NOT NIMBARA_SANITIZERS)
   target_link_libraries(nimbara PRIVATE ${JEMALLOC_LIBRARY})
 endif()
+# Otherwise initializers and cold code lie between the hot functions, and a start touches every page.
+target_link_options(nimbara PRIVATE LINKER:-z,keep-text-section-prefix LINKER:--gc-sections)
 # The packages put their libraries there. Unlike RUNPATH, RPATH also serves indirect dependencies.
 target_link_options(nimbara PRIVATE LINKER:--disable-new-dtags)
 set_property(TARGET nimbara PROPERTY BUILD_RPATH "$ORIGIN/../lib/nimbara")
