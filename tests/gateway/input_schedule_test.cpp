@@ -52,6 +52,20 @@ TEST_F(InputScheduleTest, MovesMeetEveryRecentDeadline) {
   EXPECT_EQ(send_inputs(39ms), 45ms);
 }
 
+TEST_F(InputScheduleTest, ReadsAreFewAndOneIsJustBeforeTheDeadline) {
+  add_deadline(0ms);
+  std::size_t read_count = 0;
+  Instant time = origin + 2ms;
+  for (; time < origin + 49'700us; ++read_count) {
+    const Instant read_time = schedule.get_read_time(time);
+    ASSERT_GT(read_time, time);
+    EXPECT_LE(read_time - time, 8ms);
+    time = read_time;
+  }
+  EXPECT_EQ(time, origin + 49'700us);
+  EXPECT_LE(read_count, 10U);
+}
+
 TEST_F(InputScheduleTest, OtherInputsDoNotWait) {
   add_deadline(0ms);
   inputs.add_inputs();

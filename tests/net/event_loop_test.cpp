@@ -37,6 +37,29 @@ TEST(EventLoopTest, EarlierInstantReplacesALaterOne) {
   EXPECT_EQ(poll_count, 3);
 }
 
+TEST(EventLoopTest, PlayerMessageStaysUnreadUntilTheDeferredTime) {
+  EventLoop loop({.player_read_interval = 100us});
+  ScriptedProcess server(loop, {.listen_address = "ws://:0"});
+  ScriptedProcess client(loop);
+  ConnectionId connection{};
+  Instant read_time;
+  client.connect_callback = [&](ConnectionId id) {
+    connection = id;
+    client.host.send(id, "first");
+  };
+  server.message_callback = [&](ConnectionId) {
+    if (server.messages.size() == 2) {
+      EXPECT_GE(server.host.get_time(), read_time);
+      return loop.stop();
+    }
+    read_time = server.host.get_time() + 20ms;
+    server.host.defer_player_reads(read_time);
+    client.host.send(connection, "second");
+  };
+  client.dial_process(server);
+  loop.run();
+}
+
 TEST(EventLoopTest, BackgroundJobsRunInOrderOffTheLoopThread) {
   EventLoop loop;
   ScriptedProcess process(loop);
