@@ -17,6 +17,7 @@ constexpr double max_rounding_error = 0.9;
 constexpr double negligible_miss_distance = 0.03 * quanta_per_meter;
 constexpr std::uint32_t base_leg_step_count = 128;
 constexpr double max_leg_length = 128.0 * quanta_per_meter;  // Bounds the building query.
+constexpr double detour_length = 64.0 * quanta_per_meter;
 constexpr double full_turn = 2 * std::numbers::pi;
 constexpr double heading_units_per_radian = 65'536 / full_turn;
 constexpr double heading_units_per_degree = 65'536 / 360.0;
@@ -36,6 +37,11 @@ bool has_wander_area(const proto::Route& route) {
   return route.is_wandering_city() || route.wander_radius() > 0;
 }
 
+Vector3 make_offset(double length, double turn_fraction) {
+  return {static_cast<std::int32_t>(std::lround(length * std::cos(turn_fraction * full_turn))),
+          static_cast<std::int32_t>(std::lround(length * std::sin(turn_fraction * full_turn))), 0};
+}
+
 Vector3 draw_waypoint(const Rectangle& bounds, ObjectId id, const proto::Route& route) {
   const double first = draw_fraction(route.wander_seed(), id, 0);
   const double second = draw_fraction(route.wander_seed(), id, 1);
@@ -43,11 +49,19 @@ Vector3 draw_waypoint(const Rectangle& bounds, ObjectId id, const proto::Route& 
     return {static_cast<std::int32_t>(std::lerp(bounds.min_x, bounds.max_x, first)),
             static_cast<std::int32_t>(std::lerp(bounds.min_y, bounds.max_y, second)), 0};
   }
-  const double radius = route.wander_radius() * std::sqrt(first);
-  const Vector3 offset{
-      static_cast<std::int32_t>(std::lround(radius * std::cos(second * full_turn))),
-      static_cast<std::int32_t>(std::lround(radius * std::sin(second * full_turn))), 0};
-  return from_proto(route.wander_center()) + offset;
+  return from_proto(route.wander_center()) +
+         make_offset(route.wander_radius() * std::sqrt(first), second);
+}
+
+// Outside the wander circle, one wall can obstruct every waypoint in it.
+void add_detour(const Object& npc, double step_length, proto::Route& route) {
+  if (!route.waypoints().empty() || route.is_wandering_city() || route.wander_radius() == 0 ||
+      get_distance(npc.pose.position, from_proto(route.wander_center())) <=
+          route.wander_radius() + step_length) {
+    return;
+  }
+  const double direction = draw_fraction(route.wander_seed(), npc.id, 2);
+  *route.add_waypoints() = to_proto(npc.pose.position + make_offset(detour_length, direction));
 }
 
 std::optional<Vector3> get_waypoint(const Rectangle& bounds, ObjectId id,
@@ -143,6 +157,7 @@ Leg plan_leg(const Terrain& terrain, std::uint32_t tick_hz, const Object& npc,
     }
     advance_route(route);
   }
+  add_detour(npc, step_length, route);
   return {{}, npc.pose.heading, /*step_count=*/1, /*has_route_changed=*/true};
 }
 

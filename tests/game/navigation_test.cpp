@@ -131,6 +131,19 @@ TEST(RouteTest, WeavesInEveryStepAtItsSpeedAndReachesItsLastWaypoint) {
   }
 }
 
+TEST(RouteTest, ReachesItsWanderCircleFromBehindABuilding) {
+  proto::WorldDefinition definition = make_definition();
+  add_building(definition, make_pose(400, 460), make_pose(440, 540, 10));
+  proto::Route route;
+  route.set_speed_mm_per_s(5000);
+  const Vector3 center = make_pose(500, 500).position;
+  *route.mutable_wander_center() = to_proto(center);
+  route.set_wander_radius(to_quanta(30));
+  const std::vector<Vector3> positions =
+      follow_route(definition, make_pose(399, 500), route, 20'000);
+  EXPECT_LT(to_meters(get_distance(center, positions.back())), 30.05);
+}
+
 TEST(RouteTest, CoversItsWanderCircleWithoutLeavingIt) {
   proto::Route route;
   route.set_speed_mm_per_s(5000);
