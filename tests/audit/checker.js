@@ -43,7 +43,11 @@ export async function checkEvidence(evidence, findings) {
   const timeline = new Timeline();
   const listShards = (...range) => (shardCount > 1 ? timeline.listShards(...range) : [0]);
   const listBorrowers = (...range) => timeline.listBorrowers(...range);
-  const observer = { report, reportTiming, count, checkDelay, listShards, listBorrowers };
+  const listStepShards = (id, ...interval) => [
+    ...[id, ...timeline.listStoppingBorrowers(id, ...interval)].flatMap((root) => listShards(root, ...interval)),
+    ...timeline.listDoorShards(id, ...interval, replay.definition.districts ?? []),
+  ];
+  const observer = { report, reportTiming, count, checkDelay, listShards, listStepShards, listBorrowers };
   const handleChange = (...change) => isScripted && timeline.addVersion(replay, ...change);
   const handleTransaction = (transaction, applyTransaction) => {
     eventChecks.checkTransaction(transaction);

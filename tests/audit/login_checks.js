@@ -23,23 +23,25 @@ export class LoginChecks {
         text: `move ${sequence}`,
         time,
         resultTime: this.moveTimes[index],
-        listParties: () => [character],
+        listNeededShards: (endTime) => this.listStepShards(character, time, endTime),
       })),
       ...actions.map((action) => ({
         text: `action ${action.sequence}`,
         time: action.time,
         resultTime: this.results.get(action.sequence)?.time,
-        listParties: (endTime) => this.#listParties(action)?.flatMap((id) => [id, ...this.listBorrowers(id, action.time, endTime)]),
+        listNeededShards: (endTime) =>
+          this.#listParties(action)
+            ?.flatMap((id) => [id, ...this.listBorrowers(id, action.time, endTime)])
+            .flatMap((id) => this.listShards(id, action.time, endTime)),
       })),
     ];
-    for (const { text, time, resultTime, listParties } of inputs) {
+    for (const { text, time, resultTime, listNeededShards } of inputs) {
       const endTime = resultTime ?? end.time;
-      const listShards = (id) => this.listShards(id, time, endTime);
       const describe = () => `${text} of ${this.name}`;
-      this.checkDelay("P8", describe, time, endTime, () => listParties?.(endTime)?.flatMap(listShards));
+      this.checkDelay("P8", describe, time, endTime, () => listNeededShards?.(endTime));
       for (const { majorityStopTime, majorityResumeTime, shard } of faults) {
         if (!(time > majorityStopTime && time < majorityResumeTime)) continue;
-        const shards = listShards(character);
+        const shards = this.listShards(character, time, endTime);
         if (shards.length === 0 || shards.some((other) => other !== shard)) continue;
         this.count("input while a majority is stopped");
         if (resultTime < majorityResumeTime)

@@ -1,6 +1,10 @@
 // Every saved version of every root, in causal order. Only the scripted world is small enough.
 import { IN_TRANSIT } from "./crossings.js";
+import { QUANTA_PER_METER, decodeMessage } from "./schema.js";
 import { getOrInsert } from "./support.js";
+
+// A node has the doors around a character this long after a grant or a teleport.
+const DOOR_LOAD_TIME_MS = 1000;
 
 // Returns the number of leading `elements` for which `predicate` holds.
 export function countLeading(elements, predicate) {
@@ -47,6 +51,27 @@ export class Timeline {
   listBorrowers(id, startTime, endTime) {
     const borrowers = this.listVersions(id, startTime, endTime).map(({ borrower }) => borrower);
     return [...new Set(borrowers)].filter((borrower) => borrower !== "0");
+  }
+
+  // Returns the roots that had a loan which stopped the object in the interval.
+  listStoppingBorrowers(id, startTime, endTime) {
+    return this.listVersions(id, startTime, endTime)
+      .filter(({ server_state }) => decodeMessage("ServerState", server_state).is_stopped_by_loan)
+      .map(({ borrower }) => borrower);
+  }
+
+  // Returns the shards whose doors a step in the interval needed, and its node may have lacked.
+  listDoorShards(id, startTime, endTime, districts) {
+    const lastChangeTime = this.listVersions(id, startTime, startTime)[0]?.origin.time ?? startTime;
+    const [first, ...others] = this.listVersions(id, lastChangeTime - DOOR_LOAD_TIME_MS, endTime);
+    if (others.every(({ epoch, jumpSlot }) => epoch === first.epoch && jumpSlot === first.jumpSlot))
+      return [];
+    return this.listVersions(id, startTime, endTime).flatMap(({ x, y, links }) => {
+      const reach = (1 + (links.length > 0 ? 3 : 0.4)) * QUANTA_PER_METER; // 1 m and one step.
+      const isNear = ({ min_x = 0, min_y = 0, max_x = 0, max_y = 0 }) =>
+        Math.max(min_x - x, x - max_x, min_y - y, y - max_y) <= reach;
+      return districts.filter(({ area }) => isNear(area)).map(({ shard = 0 }) => shard);
+    });
   }
 
   // Returns the shards that had or sealed the object, or were to import it, in the interval.
