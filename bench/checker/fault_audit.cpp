@@ -231,15 +231,19 @@ void check_outages(const RunContext& context, ShardId shard) {
   }
 }
 
+Sample make_count_sample(const RunContext& context, Instant time) {
+  Sample sample = make_sample(context, {time, time}, 1);
+  sample.is_steady = !context.overlaps_fault_window({time, time});
+  return sample;
+}
+
 void count_false_takeovers(const RunContext& context, SampleSet& samples) {
   for (const auto& entry : context.timeline.sessions) {
     const Instant time = entry.second.period.end;
     if (entry.second.has_failed && std::ranges::none_of(context.faults, [&](const FaultSpan& span) {
           return span.has_session(entry.first) && span.window.contains(time);
         })) {
-      Sample sample = make_sample(context, {time, time}, 1);
-      sample.is_steady = !context.overlaps_fault_window({time, time});
-      samples.add_sample(Series::false_takeovers, sample);
+      samples.add_sample(Series::false_takeovers, make_count_sample(context, time));
     }
   }
 }
@@ -330,6 +334,9 @@ std::vector<FaultMeasurements> audit_faults(const RunContext& context, SampleSet
   }
   check_group_transits(context);
   count_false_takeovers(context, samples);
+  for (const Instant time : context.timeline.leader_change_times) {
+    samples.add_sample(Series::leader_changes, make_count_sample(context, time));
+  }
   for (ObjectNumber object = 0; object < context.timeline.objects.size(); ++object)
     check_live_owners(context, object);
   check_message_transits(context);

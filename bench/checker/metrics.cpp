@@ -33,7 +33,7 @@ struct SampledMetric {
 };
 
 // clang-format off
-constexpr std::array<SampledMetric, 43> sampled_metrics{{
+constexpr std::array<SampledMetric, 44> sampled_metrics{{
     {"move_latency_p99_ms", Series::move_latency, Reduction::p99, Scope::steady},
     {"transaction_latency_p99_ms", Series::transaction_latency, Reduction::p99, Scope::steady},
     {"observer_latency_p99_ms", Series::observer_latency, Reduction::p99, Scope::steady},
@@ -67,6 +67,7 @@ constexpr std::array<SampledMetric, 43> sampled_metrics{{
     {"cross_owner_coupling_count", Series::cross_owner_couplings, Reduction::weight_sum, Scope::all},
     {"lost_acknowledged_transaction_count", Series::lost_transactions, Reduction::weight_sum, Scope::all},
     {"burst_outcome_mismatch_count", Series::burst_mismatches, Reduction::weight_sum, Scope::all},
+    {"leader_change_count", Series::leader_changes, Reduction::weight_sum, Scope::all},
     {"false_takeover_count", Series::false_takeovers, Reduction::weight_sum, Scope::all},
     {"peak_planned_handoffs_per_s", Series::handoffs, Reduction::peak_per_second, Scope::all},
     {"group_handoff_count", Series::group_handoffs, Reduction::weight_sum, Scope::all},

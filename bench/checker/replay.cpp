@@ -308,8 +308,10 @@ void Replay::claim_key(const proto::ClaimKey& claim) {
 void Replay::apply_session_record(const proto::DumpEntry& entry) {
   const proto::SessionRecord& record = entry.record().session_record();
   const auto id = to_city_id<SessionId>(record.session());
-  if (shard_->first_term == 0) shard_->first_term = entry.term();
-  findings_.add_coverage(Coverage::leader_change, entry.term() != shard_->first_term);
+  const std::uint64_t previous_term = std::exchange(shard_->session_record_term, entry.term());
+  const bool has_leader_changed = previous_term != 0 && previous_term != entry.term();
+  findings_.add_coverage(Coverage::leader_change, has_leader_changed);
+  if (has_leader_changed) timeline_.leader_change_times.push_back(time_);
   if (const auto session = shard_->open_sessions.find(id); session == shard_->open_sessions.end()) {
     report({write_fencing, atomic_handoff}, "accepted a record of closed session {}", id);
   } else {

@@ -114,7 +114,7 @@ class Replay {
     HashMap<PartitionId, Instant> area_change_times;
     std::uint32_t last_session = to_number(genesis_session);
     std::uint32_t last_counter = 0;
-    std::uint64_t first_term = 0;
+    std::uint64_t session_record_term = 0;  // Of the latest.
     struct TermEnd {
       std::uint64_t next_index = UINT64_MAX;  // Of the first record of a later term.
       std::int64_t world_time_us = 0;         // Of its last record.

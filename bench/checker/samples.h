@@ -43,6 +43,7 @@ enum class Series : std::uint8_t {
   lost_transactions,
   burst_mismatches,
   false_takeovers,
+  leader_changes,
   handoffs,
   group_handoffs,
   player_handoffs,  // Value 1 and weight 0 for a handoff; the reverse for one player second.

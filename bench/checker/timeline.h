@@ -249,6 +249,7 @@ struct Timeline {
   std::vector<SavedEvent> events;                            // In batch order.
   std::map<std::uint64_t, MessageTransit> message_transits;  // By message id.
   std::vector<Instant> checkpoint_times;                     // Ascending, one per shard and index.
+  std::vector<Instant> leader_change_times;  // Of each new leader's first session record.
   std::vector<SavedRejection> rejections;
   HashSet<std::pair<ObjectId, Tick>> rejected_versions;
   std::optional<TradeLedger> scripted_trades;  // Present if the scenario uses them.

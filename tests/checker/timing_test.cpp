@@ -95,6 +95,16 @@ TEST(TimingTest, CountsTakeoverAndSlowClockWithoutFault) {
   EXPECT_THAT(list_violated_promises(report), ElementsAre(24));
 }
 
+TEST(TimingTest, CountsLeaderChanges) {
+  ExampleRun run = make_example_run();
+  EXPECT_EQ(run.check_all().metrics.at("leader_change_count"), 0);
+  const std::uint64_t first_index = run.find_step_entry(takeover_step + 1).index();
+  for (proto::DumpEntry& entry : run.log) {
+    if (entry.index() >= first_index) entry.set_term(3);
+  }
+  EXPECT_EQ(run.check_all().metrics.at("leader_change_count"), 1);
+}
+
 TEST(TimingTest, ExtendsWindowToRestartOnlyForMultipleFailure) {
   ExampleRun run = make_example_run();
   InjectedFault& fault = run.history.harness.faults[0];
