@@ -26,8 +26,10 @@ class BitWriter {
  public:
   explicit BitWriter(char* output) : output_(output) {}
 
-  void write_bits(std::uint32_t value, std::uint32_t bit_count) {
-    word_ |= std::uint64_t{value} << bit_count_;
+  static constexpr std::uint32_t max_bit_count = 56;
+
+  void write_bits(std::uint64_t value, std::uint32_t bit_count) {
+    word_ |= value << bit_count_;
     bit_count_ += bit_count;
     std::memcpy(output_, &word_, sizeof word_);
     output_ += bit_count_ / 8;
@@ -42,58 +44,79 @@ class BitWriter {
   std::uint32_t bit_count_ = 0;
 };
 
-struct ValueRange {
-  [[nodiscard]] std::uint32_t get_bit_count() const {
-    return std::bit_width(static_cast<std::uint32_t>(max) - static_cast<std::uint32_t>(min));
-  }
-
-  std::int32_t min = INT32_MAX;
-  std::int32_t max = INT32_MIN;
+// By field.
+struct ColumnStatistics {
+  std::array<std::int32_t, std::tuple_size_v<RowFields>> min{};
+  std::array<std::int32_t, std::tuple_size_v<RowFields>> max{};
+  RowFields defaults{};
+  RowFields default_counts{};
 };
 
-// Returns the change that more than half of the rows have, if there is one (Boyer and Moore).
-std::uint32_t find_majority_change(std::span<const RowFields> changes, std::size_t field) {
-  std::uint32_t candidate = 0;
-  int lead = 0;
-  for (const RowFields& change : changes) {
-    candidate = lead == 0 ? change[field] : candidate;
-    lead += 2 * static_cast<int>(change[field] == candidate) - 1;
+ColumnStatistics compute_statistics(std::span<const RowFields> changes) {
+  ColumnStatistics result;
+  result.min.fill(INT32_MAX);
+  result.max.fill(INT32_MIN);
+  // Most objects advance these counters by the same amount, so three rows are enough to find it.
+  for (const RowField field : {tick_field, move_sequence_field}) {
+    const std::uint32_t first = changes.front()[field];
+    result.defaults[field] =
+        first == changes.back()[field] ? first : changes[changes.size() / 2][field];
   }
-  return candidate;
+  for (const RowFields& change : changes) {
+    for (std::size_t field = 0; field < change.size(); ++field) {
+      const auto value = static_cast<std::int32_t>(change[field]);
+      result.min[field] = std::min(result.min[field], value);
+      result.max[field] = std::max(result.max[field], value);
+      result.default_counts[field] += change[field] == result.defaults[field] ? 1 : 0;
+    }
+  }
+  return result;
 }
 
 // Returns the end of the written bytes, which is `output` if no row changes the field.
-char* write_column(std::span<const RowFields> changes, std::size_t field, char* output) {
-  ValueRange range;
-  for (const RowFields& change : changes) {
-    range.min = std::min(range.min, static_cast<std::int32_t>(change[field]));
-    range.max = std::max(range.max, static_cast<std::int32_t>(change[field]));
+char* write_column(std::span<const RowFields> changes, const ColumnStatistics& statistics,
+                   std::size_t field, char* output) {
+  const std::int32_t min = statistics.min[field];
+  const std::uint32_t bit_count =
+      std::bit_width(static_cast<std::uint32_t>(statistics.max[field]) - min);
+  if (bit_count == 0) return min == 0 ? output : write_signed_varint(min, write_varint(0, output));
+  const std::uint32_t default_change = statistics.defaults[field];
+  const bool is_sparse =
+      statistics.default_counts[field] * bit_count > changes.size() + sparse_overhead_bit_count;
+  output =
+      write_signed_varint(min, write_varint(bit_count + (is_sparse ? sparse_flag : 0), output));
+  // Packs as many rows as fit in a register at a time. `get_bits` returns a value and its bit
+  // count.
+  const auto write_rows = [&](std::uint32_t max_row_bit_count, auto get_bits) {
+    BitWriter writer(output);
+    const std::uint32_t rows_per_word = BitWriter::max_bit_count / max_row_bit_count;
+    for (std::size_t row = 0; row < changes.size();) {
+      std::uint64_t word = 0;
+      std::uint32_t word_bit_count = 0;
+      for (const std::size_t end = std::min(changes.size(), row + rows_per_word); row < end;
+           ++row) {
+        const auto [value, value_bit_count] = get_bits(changes[row][field]);
+        word |= std::uint64_t{value} << word_bit_count;
+        word_bit_count += value_bit_count;
+      }
+      writer.write_bits(word, word_bit_count);
+    }
+    return writer.get_end();
+  };
+  if (!is_sparse) {
+    return write_rows(bit_count, [=](std::uint32_t change) {
+      return std::pair{change - min, bit_count};
+    });
   }
-  const std::uint32_t bit_count = range.get_bit_count();
-  if (bit_count == 0) {
-    return range.min == 0 ? output : write_signed_varint(range.min, write_varint(0, output));
-  }
-  const std::uint32_t default_change = field == tick_field || field == move_sequence_field
-                                           ? find_majority_change(changes, field)
-                                           : 0;
-  std::size_t default_count = 0;
-  for (const RowFields& change : changes) default_count += change[field] == default_change ? 1 : 0;
-  const bool is_sparse = default_count * bit_count > changes.size() + sparse_overhead_bit_count;
-  output = write_varint(bit_count + (is_sparse ? sparse_flag : 0), output);
-  output = write_signed_varint(range.min, output);
-  if (is_sparse) {
-    BitWriter flags(write_signed_varint(static_cast<std::int32_t>(default_change), output));
-    for (const RowFields& change : changes) flags.write_bits(change[field] != default_change, 1);
-    output = flags.get_end();
-  }
-  BitWriter values(output);
-  for (const RowFields& change : changes) {
+  output = write_signed_varint(static_cast<std::int32_t>(default_change), output);
+  output = write_rows(1, [=](std::uint32_t change) {
+    return std::pair{change != default_change, 1U};
+  });
+  return write_rows(bit_count, [=](std::uint32_t change) {
     // A branch would be mispredicted for every second row.
-    const std::uint32_t mask =
-        (std::uint32_t{is_sparse} & std::uint32_t{change[field] == default_change}) - 1;
-    values.write_bits((change[field] - range.min) & mask, bit_count & mask);
-  }
-  return values.get_end();
+    const std::uint32_t mask = std::uint32_t{change == default_change} - 1;
+    return std::pair{(change - min) & mask, bit_count & mask};
+  });
 }
 
 // Returns the bits of `bytes` from `bit_offset` on: at least 57, with zeros after the end.
@@ -191,9 +214,10 @@ void append_row_columns(std::span<const RowFields> changes, std::string& bytes) 
   bytes.resize(start + changes.size_bytes() +
                row_field_count * (changes.size() / 8 + max_column_overhead_byte_count));
   char* end = &bytes[start + 1];
+  const ColumnStatistics statistics = compute_statistics(changes);
   unsigned field_mask = 0;
   for (std::size_t field = 0; field < row_field_count; ++field) {
-    char* column_end = write_column(changes, field, end);
+    char* column_end = write_column(changes, statistics, field, end);
     if (std::exchange(end, column_end) != column_end) field_mask |= 1U << field;
   }
   bytes[start] = static_cast<char>(field_mask);

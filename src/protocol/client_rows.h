@@ -60,24 +60,27 @@ enum RowField : std::uint8_t {
   row_field_count,
 };
 
-// An object's fields, or their changes, modulo 2^32. Positions are in view units.
-using RowFields = std::array<std::uint32_t, row_field_count>;
+// An object's fields, or their changes, modulo 2^32. Positions are in view units. The last element
+// is padding, with which the compiler vectorizes the loops over all fields.
+using RowFields = std::array<std::uint32_t, row_field_count + 1>;
 
 // The change of the heading is the shorter turn.
-[[nodiscard]] constexpr RowFields subtract_fields(const RowFields& after, const RowFields& before) {
+[[nodiscard]] inline RowFields subtract_fields(const RowFields& after, const RowFields& before) {
+  static constexpr RowFields half_ranges{0, 0, 0, 0, 128};  // 0 for a field that wraps at 2^32.
+  static_assert(half_ranges[heading_field] != 0);
   RowFields change{};
-#pragma GCC unroll 8
-  for (std::size_t field = 0; field < row_field_count; ++field) {
-    change[field] = after[field] - before[field];
+  for (std::size_t field = 0; field < change.size(); ++field) {
+    const std::uint32_t half_range = half_ranges[field];
+    change[field] =
+        ((after[field] - before[field] + half_range) & (2 * half_range - 1)) - half_range;
   }
-  change[heading_field] = (change[heading_field] + 128) % 256 - 128;
   return change;
 }
 
 // A group of rows is one or more selectors, followed by the columns. `elements` is not 0.
 void append_row_selector(std::uint32_t block_number, ElementMask elements, bool is_last,
                          std::string& bytes);
-// `changes` has one element for each selected handle.
+// `changes` has one element for each selected handle, and so is not empty.
 void append_row_columns(std::span<const RowFields> changes, std::string& bytes);
 
 // Parallel lists.
