@@ -166,11 +166,15 @@ ObjectBlock& BlockTable::acquire_block(CellBlocks& entry, Tile& tile, const Rect
 }
 
 ObjectBlock& BlockTable::append_block(CellBlocks& entry) {
-  if (unused_ids_.empty()) unused_ids_.push_back(id_limit_++);
+  if (unused_ids_.empty()) {
+    unused_ids_.push_back(get_id_limit());
+    blocks_by_id_.emplace_back();
+  }
   auto block = std::make_unique<ObjectBlock>();
   block->cell = entry.cell;
   block->id = unused_ids_.back();
   unused_ids_.pop_back();
+  blocks_by_id_[block->id] = block.get();
   if (!entry.blocks.empty()) entry.blocks.back()->next = block.get();
   return *entry.blocks.emplace_back(std::move(block));
 }
@@ -180,7 +184,7 @@ void BlockTable::free_cell_if_unused(const Topic& cell) {
   if (entry == cells_.end() || entry->second.viewer_count > 0) return;
   const auto& blocks = entry->second.blocks;
   if (std::ranges::any_of(blocks, [](const auto& block) { return block->occupied != 0; })) return;
-  for (const auto& block : blocks) unused_ids_.push_back(block->id);
+  for (const auto& block : blocks) blocks_by_id_[unused_ids_.emplace_back(block->id)] = nullptr;
   cells_.erase(entry);
 }
 

@@ -43,7 +43,9 @@ class BlockTable {
   void finish_round();
 
   // Exceeds every ObjectBlock::id.
-  [[nodiscard]] std::uint32_t get_id_limit() const { return id_limit_; }
+  [[nodiscard]] std::uint32_t get_id_limit() const { return blocks_by_id_.size(); }
+  // Returns null for id 0, and for an id that is not in use.
+  [[nodiscard]] ObjectBlock* find_block(std::uint32_t id) const { return blocks_by_id_[id]; }
 
  private:
   struct Arrival {
@@ -84,7 +86,7 @@ class BlockTable {
   std::vector<ObjectBlock*> modified_blocks_;
   std::vector<Topic> possibly_unused_cells_;
   std::vector<std::uint32_t> unused_ids_;
-  std::uint32_t id_limit_ = 0;
+  std::vector<ObjectBlock*> blocks_by_id_{nullptr};
 };
 
 // Converts quanta to the view units of ObjectBlock::bounds.

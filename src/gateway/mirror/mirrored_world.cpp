@@ -19,8 +19,10 @@ bool has_same_row_fields(const Object& left, const Object& right) {
          get_action_sequence(left) == get_action_sequence(right);
 }
 
-// Returns the bits of `counter` that a row can't change.
-constexpr std::uint32_t get_high_bits(std::uint64_t counter) { return counter >> 32U; }
+// Returns the bits of the tick and the move sequence that a client's row can't change.
+std::uint64_t get_counter_high_bits(const Object& object) {
+  return (to_number(object.tick) & ~std::uint64_t{UINT32_MAX}) | object.last_move_sequence >> 32U;
+}
 
 }  // namespace
 
@@ -36,9 +38,8 @@ void MirroredWorld::begin_round() {
     return !std::exchange(objects_[index].is_unassigned, false) || !check_location(index);
   });
   for (const auto& [index, location] : blocks_.assign_elements()) {
-    const Object& object = get_store().get_elements()[index];
-    objects_[index] = {location.block, object.tick, get_high_bits(object.last_move_sequence),
-                       static_cast<std::uint8_t>(location.element)};
+    locations_[index] = location.block->id * block_element_count + location.element;
+    objects_[index].counter_high_bits = get_counter_high_bits(get_store().get_elements()[index]);
     indexes.push_back(index);
   }
   for (const ObjectIndex index : indexes) store_details(index);
@@ -50,9 +51,9 @@ void MirroredWorld::begin_round() {
 // Two passes, because the second one's addresses depend on the first one's loads.
 [[gnu::always_inline]] inline void MirroredWorld::prefetch_objects(
     std::span<const ObjectIndex> indexes) const {
-  for (const ObjectIndex index : indexes) __builtin_prefetch(&objects_[index], 1);
+  for (const ObjectIndex index : indexes) __builtin_prefetch(&locations_[index]);
   for (const ObjectIndex index : indexes) {
-    __builtin_prefetch(objects_[index].block, 1);
+    __builtin_prefetch(get_location(index).block, 1);
   }
 }
 
@@ -63,23 +64,16 @@ void MirroredWorld::handle_movement(std::span<const ObjectIndex> indexes) {
 
 void MirroredWorld::handle_upsert(ObjectIndex index, const Object* before) {
   if (index >= objects_.size()) {
+    locations_.resize(index + 1);
     objects_.resize(index + 1);
     holder_revisions_.resize(index + 1);
   }
   const Object& object = get_store().get_elements()[index];
-  const bool has_new_details = before == nullptr || !has_same_details(*before->data, *object.data);
-  if (TrackedObject& tracked = objects_[index]; tracked.block != nullptr) {
-    const bool needs_record =
-        before == nullptr || before->data->kind() != object.data->kind() ||
-        get_high_bits(get_action_sequence(*before) ^ get_action_sequence(object)) != 0;
-    if (needs_record || has_new_details || !has_same_row_fields(*before, object)) {
-      record_change(object, tracked);
-      tracked.block->needs_details |= ElementMask{has_new_details} << tracked.element;
-      tracked.block->needs_record |= ElementMask{needs_record} << tracked.element;
-    }
-  }
+  if (before != nullptr && locations_[index] != 0) record_upsert(index, *before);
   mark_unassigned(index);
-  if (has_new_details) groups_.invalidate_object(index);
+  if (before == nullptr || !std::ranges::equal(before->data->links(), object.data->links())) {
+    groups_.invalidate_object(index);
+  }
   doors_.update_object(object);
   holder_revisions_[index] = ++last_holder_revision_;
   mark_holder_changed(object.holder);
@@ -90,39 +84,51 @@ void MirroredWorld::handle_removal(ObjectIndex index) {
   mark_holder_changed(get_store().get_elements()[index].holder);
   doors_.remove_object(get_store().get_elements()[index]);
   groups_.invalidate_object(index);
-  if (objects_[index].block != nullptr) blocks_.remove_object(get_location(index));
+  if (get_location(index).block != nullptr) blocks_.remove_object(get_location(index));
   objects_[index] = {};
+  locations_[index] = 0;
 }
 
+// The log accepts a row only if it raises the object's tick.
 [[gnu::always_inline]] inline void MirroredWorld::record_step(ObjectIndex index) {
-  TrackedObject& tracked = objects_[index];
-  if (tracked.block == nullptr) return;
+  const auto [block, element] = get_location(index);
+  if (block == nullptr) return;
   const Object& object = get_store().get_elements()[index];
-  ObjectBlock& block = *tracked.block;
-  record_change(object, tracked);
-  if (update_slot_ > block.step_slot) {
-    block.step_slot = update_slot_;
-    block.stepped = 0;
+  block->changed |= to_mask(element);
+  blocks_.mark_modified(*block);
+  if (update_slot_ > block->step_slot) {
+    block->step_slot = update_slot_;
+    block->stepped = 0;
   }
-  if (update_slot_ == block.step_slot) block.stepped |= to_mask(tracked.element);
-  if (!block.bounds.contains(floor_to_view_units(object.pose.position))) mark_unassigned(index);
+  if (update_slot_ == block->step_slot) block->stepped |= to_mask(element);
+  if (!block->bounds.contains(floor_to_view_units(object.pose.position))) mark_unassigned(index);
+  // No row lowers a counter, so if these bits are 0, they were 0 before.
+  if (get_counter_high_bits(object) != 0) check_counters(index);
 }
 
 // An upsert may have the tick of the stored state, when it overrides a row of its update. If that
 // tick was sent, the clients' states differ from the block's, so their next update is a record.
-[[gnu::always_inline]] inline void MirroredWorld::record_change(const Object& object,
-                                                                TrackedObject& tracked) {
-  ObjectBlock& block = *tracked.block;
-  const std::uint64_t tick_difference = to_number(object.tick) ^ to_number(tracked.tick);
-  const std::uint32_t move_sequence_high_bits = get_high_bits(object.last_move_sequence);
-  block.changed |= ElementMask{tick_difference != 0} << tracked.element;
-  if ((block.changed & to_mask(tracked.element)) == 0 || get_high_bits(tick_difference) != 0 ||
-      move_sequence_high_bits != tracked.move_sequence_high_bits) [[unlikely]] {
-    block.needs_record |= to_mask(tracked.element);
+void MirroredWorld::record_upsert(ObjectIndex index, const Object& before) {
+  const Object& object = get_store().get_elements()[index];
+  const bool has_new_details = !has_same_details(*before.data, *object.data);
+  const bool has_new_kind = before.data->kind() != object.data->kind();
+  if (!has_new_details && !has_new_kind && has_same_row_fields(before, object)) return;
+  const auto [block, element] = get_location(index);
+  if (object.tick != before.tick) block->changed |= to_mask(element);
+  if (has_new_details) block->needs_details |= to_mask(element);
+  if (has_new_kind || (block->changed & to_mask(element)) == 0 ||
+      (get_action_sequence(before) ^ get_action_sequence(object)) > UINT32_MAX) {
+    block->needs_record |= to_mask(element);
   }
-  tracked.tick = object.tick;
-  tracked.move_sequence_high_bits = move_sequence_high_bits;
-  blocks_.mark_modified(block);
+  check_counters(index);
+  blocks_.mark_modified(*block);
+}
+
+void MirroredWorld::check_counters(ObjectIndex index) {
+  const std::uint64_t high_bits = get_counter_high_bits(get_store().get_elements()[index]);
+  if (std::exchange(objects_[index].counter_high_bits, high_bits) == high_bits) return;
+  const auto [block, element] = get_location(index);
+  block->needs_record |= to_mask(element);
 }
 
 void MirroredWorld::mark_unassigned(ObjectIndex index) {
@@ -135,7 +141,7 @@ bool MirroredWorld::check_location(ObjectIndex index) {
   const BlockLocation source = get_location(index);
   if (!object.has_pose || object.layers == 0) {
     if (source.block != nullptr) blocks_.remove_object(source);
-    objects_[index] = {};
+    locations_[index] = 0;
     return false;
   }
   if (source.block != nullptr && source.block->cell == get_home_cell(object) &&
@@ -157,18 +163,37 @@ void MirroredWorld::store_details(ObjectIndex index) {
 
 void MirroredWorld::mark_groups_across_blocks(std::span<const ObjectIndex> indexes) {
   HashSet<GroupTable::GroupNumber> visited_numbers;
+  HashSet<ObjectBlock*> visited_blocks;
   for (const ObjectIndex index : indexes) {
     const GroupTable::GroupNumber number = groups_.find_group_number(index);
     if (number == GroupTable::no_group || !visited_numbers.insert(number).second) continue;
     const std::vector<ObjectIndex>& members = groups_.get_group(number).indexes;
     const bool is_across_blocks = std::ranges::any_of(members, [&](ObjectIndex member) {
-      return objects_[member].block != objects_[index].block;
+      return get_location(member).block != get_location(index).block;
     });
     for (const ObjectIndex member : members) {
       const auto [block, element] = get_location(member);
       if (block == nullptr) continue;
       block->coupled_across_blocks &= ~to_mask(element);
       block->coupled_across_blocks |= ElementMask{is_across_blocks} << element & block->coupled;
+      visited_blocks.insert(block);
+    }
+  }
+  for (ObjectBlock* block : visited_blocks) collect_coupled_blocks(*block);
+}
+
+void MirroredWorld::collect_coupled_blocks(ObjectBlock& block) const {
+  std::vector<std::uint32_t>& ids = block.coupled_block_ids;
+  ids.clear();
+  for (ElementMask remaining = block.coupled_across_blocks; remaining != 0;) {
+    const ObjectIndex index = block.indexes[std::countr_zero(remaining)];
+    for (const ObjectIndex member : groups_.get_group(groups_.find_group_number(index)).indexes) {
+      const auto [other, element] = get_location(member);
+      if (other == &block) {
+        remaining &= ~to_mask(element);
+      } else if (other != nullptr && std::ranges::count(ids, other->id) == 0) {
+        ids.push_back(other->id);
+      }
     }
   }
 }

@@ -33,7 +33,8 @@ class MirroredWorld final : private MirrorObserver {
   [[nodiscard]] const DoorIndex& get_doors() const { return doors_; }
   // Valid during a round. It has no block if the object is invisible.
   [[nodiscard]] BlockLocation get_location(ObjectIndex index) const {
-    return {objects_[index].block, objects_[index].element};
+    return {blocks_.find_block(locations_[index] / block_element_count),
+            locations_[index] % block_element_count};
   }
   [[nodiscard]] bool has_private_state(const Object& holder) const {
     return mirror_.get_merged_store().has_private_state(holder);
@@ -45,10 +46,7 @@ class MirroredWorld final : private MirrorObserver {
 
  private:
   struct TrackedObject {
-    ObjectBlock* block = nullptr;
-    Tick tick{};
-    std::uint32_t move_sequence_high_bits = 0;
-    std::uint8_t element = 0;
+    std::uint64_t counter_high_bits = 0;  // Of the tick and the move sequence.
     bool is_unassigned = false;
   };
 
@@ -58,19 +56,23 @@ class MirroredWorld final : private MirrorObserver {
 
   void prefetch_objects(std::span<const ObjectIndex> indexes) const;
   void record_step(ObjectIndex index);
-  void record_change(const Object& object, TrackedObject& tracked);
+  void record_upsert(ObjectIndex index, const Object& before);
+  void check_counters(ObjectIndex index);
   void mark_unassigned(ObjectIndex index);
   // Returns whether the object stays in its element.
   [[nodiscard]] bool check_location(ObjectIndex index);
   void store_details(ObjectIndex index);
   void mark_groups_across_blocks(std::span<const ObjectIndex> indexes);
+  void collect_coupled_blocks(ObjectBlock& block) const;
   void mark_holder_changed(ObjectId holder);
 
   CityMirror mirror_;
   BlockTable blocks_;
   GroupTable groups_;
   DoorIndex doors_;
-  // Both are indexed by ObjectIndex.
+  // These three are indexed by ObjectIndex. A movement row reads only the first, which is small
+  // enough for the cache: block id * block_element_count + element, or 0.
+  std::vector<std::uint32_t> locations_;
   std::vector<TrackedObject> objects_;
   std::vector<std::uint64_t> holder_revisions_;
   std::uint64_t round_number_ = 0;

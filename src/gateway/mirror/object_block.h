@@ -100,6 +100,8 @@ struct alignas(64) ObjectBlock {
   ElementMask coupled = 0;
   ElementMask coupled_across_blocks = 0;  // May have further elements of `coupled`.
   Topic cell;
+  // Of the blocks with the other members of those groups, and possibly of further ones.
+  std::vector<std::uint32_t> coupled_block_ids;
 
   BlockColumn<ObjectIndex> indexes{};
   BlockColumn<std::uint32_t> action_sequences{};  // Saves a cache miss on Object::data.

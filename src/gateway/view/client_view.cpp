@@ -15,6 +15,22 @@ void clear_elements(ViewedBlock& viewed, ElementMask elements) {
   viewed.needs_record &= ~elements;
 }
 
+// `records` has a size and a record for each of `elements`.
+void append_records(ViewHandle first_handle, ElementMask elements, std::string_view records,
+                    std::string& bytes) {
+  constexpr std::size_t max_handle_byte_count = 3;
+  const std::size_t start = bytes.size();
+  bytes.resize(start + records.size() + std::popcount(elements) * max_handle_byte_count);
+  char* end = bytes.data() + start;
+  VarintReader reader(records);
+  visit_elements(elements, [&](std::uint32_t element) {
+    const std::string_view record = reader.read_bytes(reader.read_varint());
+    end = write_varint(record.size(), write_varint(first_handle + element, end));
+    end += record.copy(end, record.size());
+  });
+  bytes.resize(end - bytes.data());
+}
+
 }  // namespace
 
 std::size_t ClientView::count_objects() const {
@@ -158,19 +174,31 @@ void ClientView::release_dropped_blocks() {
   }
 }
 
+void ClientView::write_records(const ViewedBlock& viewed, ElementMask records, ElementMask details,
+                               RecordCache& cache, std::string& bytes) const {
+  const ObjectStore& store = world_.get_store();
+  const ObjectBlock& block = *viewed.block;
+  if (records == block.occupied) {
+    append_records(get_handle(viewed, 0), records, cache.get_block_records(store, block), bytes);
+    return;
+  }
+  visit_elements(records | details, [&](std::uint32_t element) {
+    const Object& object = store.get_elements()[block.indexes[element]];
+    append_records(
+        get_handle(viewed, 0), to_mask(element),
+        (records & to_mask(element)) != 0 ? cache.get_record(object) : cache.get_details(object),
+        bytes);
+  });
+}
+
 void ClientView::write_block(ViewedBlock& viewed, ViewWorkspace& workspace, proto::Frame& frame) {
   const ObjectStore& store = world_.get_store();
   const ElementMask outgoing = std::exchange(viewed.selected, 0);
   const ElementMask records = outgoing & (viewed.needs_record | ~viewed.in_view);
-  visit_elements(records | (outgoing & viewed.needs_details), [&](std::uint32_t element) {
-    const Object& object = store.get_elements()[viewed.block->indexes[element]];
-    std::string& bytes = *frame.mutable_records();
-    std::array<char, max_varint_byte_count> handle{};
-    bytes.append(handle.data(),
-                 write_varint(get_handle(viewed, element), handle.data()) - handle.data());
-    bytes += (records & to_mask(element)) != 0 ? workspace.records.get_record(object)
-                                               : workspace.records.get_details(object);
-  });
+  if (const ElementMask details = outgoing & viewed.needs_details & ~records;
+      (records | details) != 0) {
+    write_records(viewed, records, details, workspace.records, *frame.mutable_records());
+  }
   viewed.in_view |= outgoing;
   clear_elements(viewed, outgoing);
   const bool is_whole_block = viewed.changed == 0;

@@ -82,6 +82,8 @@ class ClientView {
   void add_blocks(const ObjectBlock* first, ViewWorkspace* workspace);
   void follow_departures(ViewedBlock& source, const ViewWorkspace& workspace);
   void release_dropped_blocks();
+  void write_records(const ViewedBlock& viewed, ElementMask records, ElementMask details,
+                     RecordCache& cache, std::string& bytes) const;
   void write_block(ViewedBlock& viewed, ViewWorkspace& workspace, proto::Frame& frame);
 
   MirroredWorld& world_;

@@ -27,7 +27,17 @@ std::string_view RecordCache::get_details(const Object& object) {
   return details_.get_bytes(&object, [&](std::string& bytes) { append_record(object, bytes); });
 }
 
+std::string_view RecordCache::get_block_records(const ObjectStore& store,
+                                                const ObjectBlock& block) {
+  return block_records_.get_bytes(&block, [&](std::string& bytes) {
+    visit_elements(block.occupied, [&](std::uint32_t element) {
+      bytes += get_record(store.get_elements()[block.indexes[element]]);
+    });
+  });
+}
+
 void RecordCache::clear_records() {
+  block_records_.clear_entries();
   records_.clear_entries();
   details_.clear_entries();
 }

@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-#include "authority/object_store.h"
+#include "gateway/mirror/object_block.h"
 #include "gateway/view/encoding_cache.h"
 #include "protocol/client.pb.h"
 
@@ -17,6 +17,9 @@ class RecordCache {
   [[nodiscard]] std::string_view get_record(const Object& object);
   // The record has only the public state and the links.
   [[nodiscard]] std::string_view get_details(const Object& object);
+  // Returns the results of get_record for all objects of `block`, concatenated.
+  [[nodiscard]] std::string_view get_block_records(const ObjectStore& store,
+                                                   const ObjectBlock& block);
   void clear_records();
 
  private:
@@ -25,6 +28,7 @@ class RecordCache {
 
   EncodingCache<const Object*> records_;
   EncodingCache<const Object*> details_;
+  EncodingCache<const ObjectBlock*> block_records_;
   proto::ObjectRecord record_;
 };
 

@@ -45,13 +45,17 @@ void ViewSelector::select_objects(ClientView& view, const Object& character,
                                   const FramePlan& plan) {
   instance_ = character.pose.instance;
   center_ = to_view_units(character.pose.position);
-  const std::size_t own_count = select_own_group(view, world_.get_store().get_index(character));
+  const ObjectIndex index = world_.get_store().get_index(character);
+  const std::size_t near_count = policy_.near_object_count + select_own_group(view, index);
   if (plan.fine.is_membership_due || plan.coarse.is_membership_due) {
     for (ViewedBlock& viewed : view.get_blocks()) {
       if (viewed.block != nullptr) select_outer_tiers(view, viewed, plan);
     }
   }
-  if (plan.has_near_set) select_near_set(view, plan.slot, policy_.near_object_count + own_count);
+  if (plan.has_near_set &&
+      !select_near_set(view, plan.slot, near_count, estimate_near_radius(index, near_count))) {
+    select_near_set(view, plan.slot, near_count, policy_.near_radius + policy_.near_margin);
+  }
   select_coupled_objects(view, character);
 }
 
@@ -104,8 +108,22 @@ void ViewSelector::select_outer_tiers(ClientView& view, ViewedBlock& viewed,
   }
 }
 
-void ViewSelector::select_near_set(ClientView& view, Slot slot, std::size_t required_count) {
-  const float search_radius = policy_.near_radius + policy_.near_margin;
+// In a crowd, the near set is far inside the near radius. At the density of the character's tile,
+// the result has about twice the required objects.
+float ViewSelector::estimate_near_radius(ObjectIndex character, std::size_t required_count) const {
+  constexpr float area_factor = 0.6F;
+  const ObjectBlock* block = world_.get_location(character).block;
+  if (block == nullptr) return policy_.near_radius + policy_.near_margin;
+  const Rectangle& bounds = block->bounds;
+  const auto area =
+      static_cast<float>((bounds.max_x - bounds.min_x) * (bounds.max_y - bounds.min_y));
+  const float share =
+      static_cast<float>(required_count) / static_cast<float>(std::popcount(block->occupied));
+  return std::min(std::sqrt(area_factor * share * area), policy_.near_radius) + policy_.near_margin;
+}
+
+bool ViewSelector::select_near_set(ClientView& view, Slot slot, std::size_t required_count,
+                                   float search_radius) {
   std::size_t block_count = 0;
   for (ViewedBlock& viewed : view.get_blocks()) {
     if (viewed.block == nullptr) continue;
@@ -122,17 +140,18 @@ void ViewSelector::select_near_set(ClientView& view, Slot slot, std::size_t requ
     block_count += candidates != 0 ? 1 : 0;
   }
   const std::span<const NearBlock> blocks(near_blocks_.data(), block_count);
-  const float radius = compute_near_radius(blocks, required_count);
+  const float radius = compute_near_radius(blocks, required_count, search_radius);
+  if (radius > search_radius) return false;
   for (const NearBlock& near : blocks) {
     near.viewed->selected |= near.distances.select_within(radius) & near.viewed->block->occupied;
   }
+  return true;
 }
 
 // A histogram of squared distances gives an upper bound of the distance of the Nth nearest object
 // that stepped in this slot.
 float ViewSelector::compute_near_radius(std::span<const NearBlock> blocks,
-                                        std::size_t required_count) const {
-  const float search_radius = policy_.near_radius + policy_.near_margin;
+                                        std::size_t required_count, float search_radius) const {
   const float buckets_per_area = near_bucket_count / (search_radius * search_radius);
   std::array<std::uint32_t, near_bucket_count + 1> histogram{};  // The radius itself is the last.
   for (const NearBlock& near : blocks) {
@@ -145,7 +164,7 @@ float ViewSelector::compute_near_radius(std::span<const NearBlock> blocks,
     count += histogram[bucket_count++];
   }
   const float radius = std::sqrt(static_cast<float>(bucket_count) / buckets_per_area);
-  return std::min(search_radius, radius + policy_.near_margin);
+  return std::min(radius, policy_.near_radius) + policy_.near_margin;
 }
 
 // Brings the other members in view of each outgoing group to the same log index.
@@ -153,7 +172,6 @@ void ViewSelector::select_coupled_objects(ClientView& view, const Object& charac
   const GroupTable& groups = world_.get_groups();
   group_frame_numbers_.resize(groups.get_number_limit());
   ++frame_number_;
-  const bool is_merging = world_.get_mirror().get_merged_store().is_merging();
   const auto select_group = [&](ObjectIndex index) {
     const GroupTable::GroupNumber number = groups.find_group_number(index);
     if (std::exchange(group_frame_numbers_[number], frame_number_) == frame_number_) return;
@@ -166,13 +184,28 @@ void ViewSelector::select_coupled_objects(ClientView& view, const Object& charac
     withhold_divided_group(view, groups.get_group(number), character);
   };
   for (const ViewedBlock& viewed : view.get_blocks()) {
-    if (viewed.selected == 0) continue;
-    // A whole block has all members of the groups that are inside it.
-    const bool is_whole_block = (viewed.changed & ~viewed.selected) == 0 && !is_merging;
-    visit_elements(viewed.get_outgoing() & (is_whole_block ? viewed.block->coupled_across_blocks
-                                                           : viewed.block->coupled),
+    const ElementMask outgoing = viewed.get_outgoing();
+    if (outgoing == 0) continue;
+    visit_elements(outgoing & find_incomplete_groups(view, viewed),
                    [&](std::uint32_t element) { select_group(viewed.block->indexes[element]); });
   }
+}
+
+// Returns the elements whose groups may have a changed member that is not selected, or be divided.
+ElementMask ViewSelector::find_incomplete_groups(ClientView& view,
+                                                 const ViewedBlock& viewed) const {
+  const auto is_complete = [](const ViewedBlock* other) {
+    return other == nullptr || (other->changed & ~other->selected) == 0;
+  };
+  const ObjectBlock& block = *viewed.block;
+  if (!is_complete(&viewed) || world_.get_mirror().get_merged_store().is_merging())
+    return block.coupled;
+  for (const std::uint32_t id : block.coupled_block_ids) {
+    if (!is_complete(view.find_block(world_.get_blocks().find_block(id), workspace_))) {
+      return block.coupled_across_blocks;
+    }
+  }
+  return 0;
 }
 
 // A group is in one shard. So if a member's copy is linked to one of another origin, one of the two

@@ -53,9 +53,14 @@ class ViewSelector {
 
   [[nodiscard]] std::size_t select_own_group(ClientView& view, ObjectIndex character);
   void select_outer_tiers(ClientView& view, ViewedBlock& viewed, const FramePlan& plan);
-  void select_near_set(ClientView& view, Slot slot, std::size_t required_count);
+  [[nodiscard]] float estimate_near_radius(ObjectIndex character, std::size_t required_count) const;
+  // Returns false, and selects nothing, if the near set may reach beyond `search_radius`.
+  bool select_near_set(ClientView& view, Slot slot, std::size_t required_count,
+                       float search_radius);
   [[nodiscard]] float compute_near_radius(std::span<const NearBlock> blocks,
-                                          std::size_t required_count) const;
+                                          std::size_t required_count, float search_radius) const;
+  [[nodiscard]] ElementMask find_incomplete_groups(ClientView& view,
+                                                   const ViewedBlock& viewed) const;
   void select_coupled_objects(ClientView& view, const Object& character);
   void withhold_divided_group(ClientView& view, const MirroredGroup& group,
                               const Object& character);
