@@ -5,6 +5,7 @@
 #include "gateway/balancing/load_report.h"
 #include "gateway/session/access_control.h"
 #include "gateway/session/player_connection.h"
+#include "gateway/view/worker_queues.h"
 #include "protocol/client_definition.h"
 #include "protocol/stage_timers.h"
 
@@ -23,7 +24,6 @@ constexpr Duration limit_check_interval = 250ms;
 constexpr std::size_t max_first_frames_per_round = 64;
 // Between the end of a round and one that sends only first frames.
 constexpr Duration join_round_interval = 2ms;
-constexpr std::size_t sessions_per_task = 8;
 constexpr Duration shutdown_delay = 100ms;  // Lets the close messages reach the clients.
 
 }  // namespace
@@ -250,7 +250,7 @@ class Gateway::Server {
                                                                     : join_round_time_;
   }
 
-  // Without `round` it sends only first frames. Tasks start in order, so those come last.
+  // Without `round` it sends only first frames. Sessions start in order, so those come last.
   void publish_round(const std::optional<gateway::Round>& round, Instant now) {
     const auto admitted_end = joined_.begin() + static_cast<std::ptrdiff_t>(std::min(
                                                     joined_.size(), max_first_frames_per_round));
@@ -258,19 +258,14 @@ class Gateway::Server {
     joined_.erase(joined_.begin(), admitted_end);
     context_.world.begin_round();
     for (PlayerConnection* connection : established_) {
-      if (PlayerSession* session = connection->find_session()) session->prepare_round();
-    }
-    const std::size_t task_count =
-        (established_.size() + sessions_per_task - 1) / sessions_per_task;
-    context_.environment.run_parallel(task_count, [&](std::size_t task, std::size_t worker) {
-      const auto rest = std::span(established_).subspan(task * sessions_per_task);
-      for (PlayerConnection* connection : rest.first(std::min(rest.size(), sessions_per_task))) {
-        if (PlayerSession* session = connection->find_session()) {
-          session->publish_round(round, context_.workers[worker], now);
-        }
+      if (PlayerSession* session = connection->find_session()) {
+        session->prepare_round();
+        queues_.add_session(*session, to_number(session->get_character()));
       }
+    }
+    queues_.drain_queues([&](PlayerSession& session, std::size_t worker) {
+      session.publish_round(round, context_.workers[worker], now);
     });
-    for (gateway::FrameWorker& worker : context_.workers) worker.workspace.records.clear_records();
     context_.world.finish_round();
     const Instant end_time = context_.environment.get_time();
     join_round_time_ = end_time + join_round_interval;
@@ -342,6 +337,7 @@ class Gateway::Server {
   std::vector<PlayerConnection*> joining_;
   std::vector<PlayerConnection*> joined_;
   std::vector<PlayerConnection*> established_;
+  gateway::WorkerQueues<PlayerSession> queues_{context_.environment};
   bool can_joining_advance_ = false;
   StageTimers stage_timers_;
   Instant join_round_time_;
