@@ -258,10 +258,11 @@ class Gateway::Server {
     joined_.erase(joined_.begin(), admitted_end);
     context_.world.begin_round();
     for (PlayerConnection* connection : established_) {
-      if (PlayerSession* session = connection->find_session()) {
-        session->prepare_round();
+      PlayerSession* session = connection->find_session();
+      if (session == nullptr) continue;
+      session->prepare_round();  // May end the session.
+      if (connection->find_session())
         queues_.add_session(*session, to_number(session->get_character()));
-      }
     }
     queues_.drain_queues([&](PlayerSession& session, std::size_t worker) {
       session.publish_round(round, context_.workers[worker], now);
@@ -287,12 +288,18 @@ class Gateway::Server {
   void advise_sessions(Instant now) {
     if (!context_.definition || finish_time_) return;
     gateway::LoadReport report;
+    HashMap<const PlayerConnection*, std::size_t> view_sizes(established_.size());
     for (PlayerConnection* connection : established_) {
       PlayerSession* session = connection->find_session();
       if (session == nullptr) continue;
-      report.add_session(session->get_shard(), session->count_visible_objects());
+      view_sizes[connection] = session->count_visible_objects();
+      report.add_session(session->get_shard(), view_sizes[connection]);
       session->send_advice(now);
     }
+    // The frames that show the most objects go first in each round.
+    std::ranges::stable_sort(established_, std::greater(), [&](const PlayerConnection* connection) {
+      return view_sizes[connection];
+    });
     report.send_report(context_, /*is_leaving=*/false);
   }
 

@@ -19,6 +19,8 @@ class FramePublisher {
   // True from the first frame on.
   [[nodiscard]] bool is_established() const { return is_established_; }
   [[nodiscard]] std::size_t count_visible_objects() const { return view_.count_objects(); }
+  // Sessions of equal phase get their outer tiers in the same slots.
+  [[nodiscard]] std::uint64_t get_view_phase() const { return view_phase_; }
   [[nodiscard]] PrivateView& get_private_view() { return private_view_; }
 
   void resume_events(const proto::ToGateway::Activate& activation) {
