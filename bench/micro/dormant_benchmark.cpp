@@ -5,10 +5,12 @@
 
 #include "bench/scenario/parser.h"
 #include "bench/world_generator.h"
+#include "coordinator/census.h"
 #include "log/feed/feed_topics.h"
 #include "log/replica/checkpointer.h"
 #include "log/replica/replica_storage.h"
 #include "log/service/shard_status.h"
+#include "protocol/partition_map.h"
 
 namespace nimbara {
 namespace {
@@ -66,6 +68,14 @@ void run_benchmark(const char* scenario_file) {
   print_duration("checkpoint load", load_checkpoint);
   print_duration("new leader's feed index",
                  [&] { return shard::TopicIndex(authority.get_store()); });
+  for (const bool is_exact : {true, false}) {
+    print_duration(is_exact ? "exact census" : "census", [&] {
+      coordinator::Census census;
+      census.restart({}, whole_area);
+      census.advance(authority, SIZE_MAX, is_exact);
+      return census;
+    });
+  }
   print_duration("status", [&] {
     proto::Status status;
     shard::describe_shard(authority, nullptr, /*includes_objects=*/false, status);

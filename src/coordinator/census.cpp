@@ -10,6 +10,8 @@ namespace {
 
 // Above the margin by which a node lets a group leave its area before the handoff.
 constexpr std::int64_t pending_handoff_margin = 32 * quanta_per_meter;
+constexpr std::size_t min_sample_count = 8'192;
+constexpr std::size_t min_sample_count_per_node = 1'024;  // For a standard error of 3%.
 
 }  // namespace
 
@@ -26,25 +28,41 @@ void Census::restart(const proto::PartitionMap& map, const Rectangle& district_a
     area_indexes_[PartitionId{map.partitions(index).id()}] = index;
   }
   anchor_positions_.clear();
-  unmapped_sessions_.clear();
-  next_element_index_ = 0;
+  next_sample_index_ = 0;
+  has_started_ = false;
   is_complete_ = false;
 }
 
-void Census::advance(const ObjectStore& store, std::size_t element_count) {
-  const std::size_t end = std::min(store.get_element_count(), next_element_index_ + element_count);
-  for (std::size_t index = next_element_index_; index < end; ++index) {
-    const Object& object = store.get_element(static_cast<ObjectIndex>(index));
-    if (object.id != ObjectId{} && object.session != SessionId{}) add_root(store, object);
+void Census::advance(const Authority& authority, std::size_t object_count, bool is_exact) {
+  const ObjectStore& store = authority.get_store();
+  if (!std::exchange(has_started_, true)) {
+    const HashSet<ObjectId>& players = authority.get_tally().get_online_players();
+    unread_players_.assign(players.begin(), players.end());
+    sample_ = ElementSample(
+        store.get_element_count(),
+        std::max({min_sample_count,
+                  min_sample_count_per_node * authority.get_metadata().sessions.size(),
+                  is_exact ? store.get_element_count() : 0}));
   }
-  next_element_index_ = end;
-  is_complete_ = end == store.get_element_count();
+  for (; object_count > 0 && !unread_players_.empty(); --object_count) {
+    const Object* player = store.find(unread_players_.back());
+    unread_players_.pop_back();
+    if (player != nullptr && is_online_player(*player)) add_root(store, *player, player_weight);
+  }
+  const std::size_t begin = next_sample_index_;
+  next_sample_index_ += std::min(object_count, sample_.get_sample_count() - begin);
+  sample_.visit_objects(store, begin, next_sample_index_, [&](const Object& object) {
+    if (is_online_player(object)) return;
+    const bool is_idle = object.pose.velocity == Vector3{};
+    add_root(store, object, sample_.get_stride() * (is_idle ? idle_weight : moving_weight));
+  });
+  is_complete_ = next_sample_index_ == sample_.get_sample_count();
 }
 
-void Census::add_root(const ObjectStore& store, const Object& root) {
+void Census::add_root(const ObjectStore& store, const Object& root, std::size_t weight) {
+  if (root.session == SessionId{}) return;
   const auto entry = area_indexes_.find(root.partition);
   AreaCensus* owner = entry == area_indexes_.end() ? nullptr : &areas_[entry->second];
-  if (owner == nullptr) unmapped_sessions_.insert(root.session);
   // A root outside the district is about to be sealed, so no cut should make room for it.
   if (!root.has_pose || !district_area_.contains(root.pose.position, pending_handoff_margin))
     return;
@@ -63,10 +81,8 @@ void Census::add_root(const ObjectStore& store, const Object& root) {
   }
 
   const bool is_player = is_online_player(root);
-  std::uint8_t weight = root.pose.velocity == Vector3{} ? idle_weight : moving_weight;
-  if (is_player) weight = player_weight;
-  census.samples.push_back({position.x, position.y, weight, is_player});
-  census.weight += weight;
+  census.samples.push_back({position.x, position.y, static_cast<std::uint16_t>(weight), is_player});
+  census.weight += census.samples.back().weight;
   census.player_count += is_player ? 1 : 0;
 }
 
@@ -84,6 +100,16 @@ AreaCensus& Census::find_area(Vector3 position) {
       areas_, [&](const AreaCensus& candidate) { return candidate.area.contains(position); });
   // Only the maximum coordinate is outside every area.
   return census == areas_.end() ? areas_.back() : *census;
+}
+
+bool has_unmapped_roots(const Authority& authority, SessionId session) {
+  const ObjectTally& tally = authority.get_tally();
+  std::size_t mapped_root_count = 0;
+  for (const auto& partition : authority.get_metadata().map.partitions()) {
+    if (SessionId{partition.session()} != session) continue;
+    mapped_root_count += tally.get_totals(PartitionId{partition.id()}).root_count;
+  }
+  return tally.get_totals(session).root_count > mapped_root_count;
 }
 
 }  // namespace nimbara::coordinator

@@ -1,9 +1,11 @@
-// An incremental scan of the object store that measures the load in each area of a map.
+// Measures the load in each area of a map, from every online player and a sample of the other
+// roots.
 #pragma once
 
 #include <vector>
 
-#include "authority/object_tally.h"
+#include "authority/authority.h"
+#include "authority/element_sample.h"
 #include "protocol/record.pb.h"
 
 namespace nimbara::coordinator {
@@ -16,7 +18,7 @@ inline constexpr std::uint8_t player_weight = 16;
 struct Sample {
   std::int32_t x = 0;
   std::int32_t y = 0;
-  std::uint8_t weight = 0;
+  std::uint16_t weight = 0;  // Includes the roots that the sample has skipped for it.
   bool is_player = false;
 };
 
@@ -25,27 +27,24 @@ struct AreaCensus {
   std::vector<Sample> samples;  // By position, whoever owns them.
   std::int64_t weight = 0;
   std::size_t player_count = 0;
-  std::size_t pending_handoff_count = 0;  // Roots that have yet to enter or leave the partition.
+  std::size_t pending_handoff_count = 0;  // Samples that have yet to enter or leave the partition.
 };
 
 class Census {
  public:
   // An empty map is measured as one area that covers everything.
   void restart(const proto::PartitionMap& map, const Rectangle& district_area);
-  // Scans the next `element_count` elements of the store.
-  void advance(const ObjectStore& store, std::size_t element_count);
+  // Reads the next `object_count` objects. With `is_exact`, the first call chooses all as the
+  // sample.
+  void advance(const Authority& authority, std::size_t object_count, bool is_exact = false);
 
-  [[nodiscard]] bool is_at_start() const { return next_element_index_ == 0; }
+  [[nodiscard]] bool is_at_start() const { return !has_started_; }
   [[nodiscard]] bool is_complete() const { return is_complete_; }
   // In the order of the map's partitions. Callers may reorder the samples.
   [[nodiscard]] std::span<AreaCensus> get_areas() { return areas_; }
-  // Returns whether `session` owns a root in a partition that is no longer in the map.
-  [[nodiscard]] bool has_unmapped_roots(SessionId session) const {
-    return unmapped_sessions_.contains(session);
-  }
 
  private:
-  void add_root(const ObjectStore& store, const Object& root);
+  void add_root(const ObjectStore& store, const Object& root, std::size_t weight);
   [[nodiscard]] Vector3 get_anchor_position(const ObjectStore& store, const Object& root);
   [[nodiscard]] AreaCensus& find_area(Vector3 position);
 
@@ -53,9 +52,14 @@ class Census {
   std::vector<AreaCensus> areas_;
   HashMap<PartitionId, std::size_t> area_indexes_;
   HashMap<ObjectId, Vector3> anchor_positions_;  // Of the members of the groups seen so far.
-  HashSet<SessionId> unmapped_sessions_;
-  std::size_t next_element_index_ = 0;
+  std::vector<ObjectId> unread_players_;
+  ElementSample sample_;
+  std::size_t next_sample_index_ = 0;
+  bool has_started_ = false;
   bool is_complete_ = false;
 };
+
+// Returns whether `session` owns a root in a partition that is no longer in the map.
+[[nodiscard]] bool has_unmapped_roots(const Authority& authority, SessionId session);
 
 }  // namespace nimbara::coordinator

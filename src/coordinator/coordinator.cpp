@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coordinator/balancing.h"
 #include "coordinator/overload.h"
 #include "protocol/conversions.h"
 #include "protocol/districts.h"
@@ -11,7 +12,7 @@
 namespace nimbara::coordinator {
 namespace {
 
-constexpr std::size_t census_element_count_per_poll = 16'384;
+constexpr std::size_t census_object_count_per_poll = 8'192;
 constexpr Duration rejection_retry_delay = 100ms;
 constexpr Duration distant_round_trip_excess = 10ms;
 // Bounds the wait for a series of joins to end.
@@ -194,13 +195,21 @@ std::optional<proto::Record> Coordinator::plan_changes(const Roster& roster, Ins
     restart_census();
   }
   if (census_.is_at_start()) next_census_time_ = now + options_.planning_interval;
-  census_.advance(authority_.get_store(), census_element_count_per_poll);
+  // A sample could miss the few objects whose scripts overload a partition.
+  const bool has_costly_scripts =
+      census_.is_at_start() && std::ranges::any_of(map.partitions(), [&](const auto& partition) {
+        Leaf leaf;
+        if (const proto::PartitionLoad* load = find_load(partition)) set_step_cost(*load, leaf);
+        return leaf.has_script_cost && leaf.utilization >= overload_utilization;
+      });
+  census_.advance(authority_, census_object_count_per_poll, /*is_exact=*/has_costly_scripts);
   if (!census_.is_complete()) return std::nullopt;
   is_census_consumed_ = true;
 
   Layout layout = make_layout(roster, now);
   for (const auto& [id, health] : detector_.get_sessions()) {
-    if (health.is_draining() && roster.departing.contains(id) && !census_.has_unmapped_roots(id)) {
+    if (health.is_draining() && roster.departing.contains(id) &&
+        !has_unmapped_roots(authority_, id)) {
       return make_record(layout.make_map(map), make_takeover(id, proto::Takeover::REASON_DRAINED));
     }
   }
@@ -224,8 +233,7 @@ bool Coordinator::is_join_in_progress(Instant now) const {
 // Completes the census if necessary. An empty map gives one new leaf, on the first receiver.
 Layout Coordinator::make_layout(const Roster& roster, Instant now) {
   const ShardMetadata& metadata = authority_.get_metadata();
-  const ObjectStore& store = authority_.get_store();
-  if (!census_.is_complete()) census_.advance(store, store.get_element_count());
+  if (!census_.is_complete()) census_.advance(authority_, SIZE_MAX);
 
   Layout layout{intersect_rectangles(from_proto(metadata.definition->bounds()),
                                      get_own_area(*metadata.definition))};
