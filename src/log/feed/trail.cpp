@@ -14,7 +14,10 @@ std::vector<TrailSample> Trail::decode_samples() const {
 }
 
 void Trail::add_sample(const TrailSample& sample) {
-  if (!try_add_delta(sample)) blocks_.push_back({sample});
+  if (!try_add_delta(sample)) {
+    blocks_.push_back({sample});
+    end_index_ = 0;
+  }
   last_sample_ = sample;
 }
 
@@ -46,10 +49,11 @@ bool Trail::try_add_delta(const TrailSample& sample) {
   // The bit-fields truncate, which the comparison detects.
   const Delta delta{sample.world_time_us - last_sample_.world_time_us, displacement.x,
                     displacement.y, displacement.z};
-  if (block.end_index == block.deltas.size() || apply_delta(last_sample_, delta) != sample) {
+  if (end_index_ == block.deltas.size() || apply_delta(last_sample_, delta) != sample) {
     return false;
   }
-  block.deltas[block.end_index++] = delta;
+  block.deltas[end_index_] = delta;
+  block.end_index = ++end_index_;
   return true;
 }
 

@@ -51,6 +51,7 @@ class Trail {
 
   std::list<Block> blocks_;
   TrailSample last_sample_;
+  std::uint8_t end_index_ = 0;  // That of the last block, whose load would miss the cache.
 };
 
 }  // namespace nimbara::shard
