@@ -48,13 +48,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void dial(const Address& address);
   void accept(Socket socket);
 
-  // The next four may run on a worker thread while the loop's thread is in run_parallel, except
+  // The next three may run on a worker thread while the loop's thread is in run_parallel, except
   // for flush of a peer link.
   virtual void enqueue(std::string message) = 0;
-  // Returns false if the link has no use for the parts of a message, and needs a call of enqueue.
-  [[nodiscard]] virtual bool try_enqueue_parts(std::span<const std::string_view> /*parts*/) {
-    return false;
-  }
   // Starts writing the queue.
   virtual void flush() = 0;
   [[nodiscard]] virtual std::size_t get_queued_byte_count() const = 0;

@@ -25,11 +25,6 @@ class PeerConnection final : public Connection {
 
   void enqueue(std::string message) override { stream_->enqueue(std::move(message)); }
 
-  bool try_enqueue_parts(std::span<const std::string_view> parts) override {
-    stream_->enqueue_parts(parts);
-    return true;
-  }
-
   void flush() override {
     if (get_queued_byte_count() > 0) start_write();
   }

@@ -2,7 +2,6 @@
 
 #include <sys/socket.h>
 
-#include <array>
 #include <boost/endian/conversion.hpp>
 #include <utility>
 
@@ -31,21 +30,16 @@ std::optional<PeerIdentity> PeerStream::read_peer_identity() {
 }
 
 void PeerStream::enqueue(std::string message) {
+  const auto prefix = boost::endian::native_to_big(static_cast<std::uint32_t>(message.size()));
+  const std::scoped_lock lock(queue_mutex_);
+  queued_byte_count_ += peer_prefix_byte_count + message.size();
+  if (chunks_.empty() || chunks_.back().size() >= chunk_byte_count) chunks_.emplace_back();
+  chunks_.back().append(reinterpret_cast<const char*>(&prefix), peer_prefix_byte_count);
   if (message.size() < chunk_byte_count) {
-    return enqueue_parts(std::array{std::string_view(message)});
+    chunks_.back() += message;
+  } else {
+    chunks_.push_back(std::move(message));
   }
-  const std::scoped_lock lock(queue_mutex_);
-  append_prefix(message.size());
-  chunks_.push_back(std::move(message));
-}
-
-void PeerStream::enqueue_parts(std::span<const std::string_view> parts) {
-  std::size_t byte_count = 0;
-  for (const std::string_view part : parts) byte_count += part.size();
-  const std::scoped_lock lock(queue_mutex_);
-  std::string& chunk = append_prefix(byte_count);
-  chunk.reserve(chunk.size() + byte_count);
-  for (const std::string_view part : parts) chunk += part;
 }
 
 void PeerStream::enqueue_end() {
@@ -72,13 +66,6 @@ PeerStream::WriteResult PeerStream::write_queue() {
 void PeerStream::detach_socket() {
   const std::scoped_lock lock(descriptor_mutex_);
   descriptor_ = -1;
-}
-
-std::string& PeerStream::append_prefix(std::size_t message_byte_count) {
-  queued_byte_count_ += peer_prefix_byte_count + message_byte_count;
-  if (chunks_.empty() || chunks_.back().size() >= chunk_byte_count) chunks_.emplace_back();
-  const auto prefix = boost::endian::native_to_big(static_cast<std::uint32_t>(message_byte_count));
-  return chunks_.back().append(reinterpret_cast<const char*>(&prefix), peer_prefix_byte_count);
 }
 
 bool PeerStream::take_chunk() {

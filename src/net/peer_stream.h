@@ -4,7 +4,6 @@
 #include <atomic>
 #include <deque>
 #include <mutex>
-#include <span>
 
 #include "net/tls_session.h"
 
@@ -30,7 +29,6 @@ class PeerStream {
   [[nodiscard]] std::optional<PeerIdentity> read_peer_identity();
 
   void enqueue(std::string message);
-  void enqueue_parts(std::span<const std::string_view> parts);
   // The next write shuts the socket down for sending, after the queue.
   void enqueue_end();
   [[nodiscard]] std::size_t get_queued_byte_count() const { return queued_byte_count_; }
@@ -44,8 +42,6 @@ class PeerStream {
   void detach_socket();
 
  private:
-  // Returns the chunk that has the prefix. Requires queue_mutex_.
-  std::string& append_prefix(std::size_t message_byte_count);
   // Replaces chunk_, and returns whether the queue had one.
   [[nodiscard]] bool take_chunk();
   void encrypt_chunks();

@@ -180,13 +180,6 @@ void SocketHost::send(ConnectionId id, std::string message) {
   schedule_write(id, *link);
 }
 
-void SocketHost::send_parts(ConnectionId id, std::span<const std::string_view> parts) {
-  Link* link = find_established_link(id);
-  if (link == nullptr) return;
-  if (link->connection->try_enqueue_parts(parts)) return schedule_write(id, *link);
-  Environment::send_parts(id, parts);
-}
-
 void SocketHost::schedule_write(ConnectionId id, Link& link) {
   const Instant now = get_time();
   if (link.send_count++ == 0) {

@@ -53,7 +53,6 @@ class SocketHost final : public Host, private ConnectionObserver {
   [[nodiscard]] std::uint64_t draw_random_number() override { return random_generator_(); }
   [[nodiscard]] ConnectionId dial(const std::string& address) override;
   void send(ConnectionId id, std::string message) override;
-  void send_parts(ConnectionId id, std::span<const std::string_view> parts) override;
   void flush_messages() override;
   void defer_player_reads(Instant time) override { loop_.poller.defer_read(time); }
   void close(ConnectionId id) override;

@@ -113,13 +113,7 @@ TEST_P(LinkTest, EchoesMessagesWholeAndInOrder) {
       EXPECT_GT(client.host.get_queued_byte_count(id), largest_size);
     }
   };
-  server.message_callback = [&](ConnectionId id) {
-    const std::string_view message = server.messages.back();
-    if (server.messages.size() % 2 == 0) return server.host.send(id, std::string(message));
-    const std::size_t split_offset = message.size() / 3;
-    server.host.send_parts(
-        id, std::array{message.substr(0, split_offset), message.substr(split_offset)});
-  };
+  server.message_callback = [&](ConnectionId id) { server.host.send(id, server.messages.back()); };
   client.message_callback = [&](ConnectionId id) {
     if (client.messages.size() < expected_messages.size()) return;
     while (GetParam() == "senders" && client.host.get_queued_byte_count(id) > 0) {
