@@ -215,15 +215,6 @@ std::size_t SocketHost::get_queued_byte_count(ConnectionId id) {
 
 void SocketHost::run_in_background(WorkQueue queue, std::function<void()> work,
                                    std::function<void()> completion) {
-  if (queue == WorkQueue::log_writes) {
-    flush_messages();
-    work();
-    return asio::post(loop_.context, [this, completion] {
-      if (process_ == nullptr) return;
-      request_poll();
-      if (completion) completion();
-    });
-  }
   auto& work_queue = work_queues_.at(to_number(queue));
   if (!work_queue) work_queue = std::make_unique<asio::thread_pool>(1);
   asio::post(*work_queue, [this, pool = work_queue.get(), work = std::move(work),
