@@ -40,7 +40,7 @@ class VarintReader {
     return bytes;
   }
 
-  [[nodiscard]] const char* get_position() const { return bytes_.data(); }
+  [[nodiscard]] std::size_t get_remaining_byte_count() const { return bytes_.size(); }
   [[nodiscard]] bool is_at_end() const { return bytes_.empty(); }
 
  private:
@@ -109,7 +109,7 @@ std::string_view get_slice_keys(std::string_view bytes) {
   std::uint64_t row_count = 0;
   if (!input.read_unsigned(row_count) || !read_ids(input, rows) || !read_epochs(input, rows))
     return {};
-  return {bytes.data(), input.get_position()};
+  return bytes.substr(0, bytes.size() - input.get_remaining_byte_count());
 }
 
 bool append_slice_rows(std::string_view bytes, std::vector<DecodedRow>& rows) {

@@ -4,16 +4,29 @@
 
 namespace nimbara {
 
-void MirrorStore::apply_rows(std::span<const MovementRow> rows,
-                             std::span<const ObjectIndex> indexes, Tick tick) {
+void MirrorStore::apply_rows(const proto::FeedUpdate& update, std::span<const MovementRow> rows,
+                             const std::function<bool(ObjectIndex)>& can_move) {
+  const Tick tick{update.batch().tick()};
+  const std::span<Object> objects = store_.get_elements();
+  const std::span<const ObjectIndex> indexes =
+      locator_.guess_indexes(store_, update.slices(), rows);
   // The observer reads each group of objects while it is still in the first-level cache.
   std::array<ObjectIndex, 64> group{};
   std::size_t group_size = 0;
+  for (const ObjectIndex index : indexes.first(std::min(group.size(), indexes.size()))) {
+    store_.prefetch_object(index);
+  }
   for (std::size_t row_index = 0; row_index < rows.size(); ++row_index) {
     store_.prefetch_ahead(indexes, row_index);
-    const ObjectIndex index = indexes[row_index];
+    ObjectIndex index = indexes[row_index];
     if (index == absent_object_index) continue;
-    apply_movement(rows[row_index], tick, store_.get_elements()[index]);
+    if (objects[index].id != rows[row_index].id) [[unlikely]] {
+      const Object* object = store_.find(rows[row_index].id);
+      if (object == nullptr) continue;
+      index = store_.get_index(*object);
+    }
+    if (can_move && !can_move(index)) continue;
+    apply_movement(rows[row_index], tick, objects[index]);
     group[group_size++] = index;
     if (group_size < group.size()) continue;
     observer_.handle_movement(group);
@@ -61,8 +74,7 @@ std::vector<ObjectId> MirrorStore::collect_absent_ids(const proto::FeedUpdate& u
 void MirrorStore::apply_update(const proto::FeedUpdate& update, std::span<const MovementRow> rows,
                                std::span<const PoseRow> poses) {
   const Tick tick{update.batch().tick()};
-  store_.locate_rows(rows, row_indexes_);
-  apply_rows(rows, row_indexes_, tick);
+  apply_rows(update, rows);
   for (const PoseRow& row : poses) {
     if (const Object* object = get_store().find(row.id)) apply_pose(row, *object, tick);
   }

@@ -1,11 +1,13 @@
 // A subscriber's copy of the objects that feeds report.
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "authority/feed_subscription.h"
 #include "authority/object_data_cache.h"
 #include "authority/object_store.h"
+#include "authority/row_locator.h"
 
 namespace nimbara {
 
@@ -27,9 +29,9 @@ class MirrorStore {
  public:
   explicit MirrorStore(MirrorObserver& observer) : observer_(observer) {}
 
-  // `indexes` is from ObjectStore::locate_rows. A row with absent_object_index is skipped.
-  void apply_rows(std::span<const MovementRow> rows, std::span<const ObjectIndex> indexes,
-                  Tick tick);
+  // `rows` are decoded from `update`. It skips absent objects, and those that `can_move` refuses.
+  void apply_rows(const proto::FeedUpdate& update, std::span<const MovementRow> rows,
+                  const std::function<bool(ObjectIndex)>& can_move = {});
   void apply_pose(const PoseRow& row, const Object& object, Tick tick);
   ObjectIndex put_object(const proto::Object& message);
   // Does nothing if the object is absent.
@@ -46,7 +48,7 @@ class MirrorStore {
   MirrorObserver& observer_;
   ObjectStore store_;
   ObjectDataCache data_cache_;
-  std::vector<ObjectIndex> row_indexes_;
+  RowLocator locator_;
 };
 
 }  // namespace nimbara

@@ -9,14 +9,9 @@ bool MergedStore::apply_update(ShardId shard, FeedSubscription& subscription,
     store_.apply_update(update, rows_, subscription.get_poses());
     return true;
   }
-  get_store().locate_rows(rows_, row_indexes_);
-  for (ObjectIndex& index : row_indexes_) {
-    if (index != absent_object_index && origins_[index].source != to_number(shard)) {
-      index = absent_object_index;
-    }
-  }
   const Tick tick{update.batch().tick()};
-  store_.apply_rows(rows_, row_indexes_, tick);
+  store_.apply_rows(update, rows_,
+                    [&](ObjectIndex index) { return origins_[index].source == to_number(shard); });
   for (const PoseRow& row : subscription.get_poses()) {
     if (const Object* object = find_object(row.id, shard)) store_.apply_pose(row, *object, tick);
   }

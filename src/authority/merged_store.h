@@ -92,7 +92,6 @@ class MergedStore {
   // By holder: the items that its source still lists in it, but that the store has newer elsewhere.
   std::multimap<ObjectId, ObjectId> taken_items_;
   std::vector<MovementRow> rows_;
-  std::vector<ObjectIndex> row_indexes_;
 };
 
 }  // namespace nimbara

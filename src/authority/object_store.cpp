@@ -63,10 +63,6 @@ void ObjectStore::locate_rows(std::span<const MovementRow> rows,
     indexes[row_index] = indexes_.locate_entry(rows[row_index].id);
   }
   for (ObjectIndex& index : indexes) index = indexes_.read_entry(index);
-  for (std::size_t position = 0; position < prefetch_distance && position < indexes.size();
-       ++position) {
-    prefetch_object(indexes[position]);
-  }
 }
 
 void ObjectStore::remove_from_holder(const Object& object) {
