@@ -41,39 +41,24 @@ void add_departures(const ShardMetadata& metadata, const ApplyResult& result, Fe
   }
 }
 
-void add_step(const Object& object, const Placement& placement, FeedEntry& entry) {
-  std::vector<FeedEntry::PoseBlock>& blocks = entry.pose_blocks;
-  // The changes of one slice are consecutive.
-  auto block = std::find_if(blocks.rbegin(), blocks.rend(), [&](const FeedEntry::PoseBlock& other) {
-    return other.placement.fine_cell != placement.fine_cell ||
-           other.placement.layers == placement.layers;
-  });
-  if (block == blocks.rend() || block->placement.fine_cell != placement.fine_cell) {
-    blocks.push_back({placement});
-    block = blocks.rbegin();
-  }
-  append_pose(object, block->bytes);
-  block->rows.push_back({object.id, block->bytes.size()});
-}
-
 void add_changes(const ObjectStore& store, const ApplyResult& result, FeedEntry& entry) {
+  entry.poses.rows.reserve(result.changes.size());
   for (const ApplyResult::Change& change : result.changes) {
     const Object* object = store.find(change.id);
     if (object == nullptr) {
       entry.changes.push_back({change});
     } else if (change.is_movement_only && change.before &&
                change.before->fine_cell == get_cell(object->pose, fine_cell_shift)) {
-      add_step(*object, *change.before, entry);
+      entry.poses.add_step(*object, *change.before);
     } else {
       entry.changes.push_back({change, *object});
       entry.byte_count += estimate_byte_count(*object->data);
     }
   }
-  entry.byte_count += entry.changes.capacity() * sizeof(FeedEntry::Change);
-  for (const FeedEntry::PoseBlock& block : entry.pose_blocks) {
-    entry.byte_count += sizeof(block) + block.bytes.capacity() +
-                        block.rows.capacity() * sizeof(FeedEntry::PoseBlock::Row);
-  }
+  entry.byte_count += entry.changes.capacity() * sizeof(FeedEntry::Change) +
+                      entry.poses.blocks.capacity() * sizeof(PoseList::Block) +
+                      entry.poses.rows.capacity() * sizeof(PoseList::Row) +
+                      entry.poses.bytes.capacity();
 }
 
 }  // namespace
@@ -100,10 +85,16 @@ FeedEntry make_feed_entry(const Authority& authority, const proto::Record& recor
   return entry;
 }
 
-void append_pose(const Object& object, std::string& bytes) {
+void PoseList::add_step(const Object& object, const Placement& placement) {
+  if (blocks.empty() || blocks.back().placement.fine_cell != placement.fine_cell ||
+      blocks.back().placement.layers != placement.layers) {
+    blocks.push_back({placement});
+  }
+  ++blocks.back().row_count;
   const Pose& pose = object.pose;
   append_pose_row(
       {object.id, pose.position, pose.velocity, pose.heading, object.last_move_sequence}, bytes);
+  rows.push_back({object.id, bytes.size()});
 }
 
 }  // namespace nimbara::shard

@@ -12,17 +12,26 @@
 
 namespace nimbara::shard {
 
-struct FeedEntry {
-  // The steps within one fine cell of objects with the same layers.
-  struct PoseBlock {
-    struct Row {
-      ObjectId id{};
-      std::size_t end_offset = 0;  // In `bytes`.
-    };
+// Steps that end in the fine cell in which they start, encoded as in protocol/pose_rows.h.
+struct PoseList {
+  // Consecutive rows with the same cell and layers.
+  struct Block {
     Placement placement;
-    std::string bytes;  // See protocol/pose_rows.h.
-    std::vector<Row> rows;
+    std::size_t row_count = 0;
   };
+  struct Row {
+    ObjectId id{};
+    std::size_t end_offset = 0;  // In `bytes`.
+  };
+
+  void add_step(const Object& object, const Placement& placement);
+
+  std::vector<Block> blocks;
+  std::vector<Row> rows;
+  std::string bytes;
+};
+
+struct FeedEntry {
   struct Change : ApplyResult::Change {
     std::optional<Object> object;  // Absent if it was deleted or sent.
   };
@@ -39,8 +48,8 @@ struct FeedEntry {
   bool is_announced = false;
   std::shared_ptr<const SliceList> slice_list;  // Owns `slices`.
   std::span<const SliceList::Slice> slices;
-  std::vector<PoseBlock> pose_blocks;
-  std::vector<Change> changes;  // Those of ApplyResult that no pose block has.
+  PoseList poses;
+  std::vector<Change> changes;  // Those of ApplyResult that `poses` lacks.
   HashMap<ObjectId, Departure> departures;
   std::size_t byte_count = sizeof(FeedEntry);  // An estimate of its memory.
 };
@@ -51,7 +60,5 @@ struct FeedEntry {
 // Call it before `authority` applies another record.
 [[nodiscard]] FeedEntry make_feed_entry(const Authority& authority, const proto::Record& record,
                                         const ApplyResult& result);
-
-void append_pose(const Object& object, std::string& bytes);
 
 }  // namespace nimbara::shard

@@ -59,7 +59,7 @@ void FeedRouter::route_entry(const FeedEntry& entry) {
       recipient.update.add_bytes(Update::kSlicesFieldNumber, slice.rows);
     });
   }
-  for (const FeedEntry::PoseBlock& block : entry.pose_blocks) route_poses(block);
+  route_poses(entry.poses);
   for (const FeedEntry::Change& change : entry.changes) {
     const auto departure = entry.departures.find(change.id);
     route_change(change, departure == entry.departures.end() ? nullptr : &departure->second);
@@ -67,10 +67,9 @@ void FeedRouter::route_entry(const FeedEntry& entry) {
 }
 
 void FeedRouter::route_holder_step(const Object& root) {
-  FeedEntry::PoseBlock block{.placement = {.fine_cell = get_cell(root.pose, fine_cell_shift)}};
-  append_pose(root, block.bytes);
-  block.rows.push_back({root.id, block.bytes.size()});
-  route_poses(block);
+  PoseList poses;
+  poses.add_step(root, {.fine_cell = get_cell(root.pose, fine_cell_shift)});
+  route_poses(poses);
 }
 
 void FeedRouter::replay_entry(const FeedEntry& entry, FeedRecipient& recipient) {
@@ -83,22 +82,30 @@ bool FeedRouter::mark_visited(FeedRecipient& recipient) const {
   return std::exchange(recipient.visit_number, visit_number_) != visit_number_;
 }
 
-void FeedRouter::route_poses(const FeedEntry::PoseBlock& block) {
-  ++visit_number_;
-  visit_recipients({proto::LAYER_FINE, block.placement.fine_cell},
-                   [&](FeedRecipient& recipient) { mark_visited(recipient); });
-  for (const Topic& topic : collect_cell_topics(block.placement)) {
-    visit_recipients(topic, [&](FeedRecipient& recipient) {
-      if (mark_visited(recipient)) recipient.poses += block.bytes;
-    });
-  }
+void FeedRouter::route_poses(const PoseList& poses) {
+  std::span<const PoseList::Row> later_rows = poses.rows;
   std::size_t offset = 0;
-  for (const FeedEntry::PoseBlock::Row& row : block.rows) {
-    visit_recipients({.holder = row.id}, [&](FeedRecipient& recipient) {
-      if (recipient.visit_number == visit_number_) return;
-      recipient.poses.append(block.bytes, offset, row.end_offset - offset);
-    });
-    offset = row.end_offset;
+  for (const PoseList::Block& block : poses.blocks) {
+    const std::span rows = later_rows.first(block.row_count);
+    later_rows = later_rows.subspan(block.row_count);
+    ++visit_number_;
+    // These have the slice.
+    visit_recipients({proto::LAYER_FINE, block.placement.fine_cell},
+                     [&](FeedRecipient& recipient) { mark_visited(recipient); });
+    for (const Topic& topic : collect_cell_topics(block.placement)) {
+      if (topic.layer == proto::LAYER_FINE) continue;
+      visit_recipients(topic, [&](FeedRecipient& recipient) {
+        if (!mark_visited(recipient)) return;
+        recipient.poses.append(poses.bytes, offset, rows.back().end_offset - offset);
+      });
+    }
+    for (const PoseList::Row& row : rows) {
+      visit_recipients({.holder = row.id}, [&](FeedRecipient& recipient) {
+        if (recipient.visit_number == visit_number_) return;
+        recipient.poses.append(poses.bytes, offset, row.end_offset - offset);
+      });
+      offset = row.end_offset;
+    }
   }
 }
 

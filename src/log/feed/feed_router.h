@@ -47,7 +47,7 @@ class FeedRouter {
   void visit_recipients(const Topic& topic, Visitor visit);
   // Returns false if the recipient was visited since `visit_number_` last rose.
   bool mark_visited(FeedRecipient& recipient) const;
-  void route_poses(const FeedEntry::PoseBlock& block);
+  void route_poses(const PoseList& poses);
   void collect_change_recipients(const FeedEntry::Change& change);
   void route_change(const FeedEntry::Change& change, const FeedEntry::Departure* departure);
 
