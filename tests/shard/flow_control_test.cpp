@@ -161,6 +161,18 @@ TEST_F(FlowControlTest, LargeSnapshotsStartOneAtATimeInTheOrderOfTheirRequests) 
   }
 }
 
+TEST_F(FlowControlTest, SilenceOfGatewaysCountsFromTheEndOfTheirSnapshots) {
+  create_objects(reset_object_count_per_slot, "layers: 1 pose { position { x: -1 } }");
+  for (int count = 0; count < 3; ++count) {
+    send_text(connect_peer(Role::gateway),
+              "subscribe { is_reset: true added { cell { layer: LAYER_FINE x: -1 } } }");
+  }
+  Duration silence{};
+  for (; !service.take_transfer_request() && silence < 2s; silence += 50ms) advance_time(50ms);
+  EXPECT_GE(silence, 1'200ms);
+  EXPECT_LE(silence, 1'300ms);
+}
+
 TEST_F(FlowControlTest, NewLeaderDeliversABacklogOneWindowAtATime) {
   constexpr std::size_t window = MessageDispatcher::target_window_message_count;
   send_payloads(1, std::vector<std::uint64_t>(3 * window, 5));

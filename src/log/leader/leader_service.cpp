@@ -138,12 +138,12 @@ void LeaderService::end_leadership() {
   districts_.get_links().close_links();
 }
 
-bool LeaderService::take_transfer_request() {
+bool LeaderService::take_transfer_request(bool is_sending_large_snapshot) {
   const Instant now = environment_.get_time();
   // Peers wait for the answers of a leader that was paused, and nodes also for a slow log.
   const bool was_paused =
       now - std::exchange(last_isolation_check_time_, now) > min_isolation_timeout / 2;
-  if (was_paused) gateway_isolation_.restart_timeout(now);
+  if (was_paused || is_sending_large_snapshot) gateway_isolation_.restart_timeout(now);
   if (was_paused || proposer_.get_commit_delay(now) > slow_commit_delay)
     node_isolation_.restart_timeout(now);
   const Duration timeout = std::max(

@@ -29,7 +29,7 @@ class LeaderService {
   [[nodiscard]] Instant poll();
   // Relays the waiting moves, and closes the links to other shards.
   void end_leadership();
-  [[nodiscard]] bool take_transfer_request();
+  [[nodiscard]] bool take_transfer_request(bool is_sending_large_snapshot);
 
   [[nodiscard]] const coordinator::Coordinator& get_coordinator() const { return coordinator_; }
   [[nodiscard]] DistrictService& get_districts() { return districts_; }

@@ -201,7 +201,8 @@ class ShardService::Implementation {
   }
 
   bool take_transfer_request() {
-    const bool is_requested = leader_ && leader_->take_transfer_request();
+    const bool is_requested =
+        leader_ && leader_->take_transfer_request(feed_.is_sending_large_snapshot());
     if (is_requested) prober_.suspend_candidacy();
     return is_requested;
   }
