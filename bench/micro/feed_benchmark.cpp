@@ -134,6 +134,7 @@ class FeedBenchmark {
       });
       while (feed_.is_sending_large_snapshot()) std::ignore = feed_.poll(environment_.now += 50ms);
     }
+    measure_work([&] { std::ignore = feed_.poll(environment_.now); });
   }
 
   // One batch for each column of cells.

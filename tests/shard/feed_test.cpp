@@ -106,6 +106,26 @@ TEST_F(FeedTest, NewLeaderReplaysEachStepThatItAppliedAsAFollower) {
   }
 }
 
+TEST_F(FeedTest, SubscribersThatResumeTogetherGetOnlyTheStepsThatTheyLack) {
+  const ConnectionId current = connect_peer(Role::gateway);
+  send_text(current, west_subscription);
+  std::map<ConnectionId, std::string> requests;
+  for (const ConnectionId connection : {gateway, east}) {
+    requests[connection] = parse_text<proto::ToReplica>(make_resume_request()).SerializeAsString();
+    commit_move(1, {-5, 0, 0});
+  }
+  for (const auto& [connection, request] : requests) service.handle_message(connection, request);
+  advance_time(0s);
+  const auto count_slices = [&](ConnectionId connection) {
+    int count = 0;
+    for (const auto& reply : take_replies(connection)) count += reply.feed_update().slices_size();
+    return count;
+  };
+  EXPECT_EQ(count_slices(gateway), 2);
+  EXPECT_EQ(count_slices(east), 1);
+  EXPECT_EQ(count_slices(current), 2);
+}
+
 TEST_F(FeedTest, ReplaySendsNoEventBeforeTheStateOfItsRecord) {
   const std::string request = make_resume_request();
   for (int count = 0; count < 3; ++count) {
@@ -375,6 +395,7 @@ class FeedPropertyTest : public FeedTest, public testing::WithParamInterface<int
       if (is_lost()) break;
       service.handle_message(gateway, bytes);
     }
+    advance_time(0s);
     for (const proto::FromReplica& reply : take_replies(gateway)) {
       if (is_lost()) break;
       mirror.apply_update(reply.feed_update());

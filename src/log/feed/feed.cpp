@@ -107,15 +107,15 @@ void Feed::end_subscriptions() {
 
 Instant Feed::poll(Instant now) {
   if (subscribers_.empty() && !pacer_.is_busy()) return Instant::max();
+  if (has_new_resumption_ || now >= slot_end_time_) send_replays();
   if (now < slot_end_time_) return slot_end_time_;
   const Duration step = coordinator::get_step_duration(authority_.get_metadata());
   slot_end_time_ = now < slot_end_time_ + step ? slot_end_time_ + step : now + step;
   pacer_.advance_slot();
   for (auto& [connection, subscriber] : subscribers_) {
-    if (subscriber.replay_index) synchronize_subscriber(subscriber);
     answer_requests(subscriber);
     if (!subscriber.is_synchronized) {
-      synchronize_subscriber(subscriber);
+      send_reset_if_due(subscriber);
     } else if (!subscriber.has_update_in_slot) {
       send_update(subscriber, make_update_header(authority_.get_metadata()));
     }
@@ -156,7 +156,7 @@ void Feed::apply_request(Subscriber& subscriber, const proto::Subscribe& subscri
     add_topic(subscriber, topic);
     if (subscriber.is_synchronized) index_.append_members(topic, changed_ids);
   }
-  if (!subscriber.is_synchronized) return synchronize_subscriber(subscriber);
+  if (!subscriber.is_synchronized) return send_reset_if_due(subscriber);
   add_objects(subscriber, std::move(changed_ids), /*are_upserts_needed=*/true);
   add_objects(subscriber, std::move(ids_of_removed_cells), /*are_upserts_needed=*/false);
   send_update(subscriber, make_update_header(authority_.get_metadata()));
@@ -172,14 +172,16 @@ void Feed::restart_subscription(Subscriber& subscriber, const proto::Subscribe& 
   const bool can_resume = subscribe.has_resume_world_time_us() &&
                           history_.has_entries_after(index) &&
                           history_.get_world_time_us(index) == subscribe.resume_world_time_us();
+  has_new_resumption_ |= can_resume;
   subscriber.replay_index = can_resume ? std::optional(index) : std::nullopt;
   if (subscriber.event_cursors) subscriber.event_cursors.emplace();
 }
 
 void Feed::add_topic(Subscriber& subscriber, const Topic& topic) {
+  const bool is_new_holder = is_holder_topic(topic) && !router_.has_recipients(topic);
   router_.add_topic(subscriber, topic);
   if (subscriber.interest) subscriber.interest->count_topic(topic, 1);
-  if (is_holder_topic(topic)) note_holder(topic.holder);
+  if (is_new_holder) note_holder(topic.holder);
 }
 
 void Feed::remove_topic(Subscriber& subscriber, const Topic& topic) {
@@ -270,33 +272,33 @@ void Feed::send_update(Subscriber& subscriber, const proto::FeedUpdate& header) 
   spdlog::warn("a feed subscriber has {} unsent bytes; its updates pause", byte_count);
 }
 
-void Feed::synchronize_subscriber(Subscriber& subscriber) {
-  const std::size_t byte_count = peers_.get_queued_byte_count(subscriber.connection);
-  if (subscriber.replay_index && history_.has_entries_after(*subscriber.replay_index)) {
-    if (byte_count > max_queue_byte_count_ / replay_queue_divisor) return;
-    return send_replay(subscriber, *subscriber.replay_index);
+void Feed::send_replays() {
+  has_new_resumption_ = false;
+  std::multimap<LogIndex, Subscriber*> replays;
+  for (auto& [connection, subscriber] : subscribers_) {
+    if (!subscriber.replay_index || !history_.has_entries_after(*subscriber.replay_index) ||
+        peers_.get_queued_byte_count(connection) > max_queue_byte_count_ / replay_queue_divisor) {
+      continue;
+    }
+    replays.emplace(*subscriber.replay_index, &subscriber);
+    subscriber.replay_index.reset();  // Another overflow sets it again.
   }
-  subscriber.replay_index.reset();
-  // A reset may not precede the minimum_index of a waiting request.
-  const bool is_too_early =
-      std::ranges::any_of(subscriber.waiting_requests, [&](const proto::Subscribe& request) {
-        return LogIndex{request.minimum_index()} > authority_.get_metadata().index;
-      });
-  if (is_too_early || byte_count > max_queue_byte_count_ / reset_queue_divisor) {
-    return pacer_.cancel_reset(subscriber.connection);
+  if (replays.empty()) return;
+  for (const FeedHistory::Element& element : history_.get_entries_after(replays.begin()->first)) {
+    for (const auto& [index, subscriber] : replays) {
+      subscriber->is_replaying = index < element.entry.get_index() && !subscriber->replay_index;
+    }
+    router_.replay_entry(element.entry);
+    for (const auto& [index, subscriber] : replays) {
+      if (std::exchange(subscriber->is_replaying, false)) send_entry(*subscriber, element.entry);
+    }
   }
-  std::size_t object_count = 0;
-  for (const Topic& topic : subscriber.topics) object_count += index_.count_cell_members(topic);
-  if (pacer_.admit_reset(subscriber.connection, object_count)) send_reset(subscriber);
+  for (const auto& [index, subscriber] : replays) {
+    if (!subscriber->replay_index) finish_replay(*subscriber);
+  }
 }
 
-void Feed::send_replay(Subscriber& subscriber, LogIndex start_index) {
-  subscriber.replay_index.reset();
-  for (const FeedHistory::Element& element : history_.get_entries_after(start_index)) {
-    router_.replay_entry(element.entry, subscriber);
-    send_entry(subscriber, element.entry);
-    if (subscriber.replay_index) return;
-  }
+void Feed::finish_replay(Subscriber& subscriber) {
   // The history has the steps of these roots only in slices.
   std::vector<ObjectId> roots;
   std::ranges::copy_if(fine_holder_ids_, std::back_inserter(roots), [&](ObjectId id) {
@@ -304,6 +306,24 @@ void Feed::send_replay(Subscriber& subscriber, LogIndex start_index) {
   });
   add_objects(subscriber, std::move(roots), /*are_upserts_needed=*/true);
   send_update(subscriber, make_update_header(authority_.get_metadata()));
+  answer_requests(subscriber);
+}
+
+void Feed::send_reset_if_due(Subscriber& subscriber) {
+  if (subscriber.replay_index && history_.has_entries_after(*subscriber.replay_index)) return;
+  subscriber.replay_index.reset();
+  // A reset may not precede the minimum_index of a waiting request.
+  const bool is_too_early =
+      std::ranges::any_of(subscriber.waiting_requests, [&](const proto::Subscribe& request) {
+        return LogIndex{request.minimum_index()} > authority_.get_metadata().index;
+      });
+  const std::size_t byte_count = peers_.get_queued_byte_count(subscriber.connection);
+  if (is_too_early || byte_count > max_queue_byte_count_ / reset_queue_divisor) {
+    return pacer_.cancel_reset(subscriber.connection);
+  }
+  std::size_t object_count = 0;
+  for (const Topic& topic : subscriber.topics) object_count += index_.count_cell_members(topic);
+  if (pacer_.admit_reset(subscriber.connection, object_count)) send_reset(subscriber);
 }
 
 void Feed::send_reset(Subscriber& subscriber) {

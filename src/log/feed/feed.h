@@ -64,9 +64,11 @@ class Feed {
   // Call it after the router. Sends nothing to a subscriber that `entry` doesn't concern.
   void send_entry(Subscriber& subscriber, const FeedEntry& entry);
   void send_update(Subscriber& subscriber, const proto::FeedUpdate& header);
-  // Sends a replay or a reset, if the subscriber's queue has room for it.
-  void synchronize_subscriber(Subscriber& subscriber);
-  void send_replay(Subscriber& subscriber, LogIndex start_index);
+  // Serves all subscribers that can take a replay in one pass over the history.
+  void send_replays();
+  void finish_replay(Subscriber& subscriber);
+  // Does nothing for a subscriber that the history can still serve.
+  void send_reset_if_due(Subscriber& subscriber);
   void send_reset(Subscriber& subscriber);
 
   const Authority& authority_;
@@ -80,6 +82,7 @@ class Feed {
   ObjectEncoder encoder_;
   std::map<ConnectionId, Subscriber> subscribers_;
   Instant slot_end_time_;
+  bool has_new_resumption_ = false;
   // Includes each root with a holder topic whose movement ApplyResult.changes may omit.
   std::set<ObjectId> fine_holder_ids_;
 };

@@ -42,14 +42,10 @@ void FeedRouter::remove_topic(FeedRecipient& recipient, const Topic& topic) {
 
 template <typename Visitor>
 void FeedRouter::visit_recipients(const Topic& topic, Visitor visit) {
-  if (replay_recipient_ != nullptr) {
-    if (replay_recipient_->topics.contains(topic)) visit(*replay_recipient_);
-    return;
-  }
   const auto entry = recipients_.find(topic);
   if (entry == recipients_.end()) return;
   for (FeedRecipient* recipient : entry->second) {
-    if (recipient->is_synchronized) visit(*recipient);
+    if (is_replaying_ ? recipient->is_replaying : recipient->is_synchronized) visit(*recipient);
   }
 }
 
@@ -72,10 +68,10 @@ void FeedRouter::route_holder_step(const Object& root) {
   route_poses(poses);
 }
 
-void FeedRouter::replay_entry(const FeedEntry& entry, FeedRecipient& recipient) {
-  replay_recipient_ = &recipient;
+void FeedRouter::replay_entry(const FeedEntry& entry) {
+  is_replaying_ = true;
   route_entry(entry);
-  replay_recipient_ = nullptr;
+  is_replaying_ = false;
 }
 
 bool FeedRouter::mark_visited(FeedRecipient& recipient) const {

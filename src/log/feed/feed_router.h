@@ -16,6 +16,7 @@ struct FeedRecipient {
 
   TopicSet topics;               // Only FeedRouter changes them.
   bool is_synchronized = false;  // It gets each entry when that is applied.
+  bool is_replaying = false;     // It gets the entry of the next replay_entry.
   MessageBuilder update;
   std::string poses;  // For FeedUpdate.poses.
 
@@ -40,7 +41,7 @@ class FeedRouter {
   // a slice.
   void route_entry(const FeedEntry& entry);
   void route_holder_step(const Object& root);
-  void replay_entry(const FeedEntry& entry, FeedRecipient& recipient);
+  void replay_entry(const FeedEntry& entry);
 
  private:
   template <typename Visitor>
@@ -52,7 +53,7 @@ class FeedRouter {
   void route_change(const FeedEntry::Change& change, const FeedEntry::Departure* departure);
 
   TopicMap<boost::container::small_vector<FeedRecipient*, 2>> recipients_;
-  FeedRecipient* replay_recipient_ = nullptr;
+  bool is_replaying_ = false;
   std::uint64_t visit_number_ = 0;
   std::vector<FeedRecipient*> change_recipients_;
   ObjectEncoder encoder_;
