@@ -6,8 +6,8 @@ namespace nimbara::simulation {
 
 std::vector<Object> GrantReceiver::receive_grant(const proto::Grant& grant) {
   for (const proto::Object& message : grant.objects()) objects_.push_back(from_proto(message));
-  is_incomplete_ = grant.is_partial();
-  if (is_incomplete_) return {};
+  is_incomplete_ = grant.is_partial() || grant.last_root() != 0;
+  if (grant.is_partial()) return {};
   if (grant.index() != position_.last_grant_index() || grant.last_root() == 0) {
     position_.clear_higher_grant_roots();
   }

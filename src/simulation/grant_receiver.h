@@ -17,6 +17,7 @@ class GrantReceiver {
     objects_.clear();
     is_incomplete_ = false;
   }
+  // Returns whether more objects of the latest grant follow.
   [[nodiscard]] bool is_incomplete() const { return is_incomplete_; }
   void write_position(proto::Attach& attach) const { attach.MergeFrom(position_); }
 
