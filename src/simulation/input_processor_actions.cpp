@@ -151,9 +151,9 @@ void InputProcessor::run_actions(ObjectId id, Controller& controller,
     if (!resolve_parties(id, controller, parsed, reply) || !load_doors(id, parsed)) return;
     const Pose previous_pose = character.pose;
     // An action that has waited only for its actor's budget stays paced by the steps.
-    const bool is_overdue =
-        Slot{action.due_slot()} <= context_.get_current_slot() &&
-        (waits_.contains(id) || controller.actions.begin()->second.return_count() > 0);
+    const bool is_overdue = Slot{action.due_slot()} <= context_.get_current_slot() &&
+                            (waits_.contains(id) || scripts_.has_waiting_action(id) ||
+                             controller.actions.begin()->second.return_count() > 0);
     if (!execute_action(id, action, parsed, is_scripted)) return;
     if (is_overdue) writer_.mark_overdue();
     // The next action may run before refresh_character.
