@@ -150,8 +150,12 @@ void InputProcessor::run_actions(ObjectId id, Controller& controller,
     const bool is_scripted = scripts_.prepare_action(id, action.is_privileged(), parsed);
     if (!resolve_parties(id, controller, parsed, reply) || !load_doors(id, parsed)) return;
     const Pose previous_pose = character.pose;
+    // An action that has waited only for its actor's budget stays paced by the steps.
+    const bool is_overdue = Slot{action.due_slot()} <= context_.get_current_slot() &&
+                            (waits_.contains(id) || scripts_.has_waiting_action(id) ||
+                             controller.actions.begin()->second.return_count() > 0);
     if (!execute_action(id, action, parsed, is_scripted)) return;
-    writer_.mark_overdue();
+    if (is_overdue) writer_.mark_overdue();
     // The next action may run before refresh_character.
     if (writer_.get_store().get(id).pose != previous_pose) controller.mark_repositioned();
     scripts_.finish_action(id);
