@@ -11,6 +11,9 @@ namespace {
 
 constexpr std::size_t max_departure_count_per_step = 500;  // Roots.
 constexpr std::size_t max_departure_byte_count_per_step = std::size_t{4} << 20U;
+// More roots leave only at this phase of the slot, when the log is done with the players' steps.
+constexpr std::size_t max_first_departure_count = 32;
+constexpr int bulk_departure_phase_percent = 24;
 // A group that was pulled here for an action stays until that action, and often a reply to it, has
 // run. A partition that has left the map waits only for the action.
 // These count slots, not steps, so that a dilated partition does not keep its visitors for longer.
@@ -65,7 +68,23 @@ bool HandoffPlanner::can_postpone_departure(std::span<const ObjectId> members) c
          is_near_district(members, ShardId{context_.definition.shard()}, eviction_margin);
 }
 
-std::vector<PlannedHandoff> HandoffPlanner::plan_departures() {
+std::vector<PlannedHandoff> HandoffPlanner::plan_first_departures(Slot slot) {
+  departed_root_count_ = 0;
+  departed_byte_count_ = 0;
+  std::vector<PlannedHandoff> handoffs = plan_departures(max_first_departure_count);
+  if (departed_root_count_ >= max_first_departure_count) {
+    bulk_departure_time_ =
+        context_.get_start_time(slot) + context_.step_duration * bulk_departure_phase_percent / 100;
+  }
+  return handoffs;
+}
+
+std::vector<PlannedHandoff> HandoffPlanner::plan_bulk_departures() {
+  bulk_departure_time_ = Instant::max();
+  return plan_departures(max_departure_count_per_step);
+}
+
+std::vector<PlannedHandoff> HandoffPlanner::plan_departures(std::size_t max_root_count) {
   const Instant oldest_adoption_time =
       context_.environment.get_time() -
       context_.step_duration * (is_in_map_ ? residence_slot_count : draining_residence_slot_count);
@@ -77,12 +96,10 @@ std::vector<PlannedHandoff> HandoffPlanner::plan_departures() {
 
   std::vector<PlannedHandoff> handoffs;
   std::vector<ObjectId> postponed_ids;
-  std::size_t root_count = 0;
-  std::size_t byte_count = 0;
   for (const ObjectId id : candidate_ids) {
     const Object* root = store_.find(id);
-    if ((root_count >= max_departure_count_per_step ||
-         byte_count >= max_departure_byte_count_per_step) &&
+    if ((departed_root_count_ >= max_root_count ||
+         departed_byte_count_ >= max_departure_byte_count_per_step) &&
         (root == nullptr || root->layers == 0 ||
          own_area_.contains(root->pose.position, eviction_margin))) {
       continue;
@@ -95,9 +112,9 @@ std::vector<PlannedHandoff> HandoffPlanner::plan_departures() {
       postponed_ids.push_back(id);
       continue;
     }
-    root_count += handoff->members.size();
+    departed_root_count_ += handoff->members.size();
     for (const ObjectId member : handoff->members) {
-      byte_count += game::measure_with_contents(store_, member);
+      departed_byte_count_ += game::measure_with_contents(store_, member);
     }
     handoffs.push_back(std::move(*handoff));
   }

@@ -33,8 +33,11 @@ class HandoffPlanner {
     }
   }
   void adopt_root(const Object& root);
-  // Call it once per step. Returns groups whose anchor has left the area.
-  [[nodiscard]] std::vector<PlannedHandoff> plan_departures();
+  // Call it once per step. Returns the first few groups whose anchor has left the area.
+  [[nodiscard]] std::vector<PlannedHandoff> plan_first_departures(Slot slot);
+  // Call it at get_bulk_departure_time. Returns more of them, up to the limits of that step.
+  [[nodiscard]] std::vector<PlannedHandoff> plan_bulk_departures();
+  [[nodiscard]] Instant get_bulk_departure_time() const { return bulk_departure_time_; }
   // Returns the groups of `root_ids` that belong to another district.
   [[nodiscard]] std::vector<PlannedHandoff> plan_seals(std::span<const ObjectId> root_ids);
 
@@ -56,6 +59,7 @@ class HandoffPlanner {
     return is_in_map_ && (district_area_.contains(root.pose.position, margin) ||
                           (!root.has_pose && area_.contains(root.pose.position, margin)));
   }
+  [[nodiscard]] std::vector<PlannedHandoff> plan_departures(std::size_t max_root_count);
   // Returns nothing if the group's anchor is in the area, and destination 0 if the map is empty.
   [[nodiscard]] std::optional<PlannedHandoff> plan_departure(const Object& root);
   [[nodiscard]] bool is_near_district(std::span<const ObjectId> members, ShardId shard,
@@ -74,6 +78,10 @@ class HandoffPlanner {
   Rectangle own_area_ = get_own_area(context_.definition);  // The whole district.
   Rectangle district_area_;  // The part of area_ that is in this shard's district.
   bool is_in_map_ = false;
+  // Since the latest step.
+  std::size_t departed_root_count_ = 0;
+  std::size_t departed_byte_count_ = 0;
+  Instant bulk_departure_time_ = Instant::max();
   std::set<ObjectId> outside_ids_;              // May include roots that have returned or left.
   std::map<ObjectId, Instant> adoption_times_;  // Of roots recently adopted outside the area.
   std::map<ObjectId, PendingOrder> orders_;     // By HandoffOrder.object.

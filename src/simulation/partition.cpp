@@ -151,6 +151,10 @@ Instant Partition::poll() {
   const bool awaits_handlers = scripts_.has_due_handlers() &&
                                scheduler_.can_await_next_poll(context_.environment.get_time());
   if (scheduler_.is_step_running() && !has_script_work() && !awaits_handlers) finish_step();
+  if (now >= planner_.get_bulk_departure_time()) {
+    refresh_changed_roots();
+    hand_off(planner_.plan_bulk_departures());
+  }
   obey_orders();
   loans_.poll();
   resume_unlocked_roots();
@@ -277,7 +281,7 @@ void Partition::finish_step() {
   refresh_changed_roots();
 
   hand_off(dormancy_.plan_handoffs(std::move(idle_ids)));
-  hand_off(planner_.plan_departures());
+  hand_off(planner_.plan_first_departures(slot));
 }
 
 void Partition::obey_orders() {

@@ -37,8 +37,8 @@ class ScriptSystem {
   bool run_action(ObjectId actor, const proto::Input::Action& input,
                   const game::ParsedAction& parsed, Duration priority_advance,
                   const ResultRecorder& record_result);
-  // Call it when the actor's first action has its result, or is discarded.
   [[nodiscard]] bool has_waiting_action(ObjectId id) const { return action_jobs_.contains(id); }
+  // Call it when the actor's first action has its result, or is discarded.
   void finish_action(ObjectId actor) {
     action_jobs_.erase(actor);
     deferred_actors_.erase(actor);

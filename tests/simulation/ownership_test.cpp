@@ -107,8 +107,9 @@ TEST_F(OwnershipTest, DrainHandsOffPlayersFirstAtALimitedRateAndThenExits) {
   for (const FakeLeader::SavedRecord& saved : get_leader().get_saved_records()) {
     if (saved.record.has_handoff()) handoffs.push_back(saved.record.handoff());
   }
-  ASSERT_EQ(handoffs.size(), 3U);
-  EXPECT_EQ(handoffs[0].groups_size(), 500);
+  ASSERT_EQ(handoffs.size(), 6U);
+  EXPECT_EQ(handoffs[0].groups_size(), 32);
+  EXPECT_EQ(handoffs[1].groups_size(), 500 - 32);
   EXPECT_EQ(ObjectId{handoffs[0].groups(0).members(0).object()}, player);
   EXPECT_TRUE(get_leader().get_heartbeats().at(west_session).loads().empty());
   EXPECT_TRUE(west_host_.is_running());
