@@ -293,8 +293,8 @@ class Gateway::Server {
       PlayerSession* session = connection->find_session();
       if (session == nullptr) continue;
       view_sizes[connection] = session->count_visible_objects();
-      report.add_session(session->get_shard(), view_sizes[connection]);
       session->send_advice(now);
+      session->report_load(report);
     }
     // The frames that show the most objects go first in each round.
     std::ranges::stable_sort(established_, std::greater(), [&](const PlayerConnection* connection) {

@@ -138,7 +138,8 @@ std::vector<std::string> LocalCluster::make_arguments(ProcessId id) const {
     append({"simulate", "--name", get_process_name(id)});
   } else {
     append({"gateway", "--listen", get_gateway_listen_address(deployment_, id.index)});
-    if (deployment_.shard_count > 1 && !net::is_wildcard(net::parse_address(get_address(id)))) {
+    const bool has_areas = deployment_.shard_count > 1 || deployment_.gateway_addresses.size() > 2;
+    if (has_areas && !net::is_wildcard(net::parse_address(get_address(id)))) {
       append({"--advertise", get_address(id)});
     }
   }

@@ -1,3 +1,4 @@
+#include "protocol/area_keys.h"
 #include "tests/gateway/district_fixture.h"
 
 namespace nimbara {
@@ -20,10 +21,12 @@ class AdviceTest : public DistrictFixture {
     assign_districts("ws://gateway:4", {1, 2});
   }
 
-  void assign_districts(const std::string& address, const std::vector<std::uint32_t>& shards) {
+  void assign_districts(const std::string& address, const std::vector<std::uint32_t>& shards,
+                        std::uint64_t area_start = 0) {
     proto::GatewayDirectory::Entry& entry = *directory_.add_gateways();
     entry.set_address(address);
     entry.mutable_shards()->Add(shards.begin(), shards.end());
+    entry.mutable_area_starts()->Resize(entry.shards_size(), area_start);
     get_log().send_directory(directory_);
     cluster_.run_for(10ms);
   }
@@ -96,6 +99,27 @@ TEST_F(AdviceTest, AddedGatewayTakesItsShareAndNoOtherSessionMoves) {
   std::size_t switch_count = 0;
   for (const Player& player : players_) switch_count += player.count_events(Event::switched);
   EXPECT_EQ(switch_count, count_sessions("ws://gateway:5"));
+}
+
+TEST_F(AdviceTest, AreasKeepNeighborsTogetherAndSplitACrowd) {
+  std::map<std::uint32_t, Pose> tiles;
+  for (const double y_m : {-2'000, 100, 2'200}) {
+    tiles[get_area_tile(make_pose(-2'950, y_m).position)] = make_pose(-2'950, y_m);
+  }
+  const auto [crowded_tile, crowd_pose] = *std::next(tiles.begin());
+  directory_.Clear();
+  assign_districts("ws://gateway:1", {0}, get_first_area_key(0));
+  assign_districts("ws://gateway:2", {0}, get_first_area_key(crowded_tile));
+  assign_districts("ws://gateway:3", {0}, get_first_area_key(crowded_tile) + keys_per_tile / 2);
+  assign_districts("ws://gateway:4", {0}, get_first_area_key(crowded_tile + 1));
+  for (int index = 0; index < 40; ++index) start_at(crowd_pose, 0);
+  for (int index = 0; index < 5; ++index) start_at(tiles.begin()->second, 0);
+  for (int index = 0; index < 7; ++index) start_at(tiles.rbegin()->second, 0);
+  cluster_.run_for(2s);
+  EXPECT_EQ(count_sessions("ws://gateway:1"), 5U);
+  EXPECT_NEAR(count_sessions("ws://gateway:2"), 20, 4);
+  EXPECT_NEAR(count_sessions("ws://gateway:3"), 20, 4);
+  EXPECT_EQ(count_sessions("ws://gateway:4"), 7U);
 }
 
 TEST_F(AdviceTest, KeepsStandbyWhileAdvisedGatewayDoesNotAnswer) {

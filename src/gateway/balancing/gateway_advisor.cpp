@@ -1,15 +1,21 @@
 #include "gateway/balancing/gateway_advisor.h"
 
 #include <algorithm>
+#include <array>
+#include <tuple>
 
 #include "protocol/addresses.h"
+#include "protocol/area_keys.h"
 #include "protocol/districts.h"
 
 namespace nimbara::gateway {
 namespace {
 
-// A character keeps its gateways until it is this far outside their district.
-constexpr std::int64_t district_hysteresis = 64 * quanta_per_meter;
+// A character keeps its gateways until it is this far outside its tile or district.
+constexpr std::int32_t hysteresis = 64 * quanta_per_meter;
+// A failed gateway's clients go to the areas up to this many before and after its own. Those mirror
+// some of its cells already, and few gateways need snapshots of the rest.
+constexpr std::ptrdiff_t max_standby_distance = 2;
 constexpr std::size_t max_advised_address_count = 4;
 
 // Every gateway must compute the same value, so no library's unspecified hash will do.
@@ -25,8 +31,11 @@ std::uint64_t compute_affinity(ObjectId character, const std::string& address) {
 }  // namespace
 
 void GatewayAdvisor::write_assignment(proto::GatewayReport& report) const {
-  for (const auto& [shard, addresses] : district_addresses_) {
-    if (std::ranges::count(addresses, address_) > 0) report.add_shards(to_number(shard));
+  for (const auto& [shard, areas] : district_areas_) {
+    const auto area = std::ranges::find(areas, address_, &Area::address);
+    if (area == areas.end()) continue;
+    report.add_shards(to_number(shard));
+    report.add_area_starts(area->start);
   }
 }
 
@@ -34,10 +43,11 @@ void GatewayAdvisor::install_directory(const std::string& bytes) {
   proto::GatewayDirectory directory;
   if (!directory.ParseFromString(bytes)) return;
   ++directory_version_;
-  district_addresses_.clear();
+  district_areas_.clear();
   for (const proto::GatewayDirectory::Entry& entry : directory.gateways()) {
-    for (const std::uint32_t shard : entry.shards()) {
-      district_addresses_[ShardId{shard}].push_back(entry.address());
+    for (int index = 0; index < std::min(entry.shards_size(), entry.area_starts_size()); ++index) {
+      district_areas_[ShardId{entry.shards(index)}].push_back(
+          {entry.address(), entry.area_starts(index)});
     }
   }
 }
@@ -45,12 +55,12 @@ void GatewayAdvisor::install_directory(const std::string& bytes) {
 std::optional<proto::FromGateway::Advice> GatewayAdvisor::update_advice(const Object& character,
                                                                         AdviceState& state) const {
   if (directory_version_ == 0) return std::nullopt;
-  const ShardId district = choose_district(character, state.district);
-  if (state.district == district && state.directory_version == directory_version_)
+  const Location location = choose_location(character, state.location);
+  if (state.location == location && state.directory_version == directory_version_)
     return std::nullopt;
-  std::vector<std::string> addresses = rank_gateways(character.id, district);
+  std::vector<std::string> addresses = rank_gateways(character.id, location);
   const bool has_changed = addresses != state.addresses;
-  state = {district, directory_version_, std::move(addresses)};
+  state = {location, directory_version_, std::move(addresses)};
   if (!has_changed) return std::nullopt;
   proto::FromGateway::Advice advice;
   advice.set_sender_address(address_);
@@ -58,35 +68,59 @@ std::optional<proto::FromGateway::Advice> GatewayAdvisor::update_advice(const Ob
   return advice;
 }
 
-// A session that has just come here takes the district that sent it here.
-ShardId GatewayAdvisor::choose_district(const Object& character,
-                                        std::optional<ShardId> current) const {
-  const Vector3 position = character.pose.position;
-  const std::vector<ShardId> nearby = find_nearby_districts(
-      links_.get_layout(), {position.x, position.y, position.x, position.y}, district_hysteresis);
-  if (current && std::ranges::count(nearby, *current) > 0) return *current;
-  for (const ShardId district : nearby) {
-    const std::vector<std::string> addresses = rank_gateways(character.id, district);
-    if (!addresses.empty() && addresses.front() == address_) return district;
+// A session that has just come here takes the location that sent it here.
+Location GatewayAdvisor::choose_location(const Object& character,
+                                         std::optional<Location> current) const {
+  constexpr std::array<Vector3, 5> offsets{{{},
+                                            {-hysteresis, -hysteresis},
+                                            {-hysteresis, hysteresis},
+                                            {hysteresis, -hysteresis},
+                                            {hysteresis, hysteresis}}};
+  const auto locate = [&](Vector3 offset) {
+    const Vector3 position = character.pose.position + offset;
+    return Location{find_district(links_.get_layout(), position), get_area_tile(position)};
+  };
+  for (const Vector3 offset : offsets) {
+    const Location location = locate(offset);
+    if (location == current) return location;
+    if (current) continue;
+    const std::vector<std::string> addresses = rank_gateways(character.id, location);
+    if (!addresses.empty() && addresses.front() == address_) return location;
   }
-  return find_district(links_.get_layout(), position);
+  return locate({});
 }
 
-// Rendezvous hashing: a district's characters spread evenly, and one more gateway takes only its
-// own share from the others. The second address is on another host if the district has one.
-std::vector<std::string> GatewayAdvisor::rank_gateways(ObjectId character, ShardId district) const {
-  const auto entry = district_addresses_.find(district);
-  if (entry == district_addresses_.end()) return {};
-  std::vector<std::string> addresses = entry->second;
-  std::ranges::sort(addresses, {}, [&](const std::string& address) {
-    return compute_affinity(character, address);
-  });
-  const auto remote = std::ranges::find_if(addresses, [&](const std::string& address) {
+// The gateway of the character's area is first, and its neighbors follow. Rendezvous hashing breaks
+// ties, and orders a district without areas: its characters spread evenly, and one more gateway
+// takes only its own share. The second address is on another host if the district has one.
+std::vector<std::string> GatewayAdvisor::rank_gateways(ObjectId character,
+                                                       Location location) const {
+  const auto entry = district_areas_.find(location.district);
+  if (entry == district_areas_.end()) return {};
+  const std::vector<Area>& areas = entry->second;
+  // The first area also has the keys below its start.
+  const auto owner =
+      std::ranges::upper_bound(areas.begin() + 1, areas.end(),
+                               get_area_key(location.tile, character), {}, &Area::start) -
+      1;
+  std::vector<std::tuple<std::ptrdiff_t, std::uint64_t, const Area*>> ranks;
+  for (auto area = areas.begin(); area != areas.end(); ++area) {
+    const std::ptrdiff_t distance =
+        std::min(std::abs(area - owner), std::ssize(areas) - std::abs(area - owner));
+    ranks.emplace_back(
+        area == owner || area->start == 0 ? 0 : std::max(distance, max_standby_distance),
+        compute_affinity(character, area->address), &*area);
+  }
+  std::ranges::sort(ranks);
+  std::vector<std::string_view> addresses;
+  addresses.reserve(ranks.size());
+  for (const auto& [distance, affinity, area] : ranks) addresses.push_back(area->address);
+  const auto remote = std::ranges::find_if(addresses, [&](std::string_view address) {
     return get_host(address) != get_host(addresses.front());
   });
   if (remote != addresses.end()) std::rotate(addresses.begin() + 1, remote, remote + 1);
   addresses.resize(std::min(addresses.size(), max_advised_address_count));
-  return addresses;
+  return {addresses.begin(), addresses.end()};
 }
 
 }  // namespace nimbara::gateway

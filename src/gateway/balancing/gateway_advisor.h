@@ -12,9 +12,16 @@
 
 namespace nimbara::gateway {
 
+// Where a character counts as being.
+struct Location {
+  ShardId district{};
+  std::uint32_t tile = 0;  // Of protocol/area_keys.h.
+  bool operator==(const Location&) const = default;
+};
+
 // What one session has been told.
 struct AdviceState {
-  std::optional<ShardId> district;
+  std::optional<Location> location;
   std::uint64_t directory_version = 0;
   std::vector<std::string> addresses;
 };
@@ -35,14 +42,19 @@ class GatewayAdvisor {
                                                                         AdviceState& state) const;
 
  private:
-  [[nodiscard]] ShardId choose_district(const Object& character,
-                                        std::optional<ShardId> current) const;
-  [[nodiscard]] std::vector<std::string> rank_gateways(ObjectId character, ShardId district) const;
+  struct Area {
+    std::string address;
+    std::uint64_t start = 0;  // As in GatewayDirectory.
+  };
+
+  [[nodiscard]] Location choose_location(const Object& character,
+                                         std::optional<Location> current) const;
+  [[nodiscard]] std::vector<std::string> rank_gateways(ObjectId character, Location location) const;
 
   const ShardLinks& links_;
   std::string address_;
-  std::map<ShardId, std::vector<std::string>> district_addresses_;
-  std::uint64_t directory_version_ = 0;  // 0 before the first directory.
+  std::map<ShardId, std::vector<Area>> district_areas_;  // By ascending start.
+  std::uint64_t directory_version_ = 0;                  // 0 before the first directory.
 };
 
 }  // namespace nimbara::gateway

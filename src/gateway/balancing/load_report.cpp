@@ -13,11 +13,12 @@ std::uint32_t to_report_microseconds(Duration duration) {
 
 }  // namespace
 
-void LoadReport::add_session(ShardId shard, std::size_t visible_object_count) {
-  proto::GatewayReport::Load& load = loads_[shard];
-  load.set_shard(to_number(shard));
+void LoadReport::add_session(Location location, std::size_t visible_object_count) {
+  proto::GatewayReport::Load& load = loads_[location.district];
+  load.set_shard(to_number(location.district));
   load.set_session_count(load.session_count() + 1);
   load.set_visible_object_count(load.visible_object_count() + visible_object_count);
+  ++tile_session_counts_[location.district][location.tile];
 }
 
 void LoadReport::send_report(GatewayContext& context, bool is_leaving) const {
@@ -41,12 +42,22 @@ void LoadReport::send_report(GatewayContext& context, bool is_leaving) const {
     report.set_lateness_us(to_report_microseconds(context.delays.get_lateness()));
     report.set_has_lost_clients(context.recovery.has_lost_clients());
     if (!report.is_unadvertised()) {
-      for (const auto& [district, load] : loads_) *report.add_loads() = load;
+      write_loads(report);
       context.advisor.write_assignment(report);
     }
     proto::ToReplica message;
     message.set_gateway_report(report.SerializeAsString());
     feed.link.send(message);
+  }
+}
+
+void LoadReport::write_loads(proto::GatewayReport& report) const {
+  for (const auto& [district, session_counts] : tile_session_counts_) {
+    proto::GatewayReport::Load& load = *report.add_loads() = loads_.at(district);
+    for (const auto& [tile, count] : session_counts) {
+      load.add_tiles(tile);
+      load.add_tile_session_counts(count);
+    }
   }
 }
 

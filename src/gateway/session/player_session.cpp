@@ -70,12 +70,16 @@ bool PlayerSession::try_complete_join(Instant now) {
 
 void PlayerSession::send_advice(Instant now) {
   const Object* character = lookup_.find_character();
-  if (character == nullptr || advice_mode_ == AdviceMode::none) return;
-  if (auto advice = context_.advisor.update_advice(*character, advice_)) {
-    proto::FromGateway message;
-    *message.mutable_advice() = *std::move(advice);
-    channel_.send_message(message, now);
-  }
+  if (character == nullptr) return;
+  auto advice = context_.advisor.update_advice(*character, advice_);
+  if (!advice || advice_mode_ == AdviceMode::none) return;
+  proto::FromGateway message;
+  *message.mutable_advice() = *std::move(advice);
+  channel_.send_message(message, now);
+}
+
+void PlayerSession::report_load(LoadReport& report) const {
+  if (advice_.location) report.add_session(*advice_.location, frames_.count_visible_objects());
 }
 
 // Only before the login's first request, and before any cell is subscribed.

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "gateway/balancing/load_report.h"
 #include "gateway/session/frame_publisher.h"
 #include "gateway/session/input_forwarder.h"
 #include "gateway/session/session_login.h"
@@ -45,6 +46,8 @@ class PlayerSession {
   [[nodiscard]] bool try_complete_join(Instant now);
   // Tells the client of the gateways that suit its character, if they have changed.
   void send_advice(Instant now);
+  // Call it after send_advice.
+  void report_load(LoadReport& report) const;
   // What was sent to the log may be lost; the next advance_session repeats it.
   void expire_requests() { inputs_.expire_requests(); }
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "coordinator/area_planner.h"
 #include "coordinator/gateway_planner.h"
 #include "protocol/addresses.h"
 #include "protocol/districts.h"
@@ -13,6 +14,9 @@ constexpr Duration plan_interval = 500ms;
 // A new leader waits for every gateway's report, so that no client moves because of it.
 constexpr Duration first_plan_delay = 1'500ms;
 constexpr Duration report_timeout = 3s;
+constexpr Duration min_area_lifetime = 5s;  // Clients need this long to follow a change.
+// The sessions of a failed gateway count twice until its report expires.
+constexpr Duration imbalance_tolerance = report_timeout + 2 * plan_interval;
 
 }  // namespace
 
@@ -38,7 +42,10 @@ void GatewayRegistry::handle_report(ConnectionId connection, const std::string& 
   if (gateways_.size() == max_gateway_count && !gateways_.contains(report.address())) return;
   const auto [entry, is_new] = gateways_.try_emplace(report.address());
   Gateway& gateway = entry->second;
-  if (is_new) gateway.shards = {report.shards().begin(), report.shards().end()};
+  for (int index = 0; is_new && index < std::min(report.shards_size(), report.area_starts_size());
+       ++index) {
+    gateway.area_starts[report.shards(index)] = report.area_starts(index);
+  }
   if (std::exchange(gateway.connection, connection) != connection) gateway.has_directory = false;
   gateway.report_time = now;
   gateway.report = std::move(report);
@@ -55,6 +62,7 @@ Instant GatewayRegistry::poll(Instant now) {
   std::erase_if(gateways_,
                 [&](const auto& entry) { return now - entry.second.report_time > report_timeout; });
   assign_districts();
+  assign_areas(now);
   send_directory();
   return plan_time_;
 }
@@ -65,7 +73,7 @@ void GatewayRegistry::assign_districts() {
   plan.player_counts.resize(shard_count);
   plan.gateways.resize(shard_count);
   for (const auto& [address, gateway] : gateways_) {
-    for (const std::uint32_t shard : gateway.shards) {
+    for (const auto& [shard, start] : gateway.area_starts) {
       if (shard < shard_count) plan.gateways[shard].insert(plan.hosts.size());
     }
     for (const proto::GatewayReport::Load& load : gateway.report.loads()) {
@@ -78,14 +86,49 @@ void GatewayRegistry::assign_districts() {
   coordinator::improve_gateway_plan(plan);
   std::size_t index = 0;
   for (auto& [address, gateway] : gateways_) {
-    std::set<std::uint32_t> shards;
+    const auto previous_starts = gateway.area_starts;
+    std::vector<std::uint32_t> shards;
     for (std::uint32_t shard = 0; shard < shard_count; ++shard) {
-      if (plan.gateways[shard].contains(index)) shards.insert(shard);
+      if (!plan.gateways[shard].contains(index)) continue;
+      shards.push_back(shard);
+      gateway.area_starts.try_emplace(shard);
     }
-    if (std::exchange(gateway.shards, shards) != shards) {
+    std::erase_if(gateway.area_starts, [&](const auto& entry) {
+      return !std::ranges::binary_search(shards, entry.first);
+    });
+    if (gateway.area_starts != previous_starts) {
       spdlog::info("gateway {} serves districts {}", address, fmt::join(shards, ", "));
     }
     ++index;
+  }
+}
+
+void GatewayRegistry::assign_areas(Instant now) {
+  std::map<std::uint32_t, coordinator::TileSessionCounts> session_counts;
+  std::map<std::uint32_t, std::vector<std::uint64_t>> district_starts;
+  for (const auto& [address, gateway] : gateways_) {
+    for (const auto& [shard, start] : gateway.area_starts) district_starts[shard].push_back(start);
+    for (const proto::GatewayReport::Load& load : gateway.report.loads()) {
+      for (int index = 0; index < std::min(load.tiles_size(), load.tile_session_counts_size());
+           ++index) {
+        session_counts[load.shard()][load.tiles(index)] += load.tile_session_counts(index);
+      }
+    }
+  }
+  for (auto& [shard, starts] : district_starts) {
+    const std::vector<std::uint64_t> previous_starts = starts;
+    coordinator::plan_areas(session_counts[shard], starts);
+    Instant& change_time = area_times_.try_emplace(shard, now + imbalance_tolerance).first->second;
+    if (starts == previous_starts) change_time = std::max(change_time, now + imbalance_tolerance);
+    // A gateway without an area gets no clients, so it does not wait.
+    const bool is_complete = std::ranges::count(previous_starts, 0) == 0;
+    if (starts == previous_starts || (is_complete && now < change_time)) continue;
+    change_time = now + min_area_lifetime;
+    spdlog::info("district {} has new areas for its {} gateways", shard, starts.size());
+    auto start = starts.begin();
+    for (auto& [address, gateway] : gateways_) {
+      if (gateway.area_starts.contains(shard)) gateway.area_starts[shard] = *start++;
+    }
   }
 }
 
@@ -94,7 +137,10 @@ void GatewayRegistry::send_directory() {
   for (const auto& [address, gateway] : gateways_) {
     proto::GatewayDirectory::Entry& entry = *directory.add_gateways();
     entry.set_address(address);
-    entry.mutable_shards()->Add(gateway.shards.begin(), gateway.shards.end());
+    for (const auto& [shard, start] : gateway.area_starts) {
+      entry.add_shards(shard);
+      entry.add_area_starts(start);
+    }
   }
   proto::FromReplica message;
   message.set_gateway_directory(directory.SerializeAsString());

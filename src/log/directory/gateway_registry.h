@@ -1,8 +1,7 @@
-// The advertised gateways and their districts. It is soft state of the leader of shard 0.
+// The advertised gateways and their areas. It is soft state of the leader of shard 0.
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "authority/authority.h"
 #include "log/directory/slow_gateways.h"
@@ -29,11 +28,12 @@ class GatewayRegistry {
     ConnectionId connection{};
     Instant report_time;
     proto::GatewayReport report;
-    std::set<std::uint32_t> shards;
+    std::map<std::uint32_t, std::uint64_t> area_starts;  // For each of its districts.
     bool has_directory = false;
   };
 
   void assign_districts();
+  void assign_areas(Instant now);
   void send_directory();
 
   const Authority& authority_;
@@ -41,6 +41,7 @@ class GatewayRegistry {
   std::map<std::string, Gateway> gateways_;  // By address.
   std::string directory_;                    // The latest serialized GatewayDirectory.
   Instant plan_time_;
+  std::map<std::uint32_t, Instant> area_times_;  // By district: of the next change of its areas.
   SlowGateways slow_gateways_;
 };
 
