@@ -26,14 +26,12 @@ Impairment compute_impairment(const NetworkProfile& profile) {
 }
 
 Instant ImpairedNetwork::Direction::queue_event(Event event, Instant profile_due_time) {
-  Instant due_time = last_profile_due_time = std::max(last_profile_due_time, profile_due_time);
-  if (const auto entry = gateway_links.find(event.connection); entry != gateway_links.end()) {
-    GatewayLink& gateway = entry->second;
-    due_time += gateway.link->draw_delay(event.message.size());
-    due_time = gateway.due_time = std::max(gateway.due_time, due_time);
-  }
-  events.emplace(due_time, std::move(event));
-  return due_time;
+  Stream& stream = streams[event.connection];
+  if (stream.gateway_link != nullptr)
+    profile_due_time += stream.gateway_link->draw_delay(event.message.size());
+  stream.due_time = std::max(stream.due_time, profile_due_time);
+  events.emplace(stream.due_time, std::move(event));
+  return stream.due_time;
 }
 
 std::optional<ImpairedNetwork::Event> ImpairedNetwork::Direction::take_due_event(Instant now) {
@@ -93,8 +91,8 @@ ConnectionId ImpairedNetwork::dial(const std::string& address) {
   const ConnectionId connection = environment_.dial(address);
   if (gateway_links_ != nullptr && gateway_links_->contains(address)) {
     ClientLinks& links = gateway_links_->at(address);
-    incoming_.gateway_links[connection] = {&links.downlink};
-    outgoing_.gateway_links[connection] = {&links.uplink};
+    incoming_.streams[connection] = {&links.downlink};
+    outgoing_.streams[connection] = {&links.uplink};
   }
   return connection;
 }
@@ -111,8 +109,8 @@ void ImpairedNetwork::close(ConnectionId connection) {
 }
 
 void ImpairedNetwork::forget_connection(ConnectionId connection) {
-  incoming_.gateway_links.erase(connection);
-  outgoing_.gateway_links.erase(connection);
+  incoming_.streams.erase(connection);
+  outgoing_.streams.erase(connection);
 }
 
 Instant ImpairedNetwork::draw_due_time(Instant time, double batch_interval_s) {

@@ -14,7 +14,7 @@ namespace nimbara::bench {
 [[nodiscard]] Impairment compute_impairment(const NetworkProfile& profile);
 
 // An Environment that delays what its client sends, and a queue for what the client receives.
-// Messages keep their order, so loss and reordering appear as head-of-line delay.
+// Each connection keeps its order, so loss and reordering appear as head-of-line delay.
 class ImpairedNetwork final : public Environment {
  public:
   using Event = NetworkEvent;
@@ -47,10 +47,9 @@ class ImpairedNetwork final : public Environment {
   void consume_cpu(Duration duration) override { environment_.consume_cpu(duration); }
 
  private:
-  // The profile keeps the order of all connections, and a gateway's fault that of each of its own.
   struct Direction {
-    struct GatewayLink {
-      DegradedLink* link = nullptr;
+    struct Stream {
+      DegradedLink* gateway_link = nullptr;
       Instant due_time;  // Of the connection's latest event.
     };
     Instant queue_event(Event event, Instant profile_due_time);
@@ -59,8 +58,7 @@ class ImpairedNetwork final : public Environment {
     [[nodiscard]] Instant get_due_time() const;
 
     std::multimap<Instant, Event> events;  // By due time.
-    Instant last_profile_due_time;
-    std::map<ConnectionId, GatewayLink> gateway_links;
+    std::map<ConnectionId, Stream> streams;
   };
 
   [[nodiscard]] bool is_impairing(Instant time) const;

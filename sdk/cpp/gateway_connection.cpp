@@ -66,6 +66,10 @@ void GatewayConnection::send_deactivation() {
   send_message(std::move(message));
 }
 
+bool GatewayConnection::accept_original(std::size_t byte_count) {
+  return is_next_message(std::exchange(original_byte_count_, original_byte_count_ + byte_count));
+}
+
 GatewayConnection::ReadStatus GatewayConnection::read_message(std::string_view bytes,
                                                               proto::FromGateway& message) {
   receive_time_ = environment_->get_time();

@@ -56,6 +56,12 @@ class GatewayConnection {
   void send_ping(std::uint32_t shard, std::optional<std::size_t> padding_byte_count = {});
   // Makes the connection a standby. The frames that are in transit are discarded.
   void send_deactivation();
+  // Counts a message of this connection. Returns false if its copy has been read already.
+  [[nodiscard]] bool accept_original(std::size_t byte_count);
+  // Returns whether the next message to read starts at `byte_offset`.
+  [[nodiscard]] bool is_next_message(std::uint64_t byte_offset) const {
+    return byte_offset == received_byte_count_;
+  }
   // Consumes fragments and discarded frames. `message` is meaningful only if the status is
   // complete.
   [[nodiscard]] ReadStatus read_message(std::string_view bytes, proto::FromGateway& message);
@@ -81,7 +87,8 @@ class GatewayConnection {
   std::uint32_t session_count_ = 0;
   std::uint32_t shard_ = 0;
   std::uint32_t pending_deactivation_count_ = 0;
-  std::uint64_t received_byte_count_ = 0;
+  std::uint64_t original_byte_count_ = 0;
+  std::uint64_t received_byte_count_ = 0;  // With the copies that came before their originals.
   std::uint64_t acknowledged_byte_count_ = 0;
   std::string fragments_;
 };

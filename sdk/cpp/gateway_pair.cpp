@@ -48,11 +48,13 @@ GatewayPair::GatewayPair(Environment& environment, const ClientOptions& options,
       policy_(environment, chooser_, options.silence_timeout) {}
 
 void GatewayPair::send_message(proto::ToGateway message) {
+  redundant_.send_copy(message);
   if (active_) active_->send_message(std::move(message));
 }
 
 void GatewayPair::close_connections() {
   is_closed_ = true;
+  redundant_.close_connection();
   for (Connection* connection : {&active_, &standby_, &candidate_}) {
     if (*connection) environment_.close((*connection)->get_id());
     connection->reset();
@@ -61,10 +63,11 @@ void GatewayPair::close_connections() {
 
 bool GatewayPair::owns_connection(ConnectionId connection) const {
   return has_id(active_, connection) || has_id(standby_, connection) ||
-         has_id(candidate_, connection);
+         has_id(candidate_, connection) || redundant_.has_id(connection);
 }
 
 void GatewayPair::handle_connect(ConnectionId connection) {
+  if (redundant_.has_id(connection)) redundant_.handle_connect();
   if (standby_ && standby_->get_id() == connection) send_hello(*standby_);
   if (candidate_ && candidate_->get_id() == connection) send_hello(*candidate_);
   if (active_ && active_->get_id() == connection) {
@@ -76,15 +79,19 @@ void GatewayPair::handle_connect(ConnectionId connection) {
 void GatewayPair::handle_message(ConnectionId connection, std::string_view bytes) {
   received_byte_count_ += bytes.size();
   if (active_ && active_->get_id() == connection) {
-    handle_active_message(*active_, bytes);
+    if (active_->accept_original(bytes.size())) handle_active_message(*active_, bytes);
+  } else if (active_ && redundant_.has_id(connection)) {
+    const std::optional<std::uint64_t> offset = redundant_.locate_message(bytes);
+    if (offset && active_->is_next_message(*offset)) handle_active_message(*active_, bytes);
   } else if (standby_ && standby_->get_id() == connection) {
-    handle_standby_message(*standby_, bytes);
+    if (standby_->accept_original(bytes.size())) handle_standby_message(*standby_, bytes);
   } else if (candidate_ && candidate_->get_id() == connection) {
-    handle_candidate_message(*candidate_, bytes);
+    if (candidate_->accept_original(bytes.size())) handle_candidate_message(*candidate_, bytes);
   }
 }
 
 void GatewayPair::handle_disconnect(ConnectionId connection) {
+  if (redundant_.has_id(connection)) redundant_.close_connection();
   if (has_id(candidate_, connection)) drop_candidate();
   if (has_id(standby_, connection))
     drop_standby("the connection ended", !get_standby_address().empty());
@@ -112,7 +119,7 @@ std::string GatewayPair::get_advertised_active_address() const {
   return active_ ? active_->get_advertised_address() : std::string();
 }
 
-void GatewayPair::send_hello(GatewayConnection& connection) {
+proto::ToGateway GatewayPair::make_hello() const {
   proto::ToGateway message;
   proto::ToGateway::Hello& hello = *message.mutable_hello();
   hello.set_protocol_version(client_protocol_version);
@@ -120,9 +127,13 @@ void GatewayPair::send_hello(GatewayConnection& connection) {
   hello.set_follows_advice(true);
   hello.set_accepts_redirect(!proof_ && accepts_redirect_);
   if (proof_) *hello.mutable_session() = *proof_;
+  return message;
+}
+
+void GatewayPair::send_hello(GatewayConnection& connection) {
   connection.mark_connected();
   connection.restart_timeout();
-  connection.send_message(std::move(message));
+  connection.send_message(make_hello());
 }
 
 void GatewayPair::activate_connection(GatewayConnection& connection) {
@@ -150,6 +161,10 @@ void GatewayPair::handle_active_message(GatewayConnection& active, std::string_v
     handle_close(message_.close());
   } else if (message_.has_advice()) {
     handle_advice(message_.advice());
+  } else if (message_.has_redundancy_offer()) {
+    proto::ToGateway hello = make_hello();
+    hello.mutable_hello()->set_redundancy_key(message_.redundancy_offer().key());
+    redundant_.open_connection(active.get_address(), hello);
   } else if (message_.has_frame()) {
     const proto::Frame& frame = message_.frame();
     resume_point_.record_frame(frame);
@@ -221,6 +236,7 @@ void GatewayPair::handle_close(const Close& close) {
 // Both connections stay open.
 void GatewayPair::swap_connections() {
   if (!active_ || !standby_ || !standby_->is_authenticated()) return;
+  redundant_.close_connection();
   active_->send_deactivation();
   std::swap(active_, standby_);
   policy_.forget_standby();
@@ -236,6 +252,7 @@ void GatewayPair::drop_active(const std::string& detail) {
   } else {
     chooser_.avoid_gateway(get_advertised_active_address(), failure_avoidance);
   }
+  redundant_.close_connection();
   active_ = std::exchange(standby_, std::nullopt);
   policy_.forget_standby();
   if (active_ && active_->is_connected()) activate_connection(*active_);

@@ -8,6 +8,7 @@
 #include "client.h"
 #include "gateway_chooser.h"
 #include "gateway_connection.h"
+#include "redundant_connection.h"
 #include "resume_point.h"
 #include "switch_policy.h"
 
@@ -52,6 +53,7 @@ class GatewayPair {
 
   [[nodiscard]] static std::string get_address(const Connection& connection);
   [[nodiscard]] std::string get_advertised_active_address() const;
+  [[nodiscard]] proto::ToGateway make_hello() const;
   void send_hello(GatewayConnection& connection);
   void activate_connection(GatewayConnection& connection);
   void handle_active_message(GatewayConnection& active, std::string_view bytes);
@@ -79,6 +81,7 @@ class GatewayPair {
   Connection active_;
   Connection standby_;
   Connection candidate_;  // Replaces the standby once it answers.
+  RedundantConnection redundant_{environment_};
   bool is_closed_ = false;
   bool accepts_redirect_ = true;
   bool is_redirected_ = false;  // The active gateway closes the connection next.

@@ -17,6 +17,8 @@
 
 namespace nimbara::gateway {
 
+class Redundancy;
+
 // The memory that one worker uses for each frame in turn.
 struct FrameWorker {
   FrameWorker(const MirroredWorld& world, const ViewPolicy& policy)
@@ -52,6 +54,7 @@ struct GatewayContext {
   DelayMonitor delays{environment, links};
   RecoveryTimer recovery;
   ActionQuotaTable action_quotas;
+  HashMap<std::uint64_t, Redundancy*> redundancy_offers;  // By key.
   GatewayAdvisor advisor{links, options.advertised_address};
   std::optional<proto::WorldDefinition> definition;  // The part that clients receive.
   game::Terrain terrain{proto::WorldDefinition{}};

@@ -1,7 +1,8 @@
 // One connection to a gateway: its messages, acknowledgements and liveness. Times are in ms.
 import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import * as proto from "./protocol.js";
-import type { WebSocketConstructor, WebSocketLike } from "./web_socket.js";
+import { RedundantConnection } from "./redundant_connection.js";
+import { closeSocket, type WebSocketConstructor, type WebSocketLike } from "./web_socket.js";
 
 export type Request = NonNullable<MessageInitShape<typeof proto.ToGatewaySchema>["type"]>;
 
@@ -39,20 +40,22 @@ export class GatewayConnection {
   isConnected = false;
 
   readonly #socket: WebSocketLike;
+  #redundant?: RedundantConnection;
   #isClosed = false;
   #sendTime = this.receiveTime;
   #unacknowledgedTime = 0; // Of the first message that is not acknowledged.
   #pingTime?: number; // Of the first ping since the latest heartbeat.
   #pendingDeactivationCount = 0;
-  #receivedByteCount = 0;
+  #originalByteCount = 0;
+  #receivedByteCount = 0; // With the copies that came before their originals.
   #acknowledgedByteCount = 0;
   #fragments: Uint8Array[] = [];
   #fragmentByteCount = 0;
 
   constructor(
     readonly address: string,
-    Socket: WebSocketConstructor,
-    listener: SocketListener,
+    private readonly Socket: WebSocketConstructor,
+    private readonly listener: SocketListener,
   ) {
     this.advertisedAddress = address;
     this.#socket = new Socket(address);
@@ -62,7 +65,9 @@ export class GatewayConnection {
       if (!this.#isClosed) listener.handleConnect(this);
     });
     this.#socket.addEventListener("message", ({ data }) => {
-      if (!this.#isClosed) listener.handleMessage(this, data);
+      const byteOffset = this.#originalByteCount;
+      if (typeof data !== "string") this.#originalByteCount += (data as ArrayBuffer).byteLength;
+      this.#deliverMessage(data, byteOffset);
     });
     for (const type of ["close", "error"] as const) {
       this.#socket.addEventListener(type, () => {
@@ -107,7 +112,19 @@ export class GatewayConnection {
     this.#acknowledgedByteCount = this.#receivedByteCount;
     const receivedByteCount = BigInt(this.#receivedByteCount);
     const message = create(proto.ToGatewaySchema, { receivedByteCount, acknowledgementDelayMs, type });
-    this.#socket.send(toBinary(proto.ToGatewaySchema, message));
+    const bytes = toBinary(proto.ToGatewaySchema, message);
+    this.#socket.send(bytes);
+    if (type.case === "move" || type.case === "action") this.#redundant?.sendCopy(bytes);
+  }
+
+  /** It lasts until this connection ends or becomes a standby. */
+  openRedundantConnection(hello: Request): void {
+    this.#redundant?.close();
+    this.#redundant = new RedundantConnection(
+      new this.Socket(this.address),
+      toBinary(proto.ToGatewaySchema, create(proto.ToGatewaySchema, { type: hello })),
+      (data, byteOffset) => this.#deliverMessage(data, byteOffset),
+    );
   }
 
   /** With `paddingByteCount`, an active connection gets an answer too. */
@@ -118,6 +135,7 @@ export class GatewayConnection {
 
   /** Makes the connection a standby. The frames that are in transit are discarded. */
   sendDeactivation(): void {
+    this.#redundant?.close();
     this.hasWelcome = false;
     this.#pingTime = undefined;
     if (!this.isConnected) return;
@@ -128,8 +146,8 @@ export class GatewayConnection {
   /** No event follows. */
   close(): void {
     this.#isClosed = true;
-    if (this.#socket.terminate) this.#socket.terminate();
-    else this.#socket.close();
+    this.#redundant?.close();
+    closeSocket(this.#socket);
   }
 
   /** Returns undefined for a fragment or a discarded frame. Throws if `data` is malformed. */
@@ -167,6 +185,12 @@ export class GatewayConnection {
     if (message.case === "frame") this.isViewStalled = message.value.isViewStalled;
     if (message.case === "advice") this.advertisedAddress = message.value.senderAddress;
     return message;
+  }
+
+  // Of a message and its copy, only the first is read.
+  #deliverMessage(data: unknown, byteOffset: number): void {
+    if (this.#isClosed || byteOffset !== this.#receivedByteCount) return;
+    this.listener.handleMessage(this, data);
   }
 
   #appendFragment(part: Uint8Array): void {

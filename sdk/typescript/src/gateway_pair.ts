@@ -89,15 +89,8 @@ export class GatewayPair implements SocketListener {
   }
 
   handleConnect(connection: GatewayConnection): void {
-    const value = {
-      protocolVersion: PROTOCOL_VERSION,
-      token: new TextEncoder().encode(this.#options.token),
-      session: this.#proof,
-      followsAdvice: true,
-      acceptsRedirect: !this.#proof && this.#acceptsRedirect,
-    };
     connection.restartTimeout();
-    connection.sendRequest({ case: "hello", value });
+    connection.sendRequest(this.#makeHello());
     if (connection === this.#active && this.#proof) this.#activateConnection(connection);
     this.checkConnections();
   }
@@ -140,6 +133,18 @@ export class GatewayPair implements SocketListener {
     this.#timer = setTimeout(handleTimeout, Math.max(0, Math.ceil(deadline - now)));
   }
 
+  #makeHello(redundancyKey?: bigint): Request {
+    const value = {
+      protocolVersion: PROTOCOL_VERSION,
+      token: new TextEncoder().encode(this.#options.token),
+      session: this.#proof,
+      followsAdvice: true,
+      acceptsRedirect: !this.#proof && this.#acceptsRedirect,
+      redundancyKey,
+    };
+    return { case: "hello", value };
+  }
+
   #activateConnection(connection: GatewayConnection): void {
     const characterTick = BigInt(this.#listener.getCharacterTick());
     const value = { ...this.#resumePoint.getPositions(), shard: this.#shard, characterTick };
@@ -170,6 +175,8 @@ export class GatewayPair implements SocketListener {
       this.#isRedirected =
         !this.#proof && this.#acceptsRedirect && (addresses[0] ?? senderAddress) !== senderAddress;
       this.#acceptsRedirect = false;
+    } else if (message.case === "redundancyOffer") {
+      active.openRedundantConnection(this.#makeHello(message.value.key));
     } else if (message.case === "close") {
       const reason = decodeEndReason(message.value.reason);
       if (reason) this.#listener.endSession(reason, message.value.detail);

@@ -10,3 +10,8 @@ export interface WebSocketLike {
 }
 
 export type WebSocketConstructor = new (address: string) => WebSocketLike;
+
+export function closeSocket(socket: WebSocketLike): void {
+  if (socket.terminate) socket.terminate();
+  else socket.close();
+}

@@ -55,6 +55,10 @@ bool DelayMonitor::is_lossy() const {
          max_healthy_loss_fraction * std::max<double>(recent_trial_count_, min_trial_count);
 }
 
+bool DelayMonitor::is_overloaded() const {
+  return interval_start_time_ < saturation_end_time_ || get_lateness() > min_loss_delay / 2;
+}
+
 bool DelayMonitor::is_departure_allowed(ObjectId character) const {
   if (interval_start_time_ >= saturation_end_time_) return true;
   const std::uint64_t group =

@@ -36,6 +36,8 @@ class DelayMonitor {
   [[nodiscard]] Duration get_lateness() const { return lateness_.get_lateness(); }
   // Judges a few seconds, so the pings of standby connections suffice.
   [[nodiscard]] bool is_lossy() const;
+  // Returns whether the gateway is saturated, or waits for a CPU.
+  [[nodiscard]] bool is_overloaded() const;
   // Returns whether the client of `character` is told now that the gateway is slow. A saturated
   // gateway tells a few at a time, since all of them would saturate the next one.
   [[nodiscard]] bool is_departure_allowed(ObjectId character) const;

@@ -58,7 +58,7 @@ void PlayerChannel::close_connection(CloseMessage::Reason reason, const std::str
   proto::FromGateway message;
   message.mutable_close()->set_reason(reason);
   message.mutable_close()->set_detail(detail);
-  send_bytes(message.SerializeAsString());
+  if (!is_redundant_) send_bytes(message.SerializeAsString());
   environment_.close(connection_);
   is_closed_ = true;
 }
@@ -81,6 +81,24 @@ void PlayerChannel::record_receipt(std::uint64_t acknowledged_byte_count, Instan
   if (now - period_.start_time >= window_period) resize_window(now);
 }
 
+bool PlayerChannel::start_copies(PlayerChannel& redundant, Instant now) {
+  if (copy_connection_) return false;
+  proto::FromGateway message;
+  message.mutable_redundancy_start()->set_byte_offset(sent_byte_count_);
+  redundant.send_message(message, now);
+  redundant.is_redundant_ = true;
+  copy_connection_ = redundant.connection_;
+  return true;
+}
+
+bool PlayerChannel::can_afford_copies(Instant now) const {
+  RateLimiter reserve = bandwidth_;
+  reserve.consume_units(downlink_burst_byte_count / 2);
+  return reserve.has_capacity(now) && !is_congested() &&
+         (!copy_connection_ ||
+          environment_.get_queued_byte_count(*copy_connection_) <= max_queued_byte_count_);
+}
+
 void PlayerChannel::resize_window(Instant now) {
   const std::uint64_t read_byte_count = acknowledged_byte_count_ - period_.acknowledged_byte_count;
   const std::uint64_t byte_count = period_.was_congested ? read_byte_count : 2 * window_byte_count_;
@@ -98,6 +116,10 @@ void PlayerChannel::send_bytes(std::string bytes) {
   round_trips_.record_message(sent_byte_count_, environment_.get_time());
   sent_byte_count_ += bytes.size();
   bandwidth_.consume_units(static_cast<double>(bytes.size()));
+  if (copy_connection_) {
+    bandwidth_.consume_units(static_cast<double>(bytes.size()));
+    environment_.send(*copy_connection_, bytes);
+  }
   environment_.send(connection_, std::move(bytes));
 }
 

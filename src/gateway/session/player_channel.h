@@ -27,7 +27,13 @@ class PlayerChannel {
                                                                   Instant now);
   // Records a message of the client, which reports the bytes that it has read.
   void record_receipt(std::uint64_t acknowledged_byte_count, Instant now);
+  // Sends each later message on `redundant` too, which then sends nothing of its own. Returns false
+  // if there is such a channel already.
+  [[nodiscard]] bool start_copies(PlayerChannel& redundant, Instant now);
+  void stop_copies() { copy_connection_.reset(); }
 
+  // Returns false if the copies would soon delay or throttle the originals.
+  [[nodiscard]] bool can_afford_copies(Instant now) const;
   [[nodiscard]] bool is_closed() const { return is_closed_; }
   // Returns whether too many bytes are queued or unread.
   [[nodiscard]] bool is_congested() const;
@@ -50,6 +56,7 @@ class PlayerChannel {
 
   Environment& environment_;
   ConnectionId connection_;
+  std::optional<ConnectionId> copy_connection_;
   std::size_t max_queued_byte_count_;
   Instant send_time_;
   Instant receive_time_;
@@ -59,6 +66,7 @@ class PlayerChannel {
   WindowPeriod period_;
   std::uint64_t sent_byte_count_ = 0;
   std::uint64_t acknowledged_byte_count_ = 0;
+  bool is_redundant_ = false;
   bool is_closed_ = false;
 };
 

@@ -29,6 +29,10 @@ PlayerConnection::PlayerConnection(GatewayContext& context, ConnectionId connect
       message_limiter_(make_message_limiter(1, accept_time_)),
       deactivation_limiter_(max_deactivations_per_second, deactivation_burst, accept_time_) {}
 
+PlayerConnection::~PlayerConnection() {
+  if (Redundancy* offer = find_offer(accepted_key_)) offer->withdraw_offer();
+}
+
 void PlayerConnection::handle_message(std::string_view bytes, Instant now) {
   if (channel_.is_closed()) return;
   proto::ToGateway message;
@@ -38,9 +42,12 @@ void PlayerConnection::handle_message(std::string_view bytes, Instant now) {
   } else if (!message_limiter_.try_consume_unit(now)) {
     reject_message(
         fmt::format("the client sent more than {} messages per second", max_messages_per_second));
+  } else if (accepted_key_ != 0) {
+    forward_copy(message, now);
   } else {
     if (const auto sample = channel_.measure_round_trip(message, now)) {
       context_.delays.record_client_sample(*sample);
+      if (redundancy_) redundancy_->record_round_trip(sample->round_trip, now);
     }
     channel_.record_receipt(message.received_byte_count(), now);
     dispatch_message(message, now);
@@ -48,7 +55,11 @@ void PlayerConnection::handle_message(std::string_view bytes, Instant now) {
 }
 
 void PlayerConnection::check_limits(Instant now) {
-  if (!claims_ && now - accept_time_ >= context_.options.limits.hello_timeout) {
+  if (redundancy_) redundancy_->check_offer(now);
+  if (accepted_key_ != 0) {
+    if (find_offer(accepted_key_) == nullptr)
+      channel_.close_connection(CloseMessage::REASON_UNAVAILABLE, "");
+  } else if (!claims_ && now - accept_time_ >= context_.options.limits.hello_timeout) {
     channel_.close_connection(CloseMessage::REASON_UNAVAILABLE, "no hello before the timeout");
   } else if (now - channel_.get_receive_time() >= idle_timeout) {
     channel_.close_connection(CloseMessage::REASON_UNAVAILABLE,
@@ -110,7 +121,9 @@ void PlayerConnection::handle_hello(const proto::ToGateway::Hello& hello, Instan
   if (hello.follows_advice()) {
     advice_mode_ = hello.accepts_redirect() ? AdviceMode::redirect : AdviceMode::advice;
   }
-  if (hello.has_session()) {
+  if (hello.redundancy_key() != 0) {
+    accept_offer(hello.redundancy_key(), claims.account, now);
+  } else if (hello.has_session()) {
     proof_ = hello.session();
     send_heartbeat(now);
   } else {
@@ -118,10 +131,38 @@ void PlayerConnection::handle_hello(const proto::ToGateway::Hello& hello, Instan
   }
 }
 
+Redundancy* PlayerConnection::find_offer(std::uint64_t key) const {
+  const auto entry = context_.redundancy_offers.find(key);
+  return entry == context_.redundancy_offers.end() ? nullptr : entry->second;
+}
+
+void PlayerConnection::accept_offer(std::uint64_t key, const std::string& account, Instant now) {
+  Redundancy* offer = find_offer(key);
+  const PlayerSession* session = offer == nullptr ? nullptr : offer->find_session();
+  if (session != nullptr && session->get_account() == account &&
+      offer->accept_offer(channel_, now)) {
+    accepted_key_ = key;
+  } else {
+    channel_.close_connection(CloseMessage::REASON_UNAVAILABLE,
+                              "redundancy_key matches no open offer to the account");
+  }
+}
+
+void PlayerConnection::forward_copy(const proto::ToGateway& message, Instant now) {
+  if (!message.has_move() && !message.has_action()) {
+    return reject_message("a redundant connection accepts only move and action");
+  }
+  Redundancy* offer = find_offer(accepted_key_);
+  PlayerSession* session = offer == nullptr ? nullptr : offer->find_session();
+  if (session != nullptr) session->handle_request(message, now);
+}
+
 void PlayerConnection::start_session(const TokenClaims& claims,
                                      const proto::ToGateway::Activate& activation, Instant now) {
-  session_.emplace(context_, channel_, claims, proof_, activation, advice_mode_)
-      .advance_session(now);
+  PlayerSession& session =
+      session_.emplace(context_, channel_, claims, proof_, activation, advice_mode_);
+  redundancy_.emplace(context_, channel_, session);
+  session.advance_session(now);
 }
 
 void PlayerConnection::stop_session(Instant now) {
@@ -132,6 +173,7 @@ void PlayerConnection::stop_session(Instant now) {
     reject_message(fmt::format("the client sent more than {} deactivate per second",
                                max_deactivations_per_second));
   } else {
+    redundancy_.reset();
     session_.reset();
     proto::FromGateway message;
     message.mutable_deactivated();

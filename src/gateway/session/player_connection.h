@@ -1,16 +1,20 @@
-// A player's connection: unauthenticated, then standby or active.
+// A player's connection: unauthenticated, then standby, active or redundant.
 #pragma once
 
 #include <optional>
 #include <string_view>
 
 #include "gateway/session/player_session.h"
+#include "gateway/session/redundancy.h"
 
 namespace nimbara::gateway {
 
 class PlayerConnection {
  public:
   PlayerConnection(GatewayContext& context, ConnectionId connection);
+  ~PlayerConnection();
+  PlayerConnection(const PlayerConnection&) = delete;
+  PlayerConnection& operator=(const PlayerConnection&) = delete;
 
   void handle_message(std::string_view bytes, Instant now);
   // Enforces the timeouts and the queue limit.
@@ -27,6 +31,9 @@ class PlayerConnection {
  private:
   void dispatch_message(const proto::ToGateway& message, Instant now);
   void handle_hello(const proto::ToGateway::Hello& hello, Instant now);
+  [[nodiscard]] Redundancy* find_offer(std::uint64_t key) const;
+  void accept_offer(std::uint64_t key, const std::string& account, Instant now);
+  void forward_copy(const proto::ToGateway& message, Instant now);
   void start_session(const TokenClaims& claims, const proto::ToGateway::Activate& activation,
                      Instant now);
   void stop_session(Instant now);
@@ -44,6 +51,8 @@ class PlayerConnection {
   AdviceMode advice_mode_ = AdviceMode::none;
   std::optional<ShardId> pinged_shard_;
   std::optional<PlayerSession> session_;
+  std::optional<Redundancy> redundancy_;  // With session_.
+  std::uint64_t accepted_key_ = 0;        // Not 0 for a redundant connection.
 };
 
 }  // namespace nimbara::gateway

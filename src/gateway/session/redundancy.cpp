@@ -1,0 +1,53 @@
+#include "gateway/session/redundancy.h"
+
+namespace nimbara::gateway {
+namespace {
+
+// On a shorter link, a late message is more likely a pause of the client, which copies would
+// worsen.
+constexpr Duration min_round_trip = 20ms;
+constexpr Duration max_loss_interval = 10s;  // Between the two losses that cause an offer.
+constexpr Duration loss_memory = 60s;
+constexpr Duration offer_interval = 30s;  // After a withdrawal.
+// The copies must not hide a failed active connection from its client.
+constexpr Duration max_client_silence = 1'500ms;
+
+}  // namespace
+
+// A retransmission takes another round trip, after the next message has revealed the loss.
+void Redundancy::record_round_trip(Duration round_trip, Instant now) {
+  const Duration previous = std::exchange(previous_round_trip_, round_trip);
+  if (previous < min_round_trip || round_trip < previous * 3 / 2 + min_loss_delay) return;
+  const std::optional<Instant> previous_loss_time = std::exchange(loss_time_, now);
+  if (key_ != 0 || !previous_loss_time || now - *previous_loss_time > max_loss_interval ||
+      now < offer_time_ || context_.delays.is_overloaded() || !channel_.can_afford_copies(now)) {
+    return;
+  }
+  const std::uint64_t key = context_.environment.draw_random_number() | 1U;
+  if (!context_.redundancy_offers.try_emplace(key, this).second) return;
+  key_ = key;
+  proto::FromGateway message;
+  message.mutable_redundancy_offer()->set_key(key_);
+  channel_.send_message(message, now);
+}
+
+bool Redundancy::accept_offer(PlayerChannel& redundant_channel, Instant now) {
+  return channel_.start_copies(redundant_channel, now);
+}
+
+void Redundancy::check_offer(Instant now) {
+  if (key_ == 0 || !loss_time_) return;
+  if (now - *loss_time_ > loss_memory || now - channel_.get_receive_time() > max_client_silence ||
+      !channel_.can_afford_copies(now)) {
+    withdraw_offer();
+  }
+}
+
+void Redundancy::withdraw_offer() {
+  if (key_ == 0) return;
+  context_.redundancy_offers.erase(std::exchange(key_, 0));
+  channel_.stop_copies();
+  offer_time_ = channel_.get_receive_time() + offer_interval;
+}
+
+}  // namespace nimbara::gateway

@@ -1,0 +1,42 @@
+// Offers a client whose connection loses packets a second one with the same messages, so that a
+// retransmission on either delays nothing. docs/protocol.md has the conversation.
+#pragma once
+
+#include "gateway/gateway_context.h"
+#include "gateway/session/player_channel.h"
+
+namespace nimbara::gateway {
+
+class PlayerSession;
+
+// One per active connection. While it has an offer, GatewayContext::redundancy_offers points to it.
+class Redundancy {
+ public:
+  Redundancy(GatewayContext& context, PlayerChannel& channel, PlayerSession& session)
+      : context_(context), channel_(channel), session_(session) {}
+  ~Redundancy() { withdraw_offer(); }
+  Redundancy(const Redundancy&) = delete;
+  Redundancy& operator=(const Redundancy&) = delete;
+
+  // Returns null once the active connection is closed.
+  [[nodiscard]] PlayerSession* find_session() { return channel_.is_closed() ? nullptr : &session_; }
+
+  // Makes the offer after repeated losses.
+  void record_round_trip(Duration round_trip, Instant now);
+  // Returns false if another connection has accepted the offer.
+  [[nodiscard]] bool accept_offer(PlayerChannel& redundant_channel, Instant now);
+  // Withdraws an offer that no longer helps.
+  void check_offer(Instant now);
+  void withdraw_offer();
+
+ private:
+  GatewayContext& context_;
+  PlayerChannel& channel_;
+  PlayerSession& session_;
+  std::uint64_t key_ = 0;  // 0 without an offer.
+  Duration previous_round_trip_{};
+  std::optional<Instant> loss_time_;
+  Instant offer_time_;  // No offer is made earlier.
+};
+
+}  // namespace nimbara::gateway
