@@ -8,10 +8,8 @@ namespace {
 
 // A new leader attaches all its peers at once.
 constexpr Duration warmup_duration = 2s;
-// The part of the election timeout that is replaced by gap_factor times the longest gap.
-constexpr Duration jitter_allowance = 220ms;
-constexpr int gap_factor = 2;
-constexpr int gap_decay_divisor = 200;  // The longest gap shrinks by 5 ms per second.
+constexpr int gap_factor = 3;
+constexpr int gap_decay_divisor = 100;  // The longest gap shrinks by 10 ms per second.
 // For a gap at which the shortest timeout expires.
 constexpr Duration false_suspicion_hold = 10min;
 
@@ -38,7 +36,8 @@ Duration SilenceTimeout::get_timeout(Duration election_timeout) const {
   if (contacts == contacts_.end() || context_.now < contacts->second.first_time + warmup_duration) {
     return election_timeout;
   }
-  const Duration timeout = election_timeout - jitter_allowance + gap_factor * get_longest_gap();
+  const Duration round_trip_allowance = election_timeout - context_.options.min_election_timeout;
+  const Duration timeout = gap_factor * get_longest_gap() + round_trip_allowance;
   return std::min(std::max(timeout, context_.options.min_silence_timeout), election_timeout);
 }
 
