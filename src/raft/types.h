@@ -74,7 +74,7 @@ struct Options {
   Duration max_election_timeout = 3s;
   // Down to this, a follower suspects a leader sooner whose messages have had little jitter. It
   // exceeds a heartbeat interval plus TCP's retransmission timeout.
-  Duration min_silence_timeout = 150ms;
+  Duration min_silence_timeout = 255ms;
   // How long a new commit index waits for an append that can carry it.
   Duration commit_notice_delay = 2ms;
 
