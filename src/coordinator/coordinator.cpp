@@ -114,10 +114,12 @@ const proto::PartitionLoad* Coordinator::find_load(
 void Coordinator::describe_slow_machines(proto::Status& status) const {
   for (const auto& [id, node] : slow_nodes_.get_nodes()) {
     const SessionHealth* health = find_health(id);
-    if (!node.detector.is_slow() || health == nullptr || !health->heartbeat) continue;
+    const proto::Session* session = authority_.find_open_session(id);
+    if (!node.detector.is_slow() || session == nullptr || health == nullptr || !health->heartbeat)
+      continue;
     proto::SlowMachine& machine = *status.add_slow_machines();
     machine.set_role(proto::SlowMachine::ROLE_NODE);
-    machine.set_name(authority_.get_metadata().sessions.at(id).node_name());
+    machine.set_name(session->node_name());
     machine.set_delay_us(saturate_microseconds(node.delay));
     machine.set_peer_delay_us(saturate_microseconds(slow_nodes_.get_peer_delay()));
     machine.set_lateness_us(health->heartbeat->lateness_us());

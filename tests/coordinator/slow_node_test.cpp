@@ -48,6 +48,16 @@ TEST_F(SlowNodePlanningTest, ReportsAndEvacuatesOnlyTheSlowNode) {
   EXPECT_EQ(status.slow_machines(0).action(), "players moved");
 }
 
+TEST_F(SlowNodePlanningTest, OmitsSessionThatTheRecordBeingAppliedHasClosed) {
+  nodes[sessions[0]].lateness = 30ms;
+  run_for(1s);
+  disconnect_node(sessions[0]);
+  const proto::Record takeover = coordinator->poll(now).value_or(proto::Record{});
+  EXPECT_EQ(authority.apply(get_successor(authority.get_metadata().index), takeover).closed_session,
+            sessions[0]);
+  EXPECT_EQ(get_status().slow_machines_size(), 0);
+}
+
 TEST_F(SlowNodePlanningTest, MovesNothingIfMostNodesAreSlow) {
   const std::uint64_t version = get_map().version();
   for (const SessionId session : std::span(sessions).first(5)) nodes[session].lateness = 30ms;
