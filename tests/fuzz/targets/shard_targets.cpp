@@ -299,6 +299,7 @@ Input make_example_requests() {
                     "added { cell { layer: LAYER_FINE x: -1 } } }"),
        make_request(gateway, "account_request { account: 'a' }"),
        make_request(gateway, "inputs { inputs { character: 6 login { nonce: 1 } } }"),
+       make_request(gateway, R"(inputs { send_time_ns: 1 moves: '\1\6\1\1\0\2\0\0' })"),
        make_request(east_node, "target_request { actor: 5 target: 2 needs_colocation: true }"),
        make_request(administrator, "status_request { includes_objects: true }"),
        make_request(administrator | short_delay_bits, "remove_replica { address: 'a:1' }")});
