@@ -28,9 +28,7 @@ Instant GatewayPair::check_active(Instant now) {
   const Instant switch_time =
       standby_ ? policy_.probe_standby(*active_, *standby_, shard_, now) : Instant::max();
   if (now >= std::min(abandon_time, switch_time)) {
-    // Doubles the next timeout, so that overloaded gateways do not pass their clients back and
-    // forth.
-    policy_.record_gap(now - active_->get_progress_time(), now);
+    policy_.record_timeout(*active_, now);
     if (now < abandon_time) {
       // The suspicion may be false, so the connection stays open until its own timeout.
       chooser_.avoid_gateway(active_->get_advertised_address(), failure_avoidance);

@@ -17,6 +17,11 @@ constexpr Duration min_switch_delay = 30ms;
 constexpr Duration max_switch_delay = 750ms;
 constexpr Duration max_recorded_gap = 2s;
 constexpr Duration gap_memory = 5s;
+// Gaps raise the timeout above this only after a switch or a late answer of the standby. Otherwise
+// a gateway that gets steadily slower would never time out.
+constexpr Duration max_jitter_timeout = 400ms;
+constexpr Duration max_timely_round_trip = 150ms;
+constexpr Duration late_answer_memory = 15s;
 // A gateway is slower than another if its delay is higher by this, and by three quarters.
 constexpr Duration delay_margin = 25ms;
 // More clients may overload a standby above this delay, so it must be several times faster.
@@ -55,10 +60,17 @@ void SwitchPolicy::record_gap(Duration gap, Instant now) {
   longest_gap_expiry_time_ = now + gap_memory;
 }
 
+void SwitchPolicy::record_timeout(const GatewayConnection& active, Instant now) {
+  record_gap(now - active.get_progress_time(), now);
+  shared_fault_end_time_ = std::max(shared_fault_end_time_, now + gap_memory);
+}
+
 void SwitchPolicy::record_heartbeat(const proto::FromGateway::Heartbeat& heartbeat,
                                     const GatewayConnection& standby, GatewayConnection& active,
                                     std::uint32_t shard) {
   const Instant now = standby.get_receive_time();
+  if (standby.get_round_trip() > max_timely_round_trip)
+    shared_fault_end_time_ = now + late_answer_memory;
   const bool is_usable = heartbeat.is_log_stable() && heartbeat.shard() == shard;
   const bool is_probe_answer = std::exchange(standby_.is_probe_pending, false);
   if (!is_usable || standby.get_progress_time() < active.get_progress_time() + min_standby_lead) {
@@ -97,7 +109,7 @@ bool SwitchPolicy::take_swap(const GatewayConnection& active) {
 Instant SwitchPolicy::probe_standby(const GatewayConnection& active, GatewayConnection& standby,
                                     std::uint32_t shard, Instant now) {
   if (!standby.is_authenticated()) return Instant::max();
-  const Instant suspicion_time = get_suspicion_time(active);
+  const Instant suspicion_time = get_suspicion_time(active, now);
   if (standby_.good_time && *standby_.good_time < suspicion_time) standby_.good_time.reset();
   if (now < suspicion_time) return suspicion_time;
   if (standby_.good_time) return *standby_.good_time + standby_.switch_delay;
@@ -111,10 +123,12 @@ Instant SwitchPolicy::probe_standby(const GatewayConnection& active, GatewayConn
   return standby_.is_probe_pending ? Instant::max() : standby.get_ping_time(probe_interval);
 }
 
-Instant SwitchPolicy::get_suspicion_time(const GatewayConnection& active) const {
+Instant SwitchPolicy::get_suspicion_time(const GatewayConnection& active, Instant now) const {
   const Instant start_time =
       std::min(active.get_receive_time(), active.get_progress_time() + max_healthy_log_silence);
-  return start_time + std::max(silence_timeout_ - min_switch_delay, 2 * longest_gap_);
+  const Duration limit = now < shared_fault_end_time_ ? Duration::max() : max_jitter_timeout;
+  return start_time +
+         std::max(silence_timeout_ - min_switch_delay, std::min(2 * longest_gap_, limit));
 }
 
 void SwitchPolicy::plan_departure(const GatewayConnection& active,

@@ -23,6 +23,8 @@ class SwitchPolicy {
   void delay_move();
   // A slow link delivers messages far apart, and another gateway would not do better.
   void record_gap(Duration gap, Instant now);
+  // Doubles the next timeout, so that overloaded gateways do not exchange their clients.
+  void record_timeout(const GatewayConnection& active, Instant now);
   void record_heartbeat(const proto::FromGateway::Heartbeat& heartbeat,
                         const GatewayConnection& standby, GatewayConnection& active,
                         std::uint32_t shard);
@@ -47,7 +49,7 @@ class SwitchPolicy {
     std::optional<Departure> departure;
   };
 
-  [[nodiscard]] Instant get_suspicion_time(const GatewayConnection& active) const;
+  [[nodiscard]] Instant get_suspicion_time(const GatewayConnection& active, Instant now) const;
   void plan_departure(const GatewayConnection& active, const GatewayConnection& standby);
   [[nodiscard]] bool decide_rebalancing(const GatewayConnection& active,
                                         const GatewayConnection& standby);
@@ -62,6 +64,7 @@ class SwitchPolicy {
   Duration departure_interval_{};
   Duration longest_gap_{};  // Between recent messages of the active connection.
   Instant longest_gap_expiry_time_;
+  Instant shared_fault_end_time_;  // Until then, long gaps may not be due to the active gateway.
 };
 
 }  // namespace nimbara::sdk

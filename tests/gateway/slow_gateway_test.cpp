@@ -6,6 +6,10 @@ namespace {
 
 using Event = ConnectionEvent::Type;
 
+const SlowFault& get_fault(std::string_view name) {
+  return *std::ranges::find(slow_faults, name, &SlowFault::name);
+}
+
 class SlowGatewayFixture : public GatewayFixture {
  protected:
   static constexpr std::size_t player_count = 80;
@@ -66,14 +70,7 @@ TEST_P(SlowGatewayTest, ClientsLeaveOnceAndReturnAfterRecovery) {
 TEST_P(SlowGatewayTest, NobodyMovesWhileBothGatewaysAreSlow) {
   const SlowFault& fault = GetParam();
   for (SimulatedHost* host : {&first_, &second_}) fault.apply_to(*host);
-  run_players(2s);
-  // Until the gateways have measured the loss, two retransmissions in a row look like a partition.
-  if (fault.loss_fraction > 0 &&
-      2 * fault.retransmission_timeout > ClientOptions().silence_timeout) {
-    EXPECT_LT(count_events(Event::switched), player_count / 4);
-    for (Player& player : players_) player.events.clear();
-  }
-  run_players(6s);
+  run_players(8s);
   for (SimulatedHost* host : {&first_, &second_}) SlowFault().apply_to(*host);
   run_players(4s);
   EXPECT_EQ(count_events(Event::switched), 0U);
@@ -98,8 +95,34 @@ TEST_P(SlowGatewayTest, NobodyMovesWhileAThirdOfOneGatewaysClientsAreSlow) {
   EXPECT_EQ(count_events(Event::switched), 0U);
 }
 
-INSTANTIATE_TEST_SUITE_P(Faults, SlowGatewayTest, testing::ValuesIn(slow_faults),
+INSTANTIATE_TEST_SUITE_P(Faults, SlowGatewayTest,
+                         testing::Values(get_fault("delay"), get_fault("loss_with_fast_retransmit"),
+                                         get_fault("steal")),
                          testing::PrintToStringParamName());
+
+// Each loss takes 200 ms to repair. Two in a row are a silence, which a client can't tell from a
+// partition until its standby has had such a loss too.
+using RetransmissionTimeoutTest = SlowGatewayFixture;
+
+TEST_F(RetransmissionTimeoutTest, ClientsLeaveLossyGatewayAndStayAway) {
+  get_fault("loss").apply_to(first_);
+  run_players(3s);
+  run_players(17s, [&] { EXPECT_LE(count_sessions(first_), player_count / 16); });
+}
+
+TEST_F(RetransmissionTimeoutTest, LossyLeaderMovesOneGatewaysClientsThereAndBackAtMost) {
+  const std::size_t session_count = std::max(count_sessions(first_), count_sessions(second_));
+  get_fault("loss").apply_to(log_host_);
+  run_players(20s);
+  EXPECT_LE(count_events(Event::switched), 2 * session_count);
+}
+
+TEST_F(RetransmissionTimeoutTest, LossyClientsStay) {
+  for (std::size_t index = 0; index < player_count / 4; ++index)
+    get_fault("loss").apply_to(*players_[index].host);
+  run_players(10s);
+  EXPECT_EQ(count_events(Event::switched), 0U);
+}
 
 using OverloadTest = SlowGatewayFixture;
 
@@ -108,7 +131,7 @@ TEST_F(OverloadTest, ReturnsGetRarerIfGatewayIsSlowOnlyUnderLoad) {
   Instant slow_time;
   run_players(100s, [&] {
     const bool is_slow = count_sessions(first_) > 5;
-    (is_slow ? slow_faults.front() : SlowFault{}).apply_to(first_);
+    (is_slow ? get_fault("delay") : SlowFault{}).apply_to(first_);
     const Instant now = first_.get_time();
     if (is_slow && now - std::exchange(slow_time, now) > 1s) onset_times.push_back(now);
   });
@@ -137,6 +160,17 @@ TEST_F(OverloadTest, SaturatedGatewayDoesNotPassItsOverloadOn) {
   run_players(20s, consume_cpu);
   EXPECT_NEAR(count_sessions(second_), 0.5 * player_count, 0.2 * player_count);
   EXPECT_EQ(count_events(Event::switched), count_sessions(second_));
+}
+
+// Each gap is less than twice the one before.
+TEST_F(OverloadTest, ClientsLeaveGatewayThatGetsSteadilySlower) {
+  for (const Duration gap : {150ms, 250ms, 450ms, 700ms}) {
+    first_.resume();
+    cluster_.run_for(1ms);
+    first_.pause();
+    run_players(gap);
+  }
+  EXPECT_EQ(count_sessions(second_), player_count);
 }
 
 // The pauses exceed the silence timeout, and alternate.

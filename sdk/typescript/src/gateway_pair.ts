@@ -300,8 +300,7 @@ export class GatewayPair implements SocketListener {
       now,
     );
     if (now >= Math.min(abandonTime, switchTime)) {
-      // Doubles the next timeout, so that overloaded gateways do not exchange their clients.
-      this.#policy.recordGap(now - active.progressTime, now);
+      this.#policy.recordTimeout(active, now);
       this.#chooser.avoidGateway(active.advertisedAddress, FAILURE_AVOIDANCE);
       if (now < abandonTime) this.#swapConnections();
       else this.#dropConnection(active, "the gateway or its link to the log is silent");

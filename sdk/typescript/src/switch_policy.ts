@@ -13,6 +13,10 @@ const MAX_HEALTHY_LOG_SILENCE = 50;
 const MIN_STANDBY_LEAD = 150;
 const MAX_RECORDED_GAP = 2000;
 const GAP_MEMORY = 5000;
+// Gaps raise the timeout above this only after a switch or a late answer of the standby.
+const MAX_JITTER_TIMEOUT = 400;
+const MAX_TIMELY_ROUND_TRIP = 150;
+const LATE_ANSWER_MEMORY = 15_000;
 const MAX_SESSION_RATIO = 1.2;
 const SESSION_COUNT_MARGIN = 16;
 const REBALANCING_PERIOD = 1500;
@@ -52,6 +56,7 @@ export class SwitchPolicy {
   #departureInterval = 0;
   #longestGap = 0; // Between recent messages of the active connection.
   #longestGapExpiryTime = 0;
+  #sharedFaultEndTime = 0; // Until then, long gaps may not be due to the active gateway.
 
   constructor(chooser: GatewayChooser, silenceTimeout: number) {
     this.#chooser = chooser;
@@ -73,6 +78,12 @@ export class SwitchPolicy {
     this.#longestGapExpiryTime = now + GAP_MEMORY;
   }
 
+  /** Doubles the next timeout, so that overloaded gateways do not exchange their clients. */
+  recordTimeout(active: GatewayConnection, now: number): void {
+    this.recordGap(now - active.progressTime, now);
+    this.#sharedFaultEndTime = Math.max(this.#sharedFaultEndTime, now + GAP_MEMORY);
+  }
+
   /** `shard` is the character's. */
   recordHeartbeat(
     heartbeat: proto.FromGateway_Heartbeat,
@@ -83,6 +94,8 @@ export class SwitchPolicy {
     if (!active) return;
     const state = this.#standby;
     const now = standby.receiveTime;
+    if (standby.roundTrip > MAX_TIMELY_ROUND_TRIP)
+      this.#sharedFaultEndTime = now + LATE_ANSWER_MEMORY;
     const isUsable = heartbeat.isLogStable && heartbeat.shard === shard;
     if (!isUsable || standby.progressTime < active.progressTime + MIN_STANDBY_LEAD) {
       state.lead = undefined;
@@ -130,9 +143,10 @@ export class SwitchPolicy {
   ): number {
     if (!standby?.isAuthenticated) return Infinity;
     const state = this.#standby;
+    const limit = now < this.#sharedFaultEndTime ? Infinity : MAX_JITTER_TIMEOUT;
     const suspicionTime =
       Math.min(active.receiveTime, active.progressTime + MAX_HEALTHY_LOG_SILENCE) +
-      Math.max(this.#silenceTimeout - MIN_SWITCH_DELAY, 2 * this.#longestGap);
+      Math.max(this.#silenceTimeout - MIN_SWITCH_DELAY, Math.min(2 * this.#longestGap, limit));
     if (state.lead && state.lead.startTime < suspicionTime) state.lead = undefined;
     if (now < suspicionTime) return suspicionTime;
     if (state.lead) return state.lead.switchTime;

@@ -8,6 +8,9 @@ namespace {
 
 constexpr Duration interval_duration = 100ms;
 constexpr std::size_t range_interval_count = 4;
+constexpr Duration max_stall_delay = 30ms;
+constexpr Duration min_stall = 180ms;  // Linux retransmits after at least 200 ms.
+constexpr Duration stall_memory = 2'500ms;
 // A client has at most three samples per interval, so no single one decides either statistic.
 constexpr std::size_t min_median_sample_count = 25;
 constexpr std::size_t min_trial_count = 50;
@@ -16,14 +19,30 @@ constexpr Duration full_loss_delay = 20 * min_loss_delay;
 constexpr Duration max_loss_delay = 100ms;
 constexpr Duration loss_memory = 2s;
 constexpr double max_healthy_loss_fraction = 0.025;
-constexpr double saturated_cpu_share = 0.7;
+// A busy gateway reads its clients late, and a saturated one its feed too.
+constexpr double busy_cpu_share = 0.6;
+constexpr double saturated_cpu_share = 0.9;
+constexpr Duration max_healthy_machine_delay = 15ms;
 constexpr Duration cpu_share_memory = 300ms;
 constexpr Duration saturation_memory = 2s;  // Outlasts the samples of a DelayWindow.
-// A saturated gateway allows one of 16 groups of clients to leave in each period.
+// Such a gateway allows one of 16 groups of clients to leave in each period.
 constexpr unsigned departure_group_bit_count = 4;
 constexpr Duration departure_period = 500ms;
 
 }  // namespace
+
+// A leader's packet loss stalls each gateway at other times. So a few long stalls must not make
+// clients leave, but must keep those of other gateways from coming.
+void DelayMonitor::ShardDelays::record_round_trip(Duration round_trip, Instant now) {
+  if (round_trip >= min_stall) {
+    stall = round_trip;
+    stall_expiry_time = now + stall_memory;
+  }
+  std::shift_left(latest_round_trips.begin(), latest_round_trips.end(), 1);
+  latest_round_trips.back() = std::max(round_trip, Duration{});
+  round_trips.add_sample(
+      now, std::min(round_trip, std::ranges::min(latest_round_trips) + max_stall_delay));
+}
 
 Instant DelayMonitor::poll() {
   const Instant deadline = lateness_.poll();
@@ -32,7 +51,7 @@ Instant DelayMonitor::poll() {
     const Instant time = feed.monitor.get_confirmed_time();
     const auto [entry, is_new] = shards_.try_emplace(shard);
     if (std::exchange(entry->second.confirmed_time, time) == time || is_new) continue;
-    entry->second.round_trips.add_sample(now, now - time - lateness_.get_recent_work());
+    entry->second.record_round_trip(now - time - lateness_.get_recent_work(), now);
   }
   if (now - interval_start_time_ >= interval_duration) finish_interval(now);
   return deadline;
@@ -60,7 +79,7 @@ bool DelayMonitor::is_overloaded() const {
 }
 
 bool DelayMonitor::is_departure_allowed(ObjectId character) const {
-  if (interval_start_time_ >= saturation_end_time_) return true;
+  if (!is_slowed_by_load_) return true;
   const std::uint64_t group =
       to_number(character) * 0x9E3779B97F4A7C15U >> (64U - departure_group_bit_count);
   const auto period =
@@ -74,6 +93,7 @@ void DelayMonitor::finish_interval(Instant now) {
   const double share =
       to_seconds(cpu_time - std::exchange(interval_start_cpu_time_, cpu_time)) / elapsed_s;
   cpu_share_ = std::lerp(share, cpu_share_, std::exp(-elapsed_s / to_seconds(cpu_share_memory)));
+  if (cpu_share_ > busy_cpu_share) busy_end_time_ = now + saturation_memory;
   if (cpu_share_ > saturated_cpu_share) saturation_end_time_ = now + saturation_memory;
 
   const double decay = std::exp(-elapsed_s / to_seconds(loss_memory));
@@ -81,18 +101,22 @@ void DelayMonitor::finish_interval(Instant now) {
       decay * recent_trial_count_ + static_cast<double>(client_samples_.trial_count);
   recent_loss_count_ = decay * recent_loss_count_ + static_cast<double>(client_samples_.loss_count);
   client_delays_.add_sample(now, take_client_delay());
-  const Duration own_delay = get_lateness() + client_delays_.get_tail(now).value_or(Duration{});
+  const Duration client_delay = client_delays_.get_tail(now).value_or(Duration{});
   std::erase_if(shards_,
                 [&](const auto& entry) { return links_.find_feed(entry.first) == nullptr; });
+  is_slowed_by_load_ = now < saturation_end_time_;
   for (auto& [shard, delays] : shards_) {
     // Without a tail, the probes are answered more rarely than twice per second.
-    delays.totals.push_back(own_delay +
-                            delays.round_trips.get_tail(now).value_or(now - delays.confirmed_time));
+    const Duration machine_delay =
+        get_lateness() + delays.round_trips.get_tail(now).value_or(now - delays.confirmed_time);
+    is_slowed_by_load_ |= now < busy_end_time_ && machine_delay <= max_healthy_machine_delay;
+    delays.totals.push_back(machine_delay + client_delay);
     if (elapsed_s > 2 * to_seconds(interval_duration))
       delays.totals.push_back(delays.totals.back());
     while (delays.totals.size() > range_interval_count) delays.totals.pop_front();
     const auto [minimum, maximum] = std::ranges::minmax(delays.totals);
-    delays.range = {delays.totals.size() < range_interval_count ? Duration{} : minimum, maximum};
+    delays.range = {delays.totals.size() < range_interval_count ? Duration{} : minimum,
+                    now < delays.stall_expiry_time ? std::max(maximum, delays.stall) : maximum};
   }
 }
 

@@ -38,14 +38,19 @@ class DelayMonitor {
   [[nodiscard]] bool is_lossy() const;
   // Returns whether the gateway is saturated, or waits for a CPU.
   [[nodiscard]] bool is_overloaded() const;
-  // Returns whether the client of `character` is told now that the gateway is slow. A saturated
-  // gateway tells a few at a time, since all of them would saturate the next one.
+  // Returns whether the client of `character` is told now that the gateway is slow. If its own
+  // load is the cause, it tells a few at a time, since all of them would slow the next one as much.
   [[nodiscard]] bool is_departure_allowed(ObjectId character) const;
 
  private:
   struct ShardDelays {
+    void record_round_trip(Duration round_trip, Instant now);
+
     Instant confirmed_time;
+    std::array<Duration, 4> latest_round_trips{};
     DelayWindow round_trips;
+    Duration stall{};  // The latest long round trip, which counts in full toward the maximum.
+    Instant stall_expiry_time;
     std::deque<Duration> totals;  // One per interval, oldest first.
     DelayRange range;
   };
@@ -70,7 +75,9 @@ class DelayMonitor {
   Instant interval_start_time_;
   Duration interval_start_cpu_time_{};
   double cpu_share_ = 0;  // A moving average.
+  Instant busy_end_time_;
   Instant saturation_end_time_;
+  bool is_slowed_by_load_ = false;
 };
 
 // Sets the delay fields of a Frame or a Heartbeat.
