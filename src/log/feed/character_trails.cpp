@@ -20,9 +20,16 @@ bool is_online_character(const Object& object) {
 void CharacterTrails::handle_applied(const proto::Record& record, const ApplyResult& result) {
   observe_clocks(record.wall_time_us(), record.world_time_us());
   const std::int64_t time_us = authority_.get_metadata().world_time_us;
+  // A loop of lookups alone keeps several cache misses in flight.
+  for (const ApplyResult::Change& change : result.changes) {
+    const auto entry = trails_.find(change.id);
+    if (entry != trails_.end()) entry->second.prefetch_end();
+  }
   for (const ApplyResult::Change& change : result.changes) {
     const Object* object = authority_.get_store().find(change.id);
-    if (object == nullptr || !is_online_character(*object)) continue;
+    if (object == nullptr || (object->layers & proto::LAYER_COARSE) == 0) continue;
+    // Only characters have trails, and reading `data` would miss the cache.
+    if (!trails_.contains(change.id) && !is_online_character(*object)) continue;
     Trail& trail = get_trail(change, object->epoch);
     TrailSample sample = make_sample(*object);
     if (!change.before && record.has_import_entries()) {

@@ -50,6 +50,11 @@ void FeedRouter::visit_recipients(const Topic& topic, Visitor visit) {
 }
 
 void FeedRouter::route_entry(const FeedEntry& entry) {
+  // A loop of lookups alone keeps several cache misses in flight.
+  for (const SliceList::Slice& slice : entry.slices) {
+    const auto topic = recipients_.find({proto::LAYER_FINE, slice.cell});
+    if (topic != recipients_.end()) __builtin_prefetch(topic->second.data());
+  }
   for (const SliceList::Slice& slice : entry.slices) {
     visit_recipients({proto::LAYER_FINE, slice.cell}, [&](FeedRecipient& recipient) {
       recipient.update.add_bytes(Update::kSlicesFieldNumber, slice.rows);

@@ -27,6 +27,11 @@ class Trail {
   // Oldest first.
   [[nodiscard]] std::vector<TrailSample> decode_samples() const;
 
+  // Starts loading what add_sample writes. Unless it is inlined early, GCC drops the call.
+  [[gnu::always_inline]] void prefetch_end() const {
+    __builtin_prefetch(&blocks_.back().end_index, 1);
+    __builtin_prefetch(blocks_.back().deltas.data() + end_index_, 1);
+  }
   void add_sample(const TrailSample& sample);
   // Removes the oldest sample as long as its successor is not after `time_us`.
   void expire_samples(std::int64_t time_us);
