@@ -50,7 +50,7 @@ void BlockTable::finish_round() {
   for (ObjectBlock* block : modified_blocks_) {
     if (block->departed != 0) block->departures.clear();
     block->changed = block->needs_details = block->needs_record = block->departed = 0;
-    block->is_modified = false;
+    block->is_modified = block->has_new_next = false;
   }
   modified_blocks_.clear();
   for (const Topic& cell : possibly_unused_cells_) free_cell_if_unused(cell);
@@ -175,7 +175,12 @@ ObjectBlock& BlockTable::append_block(CellBlocks& entry) {
   block->id = unused_ids_.back();
   unused_ids_.pop_back();
   blocks_by_id_[block->id] = block.get();
-  if (!entry.blocks.empty()) entry.blocks.back()->next = block.get();
+  if (!entry.blocks.empty()) {
+    ObjectBlock& previous = *entry.blocks.back();
+    previous.next = block.get();
+    previous.has_new_next = true;
+    mark_modified(previous);
+  }
   return *entry.blocks.emplace_back(std::move(block));
 }
 

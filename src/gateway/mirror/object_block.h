@@ -92,6 +92,7 @@ struct alignas(64) ObjectBlock {
   bool is_modified = false;  // In the current round.
   mutable std::atomic<bool> has_current_contents = false;
   bool has_tile = false;
+  bool has_new_next = false;  // `next` was set in the current round.
 
   // These three describe the current round.
   ElementMask needs_details = 0;  // The public state or the links have changed.

@@ -9,12 +9,6 @@ namespace {
 // changes its block leaves the view instead, and enters it again later.
 constexpr std::size_t max_relocation_count = 65'536;
 
-void clear_elements(ViewedBlock& viewed, ElementMask elements) {
-  viewed.changed &= ~elements;
-  viewed.needs_details &= ~elements;
-  viewed.needs_record &= ~elements;
-}
-
 // `records` has a size and a record for each of `elements`.
 void append_records(ViewHandle first_handle, ElementMask elements, std::string_view records,
                     std::string& bytes) {
@@ -45,16 +39,18 @@ void ClientView::replace_cells(std::vector<Topic> cells) {
       add_blocks(&world_.get_blocks().add_viewer(cell), nullptr);
     }
   }
+  bool has_dropped_cell = false;
   for (const Topic& cell : cells_) {
     if (std::ranges::binary_search(cells, cell)) continue;
     world_.get_blocks().remove_viewer(cell);
-    has_dropped_blocks_ = true;
+    has_dropped_cell = true;
   }
   cells_ = std::move(cells);
-  if (!has_dropped_blocks_ || cells_.empty()) return;
-  for (ViewedBlock& viewed : blocks_) {
-    viewed.is_dropped =
-        viewed.block != nullptr && !std::ranges::binary_search(cells_, viewed.block->cell);
+  if (!has_dropped_cell || cells_.empty()) return;
+  for (const ViewedBlock& viewed : blocks_) {
+    if (viewed.block != nullptr && !std::ranges::binary_search(cells_, viewed.block->cell)) {
+      dropped_block_numbers_.push_back(get_block_number(viewed));
+    }
   }
 }
 
@@ -62,31 +58,32 @@ void ClientView::read_changes(ViewWorkspace& workspace) {
   prefetch_range(blocks_);
   workspace.enter_round(world_.get_round_number());
   workspace.block_numbers.resize(std::as_const(world_).get_blocks().get_id_limit());
-  workspace.departure_block_numbers.clear();
+  workspace.pending_block_numbers.clear();
   // By index, because add_blocks may reallocate.
   for (std::uint32_t number = 0; number < blocks_.size(); ++number) {
     ViewedBlock& viewed = blocks_[number];
     if (viewed.block == nullptr) continue;
     const ObjectBlock& block = *viewed.block;
     workspace.block_numbers[block.id] = number;
-    if (block.is_modified && viewed.in_view != 0) {
-      viewed.changed |= block.changed & viewed.in_view;
-      viewed.needs_details |= block.needs_details & viewed.in_view;
-      viewed.needs_record |= block.needs_record & viewed.in_view;
-      if ((block.departed & viewed.in_view) != 0) {
-        workspace.departure_block_numbers.push_back(number);
-        __builtin_prefetch(&sent_states_[number]);
-      }
+    viewed.changed |= block.changed & viewed.in_view;
+    if (((block.departed | block.needs_details | block.needs_record) & viewed.in_view) != 0) {
+      workspace.pending_block_numbers.push_back(number);
+      __builtin_prefetch(&sent_blocks_[number], 1);
     }
-    if (block.next != nullptr && !viewed.has_next && !viewed.is_dropped) {
-      viewed.has_next = true;
+    if (block.has_new_next && std::ranges::binary_search(cells_, block.cell) &&
+        std::ranges::count(blocks_, block.next, &ViewedBlock::block) == 0) {
       add_blocks(block.next, &workspace);
     }
   }
-  for (const std::uint32_t number : workspace.departure_block_numbers) {
-    follow_departures(blocks_[number], workspace);
+  for (const std::uint32_t number : workspace.pending_block_numbers) {
+    ViewedBlock& viewed = blocks_[number];
+    SentBlock& sent = sent_blocks_[number];
+    // The elements that have arrived meanwhile were unused, so the block's masks lack them.
+    sent.needs_details |= viewed.block->needs_details & viewed.in_view;
+    sent.needs_record |= viewed.block->needs_record & viewed.in_view;
+    follow_departures(viewed, workspace);
   }
-  if (std::exchange(has_dropped_blocks_, false)) release_dropped_blocks();
+  release_dropped_blocks();
 }
 
 ViewedBlock* ClientView::find_block(const ObjectBlock* block, const ViewWorkspace& workspace) {
@@ -101,8 +98,8 @@ void ClientView::remove_objects(ViewedBlock& viewed, ElementMask elements) {
     handle_changes_.push_back({get_handle(viewed, element)});
   });
   viewed.in_view &= ~elements;
-  clear_elements(viewed, elements);
-  if (viewed.in_view == 0) sent_states_[get_block_number(viewed)] = {};
+  clear_changes(viewed, elements);
+  if (viewed.in_view == 0) sent_blocks_[get_block_number(viewed)] = {};
 }
 
 void ClientView::write_frame(ViewWorkspace& workspace, proto::Frame& frame) {
@@ -111,16 +108,23 @@ void ClientView::write_frame(ViewWorkspace& workspace, proto::Frame& frame) {
     frame.add_destination_handles(destination);
   }
   handle_changes_.clear();
-  std::vector<std::uint32_t>& numbers = workspace.outgoing_block_numbers;
+  std::vector<std::uint32_t>& numbers = workspace.pending_block_numbers;
   numbers.clear();
   for (ViewedBlock& viewed : blocks_) {
     viewed.selected = viewed.get_outgoing();
     if (viewed.selected == 0) continue;
-    prefetch_range(std::span(&sent_states_[numbers.emplace_back(get_block_number(viewed))], 1));
+    __builtin_prefetch(&sent_blocks_[numbers.emplace_back(get_block_number(viewed))], 1);
   }
-  for (const std::uint32_t number : numbers) sent_states_[number].prefetch_overrides();
+  for (const std::uint32_t number : numbers) sent_blocks_[number].states.prefetch_overrides();
   for (const std::uint32_t number : numbers) write_block(blocks_[number], workspace, frame);
   workspace.rows.finish_frame(*frame.mutable_rows());
+}
+
+void ClientView::clear_changes(ViewedBlock& viewed, ElementMask elements) {
+  SentBlock& sent = sent_blocks_[get_block_number(viewed)];
+  viewed.changed &= ~elements;
+  sent.needs_details &= ~elements;
+  sent.needs_record &= ~elements;
 }
 
 // Adds `first` and the blocks after it in its cell.
@@ -130,11 +134,11 @@ void ClientView::add_blocks(const ObjectBlock* first, ViewWorkspace* workspace) 
       if (blocks_.size() == max_view_block_count) return;
       unused_block_numbers_.push_back(static_cast<std::uint32_t>(blocks_.size()));
       blocks_.emplace_back();
-      sent_states_.emplace_back();
+      sent_blocks_.emplace_back();
     }
     const std::uint32_t number = unused_block_numbers_.back();
     unused_block_numbers_.pop_back();
-    blocks_[number] = {.block = block, .has_next = block->next != nullptr};
+    blocks_[number] = {.block = block};
     if (workspace != nullptr) workspace->block_numbers[block->id] = number;
   }
 }
@@ -147,15 +151,18 @@ void ClientView::follow_departures(ViewedBlock& source, const ViewWorkspace& wor
     const bool is_relocation =
         destination != nullptr && handle_changes_.size() < max_relocation_count;
     if (is_relocation) {
-      const RowFields state = sent_states_[get_block_number(source)].get_state(departure.element);
-      sent_states_[get_block_number(*destination)].override_state(departure.destination.element,
-                                                                  state);
-      for (const auto mask : {&ViewedBlock::in_view, &ViewedBlock::changed,
-                              &ViewedBlock::needs_details, &ViewedBlock::needs_record}) {
-        if ((source.*mask & source_mask) != 0) {
-          destination->*mask |= to_mask(departure.destination.element);
-        }
-      }
+      const std::uint32_t element = departure.destination.element;
+      const auto copy_bit = [&](ElementMask from, ElementMask& to) {
+        to |= (from >> departure.element & 1U) << element;
+      };
+      const SentBlock& sent_source = sent_blocks_[get_block_number(source)];
+      SentBlock& sent = sent_blocks_[get_block_number(*destination)];
+      sent.states.override_state(element,
+                                 RowFields(sent_source.states.get_state(departure.element)));
+      copy_bit(source.in_view, destination->in_view);
+      copy_bit(source.changed, destination->changed);
+      copy_bit(sent_source.needs_details, sent.needs_details);
+      copy_bit(sent_source.needs_record, sent.needs_record);
     }
     remove_objects(source, source_mask);
     if (is_relocation) {
@@ -166,12 +173,12 @@ void ClientView::follow_departures(ViewedBlock& source, const ViewWorkspace& wor
 }
 
 void ClientView::release_dropped_blocks() {
-  for (ViewedBlock& viewed : blocks_) {
-    if (!viewed.is_dropped) continue;
-    remove_objects(viewed, viewed.in_view);
-    unused_block_numbers_.push_back(get_block_number(viewed));
-    viewed = {};
+  for (const std::uint32_t number : dropped_block_numbers_) {
+    remove_objects(blocks_[number], blocks_[number].in_view);
+    unused_block_numbers_.push_back(number);
+    blocks_[number] = {};
   }
+  dropped_block_numbers_.clear();
 }
 
 void ClientView::write_records(const ViewedBlock& viewed, ElementMask records, ElementMask details,
@@ -194,16 +201,15 @@ void ClientView::write_records(const ViewedBlock& viewed, ElementMask records, E
 void ClientView::write_block(ViewedBlock& viewed, ViewWorkspace& workspace, proto::Frame& frame) {
   const ObjectStore& store = world_.get_store();
   const ElementMask outgoing = std::exchange(viewed.selected, 0);
-  const ElementMask records = outgoing & (viewed.needs_record | ~viewed.in_view);
-  if (const ElementMask details = outgoing & viewed.needs_details & ~records;
-      (records | details) != 0) {
+  auto& [sent, needs_details, needs_record] = sent_blocks_[get_block_number(viewed)];
+  const ElementMask records = outgoing & (needs_record | ~viewed.in_view);
+  if (const ElementMask details = outgoing & needs_details & ~records; (records | details) != 0) {
     write_records(viewed, records, details, workspace.records, *frame.mutable_records());
   }
   viewed.in_view |= outgoing;
-  clear_elements(viewed, outgoing);
+  clear_changes(viewed, outgoing);
   const bool is_whole_block = viewed.changed == 0;
   const BlockSnapshot& snapshot = viewed.block->get_contents(store).snapshot;
-  SentStates& sent = sent_states_[get_block_number(viewed)];
   workspace.rows.add_rows(get_block_number(viewed), outgoing & ~records, sent, *snapshot,
                           is_whole_block, *frame.mutable_rows());
   if (is_whole_block) {

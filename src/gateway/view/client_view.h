@@ -14,13 +14,8 @@ namespace nimbara::gateway {
 struct ViewedBlock {
   const ObjectBlock* block = nullptr;  // Null if the block number is unused.
   ElementMask in_view = 0;
-  // These three are subsets of in_view, and accumulate the block's masks until the object is sent.
-  ElementMask changed = 0;
-  ElementMask needs_details = 0;
-  ElementMask needs_record = 0;
+  ElementMask changed = 0;   // The objects in view that have changed since they were sent.
   ElementMask selected = 0;  // For the frame that is being written.
-  bool has_next = false;     // The view has block->next too.
-  bool is_dropped = false;   // The view no longer has the block's cell.
 
   // The selected objects that are changed or enter the view.
   [[nodiscard]] ElementMask get_outgoing() const { return selected & (changed | ~in_view); }
@@ -38,8 +33,7 @@ struct ViewWorkspace {
   std::uint64_t round_number = 0;
   // By ObjectBlock::id: the block numbers of the current view, among stale ones of other views.
   std::vector<std::uint32_t> block_numbers;
-  std::vector<std::uint32_t> departure_block_numbers;
-  std::vector<std::uint32_t> outgoing_block_numbers;
+  std::vector<std::uint32_t> pending_block_numbers;  // Their SentBlock is being prefetched.
   RowWriter rows;
   RecordCache records;
 };
@@ -68,6 +62,13 @@ class ClientView {
   void write_frame(ViewWorkspace& workspace, proto::Frame& frame);
 
  private:
+  // The part of a ViewedBlock that most rounds don't read.
+  struct alignas(64) SentBlock {
+    SentStates states;
+    // Subsets of in_view, which accumulate the block's masks until the object is sent.
+    ElementMask needs_details = 0;
+    ElementMask needs_record = 0;
+  };
   struct HandleChange {
     ViewHandle source = 0;
     std::int32_t destination = no_destination_handle;
@@ -79,6 +80,7 @@ class ClientView {
   [[nodiscard]] ViewHandle get_handle(const ViewedBlock& viewed, std::uint32_t element) const {
     return get_block_number(viewed) * block_element_count + element;
   }
+  void clear_changes(ViewedBlock& viewed, ElementMask elements);
   void add_blocks(const ObjectBlock* first, ViewWorkspace* workspace);
   void follow_departures(ViewedBlock& source, const ViewWorkspace& workspace);
   void release_dropped_blocks();
@@ -88,9 +90,9 @@ class ClientView {
 
   MirroredWorld& world_;
   std::vector<ViewedBlock> blocks_;
-  std::vector<SentStates> sent_states_;       // Parallel to blocks_, which every round reads.
-  std::vector<HandleChange> handle_changes_;  // Since the latest frame, in order.
-  bool has_dropped_blocks_ = false;
+  std::vector<SentBlock> sent_blocks_;                // Parallel to blocks_.
+  std::vector<HandleChange> handle_changes_;          // Since the latest frame, in order.
+  std::vector<std::uint32_t> dropped_block_numbers_;  // The view no longer has their cells.
   std::vector<std::uint32_t> unused_block_numbers_;
   std::vector<Topic> cells_;
 };
