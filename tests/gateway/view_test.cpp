@@ -319,6 +319,25 @@ TEST_F(ViewTest, ShowsExactStatesOfCrowdThatGathersAndDisperses) {
   }
 }
 
+// An object keeps its tile up to 2 m outside it, and must get the nearer half when that is split.
+TEST_F(ViewTest, KeepsObjectBesideTileThatIsSplit) {
+  const auto add_doors = [&](int count, double x_m) {
+    for (int index = 0; index < count; ++index) {
+      get_log().add_object(proto::KIND_DOOR, make_pose(x_m, 3 * index));
+    }
+  };
+  add_doors(40, 10);
+  add_doors(40, 100);
+  const ObjectId npc = get_log().add_object(proto::KIND_NPC_PEDESTRIAN, make_pose(63, 1));
+  Player& player = log_in("ada", make_pose(64, -80));
+  set_pose(npc, make_pose(65, 1));
+  cluster_.run_for(200ms);
+  add_doors(40, 20);
+  cluster_.run_for(400ms);
+  EXPECT_NE(player.get_client().find_object(npc), nullptr);
+  EXPECT_EQ(player.removal_counts[npc], 0);
+}
+
 TEST_F(ViewTest, SendsChangedFieldsWithoutRecords) {
   std::vector<ObjectId> ids;
   for (int index = 0; index < 500; ++index) {

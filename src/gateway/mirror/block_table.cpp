@@ -1,5 +1,7 @@
 #include "gateway/mirror/block_table.h"
 
+#include "core/check.h"
+
 namespace nimbara::gateway {
 namespace {
 
@@ -131,8 +133,12 @@ void BlockTable::insert_arrivals(CellBlocks& entry, Tile& tile, const Rectangle&
     } else {
       lower.max_y = upper.min_y = area.min_y + height / 2;
     }
-    const std::span<Arrival> upper_arrivals = std::ranges::partition(
-        arrivals, [&](const Arrival& arrival) { return lower.contains(arrival.position); });
+    // An evicted object may be in the margin, outside both halves.
+    const std::span<Arrival> upper_arrivals =
+        std::ranges::partition(arrivals, [&](const Arrival& arrival) {
+          return width == height ? arrival.position.x < lower.max_x
+                                 : arrival.position.y < lower.max_y;
+        });
     insert_arrivals(entry, tile.halves[0], lower,
                     arrivals.first(arrivals.size() - upper_arrivals.size()));
     insert_arrivals(entry, tile.halves[1], upper, upper_arrivals);
@@ -140,6 +146,9 @@ void BlockTable::insert_arrivals(CellBlocks& entry, Tile& tile, const Rectangle&
   }
   for (const auto& [index, position, source] : arrivals) {
     ObjectBlock& block = acquire_block(entry, tile, area);
+    NIMBARA_CHECK(block.bounds.contains(position),
+                  "object index {} at ({}, {}) is outside the bounds of its block", index,
+                  position.x, position.y);
     const BlockLocation location{
         &block, static_cast<std::uint32_t>(std::countr_zero(get_unused_elements(&block)))};
     block.occupied |= to_mask(location.element);
