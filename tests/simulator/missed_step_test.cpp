@@ -50,7 +50,7 @@ class MissedStepTest : public testing::TestWithParam<int> {
 TEST_P(MissedStepTest, CrossOwnerPurchaseIsShownWithoutAnotherStep) {
   const Instant start_time = get_time();
   EXPECT_EQ(city_.wait_for_result(city_.players[0], send_purchase()), proto::RESULT_OK);
-  EXPECT_LT(get_time() - start_time, 60ms);
+  EXPECT_LT(get_time() - start_time, 58ms);
 }
 
 TEST_P(MissedStepTest, CatchUpStepAppliesTheMoveOfTheFormerOwner) {
