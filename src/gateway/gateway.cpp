@@ -261,8 +261,7 @@ class Gateway::Server {
       PlayerSession* session = connection->find_session();
       if (session == nullptr) continue;
       session->prepare_round();  // May end the session.
-      if (connection->find_session())
-        queues_.add_session(*session, to_number(session->get_character()));
+      if (connection->find_session()) queues_.add_session(*session, session->get_view_phase());
     }
     queues_.drain_queues([&](PlayerSession& session, std::size_t worker) {
       session.publish_round(round, context_.workers[worker], now);

@@ -31,6 +31,7 @@ class PlayerSession {
   [[nodiscard]] ObjectId get_character() const { return lookup_.get_id(); }
   // Returns the shard that gets the session's requests.
   [[nodiscard]] ShardId get_shard() const { return lookup_.get_shard(); }
+  [[nodiscard]] std::uint64_t get_view_phase() const { return frames_.get_view_phase(); }
   [[nodiscard]] std::size_t count_visible_objects() const {
     return frames_.count_visible_objects();
   }
