@@ -14,6 +14,7 @@ inline void expect_exact_tally(const Authority& authority) {
       max_object_count)
     return;
   // A scan of the original would write back its motion blocks, and hide a missing write-back.
+  // NOLINTNEXTLINE(performance-unnecessary-copy-initialization)
   const ObjectStore store = authority.get_store();
   const ObjectTally& tally = authority.get_tally();
   std::map<SessionId, ObjectTally::SessionTotals> sessions;

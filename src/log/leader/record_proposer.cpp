@@ -62,7 +62,8 @@ bool RecordProposer::collect_batch(const proto::BatchHeader& header,
         environment_.get_time() +
         step_duration / (step.is_final ? collection_divisor : early_collection_divisor);
   }
-  return step == collected_step_ && missing_batch_count_ > 0 && --missing_batch_count_ > 0;
+  if (step != collected_step_ || missing_batch_count_ == 0) return false;
+  return --missing_batch_count_ > 0;
 }
 
 std::string RecordProposer::serialize_with_times(proto::Record record) const {
