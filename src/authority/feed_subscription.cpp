@@ -74,7 +74,7 @@ void FeedSubscription::flush_subscriptions() {
   if (subscribe.added().empty() && subscribe.removed().empty()) return;
   ++last_request_;
   // Without a leader the message is dropped, and the next resubscribe covers it.
-  if (reset_request_ != 0) link_.send_subscribe(message);
+  if (reset_request_ != 0) link_.send(message);
 }
 
 bool FeedSubscription::is_topic_ready(const Topic& topic) const {
@@ -110,7 +110,7 @@ void FeedSubscription::resubscribe() {
     if (subscribe.is_reset() || !is_answered(state)) *subscribe.add_added() = to_proto(topic);
     if (!is_answered(state)) state.request = synchronizing_request_;
   }
-  link_.send_subscribe(message);
+  link_.send(message);
 }
 
 void FeedSubscription::request_replay(std::int64_t world_time_us) {
@@ -126,31 +126,12 @@ void FeedSubscription::request_replay(std::int64_t world_time_us) {
   for (const auto& [topic, state] : topics_) {
     if (is_answered(state)) *subscribe.add_added() = to_proto(topic);
   }
-  link_.send_subscribe(message);
-}
-
-// Two replicas answer a request at different indexes, so an update must start at the present state.
-bool FeedSubscription::is_successor(const proto::FeedUpdate& update) const {
-  const LogIndex index{update.index()};
-  if (index < index_ || update.request() < answered_request_) return false;
-  if (index == index_ && update.request() == answered_request_) return false;
-  if (update.is_reset()) return true;
-  const bool is_first = answered_request_ < reset_request_;
-  return update.previous_request() == (is_first ? reset_request_ : answered_request_) &&
-         LogIndex{update.previous_index()} <= index_;
+  link_.send(message);
 }
 
 bool FeedSubscription::accept_update(const proto::FeedUpdate& update,
                                      std::vector<MovementRow>& rows) {
   if (update.request() < reset_request_) return false;
-  if (link_.is_hedged() && !is_successor(update)) {
-    // The replica whose updates led to the present state has failed.
-    constexpr int max_skipped_update_count = 500;
-    if (LogIndex{update.index()} > index_ && ++skipped_update_count_ == max_skipped_update_count)
-      resubscribe();
-    return false;
-  }
-  skipped_update_count_ = 0;
   rows.clear();
   bool is_valid = LogIndex{update.index()} >= index_;
   for (const std::string& slice : update.slices()) is_valid &= decode_movement(slice, rows);

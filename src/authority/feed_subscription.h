@@ -75,7 +75,6 @@ class FeedSubscription {
   [[nodiscard]] bool is_answered(const TopicState& state) const {
     return state.request != 0 && state.request <= answered_request_;
   }
-  [[nodiscard]] bool is_successor(const proto::FeedUpdate& update) const;
   void request_replay(std::int64_t world_time_us);
 
   LogLink& link_;
@@ -87,7 +86,6 @@ class FeedSubscription {
   std::uint64_t synchronizing_request_ = 0;  // The last one of the latest resubscribe.
   std::uint64_t answered_request_ = 0;
   std::deque<Removal> unanswered_removals_;
-  int skipped_update_count_ = 0;
   LogIndex index_;
   std::optional<std::int64_t> world_time_us_;  // At `index_`. Absent if a snapshot is needed.
   std::vector<PoseRow> poses_;

@@ -53,9 +53,8 @@ std::optional<proto::FromReplica> LogLink::handle_message(ConnectionId connectio
     close_connection(connection, refused_redial_delay);
   } else if (message.has_leader_status()) {
     handle_leader_status(connection, message.leader_status());
-  } else if (connection == leader_connection_ ||
-             (connection == follower_connection_ && message.has_feed_update())) {
-    if (message.has_feed_update()) join_feed_update(connection, message);
+  } else if (connection == leader_connection_) {
+    if (message.has_feed_update()) join_feed_update(message);
     return message;
   }
   return std::nullopt;
@@ -87,13 +86,6 @@ bool LogLink::take_leader_change() {
 
 void LogLink::send(const proto::ToReplica& message) {
   if (has_leader()) send_serialized(message.SerializeAsString());
-}
-
-void LogLink::send_subscribe(proto::ToReplica& message) {
-  if (follower_connection_ == ConnectionId{} || is_hedged()) send(message);
-  if (follower_connection_ == ConnectionId{}) return;
-  message.mutable_subscribe()->set_is_hedge(true);
-  environment_.send(follower_connection_, message.SerializeAsString());
 }
 
 void LogLink::send_serialized(std::string message) {
@@ -136,41 +128,22 @@ void LogLink::handle_leader_status(ConnectionId connection, const proto::LeaderS
   if (status.is_leader() && term >= leader_term_) {
     if (connection != leader_connection_ || term != leader_term_) {
       has_leader_changed_ = true;
-      follower_connection_ = {};
-      for (Replica& replica : replicas_) replica.partial_upserts = {};
+      partial_upserts_ = {};
     }
     leader_connection_ = connection;
     leader_term_ = term;
   } else if (connection == leader_connection_) {
     leader_connection_ = {};
   }
-  const auto replica = std::ranges::find(replicas_, connection, &Replica::connection);
-  if (replica != replicas_.end()) replica->follower_term = status.is_leader() ? Term{} : term;
   adopt_addresses(status, connection == leader_connection_);
-  select_feed_follower();
 }
 
-void LogLink::select_feed_follower() {
-  if (feed_source_ == FeedSource::leader || !has_leader() || follower_connection_ != ConnectionId{})
-    return;
-  std::vector<ConnectionId> candidates;
-  for (const Replica& replica : replicas_) {
-    if (replica.connection != ConnectionId{} && replica.follower_term == leader_term_) {
-      candidates.push_back(replica.connection);
-    }
-  }
-  if (candidates.empty()) return;
-  follower_connection_ = candidates[environment_.draw_random_number() % candidates.size()];
-  has_leader_changed_ = true;
-}
-
-void LogLink::join_feed_update(ConnectionId connection, proto::FromReplica& message) {
-  auto& upserts = std::ranges::find(replicas_, connection, &Replica::connection)->partial_upserts;
+void LogLink::join_feed_update(proto::FromReplica& message) {
   proto::FeedUpdate& update = *message.mutable_feed_update();
-  if (!update.is_partial() && upserts.empty()) return;
-  for (proto::Object& object : *update.mutable_upserts()) upserts.Add(std::move(object));
+  if (!update.is_partial() && partial_upserts_.empty()) return;
+  for (proto::Object& object : *update.mutable_upserts()) partial_upserts_.Add(std::move(object));
   if (update.is_partial()) return message.Clear();
-  *update.mutable_upserts() = std::exchange(upserts, {});
+  *update.mutable_upserts() = std::exchange(partial_upserts_, {});
 }
 
 // A follower's list may be outdated, so it only adds addresses; the leader's also removes them.

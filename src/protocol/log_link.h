@@ -15,8 +15,6 @@ namespace nimbara {
 // Returns the serialized first message of a connection to a replica.
 [[nodiscard]] std::string make_peer_hello();
 
-enum class FeedSource : std::uint8_t { leader, follower, both };
-
 // Dials and redials all replicas, learns new addresses, and tracks the leader. The owning Process
 // forwards the events of connections for which owns_connection is true.
 class LogLink {
@@ -38,11 +36,6 @@ class LogLink {
   [[nodiscard]] bool take_leader_change();
   // Sends to the leader; drops the message if there is none.
   void send(const proto::ToReplica& message);
-  // Sends a Subscribe to the replicas that serve the feed. Only a city with one shard may use a
-  // follower, because a LocateReply must follow the feed updates of its replica.
-  void send_subscribe(proto::ToReplica& message);
-  void set_feed_source(FeedSource source) { feed_source_ = source; }
-  [[nodiscard]] bool is_hedged() const { return feed_source_ == FeedSource::both; }
   void send_serialized(std::string message);
   [[nodiscard]] std::size_t get_queued_byte_count() const;
   // Redials the leader, whose connection the caller has found silent or inconsistent.
@@ -60,13 +53,10 @@ class LogLink {
     bool is_configured = false;  // Given at start, and so never forgotten.
     ConnectionId connection{};
     Instant next_dial_time;
-    Term follower_term{};
-    google::protobuf::RepeatedPtrField<proto::Object> partial_upserts;
   };
 
   void handle_leader_status(ConnectionId connection, const proto::LeaderStatus& status);
-  void select_feed_follower();
-  void join_feed_update(ConnectionId connection, proto::FromReplica& message);
+  void join_feed_update(proto::FromReplica& message);
   void adopt_addresses(const proto::LeaderStatus& status, bool is_from_leader);
   void remove_replicas(const std::function<bool(const Replica&)>& is_obsolete);
   // `delay` is the time until the next dial.
@@ -78,8 +68,7 @@ class LogLink {
   ConnectionId leader_connection_{};
   Term leader_term_{};
   bool has_leader_changed_ = false;
-  FeedSource feed_source_ = FeedSource::leader;
-  ConnectionId follower_connection_{};
+  google::protobuf::RepeatedPtrField<proto::Object> partial_upserts_;
 };
 
 }  // namespace nimbara

@@ -196,7 +196,8 @@ void Replicator::send_messages() {
     commit_notice_time_.reset();
     return;
   }
-  const Duration notice_time = commit_notice_time_.value_or(context_.now);
+  const Duration notice_time =
+      commit_notice_time_.value_or(context_.now + context_.options.commit_notice_delay);
   commit_notice_time_ = notice_time;
   if (context_.now >= notice_time) {
     send_append();

@@ -51,7 +51,7 @@ void LogMonitor::check_probe(Instant now) {
 void LogMonitor::record_update(Instant now) {
   update_time_ = now;
   has_new_update_ = true;
-  if (now - receipt_time_ < receipt_interval) return;
+  if (!is_probe_pending_ || now - std::max(probe_time_, receipt_time_) < receipt_interval) return;
   receipt_time_ = now;
   send_receipt_();
 }

@@ -10,7 +10,6 @@ namespace {
 
 // The idle timeout spans several pings of a standby, each of which renews a link.
 constexpr ShardLinkTimeouts timeouts{.idle_timeout = 10s, .silence_timeout = 2s};
-constexpr FeedSource feed_source = FeedSource::both;
 // Inputs are dropped above this backlog to the leader; they are resent later.
 constexpr std::size_t max_leader_queue_byte_count = std::size_t{4} << 20U;
 
@@ -44,7 +43,6 @@ ShardLinks::ShardLinks(Environment& environment, const std::vector<std::string>&
           .try_emplace(ShardId{}, environment, ShardId{}, replica_addresses, LogIndex{})
           .first->second;
   feed.is_permanent = true;
-  feed.link.set_feed_source(feed_source);
   feed.monitor.delay_stability();
 }
 

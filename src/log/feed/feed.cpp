@@ -169,8 +169,6 @@ void Feed::restart_subscription(Subscriber& subscriber, const proto::Subscribe& 
   subscriber.is_synchronized = false;
   pacer_.cancel_reset(subscriber.connection);
   const LogIndex index{subscribe.minimum_index()};
-  subscriber.sent_request = subscribe.request();
-  subscriber.sent_index = index;
   const bool can_resume = subscribe.has_resume_world_time_us() &&
                           history_.has_entries_after(index) &&
                           history_.get_world_time_us(index) == subscribe.resume_world_time_us();
@@ -249,10 +247,6 @@ void Feed::send_entry(Subscriber& subscriber, const FeedEntry& entry) {
 void Feed::send_update(Subscriber& subscriber, const proto::FeedUpdate& header) {
   const LogIndex index{header.index()};
   subscriber.update.add_number(Update::kRequestFieldNumber, subscriber.request);
-  subscriber.update.add_number(Update::kPreviousIndexFieldNumber,
-                               to_number(std::exchange(subscriber.sent_index, index)));
-  subscriber.update.add_number(Update::kPreviousRequestFieldNumber,
-                               std::exchange(subscriber.sent_request, subscriber.request));
   if (!subscriber.poses.empty()) {
     subscriber.update.add_bytes(Update::kPosesFieldNumber, subscriber.poses);
     subscriber.poses.clear();

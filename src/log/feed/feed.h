@@ -40,8 +40,6 @@ class Feed {
     ConnectionId connection{};
     std::optional<PartitionInterest> interest;  // Only a gateway has one.
     std::uint64_t request = 0;
-    std::uint64_t sent_request = 0;
-    LogIndex sent_index{};
     // They wait for the first one's minimum_index, or for the end of a replay.
     std::deque<proto::Subscribe> waiting_requests;
     // Unless it is synchronized, it needs the history after this index, or a reset if it has none.

@@ -140,9 +140,6 @@ class ShardService::Implementation {
       *reply.mutable_remove_replica_reply() =
           log_.remove_replica(message.remove_replica().address());
       peers_.send(connection, reply);
-    } else if (message.subscribe().is_hedge() && authority_.get_metadata().definition) {
-      feed_.handle_subscribe(connection, peer->identity.role,
-                             std::move(*message.mutable_subscribe()));
     } else if (leader_) {
       const Role role = peer->identity.role;
       leader_->handle_message(connection, role, message, bytes);
