@@ -21,9 +21,9 @@ namespace {
 constexpr Duration timer_interval = 20ms;
 constexpr Duration limit_check_interval = 250ms;
 // A first frame costs as much as ten others. A mass login must not delay steps and heartbeats.
-constexpr std::size_t max_first_frames_per_round = 1'024;
+constexpr std::size_t max_first_frames_per_round = 64;
 // Between the end of a round and one that sends only first frames.
-constexpr Duration join_round_interval = 100ms;
+constexpr Duration join_round_interval = 2ms;
 constexpr Duration shutdown_delay = 100ms;  // Lets the close messages reach the clients.
 
 }  // namespace
