@@ -99,7 +99,7 @@ function listServers(options) {
       "gateway",
       `--listen=${address}`,
       "--allow-plaintext",
-      ...(shardCount > 1 ? [`--advertise=${address}`] : []),
+      ...(shardCount > 1 || gateways.length > 2 ? [`--advertise=${address}`] : []),
       formatShardOption(0),
     ],
     simulation: ({ name, index }) => [
