@@ -15,8 +15,12 @@ using Schema = proto::ObjectRecord;
 // The low 3 bits of a Protobuf tag.
 enum WireType : std::uint8_t { varint_type, fixed64_type, bytes_type, fixed32_type = 5 };
 
+struct CacheEntry {
+  std::size_t hash = 0;  // Saves a cache miss on the details of each other entry of a set.
+  std::shared_ptr<const ObjectDetails> details;
+};
 // The cache of details is set-associative, so that no insertion rehashes or frees many entries.
-using CacheSet = std::array<std::shared_ptr<const ObjectDetails>, 4>;  // Most recently used first.
+using CacheSet = std::array<CacheEntry, 4>;  // Most recently used first.
 constexpr std::size_t cache_set_count = 4'096;
 constexpr std::size_t max_cached_state_byte_count = 256;
 
@@ -75,10 +79,10 @@ std::shared_ptr<const ObjectDetails> ViewRecord::intern_details() const {
   std::size_t hash = std::hash<std::string_view>()(public_state);
   boost::hash_range(hash, links.begin(), links.end());
   CacheSet& entries = cache[hash % cache_set_count];
-  for (auto* entry = entries.begin(); entry != entries.end() && *entry; ++entry) {
-    if (!has_details(**entry)) continue;
+  for (auto* entry = entries.begin(); entry != entries.end() && entry->details; ++entry) {
+    if (entry->hash != hash || !has_details(*entry->details)) continue;
     std::rotate(entries.begin(), entry, entry + 1);
-    return entries.front();
+    return entries.front().details;
   }
   auto details = std::make_shared<ObjectDetails>();
   details->serialized_public_state = public_state;
@@ -88,7 +92,7 @@ std::shared_ptr<const ObjectDetails> ViewRecord::intern_details() const {
   }
   if (public_state.size() <= max_cached_state_byte_count) {
     std::shift_right(entries.begin(), entries.end(), 1);
-    entries.front() = details;
+    entries.front() = {hash, details};
   }
   return details;
 }

@@ -1,5 +1,5 @@
-// A proto::ObjectRecord, decoded without Protobuf's copies. After a stall nearly every update of a
-// frame is a record (journal/load-generator.md).
+// A proto::ObjectRecord, decoded without Protobuf's copies. A first frame has one for every
+// object in view (journal/load-generator.md).
 #pragma once
 
 #include <string_view>

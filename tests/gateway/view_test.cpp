@@ -339,9 +339,9 @@ TEST_F(ViewTest, KeepsObjectBesideTileThatIsSplit) {
 }
 
 TEST_F(ViewTest, SendsChangedFieldsWithoutRecords) {
-  std::vector<ObjectId> ids;
-  for (int index = 0; index < 500; ++index) {
-    ids.push_back(get_log().add_object(proto::KIND_PLAYER_VEHICLE, make_pose(60, index * 0.1)));
+  std::vector<ObjectId> ids(500);
+  for (int index = 0; ObjectId & id : ids) {
+    id = get_log().add_object(proto::KIND_PLAYER_VEHICLE, make_pose(60, index++ * 0.1));
   }
   const Client& client = log_in("ada").get_client();
   const std::uint64_t initial_byte_count = client.get_received_byte_count();
