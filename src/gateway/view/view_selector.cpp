@@ -7,8 +7,6 @@ constexpr std::size_t near_bucket_count = 64;
 // A tile up to this height is in the mid tier as a whole if any part of it is, so that its viewers
 // share its rows. In view units.
 constexpr double max_undivided_tile_height = 40 * view_units_per_meter;
-// Likewise for the near set, in tiles that only a dense crowd has.
-constexpr double max_undivided_near_tile_width = 24 * view_units_per_meter;
 
 void add_due_work(const ViewPolicy& policy, std::uint64_t phase, LayerPlan& plan) {
   plan.is_mid_due |= phase % policy.mid_period == 0;
@@ -145,11 +143,7 @@ bool ViewSelector::select_near_set(ClientView& view, Slot slot, std::size_t requ
   const float radius = compute_near_radius(blocks, required_count, search_radius);
   if (radius > search_radius) return false;
   for (const NearBlock& near : blocks) {
-    ViewedBlock& viewed = *near.viewed;
-    const ElementMask elements = near.distances.select_within(radius) & viewed.block->occupied;
-    const bool is_undivided =
-        viewed.block->bounds.max_x - viewed.block->bounds.min_x <= max_undivided_near_tile_width;
-    viewed.selected |= elements | (is_undivided && elements != 0 ? viewed.changed : 0);
+    near.viewed->selected |= near.distances.select_within(radius) & near.viewed->block->occupied;
   }
   return true;
 }
