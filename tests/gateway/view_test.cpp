@@ -55,7 +55,11 @@ std::map<ObjectId, std::uint64_t> compute_allowed_lags(const Snapshot& objects, 
   return lags;
 }
 
-TEST_F(ViewTest, MeetsContractInMovingCrowd) {
+// The parameter is the size of a dense crowd of players, which the viewer enters and leaves.
+class ViewContractTest : public ViewTest, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Crowds, ViewContractTest, testing::Values(0, 300));
+
+TEST_P(ViewContractTest, MeetsContractInMovingCrowd) {
   std::mt19937 random(7);
   const auto draw = [&](double limit) {
     return std::uniform_real_distribution(-limit, limit)(random);
@@ -64,6 +68,9 @@ TEST_F(ViewTest, MeetsContractInMovingCrowd) {
     get_log().add_object(proto::KIND_NPC_PEDESTRIAN, make_pose(draw(40), draw(40), 1, draw(2)));
     get_log().add_object(proto::KIND_NPC_VEHICLE, make_pose(draw(200), draw(200), draw(9), 3));
     get_log().add_object(proto::KIND_PLAYER_VEHICLE, make_pose(draw(500), draw(500), 4, draw(9)));
+  }
+  for (int index = 0; index < GetParam(); ++index) {
+    get_log().add_object(proto::KIND_PLAYER_VEHICLE, make_pose(draw(12), draw(20), 0.5, draw(1)));
   }
   Player& player = log_in("ada", make_pose(-20, -3));
   const ObjectId viewer = player.get_client().get_character();
