@@ -10,8 +10,8 @@ namespace {
 
 // Above the margin by which a node lets a group leave its area before the handoff.
 constexpr std::int64_t pending_handoff_margin = 32 * quanta_per_meter;
-constexpr std::size_t min_sample_count = 8'192;
-constexpr std::size_t min_sample_count_per_node = 1'024;  // For a standard error of 3%.
+constexpr std::size_t min_sample_count = 4'096;
+constexpr std::size_t min_sample_count_per_node = 256;  // For a standard error of 6%.
 
 }  // namespace
 

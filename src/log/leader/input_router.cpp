@@ -14,7 +14,12 @@ constexpr Duration first_input_timeout = 1s;
 
 void InputRouter::route_inputs(proto::Inputs& inputs) {
   std::string_view moves = inputs.moves();
-  while (const std::optional<PackedMove> move = take_packed_move(moves)) route_move(*move);
+  std::vector<std::pair<PackedMove, SessionId>> routes;
+  while (const std::optional<PackedMove> move = take_packed_move(moves)) {
+    // A loop of lookups alone keeps several cache misses in flight.
+    routes.emplace_back(*move, authority_.get_tally().find_owner(move->character));
+  }
+  for (const auto& [move, owner] : routes) queue_move(move, owner);
   for (proto::Input& input : *inputs.mutable_inputs()) route_input(std::move(input));
 }
 
@@ -54,7 +59,7 @@ void InputRouter::handle_handoff_applied(SessionId session) {
       if (const std::optional<SessionId> owner = find_new_owner(move->character)) {
         *moves_by_owner[*owner].mutable_inputs()->mutable_moves() += move->bytes;
       } else {
-        route_move(*move);
+        queue_move(*move, authority_.get_tally().find_owner(move->character));
       }
     }
   }
@@ -132,8 +137,7 @@ std::optional<SessionId> InputRouter::find_new_owner(ObjectId character) const {
   return owner;
 }
 
-void InputRouter::route_move(const PackedMove& move) {
-  const SessionId owner = authority_.get_tally().find_owner(move.character);
+void InputRouter::queue_move(const PackedMove& move, SessionId owner) {
   if (owner == SessionId{}) return;
   if (const auto entry = imported_characters_.find(move.character);
       entry != imported_characters_.end()) {

@@ -54,7 +54,7 @@ class InputRouter {
 
   // Returns the owner if the latest record has granted `character`, and that Grant is the next one.
   [[nodiscard]] std::optional<SessionId> find_new_owner(ObjectId character) const;
-  void route_move(const PackedMove& move);
+  void queue_move(const PackedMove& move, SessionId owner);
   void route_input(proto::Input input);
 
   const Authority& authority_;
