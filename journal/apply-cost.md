@@ -35,6 +35,8 @@ average of 70 to 100, so only large differences mean anything.
 The single pass writes before the batch is known to be valid. A row is two additions and two
 overwrites, so the undo log needs only the old tick and heading.
 
+[Motion blocks](motion-blocks.md) have since replaced this loop in the log.
+
 **Left.** Keeping the array in cell order would approach the sequential figure. Objects drift out of
 their cells within a minute, so it needs a periodic reordering, and callers keep parallel arrays by
 index. It could save about 0.03 core per replica.

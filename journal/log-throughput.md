@@ -2,7 +2,7 @@
 
 **Problem.** The goal is 20M fenced, synced movement events per second on one shard, and half of
 Valkey's commit p99 at 1.2M/s. The result is 15.1M/s (14.3 to 15.4) and 3.2 ms against 5.3 ms. Both
-are misses.
+are misses. [motion-blocks.md](motion-blocks.md) has the later work.
 
 Figures come from `log_benchmark` (30 writers, 60,000 objects, 4.7 bytes per event) on an otherwise
 idle 32-vCPU EPYC VM, unless they are marked *loaded*: 16 CPUs of such a VM whose other CPUs had a
