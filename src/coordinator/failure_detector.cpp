@@ -9,9 +9,9 @@ namespace nimbara::coordinator {
 namespace {
 
 constexpr std::uint32_t default_tick_hz = 20;
-constexpr int jitter_factor = 3;
-// A session has at least initial_jitter until it has been measured for measurement_duration.
-constexpr Duration initial_jitter = 50ms;
+constexpr int heartbeat_gap_factor = 3;
+// A session's longest gap is at least initial_gap until it has been measured.
+constexpr Duration initial_gap = 135ms;
 constexpr Duration measurement_duration = 5s;
 // Three steps at the lowest clock rate.
 constexpr int progress_timeout_step_count = 30;
@@ -126,10 +126,10 @@ Duration FailureDetector::get_heartbeat_timeout(const SessionHealth& health,
                                                 Duration median_gap) const {
   if (!health.heartbeat) return options_.attach_timeout;
   const bool is_measured = running_time_ - health.start_time >= measurement_duration;
-  const Duration jitter =
-      std::max(std::max(health.get_longest_gap(), median_gap) - node_heartbeat_interval,
-               is_measured ? Duration{} : initial_jitter);
-  return std::min(options_.min_failure_timeout + jitter_factor * jitter,
+  const Duration gap = std::max(
+      {health.get_longest_gap(), median_gap, is_measured ? node_heartbeat_interval : initial_gap});
+  const Duration jitter = gap - node_heartbeat_interval;
+  return std::min(std::max(options_.min_failure_timeout + jitter, heartbeat_gap_factor * gap),
                   options_.max_failure_timeout);
 }
 

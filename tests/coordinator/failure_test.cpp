@@ -58,7 +58,7 @@ TEST_F(FailureTest, JitterOfMostNodesRaisesTheTimeoutOfTheOthers) {
   run_for(5s);
   suspend_heartbeats(sessions[1], 150ms);
   suspend_heartbeats(sessions[2], 150ms);
-  suspend_heartbeats(sessions[0], 600ms);
+  suspend_heartbeats(sessions[0], 500ms);
   EXPECT_THAT(takeovers, IsEmpty());
 }
 
