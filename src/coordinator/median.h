@@ -1,4 +1,4 @@
-// The median of the nodes' figures.
+// The median and other percentiles of the nodes' figures.
 #pragma once
 
 #include <algorithm>
@@ -8,12 +8,16 @@
 
 namespace nimbara::coordinator {
 
-// Reorders `values`. Returns 0 if it is empty.
-[[nodiscard]] inline Duration find_lower_median(std::span<Duration> values) {
+// Reorders `values`. Rounds the rank down, and returns 0 if `values` is empty.
+[[nodiscard]] inline Duration find_percentile(std::span<Duration> values, int percent) {
   if (values.empty()) return {};
-  const auto median = values.begin() + (std::ssize(values) - 1) / 2;
-  std::ranges::nth_element(values, median);
-  return *median;
+  const auto value = values.begin() + (std::ssize(values) - 1) * percent / 100;
+  std::ranges::nth_element(values, value);
+  return *value;
+}
+
+[[nodiscard]] inline Duration find_lower_median(std::span<Duration> values) {
+  return find_percentile(values, 50);
 }
 
 }  // namespace nimbara::coordinator

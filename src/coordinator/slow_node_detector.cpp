@@ -13,6 +13,7 @@ constexpr Duration onset_duration = 400ms;
 // When loss starts everywhere, the tails rise one after the other, since each ignores two stalls.
 // So this fraction of the peers' longest recent stall counts as their delay at once.
 constexpr int peer_stall_divisor = 8;
+constexpr Duration max_peer_stall = 64ms;
 // A node without players sends so little that its loss can stay invisible for seconds.
 constexpr Duration min_recovery_duration = 8s;
 constexpr Duration max_recovery_duration = 256s;
@@ -53,7 +54,8 @@ void SlowNodeDetector::compare_nodes(Instant now,
   }
   // After an outage of the log, the first nodes with new samples have no peers to compare with.
   if (2 * delays.size() <= nodes_.size()) return;
-  peer_delay_ = std::max(find_lower_median(delays), find_lower_median(stalls) / peer_stall_divisor);
+  const Duration peer_stall = std::min(find_percentile(stalls, 75), max_peer_stall);
+  peer_delay_ = std::max(find_lower_median(delays), peer_stall / peer_stall_divisor);
   // The distance that most nodes have from the leader does not raise the threshold.
   const Duration base_delay = std::min(peer_delay_, find_lower_median(round_trips));
   for (auto& [id, node] : nodes_) compare_node(now, base_delay, node);
