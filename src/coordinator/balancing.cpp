@@ -129,20 +129,6 @@ std::optional<SessionId> find_receiver(const Layout& layout, SessionId excluded_
   return std::get<SessionId>(*best);
 }
 
-bool spread_leaf(Layout& layout, std::size_t index, std::int64_t min_width) {
-  constexpr std::size_t max_share_count = 4;
-  std::vector<Share> shares;
-  for (const auto& [session, node] : layout.get_nodes()) {
-    if (can_take_work(node)) shares.push_back({session, 1});
-  }
-  if (shares.empty()) return false;
-  std::ranges::stable_sort(shares, {},
-                           [&](const Share& share) { return get_weight(layout, share.session); });
-  shares.resize(std::min(shares.size(), max_share_count));
-  subdivide_leaf(layout, index, shares, min_width);
-  return true;
-}
-
 void fill_empty_nodes(Layout& layout, std::int64_t min_width) {
   struct Donor {
     SessionId session{};

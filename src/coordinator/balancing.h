@@ -24,9 +24,6 @@ inline constexpr double overload_utilization = 0.8;
 [[nodiscard]] std::optional<SessionId> find_receiver(const Layout& layout,
                                                      SessionId excluded_session, bool is_for_crowd);
 
-// Divides the leaf among the lightest nodes that can_take_work. Returns false if there is none.
-bool spread_leaf(Layout& layout, std::size_t index, std::int64_t min_width);
-
 // Gives each node of normal speed without a leaf a share of one of the heaviest nodes.
 void fill_empty_nodes(Layout& layout, std::int64_t min_width);
 

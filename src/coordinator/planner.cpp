@@ -70,7 +70,6 @@ void Planner::reassign_leaves(Layout& layout, const HashSet<SessionId>& sessions
   std::ranges::stable_sort(indexes, std::greater{},
                            [&](std::size_t index) { return leaves[index].weight; });
   for (const std::size_t index : indexes) {
-    if (spread_leaf(layout, index, min_width_)) continue;
     const Leaf& leaf = leaves[index];
     if (const auto receiver = find_receiver(layout, leaf.session, is_crowd(leaf))) {
       layout.move_leaf(index, *receiver);
