@@ -26,7 +26,7 @@ struct SessionHealth {
   Instant last_progress_time;
   std::size_t unapplied_record_count = 0;
   WindowedMaximum heartbeat_gap{15s};
-  WindowedMaximum recent_stall{2s};  // By how much a heartbeat gap exceeded the interval.
+  WindowedMaximum recent_stall{1s};  // By how much a heartbeat gap exceeded the interval.
   WindowedMaximum negated_round_trip{5s};
 
   [[nodiscard]] bool is_ready() const { return heartbeat && !heartbeat->is_loading(); }

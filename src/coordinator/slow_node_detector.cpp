@@ -13,7 +13,8 @@ constexpr Duration onset_duration = 400ms;
 // When loss starts everywhere, the tails rise one after the other, since each ignores two stalls.
 // So this fraction of the peers' longest recent stall counts as their delay at once.
 constexpr int peer_stall_divisor = 8;
-constexpr Duration max_peer_stall = 64ms;
+// Of the upper quartile, so that a few slow nodes don't hide each other.
+constexpr Duration max_minority_stall = 32ms;
 // A node without players sends so little that its loss can stay invisible for seconds.
 constexpr Duration min_recovery_duration = 8s;
 constexpr Duration max_recovery_duration = 256s;
@@ -54,7 +55,8 @@ void SlowNodeDetector::compare_nodes(Instant now,
   }
   // After an outage of the log, the first nodes with new samples have no peers to compare with.
   if (2 * delays.size() <= nodes_.size()) return;
-  const Duration peer_stall = std::min(find_percentile(stalls, 75), max_peer_stall);
+  const Duration peer_stall = std::max(find_lower_median(stalls),
+                                       std::min(find_percentile(stalls, 75), max_minority_stall));
   peer_delay_ = std::max(find_lower_median(delays), peer_stall / peer_stall_divisor);
   // The distance that most nodes have from the leader does not raise the threshold.
   const Duration base_delay = std::min(peer_delay_, find_lower_median(round_trips));
