@@ -18,9 +18,9 @@ class SlowNodeTest : public testing::TestWithParam<SlowFault> {
   [[nodiscard]] std::uint64_t get_map_version() {
     return city_.get_authority().get_metadata().map.version();
   }
-  // Long stalls may by chance hit one node first. It is then evacuated and refilled once.
+  // Losses may by chance hit one node first. It is then evacuated and refilled once.
   [[nodiscard]] static std::uint64_t get_max_map_change_count() {
-    return GetParam().loss_fraction > 0 && GetParam().retransmission_timeout >= 200ms ? 3 : 0;
+    return GetParam().loss_fraction > 0 ? 3 : 0;
   }
   [[nodiscard]] bool has_partition(const SimulatedHost& node) {
     const ShardMetadata& metadata = city_.get_authority().get_metadata();
