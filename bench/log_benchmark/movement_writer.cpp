@@ -134,10 +134,10 @@ std::string MovementWriter::make_batch() {
   proto::SessionRecord& record = *message.mutable_session_record();
   record.set_session(session_);
   record.set_sequence(++last_sequence_);
+  // Without a slot, the leader sends Saved at once instead of in its next HeartbeatReply.
   proto::BatchHeader& header = *record.mutable_batch()->mutable_header();
   header.set_partition(partition_);
   header.set_tick(last_sequence_);
-  header.set_slot(last_sequence_);
   slices_.write_slices(*record.mutable_batch());
   steps_.compress_record(record);
   return message.SerializeAsString();
