@@ -21,7 +21,7 @@ namespace {
 constexpr Duration timer_interval = 20ms;
 constexpr Duration limit_check_interval = 250ms;
 // A first frame costs as much as ten others. A mass login must not delay steps and heartbeats.
-constexpr std::size_t max_first_frames_per_round = 64;
+constexpr std::size_t max_first_frames_per_round = 512;
 // Between the end of a round and one that sends only first frames.
 constexpr Duration join_round_interval = 2ms;
 constexpr Duration shutdown_delay = 100ms;  // Lets the close messages reach the clients.
@@ -244,10 +244,13 @@ class Gateway::Server {
     timer_time_ = Instant::min();
   }
 
-  // While a slot's steps arrive, first frames wait for its round.
+  // While a slot's steps arrive, first frames wait for its round. Each round also visits every
+  // established session, so they wait for most other sessions of a mass switch too.
   [[nodiscard]] Instant get_join_round_time() const {
-    return joined_.empty() || context_.scheduler.has_unsent_steps() ? Instant::max()
-                                                                    : join_round_time_;
+    return joined_.empty() || joined_.size() < joining_.size() ||
+                   context_.scheduler.has_unsent_steps()
+               ? Instant::max()
+               : join_round_time_;
   }
 
   // Without `round` it sends only first frames. Sessions start in order, so those come last.

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "gateway_connection.h"
+#include "switch_policy.h"
 #include "tests/support/simulated_cluster.h"
 
 namespace nimbara::sdk {
@@ -17,6 +17,44 @@ TEST(GatewayConnectionTest, DeactivationWhileDiallingDiscardsNoLaterMessage) {
   proto::FromGateway message;
   EXPECT_EQ(connection.read_message(frame.SerializeAsString(), message),
             GatewayConnection::ReadStatus::complete);
+}
+
+// The active connection is silent from the start.
+class SilenceTest : public testing::Test {
+ protected:
+  // Returns how long after the standby's answer the client would switch.
+  Duration answer_probe(Duration round_trip) {
+    standby_.mark_connected();
+    receive_heartbeat();
+    cluster_.run_for(260ms);
+    EXPECT_EQ(policy_.probe_standby(active_, standby_, 0, host_.get_time()), Instant::max());
+    cluster_.run_for(round_trip);
+    receive_heartbeat();
+    return policy_.probe_standby(active_, standby_, 0, host_.get_time()) - host_.get_time();
+  }
+
+  void receive_heartbeat() {
+    proto::FromGateway message;
+    message.mutable_heartbeat()->set_is_log_stable(true);
+    std::ignore = standby_.read_message(message.SerializeAsString(), message);
+    policy_.record_heartbeat(message.heartbeat(), standby_, active_, 0);
+  }
+
+  SimulatedCluster cluster_{1};
+  SimulatedHost& host_ = cluster_.add_host("player", Role::player);
+  std::vector<std::string> addresses_{"ws://gateway:1", "ws://gateway:2"};
+  GatewayChooser chooser_{host_, addresses_};
+  SwitchPolicy policy_{host_, chooser_, /*silence_timeout=*/290ms};
+  GatewayConnection active_{host_, addresses_[0]};
+  GatewayConnection standby_{host_, addresses_[1]};
+};
+
+TEST_F(SilenceTest, PromptAnswerOfStandbyEndsWithinTheTimeout) {
+  EXPECT_EQ(answer_probe(0ms), 30ms);
+}
+
+TEST_F(SilenceTest, SlowReaderWaitsAsLongAgainAsTheStandbyTook) {
+  EXPECT_EQ(answer_probe(600ms), 630ms);
 }
 
 }  // namespace
