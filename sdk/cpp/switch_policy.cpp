@@ -83,10 +83,9 @@ void SwitchPolicy::record_heartbeat(const proto::FromGateway::Heartbeat& heartbe
     active.send_ping(shard, /*padding_byte_count=*/0);
   }
   standby_.is_swap_due = false;
-  if (!is_usable || !active.has_welcome() || heartbeat.is_lagging()) {
-    standby_.departure.reset();
-    return;
-  }
+  // A planned departure survives a lag, which the clients that left first may have caused.
+  if (!is_usable) standby_.departure.reset();
+  if (!is_usable || !active.has_welcome() || heartbeat.is_lagging()) return;
   plan_departure(active, standby);
   standby_.is_swap_due = !heartbeat.is_recovering() && decide_rebalancing(active, standby);
 }

@@ -105,10 +105,9 @@ export class SwitchPolicy {
       active.sendPing(shard, 0);
     }
     state.isProbePending = state.isSwapDue = false;
-    if (!isUsable || !active.hasWelcome || heartbeat.isLagging) {
-      state.departure = undefined;
-      return;
-    }
+    // A planned departure survives a lag, which the clients that left first may have caused.
+    if (!isUsable) state.departure = undefined;
+    if (!isUsable || !active.hasWelcome || heartbeat.isLagging) return;
     state.departure ??= this.#planDeparture(active, standby);
     state.isSwapDue = !heartbeat.isRecovering && this.#decideRebalancing(active, standby);
   }
