@@ -256,8 +256,8 @@ Effects Node::take_effects(Instant now) {
   effects.messages = std::exchange(context.messages, {});
   effects.write = context.writes.take_write();
   effects.snapshot_to_restore = std::exchange(context.snapshot_to_restore, std::nullopt);
-  effects.committed_entries = context.log.take_committed_entries(
-      context.options.max_committed_entry_count, context.options.max_batch_byte_count);
+  effects.committed_entries =
+      context.log.take_committed_entries(context.options.max_batch_byte_count);
   if (context.log.get_applied_index() < context.log.get_commit_index()) {
     context.request_poll(context.now);
   }
