@@ -34,3 +34,41 @@ All times are simulated (`tests/raft/election_test.cpp`: round trip 1.5 to 3.5 m
 - 200 seeds suggested that the tie-break prevents every split. With 5 voters it does not: the second
   best replica can collect two pre-votes before it hears the best. One of 3,000 seeds took 788 ms.
   With the early retry the maximum of those seeds is 484 ms, and 514 ms over all fault kinds.
+
+## A shorter timeout
+
+**Problem.** A paused leader must stall players for less than 400 ms, and the timeout alone took 350 to 490.
+
+**Design.** A follower's first timeout follows the longest recent gap between its leader's messages, down to
+255 ms, and has no random factor, because the tie-break already separates the candidates. It never exceeds
+the former timeout, which returns for 10 minutes after a false suspicion. The simulated failover fell from
+400 to 265 ms (median), and from 509 to 271 (maximum). Check-quorum keeps the full timeout, so a leader that
+sends but can't receive still takes 377 ms.
+
+**Where the time goes.** Two festival runs on a loaded machine, so only a hint:
+
+| Part of a pause's or partition's stall | Time |
+|---|---|
+| The old leader's last record to the new leader's first (first run) | 287, 315, 340 ms; 53 after a kill |
+| From then until all 8 nodes have written | 2 to 7 ms |
+| The wait for the slots before and after, the commit and the frames | about 100 ms |
+| Longest stall | 384, 443, 462, 603, 739, 1,156 ms; 134 and 154 after a kill |
+
+The least possible stall is therefore the timeout plus about 110 ms, or 365 ms. The three longest were not
+explained. In the longest, inputs from just after the election reached their nodes 1.15 s later, while the
+log and most frames ran on.
+
+**By itself**, before the feed resumed by index, on an idle 8-vCPU cloud VM with seeds 201 to 203. Longest
+stall in ms:
+
+| | First pause | Partition | Second pause | Kill |
+|---|---|---|---|---|
+| Before | 1,222, 757, 944 | 950, 761, 850 | 1,008, 796, 871 | 323, 210, 439 |
+| After | 847, 602, 578 | 692, 654, 798 | 718, 715, 894 | 424, 405, 464 |
+
+**Wrong guesses.** The first formula added the round trip's deviation, a constant and twice the gap, and so
+counted jitter twice. And a falsely suspected leader did not know of its own pause, so it repeated the
+mistake as a follower; it now counts that pause as a gap.
+
+**Transfers.** The order to campaign follows the last entry instead of waiting for its acknowledgement.
+That saves 1 ms in the simulation above, and one round trip of a slow leader.
