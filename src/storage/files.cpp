@@ -8,9 +8,8 @@
 namespace nimbara::storage {
 namespace {
 
-// A large file is synced in pieces, because a log sync waits for the writes that the disk has
+// A large file is written back in pieces, because a log sync waits for the writes that the disk has
 // queued before it. See journal/segment-files.md.
-constexpr std::size_t piece_byte_count = std::size_t{1} << 20U;
 constexpr std::size_t write_back_byte_count = std::size_t{128} << 10U;
 // The page cache keeps a write's bytes in one folio, and each later write visits all of that.
 constexpr std::size_t folio_byte_count = std::size_t{16} << 10U;
@@ -75,10 +74,11 @@ void write_zeros(File& file, std::uint64_t offset, std::uint64_t end_offset) {
 void write_file_atomically(FileSystem& file_system, const Path& path, std::string_view bytes) {
   const Path temporary_path = make_temporary_path(path);
   const auto file = file_system.open_file(temporary_path, OpenMode::create);
-  for (std::size_t offset = 0; offset < bytes.size(); offset += piece_byte_count) {
-    file->write_at(offset, bytes.substr(offset, piece_byte_count));
-    file->sync();
+  for (std::size_t offset = 0; offset < bytes.size(); offset += write_back_byte_count) {
+    file->write_at(offset, bytes.substr(offset, write_back_byte_count));
+    file->write_back();
   }
+  file->sync();
   file_system.rename_file(temporary_path, path);
   file_system.sync_directory(path.parent_path());
 }
