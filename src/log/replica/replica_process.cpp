@@ -184,6 +184,7 @@ class ReplicaProcess::Implementation final : public RecordLog {
     if (effects.snapshot_to_restore) restore_snapshot(*effects.snapshot_to_restore);
     committer_.start_sync();
     for (const raft::Entry& entry : effects.committed_entries) apply_entry(entry);
+    environment_.flush_messages();  // Confirmations and the feed precede the periodic work.
     checkpointer_.advance_checkpoint();
     if (effects.needs_snapshot) checkpointer_.start_snapshot();
     publish_leadership(status.term, status.can_propose);
