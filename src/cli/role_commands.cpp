@@ -20,7 +20,8 @@ namespace {
 
 // One wake-up per player input would cost more than the input itself (journal/transport.md).
 constexpr Duration gateway_read_interval = 500us;
-constexpr std::size_t max_default_thread_count = 4;
+constexpr std::size_t max_default_thread_count = 8;
+constexpr std::size_t max_sender_count = 2;
 
 JoinToken load_access(const LogAccess& access, Role role) {
   if (access.join_token.empty()) {
@@ -101,10 +102,10 @@ void run_log(const LogArguments& arguments) {
           arguments.listen_address.empty() ? options.address : arguments.listen_address,
       .dial_overrides = arguments.access.dial_overrides};
   storage::PosixFileSystem file_system;
-  run_process<ReplicaProcess>(Role::replica, arguments.access,
-                              arguments.options.storage.data_directory,
-                              {.sender_count = get_default_thread_count() / 2}, host_options,
-                              file_system, std::move(options));
+  run_process<ReplicaProcess>(
+      Role::replica, arguments.access, arguments.options.storage.data_directory,
+      {.sender_count = std::min(get_default_thread_count() / 2, max_sender_count)}, host_options,
+      file_system, std::move(options));
 }
 
 void run_simulate(const SimulateArguments& arguments) {
