@@ -43,3 +43,38 @@ first version missed a replica that is elected while it is already cut off; see
 was the first idea. It is wrong after a restart of the whole shard: a replica that replays its log
 5 s before the leader does stays 5 s ahead, and the clock would jump when it takes over. The maximum
 is therefore over 2 to 4 s of samples.
+
+## Shorter timeouts and takeovers
+
+The goals became 400 ms for a paused node and 100 ms for a killed one.
+
+**The floor** is 270 ms. A heartbeat that needs one TCP retransmission timeout arrives 250 ms after the
+previous one. The roofline of a pause is that, plus 25 ms from the last step to the last heartbeat, plus
+the takeover. A kill's is the 50 ms that a move may have waited, plus the takeover, plus a round.
+
+**The takeover** of 8,600 objects takes 58 to 75 ms from the kill until all have stepped (shared machine,
+load 15 to 25): two commits, a grant in several chunks, and one node's adoption and first step. The goal
+needs 40 ms. Players on other nodes stalled almost as long, probably those of the successor.
+
+Stalls in ms, on an 8-vCPU VM with 4 cores for the servers. Each of three runs has four kills, and then a
+pause and a partition within 15 s, while the gaps that the kills caused still count.
+
+| Design | Kill | Pause | Partition |
+|---|---|---|---|
+| 270 ms plus 3 times the jitter (46ee3e5); the successor waits for the next slot | 113-145, median 127 | 451, 429, 456 | 448, 392, 421 |
+| It takes the missed step at once (6cf4828) | 91-177, median 129 | 575, 630, 465 | 419, 382, 430 |
+| The first row again, on another VM | 121-164, median 151 | 484, 421, 500 | 429, 422, 479 |
+| The second row there | 117-163, median 133 | 488, 563, 420 | 430, 429, 450 |
+
+In the simulator, where a takeover takes 10 ms, the missed step cuts the worst move from 101 to 59 ms. On real
+processes the takeover's own duration hides most of that.
+
+The factor 3 on the jitter was a mistake: one gap of 100 ms gave a longer timeout than the former 400 ms.
+Since 32fe8b5 a short gap counts once, and a long one three times as before.
+
+Dividing the lost partition among four successors (1b66d33) was expected to shorten the adoption. In one run
+on the shared machine the recovery took 62, 211, 72 and 70 ms, so it was reverted.
+
+**False takeovers.** There were none in eight simulated runs of 30 minutes with 40 to 60 ms round trips, four
+of them with a quarter of the CPU for every node and replica. There were none either in `smoke.toml` with all
+processes on one core, or in festivals on the shared machine at loads up to 90. All of these preceded 32fe8b5.

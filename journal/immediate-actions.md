@@ -51,3 +51,5 @@ colocation like any other action, at the price of one handoff each.
 
 A group that was pulled outside its area stays for 10 slots, so that an answering action finds it.
 The first version counted steps, which at the 11% floor would slow a visitor for 4.5 s.
+
+[overdue-actions.md](overdue-actions.md) continues with the actions whose handoff misses the step.
