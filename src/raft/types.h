@@ -80,7 +80,6 @@ struct Options {
 
   // Per append, snapshot chunk and Effects::committed_entries; one larger entry passes alone.
   std::size_t max_batch_byte_count = std::size_t{1} << 20U;
-  std::size_t max_committed_entry_count = SIZE_MAX;              // Per Effects.
   std::size_t max_in_flight_byte_count = std::size_t{8} << 20U;  // Per follower.
   // Applied entries that stay in memory, and the limit while a responsive follower needs them.
   std::size_t retained_byte_count = std::size_t{16} << 20U;

@@ -16,14 +16,11 @@ namespace nimbara {
 namespace {
 
 constexpr Duration shutdown_timeout = 1s;
-// Moves are relayed between two polls, so they wait for few of a step's batches.
-constexpr std::size_t max_applied_entry_count_per_poll = 8;
 
 raft::Options make_raft_options(Environment& environment, const ReplicaOptions& options,
                                 const storage::Identity& identity) {
   raft::Options result = options.raft;
   result.id = raft::ReplicaId{identity.replica_id};
-  result.max_committed_entry_count = max_applied_entry_count_per_poll;
   result.address = options.address;
   result.seed_addresses = options.join_addresses;
   result.seed = environment.draw_random_number();
