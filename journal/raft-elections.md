@@ -56,7 +56,7 @@ sends but can't receive still takes 377 ms.
 
 The least possible stall is therefore the timeout plus about 110 ms, or 365 ms. The three longest were not
 explained. In the longest, inputs from just after the election reached their nodes 1.15 s later, while the
-log and most frames ran on.
+log and most frames ran on. A third loaded run showed the same for 1.6 s.
 
 **By itself**, before the feed resumed by index, on an idle 8-vCPU cloud VM with seeds 201 to 203. Longest
 stall in ms:
@@ -65,6 +65,19 @@ stall in ms:
 |---|---|---|---|---|
 | Before | 1,222, 757, 944 | 950, 761, 850 | 1,008, 796, 871 | 323, 210, 439 |
 | After | 847, 602, 578 | 692, 654, 798 | 718, 715, 894 | 424, 405, 464 |
+
+**Three designs**, with the resumed feed, on such VMs. Each run has two pauses, a partition and a kill, and
+none had a further election. The second was run alternately with each of the others.
+
+| Timeout | Runs | Pause or partition: least, median, longest stall | Kill |
+|---|---|---|---|
+| 130 ms plus twice the gap, at least 255 (9e01404) | 3 | 436, 480, 586 ms | 104 to 200 ms |
+| **Three times the gap, at least 255** (e3cc2bd) | 6 | 362, 433, 561 ms | 86 to 211 ms |
+| Three times the gap, at least 150 (8924bee) | 3 | 213, 274, 314 ms | 115 to 162 ms |
+
+Only the last meets the goal of 400 ms. It was reverted because 150 ms is below TCP's retransmission timeout
+and below the 250 ms that a checkpoint may stall, and no 30-minute run has shown it free of needless
+elections. With it, 2 of 40 seeds also failed the slow leader's tests with loss. The goal is missed.
 
 **Wrong guesses.** The first formula added the round trip's deviation, a constant and twice the gap, and so
 counted jitter twice. And a falsely suspected leader did not know of its own pause, so it repeated the

@@ -69,5 +69,16 @@ Observer p99 in ms:
 | Before | 80.7, 70.6, 89.2 | 736, 1,004, 962 | 563, 411, 448 | 1,549, 1,176, 1,476 |
 | After | 61.1, 62.7, 79.3 | 62.6, 71.5, 79.6 | 99.6, 71.0, 91.0 | 74.9, 75.9, 71.0 |
 
+At 9e01404, with the final thresholds and the resumed feed, six runs of each scenario on such VMs:
+
+| Faults | Healthy | Delay | Loss | Steal | Leader changes per run |
+|---|---|---|---|---|---|
+| Leader | 63.0 to 71.9 | 62.7 to 80.7 | 63.7 to 94.0 | 64.2 to 73.5 | 3 |
+| Follower | 63.1 to 68.5 | 62.5 to 68.7 | 64.0 to 69.2 | 63.5 to 67.7 | 0 |
+| None | 63.2 to 72.3 | | | | 0 |
+
+Five of the six leader runs stayed within 10 ms of their healthy figure. All 18 runs, those without a fault
+too, violated P23 at that commit.
+
 Moderate steal was tested only in the simulator. A kernel that does not subtract steal from a thread's CPU
 time hides the part of it that interrupts work; the part that delays a wake-up still shows.
