@@ -230,7 +230,7 @@ TEST_F(ViewTest, LimitsDownlinkWithoutStarvingAnyObject) {
   const std::uint64_t initial_byte_count = client.get_received_byte_count();
   cluster_.run_for(5s);
   EXPECT_LE(client.get_received_byte_count() - initial_byte_count, 5 * 250'000U);
-  EXPECT_GE(client.get_received_byte_count() - initial_byte_count, 5 * 200'000U);
+  EXPECT_GE(client.get_received_byte_count() - initial_byte_count, 5 * 180'000U);
   for (const ViewObject& object : client.get_view()) {
     ASSERT_LE(to_number(get_log().get_object(object.id).tick) - to_number(object.tick), 10U);
   }

@@ -8,8 +8,9 @@ namespace {
 // Far below the message size limit, so that a client on a slow link sees steady progress.
 constexpr std::size_t fragment_byte_count = 8'192;
 // With the burst and one frame of overdraft, the mean over 5 s stays below 250 kB/s.
-constexpr double downlink_bytes_per_second = 220'000;
-constexpr double downlink_burst_byte_count = 80'000;
+constexpr double downlink_bytes_per_second = 200'000;
+// Holds the first frame of a large crowd, so that a gateway switch postpones no outer tier.
+constexpr double downlink_burst_byte_count = 180'000;
 // Results and heartbeats ignore congestion. A client that leaves this much more unread is closed.
 constexpr std::size_t max_excess_byte_count = std::size_t{4} << 20U;
 // The window of unacknowledged bytes holds what a slow client reads in this period. Its minimum
