@@ -1,5 +1,7 @@
 # Views as bit masks over shared blocks
 
+This is the second design. `view-deltas.md` describes what replaced its rows.
+
 ## Problem
 
 The first design (`view-encoding.md`) kept 8 bytes per client and object, and rebuilt a handle table
