@@ -32,7 +32,10 @@ step, and the feed has not. Against the former encoding, about 3 MB/s, the ratio
 
 In a cold start all players log in before there are areas, and nearly all then move once, within about 6 s.
 
-## Not explained
+## Logins in an overload
 
-In one start of 3,000 players on a machine with a load average of 100, five bots never came online. Their
-reason was not recorded, and a second such run had none.
+With 3,000 players, servers and bots confined to six cores, 188 bots were not online after 55 s; with
+unadvertised gateways all were. Two other overloaded starts lacked 5 and 23, the latter without any ended
+session. The likely cause, not traced: five in six logins were redirected by the hash, and so were
+delayed until the bots read their sockets later than the 2 s login timeout. A city of one district now
+gives no advice until it has areas.

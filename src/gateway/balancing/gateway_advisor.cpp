@@ -98,6 +98,8 @@ std::vector<std::string> GatewayAdvisor::rank_gateways(ObjectId character,
   const auto entry = district_areas_.find(location.district);
   if (entry == district_areas_.end()) return {};
   const std::vector<Area>& areas = entry->second;
+  // All gateways of an undivided city suit every character, so a redirect would only delay a login.
+  if (!links_.has_districts() && areas.back().start == 0 && areas.front().start == 0) return {};
   // The first area also has the keys below its start.
   const auto owner =
       std::ranges::upper_bound(areas.begin() + 1, areas.end(),
