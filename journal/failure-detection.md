@@ -77,4 +77,4 @@ on the shared machine the recovery took 62, 211, 72 and 70 ms, so it was reverte
 
 **False takeovers.** There were none in eight simulated runs of 30 minutes with 40 to 60 ms round trips, four
 of them with a quarter of the CPU for every node and replica. There were none either in `smoke.toml` with all
-processes on one core, or in festivals on the shared machine at loads up to 90. All of these preceded 32fe8b5.
+processes on one core, or in festivals on the shared machine at loads up to 90. Only the simulated runs were repeated after 32fe8b5.

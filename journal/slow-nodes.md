@@ -35,6 +35,14 @@ p99 per half second from the fault's start shows that players have left after 1.
 | Loss | 133, 131, 83, 78, 67, 65 | 77 |
 | Steal | 122, 197, 254, 84, 76, 88 | 68 |
 
+The final version had five more runs on that machine. The first overlapped a build, and its bots lagged 8 ms.
+
+| Seed; machine load | Delay | Loss | Steal |
+|---|---|---|---|
+| 7; 40 | **341** | **297** | **308** |
+| 7; 25 to 50 | **107** | 75 | 73 |
+| 8, 9, 10; 18 to 25 | 60, 84, 64 | 61, 71, 61 | 61, 73, 60 |
+
 ## When all are slow
 
 `tests/simulator/slow_node_test.cpp` has four nodes. Delay and steal on all of them, or on the leader, never
