@@ -31,11 +31,11 @@ sockets, and hold; the CPU figures are hints.
 step, and the feed has not. Against the former encoding, about 3 MB/s, the ratios are 2.5 and 1.4.
 
 In a cold start all players log in before there are areas, and nearly all then move once, within about 6 s.
+A plaza of 2,000 made 1,200 to 1,400 switches at its start, so a single crowd is no longer divided.
 
-## Logins in an overload
+## Not solved: bots offline in an overload
 
-With 3,000 players, servers and bots confined to six cores, 188 bots were not online after 55 s; with
-unadvertised gateways all were. Two other overloaded starts lacked 5 and 23, the latter without any ended
-session. The likely cause, not traced: five in six logins were redirected by the hash, and so were
-delayed until the bots read their sockets later than the 2 s login timeout. A city of one district now
-gives no advice until it has areas.
+With 3,000 players, and servers and bots confined to six cores, 188 bots had no answering connection after
+55 s. An older build with unadvertised gateways had none missing. Two other overloaded starts lacked 5 and
+23, the latter without any ended session. A wrong guess: that redirects by the hash delayed their logins.
+A city of one district now gives no advice until it has areas, and 128 were still missing.

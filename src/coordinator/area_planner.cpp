@@ -10,6 +10,8 @@ namespace {
 // Of two gateways, each must be ready to mirror the whole district.
 constexpr std::size_t min_gateway_count = 3;
 constexpr double min_mean_session_count = 16;
+// The views of a single crowd share their cells, so areas would move its clients for nothing.
+constexpr std::size_t min_tile_count = 16;
 // The areas change when one exceeds this multiple of the mean, plus the margin.
 constexpr double max_session_ratio = 1.2;
 constexpr double session_count_margin = 16;
@@ -61,7 +63,7 @@ void plan_areas(const TileSessionCounts& session_counts, std::vector<std::uint64
                         max_session_ratio * mean + session_count_margin) {
     return;
   }
-  if (is_divided || mean >= min_mean_session_count) {
+  if (is_divided || (mean >= min_mean_session_count && session_counts.size() >= min_tile_count)) {
     divide_keys(session_counts, mean, starts);
   } else {
     std::ranges::fill(starts, 0);

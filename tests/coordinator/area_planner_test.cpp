@@ -52,8 +52,8 @@ TEST(AreaPlannerTest, RandomCitiesWithACrowdGetEqualAreas) {
 }
 
 TEST(AreaPlannerTest, OnlyAClearImbalanceChangesTheAreas) {
-  const std::vector<std::uint64_t> initial_starts =
-      plan_new_areas({{1, 300}, {2, 300}, {3, 300}}, 3);
+  const std::vector initial_starts{get_first_area_key(0), get_first_area_key(2),
+                                   get_first_area_key(3)};
   std::vector<std::uint64_t> starts = initial_starts;
   plan_areas({{1, 360}, {2, 300}, {3, 240}}, starts);
   EXPECT_EQ(starts, initial_starts);
@@ -63,9 +63,13 @@ TEST(AreaPlannerTest, OnlyAClearImbalanceChangesTheAreas) {
   EXPECT_EQ(starts[1], get_first_area_key(1) + keys_per_tile * 3 / 4);
 }
 
-TEST(AreaPlannerTest, TwoGatewaysOrFewSessionsNeedNoAreas) {
-  EXPECT_THAT(plan_new_areas({{1, 500}, {2, 500}}, 2), Each(0));
-  EXPECT_THAT(plan_new_areas({{1, 20}, {2, 20}}, 3), Each(0));
+TEST(AreaPlannerTest, TwoGatewaysFewSessionsOrOneCrowdNeedNoAreas) {
+  TileSessionCounts counts;
+  for (std::uint32_t tile = 0; tile < 60; ++tile) counts[tile] = 1;
+  EXPECT_THAT(plan_new_areas(counts, 2), Each(0));
+  EXPECT_THAT(plan_new_areas(counts, 3), Each(testing::Gt(0U)));
+  EXPECT_THAT(plan_new_areas(counts, 4), Each(0));
+  EXPECT_THAT(plan_new_areas({{1, 2'500}, {2, 2'500}}, 8), Each(0));
 }
 
 }  // namespace
