@@ -57,3 +57,33 @@ The term is a frame in the log, not a file of its own, so a term change shares t
 
 Trimming and appending run on different threads and share no memory: the trimmer decides from the
 segment headers, and passes spares to the writer by renaming them.
+
+## Folios, direct I/O and background writes
+
+One writer that writes and syncs 10 kB, with the variants interleaved, on a loaded 32-core VM with Linux
+7.3. Figures are µs.
+
+| Segment | CPU | p50 | p99 |
+|---|---|---|---|
+| Growing | 343 | 823 | 3,384 |
+| A spare that was written 1 MiB at a time | 222 | 445 | 1,240 |
+| **A spare that was written 16 KiB at a time** | 168 | 384 | 1,025 |
+| `O_DIRECT` and `O_DSYNC`, without the sync marker | 140 | 359 | 871 |
+| `O_DIRECT` and `fdatasync`, with the marker | 197 | 482 | 1,141 |
+
+ext4 keeps a large write in one large folio, and every later write and write-back visits all its
+blocks. Direct I/O gains only if the marker goes, so it is not used. A small city stayed in its first,
+growing segment for minutes; the writer now extends such a file by 128 KiB of zeros at a time.
+
+Three writers at 600 syncs per second, while three spares of 16 MiB are written. The time is until two
+of them have synced, in ms, in two runs on that VM.
+
+| Spare | p50 | p99 |
+|---|---|---|
+| None | 0.68, 0.68 | 3.3, 4.0 |
+| At once, synced per 1 MiB (before) | 0.72, 0.74 | 24.8, 13.7 |
+| At once, `sync_file_range` per 128 KiB, one sync | 0.66, 0.67 | 1.6, 1.3 |
+| The same, spread over 1.4 s | 0.66, 0.67 | 1.6, 5.9 |
+
+Checkpoints now use the third form, and spares the fourth, which also spares a disk of 100 MB/s a
+burst. The first row shows how noisy the tail is.

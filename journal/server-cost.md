@@ -51,3 +51,35 @@ gateway gets a snapshot. The election timeout adds 350 to 490 ms. The remaining 
 traced; the likely cause is the 8 unsaved steps that each partition resends, 420,000 rows. A shorter
 timeout would cause elections on busy machines, and resuming the feed by index
 ([feed-resumption.md](feed-resumption.md)) was not built.
+
+## After delta views, motion blocks and packed moves
+
+The goals are now 1.4 cores for the festival, and 0.44 for the room of 1,000 players, which is half of
+Colyseus's. At 56f2b05, on idle VMs with 4 vCPUs for the servers, the festival's peak took 1.69 to 2.00
+cores in six runs, and the room 0.75 to 0.95. **Both are missed.** One profile each, on a loaded machine:
+
+| Share of all servers | Festival | Room |
+|---|---|---|
+| Gateways: views, mirrors and sessions | 36% | 37% |
+| Gateways: `send` | 14% | 24% |
+| Gateways: reads and the rest of the kernel | 4% | 11% |
+| Leader, with its threads | 14% | 11% |
+| Followers, with theirs | 14% | 9% |
+| Nodes | 18% | 9% |
+
+The threads of `--timing-file` take about 1%.
+
+**Roofline.** A frame costs 18 to 25 µs to send and an input 3.5 µs to read on the loaded VM, however
+that is done ([player-reads.md](player-reads.md)). For 1,000 players that is 0.43 to 0.57 core, so the
+sockets alone use the room's whole goal.
+
+| Design | Result |
+|---|---|
+| Reading players by the step's deadline | 0.13 core less in the room; kept |
+| Coalesced peer writes; sender threads ([peer-writes.md](peer-writes.md)) | No change; about 0.2 core more if always used |
+| Small folios, and zeros ahead of a growing segment ([segment-files.md](segment-files.md)) | A quarter to a half less CPU per sync; kept |
+| Transparent huge pages for the heap | 1.97, 2.02, 2.04 cores against 1.88 to 2.08 in another comparison, and 115 MiB more; rejected |
+| Link-time optimization | Not measured. A link takes 6 CPU minutes, and fails on the assembly that embeds the interposer. |
+
+A gateway now has up to 8 threads instead of 4, because its round is the room's longest stage. That
+was reasoned, not measured: it changes nothing below 10 CPUs.

@@ -11,6 +11,8 @@ All figures come from a 32-core EPYC VM that compilers oversubscribed (load aver
 runs had 16 CPUs of their own, but the cost of one binary still varied by 15%. Variants ran
 alternately, and every run is listed. An idle machine was not available.
 
+Later changes are in [player-reads.md](player-reads.md) and [peer-writes.md](peer-writes.md).
+
 ## The event loop
 
 **When to poll.** Three ways to end a group of events were considered; the first two were only
