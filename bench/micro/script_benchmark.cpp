@@ -80,7 +80,8 @@ void measure_action(const char* label, const proto::Action& pattern, const std::
   context.map.add_partitions()->set_id(1);
   *context.map.mutable_partitions(0)->mutable_area() = definition.bounds();
   Partition partition(context, PartitionId{1});
-  partition.adopt_objects(make_objects(), {});
+  MoveTable moves;
+  partition.adopt_objects(make_objects(), {}, moves);
   // Actions wait for the feed's answer about the doors around them.
   std::ignore =
       ghost_feed.load_doors(game::make_pose(100, 100), game::make_pose(100, 102).position);

@@ -6,15 +6,6 @@
 
 namespace nimbara {
 
-void Environment::send_parts(ConnectionId connection, std::span<const std::string_view> parts) {
-  std::size_t byte_count = 0;
-  for (const std::string_view part : parts) byte_count += part.size();
-  std::string message;
-  message.reserve(byte_count);
-  for (const std::string_view part : parts) message += part;
-  send(connection, std::move(message));
-}
-
 std::size_t Environment::get_worker_count() const { return 3; }
 
 void Environment::run_parallel(std::size_t task_count, const ParallelTask& task) {

@@ -4,7 +4,6 @@
 
 #include <cstdint>
 #include <functional>
-#include <span>
 #include <string>
 #include <string_view>
 
@@ -44,8 +43,6 @@ class Environment {
   // Queues one message. Messages arrive whole and in order, or the connection ends. Ignored unless
   // the connection is established. Writing starts no later than the end of the next poll.
   virtual void send(ConnectionId connection, std::string message) = 0;
-  // Like send of the concatenation of `parts`, which need to exist only during the call.
-  virtual void send_parts(ConnectionId connection, std::span<const std::string_view> parts);
   // Starts writing the queued messages, so that they don't wait for long work in the same poll.
   virtual void flush_messages() {}
   // Allows messages of players to stay unread until `time`, so that one wake-up serves many. It

@@ -118,10 +118,12 @@ std::vector<std::unique_ptr<LoopThread>> make_threads(const Options& options, In
   }
   std::vector<std::unique_ptr<LoopThread>> threads;
   threads.push_back(std::make_unique<LoopThread>(
-      LoopOptions{options.worker_count, std::chrono::microseconds(options.read_interval_us)}));
+      LoopOptions{.worker_count = options.worker_count,
+                  .player_read_interval = std::chrono::microseconds(options.read_interval_us)}));
   while (threads.size() <= options.client_thread_count) {
-    threads.push_back(std::make_unique<LoopThread>(
-        LoopOptions{1, std::chrono::microseconds(options.client_read_interval_us)}));
+    threads.push_back(std::make_unique<LoopThread>(LoopOptions{
+        .worker_count = 1,
+        .player_read_interval = std::chrono::microseconds(options.client_read_interval_us)}));
   }
   Host& server = threads[0]->loop.add_host(
       {host_options.credentials, options.uses_peer_links ? ":0" : "ws://:0"});

@@ -50,7 +50,8 @@ void measure_steps(int npc_count, std::uint32_t weave_degrees) {
   context.map.add_partitions()->set_id(1);
   *context.map.mutable_partitions(0)->mutable_area() = context.definition.bounds();
   Partition partition(context, PartitionId{1});
-  partition.adopt_objects(make_npcs(npc_count, weave_degrees), {});
+  MoveTable moves;
+  partition.adopt_objects(make_npcs(npc_count, weave_degrees), {}, moves);
 
   // Sleeping until each slot leaves the caches as cold as they are on a real node.
   std::vector<Duration> durations;
