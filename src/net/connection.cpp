@@ -16,6 +16,15 @@ bool set_tcp_option(Socket& socket, int name, int value) {
   return ::setsockopt(socket.native_handle(), IPPROTO_TCP, name, &value, sizeof value) == 0;
 }
 
+// Lowers the minimum RTO from 200 ms; the kernel then also keeps its delayed ACKs below it. Linux
+// refuses a value below two jiffies, and any before 6.15, which leaves the default.
+void shorten_retransmission_timeout(Socket& socket) {
+  constexpr int tcp_rto_min_us = 45;  // TCP_RTO_MIN_US, which older headers lack.
+  for (const int timeout_us : {5'000, 20'000}) {
+    if (set_tcp_option(socket, tcp_rto_min_us, timeout_us)) return;
+  }
+}
+
 // Keepalive probes make TCP_USER_TIMEOUT apply to an idle connection too. TCP_NOTSENT_LOWAT keeps
 // the backlog of a slow reader in our queue, where get_queued_byte_count shows it.
 ErrorCode configure_socket(Socket& socket, const TcpLimits& limits) {
@@ -27,6 +36,7 @@ ErrorCode configure_socket(Socket& socket, const TcpLimits& limits) {
                       static_cast<int>(limits.acknowledgement_timeout.count()))) {
     return get_errno_code();
   }
+  if (limits.has_short_retransmission_timeout) shorten_retransmission_timeout(socket);
   ErrorCode error;
   socket.set_option(Socket::keep_alive(true), error);
   if (!error) socket.non_blocking(true, error);

@@ -38,6 +38,8 @@ struct TcpLimits {
   // The connection ends when sent data or keepalive probes stay unacknowledged for this long.
   std::chrono::milliseconds acknowledgement_timeout{};
   int max_unsent_byte_count = 0;  // In the operating system's buffer.
+  // Only if the other end has it too: ordinary delayed ACKs would cause spurious retransmissions.
+  bool has_short_retransmission_timeout = false;
 };
 
 class Connection : public std::enable_shared_from_this<Connection> {

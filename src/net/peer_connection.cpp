@@ -14,7 +14,9 @@ namespace {
 
 using boost::beast::flat_buffer;
 
-constexpr TcpLimits peer_limits{.acknowledgement_timeout = 20s, .max_unsent_byte_count = 1 << 20};
+constexpr TcpLimits peer_limits{.acknowledgement_timeout = 20s,
+                                .max_unsent_byte_count = 1 << 20,
+                                .has_short_retransmission_timeout = true};
 constexpr std::size_t read_byte_count = std::size_t{128} << 10U;
 constexpr std::size_t max_idle_buffer_byte_count = std::size_t{512} << 10U;
 
