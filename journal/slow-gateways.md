@@ -81,3 +81,10 @@ The third makes every single login and planned move wait for the next step. Befo
 column was 700, 669 and 687. It is probably the partition, which in that scenario hits a gateway with about 800
 clients. Not built: a standby that mirrors its clients' cells in advance, which would save the snapshots
 and double the feed.
+
+## One account could make a gateway look slow
+
+The samples of clients' links were limited per connection, but one token opens any number of standbys.
+A hundred that acknowledged a slot late outvoted the other clients in the median, and the gateway set
+`is_slow`. The limits now hold per account. Ignoring standbys was no option: a gateway without active
+clients has only their samples to tell that its links still lose packets.

@@ -1,6 +1,4 @@
-#include "protocol/client.pb.h"
-#include "protocol/client_rows.h"
-#include "tests/gateway/gateway_fixture.h"
+#include "tests/gateway/scripted_client.h"
 
 namespace nimbara {
 namespace {
@@ -8,32 +6,7 @@ namespace {
 using testing::HasSubstr;
 using Close = proto::FromGateway::Close;
 
-// Sends fixed messages to the first gateway, and keeps the answer.
-struct ScriptedClient final : Process {
-  ScriptedClient(Environment& host, std::vector<std::string> script)
-      : environment(host), messages(std::move(script)), connection(host.dial("ws://gateway:1")) {}
-
-  void handle_connect(ConnectionId /*connection*/, const PeerIdentity& /*peer*/) override {
-    for (const std::string& message : messages) environment.send(connection, message);
-  }
-  void handle_message(ConnectionId /*connection*/, std::string_view bytes) override {
-    EXPECT_TRUE(last_message.ParseFromString(std::string(bytes)));
-    frame_count += last_message.has_frame() ? 1 : 0;
-  }
-  void handle_disconnect(ConnectionId /*connection*/) override { is_disconnected = true; }
-  Instant poll() override { return Instant::max(); }
-  void request_shutdown() override {}
-  [[nodiscard]] bool is_finished() const override { return false; }
-
-  Environment& environment;
-  std::vector<std::string> messages;
-  ConnectionId connection;
-  proto::FromGateway last_message;
-  int frame_count = 0;
-  bool is_disconnected = false;
-};
-
-class ProtocolErrorTest : public GatewayFixture {
+class ProtocolErrorTest : public ScriptedClientFixture {
  protected:
   void SetUp() override {
     add_gateway({.max_connection_count = 2});
@@ -47,20 +20,9 @@ class ProtocolErrorTest : public GatewayFixture {
     EXPECT_TRUE(players_.front().get_client().is_logged_in());
   }
 
-  proto::ToGateway make_hello(const std::string& account) {
-    proto::ToGateway message;
-    message.mutable_hello()->set_protocol_version(client_protocol_version);
-    message.mutable_hello()->set_token(make_token(account));
-    return message;
-  }
-
   const ScriptedClient& run_script(const std::vector<std::string>& messages) {
-    SimulatedHost& host = cluster_.add_host("script:1", Role::player);
-    host.start([=](Environment& environment) {
-      return std::make_unique<ScriptedClient>(environment, messages);
-    });
-    cluster_.run_for(6s);
-    const ScriptedClient& client = *host.get_process<ScriptedClient>();
+    const ScriptedClient& client = start_script(messages);
+    cluster_.run_for(5'990ms);
     EXPECT_TRUE(client.is_disconnected);
     return client;
   }

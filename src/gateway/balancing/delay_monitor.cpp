@@ -11,7 +11,8 @@ constexpr std::size_t range_interval_count = 4;
 constexpr Duration max_stall_delay = 30ms;
 constexpr Duration min_stall = 180ms;  // Linux retransmits after at least 200 ms.
 constexpr Duration stall_memory = 2'500ms;
-// A client has at most three samples per interval, so no single one decides either statistic.
+constexpr Duration account_quota_lifetime = 1s;  // After its latest sample.
+// An account has at most three samples per interval, so no single one decides either statistic.
 constexpr std::size_t min_median_sample_count = 25;
 constexpr std::size_t min_trial_count = 50;
 // So 5% of loss counts as much as the repair of one loss takes.
@@ -57,11 +58,17 @@ Instant DelayMonitor::poll() {
   return deadline;
 }
 
-void DelayMonitor::record_client_sample(const RoundTripSample& sample) {
+void DelayMonitor::record_client_sample(const std::string& account, const RoundTripSample& sample,
+                                        Instant now) {
+  AccountQuota& quota = account_quotas_[account];
+  if (now < quota.next_sample_time) return;
+  quota.next_sample_time = now + min_sample_interval;
   client_samples_.excesses.push_back(sample.excess);
-  if (!sample.follows_timely_samples) return;
+  if (!sample.follows_timely_samples || now < quota.next_loss_time) return;
   ++client_samples_.trial_count;
-  if (sample.excess >= min_loss_delay) ++client_samples_.loss_count;
+  if (sample.excess < min_loss_delay) return;
+  ++client_samples_.loss_count;
+  quota.next_loss_time = now + min_timely_sample_count * min_sample_interval;
 }
 
 DelayRange DelayMonitor::get_delays(ShardId shard) const {
@@ -102,6 +109,9 @@ void DelayMonitor::finish_interval(Instant now) {
   recent_loss_count_ = decay * recent_loss_count_ + static_cast<double>(client_samples_.loss_count);
   client_delays_.add_sample(now, take_client_delay());
   const Duration client_delay = client_delays_.get_tail(now).value_or(Duration{});
+  erase_if(account_quotas_, [&](const auto& entry) {
+    return now > entry.second.next_sample_time + account_quota_lifetime;
+  });
   std::erase_if(shards_,
                 [&](const auto& entry) { return links_.find_feed(entry.first) == nullptr; });
   is_slowed_by_load_ = now < saturation_end_time_;

@@ -3,8 +3,10 @@
 
 #include <deque>
 #include <map>
+#include <string>
 #include <vector>
 
+#include "core/containers.h"
 #include "core/lateness_monitor.h"
 #include "gateway/balancing/round_trip_meter.h"
 #include "gateway/upstream/shard_links.h"
@@ -30,7 +32,8 @@ class DelayMonitor {
 
   // Call it in each poll, after LogMonitor::check_probe. Returns its next deadline.
   [[nodiscard]] Instant poll();
-  void record_client_sample(const RoundTripSample& sample);
+  // All connections of `account` together count as much as one.
+  void record_client_sample(const std::string& account, const RoundTripSample& sample, Instant now);
 
   [[nodiscard]] DelayRange get_delays(ShardId shard) const;
   [[nodiscard]] Duration get_lateness() const { return lateness_.get_lateness(); }
@@ -60,6 +63,10 @@ class DelayMonitor {
     std::size_t trial_count = 0;  // With follows_timely_samples.
     std::size_t loss_count = 0;   // Of those.
   };
+  struct AccountQuota {
+    Instant next_sample_time;
+    Instant next_loss_time;
+  };
 
   void finish_interval(Instant now);
   [[nodiscard]] Duration take_client_delay();
@@ -69,6 +76,7 @@ class DelayMonitor {
   LatenessMonitor lateness_;
   std::map<ShardId, ShardDelays> shards_;
   ClientSamples client_samples_;
+  HashMap<std::string, AccountQuota> account_quotas_;
   DelayWindow client_delays_;
   double recent_trial_count_ = 0;  // Both decay exponentially.
   double recent_loss_count_ = 0;

@@ -7,8 +7,6 @@ namespace {
 
 constexpr std::size_t max_message_count = 32;
 constexpr Duration minimum_period = 4s;
-constexpr Duration min_sample_interval = 40ms;
-constexpr std::uint64_t min_timely_sample_count = 8;
 
 }  // namespace
 

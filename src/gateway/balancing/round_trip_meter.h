@@ -12,6 +12,8 @@ namespace nimbara::gateway {
 
 // A lost packet is detected with the next message, almost a slot later.
 inline constexpr Duration min_loss_delay = 40ms;
+inline constexpr Duration min_sample_interval = 40ms;
+inline constexpr unsigned min_timely_sample_count = 8;
 
 struct RoundTripSample {
   Duration round_trip{};
