@@ -1,10 +1,23 @@
 #include "gateway_chooser.h"
 
 #include <algorithm>
+#include <exception>
 
 #include "core/check.h"
+#include "net/address.h"
 
 namespace nimbara::sdk {
+namespace {
+
+bool is_loopback_address(const std::string& address) {
+  try {
+    return net::is_loopback(net::parse_address(address));
+  } catch (const std::exception&) {
+    return false;  // The dial reports a malformed address.
+  }
+}
+
+}  // namespace
 
 GatewayChooser::GatewayChooser(Environment& environment,
                                const std::vector<std::string>& configured_addresses)
@@ -13,12 +26,15 @@ GatewayChooser::GatewayChooser(Environment& environment,
   next_index_ = environment.draw_random_number() % configured_addresses.size();
 }
 
-// The token is never sent with less protection than the configured addresses give it.
+// The token is never sent with less protection than the configured addresses give it. For a client
+// on another machine, a loopback address is not the gateway's.
 void GatewayChooser::install_advice(const proto::FromGateway::Advice& advice) {
   const auto is_secure = [](const std::string& address) { return address.starts_with("wss://"); };
   const bool allows_plaintext = !std::ranges::all_of(configured_addresses_, is_secure);
+  const bool allows_loopback = std::ranges::any_of(configured_addresses_, is_loopback_address);
   advised_addresses_.clear();
   for (const std::string& address : advice.addresses()) {
+    if (!allows_loopback && is_loopback_address(address)) continue;
     if (is_secure(address) || (allows_plaintext && address.starts_with("ws://"))) {
       advised_addresses_.push_back(address);
     }

@@ -19,6 +19,23 @@ TEST(GatewayConnectionTest, DeactivationWhileDiallingDiscardsNoLaterMessage) {
             GatewayConnection::ReadStatus::complete);
 }
 
+TEST(GatewayChooserTest, FollowsLoopbackAdviceOnlyWithLoopbackGateway) {
+  SimulatedCluster cluster(1);
+  SimulatedHost& host = cluster.add_host("player", Role::player);
+  proto::FromGateway::Advice advice;
+  for (const char* address :
+       {"ws://127.0.0.1:1", "ws://localhost:2", "ws://[::1]:3", "ws://edge:4"}) {
+    advice.add_addresses(address);
+  }
+  const auto find_advised_gateway = [&](const std::vector<std::string>& configured_addresses) {
+    GatewayChooser chooser(host, configured_addresses);
+    chooser.install_advice(advice);
+    return chooser.find_advised_gateway("");
+  };
+  EXPECT_EQ(find_advised_gateway({"ws://proxy:1"}), "ws://edge:4");
+  EXPECT_EQ(find_advised_gateway({"ws://localhost:2"}), "ws://127.0.0.1:1");
+}
+
 // The active connection is silent from the start.
 class SilenceTest : public testing::Test {
  protected:

@@ -12,3 +12,15 @@ test("an HTTPS page ignores advised gateways without TLS", () => {
   chooser.installAdvice(advice);
   assert.equal(chooser.findAdvisedGateway(""), advice[1]);
 });
+
+test("only a client with a loopback gateway follows advice to loopback addresses", () => {
+  const advice = ["wss://127.0.0.1:1", "wss://localhost:2", "wss://[::1]:3", "wss://edge.invalid"];
+  for (const [configuredAddress, expectedAddress] of [
+    ["wss://proxy.invalid", advice[3]],
+    ["wss://localhost:2", advice[0]],
+  ]) {
+    const chooser = new GatewayChooser([configuredAddress]);
+    chooser.installAdvice(advice);
+    assert.equal(chooser.findAdvisedGateway(""), expectedAddress);
+  }
+});

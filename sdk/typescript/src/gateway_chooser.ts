@@ -13,6 +13,10 @@ function isGatewayAddress(address: string): boolean {
   }
 }
 
+function isLoopback(address: string): boolean {
+  return /^(localhost|127(\.\d+){3}|\[::1\])$/.test(new URL(address).hostname);
+}
+
 function drawIndex(count: number): number {
   return Math.floor(Math.random() * count);
 }
@@ -39,13 +43,18 @@ export class GatewayChooser {
 
   /**
    * A client that was configured with TLS never sends its token without it. On an HTTPS page, the
-   * constructor of WebSocket throws for a ws:// address.
+   * constructor of WebSocket throws for a ws:// address. For a client on another machine, a
+   * loopback address is not the gateway's.
    */
   installAdvice(addresses: string[]): void {
     const needsTls =
       this.#configuredAddresses.every(isSecure) || globalThis.location?.protocol === "https:";
+    const allowsLoopback = this.#configuredAddresses.some(isLoopback);
     this.#advisedAddresses = addresses.filter(
-      (address) => isGatewayAddress(address) && (isSecure(address) || !needsTls),
+      (address) =>
+        isGatewayAddress(address) &&
+        (isSecure(address) || !needsTls) &&
+        (allowsLoopback || !isLoopback(address)),
     );
   }
 
