@@ -136,6 +136,8 @@ char* write_column(std::span<const RowFields> changes, const ColumnStatistics& s
 
 bool read_selectors(VarintReader& reader, std::vector<ViewHandle>& handles) {
   for (bool is_last = false; !is_last;) {
+    // Otherwise repeated handles would expand each byte to 256.
+    if (handles.size() / block_element_count >= max_view_block_count) return false;
     const std::uint64_t selector = reader.read_varint();
     const std::uint64_t number = selector >> selector_flag_count;
     is_last = (selector & last_selector_flag) != 0;

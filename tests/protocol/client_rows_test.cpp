@@ -58,6 +58,18 @@ TEST(ClientRowsTest, RejectsEveryTruncatedGroup) {
   }
 }
 
+TEST(ClientRowsTest, RejectsMoreRowsThanAViewHasHandles) {
+  for (const std::uint32_t selector_count : {max_view_block_count, max_view_block_count + 1}) {
+    std::string bytes;
+    for (std::uint32_t count = selector_count; count > 0; --count) {
+      append_row_selector(count % max_view_block_count, ~ElementMask{0}, count == 1, bytes);
+    }
+    bytes.push_back(0);  // The field mask.
+    DecodedRows rows;
+    EXPECT_EQ(decode_rows(bytes, rows), selector_count == max_view_block_count);
+  }
+}
+
 TEST(ClientRowsTest, ChangesHeadingByShorterTurn) {
   RowFields first{};
   RowFields second{};

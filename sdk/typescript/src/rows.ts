@@ -15,6 +15,7 @@ export type RowChanges = Record<(typeof ROW_FIELDS)[number], number>;
 // Throws past the end of its bytes.
 class RowReader extends BinaryReader {
   readonly #bytes: Uint8Array;
+  #rowCount = 0; // Of the earlier groups.
 
   constructor(bytes: Uint8Array) {
     super(bytes);
@@ -24,6 +25,8 @@ class RowReader extends BinaryReader {
   readHandles(): number[] {
     const handles: number[] = [];
     for (let selector = 0; selector % 2 === 0;) {
+      if (this.#rowCount + handles.length >= HANDLE_LIMIT)
+        throw new Error(`a frame has more than ${HANDLE_LIMIT} rows`);
       selector = Number(this.uint64());
       const hasMask = selector % 4 >= 2;
       const first = Math.floor(selector / 4) * (hasMask ? BLOCK_ELEMENT_COUNT : 1);
@@ -31,6 +34,7 @@ class RowReader extends BinaryReader {
       const mask = hasMask ? this.#readValues(BLOCK_ELEMENT_COUNT, 1) : [1];
       for (const [element, bit] of mask.entries()) if (bit) handles.push(first + element);
     }
+    this.#rowCount += handles.length;
     return handles;
   }
 
