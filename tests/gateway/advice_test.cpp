@@ -166,5 +166,29 @@ TEST_F(AdviceTest, ReturnsToRestartedGateway) {
   EXPECT_EQ(player.get_client().get_active_address(), address);
 }
 
+using UndividedCityTest = GatewayFixture;
+
+TEST_F(UndividedCityTest, RedirectsNoLogin) {
+  proto::GatewayDirectory directory;
+  for (int number = 1; number <= 3; ++number) {
+    start_gateway({.replica_addresses = {"log:1"}}, /*is_advertised=*/true);
+    proto::GatewayDirectory::Entry& entry = *directory.add_gateways();
+    entry.set_address("ws://gateway:" + std::to_string(number));
+    entry.add_shards(0);
+    entry.add_area_starts(0);
+  }
+  cluster_.run_for(100ms);
+  get_log().send_directory(directory);
+  cluster_.run_for(10ms);
+  const Gateway& gateway = *gateways_.at("ws://gateway:1")->get_process<Gateway>();
+  for (int index = 0; index < 12; ++index) {
+    const std::string account = std::to_string(players_.size());
+    get_log().add_account(account, make_pose(0, 0));
+    start_player({.gateway_addresses = {"ws://gateway:1"}, .token = make_token(account)});
+  }
+  cluster_.run_for(1s);
+  EXPECT_EQ(gateway.get_session_count(), 12U);
+}
+
 }  // namespace
 }  // namespace nimbara
