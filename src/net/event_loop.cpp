@@ -92,10 +92,12 @@ class EventLoop::Implementation {
   }
 
   // The limit lets every ready socket deliver, and keeps a flood from postponing the poll. It is a
-  // count and not a duration, so that it also holds right after SIGCONT.
+  // count and not a duration, so that it also holds right after SIGCONT. The poller's sockets
+  // share one handler, so they need no rounds of their own.
   void deliver_ready_events() {
-    const std::size_t round_limit =
-        min_round_limit + state_.open_connection_count / sockets_per_round;
+    const std::size_t asio_socket_count =
+        state_.open_connection_count - state_.poller.get_socket_count();
+    const std::size_t round_limit = min_round_limit + asio_socket_count / sockets_per_round;
     for (std::size_t round = 0; round < round_limit && state_.context.poll_one() > 0; ++round) {
       is_round_finished_ = false;
       asio::post(state_.context, [this] { is_round_finished_ = true; });

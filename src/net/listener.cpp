@@ -6,6 +6,9 @@ namespace nimbara::net {
 
 using asio::ip::tcp;
 
+// A busy process runs a handler only a few times per second, so each one accepts a batch.
+constexpr int max_accept_batch_size = 256;
+
 Listener::Listener(const Executor& executor, Address address)
     : address_(std::move(address)), acceptor_(executor), retry_timer_(executor) {
   try {
@@ -15,6 +18,7 @@ Listener::Listener(const Executor& executor, Address address)
     acceptor_.set_option(Socket::reuse_address(true));
     acceptor_.bind(endpoint);
     acceptor_.listen();
+    acceptor_.non_blocking(true);
     address_.port = acceptor_.local_endpoint().port();
   } catch (const boost::system::system_error& error) {
     throw std::runtime_error(
@@ -36,9 +40,14 @@ void Listener::accept_socket() {
   acceptor_.async_accept([this](const ErrorCode& error, Socket socket) {
     if (!acceptor_.is_open()) return;
     if (!error) {
-      accept_socket();
       handle_socket_(std::move(socket));
-      return;
+      for (int count = 1; count < max_accept_batch_size; ++count) {
+        ErrorCode accept_error;
+        Socket next_socket = acceptor_.accept(accept_error);
+        if (accept_error) break;
+        handle_socket_(std::move(next_socket));
+      }
+      return accept_socket();
     }
     // Without the delay, a process that is out of file descriptors would spin.
     spdlog::warn("cannot accept on {}: {}", format_address(address_), error.message());

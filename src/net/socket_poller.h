@@ -35,6 +35,7 @@ class SocketPoller {
   // Takes ownership of `descriptor`, also on failure, and keeps `socket` until close_socket.
   [[nodiscard]] ErrorCode add_socket(int descriptor, std::shared_ptr<PolledSocket> socket);
   void close_socket(int descriptor);
+  [[nodiscard]] std::size_t get_socket_count() const { return socket_count_; }
   // Extends the `batch_interval` that the next schedule_read starts.
   void defer_read(Instant time) { deferred_read_time_ = time; }
   // Call it before the thread waits for events.

@@ -135,6 +135,18 @@ TEST_F(RoundSchedulerTest, CoalescesStepsWhileLagging) {
   EXPECT_TRUE(scheduler_.start_round(start + 100ms).is_full);
 }
 
+TEST_F(RoundSchedulerTest, CoalescesStepsAfterRoundThatExceedsTheLaggingInterval) {
+  scheduler_.set_lagging(shard, true);
+  std::ignore = scheduler_.start_round(start);
+  const Instant end_time = start + 200ms;
+  scheduler_.finish_round(end_time);
+  for (std::uint64_t slot = 101; slot <= 105; ++slot) {
+    EXPECT_FALSE(scheduler_.is_round_due_before(shard, make_step(1, slot).batch(), end_time));
+    scheduler_.record_update(shard, make_step(1, slot), end_time);
+  }
+  EXPECT_EQ(scheduler_.get_deadline(), end_time + 150ms);
+}
+
 TEST_F(RoundSchedulerTest, StartsFullRoundWhenNoStepArrives) {
   proto::FeedUpdate actions = make_step(1, 100);
   actions.mutable_batch()->set_type(proto::BATCH_ACTIONS);

@@ -1,5 +1,6 @@
 #include <csignal>
 #include <future>
+#include <set>
 #include <thread>
 
 #include "tests/net/scripted_process.h"
@@ -58,6 +59,46 @@ TEST(EventLoopTest, PlayerMessageStaysUnreadUntilTheDeferredTime) {
   };
   client.dial_process(server);
   loop.run();
+}
+
+constexpr int player_count = 256;
+
+TEST(EventLoopTest, AcceptsQueuedConnectionsWithinFewPolls) {
+  EventLoop loop;
+  ScriptedProcess server(loop, {.listen_address = "ws://:0"});
+  ScriptedProcess client(loop);
+  int connection_count = 0;
+  std::set<int> polled_connection_counts;
+  client.connect_callback = [&](ConnectionId) {
+    if (++connection_count == player_count) loop.stop();
+  };
+  client.poll_callback = [&] {
+    polled_connection_counts.insert(connection_count);
+    return Instant::max();
+  };
+  for (int index = 0; index < player_count; ++index) client.dial_process(server);
+  loop.run();
+  EXPECT_LE(polled_connection_counts.size(), 8U);
+}
+
+TEST(EventLoopTest, PlayerConnectionsDoNotPostponeThePollOfABusyProcess) {
+  EventLoop loop;
+  ScriptedProcess server(loop, {.listen_address = "ws://:0"});
+  ScriptedProcess client(loop);
+  int connection_count = 0;
+  client.connect_callback = [&](ConnectionId) { ++connection_count; };
+  for (int index = 0; index < player_count; ++index) client.dial_process(server);
+  while (connection_count < player_count) loop.run_ready();
+
+  // Like the read of a peer link with a backlog, this handler is ready in each round.
+  int round_count = 0;
+  const std::function<void()> count_round = [&] {
+    ++round_count;
+    loop.post(count_round);
+  };
+  loop.post(count_round);
+  loop.run_ready();
+  EXPECT_LE(round_count, 8);
 }
 
 TEST(EventLoopTest, BackgroundJobsRunInOrderOffTheLoopThread) {

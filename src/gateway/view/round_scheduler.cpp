@@ -192,8 +192,13 @@ bool RoundScheduler::is_coalescing() const {
                                main_round_duration_ > max_round_share * slot_duration_);
 }
 
+// A round may take longer than lagging_round_interval. Without a pause after it, each slot of the
+// backlog would then get a round again.
 Instant RoundScheduler::get_earliest_round_time() const {
-  return is_coalescing() ? round_time_ + lagging_round_interval : Instant::min();
+  if (!is_coalescing()) return Instant::min();
+  const Duration pause = std::min(main_round_duration_, lagging_round_interval);
+  return std::max(round_time_ + lagging_round_interval,
+                  main_round_time_ + main_round_duration_ + pause);
 }
 
 }  // namespace nimbara::gateway
