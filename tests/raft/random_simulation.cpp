@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <tuple>
 
 #include "raft/quorum.h"
 #include "tests/raft/cluster.h"
@@ -332,9 +333,10 @@ class RandomSimulation {
     return std::ranges::max(last_indexes) - std::ranges::min(last_indexes);
   }
 
-  // Returns the lowest last index and the lowest applied index among the leader's members. Its
-  // uncommitted membership may already lack a replica, which then gets no entries.
-  [[nodiscard]] std::pair<LogIndex, LogIndex> get_slowest_progress() {
+  // Returns the count of the leader's members, and their lowest last index and applied index. A
+  // join lowers both indexes, and is progress too. The leader's uncommitted membership may already
+  // lack a replica, which then gets no entries.
+  [[nodiscard]] std::tuple<std::size_t, LogIndex, LogIndex> get_slowest_progress() {
     const int leader = find_elected_leader();
     if (leader < 0) return {};
     std::vector<LogIndex> last_indexes;
@@ -344,7 +346,7 @@ class RandomSimulation {
       last_indexes.push_back(cluster_.get_status(index).last_index);
       applied_indexes.push_back(cluster_.get_replica(index).applied_index);
     }
-    return {std::ranges::min(last_indexes), std::ranges::min(applied_indexes)};
+    return {last_indexes.size(), std::ranges::min(last_indexes), std::ranges::min(applied_indexes)};
   }
 
   bool run_until_final_command() {
