@@ -61,7 +61,7 @@ void Election::handle_leader_contact(const std::string& address, Duration electi
   is_vote_unsent_ = false;
   restart_timer();
   // Without a random factor: decide_pre_vote separates simultaneous candidates.
-  if (silence_timeout < election_timeout) {
+  if (silence_timeout != election_timeout) {
     timer_factor_ = to_seconds(silence_timeout) / to_seconds(election_timeout);
   }
 }

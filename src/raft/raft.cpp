@@ -124,6 +124,7 @@ struct Node::Roles {
     if (!has_won) return;
     spdlog::info("raft {}: leading term {}", context.options.address, to_number(context.term));
     leader = std::make_unique<Leader>(context, election.get_timeout());
+    silence_timeout.record_contact(context.term, context.options.min_election_timeout);
     election.handle_leader_contact(context.options.address, context.options.min_election_timeout,
                                    context.options.min_election_timeout);
   }

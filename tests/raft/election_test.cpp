@@ -211,6 +211,23 @@ TEST(RaftElectionTest, DoesNotRepeatFalseSuspicionWithTheNextLeader) {
   EXPECT_EQ(scenario.get_status(0).term, get_successor(first_term));
 }
 
+TEST(RaftElectionTest, KeepsLeaderAlthoughEachTakeoverExceedsTheElectionTimeout) {
+  Scenario scenario;
+  int takeover_count = 0;
+  for (Term term{}; term != scenario.get_status(0).term; ++takeover_count) {
+    ASSERT_LT(takeover_count, 4);
+    term = scenario.get_status(0).term;
+    const int leader_index = scenario.find_leader();
+    scenario.pause_replica(leader_index);
+    scenario.run_for(1s);
+    scenario.resume_replica(leader_index);
+    scenario.run_for(200ms);
+  }
+  scenario.run_for(5s);
+  scenario.pause_replica(scenario.find_leader());
+  EXPECT_LT(scenario.commit_command("later"), 750ms);
+}
+
 TEST(RaftElectionTest, AdaptsTimeoutToRoundTrip) {
   Scenario scenario;
   scenario.network.latency = 120ms;
