@@ -1,6 +1,7 @@
 #include "authority/feed_mirror.h"
 
 #include <array>
+#include <utility>
 
 namespace nimbara {
 
@@ -40,8 +41,8 @@ void MirrorStore::apply_pose(const PoseRow& row, const Object& object, Tick tick
   Object& stored = store_.get_elements()[index];
   stored.pose = {stored.pose.instance, row.position, row.velocity, row.heading};
   stored.last_move_sequence = row.last_move_sequence;
-  stored.tick = tick;
-  observer_.handle_movement({&index, 1});
+  // A holder topic repeats its root's pose in each batch with that root's partition and tick.
+  if (std::exchange(stored.tick, tick) != tick) observer_.handle_movement({&index, 1});
 }
 
 ObjectIndex MirrorStore::put_object(const proto::Object& message) {

@@ -55,7 +55,9 @@ class MergedStoreTest : public testing::Test, public MirrorObserver, public Merg
     EXPECT_EQ(store_.get_store().get(ObjectId{item_id}).holder, ObjectId{receiver_id});
   }
 
-  void handle_movement(std::span<const ObjectIndex> /*indexes*/) override {}
+  void handle_movement(std::span<const ObjectIndex> indexes) override {
+    step_count_ += indexes.size();
+  }
   void handle_upsert(ObjectIndex /*index*/, const Object* /*before*/) override {}
   void handle_removal(ObjectIndex /*index*/) override {}
   void handle_arrival(ObjectId /*id*/, ShardId /*shard*/) override {}
@@ -67,7 +69,20 @@ class MergedStoreTest : public testing::Test, public MirrorObserver, public Merg
   FeedSubscription subscription_{link_};
   MergedStore store_{*this, *this};
   bool is_sender_lent_ = false;
+  std::size_t step_count_ = 0;
 };
+
+TEST_F(MergedStoreTest, ReportsNoStepForRepeatedPoseOfHolder) {
+  report_holder(0, sender_id, 5, /*has_item=*/true);
+  proto::FeedUpdate update;
+  update.set_request(1);
+  append_pose_row({.id = ObjectId{sender_id}}, *update.add_poses());
+  for (const std::uint64_t tick : {5, 6, 6}) {
+    update.mutable_batch()->set_tick(tick);
+    ASSERT_TRUE(store_.apply_update(ShardId{0}, subscription_, update));
+    EXPECT_EQ(step_count_, tick - 5);
+  }
+}
 
 TEST_F(MergedStoreTest, WithholdsInventoryThatLostItemAheadOfItsOwnFeed) {
   report_holder(0, sender_id, 5, /*has_item=*/true);
