@@ -51,6 +51,14 @@ TEST_F(RoundSchedulerTest, RepeatsSlotForLatePartition) {
   EXPECT_THAT(round.due_slots, ElementsAre(Slot{101}));
 }
 
+TEST_F(RoundSchedulerTest, SendsLateStepBeforeItsPartitionReachesTheUnsentSlot) {
+  scheduler_.record_update(shard, make_step(1, 101), start);
+  std::ignore = scheduler_.start_round(start + 8ms);
+  scheduler_.record_update(shard, make_step(1, 102), start + 50ms);
+  scheduler_.record_update(shard, make_step(2, 101), start + 51ms);
+  EXPECT_TRUE(scheduler_.is_round_due_before(shard, make_step(2, 102).batch(), start + 52ms));
+}
+
 TEST_F(RoundSchedulerTest, DoesNotWaitForOftenLatePartitionUntilItRecovers) {
   std::vector<Duration> waits;
   for (int index = 0; index < 12; ++index) {

@@ -41,10 +41,13 @@ bool RoundScheduler::is_round_due_before(ShardId shard, const proto::BatchHeader
   const auto partition = progress->second.partitions.find(PartitionId{header.partition()});
   if (partition == progress->second.partitions.end()) return false;
   const Slot slot{header.slot()};
-  // After an outage each partition has several steps, and one round per slot must suffice.
+  // After an outage each partition has several steps, and one round per slot must suffice. Its
+  // sign is a new slot right after the previous slot's round.
+  const bool is_after_outage =
+      highest_slot_ > published_slot_ &&
+      first_step_time_ < main_round_time_ + main_round_duration_ + step_timeout;
   return partition->second.unsent_slot.value_or(slot) < slot &&
-         (slot > highest_slot_ || highest_slot_ == published_slot_) &&
-         now >= get_earliest_round_time();
+         (slot > highest_slot_ || !is_after_outage) && now >= get_earliest_round_time();
 }
 
 void RoundScheduler::record_update(ShardId shard, const proto::FeedUpdate& update, Instant now) {
