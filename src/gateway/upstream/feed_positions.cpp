@@ -34,8 +34,13 @@ bool FeedPositions::can_start_view(std::span<const ShardId> shards, Instant now)
     return is_current(shard) || links_.find_feed(shard)->monitor.is_stalled();
   };
   if (!std::ranges::all_of(shards, is_current_or_stalled)) return false;
-  return !check_feeds(now) ||
-         !mirror_.get_locator().has_departure(now - max_arrival_wait, confirmation_time_);
+  if (check_feeds(now)) {
+    return !mirror_.get_locator().has_departure(now - max_arrival_wait, confirmation_time_);
+  }
+  // Until the other linked shards are current too, every object in transit would be withheld.
+  return now >= start_time_ + max_arrival_wait ||
+         std::ranges::any_of(links_.get_feeds(),
+                             [](const auto& entry) { return entry.second.monitor.is_silent(); });
 }
 
 // An object without a source may be in any shard that is not current.

@@ -103,7 +103,9 @@ void ObjectLocator::handle_arrival(ObjectId id, ShardId shard) {
 void ObjectLocator::handle_departure(ObjectId id, ShardId shard, Epoch epoch) {
   if (!is_search_needed(id, shard)) return store_.drop_object(id);
   const bool is_sealed = epoch != Epoch{};
-  start_search(id, {shard, epoch, is_sealed ? now_ + locate_interval : now_, now_, updated_shard_});
+  // Not now_: the departure must compare as later than a confirmation in the latest poll.
+  const Instant now = links_.get_time();
+  start_search(id, {shard, epoch, is_sealed ? now + locate_interval : now, now, updated_shard_});
 }
 
 void ObjectLocator::handle_removal(ObjectId id) {

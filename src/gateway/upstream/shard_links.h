@@ -55,6 +55,7 @@ class ShardLinks {
   [[nodiscard]] const std::map<ShardId, ShardFeed>& get_feeds() const { return pool_.get_links(); }
   // Returns the highest index that a link to `shard` has reached, also a dropped one.
   [[nodiscard]] LogIndex get_index(ShardId shard) const;
+  [[nodiscard]] Instant get_time() const { return environment_.get_time(); }
 
   // Redials silent leaders and drops idle links. Returns the shards of the latter.
   [[nodiscard]] std::vector<ShardId> check_links(Instant now);
