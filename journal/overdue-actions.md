@@ -68,6 +68,9 @@ Only one of the six runs held every gate on those 4 cores, and they don't separa
 stays because it keeps the grants out of the players' commit. Three runs had a clock rate of 0.98, with a
 drain across the end of a 5 s interval; one with the drains inside the intervals had 0.996.
 
+In those runs the partition did not wake for the second part, which so left at the node's next poll, up to half
+a slot after the step. The version that wakes has not been timed.
+
 ## The plaza of 5,000
 
 In one 5 s profile on the shared machine, whose run was overloaded, the eight nodes took 0.5 core, the busiest

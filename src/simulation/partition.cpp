@@ -168,7 +168,7 @@ Instant Partition::poll() {
   return std::min(
       {std::max(std::min(step_time, get_early_step_time()), scheduler_.get_earliest_step_time()),
        inputs_.get_retry_time(), planner_.get_order_deadline(), loans_.get_poll_time(),
-       writer_.get_flush_time()});
+       writer_.get_flush_time(), planner_.get_bulk_departure_time()});
 }
 
 bool Partition::has_script_work() const {

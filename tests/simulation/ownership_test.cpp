@@ -104,12 +104,18 @@ TEST_F(OwnershipTest, DrainHandsOffPlayersFirstAtALimitedRateAndThenExits) {
   install_map(areas);
   cluster_.run_for(300ms);
   std::vector<proto::Handoff> handoffs;
+  std::vector<Instant> save_times;
   for (const FakeLeader::SavedRecord& saved : get_leader().get_saved_records()) {
-    if (saved.record.has_handoff()) handoffs.push_back(saved.record.handoff());
+    if (!saved.record.has_handoff()) continue;
+    handoffs.push_back(saved.record.handoff());
+    save_times.push_back(saved.time);
   }
   ASSERT_EQ(handoffs.size(), 6U);
-  EXPECT_EQ(handoffs[0].groups_size(), 32);
-  EXPECT_EQ(handoffs[1].groups_size(), 500 - 32);
+  for (const std::size_t index : {0U, 2U}) {
+    EXPECT_EQ(handoffs[index].groups_size(), 32);
+    EXPECT_EQ(handoffs[index + 1].groups_size(), 500 - 32);
+    EXPECT_NEAR(to_milliseconds(save_times[index + 1] - save_times[index]), 12, 1);
+  }
   EXPECT_EQ(ObjectId{handoffs[0].groups(0).members(0).object()}, player);
   EXPECT_TRUE(get_leader().get_heartbeats().at(west_session).loads().empty());
   EXPECT_TRUE(west_host_.is_running());
