@@ -63,6 +63,30 @@ TEST_F(GatewayRegistryTest, RefusesReportWithoutAddress) {
   expect_refusal(gateway, "needs an address");
 }
 
+TEST_F(GatewayRegistryTest, SlowGatewayLeavesTheStatusOnceNoGatewayReports) {
+  const auto count_slow_machines = [&] {
+    const ConnectionId connection = connect_peer(Role::administrator);
+    send_text(connection, "status_request {}");
+    return take_replies(connection).back().status().slow_machines_size();
+  };
+  for (Duration elapsed{}; elapsed < 2s; elapsed += 250ms) {
+    for (const ConnectionId connection : {gateway, other}) {
+      proto::GatewayReport report;
+      report.set_address("name");
+      report.set_is_unadvertised(true);
+      report.set_delay_us(connection == other ? 70'000 : 2'000);
+      proto::ToReplica message;
+      message.set_gateway_report(report.SerializeAsString());
+      send_message(connection, message);
+    }
+    advance_time(250ms);
+  }
+  ASSERT_EQ(count_slow_machines(), 1);
+
+  advance_time(4s);
+  EXPECT_EQ(count_slow_machines(), 0);
+}
+
 TEST(SlowGatewaysTest, NamesOnlyAGatewayThatIsSlowerThanItsPeers) {
   SlowGateways gateways;
   Instant now{1h};

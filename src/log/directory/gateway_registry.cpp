@@ -52,6 +52,7 @@ void GatewayRegistry::handle_report(ConnectionId connection, const std::string& 
 }
 
 Instant GatewayRegistry::poll(Instant now) {
+  slow_gateways_.compare_gateways(now);
   if (gateways_.empty()) return Instant::max();
   if (now < plan_time_) return plan_time_;
   // The reports may be waiting for a leader that was paused.

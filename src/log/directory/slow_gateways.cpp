@@ -1,7 +1,8 @@
 #include "log/directory/slow_gateways.h"
 
-#include <algorithm>
 #include <vector>
+
+#include "coordinator/median.h"
 
 namespace nimbara::shard {
 namespace {
@@ -21,7 +22,7 @@ void SlowGateways::record_report(ConnectionId connection, const proto::GatewayRe
   gateway.figures.set_lateness_us(report.lateness_us());
   if (!gateway.detector.is_slow()) gateway.figures.clear_action();
   if (report.has_lost_clients()) gateway.figures.set_action("clients switched");
-  if (now >= comparison_time_) compare_gateways(now);
+  compare_gateways(now);
 }
 
 void SlowGateways::describe_slow_machines(proto::Status& status) const {
@@ -30,20 +31,19 @@ void SlowGateways::describe_slow_machines(proto::Status& status) const {
   }
 }
 
-// The peers' delay is the lower median of all.
 void SlowGateways::compare_gateways(Instant now) {
+  if (now < comparison_time_) return;
   comparison_time_ = now + comparison_interval;
   std::erase_if(gateways_,
                 [&](const auto& entry) { return now - entry.second.report_time > report_timeout; });
-  std::vector<std::uint32_t> delays_us;
-  delays_us.reserve(gateways_.size());
+  std::vector<Duration> delays;
+  delays.reserve(gateways_.size());
   for (const auto& [connection, gateway] : gateways_)
-    delays_us.push_back(gateway.figures.delay_us());
-  const auto median = delays_us.begin() + (std::ssize(delays_us) - 1) / 2;
-  std::ranges::nth_element(delays_us, median);
+    delays.emplace_back(gateway.figures.delay_us() * 1us);
+  const Duration peer_delay = coordinator::find_lower_median(delays);
   for (auto& [connection, gateway] : gateways_) {
-    gateway.figures.set_peer_delay_us(*median);
-    gateway.detector.compare_delays(now, gateway.figures.delay_us() * 1us, *median * 1us);
+    gateway.figures.set_peer_delay_us(to_microseconds(peer_delay));
+    gateway.detector.compare_delays(now, gateway.figures.delay_us() * 1us, peer_delay);
   }
 }
 

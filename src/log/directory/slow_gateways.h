@@ -13,6 +13,8 @@ namespace nimbara::shard {
 class SlowGateways {
  public:
   void record_report(ConnectionId connection, const proto::GatewayReport& report, Instant now);
+  // Also drops expired reports, so call it in each poll.
+  void compare_gateways(Instant now);
   void describe_slow_machines(proto::Status& status) const;
 
  private:
@@ -21,8 +23,6 @@ class SlowGateways {
     Instant report_time;
     SlownessDetector detector{{.margin = 20ms}};
   };
-
-  void compare_gateways(Instant now);
 
   std::map<ConnectionId, Gateway> gateways_;
   Instant comparison_time_;
