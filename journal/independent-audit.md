@@ -208,3 +208,9 @@ had received a channel event; its record was not available to confirm it.
 
 Checkpoints, splits, takeovers, group handoffs and inputs during a majority's stop still follow from the
 thresholds, the faults and the load, not from the scenario.
+
+## Moves during another shard's outage
+
+A step at a border waits for the neighbour's doors, so 4b0bbb8 excused such a move, and also any move during a
+stopped loan. A review narrowed both. A stopped group still acknowledges its moves, which a test now shows. And
+a grant long before the outage is no excuse, since the node had the time to load the doors.

@@ -43,9 +43,9 @@ export async function checkEvidence(evidence, findings) {
   const timeline = new Timeline();
   const listShards = (...range) => (shardCount > 1 ? timeline.listShards(...range) : [0]);
   const listBorrowers = (...range) => timeline.listBorrowers(...range);
-  const listStepShards = (id, ...interval) => [
-    ...[id, ...timeline.listStoppingBorrowers(id, ...interval)].flatMap((root) => listShards(root, ...interval)),
-    ...timeline.listDoorShards(id, ...interval, replay.definition.districts ?? []),
+  const listStepShards = (id, startTime, endTime, fault) => [
+    ...listShards(id, startTime, endTime),
+    ...timeline.listDoorShards(id, startTime, endTime, fault, replay.definition.districts ?? []),
   ];
   const observer = { report, reportTiming, count, checkDelay, listShards, listStepShards, listBorrowers };
   const handleChange = (...change) => isScripted && timeline.addVersion(replay, ...change);

@@ -32,7 +32,7 @@ export class Findings {
     for (const fault of this.faults) {
       if (!fault.exceedsSingleFailure || fault.startTime > endTime || fault.endTime < startTime)
         continue;
-      if (fault.shard !== undefined && listShards?.()?.includes(fault.shard) === false) continue;
+      if (fault.shard !== undefined && listShards?.(fault)?.includes(fault.shard) === false) continue;
       delay -= Math.min(endTime, fault.endTime) - Math.max(startTime, fault.startTime);
     }
     this.maxDelays.set(promise, Math.max(delay, this.maxDelays.get(promise) ?? 0));

@@ -23,7 +23,7 @@ export class LoginChecks {
         text: `move ${sequence}`,
         time,
         resultTime: this.moveTimes[index],
-        listNeededShards: (endTime) => this.listStepShards(character, time, endTime),
+        listNeededShards: (endTime, fault) => this.listStepShards(character, time, endTime, fault),
       })),
       ...actions.map((action) => ({
         text: `action ${action.sequence}`,
@@ -38,7 +38,7 @@ export class LoginChecks {
     for (const { text, time, resultTime, listNeededShards } of inputs) {
       const endTime = resultTime ?? end.time;
       const describe = () => `${text} of ${this.name}`;
-      this.checkDelay("P8", describe, time, endTime, () => listNeededShards?.(endTime));
+      this.checkDelay("P8", describe, time, endTime, (fault) => listNeededShards?.(endTime, fault));
       for (const { majorityStopTime, majorityResumeTime, shard } of faults) {
         if (!(time > majorityStopTime && time < majorityResumeTime)) continue;
         const shards = this.listShards(character, time, endTime);

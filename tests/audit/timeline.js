@@ -1,6 +1,6 @@
 // Every saved version of every root, in causal order. Only the scripted world is small enough.
 import { IN_TRANSIT } from "./crossings.js";
-import { QUANTA_PER_METER, decodeMessage } from "./schema.js";
+import { QUANTA_PER_METER } from "./schema.js";
 import { getOrInsert } from "./support.js";
 
 // A node has the doors around a character this long after a grant or a teleport.
@@ -53,17 +53,12 @@ export class Timeline {
     return [...new Set(borrowers)].filter((borrower) => borrower !== "0");
   }
 
-  // Returns the roots that had a loan which stopped the object in the interval.
-  listStoppingBorrowers(id, startTime, endTime) {
-    return this.listVersions(id, startTime, endTime)
-      .filter(({ server_state }) => decodeMessage("ServerState", server_state).is_stopped_by_loan)
-      .map(({ borrower }) => borrower);
-  }
-
-  // Returns the shards whose doors a step in the interval needed, and its node may have lacked.
-  listDoorShards(id, startTime, endTime, districts) {
+  // Returns the shards whose doors a step in the interval needed, and its node may have lacked
+  // during `fault`.
+  listDoorShards(id, startTime, endTime, fault, districts) {
     const lastChangeTime = this.listVersions(id, startTime, startTime)[0]?.origin.time ?? startTime;
-    const [first, ...others] = this.listVersions(id, lastChangeTime - DOOR_LOAD_TIME_MS, endTime);
+    const minArrivalTime = Math.max(lastChangeTime, fault.startTime) - DOOR_LOAD_TIME_MS;
+    const [first, ...others] = this.listVersions(id, minArrivalTime, endTime);
     if (others.every(({ epoch, jumpSlot }) => epoch === first.epoch && jumpSlot === first.jumpSlot))
       return [];
     return this.listVersions(id, startTime, endTime).flatMap(({ x, y, links }) => {

@@ -357,6 +357,21 @@ TEST_F(LoansTest, ContendedRelativeTeleportsStartFromCurrentPosition) {
   EXPECT_GT(get_object(lender_).pose.velocity.x, 0);
 }
 
+TEST_F(LoansTest, MoveIsAcknowledgedDuringStoppedLoanToStoppedShard) {
+  start_city();
+  start_walking_over_slow_links(lender_);
+  queue_script(borrower_, "push", {lender_});
+  wait_until([&] { return game::is_stopped_by_loan(*get_object(lender_).data); });
+  stop_shard(1);
+  const Object before = get_object(lender_);
+
+  get_driver().set_velocity(lender_, {0, 5'000, 0});
+  cluster.run_for(500ms);
+
+  EXPECT_EQ(get_object(lender_).last_move_sequence, before.last_move_sequence + 1);
+  EXPECT_EQ(get_object(lender_).pose.position, before.pose.position);
+}
+
 TEST_F(LoansTest, StoppedLoanSurvivesTakeover) {
   start_city();
   start_walking_over_slow_links(lender_);
