@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "core/process.h"
+#include "core/segment_counter.h"
 #include "net/address.h"
 #include "net/asio_types.h"
 
@@ -56,6 +57,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Starts writing the queue.
   virtual void flush() = 0;
   [[nodiscard]] virtual std::size_t get_queued_byte_count() const = 0;
+  [[nodiscard]] virtual std::optional<SegmentCounts> read_segment_counts() const { return {}; }
   // Writes the queue and waits for the peer's close, for at most one second.
   void close();
 

@@ -7,6 +7,7 @@
 #include "core/limits.h"
 #include "net/connection.h"
 #include "net/socket_poller.h"
+#include "net/tcp_info.h"
 #include "net/websocket_frames.h"
 #include "net/websocket_handshake.h"
 
@@ -29,6 +30,10 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
 
   [[nodiscard]] std::size_t get_queued_byte_count() const override {
     return output_.size() - written_byte_count_;
+  }
+
+  [[nodiscard]] std::optional<SegmentCounts> read_segment_counts() const override {
+    return read_tcp_info(descriptor_);
   }
 
  private:

@@ -213,6 +213,11 @@ std::size_t SocketHost::get_queued_byte_count(ConnectionId id) {
   return link == nullptr ? 0 : link->connection->get_queued_byte_count();
 }
 
+std::optional<SegmentCounts> SocketHost::read_segment_counts(ConnectionId id) {
+  const Link* link = find_established_link(id);
+  return link == nullptr ? std::nullopt : link->connection->read_segment_counts();
+}
+
 void SocketHost::run_in_background(WorkQueue queue, std::function<void()> work,
                                    std::function<void()> completion) {
   auto& work_queue = work_queues_.at(to_number(queue));

@@ -9,6 +9,7 @@
 
 #include "core/containers.h"
 #include "core/ids.h"
+#include "core/segment_counter.h"
 #include "net/event_loop.h"
 #include "net/listener.h"
 #include "net/openssl.h"
@@ -39,7 +40,7 @@ struct LoopState {
   SenderPool senders;  // After `context`, which its threads use.
 };
 
-class SocketHost final : public Host, private ConnectionObserver {
+class SocketHost final : public Host, public SegmentCounter, private ConnectionObserver {
  public:
   SocketHost(LoopState& loop, HostOptions options);
 
@@ -57,6 +58,7 @@ class SocketHost final : public Host, private ConnectionObserver {
   void defer_player_reads(Instant time) override { loop_.poller.defer_read(time); }
   void close(ConnectionId id) override;
   [[nodiscard]] std::size_t get_queued_byte_count(ConnectionId id) override;
+  [[nodiscard]] std::optional<SegmentCounts> read_segment_counts(ConnectionId id) override;
   void run_in_background(WorkQueue queue, std::function<void()> work,
                          std::function<void()> completion) override;
   [[nodiscard]] Duration get_cpu_time() override;

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "core/limits.h"
+#include "core/segment_counter.h"
 #include "net/address.h"
 #include "net/files.h"
 #include "net/openssl.h"
@@ -58,6 +59,19 @@ class LinkTest : public LinkFixture, public testing::WithParamInterface<std::str
 
 INSTANTIATE_TEST_SUITE_P(, LinkTest, testing::Values("peer", "senders", "ws", "wss"),
                          [](const auto& parameter) { return parameter.param; });
+
+TEST_F(LinkFixture, CountsSegmentsOfPlayerLink) {
+  ScriptedProcess server(loop_, {.listen_address = "ws://:0"});
+  ScriptedProcess client(loop_);
+  std::optional<SegmentCounts> counts;
+  server.connect_callback = [&](ConnectionId connection) {
+    counts = dynamic_cast<SegmentCounter&>(server.host).read_segment_counts(connection);
+    loop_.stop();
+  };
+  client.dial_process(server);
+  loop_.run();
+  EXPECT_GT(counts.value_or(SegmentCounts{}).sent_count, 0U);
+}
 
 TEST_F(LinkFixture, SecureClientRefusesUntrustedOrMisnamedServer) {
   const ServerCertificate misnamed =

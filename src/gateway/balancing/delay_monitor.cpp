@@ -108,7 +108,9 @@ void DelayMonitor::finish_interval(Instant now) {
       decay * recent_trial_count_ + static_cast<double>(client_samples_.trial_count);
   recent_loss_count_ = decay * recent_loss_count_ + static_cast<double>(client_samples_.loss_count);
   client_delays_.add_sample(now, take_client_delay());
-  const Duration client_delay = client_delays_.get_tail(now).value_or(Duration{});
+  const LossDelays loss_delays = retransmissions_.measure_delays(now);
+  const Duration client_delay =
+      std::max(client_delays_.get_tail(now).value_or(Duration{}), loss_delays.minimum);
   erase_if(account_quotas_, [&](const auto& entry) {
     return now > entry.second.next_sample_time + account_quota_lifetime;
   });
@@ -127,6 +129,7 @@ void DelayMonitor::finish_interval(Instant now) {
     const auto [minimum, maximum] = std::ranges::minmax(delays.totals);
     delays.range = {delays.totals.size() < range_interval_count ? Duration{} : minimum,
                     now < delays.stall_expiry_time ? std::max(maximum, delays.stall) : maximum};
+    delays.range.maximum = std::max(delays.range.maximum, machine_delay + loss_delays.maximum);
   }
 }
 

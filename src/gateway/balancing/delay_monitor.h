@@ -8,6 +8,7 @@
 
 #include "core/containers.h"
 #include "core/lateness_monitor.h"
+#include "gateway/balancing/retransmission_monitor.h"
 #include "gateway/balancing/round_trip_meter.h"
 #include "gateway/upstream/shard_links.h"
 
@@ -28,12 +29,18 @@ struct DelayRange {
 class DelayMonitor {
  public:
   DelayMonitor(Environment& environment, const ShardLinks& links)
-      : environment_(environment), links_(links), lateness_(environment) {}
+      : environment_(environment),
+        links_(links),
+        lateness_(environment),
+        retransmissions_(dynamic_cast<SegmentCounter*>(&environment)) {}
 
   // Call it in each poll, after LogMonitor::check_probe. Returns its next deadline.
   [[nodiscard]] Instant poll();
   // All connections of `account` together count as much as one.
   void record_client_sample(const std::string& account, const RoundTripSample& sample, Instant now);
+  void record_active_connection(const std::string& account, ConnectionId connection, Instant now) {
+    retransmissions_.offer_connection(account, connection, now);
+  }
 
   [[nodiscard]] DelayRange get_delays(ShardId shard) const;
   [[nodiscard]] Duration get_lateness() const { return lateness_.get_lateness(); }
@@ -74,6 +81,7 @@ class DelayMonitor {
   Environment& environment_;
   const ShardLinks& links_;
   LatenessMonitor lateness_;
+  RetransmissionMonitor retransmissions_;
   std::map<ShardId, ShardDelays> shards_;
   ClientSamples client_samples_;
   HashMap<std::string, AccountQuota> account_quotas_;

@@ -34,6 +34,7 @@ class PlayerChannel {
 
   // Returns false if the copies would soon delay or throttle the originals.
   [[nodiscard]] bool can_afford_copies(Instant now) const;
+  [[nodiscard]] ConnectionId get_connection() const { return connection_; }
   [[nodiscard]] bool is_closed() const { return is_closed_; }
   // Returns whether too many bytes are queued or unread.
   [[nodiscard]] bool is_congested() const;

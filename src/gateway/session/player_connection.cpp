@@ -47,6 +47,8 @@ void PlayerConnection::handle_message(std::string_view bytes, Instant now) {
   } else {
     if (const auto sample = channel_.measure_round_trip(message, now); sample && claims_) {
       context_.delays.record_client_sample(claims_->account, *sample, now);
+      if (session_)
+        context_.delays.record_active_connection(claims_->account, channel_.get_connection(), now);
       if (redundancy_) redundancy_->record_round_trip(sample->round_trip, now);
     }
     channel_.record_receipt(message.received_byte_count(), now);
