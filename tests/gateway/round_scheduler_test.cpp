@@ -59,6 +59,20 @@ TEST_F(RoundSchedulerTest, SendsLateStepBeforeItsPartitionReachesTheUnsentSlot) 
   EXPECT_TRUE(scheduler_.is_round_due_before(shard, make_step(2, 102).batch(), start + 52ms));
 }
 
+TEST_F(RoundSchedulerTest, SendsEveryStepOfBacklogOnlyIfRoundsAreShort) {
+  scheduler_.record_update(shard, make_step(1, 101), start);
+  std::ignore = scheduler_.start_round(start);
+  for (const Duration round_duration : {1ms, 20ms}) {
+    RoundScheduler scheduler = scheduler_;
+    const Instant now = start + round_duration;
+    scheduler.finish_round(now);
+    scheduler.record_update(shard, make_step(1, 102), now);
+    scheduler.record_update(shard, make_step(2, 101), now);
+    EXPECT_EQ(scheduler.is_round_due_before(shard, make_step(2, 102).batch(), now),
+              round_duration == 1ms);
+  }
+}
+
 TEST_F(RoundSchedulerTest, DoesNotWaitForOftenLatePartitionUntilItRecovers) {
   std::vector<Duration> waits;
   for (int index = 0; index < 12; ++index) {

@@ -41,13 +41,18 @@ bool RoundScheduler::is_round_due_before(ShardId shard, const proto::BatchHeader
   const auto partition = progress->second.partitions.find(PartitionId{header.partition()});
   if (partition == progress->second.partitions.end()) return false;
   const Slot slot{header.slot()};
-  // After an outage each partition has several steps, and one round per slot must suffice. Its
-  // sign is a new slot right after the previous slot's round.
+  if (partition->second.unsent_slot.value_or(slot) >= slot || now < get_earliest_round_time()) {
+    return false;
+  }
+  // After an outage each partition has several steps. Its sign is a new slot right after the
+  // previous slot's round. One round per slot must then suffice, unless rounds are short.
   const bool is_after_outage =
       highest_slot_ > published_slot_ &&
       first_step_time_ < main_round_time_ + main_round_duration_ + step_timeout;
-  return partition->second.unsent_slot.value_or(slot) < slot &&
-         (slot > highest_slot_ || !is_after_outage) && now >= get_earliest_round_time();
+  if (slot > highest_slot_ || !is_after_outage) return true;
+  std::int64_t partition_count = 0;
+  for (const auto& [id, other] : shards_) partition_count += std::ssize(other.partitions);
+  return main_round_duration_ * partition_count <= slot_duration_ / 2;
 }
 
 void RoundScheduler::record_update(ShardId shard, const proto::FeedUpdate& update, Instant now) {
