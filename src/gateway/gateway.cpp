@@ -199,8 +199,10 @@ class Gateway::Server {
       install_definition(update.definition());
     }
     feed.monitor.record_update(now);
-    context_.scheduler.set_lagging(feed.shard, feed.monitor.is_lagging(now));
-    if (context_.scheduler.is_round_due_before(feed.shard, update.batch(), now)) {
+    const bool is_lagging = feed.monitor.is_lagging(now);
+    context_.scheduler.set_lagging(feed.shard, is_lagging);
+    // Inputs and delay measurements wait for the poll, so only the poll starts a backlog's rounds.
+    if (!is_lagging && context_.scheduler.is_round_due_before(feed.shard, update.batch(), now)) {
       publish_round(context_.scheduler.start_round(now), now);
     }
     if (!context_.world.apply_update(feed, update)) return;

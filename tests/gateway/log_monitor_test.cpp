@@ -33,6 +33,14 @@ TEST_F(LogMonitorTest, ReportsLagButNoSilenceBehindOwnBacklog) {
   EXPECT_TRUE(monitor_.make_heartbeat(now_).is_lagging());
 }
 
+TEST_F(LogMonitorTest, ReportsLagAndSendsReceiptWhileBacklogDelaysTheNextProbe) {
+  monitor_.record_update(now_ + 300ms);
+  EXPECT_FALSE(monitor_.is_lagging(now_ + 300ms));
+  monitor_.record_update(now_ + 500ms);
+  EXPECT_TRUE(monitor_.is_lagging(now_ + 500ms));
+  EXPECT_EQ(receipt_count_, 2);
+}
+
 TEST_F(LogMonitorTest, ReportsSilenceWhenFeedIsReadAndProbeIsUnanswered) {
   run_polls(/*update_period=*/2);
   EXPECT_EQ(monitor_.make_heartbeat(now_).log_silence_ms(), 1'000U);

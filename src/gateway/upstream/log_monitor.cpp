@@ -50,14 +50,16 @@ void LogMonitor::check_probe(Instant now) {
 
 void LogMonitor::record_update(Instant now) {
   update_time_ = now;
-  has_new_update_ = true;
-  if (!is_probe_pending_ || now - std::max(probe_time_, receipt_time_) < receipt_interval) return;
+  // A backlog also delays the poll that sends the next probe.
+  if (!std::exchange(has_new_update_, true) && !is_probe_pending_) wait_start_time_ = now;
+  if (now - std::max({probe_time_, answer_time_, receipt_time_}) < receipt_interval) return;
   receipt_time_ = now;
   send_receipt_();
 }
 
 bool LogMonitor::is_lagging(Instant now) const {
-  return last_wait_ > max_lag || (is_probe_pending_ && now - wait_start_time_ > max_lag);
+  const bool is_waiting = is_probe_pending_ || has_new_update_;
+  return last_wait_ > max_lag || (is_waiting && now - wait_start_time_ > max_lag);
 }
 
 std::uint32_t LogMonitor::get_silence_ms() const {
