@@ -33,9 +33,10 @@ step, and the feed has not. Against the former encoding, about 3 MB/s, the ratio
 In a cold start all players log in before there are areas, and nearly all then move once, within about 6 s.
 A plaza of 2,000 made 1,200 to 1,400 switches at its start, so a single crowd is no longer divided.
 
-## Not solved: bots offline in an overload
+## Bots offline in an overload
 
 With 3,000 players, and servers and bots confined to six cores, 188 bots had no answering connection after
 55 s. An older build with unadvertised gateways had none missing. Two other overloaded starts lacked 5 and
 23, the latter without any ended session. A wrong guess: that redirects by the hash delayed their logins.
 A city of one district now gives no advice until it has areas, and 128 were still missing.
+[overload-loops.md](overload-loops.md) has the cause.

@@ -171,6 +171,7 @@ void GatewayPair::handle_active_message(GatewayConnection& active, std::string_v
     if (frame.has_welcome()) {
       proof_ = frame.welcome().session();
       failed_dial_count_ = 0;
+      timeout_count_ = 0;
     }
     listener_.handle_frame(frame);
   }

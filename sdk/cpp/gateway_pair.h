@@ -88,6 +88,7 @@ class GatewayPair {
   Instant candidate_time_;      // Of the next search for a better standby.
   Instant dial_time_;
   std::size_t failed_dial_count_ = 0;
+  std::size_t timeout_count_ = 0;  // Of active connections, since the latest welcome.
   std::optional<proto::SessionProof> proof_;
   ResumePoint resume_point_;
   std::uint32_t shard_ = 0;  // Of the character, according to the active gateway.

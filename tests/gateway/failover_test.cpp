@@ -156,6 +156,35 @@ TEST_F(FailoverTest, LogsInThroughWorkingGateway) {
   EXPECT_EQ(working_gateway.get_process<Gateway>()->get_session_count(), 6U);
 }
 
+TEST_F(FailoverTest, LoginWaitsLongerAfterEveryGatewayHasTimedOut) {
+  SimulatedHost& first = add_gateway();
+  SimulatedHost& second = add_gateway();
+  cluster_.run_for(2s);
+  get_log().add_account("late", make_pose(0, 0));
+  const Player& player = start_player({.token = make_token("late")});
+  const auto has_client = [](const SimulatedHost& host) {
+    const std::vector<Metric> metrics = host.get_process<Gateway>()->report_health().metrics;
+    return std::ranges::any_of(metrics, [](const Metric& metric) {
+      return metric.name.ends_with("gateway_connections") && metric.value > 0;
+    });
+  };
+  ASSERT_TRUE(cluster_.run_until([&] { return has_client(first) || has_client(second); }, 5s));
+  SimulatedHost& busy_gateway = has_client(first) ? first : second;
+  SimulatedHost& other_gateway = has_client(first) ? second : first;
+  busy_gateway.pause();
+  for (const auto& [paused, next] :
+       {std::pair(&busy_gateway, &other_gateway), std::pair(&other_gateway, &busy_gateway)}) {
+    cluster_.run_for(1s);
+    ASSERT_TRUE(cluster_.run_until([&] { return has_client(*next); }, 2s));
+    next->pause();
+    paused->resume();
+  }
+  cluster_.run_for(3s);
+  busy_gateway.resume();
+  wait_for_login(player);
+  EXPECT_EQ(&get_active_gateway(player), &busy_gateway);
+}
+
 class RebalancingTest : public GatewayFixture {
  protected:
   static constexpr std::size_t player_count = 120;

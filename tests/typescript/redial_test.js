@@ -64,3 +64,12 @@ test("a standby gateway that stays down causes at most 12 failures in 4 minutes"
 
   assert.ok(schedule.attemptCount <= 12, `${schedule.attemptCount} dials`);
 });
+
+test("the connect timeout doubles after each pass over the gateways, twice at most", () => {
+  const schedule = new RedialSchedule();
+  const factors = [0, 2, 3, 6, 30].map((timeoutCount) => {
+    schedule.timeoutCount = timeoutCount;
+    return schedule.getTimeoutFactor(3);
+  });
+  assert.deepEqual(factors, [1, 1, 2, 4, 4]);
+});

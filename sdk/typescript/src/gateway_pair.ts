@@ -165,6 +165,7 @@ export class GatewayPair implements SocketListener {
       this.#resumePoint.recordFrame(message.value);
       if (welcome) {
         this.#proof = welcome.session;
+        this.#redials.timeoutCount = 0;
         this.#redials.restartBackoff();
       }
       this.#listener.handleFrame(message.value);
@@ -275,8 +276,10 @@ export class GatewayPair implements SocketListener {
   }
 
   #getConnectTimeout(connection: GatewayConnection): number {
-    if (connection.isConnected) return CONNECT_TIMEOUT;
-    return CONNECT_TIMEOUT + this.#redials.getBrowserDelay(connection.receiveTime);
+    const factor = this.#redials.getTimeoutFactor(this.#options.addresses.length);
+    const timeout = CONNECT_TIMEOUT * factor;
+    if (connection.isConnected) return timeout;
+    return timeout + this.#redials.getBrowserDelay(connection.receiveTime);
   }
 
   #getAbandonTime(connection: GatewayConnection): number {
@@ -302,8 +305,12 @@ export class GatewayPair implements SocketListener {
     if (now >= Math.min(abandonTime, switchTime)) {
       this.#policy.recordTimeout(active, now);
       this.#chooser.avoidGateway(active.advertisedAddress, FAILURE_AVOIDANCE);
-      if (now < abandonTime) this.#swapConnections();
-      else this.#dropConnection(active, "the gateway or its link to the log is silent");
+      if (now < abandonTime) {
+        this.#swapConnections();
+      } else {
+        ++this.#redials.timeoutCount;
+        this.#dropConnection(active, "the gateway or its link to the log is silent");
+      }
       return now;
     }
     if (now >= active.getPingTime(ACTIVE_PING_INTERVAL)) active.sendPing(this.#shard);

@@ -16,11 +16,14 @@ interface Backoff {
 const ACTIVE_BACKOFF: Backoff = { firstDelay: 100, factor: 1.5, maxDelay: 4000 };
 // A gateway that stays down must not make the browser delay the dial after the next failure.
 const STANDBY_BACKOFF: Backoff = { firstDelay: 250, factor: 2, maxDelay: 60_000 };
+const MAX_TIMEOUT_FACTOR = 4;
 const MAX_JITTER_FRACTION = 0.2;
 
 export class RedialSchedule {
   /** The dials since `restartBackoff`. */
   attemptCount = 0;
+  /** The timeouts of active connections since the latest welcome. */
+  timeoutCount = 0;
   #dialTime = 0;
   #jitterFactor = 1;
   #failureTimes: number[] = [];
@@ -37,6 +40,12 @@ export class RedialSchedule {
   getBrowserDelay(dialTime: number): number {
     const oldestTime = this.#failureTimes.at(-UNTHROTTLED_FAILURE_COUNT - 1) ?? -Infinity;
     return dialTime - oldestTime < FAILURE_WINDOW ? MAX_BROWSER_DELAY : 0;
+  }
+
+  /** Each attempt adds to an overload, so the timeout doubles after each pass over the gateways. */
+  getTimeoutFactor(addressCount: number): number {
+    const passCount = Math.floor(this.timeoutCount / Math.max(2, addressCount));
+    return Math.min(2 ** passCount, MAX_TIMEOUT_FACTOR);
   }
 
   recordDial(now: number): void {
