@@ -25,6 +25,11 @@ constexpr std::size_t max_first_frames_per_round = 512;
 // Between the end of a round and one that sends only first frames.
 constexpr Duration join_round_interval = 2ms;
 constexpr Duration shutdown_delay = 100ms;  // Lets the close messages reach the clients.
+// A shutdown closes a group of sessions after each round. If all switched at once, their first
+// frames would take the other gateways several slots, and the clients would miss those steps.
+constexpr std::size_t min_drain_group_size = 32;
+constexpr std::size_t max_drain_group_count = 16;
+constexpr Duration drain_timeout = 1s;
 
 }  // namespace
 
@@ -102,9 +107,11 @@ class Gateway::Server {
     if (std::exchange(can_joining_advance_, false)) advance_joining_sessions(now);
     if (now >= context_.scheduler.get_deadline()) {
       publish_round(context_.scheduler.start_round(now), now);
+      drain_sessions(drain_group_size_, now);
     } else if (now >= get_join_round_time()) {
       publish_round(std::nullopt, now);
     }
+    if (now >= drain_deadline_) drain_sessions(SIZE_MAX, now);
     if (now >= timer_time_) check_timers(now);
     context_.world.get_mirror().poll(now);
     is_finished_ = finish_time_ && now >= *finish_time_;
@@ -117,12 +124,17 @@ class Gateway::Server {
   void request_shutdown() {
     if (finish_time_) return;
     spdlog::info("shutting down; {} sessions switch to other gateways", get_session_count());
-    finish_time_ = context_.environment.get_time() + shutdown_delay;
+    const Instant now = context_.environment.get_time();
+    drain_deadline_ = now + drain_timeout;
+    finish_time_ = drain_deadline_ + shutdown_delay;
+    drain_group_size_ =
+        std::max(min_drain_group_size, established_.size() / max_drain_group_count + 1);
     if (context_.definition) gateway::LoadReport().send_report(context_, /*is_leaving=*/true);
+    const HashSet<const PlayerConnection*> established(established_.begin(), established_.end());
     for (auto& [id, connection] : connections_) {
-      connection->get_channel().close_connection(CloseMessage::REASON_UNAVAILABLE,
-                                                 "the gateway is shutting down");
+      if (!established.contains(connection.get())) close_for_shutdown(*connection);
     }
+    drain_sessions(drain_group_size_, now);
   }
 
   [[nodiscard]] bool is_finished() const { return is_finished_; }
@@ -133,6 +145,23 @@ class Gateway::Server {
     for (const auto* connections : {&established_, &joined_, &joining_}) {
       for (PlayerConnection* connection : *connections) visit(*connection);
     }
+  }
+
+  static void close_for_shutdown(PlayerConnection& connection) {
+    connection.get_channel().close_connection(CloseMessage::REASON_UNAVAILABLE,
+                                              "the gateway is shutting down");
+  }
+
+  // Does nothing before request_shutdown.
+  void drain_sessions(std::size_t max_session_count, Instant now) {
+    if (drain_deadline_ == Instant::max()) return;
+    for (PlayerConnection* connection : established_) {
+      if (connection->get_channel().is_closed()) continue;
+      if (max_session_count-- == 0) return;
+      close_for_shutdown(*connection);
+    }
+    drain_deadline_ = Instant::max();
+    finish_time_ = now + shutdown_delay;
   }
 
   void defer_player_reads() {
@@ -355,6 +384,8 @@ class Gateway::Server {
   Instant timer_time_;
   Instant limit_check_time_;
   std::optional<Instant> finish_time_;
+  Instant drain_deadline_ = Instant::max();  // Set while a shutdown has open sessions.
+  std::size_t drain_group_size_ = 0;
   bool is_finished_ = false;
 };
 
