@@ -9,6 +9,7 @@
 #include "auth/token.h"
 #include "bench/harness/interruption.h"
 #include "bench/harness/progress.h"
+#include "net/wall_clock_offset.h"
 
 namespace nimbara::bench {
 namespace {
@@ -41,7 +42,9 @@ proto::PartitionMap get_partition_map(const proto::Status& status) {
 }  // namespace
 
 ClockSample sample_clocks() {
-  return {Instant::clock::now(), to_microseconds(WallTime::clock::now().time_since_epoch())};
+  const Duration offset = net::measure_wall_clock_offset();
+  const std::int64_t wall_time_us = to_microseconds(WallTime::clock::now().time_since_epoch());
+  return {Instant(std::chrono::microseconds(wall_time_us) - offset), wall_time_us};
 }
 
 ClusterMonitor::ClusterMonitor(Workload& workload, const ShardAddresses& shard_addresses,

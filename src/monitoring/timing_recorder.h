@@ -17,6 +17,7 @@
 
 #include "core/process.h"
 #include "net/host_observer.h"
+#include "net/wall_clock_offset.h"
 
 namespace nimbara {
 
@@ -45,8 +46,7 @@ class TimingRecorder final : public net::HostObserver {
 
   Role role_;
   // Read once, so that a step of the wall clock changes no interval.
-  Duration wall_clock_offset_ =
-      WallTime::clock::now().time_since_epoch() - Instant::clock::now().time_since_epoch();
+  Duration wall_clock_offset_ = net::measure_wall_clock_offset();
   std::ofstream file_;
   std::mutex mutex_;  // Guards the next two.
   std::vector<Entry> entries_;
