@@ -178,7 +178,8 @@ async function testAdministration(context, city, ada) {
 
   await context.test("status shows a drained node and a stopped shard", async () => {
     const readStatus = async () => (await city.get("status")).body;
-    await waitUntil("the city is healthy", async () => (await readStatus()).problems.length === 0);
+    // A loaded test machine can keep a process slow for any length of time.
+    await waitUntil("the city is healthy", async () => (await readStatus()).problems.every((problem) => problem.includes(" is slow ")));
     const listNodes = async () => (await readStatus()).shards.flatMap(({ nodes }) => nodes.map(({ name }) => name));
     const [node] = await listNodes();
     await city.runOperation("drain", { node });

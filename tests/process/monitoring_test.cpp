@@ -37,6 +37,14 @@ class MonitoringTest : public testing::Test {
                [&] { return fetch_page(id, path).find(text) != std::string::npos; });
   }
 
+  // The leadership can move at any time on a loaded machine.
+  void wait_for_leader_metric(const std::string& line) {
+    wait_until(fmt::format("the leader's metrics have the line '{}'", line), [&] {
+      return fetch_page(city_.find_leader(), "/metrics").find(fmt::format("\n{}\n", line)) !=
+             std::string::npos;
+    });
+  }
+
   std::map<ProcessId, std::string> addresses_;
   TestWorld world_;
   TestCity city_{world_};
@@ -44,16 +52,15 @@ class MonitoringTest : public testing::Test {
 
 TEST_F(MonitoringTest, MetricsFollowTheFailuresOfANodeAndAReplica) {
   city_.start_under_load();
-  const ProcessId leader = city_.find_leader();
-  wait_for_text(leader, "/metrics", "\nnimbara_log_players 6\n");
-  wait_for_text(leader, "/metrics", "\nnimbara_log_tolerated_failures 1\n");
+  wait_for_leader_metric("nimbara_log_players 6");
+  wait_for_leader_metric("nimbara_log_tolerated_failures 1");
 
   city_.get_cluster().kill_process({Role::simulation, 0});
   city_.get_cluster().kill_process(city_.find_followers().front());
 
-  wait_for_text(leader, "/metrics", "\nnimbara_log_nodes 1\n");
-  wait_for_text(leader, "/metrics", "\nnimbara_log_tolerated_failures 0\n");
-  EXPECT_THAT(fetch_page(leader, "/metrics"),
+  wait_for_leader_metric("nimbara_log_nodes 1");
+  wait_for_leader_metric("nimbara_log_tolerated_failures 0");
+  EXPECT_THAT(fetch_page(city_.find_leader(), "/metrics"),
               testing::ContainsRegex("\nnimbara_log_failovers_total [1-9]"));
 }
 

@@ -53,7 +53,9 @@ void FeedRouter::route_entry(const FeedEntry& entry) {
   // A loop of lookups alone keeps several cache misses in flight.
   for (const SliceList::Slice& slice : entry.slices) {
     const auto topic = recipients_.find({proto::LAYER_FINE, slice.cell});
-    if (topic != recipients_.end()) __builtin_prefetch(topic->second.data());
+    if (topic != recipients_.end()) {
+      __builtin_prefetch(static_cast<const void*>(topic->second.data()));
+    }
   }
   for (const SliceList::Slice& slice : entry.slices) {
     visit_recipients({proto::LAYER_FINE, slice.cell}, [&](FeedRecipient& recipient) {
