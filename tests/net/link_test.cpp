@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
+#include <netinet/in.h>
 #include <openssl/pem.h>
+#include <sys/socket.h>
 
 #include <random>
 #include <thread>
@@ -59,6 +61,34 @@ class LinkTest : public LinkFixture, public testing::WithParamInterface<std::str
 
 INSTANTIATE_TEST_SUITE_P(, LinkTest, testing::Values("peer", "senders", "ws", "wss"),
                          [](const auto& parameter) { return parameter.param; });
+
+// Returns TCP_RTO_MIN_US of each of this process's TCP sockets.
+std::vector<int> read_min_retransmission_timeouts_us() {
+  constexpr int tcp_rto_min_us = 45;
+  std::vector<int> timeouts_us;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const int descriptor = std::stoi(entry.path().filename());
+    int timeout_us = 0;
+    socklen_t byte_count = sizeof timeout_us;
+    if (::getsockopt(descriptor, IPPROTO_TCP, tcp_rto_min_us, &timeout_us, &byte_count) == 0)
+      timeouts_us.push_back(timeout_us);
+  }
+  return timeouts_us;
+}
+
+TEST_P(LinkTest, ShortensRetransmissionTimeoutOfPeerLinksOnly) {
+  ScriptedProcess server(loop_, make_server_options());
+  ScriptedProcess client(loop_, make_client_options());
+  std::vector<int> timeouts_us;
+  server.connect_callback = [&](ConnectionId) {
+    timeouts_us = read_min_retransmission_timeouts_us();
+    loop_.stop();
+  };
+  client.dial_process(server);
+  loop_.run();
+  if (timeouts_us.empty()) GTEST_SKIP() << "TCP_RTO_MIN_US needs Linux 6.15";
+  EXPECT_THAT(timeouts_us, testing::Contains(testing::Le(20'000)).Times(is_player_link() ? 0 : 2));
+}
 
 TEST_F(LinkFixture, CountsSegmentsOfPlayerLink) {
   ScriptedProcess server(loop_, {.listen_address = "ws://:0"});
