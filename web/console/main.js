@@ -47,7 +47,7 @@ function closeApplication() {
   pageController?.abort();
   sessionController = null;
   document.querySelector("main").replaceChildren();
-  document.querySelector("dialog")?.close();
+  document.querySelector("dialog")?.remove();
   getElement("application").hidden = true;
 }
 
