@@ -40,14 +40,29 @@ No run reached 0.999 there.
 ## Objects in transit at a gateway switch
 
 Reading the code gave four ways in which a first frame omits an object that is crossing a border. The
-scenarios' violations were not reproduced, so their cause is inferred.
+scenarios' violations were not reproduced, so their cause is inferred. `SwitchInTransitTest`
+reproduced the third way, and the fourth for a root that is not yet imported.
 
 | Cause | State |
 |---|---|
 | A departure had the time of the previous poll, and so counted as no later than the session's confirmation. | Fixed |
 | The view started before a linked shard outside it was confirmed. | It waits up to 100 ms |
-| The crossing began before the confirmation and takes over 100 ms, as in overload. | Open |
+| The crossing began before the confirmation and takes over 100 ms, as in overload. | Fixed if the cell was subscribed before the seal |
 | The gateway subscribes to the cell during the crossing, so neither shard's snapshot has the object. | Open |
 
-The gateway can't show these copies, because the client may have seen a later one. The open cases
-need a client that keeps such an object for a short time after a switch. That was not built.
+A sealed copy may be shown only if the client can't have seen a later one, that is, if the import had
+not happened at the session's start. An import keeps the pose, so the destination's feed reports it
+if the cell's topic was in effect there before the seal, with no reset since. The source's confirmed
+time at the departure is a lower bound of the seal's time. The gateway now compares these times for
+each stored member of the group, and shows the copy however long the crossing takes.
+
+| Option for the open case | Why it was not built |
+|---|---|
+| A snapshot includes the sealed roots of the outbox | An unreleased root may be imported already, so the copy may break P7. It also misses a source's snapshot after the release with a destination's snapshot before the import. |
+| The same, shown once the destination's `LocateReply` lacks the root | A deletion removes the tombstone, so that reply is the same for a root that was imported and deleted. It would need the group's sequence, which is a protocol change. |
+| A longer wait for the first frame | The gateway doesn't know of the object, so every switch would wait. |
+| The client keeps omitted objects briefly after a switch | It covers every case and can't break P7, but changes the client libraries and delays true removals. |
+
+Still open, and listed in `docs/promises.md`: a subscription or a feed reset during the crossing or
+about 0.1 s before it (40 ms between checks of new cells, plus 40 ms between probes and their round
+trip), and a linked shard that is not confirmed within 100 ms of the switch.

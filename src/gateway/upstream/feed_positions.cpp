@@ -48,14 +48,17 @@ void FeedPositions::withhold_objects(ObjectId character, ClientView& view, Insta
   std::erase_if(minimum_indexes_, [&](const auto& entry) { return is_reached(entry.first); });
   if (!links_.has_districts() && minimum_indexes_.empty()) return;
   const bool are_feeds_current = check_feeds(now);
+  const auto is_latest_copy = [&](ObjectId id) {
+    const ObjectLocator& locator = mirror_.get_locator();
+    return locator.get_departure_time(id) > confirmation_time_ ||
+           locator.is_group_import_observable(id);
+  };
   for (ViewedBlock& viewed : view.get_blocks()) {
     visit_elements(viewed.selected & ~viewed.in_view, [&](std::uint32_t element) {
       const ObjectIndex index = viewed.block->indexes[element];
       const ObjectId id = mirror_.get_store().get_elements()[index].id;
       const std::optional<ShardId> source = mirror_.get_merged_store().get_source(index);
-      const bool is_recent = source ? is_current(*source)
-                                    : are_feeds_current && mirror_.get_locator().get_departure_time(
-                                                               id) > confirmation_time_;
+      const bool is_recent = source ? is_current(*source) : are_feeds_current && is_latest_copy(id);
       if (!is_recent && id != character) viewed.selected &= ~to_mask(element);
     });
   }

@@ -2,7 +2,8 @@
 //
 // With districts the positions don't suffice: a login has none, and an object may have moved on
 // from a shard whose position is reached. So a copy is shown only if its feed has reported
-// everything up to the start of the session, and still had the object after that.
+// everything up to the start of the session, and still had the object after that. A sealed copy is
+// also shown if the feed of its destination would have reported an import up to then.
 #pragma once
 
 #include <map>
