@@ -217,6 +217,25 @@ repeated for this entry.
 | Forward the dropped inputs between shards | They can overtake the import, and a new action still goes to the former shard. |
 | The node waits for the gateway | It can't tell an import from a local handoff, after which no gateway resends. |
 
+## A gateway switch during a loan
+
+The long audit on four shards failed with seeds 8059 and 8316. A character was lent to a shard that lost
+its majority, and its client switched gateways. The new gateway never had the lent contents, and
+verified a session only with the whole private state. So the player had no frames and no movement for
+6 to 10 s. `LentCharacterTest` reproduces the case.
+
+A lent root keeps its controller sections, which suffice to verify the session proof and to select
+events. A resumed session now starts with those. Its client keeps its private state until the first
+`private_change`, and results wait with it, so no inventory is older than a delivered result. Such a
+welcome has `last_action_sequence` 0: with the true value the client libraries would drop the actions up
+to it, and ignore their later results. A login still waits for the restore.
+
+| Option (reasoned about) | Why not |
+|---|---|
+| Forward moves, but send no frames | The player would move without a view. |
+| Send an empty inventory with `is_incomplete` | The player would see its items vanish. |
+| The lender keeps a copy of the contents for feeds | Changes the saved state, and puts each item in two shards. |
+
 ## Refusals in the simulator
 
 `check_safety` skips `OUT_OF_RANGE` and `UNKNOWN_TARGET` about a target in another shard, because the

@@ -214,8 +214,9 @@ class Client::Session final : private sdk::GatewayPair::Listener {
       private_state_.last_move_sequence = character->last_move_sequence;
       private_state_.last_action_sequence = character->last_action_sequence;
     }
-    if (frame.has_welcome()) private_state_.inventory.clear();
+    is_inventory_reset_pending_ |= frame.has_welcome();
     if (!frame.has_private_change()) return;
+    if (std::exchange(is_inventory_reset_pending_, false)) private_state_.inventory.clear();
     const proto::Frame::PrivateChange& change = frame.private_change();
     private_state_.balance = change.balance();
     if (!private_state_.controller_state.ParseFromString(change.controller_state())) {
@@ -264,6 +265,7 @@ class Client::Session final : private sdk::GatewayPair::Listener {
   proto::WorldDefinition definition_;
   sdk::ViewTable view_;
   PrivateState private_state_;
+  bool is_inventory_reset_pending_ = false;  // From a welcome until the next private_change.
   double clock_rate_ = 1;
   std::vector<ShardPosition> positions_;  // Of the latest frame.
 

@@ -23,7 +23,7 @@ bool MergedStore::apply_update(ShardId shard, FeedSubscription& subscription,
 
 // The feed has not reported what the root traded before it left.
 void MergedStore::detach_root(const Object& root, ShardId destination, Epoch epoch) {
-  origins_[get_store().get_index(root)].has_private_state = false;
+  origins_[get_store().get_index(root)] = {};
   retain_root(root, destination, epoch);
 }
 
@@ -57,6 +57,11 @@ std::uint64_t MergedStore::get_origin_key(ObjectIndex index) const {
 bool MergedStore::has_private_state(const Object& holder) const {
   return !is_merging_ || (origins_[get_store().get_index(holder)].has_private_state &&
                           !taken_items_.contains(holder.id));
+}
+
+bool MergedStore::has_controller_sections(const Object& root) const {
+  return has_private_state(root) ||
+         origins_[get_store().get_index(root)].is_lent_with_controller_sections;
 }
 
 const Object* MergedStore::find_object(ObjectId id, ShardId source) const {
@@ -93,10 +98,13 @@ void MergedStore::merge_upserts(ShardId shard, const FeedSubscription& subscript
     // An arrival or a reset may skip batches that changed the contents before the lend.
     const bool has_update_gap = (is_arrival || update.is_reset()) &&
                                 (stored == nullptr || stored->tick != Tick{message.tick()});
+    const bool is_followed = subscription.is_topic_ready({.holder = id}) && !is_departing;
     put_object(message, shard,
-               subscription.is_topic_ready({.holder = id}) && !is_departing &&
-                   (!is_lent || (!has_update_gap && can_keep_private_state(message))));
-    if (is_lent) retain_contents(id);
+               is_followed && (!is_lent || (!has_update_gap && can_keep_private_state(message))));
+    if (!is_lent) continue;
+    const ObjectIndex index = get_store().get_index(get_store().get(id));
+    origins_[index].is_lent_with_controller_sections = is_followed;
+    retain_contents(id);
   }
   for (const proto::Object& message : update.upserts()) {
     if (message.holder() != 0) merge_item(shard, message);

@@ -57,12 +57,15 @@ class MergedStore {
   // after a snapshot that lacks it. A lent root keeps the contents that it had before the loan, if
   // the store had them.
   [[nodiscard]] bool has_private_state(const Object& holder) const;
+  // Like has_private_state, but also true for a lent root of which only the contents are missing.
+  [[nodiscard]] bool has_controller_sections(const Object& root) const;
 
  private:
   static constexpr std::uint16_t no_source = UINT16_MAX;
   struct Origin {
     std::uint16_t source = no_source;
     bool has_private_state = false;
+    bool is_lent_with_controller_sections = false;
   };
 
   [[nodiscard]] const Object* find_object(ObjectId id, ShardId source) const;

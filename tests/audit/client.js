@@ -47,6 +47,7 @@ export class Client {
   #shard = 0;
   #viewDecoder;
   #characterTick;
+  #isInventoryResetPending = false;
   #isViewStalled = false;
   #followsAdvice;
   #acceptsRedirect;
@@ -302,6 +303,8 @@ export class Client {
       if (sequence === this.#acknowledgedSequence + 1) this.#acknowledgedSequence = sequence;
     }
     if (frame.private_change) {
+      if (this.#isInventoryResetPending) this.inventory.clear();
+      this.#isInventoryResetPending = false;
       applyItemChanges(this.inventory, frame.private_change.inventory);
       const state = decodeMessage("ControllerState", frame.private_change.controller_state);
       this.tradeOffers = state.trade_offers ?? [];
@@ -310,7 +313,7 @@ export class Client {
   }
 
   #handleWelcome(welcome) {
-    this.inventory.clear();
+    this.#isInventoryResetPending = true;
     this.inspectedItems.clear();
     if (this.#session) return;
     this.#session = welcome.session;

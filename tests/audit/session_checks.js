@@ -34,6 +34,7 @@ export class SessionChecks {
   #positions = new Map();
   #inventory = new Map();
   #isInventoryIncomplete = false;
+  #isInventoryResetPending = false;
   #privateState = {};
   #inspection = {};
   #lastResultSequence;
@@ -90,18 +91,24 @@ export class SessionChecks {
     }
   }
 
-  #checkWelcome({ welcome, results = [] }) {
-    if (this.#lastResultSequence !== undefined) this.count("gateway switch");
+  #checkWelcome({ welcome, results = [], private_change }) {
+    const isSwitch = this.#lastResultSequence !== undefined;
+    if (isSwitch) this.count("gateway switch");
+    if (!private_change && (!isSwitch || results.length > 0 || welcome.last_action_sequence)) {
+      this.#report("P13", `a welcome of ${this.name} lacks the private state`);
+    }
     this.#lastResultSequence ??= Number(welcome.last_action_sequence ?? 0);
     this.#view.clear();
-    this.#inventory.clear();
+    this.#isInventoryResetPending = true;
     this.#inspection = {};
     this.#sample = undefined;
     const shownState = {
       login_epoch: this.session.loginEpoch,
       login_nonce: welcome.session.login_nonce,
-      last_action_sequence: Number(welcome.last_action_sequence ?? 0),
-      results: results.map(formatResult),
+      ...(private_change && {
+        last_action_sequence: Number(welcome.last_action_sequence ?? 0),
+        results: results.map(formatResult),
+      }),
     };
     const isSaved = (holdings) => findDifferences(shownState, holdings).length === 0;
     if (
@@ -171,6 +178,8 @@ export class SessionChecks {
   #checkPrivateState({ private_change }) {
     if (private_change) {
       const { balance = 0, controller_state = "", inventory } = private_change;
+      if (this.#isInventoryResetPending) this.#inventory.clear();
+      this.#isInventoryResetPending = false;
       applyItemChanges(this.#inventory, inventory);
       this.#isInventoryIncomplete = inventory?.is_incomplete;
       this.#privateState = { balance: Number(balance), controller_state };
@@ -194,7 +203,10 @@ export class SessionChecks {
       );
   }
 
-  #checkCharacter({ welcome, own_pose }, character) {
+  #checkCharacter({ welcome, own_pose, private_change }, character) {
+    if (welcome && !private_change && character.borrower === "0") {
+      this.#report("P13", `a welcome of ${this.name} lacks the private state without a loan`);
+    }
     if (character.login_epoch !== this.session.loginEpoch) {
       this.#report("P6", `${this.name} gets a frame after its end`);
     }

@@ -196,6 +196,30 @@ TEST_F(DistrictTest, SilentShardStallsOnlyItsOwnObjects) {
   EXPECT_TRUE(log_in_at("late", make_pose(-6, 0), 0).get_client().is_logged_in());
 }
 
+TEST_F(DistrictTest, ResultFromBeforeASwitchArrivesWhenTheLoanHasReturned) {
+  add_gateway();
+  add_gateway();
+  Player& player = log_in_at("a", make_pose(2'000, 0), 1);
+  const auto set_borrower = [&](std::uint64_t borrower) {
+    get_shard(1).edit_object(
+        player.get_client().get_character(),
+        [=](Object&, proto::ObjectData& data) { data.set_borrower(borrower); });
+  };
+  cluster_.run_for(1s);
+  cluster_.get_network().block(get_active_gateway(player), *player.host);
+  player.post_command([](Client& client) { client.send_action({}); });
+  cluster_.run_for(100ms);
+  set_borrower(99);
+  cluster_.run_for(2s);
+  EXPECT_EQ(player.count_events(Event::switched), 1U);
+  EXPECT_EQ(player.get_client().get_private_state().last_action_sequence, 1U);
+  EXPECT_THAT(player.result_sequences, IsEmpty());
+
+  set_borrower(0);
+  cluster_.run_for(200ms);
+  EXPECT_THAT(player.result_sequences, testing::ElementsAre(1U));
+}
+
 TEST_F(DistrictTest, LeavesGatewayThatIsCutOffFromOwnShard) {
   add_gateway();
   add_gateway();

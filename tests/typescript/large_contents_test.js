@@ -28,6 +28,21 @@ test("an inventory is complete with its last part", () => {
   }
 });
 
+test("an inventory stays until the first private change after a welcome", () => {
+  const tracker = new PrivateStateTracker();
+  const makeUpsert = (id) => ({ privateChange: { inventory: { upserts: [{ id }] } } });
+  for (const [frame, expectedIds] of [
+    [{ welcome: {}, ...makeUpsert(1n) }, [1n]],
+    [{ welcome: {} }, [1n]],
+    [makeUpsert(2n), [2n]],
+    [makeUpsert(3n), [2n, 3n]],
+    [{ welcome: {}, ...makeUpsert(4n) }, [4n]],
+  ]) {
+    tracker.applyFrame(create(FrameSchema, frame), WORLD);
+    assert.deepEqual(listIds(tracker.state.inventory), expectedIds);
+  }
+});
+
 test("an inspection is complete with its last part", () => {
   const inspector = new Inspector(() => undefined);
   inspector.selectHolder(7n);

@@ -83,13 +83,19 @@ function decodeOffer(
 export class PrivateStateTracker {
   state: PrivateState = { balance: 0, inventory: [], isInventoryComplete: true, tradeOffers: [], channels: [], fields: {} };
   #inventory = new ItemList(true);
+  /** From a welcome until the next private change. */
+  #isResetPending = false;
   #change?: proto.Frame_PrivateChange;
 
   /** Returns whether `state` is new. */
   applyFrame(frame: proto.Frame, world: World): boolean {
     if (!frame.welcome && !frame.privateChange && !frame.definition) return false;
-    if (frame.welcome) this.#inventory = new ItemList(true);
-    if (frame.definition) this.#inventory.refreshDetails(world);
+    if (frame.welcome) this.#isResetPending = true;
+    if (frame.privateChange && this.#isResetPending) {
+      this.#inventory = new ItemList(true);
+      this.#isResetPending = false;
+    }
+    if (frame.welcome ?? frame.definition) this.#inventory.refreshDetails(world);
     this.#inventory.applyChanges(frame.privateChange?.inventory, world);
     this.#change = frame.privateChange ?? this.#change;
     const { balance = 0n, controllerState = new Uint8Array() } = this.#change ?? {};

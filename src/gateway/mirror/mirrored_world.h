@@ -39,6 +39,9 @@ class MirroredWorld final : private MirrorObserver {
   [[nodiscard]] bool has_private_state(const Object& holder) const {
     return mirror_.get_merged_store().has_private_state(holder);
   }
+  [[nodiscard]] bool has_controller_sections(const Object& root) const {
+    return mirror_.get_merged_store().has_controller_sections(root);
+  }
   // Changes with the object's data and with the objects that it holds directly.
   [[nodiscard]] std::uint64_t get_holder_revision(const Object& holder) const {
     return holder_revisions_[get_store().get_index(holder)];

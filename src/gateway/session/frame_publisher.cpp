@@ -68,7 +68,7 @@ void FramePublisher::publish_round(const std::optional<Round>& round, FrameWorke
   event_view_.start_round(now);
   if (round_character_ == nullptr) return;
   if (!is_established_) {
-    if (!context_.world.has_private_state(*round_character_)) return;
+    if (!can_send_welcome(*round_character_)) return;
     is_established_ = true;
     view_phase_ = to_number(round_character_->id);
     constexpr LayerPlan all_work{true, true, true};
@@ -79,6 +79,12 @@ void FramePublisher::publish_round(const std::optional<Round>& round, FrameWorke
       send_frame(*plan, *round_character_, worker, now);
     }
   }
+}
+
+// The contents of a lent character are unavailable for as long as the borrower's shard is down.
+bool FramePublisher::can_send_welcome(const Object& character) const {
+  return is_resumed_ ? context_.world.has_controller_sections(character)
+                     : context_.world.has_private_state(character);
 }
 
 void FramePublisher::request_trail(SaveTime time) {
@@ -116,7 +122,7 @@ void FramePublisher::send_frame(const FramePlan& plan, const Object& character, 
   view_.write_frame(worker.workspace, frame);
   private_view_.write_character(character, plan.is_throttled, frame);
   if (!plan.is_throttled) private_view_.write_inspection(frame);
-  if (context_.world.has_private_state(character)) {
+  if (context_.world.has_controller_sections(character)) {
     event_view_.write_events(character, *viewpoint_, subscription_.get_shards(), frame);
   }
   const ShardId shard = lookup_.get_shard();
@@ -144,7 +150,10 @@ void FramePublisher::write_welcome(const Object& character, proto::Frame::Welcom
   welcome = welcome_;
   welcome.set_character(to_number(character.id));
   welcome.set_last_move_sequence(character.last_move_sequence);
-  welcome.set_last_action_sequence(character.data->input().last_action_sequence());
+  // A client stops waiting for the results up to this sequence, which come with the private state.
+  if (context_.world.has_private_state(character)) {
+    welcome.set_last_action_sequence(character.data->input().last_action_sequence());
+  }
   *welcome.mutable_definition() = *context_.definition;
 }
 

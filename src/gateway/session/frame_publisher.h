@@ -23,7 +23,8 @@ class FramePublisher {
   [[nodiscard]] std::uint64_t get_view_phase() const { return view_phase_; }
   [[nodiscard]] PrivateView& get_private_view() { return private_view_; }
 
-  void resume_events(const proto::ToGateway::Activate& activation) {
+  void resume_session(const proto::ToGateway::Activate& activation) {
+    is_resumed_ = true;
     event_view_.resume_after(activation);
   }
   // Subscribes to the view of `character`, or closes the channel if that is refused.
@@ -38,6 +39,7 @@ class FramePublisher {
   void publish_round(const std::optional<Round>& round, FrameWorker& worker, Instant now);
 
  private:
+  [[nodiscard]] bool can_send_welcome(const Object& character) const;
   void request_trail(SaveTime time);
   [[nodiscard]] std::optional<FramePlan> plan_frame(const Round& round, const Object& character,
                                                     Instant now);
@@ -49,6 +51,7 @@ class FramePublisher {
   const CharacterLookup& lookup_;
   FeedPositions& positions_;
   bool can_spectate_;
+  bool is_resumed_ = false;  // The client has private state from an earlier connection.
   bool is_established_ = false;
   const Object* round_character_ = nullptr;  // From prepare_round until the end of that round.
   const Object* viewpoint_ = nullptr;  // Likewise: the character, or the one that it spectates.

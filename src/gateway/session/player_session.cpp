@@ -18,7 +18,7 @@ PlayerSession::PlayerSession(GatewayContext& context, PlayerChannel& channel, To
       advice_mode_(advice_mode) {
   const std::optional<proto::SessionProof>& resumed = get_proof();
   if (!resumed) return;
-  frames_.resume_events(activation);
+  frames_.resume_session(activation);
   if (resumed->character() != 0 && context.links.has_districts()) {
     lookup_.set_id(ObjectId{resumed->character()}, /*is_claimed=*/true);
   }

@@ -47,7 +47,7 @@ const Object* SessionLogin::find_controlled_character() {
   if (character == nullptr) return nullptr;
   const proto::InputState& input = character->data->input();
   // Public sections tell whether the session has ended, but not why.
-  if (!context_.world.has_private_state(*character)) {
+  if (!context_.world.has_controller_sections(*character)) {
     return verified_data_ != nullptr && input.login_epoch() == proof_->login_epoch() ? character
                                                                                      : nullptr;
   }
