@@ -98,6 +98,22 @@ Both groups have the poses that the transaction saw, stand still and stay locked
 partition, where the link is made. It can't fail: the log has accepted that very geometry, so they are
 within 160 m and one may move to the other. The cost is a stop of a step or two.
 
+### A pending link that took 20 s
+
+Seed 4118917 on d90c5eb, 1 of 137,000, did not drain. I suspected the stopped loans, but this loan was not
+stopped. A summoned character was restored 195 m outside its shard: too near to be sealed at once (224 m),
+and too far for its summoner to visit (192 m). It was the preferred anchor, so only its own departure could
+lead to the link. Two scripts in different partitions waited for it, and moved it every 10 ms, 1,900 times,
+although it was locked. Each adoption postponed the departure by 10 slots, until both got `UNAVAILABLE`.
+
+Now only a link's request moves a group with a pending link, and no pin postpones its departure. That seed's
+link takes 40 ms. `ContendedPendingLinkTest` has one test for each rule, which fails without that rule.
+
+| Option (reasoned about) | Why not |
+|---|---|
+| Move the preferred anchor if the other group can't visit it | The other group may be a visitor too, and then neither can move. |
+| Never postpone such a group, even after an adoption | A step could send it back between its grant and the link. |
+
 ## Stale poses
 
 The first version put a group with a pending link back to its pose at the lend, which the long audit reported

@@ -20,6 +20,14 @@ constexpr int bulk_departure_phase_percent = 24;
 constexpr int residence_slot_count = 10;
 constexpr int draining_residence_slot_count = 2;
 constexpr int max_deferral_slot_count = 2;
+constexpr std::int64_t pending_link_priority = 0;
+
+// No action or handler can use such a group, so none may move it or postpone its departure: the
+// other group of the link may be unable to visit it until it is in its own district.
+bool has_pending_link(const PartitionWriter& writer, std::span<const ObjectId> members) {
+  return std::ranges::any_of(members,
+                             [&](ObjectId id) { return writer.get_joining_ids().contains(id); });
+}
 
 }  // namespace
 
@@ -62,7 +70,7 @@ bool HandoffPlanner::is_near_district(std::span<const ObjectId> members, ShardId
 
 bool HandoffPlanner::can_postpone_departure(std::span<const ObjectId> members) const {
   const bool is_needed =
-      (is_in_map_ && scripts_.is_pinned(members)) ||
+      (is_in_map_ && scripts_.is_pinned(members) && !has_pending_link(writer_, members)) ||
       std::ranges::any_of(members, [&](ObjectId id) { return adoption_times_.contains(id); });
   return is_needed &&
          is_near_district(members, ShardId{context_.definition.shard()}, eviction_margin);
@@ -188,6 +196,7 @@ bool HandoffPlanner::can_obey(const proto::HandoffOrder& order, const Object& ro
   if (order.borrower() != 0) {
     return order.borrower() != root.data->borrower() && !inputs_.is_pinned(members, order);
   }
+  if (order.priority() != pending_link_priority && has_pending_link(writer_, members)) return false;
   return !order.has_destination_shard() ||
          (!inputs_.is_pinned(members, order) &&
           is_near_district(members, ShardId{order.destination_shard()}, visit_margin));

@@ -62,12 +62,13 @@ class LoansTest : public testing::Test, protected DistrictCity {
     for (const ObjectId party : parties) list.add_elements()->set_object(to_number(party));
     get_driver().queue_action(actor, action);
   }
-  // The loan then waits in the lender's outbox until restart_shard(1).
-  void stop_borrower_at_lend(ObjectId lender) {
-    observe_record = [&, lender](const Authority& authority, const auto&, const auto&) {
+  // The loan then waits in the lender's outbox until restart_shard(borrower_shard).
+  void stop_borrower_at_lend(ObjectId lender, std::uint32_t borrower_shard = 1) {
+    observe_record = [&, lender, borrower_shard](const Authority& authority, const auto&,
+                                                 const auto&) {
       const Object* root = authority.get_store().find(lender);
       if (root == nullptr || !root->is_lent() || std::exchange(is_borrower_stopped_, true)) return;
-      stop_shard(1);
+      stop_shard(borrower_shard);
     };
     wait_until([&] { return is_borrower_stopped_; });
   }
@@ -406,6 +407,50 @@ TEST_F(LoansTest, HandlerOfLockedRootPinsNothing) {
   queue_script(borrower_, "collect", {unreachable});
 
   wait_until([&] { return !get_object(summoner).data->links().empty(); }, 900ms);
+}
+
+// The summoner is 200 m from shard 1, between visit_margin and eviction_margin. So the link needs a
+// departure of borrower_, for which actions in two partitions of shard 1 wait.
+class ContendedPendingLinkTest : public LoansTest {
+ protected:
+  void queue_contending_actions() {
+    for (const ObjectId actor : {first_, second_}) queue_script(actor, "count", {borrower_});
+  }
+  void expect_link_within(Duration timeout) {
+    wait_until([&] { return !get_object(summoner_).data->links().empty(); }, timeout);
+    wait_until_settled();
+    for (const ObjectId actor : {summoner_, first_, second_})
+      EXPECT_THAT(get_driver().get_results(actor), ElementsAre(proto::RESULT_OK));
+  }
+
+  const ObjectId summoner_ = add_character(3, make_pose(1500, 1200));
+  const ObjectId first_ = add_character(1, make_pose(1100, 100));
+  const ObjectId second_ = add_character(1, make_pose(1900, 900));
+};
+
+TEST_F(ContendedPendingLinkTest, WaitingActionsDoNotPostponeDeparture) {
+  start_city();
+  nodes[3]->network_delay = {40ms, 50ms};
+  cluster.run_for(2s);
+  queue_script(summoner_, "summon", {borrower_});
+  wait_until([&] { return get_object(borrower_).is_lent(); });
+
+  queue_contending_actions();
+
+  expect_link_within(900ms);
+}
+
+TEST_F(ContendedPendingLinkTest, WaitingActionsDoNotMoveGroupBetweenPartitions) {
+  start_city(/*node_count_per_shard=*/2);
+  wait_until([&] { return get_object(first_).partition != get_object(second_).partition; });
+  queue_script(summoner_, "summon", {borrower_});
+  stop_borrower_at_lend(borrower_, /*borrower_shard=*/3);
+  queue_contending_actions();
+  cluster.run_for(2s);  // Their pins expire.
+
+  restart_shard(3);
+
+  expect_link_within(10s);
 }
 
 TEST_F(LoansTest, LoginDuringDistantVisitSealsCharacterInSameRecord) {
