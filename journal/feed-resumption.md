@@ -100,3 +100,20 @@ leader took it for cut off, transferred its leadership, and caused more snapshot
 | Large snapshots take turns, at 12,500 objects per slot, and silence counts from their end (kept) | Before, with 5,000 players, snapshots in one poll took half of the leader's thread and cost it the quorum. |
 
 Afterwards, one run of 3,000 players on a saturated machine, with gateways up to 1 s late, had no such transfer.
+
+## Followed roots in a replay
+
+At d90c5eb, 6 of 137,000 simulator seeds showed a client its vehicle at a later tick than a coupled
+object. That object had only the fine layer and was outside the subscribed cells, so only its holder
+topic reported it. The history has such steps only in slices. A replay omitted them and ended with an
+upsert, so a round during the replay sent the group at two ticks. The round scheduler and the view
+deltas were suspected first, but the mirror itself was inconsistent.
+
+| Option | Result |
+|---|---|
+| Keep a pose row for every step | Not built: a follower doesn't know the holder topics, so it would encode all rows. |
+| Answer such a subscriber with a snapshot | Not built: one trailer would stall a gateway at each leader change. |
+| Replay the slices of each cell that the root was in (kept) | All six seeds pass, five of them with unchanged logs. The mirror ignores rows of objects that it lacks. |
+
+Rows are relative, so a holder topic now also reports a step with zero velocity. The feed's property
+test had exempted these roots' movement, and no longer does.

@@ -106,6 +106,21 @@ TEST_F(FeedTest, NewLeaderReplaysEachStepThatItAppliedAsAFollower) {
   }
 }
 
+TEST_F(FeedTest, ReplayHasEachStepOfHolderOutsideTheSubscribedCells) {
+  auto request = parse_text<proto::ToReplica>(make_resume_request());
+  request.mutable_subscribe()->mutable_added(0)->set_holder(1);
+  request.mutable_subscribe()->add_added()->set_holder(2);
+  // The second step enters another cell, and the last one stops the root.
+  for (const int velocity : {-5, -(1 << fine_cell_shift), -5, 0}) commit_move(2, {velocity, 0, 0});
+  service.handle_message(gateway, request.SerializeAsString());
+  advance_time(0s);
+  std::vector<int> slice_counts;
+  for (const proto::FromReplica& reply : take_replies(gateway)) {
+    slice_counts.push_back(reply.feed_update().slices_size());
+  }
+  EXPECT_THAT(slice_counts, ElementsAre(1, 1, 1, 1, 0));
+}
+
 TEST_F(FeedTest, SubscribersThatResumeTogetherGetOnlyTheStepsThatTheyLack) {
   const ConnectionId current = connect_peer(Role::gateway);
   send_text(current, west_subscription);
@@ -353,7 +368,7 @@ class FeedPropertyTest : public FeedTest, public testing::WithParamInterface<int
     const std::uint64_t id = draw_integer(1, 2);
     const int x = draw_integer(-3 * cell_width, 3 * cell_width);
     const std::uint64_t holder = to_number(get_object(11).holder);
-    switch (draw_integer(0, 6)) {
+    switch (draw_integer(0, 7)) {
       case 0:
         return commit_batch(
             2, {fmt::format("update {{ object: {} layers: {} }}", id, draw_integer(0, 7))});
@@ -368,11 +383,9 @@ class FeedPropertyTest : public FeedTest, public testing::WithParamInterface<int
                                             holder, 3 - holder)});
       case 3:
         return replace_temporary_object(x);
+      case 4:
+        return commit_move(id, {});
       default:
-        // The movement of an object that is visible only through a holder topic is not promised.
-        if ((get_object(id).layers & proto::LAYER_COARSE) == 0 &&
-            topics.contains({.holder = ObjectId{id}}))
-          return;
         return commit_move(id, {(x - get_object(id).pose.position.x) / draw_integer(1, 20), 0, 0});
     }
   }

@@ -228,8 +228,8 @@ void Feed::add_holder_movement(const proto::BatchHeader& batch) {
   });
   for (const ObjectId id : fine_holder_ids_) {
     const Object& root = store.get(id);
-    if (root.partition == PartitionId{batch.partition()} && root.tick == Tick{batch.tick()} &&
-        root.pose.velocity != Vector3{}) {
+    // Also a step with zero velocity, because the rows of a replay are relative to its result.
+    if (root.partition == PartitionId{batch.partition()} && root.tick == Tick{batch.tick()}) {
       router_.route_holder_step(root);
     }
   }
@@ -284,11 +284,13 @@ void Feed::send_replays() {
     subscriber.replay_index.reset();  // Another overflow sets it again.
   }
   if (replays.empty()) return;
-  for (const FeedHistory::Element& element : history_.get_entries_after(replays.begin()->first)) {
+  const LogIndex start_index = replays.begin()->first;
+  const FeedRouter::RecipientMap holder_cells = collect_holder_cells(start_index);
+  for (const FeedHistory::Element& element : history_.get_entries_after(start_index)) {
     for (const auto& [index, subscriber] : replays) {
       subscriber->is_replaying = index < element.entry.get_index() && !subscriber->replay_index;
     }
-    router_.replay_entry(element.entry);
+    router_.replay_entry(element.entry, holder_cells);
     for (const auto& [index, subscriber] : replays) {
       if (std::exchange(subscriber->is_replaying, false)) send_entry(*subscriber, element.entry);
     }
@@ -298,13 +300,23 @@ void Feed::send_replays() {
   }
 }
 
+// Returns each fine cell that has contained a followed root since `start_index`.
+FeedRouter::RecipientMap Feed::collect_holder_cells(LogIndex start_index) const {
+  FeedRouter::RecipientMap holder_cells;
+  for (const FeedHistory::Element& element : history_.get_entries_after(start_index)) {
+    for (const FeedEntry::Change& change : element.entry.changes) {
+      if (change.before) router_.add_holder_cell(change.id, *change.before, holder_cells);
+    }
+  }
+  for (const ObjectId id : fine_holder_ids_) {
+    if (const Object* root = authority_.get_store().find(id)) {
+      router_.add_holder_cell(id, get_placement(*root), holder_cells);
+    }
+  }
+  return holder_cells;
+}
+
 void Feed::finish_replay(Subscriber& subscriber) {
-  // The history has the steps of these roots only in slices.
-  std::vector<ObjectId> roots;
-  std::ranges::copy_if(fine_holder_ids_, std::back_inserter(roots), [&](ObjectId id) {
-    return authority_.get_store().contains(id) && subscriber.topics.contains({.holder = id});
-  });
-  add_objects(subscriber, std::move(roots), /*are_upserts_needed=*/true);
   send_update(subscriber, make_update_header(authority_.get_metadata()));
   answer_requests(subscriber);
 }

@@ -66,6 +66,7 @@ class Feed {
   void send_update(Subscriber& subscriber, const proto::FeedUpdate& header);
   // Serves all subscribers that can take a replay in one pass over the history.
   void send_replays();
+  [[nodiscard]] FeedRouter::RecipientMap collect_holder_cells(LogIndex start_index) const;
   void finish_replay(Subscriber& subscriber);
   // Does nothing for a subscriber that the history can still serve.
   void send_reset_if_due(Subscriber& subscriber);

@@ -75,7 +75,27 @@ void FeedRouter::route_holder_step(const Object& root) {
   route_poses(poses);
 }
 
-void FeedRouter::replay_entry(const FeedEntry& entry) {
+void FeedRouter::add_holder_cell(ObjectId root, const Placement& placement,
+                                 RecipientMap& holder_cells) const {
+  const auto holder = recipients_.find({.holder = root});
+  if (holder == recipients_.end() || placement.layers != proto::LAYER_FINE) return;
+  const Topic cell{proto::LAYER_FINE, placement.fine_cell};
+  for (FeedRecipient* recipient : holder->second) {
+    if (recipient->is_synchronized || recipient->topics.contains(cell)) continue;
+    auto& recipients = holder_cells[cell];
+    if (std::ranges::count(recipients, recipient) == 0) recipients.push_back(recipient);
+  }
+}
+
+void FeedRouter::replay_entry(const FeedEntry& entry, const RecipientMap& holder_cells) {
+  for (const SliceList::Slice& slice : entry.slices) {
+    const auto cell = holder_cells.find({proto::LAYER_FINE, slice.cell});
+    if (cell == holder_cells.end()) continue;
+    for (FeedRecipient* recipient : cell->second) {
+      if (recipient->is_replaying)
+        recipient->update.add_bytes(Update::kSlicesFieldNumber, slice.rows);
+    }
+  }
   is_replaying_ = true;
   route_entry(entry);
   is_replaying_ = false;

@@ -30,6 +30,8 @@ struct FeedRecipient {
 // It keeps no list of a recipient's objects: their placements and its topics determine them.
 class FeedRouter {
  public:
+  using RecipientMap = TopicMap<boost::container::small_vector<FeedRecipient*, 2>>;
+
   // The address of `recipient` must not change while it has a topic.
   void add_topic(FeedRecipient& recipient, const Topic& topic);
   void remove_topic(FeedRecipient& recipient, const Topic& topic);
@@ -41,7 +43,11 @@ class FeedRouter {
   // a slice.
   void route_entry(const FeedEntry& entry);
   void route_holder_step(const Object& root);
-  void replay_entry(const FeedEntry& entry);
+  // A past entry has the steps of a root with only LAYER_FINE in slices alone. This adds the
+  // recipients of its holder topic to `holder_cells`, unless they have the cell of `placement`.
+  void add_holder_cell(ObjectId root, const Placement& placement, RecipientMap& holder_cells) const;
+  // The replaying recipients in `holder_cells` also get the slices of those cells.
+  void replay_entry(const FeedEntry& entry, const RecipientMap& holder_cells);
 
  private:
   template <typename Visitor>
@@ -52,7 +58,7 @@ class FeedRouter {
   void collect_change_recipients(const FeedEntry::Change& change);
   void route_change(const FeedEntry::Change& change, const FeedEntry::Departure* departure);
 
-  TopicMap<boost::container::small_vector<FeedRecipient*, 2>> recipients_;
+  RecipientMap recipients_;
   bool is_replaying_ = false;
   std::uint64_t visit_number_ = 0;
   std::vector<FeedRecipient*> change_recipients_;
