@@ -38,6 +38,18 @@ because heartbeats and inputs keep arriving when just the leader's outbound dire
 first version missed a replica that is elected while it is already cut off; see
 [fault-injection.md](fault-injection.md).
 
+**A leader that never had a node's record.** The long audit (seed 8526) cut the leader off from the
+nodes 0.5 s after its election in a restarted shard, and inputs waited 11 s. The nodes had new sessions
+but no areas, because the old sessions had not timed out. They had therefore sent no record, and the
+detector watched only connections that had. It likewise missed a leader that was elected while cut off,
+and one whose connections were closed. The selector's holds and voter verification played no part.
+Watching every connected node, as for gateways, would still miss the nodes that cannot connect.
+`NodeAbsenceDetector` ignores connections: 1 s without a record or an attached session's heartbeat
+causes a transfer. That also happens when all nodes are down, so each replica backs off from 5 s to
+5 minutes, across terms, until it applies a node's record. The costs: nodes that return from a long
+outage and reach only a follower wait for the rest of the leader's hold, and each such transfer
+suspends the replica as the successor of a slow leader, for a minute at first.
+
 **The world clock across leaders.** A follower's estimate of the leader's offset is the maximum of
 `record time - local time`, since each sample is low by its commit delay. A maximum over all time
 was the first idea. It is wrong after a restart of the whole shard: a replica that replays its log

@@ -9,12 +9,16 @@ constexpr Duration min_isolation_timeout = 1s;
 constexpr int isolation_timeout_step_count = 20;  // Two steps at the lowest clock rate.
 // Any record in flight would not do: other shards keep sending imports to an isolated leader.
 constexpr Duration slow_commit_delay = 200ms;
+// A new leader first closes the sessions that missed attach_timeout, or finds that its log is slow.
+// Its successor would otherwise wait for those sessions again.
+constexpr Duration first_takeover_margin = slow_commit_delay + 100ms;
 
 }  // namespace
 
 LeaderService::LeaderService(Environment& environment, const Authority& authority, RecordLog& log,
                              PeerTable& peers, LeaderClock& clock, RecentEvents& events,
-                             const RecentGrants& grants, const ShardServiceOptions& options)
+                             const RecentGrants& grants, NodeAbsenceDetector& node_absence,
+                             const ShardServiceOptions& options)
     : environment_(environment),
       authority_(authority),
       peers_(peers),
@@ -29,7 +33,9 @@ LeaderService::LeaderService(Environment& environment, const Authority& authorit
       districts_(environment, authority, log, peers, clock, proposer_, sessions_, waker_, router_,
                  events, coordinator_),
       growth_(authority, sessions_, districts_.get_restriction_relay(),
-              districts_.get_import_receiver(), options.growth) {
+              districts_.get_import_receiver(), options.growth),
+      node_absence_(node_absence) {
+  node_absence_.restart_timeout(environment.get_time() + first_takeover_margin);
   if (authority.get_metadata().rules_version < newest_rules_version) {
     proto::Record activation;
     activation.mutable_activate_rules()->set_version(newest_rules_version);
@@ -144,13 +150,19 @@ bool LeaderService::take_transfer_request(bool is_sending_large_snapshot) {
   const bool was_paused =
       now - std::exchange(last_isolation_check_time_, now) > min_isolation_timeout / 2;
   if (was_paused || is_sending_large_snapshot) gateway_isolation_.restart_timeout(now);
-  if (was_paused || proposer_.get_commit_delay(now) > slow_commit_delay)
+  if (was_paused || proposer_.get_commit_delay(now) > slow_commit_delay) {
     node_isolation_.restart_timeout(now);
+    node_absence_.restart_timeout(now);
+  }
+  // A new shard waits for its first node.
+  if (authority_.get_metadata().last_session == genesis_session) node_absence_.restart_timeout(now);
   const Duration timeout = std::max(
       min_isolation_timeout,
       isolation_timeout_step_count * coordinator::get_step_duration(authority_.get_metadata()));
   const bool lacks_gateways = gateway_isolation_.take_isolation(now, min_isolation_timeout);
-  if (!node_isolation_.take_isolation(now, timeout) && !lacks_gateways) return false;
+  const bool lacks_nodes = node_absence_.take_absence(now, timeout);
+  if (!node_isolation_.take_isolation(now, timeout) && !lacks_nodes && !lacks_gateways)
+    return false;
   spdlog::warn("all {} are silent; requesting a leadership transfer",
                lacks_gateways ? "gateways" : "simulation nodes");
   return true;
@@ -171,14 +183,18 @@ void LeaderService::propose_session_record(ConnectionId connection,
   if (session_record.has_handoff()) router_.handle_handoff_proposed(session);
   coordinator_.handle_record_proposed(session);
   node_isolation_.record_contact(connection, environment_.get_time());
+  node_absence_.restart_timeout(environment_.get_time());
 }
 
 void LeaderService::handle_heartbeat(ConnectionId connection, const proto::Heartbeat& heartbeat) {
-  coordinator_.handle_heartbeat(sessions_.get_session(connection), heartbeat);
+  const SessionId session = sessions_.get_session(connection);
+  coordinator_.handle_heartbeat(session, heartbeat);
+  // A node without an area sends no records.
+  if (sessions_.is_attached(session)) node_absence_.restart_timeout(environment_.get_time());
   proto::FromReplica message;
   message.mutable_heartbeat_reply()->set_send_time_ns(heartbeat.send_time_ns());
   message.mutable_heartbeat_reply()->set_saved_sequence(
-      to_number(sessions_.take_unreported_sequence(sessions_.get_session(connection))));
+      to_number(sessions_.take_unreported_sequence(session)));
   message.mutable_heartbeat_reply()->set_world_time_us(proposer_.get_world_time_us());
   peers_.send(connection, message);
 }

@@ -10,6 +10,7 @@
 #include "log/leader/input_router.h"
 #include "log/leader/isolation_detector.h"
 #include "log/leader/message_dispatcher.h"
+#include "log/leader/node_absence_detector.h"
 #include "log/service/shard_service.h"
 #include "protocol/stage_timers.h"
 
@@ -19,7 +20,8 @@ class LeaderService {
  public:
   LeaderService(Environment& environment, const Authority& authority, RecordLog& log,
                 PeerTable& peers, LeaderClock& clock, RecentEvents& events,
-                const RecentGrants& grants, const ShardServiceOptions& options);
+                const RecentGrants& grants, NodeAbsenceDetector& node_absence,
+                const ShardServiceOptions& options);
 
   // `role` may send `message`, whose contents this call may move from. `bytes` is its encoding.
   void handle_message(ConnectionId connection, Role role, proto::ToReplica& message,
@@ -64,6 +66,7 @@ class LeaderService {
   DistrictService districts_;
   GrowthMonitor growth_;
   GatewayRegistry gateways_{authority_, peers_, environment_.get_time()};
+  NodeAbsenceDetector& node_absence_;
   IsolationDetector node_isolation_;
   IsolationDetector gateway_isolation_;
   Instant last_isolation_check_time_;

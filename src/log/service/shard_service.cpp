@@ -165,6 +165,9 @@ class ShardService::Implementation {
     if (record.has_revoke_credential()) refuse_revoked_peers();
     feed_.handle_applied(record, result);
     recent_grants_.handle_applied(result);
+    if (record.has_session_record() && result.verdict == proto::VERDICT_ACCEPTED) {
+      node_absence_.reset_backoff();
+    }
     if (leader_) return leader_->handle_applied(record, result);
     clock_.observe_record(environment_.get_time(), record.world_time_us());
     if (record.has_create_world() && leadership_.is_leader) restart_leader_service();
@@ -255,7 +258,7 @@ class ShardService::Implementation {
     trails_.observe_clocks(to_microseconds(environment_.get_wall_time().time_since_epoch()),
                            clock_.get_world_time_us(environment_.get_time()));
     leader_.emplace(environment_, authority_, log_, peers_, clock_, recent_events_, recent_grants_,
-                    options_);
+                    node_absence_, options_);
     broadcast_leader_status();
   }
 
@@ -342,6 +345,7 @@ class ShardService::Implementation {
   shard::CharacterTrails trails_{authority_};
   shard::Feed feed_{authority_, recent_events_, peers_, options_.max_feed_queue_byte_count};
   shard::RecentGrants recent_grants_{authority_};
+  shard::NodeAbsenceDetector node_absence_;
   std::optional<shard::LeaderService> leader_;
 };
 
