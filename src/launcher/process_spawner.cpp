@@ -124,10 +124,22 @@ pid_t ProcessSpawner::spawn_process(const SpawnRequest& request) {
                    .parent_pid = ::getpid()};
   for (const int cpu : request.cpus) CPU_SET(cpu, &setup.cpus);
 
-  std::packaged_task<pid_t()> task([&] { return start_child(setup); });
+  // The pool's thread would free an exception in the future, which ThreadSanitizer reports as a
+  // race because it can't see the exception's reference count.
+  std::exception_ptr error;
+  std::packaged_task<pid_t()> task([&] {
+    try {
+      return start_child(setup);
+    } catch (...) {
+      error = std::current_exception();
+      return pid_t{};
+    }
+  });
   std::future<pid_t> result = task.get_future();
   boost::asio::post(thread_->pool, [task = std::move(task)]() mutable { task(); });
-  return result.get();
+  const pid_t pid = result.get();
+  if (error) std::rethrow_exception(error);
+  return pid;
 }
 
 }  // namespace nimbara
