@@ -3,6 +3,7 @@
 import { Client } from "./client.js";
 import { QUANTA_PER_METER, makeTableValue } from "./schema.js";
 import { waitUntil } from "./support.js";
+import { completeAction } from "./workload.js";
 
 export const SCENARIO_ACCOUNTS = ["scenario-actor", "scenario-partner"];
 const VENUE_OFFSET_M = 8; // Beyond the venue's door, which could obstruct an action.
@@ -11,7 +12,7 @@ const STATIONARY_FRAME_COUNT = 70;
 const MOVING_FRAME_COUNT = 10;
 
 async function runAction(client, action) {
-  const result = await client.sendAction(action);
+  const result = await completeAction(client, action);
   if (result.code)
     throw new Error(`${JSON.stringify(action)} returned the result code ${result.code}`);
   return result;

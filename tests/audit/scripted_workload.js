@@ -2,7 +2,7 @@
 // players. With several shards, the venues are at a corner, at a border and inside districts.
 import { QUANTA_PER_METER, makeTableValue } from "./schema.js";
 import { getTime, sleep, waitUntil } from "./support.js";
-import { Workload } from "./workload.js";
+import { Workload, completeAction } from "./workload.js";
 
 // From the corner of shard 0's district.
 const VENUE_OFFSETS_M = [
@@ -45,7 +45,7 @@ export class ScriptedWorkload extends Workload {
   // Returns the history of each player by character, once it has an entry that follows the drain.
   async readHistories() {
     const target = this.players[0].character;
-    const { sequence } = await this.operator.client.sendAction({
+    const { sequence } = await completeAction(this.operator.client, {
       target,
       remote_pay: { amount: 1 },
     });

@@ -11,6 +11,13 @@ const VENUE_POSITIONS_M = [
 ];
 const STEP_INTERVAL_MS = 100;
 
+// Resolves to the result. On a slow machine the random teleports fill the operator's action window,
+// so this first waits until `client` can send.
+export function completeAction(client, action) {
+  const description = `${client.history.account} can send an action`;
+  return waitUntil(description, () => client.sendAction(action));
+}
+
 export class Workload {
   clients = [];
   players = [];
@@ -79,9 +86,9 @@ export class Workload {
   // Makes one step of a venue's partition cost 5 slots.
   async overloadVenue(durationMs) {
     const target = this.random.drawElement(this.#venues).door;
-    await this.operator.client.sendAction({ target, set_script_cost: { cost_us: 250_000 } });
+    await completeAction(this.operator.client, { target, set_script_cost: { cost_us: 250_000 } });
     await sleep(durationMs);
-    await this.operator.client.sendAction({ target, set_script_cost: {} });
+    await completeAction(this.operator.client, { target, set_script_cost: {} });
   }
 
   async #createPlayer(account, ...tokenOptions) {
@@ -104,7 +111,7 @@ export class Workload {
   }
 
   async createObject(create_object, target) {
-    const result = await this.operator.client.sendAction({ target, create_object });
+    const result = await completeAction(this.operator.client, { target, create_object });
     if (result.code) throw new Error(`create_object returned the result code ${result.code}`);
     return result.object;
   }
