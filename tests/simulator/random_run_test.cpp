@@ -78,21 +78,25 @@ TEST(SimulatorTest, SeedReplaysExactly) {
   }
 }
 
-// Ends the process at the first violation, as a failed invariant check does.
-void abort_on_first_violation(const char* bug_name, std::size_t shard_count) {
-  plant_bug(bug_name);
-  for (std::uint64_t seed = 1; seed <= 3'000; ++seed) {
-    if (get_seed_shard_count(seed) != shard_count) continue;
-    const std::vector<std::string> violations = simulate_random_run(seed).violations;
-    NIMBARA_CHECK(violations.empty(), "seed {}: {}", seed, fmt::join(violations, "\n"));
-  }
-}
-
 struct PlantedBug {
   const char* name;
   const char* expected_message;
   std::size_t shard_count = 1;
+  const char* ignored_suffix = nullptr;  // Of the violations that are a side effect of the bug.
 };
+
+// Ends the process at the first violation, as a failed invariant check does.
+void abort_on_first_violation(const PlantedBug& bug) {
+  plant_bug(bug.name);
+  for (std::uint64_t seed = 1; seed <= 3'000; ++seed) {
+    if (get_seed_shard_count(seed) != bug.shard_count) continue;
+    std::vector<std::string> violations = simulate_random_run(seed).violations;
+    std::erase_if(violations, [&](const std::string& violation) {
+      return bug.ignored_suffix != nullptr && violation.ends_with(bug.ignored_suffix);
+    });
+    NIMBARA_CHECK(violations.empty(), "seed {}: {}", seed, fmt::join(violations, "\n"));
+  }
+}
 
 void PrintTo(const PlantedBug& bug, std::ostream* output) { *output << bug.name; }
 
@@ -101,14 +105,14 @@ class PlantedBugDeathTest : public testing::TestWithParam<PlantedBug> {};
 // The bugs of consensus alone are in tests/raft, whose simulator covers far more elections.
 TEST_P(PlantedBugDeathTest, IsCaught) {
   if (!can_plant_bugs) GTEST_SKIP() << "needs the CMake option NIMBARA_PLANTED_BUGS";
-  EXPECT_DEATH(abort_on_first_violation(GetParam().name, GetParam().shard_count),
-               GetParam().expected_message);
+  EXPECT_DEATH(abort_on_first_violation(GetParam()), GetParam().expected_message);
 }
 
 INSTANTIATE_TEST_SUITE_P(
     Simulator, PlantedBugDeathTest,
     testing::Values(
-        PlantedBug{"no_fencing", "P4: |is rejected with"},
+        // It keeps a closed session's steps, also in a run that has no stale batch.
+        PlantedBug{"no_fencing", "P4: |is rejected with", 1, "differ in latest_steps"},
         PlantedBug{"no_input_deduplication", "P14: "},
         PlantedBug{"checkpoint_cuts_a_trade", "P3: "},
         PlantedBug{"hand_off_half_a_group", "P11: |is not in the store"},
