@@ -114,3 +114,20 @@ contents, and 2 cores of the loaded VM. The project's files installed everything
   `idempotency_test`. It counted a lag of up to 1,000 entries as current, also while it replayed the log,
   and checked the lag only after the lookup. It now answers 503 until it has reached the first index that
   a replica reported, and looks up again after that check. No test forces this interleaving.
+
+## Flaky tests after the rewrite of the input path
+
+The tests with real processes were repeated up to 12 times at a load average of 60 to 150 on 32 cores, and
+run once on 2 of those cores. None failed because of an election or a takeover.
+
+| Failure | Cause | Change |
+|---|---|---|
+| The smoke test's `gateway_to_client_p50_ms` was -0.0007. | With kernel timestamps a message takes about 20 µs. Each process took its wall clock offset from one pair of readings, and one gateway's median was -28 µs. | The best of 16 pairs. No test forces the interrupt. |
+| The console's browser test found the previous member's dialog, in 2 of 3 runs. | The asynchronous `close` event removed it. | It is removed at once; 8 of 8 runs passed. |
+| The district audit crashed in 1 of 3 runs. | The operator's 64 actions were pending, so a required one was not sent. | Required actions wait for room. |
+| TSan reported a race on a spawn error. | The spawner's thread freed the exception, whose reference count is in uninstrumented libstdc++. | The caller holds the only reference. |
+| The smoke scenarios missed the 5 s limits under both sanitizers. | Concurrent runs pin their servers to the same cores. Two runs under TSan on 8 cores got 1.5 and 1.7 cores each, and both failed. | With a sanitizer they run alone. The limits stay. |
+| `no_fencing` was caught as a checkpoint difference, not as P4. | The planted bug also keeps a closed session's steps. | The test skips that difference and still requires P4. |
+
+A wrong guess: stalls of 6 s after a gateway's crash under ASan looked like a defect of the switch policy.
+The bots' decode lag p99 was 5.6 s: their one thread got 0.17 cores, and it sends before it decodes.
