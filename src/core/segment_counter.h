@@ -16,7 +16,7 @@ struct SegmentCounts {
 class SegmentCounter {
  public:
   virtual ~SegmentCounter() = default;
-  // Empty unless `connection` is an established player link. Costs a system call.
+  // Empty unless `connection` is established. Costs a system call.
   [[nodiscard]] virtual std::optional<SegmentCounts> read_segment_counts(
       ConnectionId connection) = 0;
 };

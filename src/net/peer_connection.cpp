@@ -8,6 +8,7 @@
 #include "net/connection.h"
 #include "net/peer_stream.h"
 #include "net/sender_pool.h"
+#include "net/tcp_info.h"
 
 namespace nimbara::net {
 namespace {
@@ -35,6 +36,10 @@ class PeerConnection final : public Connection {
     return stream_->get_queued_byte_count();
   }
 
+  [[nodiscard]] std::optional<SegmentCounts> read_segment_counts() const override {
+    return read_tcp_info(descriptor_);
+  }
+
  private:
   using WriteResult = PeerStream::WriteResult;
 
@@ -56,7 +61,8 @@ class PeerConnection final : public Connection {
   };
 
   void start_handshake(const Address* dialled_address) override {
-    stream_ = std::make_shared<PeerStream>(tls_context_, dialled_address, socket_.native_handle());
+    descriptor_ = socket_.native_handle();
+    stream_ = std::make_shared<PeerStream>(tls_context_, dialled_address, descriptor_);
     process_input({});
   }
 
@@ -139,6 +145,7 @@ class PeerConnection final : public Connection {
 
   SenderPool& senders_;
   SSL_CTX& tls_context_;
+  int descriptor_ = -1;
   std::shared_ptr<PeerStream> stream_;  // From the start of the handshake.
   std::unique_ptr<char[]> encrypted_input_ =
       std::make_unique_for_overwrite<char[]>(read_byte_count);

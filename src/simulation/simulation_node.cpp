@@ -248,8 +248,9 @@ void SimulationNode::send_heartbeat(Instant now) {
   proto::Heartbeat& heartbeat = *message.mutable_heartbeat();
   heartbeat.set_send_time_ns(Duration{environment_.get_time().time_since_epoch()}.count());
   heartbeat.set_round_trip_us(saturate_microseconds(clock_.get_round_trip()));
+  const Duration loss_delay = loss_meter_.measure_delay(shard_->leader_connection, now);
   if (const std::optional<Duration> tail = round_trips_.get_tail(now)) {
-    heartbeat.set_round_trip_tail_us(std::max(1U, saturate_microseconds(*tail)));
+    heartbeat.set_round_trip_tail_us(std::max(1U, saturate_microseconds(*tail + loss_delay)));
   }
   heartbeat.set_lateness_us(saturate_microseconds(lateness_.get_lateness()));
   heartbeat.set_is_draining(is_draining_ || next_assignment_);

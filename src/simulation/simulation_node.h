@@ -12,6 +12,7 @@
 #include "core/process.h"
 #include "protocol/pool.pb.h"
 #include "simulation/ghost_feed.h"
+#include "simulation/link_loss_meter.h"
 #include "simulation/world_clock.h"
 
 namespace nimbara {
@@ -72,6 +73,7 @@ class SimulationNode final : public Process {
   simulation::WorldClock clock_;
   LatenessMonitor lateness_{environment_};
   DelayWindow round_trips_;
+  simulation::LinkLossMeter loss_meter_{dynamic_cast<SegmentCounter*>(&environment_)};
   std::unique_ptr<simulation::Session> session_;
   std::uint64_t nonce_ = 0;   // Of the session that is open or being opened; 0 before the first.
   bool is_assigned_ = false;  // The pool has chosen this shard, or the node has had a session.

@@ -90,9 +90,9 @@ TEST_P(LinkTest, ShortensRetransmissionTimeoutOfPeerLinksOnly) {
   EXPECT_THAT(timeouts_us, testing::Contains(testing::Le(20'000)).Times(is_player_link() ? 0 : 2));
 }
 
-TEST_F(LinkFixture, CountsSegmentsOfPlayerLink) {
-  ScriptedProcess server(loop_, {.listen_address = "ws://:0"});
-  ScriptedProcess client(loop_);
+TEST_P(LinkTest, CountsSegments) {
+  ScriptedProcess server(loop_, make_server_options());
+  ScriptedProcess client(loop_, make_client_options());
   std::optional<SegmentCounts> counts;
   server.connect_callback = [&](ConnectionId connection) {
     counts = dynamic_cast<SegmentCounter&>(server.host).read_segment_counts(connection);
