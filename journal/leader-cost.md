@@ -138,7 +138,7 @@ entry; with one, nothing shrinks the backlog. Neither the simulator nor the runs
 
 **10,000 players on one shard is not reached.** 5,000 missed the 100 ms, as the first row shows, and two of
 those runs also missed the view completeness. That was before design 3 and before gateways divided a district by
-area. `one_shard_10x.toml` itself has not been run, and its numbers of nodes and gateways are a guess. At 2.2
+area. `one_shard_10x.toml` has run only on separate machines (below), and its numbers of nodes and gateways are a guess. At 2.2
 cores per 1,000 players it needs 22 for the servers, and the machine gives them 16.
 
 - With 4,000 players and 6 gateways, before that division, mirroring NPCs' rows was 44% of the busiest gateway's
@@ -146,3 +146,11 @@ cores per 1,000 players it needs 22 for the servers, and the machine gives them 
 - The NPCs step 15 ms before the slot at any load. Once the leader and a gateway together need longer
   for their rows, moves miss the step, which costs a whole slot.
 - A first subscription builds its snapshot in one poll. In an overloaded run that was half of the leader's thread.
+
+## 10,000 players on separate machines
+
+`one_shard_10x.toml` ran once at 96a5762 on 18 machines of 8 vCPUs: three replicas, six gateways, three
+with four nodes each, and six for the bots. All 10,000 players logged in. The run was stopped without a check,
+because the gateways were 6 to 9 s behind. The leader's thread was saturated, and the followers' were 60 and
+70% busy. The network was a limit as well: its tunnel, one thread per machine, was 71 to 100% busy on
+every gateway and load machine. So this shows that one leader does not carry the load there, but not by how much.

@@ -81,5 +81,9 @@ sockets alone use the room's whole goal.
 | Transparent huge pages for the heap | 1.97, 2.02, 2.04 cores against 1.88 to 2.08 in another comparison, and 115 MiB more; rejected |
 | Link-time optimization | Not measured. A link takes 6 CPU minutes, and fails on the assembly that embeds the interposer. |
 
-A gateway now has up to 8 threads instead of 4, because its round is the room's longest stage. That
-was reasoned, not measured: it changes nothing below 10 CPUs.
+A gateway now has up to 8 threads instead of 4, because its round is the room's longest stage. It
+changes nothing below 10 CPUs.
+On 16, in three alternating 12 s runs of 19548b4 and 96a5762, which also
+differ in smaller changes, the festival's p99 fell from 59.0-60.0 to 58.2-59.0 ms and its round's from
+11.1-11.6 to 8.9-9.7. Its CPU rose from 1.63-1.74 to 1.79-1.85 cores. The latency goal is within reach and
+the CPU goal is not, so the threads stay.

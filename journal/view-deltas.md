@@ -95,3 +95,12 @@ this load needs separate machines for the bots. That was not tried.
 - **Tests of congestion stopped congesting,** because their crowds now took too few bytes. One failed and
   two passed without testing anything. All three now change public states to load the connection.
 - A late partition's own objects can still be sent twice in a mid period, when it is late for every slot.
+
+## The plaza of 5,000 on separate machines
+
+On one machine the bots saturate their 16 cores (19548b4: decode lag 894 ms, observer p99 1,015 ms). One run
+at 96a5762 had eight gateways and seven load machines of 8 vCPUs. It no longer collapses, but fails: an
+observer p99 of 205 ms, 116 kB/s per client, a view completeness of 0.992 and a lowest clock rate of 0.985. It
+is not valid either, with a bots' lag of 9.4 ms and a decode lag of 260. The leader's thread was 83% busy, and the
+main threads of the three gateways that were sampled were saturated. The p99 from a client to its node was 67 ms,
+and from a gateway to its client 65.
