@@ -59,10 +59,13 @@ bool refuse_if_overdue(const SessionContext& context, Instant start_time,
 
 bool InputProcessor::handle_target_reply(const proto::TargetReply& reply) {
   const ObjectId id{reply.actor()};
-  if (!waits_.contains(id)) return false;
-  Controller& controller = controllers_.at(id);
-  if (controller.actions.begin()->first != reply.action_sequence()) return false;
-  run_actions(id, controller, &reply);
+  const auto wait = waits_.find(id);
+  // The request of a pending link has number 0.
+  if (wait == waits_.end() || reply.request_number() == 0 ||
+      reply.request_number() != wait->second.request_number) {
+    return false;
+  }
+  run_actions(id, controllers_.at(id), &reply);
   return true;
 }
 
@@ -173,7 +176,10 @@ bool InputProcessor::resolve_parties(ObjectId id, const Controller& controller,
   if (reply != nullptr && apply_reply(*reply, wait, parsed)) return true;
   if (refuse_if_overdue(context_, wait.start_time, parsed)) return true;
   // While one party is unreachable, the other is not borrowed again.
-  if (wait.target == ObjectId{} || !is_party_missing(id, parsed, wait.target)) wait.target = *party;
+  if (wait.target == ObjectId{} || !is_party_missing(id, parsed, wait.target)) {
+    wait.target = *party;
+    wait.request_number = ++context_.target_request_count;
+  }
   request_party(id, controller, parsed, wait);
   return false;
 }
@@ -273,7 +279,7 @@ void InputProcessor::request_party(ObjectId id, const Controller& controller,
   proto::ToReplica message;
   proto::TargetRequest& request = *message.mutable_target_request();
   request.set_actor(to_number(wait.requester));
-  request.set_action_sequence(controller.actions.begin()->first);
+  request.set_request_number(wait.request_number);
   request.set_target(to_number(wait.target));
   request.set_borrower(to_number(id));
   request.set_needs_colocation(parsed.reach != game::Reach::remote);

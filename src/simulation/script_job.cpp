@@ -10,8 +10,6 @@ namespace {
 constexpr Duration poll_interval = 10ms;
 constexpr Duration key_request_interval = 100ms;
 constexpr Duration timeout = 20s;
-// Above every action sequence, which the requests of built-in actions have in the same field.
-constexpr std::uint64_t first_request_number = std::uint64_t{1} << 63U;
 
 }  // namespace
 
@@ -58,7 +56,7 @@ void ScriptJob::start_waiting(std::vector<ObjectId> parties) {
   request_time_ = context_.environment.get_time();
   poll_time_ = request_time_ + poll_interval;
   pin_.record_progress(request_time_);
-  request_number_ = first_request_number + ++context_.script_request_count;
+  request_number_ = ++context_.target_request_count;
   send_request();
 }
 
@@ -81,7 +79,7 @@ bool ScriptJob::has_timed_out() const {
 
 bool ScriptJob::handle_target_reply(const proto::TargetReply& reply) {
   const auto* target = std::get_if<ObjectId>(&request_);
-  if (target == nullptr || reply.action_sequence() != request_number_) return false;
+  if (target == nullptr || reply.request_number() != request_number_) return false;
   missing_ids_.insert(*target);
   return true;
 }
@@ -128,7 +126,7 @@ void ScriptJob::send_request() {
     proto::TargetRequest& request = *message.mutable_target_request();
     request.set_actor(to_number(pin_.root));
     request.set_borrower(to_number(pin_.root));
-    request.set_action_sequence(request_number_);
+    request.set_request_number(request_number_);
     request.set_target(to_number(*target));
     request.set_needs_colocation(true);
     request.set_pulls_target(true);

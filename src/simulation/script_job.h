@@ -69,7 +69,7 @@ class ScriptJob final : public script::Host {
   std::map<KeyRequest, ObjectId> key_owners_;
 
   std::variant<ObjectId, KeyRequest, GhostRequest, DefinitionRequest> request_;
-  std::uint64_t request_number_ = 0;  // TargetRequest.action_sequence.
+  std::uint64_t request_number_ = 0;  // As in TargetRequest.
   Instant request_time_;              // Of the next repetition.
   Instant poll_time_;
 };

@@ -23,7 +23,7 @@ struct SessionContext {
   game::Terrain terrain{definition};
   game::Content content{definition};  // That of the running scripts.
   ScriptLibrary scripts;
-  std::uint64_t script_request_count = 0;
+  std::uint64_t target_request_count = 0;
   Duration step_duration = Duration{1s} / std::max(1U, definition.tick_hz());
   proto::PartitionMap map;
   proto::GrowthRestrictions restrictions;

@@ -192,16 +192,16 @@ TEST_F(RoutingTest, ReportsMissingAndDistantTargets) {
 }
 
 TEST_F(RoutingTest, TargetReplyNamesTheWaitingRoot) {
-  send_text(west, "target_request { actor: 1 borrower: 2 action_sequence: 4 target: 999 }");
+  send_text(west, "target_request { actor: 1 borrower: 2 request_number: 4 target: 999 }");
   EXPECT_THAT(take_replies(west),
               ElementsAre(has_fields(
-                  "target_reply { actor: 2 action_sequence: 4 status: STATUS_MISSING }")));
+                  "target_reply { actor: 2 request_number: 4 status: STATUS_MISSING }")));
 }
 
 TEST_F(RoutingTest, OneSidedActionFindsAnOfflineTarget) {
-  send_text(west, "target_request { actor: 1 action_sequence: 4 target: 6 }");
+  send_text(west, "target_request { actor: 1 request_number: 4 target: 6 }");
   const std::vector<proto::FromReplica> replies = take_replies(west);
-  ASSERT_THAT(replies, ElementsAre(has_fields("target_reply { actor: 1 action_sequence: 4 }")));
+  ASSERT_THAT(replies, ElementsAre(has_fields("target_reply { actor: 1 request_number: 4 }")));
   EXPECT_EQ(replies[0].target_reply().status(), proto::TargetReply::STATUS_FOUND);
 }
 

@@ -237,11 +237,10 @@ void TargetResolver::send_reply(const proto::TargetQuery& query, proto::TargetRe
   resolution.set_shard(query.actor().shard());
   resolution.set_session(query.actor().session());
   proto::TargetReply& reply = *resolution.mutable_message()->mutable_target_reply();
-  // `action_sequence` belongs to the waiting root, `borrower`. The request's `actor` may be another
-  // party of the action, whose own action has the same sequence number.
+  // The waiting root is `borrower`. The request's `actor` may be another party of the action.
   const proto::TargetRequest& request = query.request();
   reply.set_actor(request.borrower() != 0 ? request.borrower() : request.actor());
-  reply.set_action_sequence(request.action_sequence());
+  reply.set_request_number(request.request_number());
   reply.set_status(status);
   if (target != nullptr) {
     reply.set_kind(target->data->kind());
