@@ -82,8 +82,8 @@ void LogAdministrator::register_account(const std::string& account) const {
   if (city_->find_account(account) == ObjectId{}) {
     proto::Record record;
     record.mutable_claim_key()->set_key(make_account_key(account));
-    std::ignore =
-        StatusClient(first_shard_addresses_, credentials_).propose(record, request_timeout);
+    std::ignore = StatusClient(first_shard_addresses_, credentials_, ShardId{})
+                      .propose(record, request_timeout);
   }
   while (city_->find_account(account) == ObjectId{}) {
     if (Instant::clock::now() >= deadline) {

@@ -52,6 +52,11 @@ class Environment {
   virtual void close(ConnectionId connection) = 0;
   // Returns the bytes passed to send that the operating system has not accepted yet.
   [[nodiscard]] virtual std::size_t get_queued_byte_count(ConnectionId connection) = 0;
+  // Returns the bytes that have arrived of a peer link's next, incomplete message. Call it in a
+  // poll.
+  [[nodiscard]] virtual std::size_t get_partial_byte_count(ConnectionId /*connection*/) {
+    return 0;
+  }
 
   // Runs `work` off the process's thread, then `completion` on it, followed by a poll. An exception
   // from `work` stops the process with an error.

@@ -94,12 +94,15 @@ std::optional<LogIndex> CityFollower::find_cursor_record(ShardId shard) const {
 }
 
 void CityFollower::add_link(const std::vector<std::string>& replica_addresses) {
-  const CityState::Shard& shard =
-      state_.get_shard(ShardId{static_cast<std::uint32_t>(links_.size())});
+  const ShardId shard_id{static_cast<std::uint32_t>(links_.size())};
+  const CityState::Shard& shard = state_.get_shard(shard_id);
   std::optional<LogIndex> last_index = shard.get_index();
   if (last_index == LogIndex{} && start_ == StreamStart::current_state) last_index.reset();
-  links_.push_back({StreamClient(environment_, replica_addresses, last_index, shard.log_id),
-                    LogLink(environment_, replica_addresses)});
+  // A new reader reads the configured addresses' log, so that it can report a shard other than 0.
+  const bool is_new_reader = links_.empty() && shard.log_id == 0;
+  links_.push_back({StreamClient(environment_, replica_addresses, last_index, shard.log_id,
+                                 is_new_reader ? std::nullopt : std::optional(shard_id)),
+                    LogLink(environment_, replica_addresses, shard_id)});
 }
 
 void CityFollower::handle_proposal_reply(ShardLink& link, const proto::ProposalReply& reply) {

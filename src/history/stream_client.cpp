@@ -39,8 +39,10 @@ void throw_lost_entry(LogIndex index) {
 }
 
 StreamClient::StreamClient(Environment& environment, std::vector<std::string> replica_addresses,
-                           std::optional<LogIndex> last_index, std::uint64_t log_id)
+                           std::optional<LogIndex> last_index, std::uint64_t log_id,
+                           std::optional<ShardId> expected_shard)
     : environment_(environment),
+      shard_filter_(expected_shard),
       addresses_(std::move(replica_addresses)),
       log_id_(log_id),
       last_index_(last_index.value_or(LogIndex{})),
@@ -112,6 +114,9 @@ void StreamClient::drop_next_element() {
 }
 
 void StreamClient::handle_leader_status(const proto::LeaderStatus& status) {
+  if (!shard_filter_.accept_status(addresses_[address_index_], status)) {
+    return switch_replica(redial_delay);
+  }
   if (status.replica_addresses().empty()) return switch_replica(redial_delay);  // It is joining.
   if (member_addresses_.empty()) {
     is_awaiting_reply_ = false;

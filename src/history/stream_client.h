@@ -8,6 +8,7 @@
 
 #include "core/ids.h"
 #include "core/process.h"
+#include "protocol/shard_filter.h"
 
 namespace nimbara::proto {
 class EntryBlock;
@@ -34,7 +35,8 @@ class StreamClient {
  public:
   // Without `last_index` the stream starts with the current state. `log_id` is 0 if unknown.
   StreamClient(Environment& environment, std::vector<std::string> replica_addresses,
-               std::optional<LogIndex> last_index, std::uint64_t log_id);
+               std::optional<LogIndex> last_index, std::uint64_t log_id,
+               std::optional<ShardId> expected_shard = std::nullopt);
 
   [[nodiscard]] bool owns_connection(ConnectionId id) const { return id == connection_; }
   void handle_connect(const PeerIdentity& peer);
@@ -62,6 +64,7 @@ class StreamClient {
   void switch_replica(Duration delay);
 
   Environment& environment_;
+  ShardFilter shard_filter_;
   std::vector<std::string> addresses_;
   std::vector<std::string> member_addresses_;  // As the latest replica has reported them.
   std::size_t address_index_ = 0;

@@ -54,7 +54,9 @@ void add_status(proto::Status& city, const proto::Status& shard) {
 CityStatusClient::CityStatusClient(const ShardAddresses& shard_addresses,
                                    const net::Credentials& credentials) {
   for (const std::vector<std::string>& addresses : shard_addresses) {
-    clients_.push_back(std::make_unique<StatusClient>(addresses, credentials));
+    std::optional<ShardId> shard;  // A single list may be that of any shard.
+    if (shard_addresses.size() > 1) shard = ShardId{static_cast<std::uint32_t>(clients_.size())};
+    clients_.push_back(std::make_unique<StatusClient>(addresses, credentials, shard));
   }
 }
 

@@ -18,8 +18,9 @@ struct Query {
 // Has at most one request in flight, so that a paused leader accumulates none.
 class StatusProcess final : public Process {
  public:
-  StatusProcess(Environment& environment, const std::vector<std::string>& replica_addresses)
-      : link_(environment, replica_addresses) {}
+  StatusProcess(Environment& environment, const std::vector<std::string>& replica_addresses,
+                std::optional<ShardId> expected_shard)
+      : link_(environment, replica_addresses, expected_shard) {}
 
   void replace_query(std::shared_ptr<Query> query) { query_ = std::move(query); }
 
@@ -63,8 +64,10 @@ class StatusProcess final : public Process {
 }  // namespace
 
 struct StatusClient::State {
-  State(const std::vector<std::string>& replica_addresses, const net::Credentials& credentials)
-      : host(loop.add_host({.credentials = credentials})), process(host, replica_addresses) {
+  State(const std::vector<std::string>& replica_addresses, const net::Credentials& credentials,
+        std::optional<ShardId> expected_shard)
+      : host(loop.add_host({.credentials = credentials})),
+        process(host, replica_addresses, expected_shard) {
     host.start(process);
     thread = std::jthread([this] { loop.run(); });
   }
@@ -76,8 +79,9 @@ struct StatusClient::State {
 };
 
 StatusClient::StatusClient(const std::vector<std::string>& replica_addresses,
-                           const net::Credentials& credentials)
-    : state_(std::make_unique<State>(replica_addresses, credentials)) {}
+                           const net::Credentials& credentials,
+                           std::optional<ShardId> expected_shard)
+    : state_(std::make_unique<State>(replica_addresses, credentials, expected_shard)) {}
 
 StatusClient::~StatusClient() { state_->loop.request_shutdown(); }
 

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "core/ids.h"
 #include "net/credentials.h"
 #include "protocol/peer.pb.h"
 
@@ -15,7 +16,8 @@ namespace nimbara {
 class StatusClient {
  public:
   StatusClient(const std::vector<std::string>& replica_addresses,
-               const net::Credentials& credentials);
+               const net::Credentials& credentials,
+               std::optional<ShardId> expected_shard = std::nullopt);
   ~StatusClient();
 
   // These return the leader's answer, or no value if no leader answers within `timeout`. Calls must

@@ -21,8 +21,9 @@ std::string make_peer_hello() {
   return message.SerializeAsString();
 }
 
-LogLink::LogLink(Environment& environment, const std::vector<std::string>& replica_addresses)
-    : environment_(environment) {
+LogLink::LogLink(Environment& environment, const std::vector<std::string>& replica_addresses,
+                 std::optional<ShardId> expected_shard)
+    : environment_(environment), shard_filter_(expected_shard) {
   for (const std::string& address : replica_addresses) {
     replicas_.push_back({.address = address, .is_configured = true});
   }
@@ -124,6 +125,10 @@ void LogLink::close() {
 }
 
 void LogLink::handle_leader_status(ConnectionId connection, const proto::LeaderStatus& status) {
+  const auto replica = std::ranges::find(replicas_, connection, &Replica::connection);
+  if (replica != replicas_.end() && !shard_filter_.accept_status(replica->address, status)) {
+    return close_connection(connection, refused_redial_delay);
+  }
   const Term term{status.term()};
   if (status.is_leader() && term >= leader_term_) {
     if (connection != leader_connection_ || term != leader_term_) {

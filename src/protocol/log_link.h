@@ -9,6 +9,7 @@
 #include "core/ids.h"
 #include "core/process.h"
 #include "protocol/peer.pb.h"
+#include "protocol/shard_filter.h"
 
 namespace nimbara {
 
@@ -19,7 +20,11 @@ namespace nimbara {
 // forwards the events of connections for which owns_connection is true.
 class LogLink {
  public:
-  LogLink(Environment& environment, const std::vector<std::string>& replica_addresses);
+  // Uses only replicas of expected_shard or, without it, of the first shard that answers.
+  LogLink(Environment& environment, const std::vector<std::string>& replica_addresses,
+          std::optional<ShardId> expected_shard = std::nullopt);
+  // Replaces the constructor's expected_shard. Call it before the first poll.
+  void set_expected_shard(ShardId shard) { shard_filter_ = ShardFilter(shard); }
 
   [[nodiscard]] bool owns_connection(ConnectionId connection) const;
   void handle_connect(ConnectionId connection, const PeerIdentity& peer);
@@ -64,6 +69,7 @@ class LogLink {
   void forget_connection(ConnectionId connection, Duration delay);
 
   Environment& environment_;
+  ShardFilter shard_filter_;
   std::vector<Replica> replicas_;
   ConnectionId leader_connection_{};
   Term leader_term_{};

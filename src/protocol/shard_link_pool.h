@@ -69,6 +69,7 @@ class ShardLinkPool {
                   .try_emplace(shard, environment_, shard, get_replica_addresses(layout_, shard),
                                arguments...)
                   .first;
+      entry->second.link.set_expected_shard(shard);
     }
     entry->second.use_time = environment_.get_time();
     return entry->second;

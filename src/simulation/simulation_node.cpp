@@ -96,6 +96,7 @@ void SimulationNode::join_shard(const std::vector<std::string>& replica_addresse
 void SimulationNode::join_assigned_shard() {
   const auto& addresses = next_assignment_->replica_addresses();
   join_shard({addresses.begin(), addresses.end()}, next_assignment_->nonce());
+  shard_->link.set_expected_shard(ShardId{next_assignment_->shard()});
   next_assignment_.reset();
   is_assigned_ = true;
   assignment_deadline_ = environment_.get_time() + assignment_timeout;

@@ -89,6 +89,10 @@ void ShardProber::handle_message(ConnectionId connection, std::string_view bytes
   if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) message.Clear();
   if (message.has_leader_status()) {
     if (!target.shard_index) return;
+    if (message.leader_status().has_shard() &&
+        message.leader_status().shard() != round_->request.shards(*target.shard_index)) {
+      return close_connection(connection);
+    }
     const auto reachability = message.leader_status().is_leader()
                                   ? proto::ProbeReply::REACHABILITY_LEADER
                                   : proto::ProbeReply::REACHABILITY_FOLLOWER;

@@ -297,6 +297,9 @@ class ShardService::Implementation {
     proto::LeaderStatus& status = *message.mutable_leader_status();
     status.set_term(to_number(leadership_.term));
     status.set_is_leader(leader_.has_value());
+    if (const auto& definition = authority_.get_metadata().definition) {
+      status.set_shard(definition->shard());
+    }
     for (const std::string& address : leadership_.replica_addresses) {
       status.add_replica_addresses(address);
     }
