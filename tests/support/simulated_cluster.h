@@ -87,6 +87,7 @@ class SimulatedHost final : public Environment {
   void send(ConnectionId connection, std::string message) override;
   void close(ConnectionId connection) override;
   std::size_t get_queued_byte_count(ConnectionId connection) override;
+  std::size_t get_partial_byte_count(ConnectionId connection) override;
   void run_in_background(WorkQueue queue, std::function<void()> work,
                          std::function<void()> completion) override;
   void consume_cpu(Duration duration) override;
@@ -100,6 +101,7 @@ class SimulatedHost final : public Environment {
   // Of the messages from and to this host. A loss delays its connection by retransmission_timeout.
   double loss_fraction = 0;
   Duration retransmission_timeout = 200ms;
+  double downlink_bytes_per_second = 0;  // Of each connection to this host; 0 is unlimited.
   // Below 1, the process is stopped for the remaining time, in random bursts of a 40 ms mean
   // period.
   double cpu_share = 1;
@@ -151,12 +153,14 @@ class SimulatedNetwork {
   void close(ConnectionId connection);
   void close_all(const SimulatedHost& host);
   [[nodiscard]] std::size_t get_queued_byte_count(ConnectionId connection) const;
+  [[nodiscard]] std::size_t get_partial_byte_count(ConnectionId connection) const;
 
  private:
   struct Packet {
     enum class Type : std::uint8_t { dial, accept, data, close };
     Type type = Type::data;
     std::string message;
+    Instant first_byte_time;  // Only on a limited downlink.
   };
   // One end of a connection, with the packets that it has sent. The ends have ids 2n and 2n + 1.
   struct Endpoint {

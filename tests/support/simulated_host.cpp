@@ -87,6 +87,10 @@ std::size_t SimulatedHost::get_queued_byte_count(ConnectionId connection) {
   return network_.get_queued_byte_count(connection);
 }
 
+std::size_t SimulatedHost::get_partial_byte_count(ConnectionId connection) {
+  return network_.get_partial_byte_count(connection);
+}
+
 void SimulatedHost::run_in_background(WorkQueue queue, std::function<void()> work,
                                       std::function<void()> completion) {
   Instant& idle_time = queue_idle_times_[queue];

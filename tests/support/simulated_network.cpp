@@ -97,6 +97,15 @@ std::size_t SimulatedNetwork::get_queued_byte_count(ConnectionId connection) con
          socket_buffer_byte_count;
 }
 
+std::size_t SimulatedNetwork::get_partial_byte_count(ConnectionId connection) const {
+  const auto sender = endpoints_.find(get_peer(connection));
+  if (sender == endpoints_.end() || sender->second.packets.empty()) return 0;
+  const Packet& packet = sender->second.packets.front();
+  const double byte_count = endpoints_.at(connection).host->downlink_bytes_per_second *
+                            to_seconds(scheduler_.get_time() - packet.first_byte_time);
+  return std::min(static_cast<std::size_t>(std::max(byte_count, 0.0)), packet.message.size());
+}
+
 ConnectionId SimulatedNetwork::get_peer(ConnectionId connection) {
   return ConnectionId{static_cast<std::uint64_t>(connection) ^ 1U};
 }
@@ -123,6 +132,12 @@ void SimulatedNetwork::transmit(ConnectionId source, Packet packet) {
     if (host->loss_fraction > 0 && scheduler_.draw_fraction() < host->loss_fraction) {
       arrival_time += host->retransmission_timeout;
     }
+  }
+  if (const double rate = endpoints_.at(get_peer(source)).host->downlink_bytes_per_second;
+      rate > 0) {
+    packet.first_byte_time = std::max(endpoint.last_arrival_time, arrival_time);
+    arrival_time =
+        packet.first_byte_time + from_seconds(static_cast<double>(packet.message.size()) / rate);
   }
   endpoint.last_arrival_time = std::max(endpoint.last_arrival_time, arrival_time);
   endpoint.packets.push_back(std::move(packet));
