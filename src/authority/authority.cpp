@@ -44,6 +44,11 @@ ApplyResult Authority::apply(LogIndex index, const proto::Record& record) {
   state_.metadata.index = index;
   state_.metadata.world_time_us =
       std::clamp(record.world_time_us(), state_.metadata.world_time_us, max_world_time_us);
+  if (record.is_leader_start()) {
+    auto& starts = state_.metadata.leader_starts;
+    starts[index] = record.wall_time_us();
+    if (starts.size() > max_leader_start_count) starts.erase(starts.begin());
+  }
   ApplyResult result;
   try {
     dispatch(record, result);

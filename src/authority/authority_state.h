@@ -17,6 +17,7 @@ namespace nimbara {
 
 // 146 years: half the range of a clock in nanoseconds.
 inline constexpr std::int64_t max_world_time_us = (std::int64_t{1} << 62) / 1000;
+inline constexpr std::size_t max_leader_start_count = 256;
 
 // Everything in a shard's state but the object store.
 struct ShardMetadata {
@@ -32,7 +33,8 @@ struct ShardMetadata {
   // CreateWorld or the loaded checkpoint had dormant_groups, so every replica can read them.
   bool has_packed_origin = false;
   std::set<std::string> revoked_credentials;
-  std::map<std::string, LogIndex> cursors;  // By reader; see proto::LogCursor.
+  std::map<std::string, LogIndex> cursors;         // By reader; see proto::LogCursor.
+  std::map<LogIndex, std::int64_t> leader_starts;  // Wall times; see proto::LeaderStart.
   TransferState transfers;
   std::vector<ObjectId> recovery_accounts;  // Oldest first; see proto::RecoverMessages.
   StepHistory steps;                        // From rules version 3.

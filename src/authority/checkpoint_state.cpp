@@ -70,6 +70,11 @@ proto::ShardState AuthoritySnapshot::to_packed_proto() const {
     cursor.set_reader(reader);
     cursor.set_index(to_number(index));
   }
+  for (const auto& [index, wall_time_us] : metadata.leader_starts) {
+    proto::LeaderStart& start = *state.add_leader_starts();
+    start.set_index(to_number(index));
+    start.set_wall_time_us(wall_time_us);
+  }
   store_transfer_state(metadata.transfers, state);
 
   std::vector<const Object*> sorted_objects;
@@ -98,6 +103,9 @@ AuthorityState load_authority_state(const proto::ShardState& state) {
                                   state.revoked_credentials().end()};
   for (const proto::LogCursor& cursor : state.cursors()) {
     metadata.cursors[cursor.reader()] = LogIndex{cursor.index()};
+  }
+  for (const proto::LeaderStart& start : state.leader_starts()) {
+    metadata.leader_starts[LogIndex{start.index()}] = start.wall_time_us();
   }
   if (state.world_time_us() < -max_world_time_us || state.world_time_us() > max_world_time_us) {
     throw std::runtime_error(

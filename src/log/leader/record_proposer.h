@@ -49,7 +49,7 @@ class RecordProposer {
 
   // Returns whether the batch may wait for those of other partitions.
   [[nodiscard]] bool collect_batch(const proto::BatchHeader& header, const ShardMetadata& metadata);
-  [[nodiscard]] std::string serialize_with_times(proto::Record record) const;
+  [[nodiscard]] std::string serialize_with_times(proto::Record record);
   void queue_record(std::string bytes);
   void flush_records();
 
@@ -59,6 +59,7 @@ class RecordProposer {
   std::deque<UnappliedRecord> unapplied_records_;
   std::size_t unapplied_byte_count_ = 0;
   std::vector<std::string> waiting_records_;
+  bool has_stamped_record_ = false;
   Step collected_step_;
   int missing_batch_count_ = 0;
   Instant collection_deadline_;
