@@ -13,6 +13,7 @@ bool is_administrative(const proto::Record& record) {
 std::string serialize_without_times(proto::Record record) {
   record.clear_wall_time_us();
   record.clear_world_time_us();
+  record.clear_is_leader_start();
   return record.SerializeAsString();
 }
 
