@@ -5,6 +5,7 @@
 #include <random>
 #include <ranges>
 
+#include "authority/state_codec.h"
 #include "backup/backup_set.h"
 #include "backup/console_copy.h"
 #include "console/database.h"
@@ -173,7 +174,9 @@ std::string make_restored_state(const history::CityState::Shard& shard,
   proto::LogCursor& cursor = *state.add_cursors();
   cursor.set_reader(history::log_reader_name);
   cursor.set_index(state.index());
-  return state.SerializeAsString();
+  std::string bytes;
+  append_encoded_state(std::move(state), bytes);
+  return bytes;
 }
 
 RestoreResult write_cluster_data(storage::FileSystem& file_system,

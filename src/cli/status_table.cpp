@@ -105,8 +105,13 @@ std::string format_messages(const proto::Status& status) {
                         restrictions.blocked_senders_size(), restrictions.blocked_senders(0));
   }
   if (restrictions.is_state_full()) {
-    text += fmt::format("The state is at its limit with {} bytes: new objects are refused\n",
-                        status.state_byte_count());
+    text += fmt::format(
+        "This shard's state, with {} bytes, or another's is at its limit: new objects are "
+        "refused\n",
+        status.state_byte_count());
+  }
+  if (restrictions.is_waking_restricted()) {
+    text += "A shard's awake objects are at their limit: large dormant groups don't wake\n";
   }
   for (const proto::Status::RecoveryAccount& account : status.recovery_accounts()) {
     text += fmt::format("Undeliverable goods: recovery account {} holds {} money and {} items\n",

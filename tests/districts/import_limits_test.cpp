@@ -1,4 +1,4 @@
-// The window of imports, and a destination that has no room for them.
+// The window of imports, and the groups that wait behind it.
 #include "tests/districts/district_city.h"
 
 namespace nimbara {
@@ -34,20 +34,26 @@ class ImportLimitsTest : public testing::Test, protected DistrictCity {
       if (replica.shard == shard) replica.options.service.growth.max_state_byte_count = byte_count;
     }
   }
+  void block_messages(std::uint32_t source_shard, std::uint32_t destination_shard) {
+    for (const Replica& source : replicas) {
+      for (const Replica& destination : replicas) {
+        if (source.shard != source_shard || destination.shard != destination_shard) continue;
+        cluster.get_network().block(*source.host, *destination.host);
+      }
+    }
+  }
+  void block_imports() { block_messages(3, 0); }
   [[nodiscard]] std::size_t count_imported_groups() const {
     return std::ranges::count_if(arriving_ids_, [&](ObjectId id) { return find_shard(id) == 0U; });
   }
 
   std::array<ObjectId, 10> arriving_ids_{};
-  const ObjectId resident_id_ = add_large_container(0);
-  const ObjectId destination_player_ = add_character(0, make_pose(10, 10));
   const ObjectId source_player_ = add_character(3, make_pose(1500, 1500));
 };
 
-TEST_F(ImportLimitsTest, OverfullShardImportsOneWindowOnceItHasRoom) {
-  set_state_limit(0, mebibyte / 2);
+TEST_F(ImportLimitsTest, SourceSendsOneWindowUntilItIsAcknowledged) {
+  block_imports();
   start_city();
-  cluster.run_for(1s);
   for (const std::uint32_t shard : {0, 3}) {
     SimulatedHost& leader = *find_leader(shard)->host;
     leader.kill();
@@ -56,11 +62,17 @@ TEST_F(ImportLimitsTest, OverfullShardImportsOneWindowOnceItHasRoom) {
   }
   EXPECT_EQ(count_imported_groups(), 0U);
 
-  ASSERT_EQ(run_action(destination_player_, resident_id_, "delete_object {}"), proto::RESULT_OK);
+  observe_record = [&](const Authority&, const proto::Record& record, const ApplyResult&) {
+    if (record.has_import_entries()) block_messages(0, 3);
+  };
+  cluster.get_network().heal();
+  wait_until([&] { return count_imported_groups() > 0; });
   cluster.run_for(1s);
   EXPECT_EQ(count_imported_groups(), 4U);
 
-  set_state_limit(0, 20 * mebibyte);
+  observe_record = {};
+  cluster.get_network().heal();
+  set_state_limit(0, mebibyte / 2);
   stop_shard(0);
   restart_shard(0);
   wait_until([&] { return are_outboxes_empty(); });
@@ -68,14 +80,15 @@ TEST_F(ImportLimitsTest, OverfullShardImportsOneWindowOnceItHasRoom) {
 }
 
 TEST_F(ImportLimitsTest, GroupsInOutboxCountTowardTheirSource) {
-  set_state_limit(0, mebibyte / 2);
+  block_imports();
   set_state_limit(3, 8 * mebibyte);
   start_city();
   cluster.run_for(1s);
   const std::string creation = "create_object { kind: KIND_ACCOUNT }";
   EXPECT_EQ(run_action(source_player_, {}, creation), proto::RESULT_LIMIT_EXCEEDED);
 
-  ASSERT_EQ(run_action(destination_player_, resident_id_, "delete_object {}"), proto::RESULT_OK);
+  cluster.get_network().heal();
+  wait_until([&] { return count_imported_groups() > 0; });
   cluster.run_for(1s);
   EXPECT_EQ(run_action(source_player_, {}, creation), proto::RESULT_OK);
 }

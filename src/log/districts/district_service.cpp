@@ -39,7 +39,6 @@ void DistrictService::handle_message(ConnectionId connection, const proto::ToRep
 
 void DistrictService::handle_disconnect(ConnectionId connection) {
   pool_.handle_disconnect(connection);
-  imports_.handle_disconnect(connection);
 }
 
 void DistrictService::handle_link_message(ConnectionId connection, std::string_view bytes) {

@@ -29,7 +29,6 @@ class DistrictService {
 
   [[nodiscard]] ShardLinks& get_links() { return links_; }
   [[nodiscard]] const OutboxSender& get_outbox() const { return outbox_; }
-  [[nodiscard]] ImportReceiver& get_import_receiver() { return imports_; }
   [[nodiscard]] RestrictionRelay& get_restriction_relay() { return restrictions_; }
 
  private:

@@ -1,4 +1,4 @@
-// Shares a shard's restrictions on messages with the other shards, whose senders fill its backlog.
+// Shares a shard's restrictions with the other shards, whose messages and groups fill it.
 #pragma once
 
 #include <map>

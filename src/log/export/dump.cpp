@@ -107,6 +107,11 @@ class DumpReplay {
       throw storage::DamageError(
           fmt::format("the checkpoint at index {}: {}", entry.index(), rejection.detail));
     }
+    if (const std::size_t byte_count = entry.ByteSizeLong(); !std::in_range<int>(byte_count)) {
+      throw std::runtime_error(
+          fmt::format("the checkpoint at index {} has {} bytes; a dump entry is limited to 2 GiB",
+                      entry.index(), byte_count));
+    }
     visit_entry_(entry);
   }
 

@@ -9,6 +9,17 @@ namespace {
 constexpr Duration release_timeout = 1s;
 constexpr int max_examined_target_count = 512;  // Per poll.
 
+std::size_t measure_group(const ObjectStore& store, const Object& root) {
+  std::size_t byte_count = 0;
+  for (const ObjectId member : store.collect_group(root)) {
+    byte_count += estimate_byte_count(*store.get(member).data);
+    for (const ObjectId id : store.collect_contents(member)) {
+      byte_count += estimate_byte_count(*store.get(id).data);
+    }
+  }
+  return byte_count;
+}
+
 }  // namespace
 
 bool DormantWaker::wake_if_dormant(const Object& object) {
@@ -16,16 +27,35 @@ bool DormantWaker::wake_if_dormant(const Object& object) {
                               !authority_.find_foreign_district(object))) {
     return false;
   }
-  if (waking_ids_.insert(object.id).second) {
-    proto::Record record;
-    record.mutable_wake()->set_object(to_number(object.id));
-    proposer_.propose(std::move(record));
+  if (waking_byte_counts_.contains(object.id)) return true;
+  const ObjectStore& store = authority_.get_store();
+  const ObjectId id = object.id;
+  const std::size_t byte_count = measure_group(store, object);
+  if (byte_count > max_unrestricted_byte_count &&
+      total_waking_byte_count_ >= wakeable_byte_count_) {
+    if (store.get_message_table().has_target(id)) deferred_targets_.insert(id);
+    return false;
   }
+  total_waking_byte_count_ += waking_byte_counts_[id] = byte_count;
+  proto::Record record;
+  record.mutable_wake()->set_object(to_number(id));
+  proposer_.propose(std::move(record));
   return true;
 }
 
 void DormantWaker::handle_applied(const proto::Record& record) {
-  if (record.has_wake()) waking_ids_.erase(ObjectId{record.wake().object()});
+  if (!record.has_wake()) return;
+  const auto entry = waking_byte_counts_.find(ObjectId{record.wake().object()});
+  if (entry == waking_byte_counts_.end()) return;
+  total_waking_byte_count_ -= entry->second;
+  wakeable_byte_count_ -= std::min(wakeable_byte_count_, entry->second);
+  waking_byte_counts_.erase(entry);
+}
+
+void DormantWaker::set_wakeable_byte_count(std::size_t byte_count) {
+  wakeable_byte_count_ = byte_count;
+  if (total_waking_byte_count_ >= byte_count) return;
+  for (const ObjectId id : std::exchange(deferred_targets_, {})) queue_target(ObjectId{}, id);
 }
 
 Instant DormantWaker::poll(Instant now) {
@@ -33,7 +63,7 @@ Instant DormantWaker::poll(Instant now) {
        release_times_.pop_front()) {
     release_target(release_times_.front().second);
   }
-  for (int count = 0; !queue_.is_empty() && waking_ids_.size() < max_unapplied_wake_count;
+  for (int count = 0; !queue_.is_empty() && waking_byte_counts_.size() < max_unapplied_wake_count;
        ++count) {
     if (woken_targets_.size() >= max_woken_target_count) return release_times_.front().first;
     if (count == max_examined_target_count) return now + chunk_interval;

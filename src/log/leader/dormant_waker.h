@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "authority/authority.h"
 #include "log/leader/fair_queue.h"
@@ -18,6 +19,8 @@ class DormantWaker {
   // Both delay only queued targets. The second counts those whose messages are not consumed yet.
   static constexpr std::size_t max_unapplied_wake_count = 64;
   static constexpr std::size_t max_woken_target_count = 512;
+  // A group up to this size wakes whatever the capacity, so that staff can log in and free some.
+  static constexpr std::size_t max_unrestricted_byte_count = std::size_t{64} << 10U;
 
   DormantWaker(const Authority& authority, RecordProposer& proposer)
       : authority_(authority), proposer_(proposer) {}
@@ -25,6 +28,8 @@ class DormantWaker {
   // Returns whether a Wake of `object` is in flight afterwards. Only a seal needs no node.
   bool wake_if_dormant(const Object& object);
   void handle_applied(const proto::Record& record);
+  // Larger groups wake only while the Wakes in flight total less than `byte_count`.
+  void set_wakeable_byte_count(std::size_t byte_count);
 
   // Wakes the target of a message in a later poll, unless the partition map is empty then.
   void queue_target(ObjectId sender, ObjectId target) { queue_.push_target(sender, target); }
@@ -35,7 +40,10 @@ class DormantWaker {
  private:
   const Authority& authority_;
   RecordProposer& proposer_;
-  HashSet<ObjectId> waking_ids_;
+  HashMap<ObjectId, std::size_t> waking_byte_counts_;  // Of the group of each unapplied Wake.
+  std::size_t total_waking_byte_count_ = 0;
+  std::size_t wakeable_byte_count_ = 0;
+  std::set<ObjectId> deferred_targets_;  // They have messages, and wait for capacity.
   FairQueue queue_;
   HashSet<ObjectId> woken_targets_;
   std::deque<std::pair<Instant, ObjectId>> release_times_;  // Ascending.

@@ -6,7 +6,7 @@
 namespace nimbara {
 
 struct GrowthLimits {
-  // Leaves a quarter of a checkpoint's 2 GiB for growth that can't be refused, such as imports.
+  // Logins and imports continue above it. At twice this size, the whole city restricts growth.
   std::size_t max_state_byte_count = std::size_t{1'536} << 20U;
   // Of all pending messages. From half of it on, a sender has only reserved_sender_byte_count.
   std::size_t max_backlog_byte_count = std::size_t{256} << 20U;

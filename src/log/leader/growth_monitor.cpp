@@ -7,22 +7,20 @@ namespace {
 
 constexpr Duration check_interval = 50ms;
 
-// A full shard still takes players and loans. The default leaves 256 MiB of a checkpoint's 2 GiB.
-std::size_t get_import_limit(const GrowthLimits& limits) {
-  return limits.max_state_byte_count + limits.max_state_byte_count / 6;
-}
+// A shard can't refuse imports, so at this size it stops the growth of their sources too.
+std::size_t get_hard_limit(const GrowthLimits& limits) { return 2 * limits.max_state_byte_count; }
 
 }  // namespace
 
 GrowthMonitor::GrowthMonitor(const Authority& authority, SessionTable& sessions,
-                             RestrictionRelay& relay, ImportReceiver& imports,
+                             RestrictionRelay& relay, DormantWaker& waker,
                              const GrowthLimits& limits)
     : store_(authority.get_store()),
       tally_(authority.get_tally()),
       transfers_(authority.get_metadata().transfers),
       sessions_(sessions),
       relay_(relay),
-      imports_(imports),
+      waker_(waker),
       limits_(limits) {
   for (const auto& [key, group] : transfers_.sealed_groups) charge_sealed_group(key);
   for (const auto& [key, forwarded] : transfers_.forwarded_messages) charge_outbox_entry(key);
@@ -47,17 +45,25 @@ void GrowthMonitor::handle_applied(const proto::Record& record, const ApplyResul
 }
 
 Instant GrowthMonitor::poll(Instant now) {
+  const std::size_t hard_limit = get_hard_limit(limits_);
+  // Dormant groups don't restrict waking, because only waking lets anybody delete them.
+  const std::size_t wakeable_byte_count =
+      hard_limit - std::min(hard_limit, tally_.get_byte_count());
   if (std::exchange(has_new_messages_, false) || now >= next_check_time_) {
     next_check_time_ = now + check_interval;
     proto::GrowthRestrictions restrictions = make_message_restrictions();
+    restrictions.set_is_state_full(get_state_byte_count() >= hard_limit);
+    restrictions.set_is_waking_restricted(wakeable_byte_count == 0);
     relay_.exchange_restrictions(restrictions, now);
     auto& senders = *restrictions.mutable_blocked_senders();
     std::sort(senders.begin(), senders.end());
     senders.erase(std::unique(senders.begin(), senders.end()), senders.end());
-    restrictions.set_is_state_full(get_state_byte_count() >= limits_.max_state_byte_count);
+    if (get_state_byte_count() >= limits_.max_state_byte_count)
+      restrictions.set_is_state_full(true);
     sessions_.set_restrictions(std::move(restrictions));
   }
-  imports_.set_suspended(get_state_byte_count() >= get_import_limit(limits_));
+  waker_.set_wakeable_byte_count(
+      sessions_.get_restrictions().is_waking_restricted() ? 0 : wakeable_byte_count);
   return next_check_time_;
 }
 

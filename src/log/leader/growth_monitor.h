@@ -3,8 +3,8 @@
 
 #include <map>
 
-#include "log/districts/import_receiver.h"
 #include "log/districts/restriction_relay.h"
+#include "log/leader/dormant_waker.h"
 #include "log/leader/growth_limits.h"
 #include "log/leader/session_table.h"
 
@@ -13,7 +13,7 @@ namespace nimbara::shard {
 class GrowthMonitor {
  public:
   GrowthMonitor(const Authority& authority, SessionTable& sessions, RestrictionRelay& relay,
-                ImportReceiver& imports, const GrowthLimits& limits);
+                DormantWaker& waker, const GrowthLimits& limits);
 
   void handle_applied(const proto::Record& record, const ApplyResult& result);
   [[nodiscard]] Instant poll(Instant now);
@@ -32,7 +32,7 @@ class GrowthMonitor {
   const MessageUsage& pending_usage_ = store_.get_message_table().get_usage();
   SessionTable& sessions_;
   RestrictionRelay& relay_;
-  ImportReceiver& imports_;
+  DormantWaker& waker_;
   GrowthLimits limits_;
   std::map<SealedGroupKey, std::size_t> sealed_byte_counts_;
   std::size_t total_sealed_byte_count_ = 0;

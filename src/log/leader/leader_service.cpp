@@ -32,8 +32,7 @@ LeaderService::LeaderService(Environment& environment, const Authority& authorit
       coordinator_(authority, options.coordinator, environment.get_time()),
       districts_(environment, authority, log, peers, clock, proposer_, sessions_, waker_, router_,
                  events, coordinator_),
-      growth_(authority, sessions_, districts_.get_restriction_relay(),
-              districts_.get_import_receiver(), options.growth),
+      growth_(authority, sessions_, districts_.get_restriction_relay(), waker_, options.growth),
       node_absence_(node_absence) {
   node_absence_.restart_timeout(environment.get_time() + first_takeover_margin);
   if (authority.get_metadata().rules_version < newest_rules_version) {

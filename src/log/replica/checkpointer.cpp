@@ -1,10 +1,8 @@
 #include "log/replica/checkpointer.h"
 
-#include <fmt/core.h>
-
 #include <algorithm>
-#include <limits>
 
+#include "authority/state_codec.h"
 #include "log/replica/replica_storage.h"
 
 namespace nimbara {
@@ -16,6 +14,7 @@ constexpr std::uint64_t dormant_byte_count_per_interval = 64U << 20U;
 // A spare segment grows in small steps, at a multiple of the log's rate.
 constexpr std::uint64_t spare_interval_byte_count = 64U << 10U;
 constexpr std::uint64_t spare_rate_factor = 2;
+constexpr int part_object_count = 32;
 
 }  // namespace
 
@@ -28,18 +27,15 @@ std::string serialize_state(AuthoritySnapshot state) {
   std::erase_if(objects, [](const Object& object) { return object.id == ObjectId{}; });
   std::ranges::sort(objects, {}, &Object::id);
   std::string bytes;
-  const auto append_message = [&](const proto::ShardState& message) {
-    if (message.AppendToString(&bytes) && bytes.size() <= std::numeric_limits<int>::max()) return;
-    throw std::runtime_error(fmt::format("the state at index {} exceeds the limit of 2 GiB",
-                                         to_number(state.metadata.index)));
-  };
-  append_message(state.to_packed_proto());
+  append_encoded_state(state.to_packed_proto(), bytes);
   proto::ShardState part;
-  proto::Object& part_object = *part.add_objects();
   for (const Object& object : objects) {
-    part_object = to_proto(object);
-    append_message(part);
+    *part.add_objects() = to_proto(object);
+    if (part.objects_size() == part_object_count) {
+      append_encoded_state(std::exchange(part, {}), bytes);
+    }
   }
+  append_encoded_state(std::move(part), bytes);
   return bytes;
 }
 

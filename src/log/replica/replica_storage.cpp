@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include <limits>
+#include "authority/state_codec.h"
 
 namespace nimbara {
 namespace {
@@ -62,9 +62,7 @@ void store_checkpoint(const storage::DataDirectory& directory,
 
 proto::ShardState parse_shard_state(std::string_view bytes, LogIndex index) {
   proto::ShardState state;
-  if (bytes.size() > std::numeric_limits<int>::max() ||
-      !state.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
-      state.index() != to_number(index)) {
+  if (!merge_encoded_state(bytes, state) || state.index() != to_number(index)) {
     throw storage::DamageError(
         fmt::format("the state at index {} is not a valid ShardState", to_number(index)));
   }
