@@ -54,6 +54,10 @@ std::optional<proto::FromReplica> LogLink::handle_message(ConnectionId connectio
     close_connection(connection, refused_redial_delay);
   } else if (message.has_leader_status()) {
     handle_leader_status(connection, message.leader_status());
+  } else if (message.has_presence_request()) {
+    proto::ToReplica reply;
+    reply.mutable_presence_reply();
+    if (is_presence_reported_) environment_.send(connection, reply.SerializeAsString());
   } else if (connection == leader_connection_) {
     if (message.has_feed_update()) join_feed_update(message);
     return message;

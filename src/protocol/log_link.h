@@ -49,6 +49,8 @@ class LogLink {
   void add_address(const std::string& address);
   // Replaces the addresses that were given at start. The leader's connection stays.
   void configure_addresses(const std::vector<std::string>& replica_addresses);
+  // For a node's link to another shard, which must not take it for one of its own nodes.
+  void ignore_presence_requests() { is_presence_reported_ = false; }
   // Closes every connection. Call it before the link is discarded in a process that continues.
   void close();
 
@@ -74,6 +76,7 @@ class LogLink {
   ConnectionId leader_connection_{};
   Term leader_term_{};
   bool has_leader_changed_ = false;
+  bool is_presence_reported_ = true;
   google::protobuf::RepeatedPtrField<proto::Object> partial_upserts_;
 };
 

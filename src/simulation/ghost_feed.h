@@ -49,7 +49,11 @@ class GhostFeed final : private MirrorObserver, private MergedStore::Listener {
 
  private:
   struct Neighbour : ShardLink {
-    using ShardLink::ShardLink;
+    Neighbour(Environment& environment, ShardId shard_id, const std::vector<std::string>& addresses)
+        : ShardLink(environment, shard_id, addresses) {
+      link.ignore_presence_requests();
+    }
+
     ShardFeed feed{link};
   };
 

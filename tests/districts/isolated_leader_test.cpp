@@ -28,6 +28,18 @@ class IsolatedShardLeaderTest : public testing::Test, protected DistrictCity {
     }
   }
 
+  void cut_link(const Replica& first, const Replica& second) {
+    cluster.get_network().block(*first.host, *second.host);
+    cluster.get_network().block(*second.host, *first.host);
+  }
+
+  void expect_stable_leaders() {
+    cluster.run_for(8s);
+    const std::vector<std::uint64_t> expected_terms = collect_terms();
+    cluster.run_for(30s);
+    EXPECT_EQ(collect_terms(), expected_terms);
+  }
+
   // Returns the member of `shard` that is `offset` positions after its leader.
   Replica& get_member(std::uint32_t shard, int offset) {
     const auto leader = std::ranges::find(replicas, find_leader(shard)->host, &Replica::host);
@@ -158,6 +170,51 @@ TEST_F(IsolatedShardLeaderTest, StopsTransferringIfEachMemberIsBlockedForAnother
   cluster.run_for(70s);
 
   EXPECT_EQ(collect_terms(), expected_terms);
+}
+
+TEST_F(IsolatedShardLeaderTest, TransfersIfNoLeaderCanBeDialled) {
+  for (std::uint32_t shard = 0; shard < shard_count; ++shard) {
+    for (std::uint32_t source = 0; source < shard_count; ++source) {
+      if (source != shard) block_dials(source, get_member(shard, 0));
+    }
+  }
+
+  expect_crossing_within(5s);
+  expect_stable_leaders();
+}
+
+TEST_F(IsolatedShardLeaderTest, TransfersToAFollowerThatLacksOnlyAReplaceableLeader) {
+  for (const int offset : {0, 1, 2}) cut_link(get_member(3, 0), get_member(1, offset));
+  const Replica& replaceable = get_member(2, 0);
+  for (const int offset : {1, 2}) cut_link(get_member(3, offset), replaceable);
+
+  expect_crossing_within(5s);
+  expect_stable_leaders();
+
+  EXPECT_NE(find_leader(2), &replaceable);
+}
+
+TEST_F(IsolatedShardLeaderTest, TransfersIfOnlyTwoTransfersConnectAllLeaders) {
+  cut_link(get_member(1, 0), get_member(3, 0));
+  const Replica& replaceable = get_member(2, 0);
+  for (const std::uint32_t shard : {1U, 3U}) {
+    for (const int offset : {1, 2}) cut_link(get_member(shard, offset), replaceable);
+  }
+
+  expect_crossing_within(5s);
+  expect_stable_leaders();
+
+  EXPECT_NE(find_leader(2), &replaceable);
+}
+
+TEST_F(IsolatedShardLeaderTest, OnlyOneEndOfACutLinkTransfers) {
+  cut_link(get_member(1, 0), get_member(3, 0));
+  for (const int first : {1, 2}) {
+    for (const int second : {1, 2}) cut_link(get_member(1, first), get_member(3, second));
+  }
+
+  expect_crossing_within(5s);
+  expect_stable_leaders();
 }
 
 // Shards 1 and 3 are not neighbours, so shard 3 has no link to shard 1.

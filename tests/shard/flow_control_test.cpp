@@ -168,7 +168,7 @@ TEST_F(FlowControlTest, SilenceOfGatewaysCountsFromTheEndOfTheirSnapshots) {
               "subscribe { is_reset: true added { cell { layer: LAYER_FINE x: -1 } } }");
   }
   Duration silence{};
-  for (; !service.take_transfer_request() && silence < 2s; silence += 50ms) advance_time(50ms);
+  for (; !answer_probe() && silence < 2s; silence += 50ms) advance_time(50ms);
   EXPECT_GE(silence, 1'200ms);
   EXPECT_LE(silence, 1'300ms);
 }

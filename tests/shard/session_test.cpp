@@ -191,13 +191,16 @@ class IsolationTest : public SessionTest {
     for (const Instant end = environment.now + timeout; environment.now < end;) {
       run_peers();
       advance_time(50ms);
-      if (service.take_transfer_request()) return true;
+      if (answer_probe(follower_has_node_)) return true;
     }
     return false;
   }
+
+  bool follower_has_node_ = false;
 };
 
 TEST_F(IsolationTest, OtherRecordsDoNotHideSilentNodes) {
+  follower_has_node_ = true;
   send_text(west,
             "session_record { session: 2 sequence: 1 batch { header { partition: 1 tick: 1 } } }");
   int account_count = 0;
@@ -212,14 +215,14 @@ TEST_F(IsolationTest, SilentGatewaysCauseATransferInEachTerm) {
   const auto send_probe = [&] { send_text(gateway, "subscribe {}"); };
   EXPECT_FALSE(run_until_transfer_request(3s, send_probe));
   advance_time(10s);
-  EXPECT_FALSE(service.take_transfer_request()) << "the leader itself was paused";
+  EXPECT_FALSE(answer_probe()) << "the leader itself was paused";
   EXPECT_TRUE(run_until_transfer_request(1s, [&] { send_text(gateway, "inputs {}"); }));
 
   change_term();
   EXPECT_TRUE(run_until_transfer_request(1100ms, [] {}));
   send_probe();
   service.handle_disconnect(gateway);
-  EXPECT_FALSE(run_until_transfer_request(3s, [] {}));
+  EXPECT_TRUE(run_until_transfer_request(2s, [] {}));
 }
 
 TEST_F(IsolationTest, GatewayThatReadsABacklogCausesNoTransfer) {
@@ -228,10 +231,26 @@ TEST_F(IsolationTest, GatewayThatReadsABacklogCausesNoTransfer) {
   EXPECT_TRUE(run_until_transfer_request(1100ms, [] {}));
 }
 
-TEST_F(IsolationTest, SilentNodesCauseATransferUnlessTheLogIsSlow) {
+TEST_F(IsolationTest, NodesThatWaitForASlowLogCauseNoTransfer) {
+  follower_has_node_ = true;
+  const auto send_probe = [&] { send_text(gateway, "subscribe {}"); };
   send_record(west, make_batch(2, {}));
-  EXPECT_FALSE(run_until_transfer_request(3s, [] {}));
-  EXPECT_TRUE(run_until_transfer_request(1100ms, [&] { commit_proposals(); }));
+  EXPECT_FALSE(run_until_transfer_request(3s, [&] {
+    send_probe();
+    send_text(west, "heartbeat {}");
+  }));
+  EXPECT_TRUE(run_until_transfer_request(1100ms, send_probe));
+}
+
+TEST_F(IsolationTest, NodeThatWaitsForItsSessionCausesNoTransfer) {
+  follower_has_node_ = true;
+  const ConnectionId node = connect_peer(Role::simulation);
+  EXPECT_FALSE(run_until_transfer_request(5s, [&] {
+    send_text(gateway, "subscribe {}");
+    for (const proto::FromReplica& message : take_replies(node)) {
+      if (message.has_presence_request()) send_text(node, "presence_reply {}");
+    }
+  }));
 }
 
 TEST_F(SessionTest, NewLeaderRepeatsAGrantThatIsNoLongerRecent) {

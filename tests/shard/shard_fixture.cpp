@@ -98,4 +98,17 @@ void ShardTest::advance_time(Duration duration) {
   EXPECT_GT(service.poll(), environment.now);
 }
 
+bool ShardTest::answer_probe(bool has_node) {
+  log.replica =
+      parse_text<proto::ReplicaStatus>("address: 'follower' is_voter: true is_verified: true");
+  if (const auto dial = environment.latest_dials.extract(log.replica.address())) {
+    proto::FromReplica message;
+    message.mutable_probe_reply()->set_has_gateway(true);
+    message.mutable_probe_reply()->set_has_node(has_node);
+    service.handle_connect(dial.mapped(), {Role::replica, ""});
+    service.handle_message(dial.mapped(), message.SerializeAsString());
+  }
+  return service.take_successor() == log.replica.address();
+}
+
 }  // namespace nimbara::shard

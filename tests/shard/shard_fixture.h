@@ -17,7 +17,9 @@ class RecordingEnvironment final : public Environment {
   Instant get_time() override { return now; }
   WallTime get_wall_time() override { return WallTime{42s}; }
   std::uint64_t draw_random_number() override { return 1; }
-  ConnectionId dial(const std::string& /*address*/) override { return add_connection(); }
+  ConnectionId dial(const std::string& address) override {
+    return latest_dials[address] = add_connection();
+  }
   void send(ConnectionId connection, std::string message) override {
     sent_messages[connection].push_back(std::move(message));
   }
@@ -41,17 +43,21 @@ class RecordingEnvironment final : public Environment {
   std::map<ConnectionId, std::vector<std::string>> sent_messages;
   std::map<ConnectionId, std::size_t> queued_byte_counts;
   std::set<ConnectionId> closed_connections;
+  std::map<std::string, ConnectionId> latest_dials;  // By address.
 };
 
 class RecordingLog final : public RecordLog {
  public:
   void propose(std::string record) override { proposals.emplace_back().ParseFromString(record); }
-  void describe_replication(proto::Status& status) const override { status.add_replicas(); }
+  void describe_replication(proto::Status& status) const override {
+    *status.add_replicas() = replica;
+  }
   proto::RemoveReplicaReply remove_replica(const std::string& address) override {
     removed_addresses.push_back(address);
     return {};
   }
 
+  proto::ReplicaStatus replica;
   std::deque<proto::Record> proposals;
   std::vector<std::string> removed_addresses;
 };
@@ -77,6 +83,8 @@ class ShardTest : public AuthorityTest {
   void commit_handoff(std::uint64_t object, std::uint32_t destination);
   void change_term();
   void advance_time(Duration duration);
+  // Acts as a follower that has a gateway. Returns whether the leader transfers to it.
+  bool answer_probe(bool has_node = false);
 
   RecordingEnvironment environment;
   RecordingLog log;

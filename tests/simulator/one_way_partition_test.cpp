@@ -109,13 +109,11 @@ TEST_F(LeaderWithoutNodesTest, FindsTheOnlyReplicaThatRestartedNodesReach) {
   city.expect_no_violations();
 }
 
-TEST_F(LeaderWithoutNodesTest, BacksOffWhileAllNodesAreDownAndResetsWhenOneWorks) {
+TEST_F(LeaderWithoutNodesTest, StaysWhileAllNodesAreDown) {
   for (int outage_index = 0; outage_index < 2; ++outage_index) {
     old_session = city.get_authority().get_metadata().last_session;
     for (SimulatedHost* node : city.nodes) node->kill();
-    EXPECT_EQ(count_leader_changes(5s), 3);
-    EXPECT_LE(count_leader_changes(25s), 6);
-    EXPECT_EQ(count_leader_changes(20s), 0);
+    EXPECT_EQ(count_leader_changes(50s), 0);
 
     for (SimulatedHost* node : city.nodes) node->restart();
     EXPECT_TRUE(run_until_regranted(1s));

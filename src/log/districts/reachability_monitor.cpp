@@ -83,11 +83,13 @@ std::map<ShardId, std::set<std::string>> ReachabilityMonitor::collect_unreachabl
   return replicas;
 }
 
-void ReachabilityMonitor::handle_connect(ConnectionId connection, const PeerIdentity& peer) {
+std::optional<ShardId> ReachabilityMonitor::handle_connect(ConnectionId connection,
+                                                           const PeerIdentity& peer) {
+  if (peer.role != Role::replica) return std::nullopt;
   const Dial& dial = dials_.at(connection);
-  if (peer.role == Role::replica) failures_.at(dial.shard).current_round.erase(dial.address);
-  environment_.close(connection);
-  dials_.erase(connection);
+  failures_.at(dial.shard).current_round.erase(dial.address);
+  if (std::ranges::count(silent_shards_, dial.shard) == 0) return std::nullopt;
+  return dial.shard;
 }
 
 void ReachabilityMonitor::close_connections() {

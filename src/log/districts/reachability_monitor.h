@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 
 #include "core/ids.h"
@@ -22,7 +23,6 @@ class ReachabilityMonitor {
   [[nodiscard]] proto::ReachabilityReport make_report(ShardId destination) const;
   void handle_report(ShardId source, const proto::ReachabilityReport& report);
 
-  [[nodiscard]] bool has_failures() const { return !silent_shards_.empty() || !reports_.empty(); }
   // Returns the shards whose link from this leader is silent, and those that can't dial it.
   [[nodiscard]] std::vector<ShardId> collect_disconnected_shards(
       const std::string& leader_address) const;
@@ -34,7 +34,9 @@ class ReachabilityMonitor {
   [[nodiscard]] bool owns_connection(ConnectionId connection) const {
     return dials_.contains(connection);
   }
-  void handle_connect(ConnectionId connection, const PeerIdentity& peer);
+  // Returns the peer's shard if that is silent. The connection stays open until the round ends.
+  [[nodiscard]] std::optional<ShardId> handle_connect(ConnectionId connection,
+                                                      const PeerIdentity& peer);
   void handle_disconnect(ConnectionId connection) { dials_.erase(connection); }
   void close_connections();
 

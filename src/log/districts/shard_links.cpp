@@ -34,6 +34,20 @@ ShardLinks::ShardLinks(Environment& environment, const Authority& authority, Pee
   std::erase(neighbours_, ShardId{definition.shard()});
 }
 
+// No link between two leaders may work, so the report also goes to a silent shard's followers.
+void ShardLinks::handle_connect(ConnectionId connection, const PeerIdentity& peer) {
+  if (!monitor_.owns_connection(connection)) return pool_.handle_connect(connection, peer);
+  const std::optional<ShardId> shard = monitor_.handle_connect(connection, peer);
+  if (!shard) return;
+  proto::ShardMessage message;
+  *message.mutable_ping() = monitor_.make_report(*shard);
+  if (message.ping().unreachable_addresses().empty()) return;
+  proto::ToReplica envelope;
+  envelope.set_shard_message(serialize_message(*shard, std::move(message)));
+  environment_.send(connection, make_peer_hello());
+  environment_.send(connection, envelope.SerializeAsString());
+}
+
 std::optional<proto::ShardMessage> ShardLinks::handle_answer(ConnectionId connection,
                                                              std::string_view bytes) {
   ShardLink* source = pool_.find_link(connection);
@@ -70,6 +84,13 @@ std::optional<proto::ShardMessage> ShardLinks::handle_request(ConnectionId conne
   return std::nullopt;
 }
 
+void ShardLinks::handle_forwarded_ping(const std::string& bytes) {
+  proto::ShardMessage message;
+  if (parse_message(bytes, message).empty()) {
+    handle_report(ShardId{message.source_shard()}, message.ping());
+  }
+}
+
 bool ShardLinks::request_link(ShardId shard) { return pool_.open_link(shard).link.has_leader(); }
 
 bool ShardLinks::can_send(ShardId shard) {
@@ -85,6 +106,12 @@ void ShardLinks::send_answer(ConnectionId connection, ShardId shard, proto::Shar
   proto::FromReplica envelope;
   envelope.set_shard_message(serialize_message(shard, std::move(message)));
   peers_.send(connection, envelope);
+}
+
+std::vector<ShardId> ShardLinks::collect_linked_shards() const {
+  std::vector<ShardId> shards = neighbours_;
+  for (const auto& [shard, link] : pool_.get_links()) shards.push_back(shard);
+  return shards;
 }
 
 std::vector<ShardId> ShardLinks::collect_silent_shards() const {

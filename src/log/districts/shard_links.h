@@ -25,10 +25,7 @@ class ShardLinks {
   [[nodiscard]] bool owns_connection(ConnectionId connection) {
     return pool_.find_link(connection) != nullptr || monitor_.owns_connection(connection);
   }
-  void handle_connect(ConnectionId connection, const PeerIdentity& peer) {
-    if (monitor_.owns_connection(connection)) return monitor_.handle_connect(connection, peer);
-    pool_.handle_connect(connection, peer);
-  }
+  void handle_connect(ConnectionId connection, const PeerIdentity& peer);
   [[nodiscard]] std::optional<proto::ShardMessage> handle_answer(ConnectionId connection,
                                                                  std::string_view bytes);
   void handle_disconnect(ConnectionId connection) {
@@ -38,6 +35,8 @@ class ShardLinks {
   // For a connection that another leader has dialled. Refuses it if the message is invalid.
   [[nodiscard]] std::optional<proto::ShardMessage> handle_request(ConnectionId connection,
                                                                   const std::string& bytes);
+  // For an element of ProbeReply.pings.
+  void handle_forwarded_ping(const std::string& bytes);
 
   // Dials if necessary, and returns whether the shard's leader is connected.
   bool request_link(ShardId shard);
@@ -53,7 +52,8 @@ class ShardLinks {
   }
 
   [[nodiscard]] const ReachabilityMonitor& get_monitor() const { return monitor_; }
-  [[nodiscard]] const std::vector<ShardId>& get_neighbours() const { return neighbours_; }
+  // Returns the neighbours, and then every shard with a link, which may repeat them.
+  [[nodiscard]] std::vector<ShardId> collect_linked_shards() const;
 
   void handle_definition_change() { pool_.install_layout(*authority_.get_metadata().definition); }
   [[nodiscard]] Instant poll();

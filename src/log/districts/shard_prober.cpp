@@ -1,9 +1,10 @@
 #include "log/districts/shard_prober.h"
 
-#include <spdlog/spdlog.h>
+#include <fmt/core.h>
 
 #include <algorithm>
 
+#include "protocol/shard.pb.h"
 #include "protocol/shard_link_pool.h"
 
 namespace nimbara::shard {
@@ -12,34 +13,28 @@ namespace {
 constexpr Duration follower_timeout = 300ms;
 // Longer, so that it gets the followers' replies, and a slow shard favours the leader.
 constexpr Duration leader_timeout = 500ms;
+// A leader without gateways or nodes also waits for a distant follower.
+constexpr Duration extended_leader_timeout = 1'500ms;
 constexpr Duration round_interval = 1s;
-constexpr Duration candidacy_delay = 10s;
+constexpr Duration ping_lifetime = 1s;
 constexpr int max_probed_shard_count = 16;
 
-bool is_better(const proto::ProbeReply& first, const proto::ProbeReply& second) {
-  return std::ranges::equal(first.reachabilities(), second.reachabilities(),
-                            std::greater_equal{}) &&
-         !std::ranges::equal(first.reachabilities(), second.reachabilities());
-}
-
-// Appends one value per shard, for the connections that it dials to `address`.
-void append_inbound_reachabilities(
-    proto::ProbeReply& reply, const std::string& address,
-    const std::map<ShardId, std::set<std::string>>& unreachable_replicas) {
-  for (const auto& [shard, addresses] : unreachable_replicas) {
-    reply.add_reachabilities(addresses.contains(address) ? proto::ProbeReply::REACHABILITY_NONE
-                                                         : proto::ProbeReply::REACHABILITY_LEADER);
-  }
+bool has_both_roles(const proto::ProbeReply& reply) {
+  return reply.has_gateway() && reply.has_node();
 }
 
 }  // namespace
 
-void ShardProber::start_round(const proto::WorldDefinition& definition,
+bool ShardProber::should_start_round(const MissingPeers& missing) const {
+  if (missing.is_subset_of({})) return false;
+  return !missing.is_subset_of(probed_peers_) ||
+         (!round_ && environment_.get_time() >= next_round_time_);
+}
+
+void ShardProber::start_round(const proto::WorldDefinition& definition, const MissingPeers& missing,
                               const std::vector<ShardId>& shards,
                               const std::vector<std::string>& follower_addresses,
-                              const std::string& leader_address,
-                              std::map<ShardId, std::set<std::string>> unreachable_replicas) {
-  if (environment_.get_time() - next_round_time_ > round_interval) candidates_.clear();
+                              const std::string& leader_address) {
   proto::ProbeRequest request;
   for (const ShardId shard : shards) {
     if (request.shards_size() < max_probed_shard_count &&
@@ -47,11 +42,20 @@ void ShardProber::start_round(const proto::WorldDefinition& definition,
       request.add_shards(to_number(shard));
     }
   }
-  dial_shards(definition, request, leader_timeout);
+  start_measurement(definition, request);
+  probed_peers_ = missing;
   round_->leader_address = leader_address;
-  round_->unreachable_replicas = std::move(unreachable_replicas);
+  round_->own_reply.set_has_gateway(!missing.lacks_gateways);
+  round_->own_reply.set_has_node(!missing.lacks_nodes);
   for (const std::string& address : follower_addresses)
     targets_[environment_.dial(address)] = {address};
+}
+
+void ShardProber::cancel_round() {
+  close_connections();
+  round_.reset();
+  result_.reset();
+  probed_peers_ = {};
 }
 
 void ShardProber::handle_request(ConnectionId connection, const proto::WorldDefinition& definition,
@@ -65,13 +69,20 @@ void ShardProber::handle_request(ConnectionId connection, const proto::WorldDefi
                          fmt::format("a probe may name up to {} of the city's {} districts",
                                      max_probed_shard_count, definition.districts_size()));
   }
-  if (round_ || environment_.get_time() < candidacy_time_) return;
-  dial_shards(definition, request, follower_timeout);
+  start_measurement(definition, request);
   round_->requester = connection;
 }
 
-void ShardProber::suspend_candidacy() {
-  candidacy_time_ = environment_.get_time() + candidacy_delay;
+void ShardProber::handle_shard_message(const std::string& bytes) {
+  proto::ShardMessage message;
+  if (!message.ParseFromString(bytes) || message.ping().unreachable_addresses().empty()) return;
+  pings_[ShardId{message.source_shard()}] = {bytes, environment_.get_time() + ping_lifetime};
+}
+
+void ShardProber::record_presence(Role role) {
+  if (!round_) return;
+  proto::ProbeReply& reply = round_->own_reply;
+  role == Role::gateway ? reply.set_has_gateway(true) : reply.set_has_node(true);
 }
 
 void ShardProber::handle_connect(ConnectionId connection, const PeerIdentity& peer) {
@@ -99,20 +110,31 @@ void ShardProber::handle_message(ConnectionId connection, std::string_view bytes
     proto::ProbeReply& reply = round_->own_reply;
     reply.set_reachabilities(*target.shard_index,
                              std::max(reachability, reply.reachabilities(*target.shard_index)));
-  } else if (message.has_probe_reply() && !target.shard_index) {
+  } else if (message.has_probe_reply() && !target.shard_index &&
+             message.probe_reply().reachabilities_size() == round_->request.shards_size()) {
     round_->follower_replies[target.address] = message.probe_reply();
   }
   close_connection(connection);
 }
 
 Instant ShardProber::poll() {
-  if (round_ && (targets_.empty() || environment_.get_time() >= round_->deadline)) finish_round();
-  return round_ ? round_->deadline : Instant::max();
+  if (environment_.get_time() >= get_deadline()) finish_round();
+  return get_deadline();
 }
 
-void ShardProber::dial_shards(const proto::WorldDefinition& definition,
-                              const proto::ProbeRequest& request, Duration timeout) {
-  round_ = Round{request, environment_.get_time() + timeout};
+void ShardProber::start_measurement(const proto::WorldDefinition& definition,
+                                    const proto::ProbeRequest& request) {
+  close_connections();
+  round_ = Round{{ShardId{definition.shard()}, request}, environment_.get_time()};
+  proto::FromReplica message;
+  message.mutable_presence_request();
+  for (const ConnectionId connection : peers_.collect_connections()) {
+    const Peer& peer = *peers_.find_peer(connection);
+    const Role role = peer.identity.role;
+    if (peer.has_sent_hello && (role == Role::gateway || role == Role::simulation)) {
+      peers_.send(connection, message);
+    }
+  }
   for (int index = 0; index < request.shards_size(); ++index) {
     round_->own_reply.add_reachabilities(proto::ProbeReply::REACHABILITY_NONE);
     for (const std::string& address :
@@ -122,40 +144,46 @@ void ShardProber::dial_shards(const proto::WorldDefinition& definition,
   }
 }
 
+// The leader never ends early: a peer that has just started or resumed may reach a follower first.
+Instant ShardProber::get_deadline() const {
+  if (!round_) return Instant::max();
+  const proto::ProbeReply& own_reply = round_->own_reply;
+  if (round_->requester) {
+    const bool is_complete = targets_.empty() && has_both_roles(own_reply);
+    return round_->start_time + (is_complete ? Duration{} : follower_timeout);
+  }
+  const bool needs_follower =
+      !has_both_roles(own_reply) &&
+      std::ranges::any_of(targets_, [](const auto& entry) { return !entry.second.shard_index; }) &&
+      std::ranges::none_of(round_->follower_replies, [&](const auto& entry) {
+        return has_more_roles(entry.second, own_reply);
+      });
+  return round_->start_time + (needs_follower ? extended_leader_timeout : leader_timeout);
+}
+
 void ShardProber::close_connection(ConnectionId connection) {
   environment_.close(connection);
   targets_.erase(connection);
 }
 
-void ShardProber::finish_round() {
+void ShardProber::close_connections() {
   while (!targets_.empty()) close_connection(targets_.begin()->first);
+}
+
+void ShardProber::finish_round() {
+  close_connections();
+  const Instant now = environment_.get_time();
   Round round = *std::exchange(round_, std::nullopt);
-  if (!round.requester) return select_successor(std::move(round));
+  if (!round.requester) {
+    result_ = std::move(round);
+    next_round_time_ = now + round_interval;
+    return;
+  }
+  std::erase_if(pings_, [&](const auto& entry) { return now >= entry.second.expiry_time; });
+  for (const auto& [shard, ping] : pings_) round.own_reply.add_pings(ping.bytes);
   proto::FromReplica message;
   *message.mutable_probe_reply() = round.own_reply;
   peers_.send(*round.requester, message);
-}
-
-// One round can mislead: the other shard may have returned between two probes.
-void ShardProber::select_successor(Round round) {
-  append_inbound_reachabilities(round.own_reply, round.leader_address, round.unreachable_replicas);
-  const std::set<std::string> earlier_candidates = std::exchange(candidates_, {});
-  const proto::ProbeReply* best_reply = &round.own_reply;
-  for (auto& [address, reply] : round.follower_replies) {
-    append_inbound_reachabilities(reply, address, round.unreachable_replicas);
-    if (is_better(reply, round.own_reply)) candidates_.insert(address);
-    if (!earlier_candidates.contains(address) || !is_better(reply, *best_reply)) continue;
-    best_reply = &reply;
-    successor_ = address;
-  }
-  if (successor_) {
-    spdlog::warn(
-        "replica {} is connected to other shards that this leader is not; requesting a "
-        "leadership transfer",
-        *successor_);
-    candidates_.clear();
-  }
-  next_round_time_ = environment_.get_time() + (candidates_.empty() ? round_interval : Duration{});
 }
 
 }  // namespace nimbara::shard

@@ -1,42 +1,56 @@
-// Finds a follower that is connected to other shards from which this shard's leader is cut off.
-// Raft keeps such a leader, although everything that crosses the border stands still.
+// Measures which gateways, nodes and other shards each member of this shard reaches. Raft keeps a
+// leader that is cut off only from those, although the district or its borders stand still.
 #pragma once
 
 #include <map>
 #include <optional>
-#include <set>
 
+#include "log/districts/successor_selector.h"
 #include "log/service/peer_table.h"
 
 namespace nimbara::shard {
 
-// In a round, the leader and each follower dial the replicas of the same shards. A follower is a
-// candidate if it reaches none of them worse than the leader and one better, so a shard that is
-// down or has no leader makes no candidate.
+// What a leader has no contact with.
+struct MissingPeers {
+  bool lacks_gateways = false;
+  bool lacks_nodes = false;
+  bool lacks_shards = false;
+
+  [[nodiscard]] bool is_subset_of(const MissingPeers& other) const {
+    return (!lacks_gateways || other.lacks_gateways) && (!lacks_nodes || other.lacks_nodes) &&
+           (!lacks_shards || other.lacks_shards);
+  }
+};
+
+// In a round, the leader and each follower send their gateways and nodes a PresenceRequest, and
+// dial the replicas of the same shards.
 class ShardProber {
  public:
   ShardProber(Environment& environment, PeerTable& peers)
       : environment_(environment), peers_(peers) {}
 
-  [[nodiscard]] bool can_start_round() const {
-    return !round_ && environment_.get_time() >= next_round_time_;
-  }
-  // On the leader. Only the first of `shards` are probed if there are many.
-  // `unreachable_replicas` has the members of this shard that each other shard can't dial.
-  void start_round(const proto::WorldDefinition& definition, const std::vector<ShardId>& shards,
+  // On the leader. A new kind of missing peer replaces a round that is in progress.
+  [[nodiscard]] bool should_start_round(const MissingPeers& missing) const;
+  // Only the first of `shards` are probed if there are many.
+  void start_round(const proto::WorldDefinition& definition, const MissingPeers& missing,
+                   const std::vector<ShardId>& shards,
                    const std::vector<std::string>& follower_addresses,
-                   const std::string& leader_address,
-                   std::map<ShardId, std::set<std::string>> unreachable_replicas);
+                   const std::string& leader_address);
+  [[nodiscard]] std::optional<ProbeResult> take_result() {
+    return std::exchange(result_, std::nullopt);
+  }
+  void skip_round_interval() { next_round_time_ = {}; }
+  // Call it when this replica gains or loses the leadership.
+  void cancel_round();
+
   // On a follower.
   void handle_request(ConnectionId connection, const proto::WorldDefinition& definition,
                       const proto::ProbeRequest& request);
-  // Returns the address of a follower that was a candidate in two consecutive rounds.
-  [[nodiscard]] std::optional<std::string> take_successor() {
-    return std::exchange(successor_, std::nullopt);
-  }
-  // Call it when this replica gives up the leadership because it lacks some peers. It is no
-  // candidate for a while, so two replicas that lack different peers don't alternate quickly.
-  void suspend_candidacy();
+  // Keeps a ping that names unreachable replicas, for the leader's next probe.
+  void handle_shard_message(const std::string& bytes);
+
+  // On both: a peer of `role`, which is Role::gateway or Role::simulation, has answered.
+  void record_presence(Role role);
 
   // For the connections that it has dialled.
   [[nodiscard]] bool owns_connection(ConnectionId connection) const {
@@ -52,30 +66,30 @@ class ShardProber {
     std::string address;
     std::optional<int> shard_index;  // In ProbeRequest.shards; absent for a follower.
   };
-  struct Round {
-    proto::ProbeRequest request;
-    Instant deadline;
+  struct Round : ProbeResult {
+    Instant start_time;
     std::optional<ConnectionId> requester;  // Absent on the leader.
-    proto::ProbeReply own_reply;
-    std::map<std::string, proto::ProbeReply> follower_replies;  // By address.
-    std::string leader_address;
-    std::map<ShardId, std::set<std::string>> unreachable_replicas;
+  };
+  struct StoredPing {
+    std::string bytes;
+    Instant expiry_time;
   };
 
-  void dial_shards(const proto::WorldDefinition& definition, const proto::ProbeRequest& request,
-                   Duration timeout);
+  void start_measurement(const proto::WorldDefinition& definition,
+                         const proto::ProbeRequest& request);
+  [[nodiscard]] Instant get_deadline() const;
   void close_connection(ConnectionId connection);
+  void close_connections();
   void finish_round();
-  void select_successor(Round round);
 
   Environment& environment_;
   PeerTable& peers_;
   std::optional<Round> round_;
   std::map<ConnectionId, Target> targets_;  // Those that have not answered.
-  std::set<std::string> candidates_;        // Of the previous round.
-  std::optional<std::string> successor_;
+  std::optional<ProbeResult> result_;
+  MissingPeers probed_peers_;  // The reason for the latest round.
   Instant next_round_time_;
-  Instant candidacy_time_;
+  std::map<ShardId, StoredPing> pings_;
 };
 
 }  // namespace nimbara::shard

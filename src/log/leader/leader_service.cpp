@@ -1,24 +1,12 @@
 #include "log/leader/leader_service.h"
 
-#include <spdlog/spdlog.h>
+#include <fmt/core.h>
 
 namespace nimbara::shard {
-namespace {
-
-constexpr Duration min_isolation_timeout = 1s;
-constexpr int isolation_timeout_step_count = 20;  // Two steps at the lowest clock rate.
-// Any record in flight would not do: other shards keep sending imports to an isolated leader.
-constexpr Duration slow_commit_delay = 200ms;
-// A new leader first closes the sessions that missed attach_timeout, or finds that its log is slow.
-// Its successor would otherwise wait for those sessions again.
-constexpr Duration first_takeover_margin = slow_commit_delay + 100ms;
-
-}  // namespace
 
 LeaderService::LeaderService(Environment& environment, const Authority& authority, RecordLog& log,
                              PeerTable& peers, LeaderClock& clock, RecentEvents& events,
-                             const RecentGrants& grants, NodeAbsenceDetector& node_absence,
-                             const ShardServiceOptions& options)
+                             const RecentGrants& grants, const ShardServiceOptions& options)
     : environment_(environment),
       authority_(authority),
       peers_(peers),
@@ -32,18 +20,11 @@ LeaderService::LeaderService(Environment& environment, const Authority& authorit
       coordinator_(authority, options.coordinator, environment.get_time()),
       districts_(environment, authority, log, peers, clock, proposer_, sessions_, waker_, router_,
                  events, coordinator_),
-      growth_(authority, sessions_, districts_.get_restriction_relay(), waker_, options.growth),
-      node_absence_(node_absence) {
-  node_absence_.restart_timeout(environment.get_time() + first_takeover_margin);
+      growth_(authority, sessions_, districts_.get_restriction_relay(), waker_, options.growth) {
   if (authority.get_metadata().rules_version < newest_rules_version) {
     proto::Record activation;
     activation.mutable_activate_rules()->set_version(newest_rules_version);
     proposer_.propose(std::move(activation));
-  }
-  // This replica may have been cut off from the gateways before it was elected.
-  for (const ConnectionId connection : peers.collect_connections()) {
-    if (peers.find_peer(connection)->identity.role != Role::gateway) continue;
-    gateway_isolation_.record_contact(connection, environment.get_time());
   }
 }
 
@@ -75,12 +56,6 @@ void LeaderService::handle_message(ConnectionId connection, Role role, proto::To
         accounts_.handle_request(connection, message.account_request().account());
       }
       return;
-    case proto::ToReplica::kFeedReceipt:
-    case proto::ToReplica::kSubscribe:
-      // A gateway sends its next round-trip probe, a Subscribe, when the last one is answered.
-      if (role == Role::gateway)
-        gateway_isolation_.record_contact(connection, environment_.get_time());
-      return;
     case proto::ToReplica::kProposal:
       if (admit_proposal(connection))
         administration_.handle_proposal(connection, message.proposal());
@@ -100,8 +75,6 @@ void LeaderService::handle_disconnect(ConnectionId connection) {
   coordinator_.handle_disconnect(sessions_.get_session(connection));
   sessions_.handle_disconnect(connection);
   districts_.handle_disconnect(connection);
-  node_isolation_.handle_disconnect(connection);
-  gateway_isolation_.handle_disconnect(connection);
 }
 
 void LeaderService::handle_applied(const proto::Record& record, const ApplyResult& result) {
@@ -143,30 +116,6 @@ void LeaderService::end_leadership() {
   districts_.get_links().close_links();
 }
 
-bool LeaderService::take_transfer_request(bool is_sending_large_snapshot) {
-  const Instant now = environment_.get_time();
-  // Peers wait for the answers of a leader that was paused, and nodes also for a slow log.
-  const bool was_paused =
-      now - std::exchange(last_isolation_check_time_, now) > min_isolation_timeout / 2;
-  if (was_paused || is_sending_large_snapshot) gateway_isolation_.restart_timeout(now);
-  if (was_paused || proposer_.get_commit_delay(now) > slow_commit_delay) {
-    node_isolation_.restart_timeout(now);
-    node_absence_.restart_timeout(now);
-  }
-  // A new shard waits for its first node.
-  if (authority_.get_metadata().last_session == genesis_session) node_absence_.restart_timeout(now);
-  const Duration timeout = std::max(
-      min_isolation_timeout,
-      isolation_timeout_step_count * coordinator::get_step_duration(authority_.get_metadata()));
-  const bool lacks_gateways = gateway_isolation_.take_isolation(now, min_isolation_timeout);
-  const bool lacks_nodes = node_absence_.take_absence(now, timeout);
-  if (!node_isolation_.take_isolation(now, timeout) && !lacks_nodes && !lacks_gateways)
-    return false;
-  spdlog::warn("all {} are silent; requesting a leadership transfer",
-               lacks_gateways ? "gateways" : "simulation nodes");
-  return true;
-}
-
 void LeaderService::propose_session_record(ConnectionId connection,
                                            const proto::SessionRecord& session_record,
                                            std::string_view bytes) {
@@ -181,15 +130,11 @@ void LeaderService::propose_session_record(ConnectionId connection,
   proposer_.propose_session_record(session_record, bytes, authority_.get_metadata());
   if (session_record.has_handoff()) router_.handle_handoff_proposed(session);
   coordinator_.handle_record_proposed(session);
-  node_isolation_.record_contact(connection, environment_.get_time());
-  node_absence_.restart_timeout(environment_.get_time());
 }
 
 void LeaderService::handle_heartbeat(ConnectionId connection, const proto::Heartbeat& heartbeat) {
   const SessionId session = sessions_.get_session(connection);
   coordinator_.handle_heartbeat(session, heartbeat);
-  // A node without an area sends no records.
-  if (sessions_.is_attached(session)) node_absence_.restart_timeout(environment_.get_time());
   proto::FromReplica message;
   message.mutable_heartbeat_reply()->set_send_time_ns(heartbeat.send_time_ns());
   message.mutable_heartbeat_reply()->set_saved_sequence(

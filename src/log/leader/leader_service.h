@@ -8,9 +8,7 @@
 #include "log/leader/administration.h"
 #include "log/leader/growth_monitor.h"
 #include "log/leader/input_router.h"
-#include "log/leader/isolation_detector.h"
 #include "log/leader/message_dispatcher.h"
-#include "log/leader/node_absence_detector.h"
 #include "log/service/shard_service.h"
 #include "protocol/stage_timers.h"
 
@@ -20,8 +18,7 @@ class LeaderService {
  public:
   LeaderService(Environment& environment, const Authority& authority, RecordLog& log,
                 PeerTable& peers, LeaderClock& clock, RecentEvents& events,
-                const RecentGrants& grants, NodeAbsenceDetector& node_absence,
-                const ShardServiceOptions& options);
+                const RecentGrants& grants, const ShardServiceOptions& options);
 
   // `role` may send `message`, whose contents this call may move from. `bytes` is its encoding.
   void handle_message(ConnectionId connection, Role role, proto::ToReplica& message,
@@ -31,7 +28,6 @@ class LeaderService {
   [[nodiscard]] Instant poll();
   // Relays the waiting moves, and closes the links to other shards.
   void end_leadership();
-  [[nodiscard]] bool take_transfer_request(bool is_sending_large_snapshot);
 
   [[nodiscard]] const coordinator::Coordinator& get_coordinator() const { return coordinator_; }
   [[nodiscard]] DistrictService& get_districts() { return districts_; }
@@ -66,10 +62,6 @@ class LeaderService {
   DistrictService districts_;
   GrowthMonitor growth_;
   GatewayRegistry gateways_{authority_, peers_, environment_.get_time()};
-  NodeAbsenceDetector& node_absence_;
-  IsolationDetector node_isolation_;
-  IsolationDetector gateway_isolation_;
-  Instant last_isolation_check_time_;
   StageTimers stage_timers_;
 };
 

@@ -148,8 +148,7 @@ class ReplicaProcess::Implementation final : public RecordLog {
     Instant service_deadline = service_.poll();
     const std::optional<std::string> successor = service_.take_successor();
     const bool is_transferring =
-        (successor || service_.take_transfer_request()) &&
-        node_.transfer_leadership(raft::Successor::next_member, successor.value_or(""));
+        successor && node_.transfer_leadership(raft::Successor::next_member, *successor);
     if (is_transferring) selector_.suspend_candidacy();
     if (has_new_proposal_ || is_transferring) {
       const LogIndex applied_index = get_applied_index();

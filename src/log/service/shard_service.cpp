@@ -7,6 +7,7 @@
 #include "log/feed/character_trails.h"
 #include "log/feed/feed.h"
 #include "log/leader/leader_service.h"
+#include "log/leader/peer_absence_detector.h"
 #include "log/service/event_history.h"
 #include "log/service/message_arena.h"
 #include "log/service/replica_health.h"
@@ -32,6 +33,7 @@ bool is_permitted(Role role, proto::ToReplica::TypeCase type) {
     case proto::ToReplica::kSubscribe:
       return role == Role::simulation || role == Role::gateway || role == Role::administrator;
     case proto::ToReplica::kInputs:
+    case proto::ToReplica::kPresenceReply:
       return role == Role::simulation || role == Role::gateway;
     case proto::ToReplica::kAttach:
     case proto::ToReplica::kSessionRecord:
@@ -132,7 +134,11 @@ class ShardService::Implementation {
       options_.handle_stream_request(connection, message.stream_request());
     } else if (message.has_trail_request()) {
       answer_trail_request(connection, message.trail_request());
-    } else if (message.has_probe_request() && authority_.get_metadata().definition) {
+    } else if (message.has_presence_reply()) {
+      prober_.record_presence(peer->identity.role);
+    } else if (message.has_shard_message() && !leader_) {
+      prober_.handle_shard_message(message.shard_message());
+    } else if (message.has_probe_request() && !leader_ && authority_.get_metadata().definition) {
       prober_.handle_request(connection, *authority_.get_metadata().definition,
                              message.probe_request());
     } else if (message.has_remove_replica()) {
@@ -142,6 +148,7 @@ class ShardService::Implementation {
       peers_.send(connection, reply);
     } else if (leader_) {
       const Role role = peer->identity.role;
+      if (shard::PeerAbsenceDetector::is_contact(role, message)) record_contact(role);
       leader_->handle_message(connection, role, message, bytes);
       if (message.has_subscribe()) {
         feed_.handle_subscribe(connection, role, std::move(*message.mutable_subscribe()));
@@ -165,9 +172,6 @@ class ShardService::Implementation {
     if (record.has_revoke_credential()) refuse_revoked_peers();
     feed_.handle_applied(record, result);
     recent_grants_.handle_applied(result);
-    if (record.has_session_record() && result.verdict == proto::VERDICT_ACCEPTED) {
-      node_absence_.reset_backoff();
-    }
     if (leader_) return leader_->handle_applied(record, result);
     clock_.observe_record(environment_.get_time(), record.world_time_us());
     if (record.has_create_world() && leadership_.is_leader) restart_leader_service();
@@ -198,19 +202,15 @@ class ShardService::Implementation {
       if (leader_) leader_->handle_disconnect(connection);
       feed_.handle_disconnect(connection);
     }
-    if (leader_ && prober_.can_start_round()) probe_disconnected_shards();
+    if (leader_) {
+      evaluate_probe();
+      probe_missing_peers();
+    }
     return std::min({prober_.poll(), leader_ ? leader_->poll() : Instant::max(),
                      feed_.poll(environment_.get_time()), peers_.poll()});
   }
 
-  bool take_transfer_request() {
-    const bool is_requested =
-        leader_ && leader_->take_transfer_request(feed_.is_sending_large_snapshot());
-    if (is_requested) prober_.suspend_candidacy();
-    return is_requested;
-  }
-
-  std::optional<std::string> take_successor() { return prober_.take_successor(); }
+  std::optional<std::string> take_successor() { return std::exchange(successor_, std::nullopt); }
 
   [[nodiscard]] HealthReport report_health() const {
     HealthReport report = shard::make_health_report(describe_status({}));
@@ -219,13 +219,35 @@ class ShardService::Implementation {
   }
 
  private:
-  // The neighbours are probed too, so that the successor reaches them as well.
-  void probe_disconnected_shards() {
+  void record_contact(Role role) {
+    absence_detector_.restart_timeout(role, environment_.get_time());
+    prober_.record_presence(role);
+  }
+
+  void evaluate_probe() {
+    std::ignore = prober_.poll();
+    const std::optional<shard::ProbeResult> result = prober_.take_result();
+    if (!result) return;
+    shard::ShardLinks& links = leader_->get_districts().get_links();
+    for (const auto& [address, reply] : result->follower_replies) {
+      for (const std::string& ping : reply.pings()) links.handle_forwarded_ping(ping);
+    }
+    successor_ = successor_selector_.select_successor(
+        *result, links.get_monitor().collect_unreachable_replicas(result->leader_address),
+        environment_.get_time());
+    if (successor_selector_.has_candidates()) prober_.skip_round_interval();
+    next_reachability_check_time_ = {};
+  }
+
+  // The shards that the leader reaches are probed too, since a successor may lack those.
+  void probe_missing_peers() {
+    const Instant now = environment_.get_time();
+    if (now < next_reachability_check_time_) return;
+    next_reachability_check_time_ = now + reachability_check_interval;
+    // Gateways wait for their snapshots in turn.
+    if (feed_.is_sending_large_snapshot()) record_contact(Role::gateway);
     const shard::ShardLinks& links = leader_->get_districts().get_links();
     const shard::ReachabilityMonitor& monitor = links.get_monitor();
-    const Instant now = environment_.get_time();
-    if (!monitor.has_failures() || now < next_reachability_check_time_) return;
-    next_reachability_check_time_ = now + reachability_check_interval;
     proto::Status status;
     log_.describe_replication(status);
     std::string leader_address;
@@ -237,16 +259,23 @@ class ShardService::Implementation {
       }
     }
     std::vector<ShardId> shards = monitor.collect_disconnected_shards(leader_address);
-    if (shards.empty()) return;
-    std::ranges::copy(links.get_neighbours(), std::back_inserter(shards));
-    prober_.start_round(*authority_.get_metadata().definition, shards, follower_addresses,
-                        leader_address, monitor.collect_unreachable_replicas(leader_address));
+    const shard::MissingPeers missing{
+        .lacks_gateways = absence_detector_.is_absent(Role::gateway, now),
+        .lacks_nodes = absence_detector_.is_absent(Role::simulation, now),
+        .lacks_shards = !shards.empty()};
+    if (shards.empty()) successor_selector_.clear_candidates();
+    if (follower_addresses.empty() || !prober_.should_start_round(missing)) return;
+    if (!shards.empty())
+      std::ranges::copy(links.collect_linked_shards(), std::back_inserter(shards));
+    prober_.start_round(*authority_.get_metadata().definition, missing, shards, follower_addresses,
+                        leader_address);
   }
 
   // Ends all attachments and subscriptions. Peers renew theirs when is_leader becomes true again.
   void restart_leader_service() {
     const ShardMetadata& metadata = authority_.get_metadata();
     const bool is_leader = leadership_.is_leader && metadata.definition;
+    if (leader_ || is_leader) prober_.cancel_round();
     if (leader_ || !is_leader) {
       if (leader_) leader_->end_leadership();
       leader_.reset();
@@ -254,11 +283,15 @@ class ShardService::Implementation {
       broadcast_leader_status();
     }
     if (!is_leader) return;
+    successor_selector_.clear_candidates();
+    for (const Role role : {Role::gateway, Role::simulation}) {
+      absence_detector_.restart_timeout(role, environment_.get_time());
+    }
     clock_.start_leading(environment_.get_time(), metadata.world_time_us);
     trails_.observe_clocks(to_microseconds(environment_.get_wall_time().time_since_epoch()),
                            clock_.get_world_time_us(environment_.get_time()));
     leader_.emplace(environment_, authority_, log_, peers_, clock_, recent_events_, recent_grants_,
-                    node_absence_, options_);
+                    options_);
     broadcast_leader_status();
   }
 
@@ -341,6 +374,9 @@ class ShardService::Implementation {
   Leadership leadership_;
   shard::PeerTable peers_;
   shard::ShardProber prober_{environment_, peers_};
+  shard::PeerAbsenceDetector absence_detector_;
+  shard::SuccessorSelector successor_selector_;
+  std::optional<std::string> successor_;
   Instant next_reachability_check_time_;
   shard::LeaderClock clock_;
   shard::EventHistory events_;
@@ -348,7 +384,6 @@ class ShardService::Implementation {
   shard::CharacterTrails trails_{authority_};
   shard::Feed feed_{authority_, recent_events_, peers_, options_.max_feed_queue_byte_count};
   shard::RecentGrants recent_grants_{authority_};
-  shard::NodeAbsenceDetector node_absence_;
   std::optional<shard::LeaderService> leader_;
 };
 
@@ -392,7 +427,5 @@ HealthReport ShardService::report_health() const { return implementation_->repor
 std::optional<std::string> ShardService::take_successor() {
   return implementation_->take_successor();
 }
-
-bool ShardService::take_transfer_request() { return implementation_->take_transfer_request(); }
 
 }  // namespace nimbara

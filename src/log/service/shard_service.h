@@ -51,10 +51,8 @@ class ShardService {
 
   // Call it in each Process::poll. It may propose and send, so poll the log afterwards.
   [[nodiscard]] Instant poll();
-  // Call it after each poll. Returns true if the host should transfer the leadership, because all
-  // gateways or all simulation nodes have become silent and may still reach another replica.
-  [[nodiscard]] bool take_transfer_request();
-  // Likewise, but returns the address of a follower that reaches more of the other shards.
+  // Call it after each poll. Returns the address of a follower to which the host should transfer
+  // the leadership, because it reaches gateways, nodes or other shards that this leader does not.
   [[nodiscard]] std::optional<std::string> take_successor();
   [[nodiscard]] HealthReport report_health() const;
 

@@ -1,0 +1,22 @@
+# With several cut links between shards, no leader was replaced
+
+**Found by** the author of [the probe](isolated-shard-leader.md), a model, who listed it as not covered.
+
+**How it showed.** Four sets of cuts, each with a choice of leaders that connects all shards, were tried on the
+simulated network. A crossing had not ended after 40 s in the first three, and took 18.8 s in the last.
+
+| Cuts | Cause | Fix |
+|---|---|---|
+| No leader can be dialled | Reports travelled only between leaders. | They also go to the followers, which return them in the probe. |
+| A leader lacks one shard, and its followers another shard's leader | A successor had to be no worse for every shard. | Members are ranked by their number of broken links, and then of shards that they don't reach at all. |
+| Only two transfers in a row help | The first one gains nothing. | A follower that no report names ranks better, with a backoff. |
+| Two leaders lack each other, and so do their followers | Both shards transferred at the same time, again and again. | The shard with the higher number waits two more rounds. |
+
+Counting each direction of a link separately was rejected: a follower's inbound failures are unknown until it has
+led, so every follower would look better. That asymmetry is kept only as the last criterion, where the backoff
+bounds it.
+
+**Tests.** Four cases in `districts/isolated_leader`.
+
+**Cost.** If only the higher shard can repair a link, that takes 1 s longer. A round now lasts 0.5 s also when dials
+are refused at once. The search is local: it does not pass through a worse choice of leaders.

@@ -1,0 +1,111 @@
+#include "log/districts/successor_selector.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+namespace nimbara::shard {
+namespace {
+
+// One round can mislead: the other shard may have returned between two probes.
+constexpr int confirmation_round_count = 2;
+// If both ends of a cut link transferred at once, their successors might be cut off as well.
+constexpr int deferred_round_count = 4;
+
+// Lower is better.
+struct Rank {
+  int missing_role_count = 0;
+  std::size_t broken_link_count = 0;  // To other shards' leaders, in either direction.
+  int unreached_shard_count = 0;      // Of which the member reaches no replica.
+  int failed_dialler_count = 0;       // Shards that can't dial the member.
+  auto operator<=>(const Rank&) const = default;
+};
+
+Rank rank_member(const proto::ProbeRequest& request, const std::string& address,
+                 const proto::ProbeReply& reply, const UnreachableReplicas& unreachable_replicas) {
+  Rank rank{.missing_role_count = (reply.has_gateway() ? 0 : 1) + (reply.has_node() ? 0 : 1)};
+  std::set<ShardId> broken_shards;
+  for (int index = 0; index < request.shards_size(); ++index) {
+    if (reply.reachabilities(index) == proto::ProbeReply::REACHABILITY_LEADER) continue;
+    broken_shards.insert(ShardId{request.shards(index)});
+    if (reply.reachabilities(index) == proto::ProbeReply::REACHABILITY_NONE) {
+      ++rank.unreached_shard_count;
+    }
+  }
+  for (const auto& [shard, addresses] : unreachable_replicas) {
+    if (!addresses.contains(address)) continue;
+    broken_shards.insert(shard);
+    ++rank.failed_dialler_count;
+  }
+  rank.broken_link_count = broken_shards.size();
+  return rank;
+}
+
+bool has_all_roles(const proto::ProbeReply& reply, const proto::ProbeReply& reference) {
+  return (reply.has_gateway() || !reference.has_gateway()) &&
+         (reply.has_node() || !reference.has_node());
+}
+
+// Returns whether `reply` repairs links, but only ones that a transfer in a shard with a lower
+// number would repair too.
+bool should_defer_transfer(const ProbeResult& result, const proto::ProbeReply& reply) {
+  bool has_repair = false;
+  for (int index = 0; index < result.request.shards_size(); ++index) {
+    const auto own_reachability = result.own_reply.reachabilities(index);
+    if (reply.reachabilities(index) <= own_reachability) continue;
+    if (own_reachability == proto::ProbeReply::REACHABILITY_NONE ||
+        ShardId{result.request.shards(index)} > result.own_shard) {
+      return false;
+    }
+    has_repair = true;
+  }
+  return has_repair;
+}
+
+}  // namespace
+
+bool has_more_roles(const proto::ProbeReply& follower, const proto::ProbeReply& leader) {
+  return has_all_roles(follower, leader) && !has_all_roles(leader, follower);
+}
+
+std::optional<std::string> SuccessorSelector::select_successor(
+    const ProbeResult& result, const UnreachableReplicas& unreachable_replicas, Instant now) {
+  const Rank own_rank =
+      rank_member(result.request, result.leader_address, result.own_reply, unreachable_replicas);
+  // Its only gain rests on reports, which the other shards' new leaders forget.
+  const auto is_exchange = [&](Rank rank) {
+    rank.failed_dialler_count = own_rank.failed_dialler_count;
+    return rank == own_rank;
+  };
+  std::map<std::string, int> earlier_counts = std::exchange(round_counts_, {});
+  std::optional<std::string> successor;
+  Rank best_rank = own_rank;
+  for (const auto& [address, reply] : result.follower_replies) {
+    const Rank rank = rank_member(result.request, address, reply, unreachable_replicas);
+    if (rank >= own_rank || !has_all_roles(reply, result.own_reply) ||
+        (is_exchange(rank) && exchange_backoff_.is_holding(now))) {
+      continue;
+    }
+    const int round_count = round_counts_[address] = earlier_counts[address] + 1;
+    const int required_count =
+        should_defer_transfer(result, reply) ? deferred_round_count : confirmation_round_count;
+    if (rank < best_rank &&
+        (round_count >= required_count || has_more_roles(reply, result.own_reply))) {
+      best_rank = rank;
+      successor = address;
+    }
+  }
+  if (!successor) return std::nullopt;
+  spdlog::warn(
+      "replica {} is connected to {} that this leader is not; requesting a leadership transfer",
+      *successor,
+      best_rank.missing_role_count < own_rank.missing_role_count ? "gateways or simulation nodes"
+                                                                 : "other shards");
+  if (is_exchange(best_rank)) {
+    exchange_backoff_.start_hold(now, exchange_backoff_.get_next_hold(now));
+  }
+  clear_candidates();
+  return successor;
+}
+
+}  // namespace nimbara::shard

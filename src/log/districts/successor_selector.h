@@ -1,0 +1,48 @@
+// Decides from the rounds of ShardProber whether a follower would serve better than the leader.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "core/backoff.h"
+#include "core/ids.h"
+#include "protocol/peer.pb.h"
+
+namespace nimbara::shard {
+
+struct ProbeResult {
+  ShardId own_shard{};
+  proto::ProbeRequest request;
+  std::string leader_address;
+  proto::ProbeReply own_reply;
+  std::map<std::string, proto::ProbeReply> follower_replies;  // By address.
+};
+
+// For each reporting shard, the members of this shard that it can't dial.
+using UnreachableReplicas = std::map<ShardId, std::set<std::string>>;
+
+// Returns whether `follower` has gateways or nodes while `leader` has none, and not vice versa.
+[[nodiscard]] bool has_more_roles(const proto::ProbeReply& follower,
+                                  const proto::ProbeReply& leader);
+
+// Without gateways or without nodes the whole district stands still, so they count first. Then the
+// fewest broken links to other shards' leaders win. Such a transfer lowers the number of broken
+// links in the city, so it can't recur while the network is constant. A peer that is down is
+// missing for every member, and causes no transfer.
+class SuccessorSelector {
+ public:
+  // Call it for each round. Returns the address of the follower that should lead, if any.
+  [[nodiscard]] std::optional<std::string> select_successor(
+      const ProbeResult& result, const UnreachableReplicas& unreachable_replicas, Instant now);
+  // Returns whether a follower was better in the last round, but must be so in further rounds.
+  [[nodiscard]] bool has_candidates() const { return !round_counts_.empty(); }
+  void clear_candidates() { round_counts_.clear(); }
+
+ private:
+  std::map<std::string, int> round_counts_;  // Consecutive rounds in which a follower was better.
+  // For transfers that exchange one broken link for another, which its other end may repair.
+  Backoff exchange_backoff_{10s, 5min, 5min};
+};
+
+}  // namespace nimbara::shard
