@@ -1,5 +1,7 @@
 #include "coordinator/coordinator.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "coordinator/balancing.h"
@@ -57,6 +59,16 @@ void Coordinator::handle_heartbeat(SessionId session, const proto::Heartbeat& he
   detector_.handle_heartbeat(session, heartbeat);
 }
 
+void Coordinator::record_shard_access(SessionId session, bool lacks_shard, Instant now) {
+  if (find_health(session) == nullptr) return;
+  const bool was_isolated = get_isolated_sessions().contains(session);
+  isolated_nodes_.record_report(session, lacks_shard, now);
+  if (!was_isolated && get_isolated_sessions().contains(session)) {
+    spdlog::warn("the node of session {} can't reach a neighbouring shard that this leader reaches",
+                 to_number(session));
+  }
+}
+
 void Coordinator::handle_disconnect(SessionId session) {
   detector_.handle_disconnect(session);
   next_poll_time_ = {};
@@ -75,6 +87,10 @@ void Coordinator::handle_applied(const proto::Record& record, const ApplyResult&
       record.has_takeover()) {
     detector_.update_sessions(authority_.get_metadata());
     next_poll_time_ = {};
+  }
+  if (record.has_takeover()) {
+    isolated_nodes_.record_report(SessionId{record.takeover().session()}, /*lacks_shard=*/false,
+                                  now);
   }
   if (record.has_takeover() || record.has_change_map()) {
     is_record_pending_ = false;
@@ -157,7 +173,24 @@ Coordinator::Roster Coordinator::make_roster() const {
       roster.has_unconfirmed = true;
     }
   }
+  if (!get_isolated_sessions().empty()) exclude_isolated_nodes(roster);
   return roster;
+}
+
+// An isolated node serves on if its areas would overload the others: it stalls only a border.
+void Coordinator::exclude_isolated_nodes(Roster& roster) const {
+  const std::set<SessionId>& isolated = get_isolated_sessions();
+  std::vector<SessionId> receivers = roster.receivers;
+  std::erase_if(receivers, [&](SessionId session) { return isolated.contains(session); });
+  double utilization = 0;
+  for (const auto& partition : authority_.get_metadata().map.partitions()) {
+    Leaf leaf;
+    if (const proto::PartitionLoad* load = find_load(partition)) set_step_cost(*load, leaf);
+    utilization += leaf.utilization;
+  }
+  if (utilization >= overload_utilization * static_cast<double>(receivers.size())) return;
+  roster.receivers = std::move(receivers);
+  roster.departing.insert(isolated.begin(), isolated.end());
 }
 
 // Returns a takeover, without its map, of a session that can't continue.

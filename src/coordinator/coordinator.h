@@ -7,6 +7,7 @@
 #include "authority/authority.h"
 #include "coordinator/census.h"
 #include "coordinator/failure_detector.h"
+#include "coordinator/isolated_node_detector.h"
 #include "coordinator/planner.h"
 #include "coordinator/slow_node_detector.h"
 
@@ -17,6 +18,8 @@ class Coordinator {
   Coordinator(const Authority& authority, const CoordinatorOptions& options, Instant now);
 
   void handle_heartbeat(SessionId session, const proto::Heartbeat& heartbeat);
+  // Call it for each heartbeat. `lacks_shard`: one of its silent_shards answers this leader.
+  void record_shard_access(SessionId session, bool lacks_shard, Instant now);
   void handle_disconnect(SessionId session);
   void handle_record_proposed(SessionId session) { detector_.handle_record_proposed(session); }
   // Call it for every applied record.
@@ -30,12 +33,15 @@ class Coordinator {
   [[nodiscard]] const SessionHealth* find_health(SessionId session) const;
   [[nodiscard]] const proto::PartitionLoad* find_load(
       const proto::PartitionMap::Partition& partition) const;
+  [[nodiscard]] const std::set<SessionId>& get_isolated_sessions() const {
+    return isolated_nodes_.get_sessions();
+  }
   void describe_slow_machines(proto::Status& status) const;
 
  private:
   struct Roster {
     std::vector<SessionId> receivers;  // Live; draining only if all live nodes are.
-    HashSet<SessionId> departing;      // Closed, failed or draining.
+    HashSet<SessionId> departing;      // Closed, failed, draining or isolated.
     bool has_unconfirmed = false;      // A session has not sent this leader a heartbeat yet.
   };
   struct PartitionAge {
@@ -45,6 +51,7 @@ class Coordinator {
 
   [[nodiscard]] std::optional<proto::Record> decide_record(Instant now);
   [[nodiscard]] Roster make_roster() const;
+  void exclude_isolated_nodes(Roster& roster) const;
   [[nodiscard]] std::optional<proto::Takeover> find_ended_session(const Roster& roster) const;
   [[nodiscard]] std::optional<proto::Record> vacate_areas(const Roster& roster,
                                                           std::optional<proto::Takeover> takeover,
@@ -62,6 +69,7 @@ class Coordinator {
   CoordinatorOptions options_;
   FailureDetector detector_;
   SlowNodeDetector slow_nodes_;
+  IsolatedNodeDetector isolated_nodes_;
   Planner planner_;
   Census census_;
   HashMap<PartitionId, PartitionAge> partition_ages_;

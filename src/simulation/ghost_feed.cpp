@@ -11,6 +11,9 @@ constexpr std::int32_t prefetch_radius = 64 * quanta_per_meter;  // One second o
 constexpr Duration transit_retention = 250ms;
 constexpr ShardLinkTimeouts link_timeouts{.idle_timeout = subscription_timeout,
                                           .silence_timeout = 3s};
+// A shard sends each subscriber an update per slot. It is silent if one is this late.
+constexpr Duration max_update_delay = 450ms;
+constexpr Duration max_poll_interval = 100ms;
 // Longer than a deposed leader serves its feed.
 constexpr Duration removal_retention = 30s;
 
@@ -29,6 +32,7 @@ void GhostFeed::set_districts(const proto::WorldDefinition& definition) {
   if (definition.districts().empty()) return;
   own_shard_ = ShardId{definition.shard()};
   own_area_ = get_own_area(definition);
+  silence_threshold_ = Duration{1s} / definition.tick_hz() + max_update_delay;
   neighbours_.install_layout(definition);
   ghosts_.enable_merging();
 }
@@ -87,9 +91,28 @@ void GhostFeed::handle_message(ConnectionId connection, std::string_view bytes) 
   if (neighbour == nullptr) return;
   const auto [has_leader_changed, message] =
       neighbour->receive_message(connection, bytes, environment_.get_time());
+  if (has_leader_changed || message) neighbour->silence_duration = {};
   if (has_leader_changed) neighbour->feed.get_subscription().resubscribe();
   if (message && message->has_feed_update()) {
     merge_update(neighbour->shard, neighbour->feed, message->feed_update());
+  }
+}
+
+Instant GhostFeed::poll() {
+  const Instant now = environment_.get_time();
+  const Duration interval = std::min(now - std::exchange(poll_time_, now), max_poll_interval);
+  for (auto& [shard, neighbour] : neighbours_.get_links()) {
+    neighbour.silence_duration += interval;
+    // The link outlives its use, so that the node gets no area back until the shard answers.
+    if (neighbour.silence_duration >= silence_threshold_) neighbour.use_time = now;
+  }
+  return neighbours_.poll();
+}
+
+void GhostFeed::add_silent_shards(proto::Heartbeat& heartbeat) const {
+  for (const auto& [shard, neighbour] : neighbours_.get_links()) {
+    if (neighbour.silence_duration >= silence_threshold_)
+      heartbeat.add_silent_shards(to_number(shard));
   }
 }
 

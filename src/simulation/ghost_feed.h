@@ -41,7 +41,8 @@ class GhostFeed final : private MirrorObserver, private MergedStore::Listener {
   }
   void handle_message(ConnectionId connection, std::string_view bytes);
   void handle_disconnect(ConnectionId connection) { neighbours_.handle_disconnect(connection); }
-  [[nodiscard]] Instant poll() { return neighbours_.poll(); }
+  [[nodiscard]] Instant poll();
+  void add_silent_shards(proto::Heartbeat& heartbeat) const;
   void close_links() { neighbours_.close_links(); }
 
   [[nodiscard]] const game::ObstacleGrid& get_doors() const { return doors_; }
@@ -55,6 +56,7 @@ class GhostFeed final : private MirrorObserver, private MergedStore::Listener {
     }
 
     ShardFeed feed{link};
+    Duration silence_duration{};  // Excludes most of the time in which this node was busy.
   };
 
   // Both request from this shard and from those whose district is within `shard_margin` of `area`.
@@ -80,6 +82,8 @@ class GhostFeed final : private MirrorObserver, private MergedStore::Listener {
   ShardLinkPool<Neighbour> neighbours_;
   MergedStore ghosts_{*this, *this};
   std::map<ObjectId, Instant> transit_deadlines_;  // Of the ghosts that have no source.
+  Duration silence_threshold_{};
+  Instant poll_time_;
   Instant forget_time_;
   game::ObstacleGrid doors_;
 };

@@ -17,6 +17,9 @@ constexpr Duration attach_delay = 300ms;
 constexpr Duration request_interval = 100ms;
 // Without an answer from shard 0, a new node serves the shard that it has dialled.
 constexpr Duration placement_timeout = 2s;
+// If more nodes are isolated, their replacements probably would be too, until no district had any
+// node to spare.
+constexpr std::size_t max_replaced_isolated_node_count = 2;
 
 }  // namespace
 
@@ -179,6 +182,9 @@ double PoolAgent::get_load(SessionId session) const {
 }
 
 bool PoolAgent::is_serving(SessionId session) const {
+  const std::set<SessionId>& isolated = coordinator_.get_isolated_sessions();
+  if (isolated.contains(session) && isolated.size() <= max_replaced_isolated_node_count)
+    return false;
   const coordinator::SessionHealth* health = coordinator_.find_health(session);
   return health != nullptr && !health->failure && !health->is_draining() &&
          sessions_.is_attached(session);

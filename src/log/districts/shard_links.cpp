@@ -14,6 +14,10 @@ constexpr ShardLinkTimeouts timeouts{.idle_timeout = 60s, .silence_timeout = 3s}
 // Messages other than imports are repeated by their senders, and imports have their own window.
 constexpr std::size_t max_queued_byte_count = std::size_t{8} << 20U;
 
+bool is_silent(const ShardLink& link, Instant now) {
+  return now - link.message_time >= silence_threshold;
+}
+
 bool is_congested(const LogLink& link) {
   return link.get_queued_byte_count() > max_queued_byte_count;
 }
@@ -98,6 +102,11 @@ bool ShardLinks::can_send(ShardId shard) {
   return link.has_leader() && !is_congested(link);
 }
 
+bool ShardLinks::check_responsiveness(ShardId shard) {
+  return is_other_shard(to_number(shard)) && request_link(shard) &&
+         !is_silent(pool_.get_links().at(shard), environment_.get_time());
+}
+
 void ShardLinks::send(ShardId shard, proto::ShardMessage message) {
   if (request_link(shard)) send_on_link(pool_.get_links().at(shard), std::move(message));
 }
@@ -118,7 +127,7 @@ std::vector<ShardId> ShardLinks::collect_silent_shards() const {
   const Instant now = environment_.get_time();
   std::vector<ShardId> shards;
   for (const auto& [shard, link] : pool_.get_links()) {
-    if (now - link.message_time >= silence_threshold) shards.push_back(shard);
+    if (is_silent(link, now)) shards.push_back(shard);
   }
   return shards;
 }
@@ -135,8 +144,7 @@ std::string ShardLinks::parse_message(const std::string& bytes, proto::ShardMess
     return fmt::format("a message of {} bytes is not a valid ShardMessage", bytes.size());
   }
   if (message.destination_shard() != definition.shard() ||
-      message.source_shard() == definition.shard() ||
-      message.source_shard() >= get_shard_count(definition)) {
+      !is_other_shard(message.source_shard())) {
     return fmt::format("a message from shard {} to shard {} has reached shard {} of {}",
                        message.source_shard(), message.destination_shard(), definition.shard(),
                        get_shard_count(definition));
@@ -156,6 +164,11 @@ std::string ShardLinks::serialize_message(ShardId destination, proto::ShardMessa
   return message.SerializeAsString();
 }
 
+bool ShardLinks::is_other_shard(std::uint32_t shard) const {
+  const proto::WorldDefinition& definition = *authority_.get_metadata().definition;
+  return shard != definition.shard() && shard < get_shard_count(definition);
+}
+
 void ShardLinks::send_on_link(ShardLink& destination, proto::ShardMessage message) {
   if (!message.has_import_entries() && is_congested(destination.link)) return;
   proto::ToReplica envelope;
@@ -171,11 +184,8 @@ void ShardLinks::send_ping(ShardLink& destination) {
 
 void ShardLinks::handle_report(ShardId source, const proto::ReachabilityReport& report) {
   monitor_.handle_report(source, report);
-  const proto::WorldDefinition& definition = *authority_.get_metadata().definition;
   for (const std::uint32_t shard : report.waiting_shards()) {
-    if (shard != definition.shard() && shard < get_shard_count(definition)) {
-      request_link(ShardId{shard});
-    }
+    if (is_other_shard(shard)) request_link(ShardId{shard});
   }
 }
 

@@ -42,6 +42,8 @@ class ShardLinks {
   bool request_link(ShardId shard);
   // Like request_link, but also false while the link's queue is full.
   bool can_send(ShardId shard);
+  // Like request_link, but also false while the link is silent, and for an invalid shard.
+  bool check_responsiveness(ShardId shard);
   // Drops an import unless request_link returns true, and another message unless can_send does.
   void send(ShardId shard, proto::ShardMessage message);
   // `connection` is one that the leader of `shard` has dialled.
@@ -66,6 +68,7 @@ class ShardLinks {
   // Returns why the message is invalid, or adopts its world time and returns an empty string.
   [[nodiscard]] std::string parse_message(const std::string& bytes, proto::ShardMessage& message);
   [[nodiscard]] std::string serialize_message(ShardId destination, proto::ShardMessage message);
+  [[nodiscard]] bool is_other_shard(std::uint32_t shard) const;
   void send_on_link(ShardLink& destination, proto::ShardMessage message);
   void send_ping(ShardLink& destination);
   void handle_report(ShardId source, const proto::ReachabilityReport& report);

@@ -135,6 +135,10 @@ void LeaderService::propose_session_record(ConnectionId connection,
 void LeaderService::handle_heartbeat(ConnectionId connection, const proto::Heartbeat& heartbeat) {
   const SessionId session = sessions_.get_session(connection);
   coordinator_.handle_heartbeat(session, heartbeat);
+  const bool lacks_shard = std::ranges::any_of(heartbeat.silent_shards(), [&](std::uint32_t shard) {
+    return districts_.get_links().check_responsiveness(ShardId{shard});
+  });
+  coordinator_.record_shard_access(session, lacks_shard, environment_.get_time());
   proto::FromReplica message;
   message.mutable_heartbeat_reply()->set_send_time_ns(heartbeat.send_time_ns());
   message.mutable_heartbeat_reply()->set_saved_sequence(

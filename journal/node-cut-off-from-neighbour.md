@@ -1,0 +1,27 @@
+# A node that lacked only a neighbouring shard kept the border
+
+**Found by** an independent model tester of the open leads.
+
+**How it showed.** The packets between one node and the neighbouring shard were dropped. Its player stopped before
+the border, and an action across it got `unavailable` after 20 s, although another node could have served both.
+
+**Cause.** A node needs its own link for a neighbour's doors. The coordinator judged only heartbeats and records.
+
+**Fix.** The heartbeat names the shards that have been silent for 0.5 s. If the leader reaches one of them for a
+further 1 s, the coordinator moves the node's areas, by ordinary handoffs, and the pool stops counting the node. The
+node keeps dialling that shard, so it gets no area back until the link works.
+
+| Rejected option | Why |
+|---|---|
+| End the node's session | It would rejoin at once, and get the border again. A shard that is down would end all its neighbours' sessions. |
+| Relay the neighbour's feed through the leader | It also covers a cut of all nodes, but adds a second feed path to the busiest process. |
+
+A node reports only the shards that it has needed, so the border may pass through several isolated nodes, at 1.5 s
+each. The first threshold, a fixed 1.2 s, took over 5 s for two of them.
+
+Two bounds keep a cut of every node from doing more harm than a stalled border. Areas move only if the other nodes
+can carry the load, and the pool replaces at most two nodes per district.
+
+**Tests.** `districts/isolated_node`.
+
+**Cost.** One heartbeat field. An isolated node is idle, although it could serve areas away from that border.

@@ -1,0 +1,35 @@
+// Finds the nodes that get no feed from another shard although the leader reaches it. They lack its
+// doors and ghosts, so steps and actions at that border wait.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "core/ids.h"
+#include "core/time.h"
+
+namespace nimbara::coordinator {
+
+class IsolatedNodeDetector {
+ public:
+  // Call it for each heartbeat, and with `lacks_shard` false when the session ends.
+  void record_report(SessionId session, bool lacks_shard, Instant now) {
+    if (!lacks_shard) {
+      start_times_.erase(session);
+      isolated_sessions_.erase(session);
+    } else if (now - start_times_.try_emplace(session, now).first->second >= reconnect_timeout) {
+      isolated_sessions_.insert(session);
+    }
+  }
+
+  [[nodiscard]] const std::set<SessionId>& get_sessions() const { return isolated_sessions_; }
+
+ private:
+  // After an outage of the other shard, the leader may reconnect before the nodes do.
+  static constexpr Duration reconnect_timeout = 1s;
+
+  std::map<SessionId, Instant> start_times_;
+  std::set<SessionId> isolated_sessions_;
+};
+
+}  // namespace nimbara::coordinator
