@@ -153,6 +153,7 @@ void FakeLeader::handle_target_request(SessionId session, const proto::TargetReq
   } else {
     reply.set_kind(target->data->kind());
   }
+  if (withholds_target_replies) return withheld_target_replies.push_back(message);
   send_to_session(session, message);
 }
 

@@ -42,6 +42,8 @@ class FakeLeader final : public Process {
   [[nodiscard]] Duration get_max_heartbeat_gap() const { return max_heartbeat_gap_; }
 
   Duration commit_delay = 2ms;
+  bool withholds_target_replies = false;
+  std::vector<proto::FromReplica> withheld_target_replies;
 
  private:
   struct Peer {
