@@ -88,11 +88,21 @@ class ActionSender::Implementation final : public Process, private ClientObserve
                              .expiry_time = host_.get_wall_time() + token_lifetime,
                              .is_service = true};
     ClientOptions options{gateway_addresses_, sign_token(claims, token_secret_)};
-    if (!sent_operations_.empty()) {
-      options.backlog.first_sequence = sent_operations_.front().action_sequence;
-    }
-    for (const Operation& sent : sent_operations_) options.backlog.actions.push_back(sent.action);
+    options.backlog = make_backlog();
     client_.emplace(host_, std::move(options), static_cast<ClientObserver&>(*this));
+  }
+
+  // Each action has its saved sequence. A missing one is that of a staff command that the history
+  // has finished, so it is applied, and the owner drops the empty action that stands for it.
+  [[nodiscard]] ActionBacklog make_backlog() const {
+    ActionBacklog backlog;
+    if (!sent_operations_.empty())
+      backlog.first_sequence = sent_operations_.front().action_sequence;
+    for (const Operation& sent : sent_operations_) {
+      backlog.actions.resize(sent.action_sequence - backlog.first_sequence);
+      backlog.actions.push_back(sent.action);
+    }
+    return backlog;
   }
 
   // An old copy of the database has actions whose results the character no longer keeps.
@@ -155,7 +165,9 @@ class ActionSender::Implementation final : public Process, private ClientObserve
   // so the result is saved first.
   void handle_result(const proto::ActionResult& result) override {
     drop_results_before(result.sequence());
-    const Operation& operation = sent_operations_.at(0);
+    if (sent_operations_.empty() || sent_operations_.front().action_sequence != result.sequence())
+      return;
+    const Operation& operation = sent_operations_.front();
     if (operation.action.has_staff() && result.code() == proto::RESULT_OK) {
       log_.mark_accepted(operation.id);
     } else {
@@ -190,7 +202,7 @@ class ActionSender::Implementation final : public Process, private ClientObserve
   Instant next_login_time_;
   std::string session_error_;
   std::deque<Submission> submissions_;
-  std::deque<Operation> sent_operations_;  // Without an action result; consecutive sequences.
+  std::deque<Operation> sent_operations_;  // Without an action result; ascending sequences.
   std::shared_future<void> result_;
 };
 

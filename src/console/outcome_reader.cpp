@@ -92,7 +92,7 @@ void OutcomeReader::read_outcomes() {
   read_sequence_ = newest_sequence;
   for (const Operation& operation : log_->list_pending()) {
     const auto code = codes.find(operation.action_sequence);
-    if (operation.actor == actor && code != codes.end()) {
+    if (is_command(operation) && operation.actor == actor && code != codes.end()) {
       log_->finish_operation(operation.id, get_result_name(code->second));
     }
   }
