@@ -10,6 +10,9 @@
 namespace nimbara {
 namespace {
 
+// Above the sum of the limits of its parts: fields, trade offers, channels and access.
+constexpr std::size_t max_controller_section_byte_count = 32'768;
+
 constexpr std::uint32_t all_layers =
     proto::LAYER_FINE | proto::LAYER_COARSE | proto::LAYER_OBSTACLE;
 
@@ -41,7 +44,8 @@ void check_section_sizes(ObjectId id, const proto::ObjectData& data, std::uint32
                     section.size(), max_byte_count);
   };
   check_size(data.public_state(), max_state_section_byte_count);
-  check_size(data.controller_state(), max_state_section_byte_count);
+  check_size(data.controller_state(),
+             rules_version >= 4 ? max_controller_section_byte_count : max_state_section_byte_count);
   check_size(data.server_state(),
              rules_version >= 3 ? max_server_section_byte_count : max_state_section_byte_count);
 }

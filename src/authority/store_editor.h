@@ -128,7 +128,7 @@ class StoreEditor {
 // Throws Rejection if the object, taken alone, may not enter a store.
 void check_new_object(const proto::Object& message, std::uint32_t rules_version = 1);
 
-// Throws Rejection if a section of `data` exceeds max_state_section_byte_count.
+// Throws Rejection if a section of `data` exceeds its limit under `rules_version`.
 void check_section_sizes(ObjectId id, const proto::ObjectData& data,
                          std::uint32_t rules_version = newest_rules_version);
 

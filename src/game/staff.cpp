@@ -94,10 +94,15 @@ void change_access(Transaction& transaction, const Command& command) {
     ends_login = true;
   } else if (command.has_allowlist()) {
     access.set_is_allowlisted(command.allowlist().is_enabled());
+  } else if (command.has_ban()) {
+    if (command.ban().expiry_wall_time_us() >= access.ban_expiry_wall_time_us()) {
+      access.set_ban_expiry_wall_time_us(command.ban().expiry_wall_time_us());
+      access.set_ban_reason(command.reason());
+    }
+    ends_login = true;
   } else {
-    access.set_ban_expiry_wall_time_us(command.ban().expiry_wall_time_us());
-    access.set_ban_reason(command.has_ban() ? command.reason() : "");
-    ends_login = command.has_ban();
+    access.clear_ban_expiry_wall_time_us();
+    access.clear_ban_reason();
   }
   transaction.set_state(character.id, state);
   if (!ends_login) return;

@@ -148,6 +148,13 @@ TEST(SectionSizeTest, LargerServerSectionNeedsRulesVersion3) {
   EXPECT_NO_THROW(check_section_sizes(ObjectId{1}, data, 3));
 }
 
+TEST(SectionSizeTest, LargerControllerSectionNeedsRulesVersion4) {
+  proto::ObjectData data;
+  data.set_controller_state(std::string(max_state_section_byte_count + 1, 'x'));
+  EXPECT_THROW(check_section_sizes(ObjectId{1}, data, 3), Rejection);
+  EXPECT_NO_THROW(check_section_sizes(ObjectId{1}, data, 4));
+}
+
 TEST_F(AuthorityTest, ResultsStayUntilAcknowledged) {
   apply_batch(2,
               {"record_result { character: 1 result { sequence: 1 } }",

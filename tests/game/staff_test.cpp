@@ -1,3 +1,4 @@
+#include "game/constants.h"
 #include "game/login.h"
 #include "tests/game/roleplay_fixture.h"
 
@@ -85,6 +86,34 @@ TEST_F(StaffTest, BanOfAnOfflineCharacterFencesAConcurrentLogin) {
   EXPECT_EQ(run_command(bob, "allowlist { is_enabled: true }"), proto::RESULT_OK);
   EXPECT_EQ(run_command(bob, "unban {}"), proto::RESULT_OK);
   EXPECT_EQ(get_access(bob).ShortDebugString(), "is_allowlisted: true");
+}
+
+TEST_F(StaffTest, OnlyUnbanShortensABan) {
+  for (const auto& [command, expected_expiry_us] :
+       {std::pair{"ban { expiry_wall_time_us: 99 }", 99},
+        {"ban { expiry_wall_time_us: 3 }", 99},
+        {"ban { expiry_wall_time_us: 200 }", 200},
+        {"unban {}", 0},
+        {"ban { expiry_wall_time_us: 3 }", 3}}) {
+    EXPECT_EQ(run_command(bob, command), proto::RESULT_OK);
+    EXPECT_EQ(get_access(bob).ban_expiry_wall_time_us(), expected_expiry_us) << command;
+  }
+}
+
+TEST_F(StaffTest, KicksAndBansACharacterAtEveryLimitOfItsControllerState) {
+  proto::ControllerState state;
+  state.add_fields()->mutable_value()->set_text(std::string(8'192, 'x'));
+  state.add_trade_offers()->mutable_offered_item()->mutable_public_state()->set_name(
+      std::string(recipient_offer_limit.byte_count, 'x'));
+  for (std::size_t index = 0; index < max_membership_count; ++index) {
+    state.add_channels(fmt::format("{:0{}}", index, max_name_byte_count));
+    state.add_join_world_times_us(INT64_MAX);
+  }
+  state.mutable_access()->set_kick_reason(std::string(max_chat_byte_count, 'x'));
+  state.mutable_access()->set_ban_reason(std::string(max_chat_byte_count, 'x'));
+  run_rule(alice, [&](Transaction& transaction) { transaction.set_state(alice, state); });
+  EXPECT_EQ(run_command(alice, "kick {}"), proto::RESULT_OK);
+  EXPECT_EQ(run_command(alice, "ban { expiry_wall_time_us: 99 }"), proto::RESULT_OK);
 }
 
 TEST_F(StaffTest, FrozenCharacterNeitherActsNorIsCarried) {
