@@ -22,7 +22,7 @@ ViewPolicy::Tier make_tier(double radius_m) {
 }  // namespace
 
 ViewPolicy::ViewPolicy(const proto::WorldDefinition& definition)
-    : definition_version(definition.version()), bounds(from_proto(definition.bounds())) {
+    : bounds(from_proto(definition.bounds())) {
   const proto::ViewContract& view = definition.view();
   slot_duration = Duration(1s) / std::max(1U, definition.tick_hz());
   near_radius = convert_length(view.near_radius_m());
