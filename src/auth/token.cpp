@@ -43,7 +43,7 @@ bool has_own_audience(const nlohmann::json& claims) {
   return audience->is_array() ? std::ranges::any_of(*audience, is_own) : is_own(*audience);
 }
 
-TokenVerdict read_claims(const nlohmann::json& claims, WallTime now) {
+TokenVerdict read_claims(const nlohmann::json& claims, std::optional<WallTime> now) {
   const auto subject = claims.find("sub");
   if (subject == claims.end() || !subject->is_string()) {
     return TokenError{"the token has no string claim 'sub'"};
@@ -66,10 +66,10 @@ TokenVerdict read_claims(const nlohmann::json& claims, WallTime now) {
   }
   const WallTime expiry_time{
       std::chrono::seconds(static_cast<std::int64_t>(std::max(expiry->get<double>(), 0.0)))};
-  if (expiry_time <= now) return TokenError{"the token has expired"};
+  if (now && expiry_time <= *now) return TokenError{"the token has expired"};
   if (const auto start = claims.find("nbf"); start != claims.end()) {
     if (!start->is_number()) return TokenError{"claim 'nbf' is not a number"};
-    if (start->get<double>() > to_seconds(now.time_since_epoch() + max_issuer_clock_lead)) {
+    if (now && start->get<double>() > to_seconds(now->time_since_epoch() + max_issuer_clock_lead)) {
       return TokenError{fmt::format("the token is not valid before its 'nbf', {}", start->dump())};
     }
   }
@@ -91,7 +91,8 @@ std::string sign_token(const TokenClaims& claims, const std::string& secret) {
   return token.signature();
 }
 
-TokenVerdict verify_token(std::string_view token, const std::string& secret, WallTime now) {
+TokenVerdict verify_token(std::string_view token, const std::string& secret,
+                          std::optional<WallTime> now) {
   if (token.size() > max_token_byte_count) {
     return TokenError{
         fmt::format("the token has {} bytes; the limit is {}", token.size(), max_token_byte_count)};

@@ -1,6 +1,7 @@
 // Player tokens: JSON Web Tokens signed with HS256.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <variant>
@@ -26,8 +27,9 @@ using TokenVerdict = std::variant<TokenClaims, TokenError>;
 
 [[nodiscard]] std::string sign_token(const TokenClaims& claims, const std::string& secret);
 
-// Accepts a token with a valid signature that is meant for this audience and for `now`.
+// Accepts a token with a valid signature that is meant for this audience and for `now`. Without
+// `now`, neither 'exp' nor 'nbf' refuses it.
 [[nodiscard]] TokenVerdict verify_token(std::string_view token, const std::string& secret,
-                                        WallTime now);
+                                        std::optional<WallTime> now);
 
 }  // namespace nimbara

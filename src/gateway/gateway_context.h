@@ -17,6 +17,7 @@
 
 namespace nimbara::gateway {
 
+class PlayerConnection;
 class Redundancy;
 
 // The memory that one worker uses for each frame in turn.
@@ -54,7 +55,8 @@ struct GatewayContext {
   DelayMonitor delays{environment, links};
   RecoveryTimer recovery;
   ActionQuotaTable action_quotas;
-  HashMap<std::uint64_t, Redundancy*> redundancy_offers;  // By key.
+  HashMap<std::uint64_t, Redundancy*> redundancy_offers;                     // By key.
+  HashMap<std::string, std::vector<PlayerConnection*>> account_connections;  // Not redundant ones.
   GatewayAdvisor advisor{links, options.advertised_address};
   std::optional<proto::WorldDefinition> definition;  // The part that clients receive.
   game::Terrain terrain{proto::WorldDefinition{}};

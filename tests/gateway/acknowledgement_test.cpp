@@ -1,4 +1,5 @@
 // What a client can cause with the times of its acknowledgements.
+#include "gateway/session/session_proof.h"
 #include "tests/gateway/scripted_client.h"
 
 namespace nimbara {
@@ -7,11 +8,12 @@ namespace {
 using AcknowledgementTest = ScriptedClientFixture;
 
 TEST_F(AcknowledgementTest, ConnectionsOfOneAccountMoveNoOtherClient) {
-  add_gateway();
+  add_gateway({.max_account_connection_count = 100});
   add_gateway();
   for (int index = 0; index < 20; ++index) log_in(std::to_string(index));
   proto::ToGateway hello = make_hello("bob");
-  hello.mutable_hello()->mutable_session();
+  *hello.mutable_hello()->mutable_session() =
+      gateway::sign_session_proof({"bob"}, {}, 1, 0, secret);
   std::vector<const ScriptedClient*> standbys(100);
   std::ranges::generate(standbys, [&] { return &start_script({hello.SerializeAsString()}); });
   for (int slot = 0; slot < 120; ++slot) {

@@ -1,3 +1,4 @@
+#include "gateway/session/session_proof.h"
 #include "tests/gateway/scripted_client.h"
 
 namespace nimbara {
@@ -60,7 +61,8 @@ TEST_F(ProtocolErrorTest, ClosesOnDeactivateBeforeLogin) {
 
 TEST_F(ProtocolErrorTest, ClosesAboveDeactivationRate) {
   proto::ToGateway hello = make_hello("bob");
-  hello.mutable_hello()->mutable_session()->set_login_epoch(1);
+  *hello.mutable_hello()->mutable_session() =
+      gateway::sign_session_proof({"bob"}, {}, 1, 0, secret);
   std::vector<std::string> messages{hello.SerializeAsString()};
   for (int index = 0; index < 5; ++index) {
     proto::ToGateway message;

@@ -1,5 +1,7 @@
 // A client switches gateways while a root in its view is sealed and not yet imported.
 // Player fails a test if a tick does not rise.
+#include <gtest/gtest-spi.h>
+
 #include "tests/gateway/district_fixture.h"
 
 namespace nimbara {
@@ -106,10 +108,10 @@ TEST_F(SwitchInTransitTest, SealedCopyIsWithheldIfLateSubscriptionSkippedTheImpo
   expect_no_update_after_switch();
 }
 
-// Reproduces the known defect in docs/promises.md. P23 requires a removal count of 0.
+// Expected to fail: a known defect of docs/promises.md.
 TEST_F(SwitchInTransitTest, KnownDefectRootIsAbsentUntilImportInNewlySubscribedCell) {
   switch_during_crossing(80ms);
-  EXPECT_EQ(player_->removal_counts[root_], 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(player_->removal_counts[root_], 0), "removal_counts");
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "core/limits.h"
+#include "gateway/session/session_proof.h"
 
 namespace nimbara::gateway {
 namespace {
@@ -31,6 +32,11 @@ PlayerConnection::PlayerConnection(GatewayContext& context, ConnectionId connect
 
 PlayerConnection::~PlayerConnection() {
   if (Redundancy* offer = find_offer(accepted_key_)) offer->withdraw_offer();
+  if (!claims_) return;
+  const auto entry = context_.account_connections.find(claims_->account);
+  if (entry == context_.account_connections.end()) return;
+  std::erase(entry->second, this);
+  if (entry->second.empty()) context_.account_connections.erase(entry);
 }
 
 void PlayerConnection::handle_message(std::string_view bytes, Instant now) {
@@ -108,29 +114,63 @@ void PlayerConnection::handle_hello(const proto::ToGateway::Hello& hello, Instan
                                hello.protocol_version(), client_protocol_version));
     return;
   }
-  // A session outlives its token, so only a login checks the expiry time.
-  const TokenVerdict verdict =
-      verify_token(hello.token(), context_.options.token_secret,
-                   hello.has_session() ? WallTime::min() : context_.environment.get_wall_time());
-  if (const auto* error = std::get_if<TokenError>(&verdict)) {
-    channel_.close_connection(CloseMessage::REASON_TOKEN_REJECTED, error->reason);
-    return;
-  }
-  const TokenClaims& claims = claims_.emplace(std::get<TokenClaims>(verdict));
+  claims_ = authenticate_hello(hello);
+  if (!claims_) return;
+  const TokenClaims& claims = *claims_;
   if (claims.is_privileged) {
     message_limiter_ = make_message_limiter(context_.options.limits.privileged_rate_factor, now);
   }
   if (hello.follows_advice()) {
     advice_mode_ = hello.accepts_redirect() ? AdviceMode::redirect : AdviceMode::advice;
   }
-  if (hello.redundancy_key() != 0) {
-    accept_offer(hello.redundancy_key(), claims.account, now);
-  } else if (hello.has_session()) {
-    proof_ = hello.session();
-    send_heartbeat(now);
-  } else {
-    start_session(claims, {}, now);
+  if (hello.redundancy_key() != 0) return accept_offer(hello.redundancy_key(), claims.account, now);
+  if (hello.has_session()) proof_ = hello.session();
+  register_connection(claims.account);
+  if (channel_.is_closed()) return;
+  proof_ ? send_heartbeat(now) : start_session(claims, {}, now);
+}
+
+std::optional<TokenClaims> PlayerConnection::authenticate_hello(
+    const proto::ToGateway::Hello& hello) {
+  const std::string& secret = context_.options.token_secret;
+  // A session outlives its token, so only a login checks the token's times.
+  const TokenVerdict verdict = verify_token(
+      hello.token(), secret,
+      hello.has_session() ? std::nullopt : std::optional(context_.environment.get_wall_time()));
+  if (const auto* error = std::get_if<TokenError>(&verdict)) {
+    channel_.close_connection(CloseMessage::REASON_TOKEN_REJECTED, error->reason);
+    return std::nullopt;
   }
+  if (!hello.has_session()) return std::get<TokenClaims>(verdict);
+  auto claims = verify_session_proof(hello.session(), std::get<TokenClaims>(verdict), secret);
+  if (!claims) {
+    channel_.close_connection(CloseMessage::REASON_TOKEN_REJECTED,
+                              "no gateway has issued the session proof to the account");
+  }
+  return claims;
+}
+
+// A standby's proof is not compared with the log, so it may be that of an ended session or of a
+// banned account. Such a connection never displaces one of a later login.
+void PlayerConnection::register_connection(const std::string& account) {
+  std::vector<PlayerConnection*>& connections = context_.account_connections[account];
+  std::erase_if(connections,
+                [](const auto* connection) { return connection->channel_.is_closed(); });
+  connections.push_back(this);
+  const std::size_t limit = context_.options.limits.max_account_connection_count;
+  if (connections.size() <= limit) return;
+  PlayerConnection* oldest = std::ranges::min(connections, {}, [](const auto* connection) {
+    return std::pair(connection->get_login_epoch(), connection->channel_.get_receive_time());
+  });
+  oldest->channel_.close_connection(
+      CloseMessage::REASON_UNAVAILABLE,
+      fmt::format("the account has more than {} connections to this gateway", limit));
+}
+
+// A login that is not saved yet will have a higher epoch than any other.
+std::uint64_t PlayerConnection::get_login_epoch() const {
+  const std::optional<proto::SessionProof>& proof = session_ ? session_->get_proof() : proof_;
+  return proof ? proof->login_epoch() : UINT64_MAX;
 }
 
 Redundancy* PlayerConnection::find_offer(std::uint64_t key) const {

@@ -31,6 +31,11 @@ class PlayerConnection {
  private:
   void dispatch_message(const proto::ToGateway& message, Instant now);
   void handle_hello(const proto::ToGateway::Hello& hello, Instant now);
+  // Closes the channel and returns nothing if the token or the session proof is invalid.
+  [[nodiscard]] std::optional<TokenClaims> authenticate_hello(const proto::ToGateway::Hello& hello);
+  // Closes one connection of `account`, possibly this one, if it then has too many.
+  void register_connection(const std::string& account);
+  [[nodiscard]] std::uint64_t get_login_epoch() const;
   [[nodiscard]] Redundancy* find_offer(std::uint64_t key) const;
   void accept_offer(std::uint64_t key, const std::string& account, Instant now);
   void forward_copy(const proto::ToGateway& message, Instant now);

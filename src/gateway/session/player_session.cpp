@@ -103,7 +103,8 @@ void PlayerSession::advance_login(Instant now) {
     return;
   if (!login_.check_access(*character) || !inputs_.try_send_request(now)) return;
   const std::uint64_t login_epoch = character->data->input().login_epoch();
-  login_.write_request(*inputs_.make_input_writer(login_epoch).add_input().mutable_login());
+  login_.write_request(*character,
+                       *inputs_.make_input_writer(login_epoch).add_input().mutable_login());
 }
 
 void PlayerSession::forward_inputs(Instant now) {

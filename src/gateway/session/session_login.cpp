@@ -1,6 +1,7 @@
 #include "gateway/session/session_login.h"
 
 #include "gateway/session/access_control.h"
+#include "gateway/session/session_proof.h"
 
 namespace nimbara::gateway {
 
@@ -12,20 +13,24 @@ SessionLogin::SessionLogin(GatewayContext& context, PlayerChannel& channel,
       lookup_(lookup),
       claims_(std::move(claims)),
       proof_(std::move(proof)),
-      nonce_(context.environment.draw_random_number() | 1U) {}
+      salt_(context.environment.draw_random_number()) {}
 
-void SessionLogin::write_request(proto::Input::Login& login) const {
-  login.set_nonce(nonce_);
+proto::SessionProof SessionLogin::make_proof(ObjectId character, std::uint64_t login_epoch) const {
+  return sign_session_proof(claims_, context_.links.has_districts() ? character : ObjectId{},
+                            login_epoch, salt_, context_.options.token_secret);
+}
+
+void SessionLogin::write_request(const Object& character, proto::Input::Login& login) const {
+  const std::uint64_t next_epoch = character.data->input().login_epoch() + 1;
+  login.set_nonce(make_proof(character.id, next_epoch).login_nonce());
   login.set_is_service(claims_.is_service);
 }
 
 bool SessionLogin::try_complete_login(const Object& character) {
   const proto::InputState& input = character.data->input();
-  if (input.login_nonce() != nonce_) return false;
-  proof_.emplace();
-  proof_->set_login_epoch(input.login_epoch());
-  proof_->set_login_nonce(nonce_);
-  if (context_.links.has_districts()) proof_->set_character(to_number(character.id));
+  proto::SessionProof proof = make_proof(character.id, input.login_epoch());
+  if (input.login_nonce() != proof.login_nonce()) return false;
+  proof_ = std::move(proof);
   return true;
 }
 

@@ -20,7 +20,7 @@ class SessionLogin {
   [[nodiscard]] const std::optional<proto::SessionProof>& get_proof() const { return proof_; }
   [[nodiscard]] bool is_logging_out() const { return is_logging_out_; }
 
-  void write_request(proto::Input::Login& login) const;
+  void write_request(const Object& character, proto::Input::Login& login) const;
   // Returns whether `character`, with its private state, shows that the login is saved.
   [[nodiscard]] bool try_complete_login(const Object& character);
   void start_logout() { is_logging_out_ = true; }
@@ -31,6 +31,7 @@ class SessionLogin {
   [[nodiscard]] const Object* find_controlled_character();
 
  private:
+  [[nodiscard]] proto::SessionProof make_proof(ObjectId character, std::uint64_t login_epoch) const;
   void end_session(const proto::InputState& input);
 
   GatewayContext& context_;
@@ -38,7 +39,7 @@ class SessionLogin {
   const CharacterLookup& lookup_;
   TokenClaims claims_;
   std::optional<proto::SessionProof> proof_;
-  std::uint64_t nonce_;
+  std::uint64_t salt_;
   // Where the character was, and its immutable data, when it last matched proof_.
   ObjectIndex verified_index_ = 0;
   std::shared_ptr<const proto::ObjectData> verified_data_;
