@@ -16,9 +16,10 @@ export class Proxy {
     this.target = target;
   }
 
-  async listen() {
-    await once(this.#server.listen(0, "127.0.0.1"), "listening");
-    this.address = `127.0.0.1:${this.#server.address().port}`;
+  async listen(address = "127.0.0.1:0") {
+    const [host, port] = address.split(":");
+    await once(this.#server.listen(Number(port), host), "listening");
+    this.address = `${host}:${this.#server.address().port}`;
   }
 
   // Blocks what `sender`, the source or the target, sends.

@@ -42,3 +42,9 @@ await test("every table has a header", () => {
   assert.notEqual(tables.length, 0);
   assert.deepEqual(tables.filter(([, table]) => !/^.*\n\| ?:?-/.test(table)), []);
 });
+
+await test("the README links to the test of each open bug", () => {
+  const readme = readProse(new URL("../../README.md", import.meta.url));
+  const scripts = fs.readdirSync(new URL("../reproductions/open", import.meta.url));
+  assert.deepEqual(scripts.filter((name) => !readme.includes(`(tests/reproductions/open/${name})`)), []);
+});

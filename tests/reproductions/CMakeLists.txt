@@ -1,0 +1,28 @@
+add_custom_target(reproductions_tests DEPENDS nimbara nimbara_typescript)
+
+# Sanitizers slow the servers about tenfold, which changes whether a trigger takes effect.
+if(NIMBARA_SANITIZERS)
+  return()
+endif()
+
+# Adds a test for each script of `directory` and each of its variants. The remaining arguments are
+# those of run.js.
+function(add_reproductions suite directory)
+  file(GLOB scripts CONFIGURE_DEPENDS ${directory}/*.js)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${scripts})
+  foreach(script ${scripts})
+    get_filename_component(name ${script} NAME_WE)
+    file(STRINGS ${script} variant_line REGEX "^// Variants:")
+    string(REGEX MATCHALL "--[a-z-]+" variants "${variant_line}")
+    foreach(variant "" ${variants})
+      add_test(NAME ${suite}.${name}${variant}
+               COMMAND node ${CMAKE_CURRENT_SOURCE_DIR}/run.js ${script} ${variant} ${ARGN}
+               WORKING_DIRECTORY ${CMAKE_SOURCE_DIR})
+      set_tests_properties(${suite}.${name}${variant} PROPERTIES LABELS reproductions TIMEOUT 900
+                           ENVIRONMENT NIMBARA_EXECUTABLE=$<TARGET_FILE:nimbara>)
+    endforeach()
+  endforeach()
+endfunction()
+
+add_reproductions(OpenBugTest open --expect-failure)
+add_reproductions(FixedBugTest fixed)
