@@ -3,11 +3,24 @@
 #include <spdlog/spdlog.h>
 
 namespace nimbara::net {
+namespace {
 
 using asio::ip::tcp;
 
 // A busy process runs a handler only a few times per second, so each one accepts a batch.
 constexpr int max_accept_batch_size = 256;
+constexpr rlim_t max_reserved_descriptor_count = 512;
+constexpr Duration warning_interval = 10s;
+
+// A new descriptor gets the lowest free number. So if no listener keeps a socket with one of the
+// highest numbers, these stay available, however many listeners the process has.
+rlim_t find_first_reserved_descriptor() {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return RLIM_INFINITY;
+  return limit.rlim_cur - std::min(limit.rlim_cur / 4, max_reserved_descriptor_count);
+}
+
+}  // namespace
 
 Listener::Listener(const Executor& executor, Address address)
     : address_(std::move(address)), acceptor_(executor), retry_timer_(executor) {
@@ -36,16 +49,30 @@ void Listener::close() {
   acceptor_.close(ignored_error);
 }
 
+void Listener::admit_socket(Socket socket, rlim_t first_reserved_descriptor) {
+  if (std::cmp_less(static_cast<int>(socket.native_handle()), first_reserved_descriptor)) {
+    return handle_socket_(std::move(socket));
+  }
+  if (const Instant now = Instant::clock::now(); now >= next_warning_time_) {
+    next_warning_time_ = now + warning_interval;
+    spdlog::warn(
+        "closing new connections on {}: {} file descriptors are in use, and the rest of "
+        "RLIMIT_NOFILE is reserved",
+        format_address(address_), first_reserved_descriptor);
+  }
+}
+
 void Listener::accept_socket() {
   acceptor_.async_accept([this](const ErrorCode& error, Socket socket) {
     if (!acceptor_.is_open()) return;
     if (!error) {
-      handle_socket_(std::move(socket));
+      const rlim_t first_reserved_descriptor = find_first_reserved_descriptor();
+      admit_socket(std::move(socket), first_reserved_descriptor);
       for (int count = 1; count < max_accept_batch_size; ++count) {
         ErrorCode accept_error;
         Socket next_socket = acceptor_.accept(accept_error);
         if (accept_error) break;
-        handle_socket_(std::move(next_socket));
+        admit_socket(std::move(next_socket), first_reserved_descriptor);
       }
       return accept_socket();
     }
