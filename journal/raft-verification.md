@@ -30,8 +30,7 @@ weighs the answers.
   a quorum of all voters, once. Without that clause, 310 of 1,000 random runs make no progress after
   healing.
 
-The weakness of two voters remains when an operator removes a third one. Joint consensus would
-probably close it; it was not built.
+The weakness of two voters remained until [two-voter-old-disk.md](two-voter-old-disk.md).
 
 ## Non-voters must be able to campaign
 

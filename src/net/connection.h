@@ -57,6 +57,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Starts writing the queue.
   virtual void flush() = 0;
   [[nodiscard]] virtual std::size_t get_queued_byte_count() const = 0;
+  [[nodiscard]] virtual std::size_t get_partial_byte_count() const { return 0; }
   [[nodiscard]] virtual std::optional<SegmentCounts> read_segment_counts() const { return {}; }
   // Writes the queue and waits for the peer's close, for at most one second.
   void close();

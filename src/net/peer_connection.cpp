@@ -36,6 +36,8 @@ class PeerConnection final : public Connection {
     return stream_->get_queued_byte_count();
   }
 
+  [[nodiscard]] std::size_t get_partial_byte_count() const override { return input_.size(); }
+
   [[nodiscard]] std::optional<SegmentCounts> read_segment_counts() const override {
     return read_tcp_info(descriptor_);
   }

@@ -213,6 +213,11 @@ std::size_t SocketHost::get_queued_byte_count(ConnectionId id) {
   return link == nullptr ? 0 : link->connection->get_queued_byte_count();
 }
 
+std::size_t SocketHost::get_partial_byte_count(ConnectionId id) {
+  const Link* link = find_established_link(id);
+  return link == nullptr ? 0 : link->connection->get_partial_byte_count();
+}
+
 std::optional<SegmentCounts> SocketHost::read_segment_counts(ConnectionId id) {
   const Link* link = find_established_link(id);
   return link == nullptr ? std::nullopt : link->connection->read_segment_counts();

@@ -58,6 +58,7 @@ class SocketHost final : public Host, public SegmentCounter, private ConnectionO
   void defer_player_reads(Instant time) override { loop_.poller.defer_read(time); }
   void close(ConnectionId id) override;
   [[nodiscard]] std::size_t get_queued_byte_count(ConnectionId id) override;
+  [[nodiscard]] std::size_t get_partial_byte_count(ConnectionId id) override;
   [[nodiscard]] std::optional<SegmentCounts> read_segment_counts(ConnectionId id) override;
   void run_in_background(WorkQueue queue, std::function<void()> work,
                          std::function<void()> completion) override;

@@ -111,4 +111,9 @@ DecodeResult decode_message(std::string_view bytes) {
   return result;
 }
 
+Claim read_sender_claim(const wire::Envelope& envelope) {
+  return {ReplicaId{envelope.sender_id()}, envelope.is_sender_verified(),
+          envelope.is_sender_recovery_forced()};
+}
+
 }  // namespace nimbara::raft

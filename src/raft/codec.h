@@ -4,7 +4,7 @@
 #include <span>
 
 #include "protocol/raft.pb.h"
-#include "raft/types.h"
+#include "raft/quorum.h"
 
 namespace nimbara::raft {
 
@@ -26,5 +26,7 @@ struct DecodeResult {
                                          std::span<const std::string_view> payloads = {});
 // Rejects whatever would break an invariant of the log.
 [[nodiscard]] DecodeResult decode_message(std::string_view bytes);
+
+[[nodiscard]] Claim read_sender_claim(const wire::Envelope& envelope);
 
 }  // namespace nimbara::raft

@@ -34,6 +34,7 @@ void Context::send_message(const std::string& address, wire::Envelope envelope,
   envelope.set_sender_id(to_number(options.id));
   envelope.set_sender_incarnation(incarnation);
   envelope.set_is_sender_verified(is_verified);
+  envelope.set_is_sender_recovery_forced(is_recovery_forced);
   envelope.set_term(to_number(term));
   messages.push_back({address, encode_message(envelope, payloads)});
 }

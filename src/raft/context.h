@@ -20,12 +20,14 @@ struct Context {
   // Brings Effects::deadline forward to `time`.
   void request_poll(Duration time) { poll_time = std::min(poll_time, time); }
   void mark_verified();
+  [[nodiscard]] Claim get_claim() const { return {options.id, is_verified, is_recovery_forced}; }
 
   const Options options;
   std::mt19937_64 random;
   const std::uint64_t incarnation;  // Distinguishes this run of the process from all others.
   Term term;
   bool is_verified = false;
+  bool is_recovery_forced = false;
   Log log;
   WriteTracker writes;
 

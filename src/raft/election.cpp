@@ -90,6 +90,10 @@ bool Election::is_preferred_over(const wire::Envelope& envelope) const {
 
 void Election::handle_vote_request(const wire::Envelope& envelope) {
   const wire::VoteRequest& request = envelope.vote_request();
+  if (context_.is_recovery_forced && !context_.is_verified &&
+      !recovery_filter_.accept_request(request, context_.now)) {
+    return;
+  }
   Candidate candidate{envelope.sender_address(), envelope.sender_incarnation()};
   if (request.is_pre_vote()) {
     if (decide_pre_vote(envelope)) send_grant(candidate, /*is_pre_vote=*/true);
@@ -130,15 +134,14 @@ void Election::handle_vote_grant(const wire::Envelope& envelope) {
   if (grant.candidate_incarnation() == context_.incarnation &&
       phase_ == (grant.is_pre_vote() ? Phase::pre_vote : Phase::vote) &&
       find_member(context_.log.get_membership(), envelope.sender_address())) {
-    grants_[envelope.sender_address()] = {ReplicaId{envelope.sender_id()},
-                                          envelope.is_sender_verified()};
+    grants_[envelope.sender_address()] = read_sender_claim(envelope);
   }
 }
 
 void Election::start_phase(Phase phase) {
   phase_ = phase;
   leader_address_.clear();
-  grants_ = {{context_.options.address, {context_.options.id, context_.is_verified}}};
+  grants_ = {{context_.options.address, context_.get_claim()}};
   request_time_ = context_.now;
   restart_timer();
 }
@@ -155,8 +158,9 @@ bool Election::has_won_phase() const {
   return has_quorum(context_.log.get_membership(), [&](const Member& member) {
     const auto grant = grants_.find(member.address);
     if (grant == grants_.end()) return Trust::absent;
-    return classify_replica(member, grant->second.id,
-                            grant->second.is_verified || is_bug_planted("vote_while_unverified"));
+    Claim claim = grant->second;
+    if (is_bug_planted("vote_while_unverified")) claim.is_verified = true;
+    return classify_replica(member, claim);
   });
 }
 

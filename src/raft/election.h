@@ -4,6 +4,7 @@
 #include <map>
 
 #include "raft/context.h"
+#include "raft/recovery_vote_filter.h"
 
 namespace nimbara::raft {
 
@@ -35,10 +36,6 @@ class Election {
 
  private:
   enum class Phase : std::uint8_t { idle, pre_vote, vote };
-  struct Grant {
-    ReplicaId id{};
-    bool is_verified = false;
-  };
   struct Candidate {
     std::string address;
     std::uint64_t incarnation = 0;
@@ -69,7 +66,8 @@ class Election {
   Phase phase_ = Phase::idle;
   int attempt_count_ = 0;  // Pre-votes started or conceded in this term since a leader was heard.
   Duration request_time_{};
-  std::map<std::string, Grant> grants_;
+  std::map<std::string, Claim> grants_;
+  RecoveryVoteFilter recovery_filter_;
 
   // The vote of the current term. It is not stored: a replica starts with a vote for nobody.
   std::optional<Candidate> vote_ = Candidate{};

@@ -103,11 +103,13 @@ void Follower::poll() {
       !context_.is_verified && barrier_index_ != LogIndex{} &&
       barrier_index_ <= std::min(acknowledged_index, context_.log.get_commit_index());
   if (has_passed_barrier) context_.mark_verified();
-  if (has_passed_barrier || acknowledged_index > reported_index_) {
-    wire::FollowerReply reply;
-    reply.set_sequence(latest_sequence_);
-    send_reply(std::move(reply));
-  }
+  if (has_passed_barrier || acknowledged_index > reported_index_) report_progress();
+}
+
+void Follower::report_progress() {
+  wire::FollowerReply reply;
+  reply.set_sequence(latest_sequence_);
+  send_reply(std::move(reply));
 }
 
 void Follower::send_reply(wire::FollowerReply reply) {

@@ -14,6 +14,8 @@ class Follower {
   [[nodiscard]] std::string handle_message(Message& message, const wire::LeaderHeader& header);
   // Completes the verification, and reports newly synced entries.
   void poll();
+  void report_progress();
+  [[nodiscard]] const std::string& get_leader_address() const { return leader_address_; }
   // Returns whether the log equals the leader's up to `index`.
   [[nodiscard]] bool has_accepted(LogIndex index) const { return accepted_index_ >= index; }
 

@@ -7,6 +7,16 @@
 #include "core/planted_bugs.h"
 
 namespace nimbara::raft {
+namespace {
+
+void record_removed_id(Membership& membership, ReplicaId id) {
+  std::vector<ReplicaId>& ids = membership.removed_ids;
+  if (id == ReplicaId{} || std::ranges::count(ids, id) != 0) return;
+  if (ids.size() == max_removed_id_count) ids.erase(ids.begin());
+  ids.push_back(id);
+}
+
+}  // namespace
 
 // The first entry of a term repeats the membership, so that an empty replica learns it at index 1.
 Leader::Leader(Context& context, Duration initial_timeout)
@@ -52,7 +62,7 @@ bool Leader::has_present_quorum(const Membership& membership,
                                 const std::function<bool(const Replicator&)>& is_present) const {
   return has_quorum(membership, [&](const Member& member) {
     if (member.address == context_.options.address) {
-      return classify_replica(member, context_.options.id, context_.is_verified);
+      return classify_replica(member, context_.get_claim());
     }
     const Replicator& replicator = replicators_.at(member.address);
     return is_present(replicator) ? replicator.get_trust(member) : Trust::absent;
@@ -75,8 +85,7 @@ bool Leader::is_replicated(LogIndex index) const {
   if (is_bug_planted("commit_before_replication") && is_synced) return true;
   return has_quorum(context_.log.get_membership(), [&](const Member& member) {
     if (member.address == context_.options.address) {
-      return is_synced ? classify_replica(member, context_.options.id, context_.is_verified)
-                       : Trust::absent;
+      return is_synced ? classify_replica(member, context_.get_claim()) : Trust::absent;
     }
     const Replicator& replicator = replicators_.at(member.address);
     return replicator.get_match_index() >= index ? replicator.get_trust(member) : Trust::absent;
@@ -118,25 +127,11 @@ ChangeResult Leader::check_change_allowed() const {
                                               : ChangeResult::change_in_progress;
 }
 
-// Replacing an id leaves the voters' addresses, and so every quorum, unchanged.
-Membership Leader::get_membership_with_verified_ids() const {
-  Membership membership = context_.log.get_membership();
-  for (Member& member : membership) {
-    if (member.address == context_.options.address) {
-      member.id = context_.options.id;
-    } else if (const Replicator& replicator = replicators_.at(member.address);
-               replicator.is_verified()) {
-      member.id = replicator.get_id();
-    }
-  }
-  return membership;
-}
-
 ChangeResult Leader::add_member(const std::string& address, ReplicaId id) {
   if (!is_valid_address(address)) return ChangeResult::invalid_address;
   if (find_member(context_.log.get_membership(), address)) return ChangeResult::accepted;
   if (const auto result = check_change_allowed(); result != ChangeResult::accepted) return result;
-  Membership membership = get_membership_with_verified_ids();
+  Membership membership = context_.log.get_membership();
   if (membership.size() >= max_member_count) return ChangeResult::too_many_members;
   membership.push_back({id, address, /*is_voter=*/false});
   spdlog::info("raft {}: adding the non-voter {}", context_.options.address, address);
@@ -148,12 +143,19 @@ ChangeResult Leader::remove_member(const std::string& address) {
   if (address == context_.options.address) return ChangeResult::target_is_leader;
   if (!replicators_.contains(address)) return ChangeResult::accepted;
   if (const auto result = check_change_allowed(); result != ChangeResult::accepted) return result;
-  Membership membership = get_membership_with_verified_ids();
-  std::erase_if(membership, [&](const Member& member) { return member.address == address; });
-  if (!has_present_quorum(membership, &Replicator::is_connected))
+  Membership membership = context_.log.get_membership();
+  Member& removed = *std::ranges::find(membership, address, &Member::address);
+  record_removed_id(membership, removed.id);
+  record_removed_id(membership, replicators_.at(address).get_id());
+  Membership remaining = membership;
+  std::erase(remaining, removed);
+  removed.transition = Transition::leaving;
+  if (!has_present_quorum(membership, &Replicator::is_connected) ||
+      !has_present_quorum(remaining, &Replicator::is_connected)) {
     return ChangeResult::quorum_unavailable;
+  }
   spdlog::info("raft {}: removing {}", context_.options.address, address);
-  append_membership(membership);
+  append_membership(removed.is_voter ? membership : remaining);
   return ChangeResult::accepted;
 }
 
@@ -168,16 +170,50 @@ bool Leader::is_caught_up(const Member& member) const {
              log.get_end_offset(log.get_commit_index());
 }
 
-void Leader::promote_members() {
-  if (check_change_allowed() != ChangeResult::accepted) return;
-  Membership membership = get_membership_with_verified_ids();
+bool Leader::complete_transition(Membership& membership) const {
+  const auto member = std::ranges::find_if(
+      membership, [](const Member& candidate) { return candidate.transition != Transition::none; });
+  if (member == membership.end()) return false;
+  // A voter that was elected during its removal stays; the operator's request is repeated.
+  if (member->transition == Transition::leaving && member->address != context_.options.address) {
+    membership.erase(member);
+  } else {
+    member->transition = Transition::none;
+  }
+  return true;
+}
+
+bool Leader::record_verified_id(Membership& membership) const {
+  for (Member& member : membership) {
+    const auto replicator = replicators_.find(member.address);
+    const bool is_self = replicator == replicators_.end();
+    if (!is_self && !replicator->second.is_verified()) continue;
+    const ReplicaId id = is_self ? context_.options.id : replicator->second.get_id();
+    if (id == member.id) continue;
+    if (member.is_voter && member.id != ReplicaId{}) member.transition = Transition::joining;
+    member.id = id;
+    return true;
+  }
+  return false;
+}
+
+bool Leader::promote_member(Membership& membership) const {
   const auto promoted = std::ranges::find_if(
       membership, [&](const Member& member) { return !member.is_voter && is_caught_up(member); });
-  if (promoted != membership.end()) {
-    spdlog::info("raft {}: promoting {}", context_.options.address, promoted->address);
-    promoted->is_voter = true;
+  if (promoted == membership.end()) return false;
+  spdlog::info("raft {}: promoting {}", context_.options.address, promoted->address);
+  promoted->is_voter = true;
+  promoted->transition = Transition::joining;
+  return true;
+}
+
+void Leader::advance_membership() {
+  if (check_change_allowed() != ChangeResult::accepted) return;
+  Membership membership = context_.log.get_membership();
+  if (complete_transition(membership) || record_verified_id(membership) ||
+      promote_member(membership)) {
+    append_membership(membership);
   }
-  if (membership != context_.log.get_membership()) append_membership(membership);
 }
 
 // A membership takes effect when it is appended.
@@ -202,7 +238,8 @@ bool Leader::start_transfer(Successor successor, std::string_view address) {
   for (const Member& member : members) {
     if (!address.empty() && member.address != address) continue;
     const Replicator* replicator = find_replicator(member.address);
-    if (replicator && member.is_voter && replicator->is_verified() && replicator->is_connected() &&
+    if (replicator && member.is_voter && member.transition == Transition::none &&
+        replicator->get_trust(member) == Trust::verified && replicator->is_connected() &&
         replicator->get_match_index() > best_index) {
       best_index = replicator->get_match_index();
       transfer_ = {member.address, context_.now + replicator->get_election_timeout()};
@@ -236,7 +273,7 @@ void Leader::poll() {
   if (transfer_ && context_.now >= transfer_->expiry_time) transfer_.reset();
   if (!transfer_) {
     append_barrier();
-    promote_members();
+    advance_membership();
   }
   if (context_.writes.get_unsynced_byte_count() > context_.options.max_unsynced_byte_count) {
     start_transfer(Successor::most_advanced);

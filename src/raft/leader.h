@@ -42,9 +42,12 @@ class Leader {
   void advance_commit_index();
   void append_barrier();
   [[nodiscard]] ChangeResult check_change_allowed() const;
-  [[nodiscard]] Membership get_membership_with_verified_ids() const;
   [[nodiscard]] bool is_caught_up(const Member& member) const;
-  void promote_members();
+  // Each of these makes at most one change of `membership`, and returns whether it did.
+  [[nodiscard]] bool complete_transition(Membership& membership) const;
+  [[nodiscard]] bool record_verified_id(Membership& membership) const;
+  [[nodiscard]] bool promote_member(Membership& membership) const;
+  void advance_membership();
   void append_membership(const Membership& membership);
   void send_campaign_order(Transfer& transfer);
 

@@ -36,10 +36,13 @@ std::uint64_t Log::get_end_offset(LogIndex index) const {
   return index == base_index_ ? base_offset_ : get_stored_entry(index).end_offset;
 }
 
-SnapshotMetadata Log::get_metadata(LogIndex index) const {
-  const Term term = get_term(index);
+const Membership& Log::get_membership_at(LogIndex index) const {
   const auto later = std::ranges::upper_bound(memberships_, index, {}, &IndexedMembership::index);
-  return {index, term, std::prev(later)->membership};
+  return std::prev(later)->membership;
+}
+
+SnapshotMetadata Log::get_metadata(LogIndex index) const {
+  return {index, get_term(index), get_membership_at(index)};
 }
 
 std::optional<LogIndex> Log::find_last_index(LogIndex max_index, Term max_term) const {

@@ -39,6 +39,9 @@ class Log {
 
   [[nodiscard]] const Membership& get_membership() const { return memberships_.back().membership; }
   [[nodiscard]] LogIndex get_membership_index() const { return memberships_.back().index; }
+  [[nodiscard]] const Membership& get_committed_membership() const {
+    return get_membership_at(commit_index_);
+  }
 
   // Replaces the uncommitted entries at and above entry.index.
   void append_entry(Entry entry);
@@ -59,6 +62,7 @@ class Log {
   };
 
   [[nodiscard]] const StoredEntry& get_stored_entry(LogIndex index) const;
+  [[nodiscard]] const Membership& get_membership_at(LogIndex index) const;
 
   LogIndex base_index_;
   Term base_term_;

@@ -14,29 +14,38 @@ const Member* find_member(const Membership& membership, std::string_view address
   return member == membership.end() ? nullptr : &*member;
 }
 
-Trust classify_replica(const Member& member, ReplicaId id, bool is_verified) {
-  if (is_verified) return Trust::verified;
-  return member.id == id || member.id == ReplicaId{} ? Trust::unverified : Trust::replacement;
+Trust classify_replica(const Member& member, const Claim& claim) {
+  if (member.id != claim.id && member.id != ReplicaId{}) {
+    return claim.is_recovery_forced ? Trust::forced_replacement : Trust::replacement;
+  }
+  return claim.is_verified ? Trust::verified : Trust::unverified;
 }
 
 bool has_quorum(const Membership& membership,
                 const std::function<Trust(const Member&)>& get_trust) {
-  int voter_count = 0;
+  const auto voter_count = static_cast<int>(std::ranges::count_if(membership, &Member::is_voter));
+  const bool is_even = voter_count % 2 == 0;
+  bool has_transition = false;
   int verified_count = 0;
   int original_count = 0;
   int replacement_count = 0;
+  int forced_count = 0;
   for (const Member& member : membership) {
     if (!member.is_voter) continue;
     const Trust trust = get_trust(member);
-    ++voter_count;
-    if (trust == Trust::verified) ++verified_count;
+    const bool is_in_transition = member.transition != Transition::none;
+    has_transition = has_transition || is_in_transition;
+    if (trust == Trust::verified && (is_even || !is_in_transition)) ++verified_count;
     if (trust >= Trust::unverified) ++original_count;
     if (trust == Trust::replacement) ++replacement_count;
+    if (trust == Trust::forced_replacement) ++forced_count;
   }
-  if (original_count == 0) return false;
+  if (original_count + forced_count == 0) return false;
   const int majority = voter_count / 2 + 1;
-  return verified_count >= majority || original_count >= std::min(majority + 1, voter_count) ||
-         (replacement_count == 1 && original_count + 1 == voter_count);
+  const int unverified_quorum = is_even && !has_transition ? majority : majority + 1;
+  return verified_count >= majority || original_count >= unverified_quorum ||
+         (replacement_count <= 1 &&
+          original_count + forced_count + replacement_count == voter_count);
 }
 
 }  // namespace nimbara::raft

@@ -10,21 +10,34 @@ namespace nimbara::raft {
 // How far the vote or acknowledgement from a member's address can be trusted.
 enum class Trust : std::uint8_t {
   absent,
-  replacement,  // Unverified, and its id shows that the member's disk was lost.
-  unverified,   // May run on an older copy of its disk.
+  replacement,         // Its id is not the member's, so it may lack all that the member had.
+  forced_replacement,  // The same, and the operator has accepted the loss of the member's disk.
+  unverified,          // May run on an older copy of its disk.
   verified,
+};
+
+// What a replica states about itself in each message.
+struct Claim {
+  ReplicaId id{};
+  bool is_verified = false;
+  bool is_recovery_forced = false;
 };
 
 [[nodiscard]] bool is_valid_address(std::string_view address);
 // Returns null if no member has `address`.
 [[nodiscard]] const Member* find_member(const Membership& membership, std::string_view address);
 
-// Classifies the replica `id` that answers at the address of `member`.
-[[nodiscard]] Trust classify_replica(const Member& member, ReplicaId id, bool is_verified);
+// Classifies the replica that answers at the address of `member`.
+[[nodiscard]] Trust classify_replica(const Member& member, const Claim& claim);
 
-// A quorum is a majority of verified voters; or one voter more than a majority (at most all) with
-// no replacement; or all voters with one replacement. Two quorums therefore share a voter that has
-// forgotten nothing, while at most one disk is old or empty.
+// A quorum is one of:
+//  - a majority of verified voters;
+//  - one voter more than a majority (at most all), with no replacement; a majority suffices if the
+//    voter count is even and no voter is in transition;
+//  - all voters, with at most one replacement that is not forced.
+// If the voter count is odd, a voter in transition counts as unverified at best. Two quorums of one
+// membership, or of consecutive ones, therefore share a voter that has forgotten nothing, while at
+// most one disk is old or empty. docs/consensus.md has the argument.
 [[nodiscard]] bool has_quorum(const Membership& membership,
                               const std::function<Trust(const Member&)>& get_trust);
 

@@ -51,6 +51,15 @@ struct Node::Roles {
       redirect_address = envelope.join_redirect();
       return "";
     }
+    if (envelope.has_removal_notice()) {
+      if (!std::exchange(has_reported_removal, true)) {
+        spdlog::error(
+            "raft {}: this replica was removed from the shard; stop it, or restart it with an "
+            "empty data directory to add it again",
+            context.options.address);
+      }
+      return "";
+    }
     if (term == context.term) return route_current_message(message);
     const bool is_from_leader = envelope.has_append() || envelope.has_snapshot_chunk();
     if (is_from_leader) silence_timeout.record_contact(term, context.options.min_election_timeout);
@@ -93,10 +102,16 @@ struct Node::Roles {
     const std::chrono::microseconds timeout{std::clamp<std::uint64_t>(
         header.election_timeout_us(), to_microseconds(context.options.min_election_timeout),
         to_microseconds(context.options.max_election_timeout))};
-    silence_timeout.record_contact(context.term, timeout);
-    election.handle_leader_contact(address, timeout, silence_timeout.get_timeout(timeout));
+    leader_timeout = timeout;
+    record_leader_contact(address);
     if (!follower) follower = std::make_unique<Follower>(context, address);
     return follower->handle_message(message, header);
+  }
+
+  void record_leader_contact(const std::string& address) {
+    silence_timeout.record_contact(context.term, leader_timeout);
+    election.handle_leader_contact(address, leader_timeout,
+                                   silence_timeout.get_timeout(leader_timeout));
   }
 
   Replicator* find_replicator(const std::string& address) const {
@@ -132,7 +147,15 @@ struct Node::Roles {
   // A refused request is repeated by its sender.
   void answer_join_request(const wire::Envelope& request) {
     if (leader) {
-      std::ignore = leader->add_member(request.sender_address(), ReplicaId{request.sender_id()});
+      const Membership& membership = context.log.get_membership();
+      const ReplicaId id{request.sender_id()};
+      if (std::ranges::count(membership.removed_ids, id) == 0) {
+        std::ignore = leader->add_member(request.sender_address(), id);
+      } else if (!find_member(membership, request.sender_address())) {
+        wire::Envelope notice;
+        notice.mutable_removal_notice();
+        context.send_message(request.sender_address(), std::move(notice));
+      }
     } else if (!election.get_leader_address().empty()) {
       wire::Envelope redirect;
       redirect.set_join_redirect(election.get_leader_address());
@@ -179,6 +202,8 @@ struct Node::Roles {
   std::unique_ptr<Leader> leader;
   Instant driver_time;
   bool has_started_empty;
+  bool has_reported_removal = false;
+  Duration leader_timeout{};  // From the latest LeaderHeader.
   Duration join_time{};
   std::string redirect_address;  // The leader, according to a seed.
   bool is_snapshot_requested = false;
@@ -200,6 +225,13 @@ ReceiveResult Node::receive_message(std::string_view bytes, Instant now) {
     return {"", fmt::format("another replica uses this replica's address {}", sender_address)};
   }
   return {std::move(sender_address), roles_->route_message(decoded.message)};
+}
+
+void Node::handle_partial_message(const std::string& address, Instant now) {
+  roles_->advance_time(now);
+  if (!roles_->follower || roles_->follower->get_leader_address() != address) return;
+  roles_->record_leader_contact(address);
+  roles_->follower->report_progress();
 }
 
 void Node::handle_connection_established(const std::string& address) {
@@ -244,7 +276,13 @@ bool Node::transfer_leadership(Successor successor, std::string_view address) {
   return roles_->leader && roles_->leader->start_transfer(successor, address);
 }
 
-void Node::force_verification() { roles_->context.mark_verified(); }
+void Node::force_verification() {
+  Context& context = roles_->context;
+  context.is_recovery_forced = true;
+  const Member* self = find_member(get_membership(), context.options.address);
+  if (self && classify_replica(*self, context.get_claim()) >= Trust::unverified)
+    context.mark_verified();
+}
 
 Effects Node::take_effects(Instant now) {
   Context& context = roles_->context;
@@ -287,6 +325,12 @@ const std::string& Node::get_leader_address() const {
 
 const Membership& Node::get_membership() const { return roles_->context.log.get_membership(); }
 
+const Membership& Node::get_committed_membership() const {
+  return roles_->context.log.get_committed_membership();
+}
+
+std::uint64_t Node::get_incarnation() const { return roles_->context.incarnation; }
+
 std::vector<MemberStatus> Node::describe_members() const {
   const Context& context = roles_->context;
   std::vector<MemberStatus> statuses;
@@ -302,7 +346,10 @@ std::vector<MemberStatus> Node::describe_members() const {
       status.is_verified = replicator->is_responsive() && replicator->is_verified();
       status.match_index = replicator->get_match_index();
     }
-    if (member.id != ReplicaId{} && status.member.id != member.id) status.member.is_voter = false;
+    const Member* committed = find_member(get_committed_membership(), member.address);
+    status.member.is_voter = committed && committed->is_voter &&
+                             committed->transition != Transition::joining &&
+                             classify_replica(*committed, {status.member.id}) >= Trust::unverified;
     statuses.push_back(std::move(status));
   }
   return statuses;

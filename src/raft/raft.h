@@ -43,6 +43,8 @@ class Node {
 
   // `bytes` is an OutgoingMessage::bytes of another replica.
   [[nodiscard]] ReceiveResult receive_message(std::string_view bytes, Instant now);
+  // More bytes of an incomplete message from `address` have arrived. Call it about every 100 ms.
+  void handle_partial_message(const std::string& address, Instant now);
   // A dial to `address` succeeded.
   void handle_connection_established(const std::string& address);
   // A dial to `address` failed, or a connection with it ended. Report accepted connections too, by
@@ -62,8 +64,9 @@ class Node {
   // An `address` that is not empty excludes every other member.
   bool transfer_leadership(Successor successor = Successor::most_advanced,
                            std::string_view address = {});
-  // The operator's recovery when a voter is lost for good and the others have restarted: call it on
-  // each survivor. It declares this disk current. If the disk is an old copy, saved data is lost.
+  // The operator's recovery; call it at the start. On a member's disk it declares that disk
+  // current: if it is an old copy, saved data is lost. On a new disk it declares the disk of the
+  // member at this address lost, and a leader is then elected once every voter's address answers.
   void force_verification();
 
   [[nodiscard]] Effects take_effects(Instant now);
@@ -71,6 +74,8 @@ class Node {
   [[nodiscard]] Status get_status() const;
   [[nodiscard]] const std::string& get_leader_address() const;  // Empty if unknown.
   [[nodiscard]] const Membership& get_membership() const;       // The latest; may be uncommitted.
+  [[nodiscard]] const Membership& get_committed_membership() const;
+  [[nodiscard]] std::uint64_t get_incarnation() const;
   [[nodiscard]] std::vector<MemberStatus> describe_members() const;
   [[nodiscard]] std::vector<std::string> get_peer_addresses() const;
   // For a checkpoint or snapshot. Call it while applying an Effects, before any other event.

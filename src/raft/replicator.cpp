@@ -3,7 +3,7 @@
 namespace nimbara::raft {
 namespace {
 
-// A follower that is busy restoring a snapshot keeps its entries in memory for this long.
+// The entries that a silent follower needs stay in memory for this long.
 constexpr Duration pin_timeout = 5s;
 
 }  // namespace
@@ -24,16 +24,14 @@ bool Replicator::has_replied_within(Duration duration) const {
 bool Replicator::is_responsive() const { return has_replied_within(get_election_timeout()); }
 
 bool Replicator::needs_barrier() const {
-  return incarnation_ != 0 && !is_verified_ && barrier_index_ == LogIndex{};
+  return incarnation_ != 0 && !claim_.is_verified && barrier_index_ == LogIndex{};
 }
 
 bool Replicator::needs_snapshot() const {
   return mode_ == Mode::awaiting_snapshot && is_responsive();
 }
 
-Trust Replicator::get_trust(const Member& member) const {
-  return classify_replica(member, id_, is_verified_);
-}
+Trust Replicator::get_trust(const Member& member) const { return classify_replica(member, claim_); }
 
 bool Replicator::has_sent_all_entries() const {
   return mode_ == Mode::streaming && sent_index_ == context_.log.get_last_index();
@@ -46,8 +44,10 @@ Duration Replicator::get_election_timeout() const {
 }
 
 std::optional<LogIndex> Replicator::get_pinned_index() const {
-  if (is_connection_lost_ || !has_replied_within(pin_timeout) ||
-      pinned_index_ < context_.log.get_base_index()) {
+  // A follower is silent while it restores a snapshot, for a time that grows with the state.
+  const bool is_restoring = match_index_ < sent_snapshot_index_;
+  const bool is_silent = is_connection_lost_ || !has_replied_within(pin_timeout);
+  if ((is_silent && !is_restoring) || pinned_index_ < context_.log.get_base_index()) {
     return std::nullopt;
   }
   return pinned_index_;
@@ -78,10 +78,10 @@ bool Replicator::adopt_incarnation(const wire::Envelope& envelope) {
   if (envelope.sender_incarnation() == incarnation_) return true;
   if (envelope.follower_reply().sequence() <= incarnation_sequence_) return false;
   if (incarnation_ != 0) enter_mode(Mode::probing);
-  id_ = ReplicaId{envelope.sender_id()};
+  claim_ = read_sender_claim(envelope);
   incarnation_ = envelope.sender_incarnation();
   incarnation_sequence_ = sequence_;
-  is_verified_ = false;
+  sent_snapshot_index_ = {};
   barrier_index_ = {};
   match_index_ = {};
   return true;
@@ -110,7 +110,7 @@ void Replicator::handle_reply(const wire::Envelope& envelope) {
   if (accepted_index > log.get_last_index() || synced_index > accepted_index) return;
   if (!adopt_incarnation(envelope)) return;
   measure_round_trip(reply);
-  is_verified_ = is_verified_ || envelope.is_sender_verified();
+  claim_.is_verified = claim_.is_verified || envelope.is_sender_verified();
   match_index_ = std::max(match_index_, synced_index);
 
   const bool is_current = reply.sequence() > mode_sequence_;
@@ -209,7 +209,7 @@ void Replicator::send_messages() {
 void Replicator::fill_header(wire::LeaderHeader& header) {
   header.set_sequence(++sequence_);
   header.set_election_timeout_us(to_microseconds(get_election_timeout()));
-  if (!is_verified_) {
+  if (!claim_.is_verified) {
     header.set_follower_incarnation(incarnation_);
     header.set_barrier_index(to_number(barrier_index_));
   }
@@ -261,6 +261,7 @@ void Replicator::send_chunk() {
   const std::string_view bytes =
       std::string_view(*snapshot_.state).substr(sent_byte_count_, max_byte_count);
   sent_byte_count_ += bytes.size();
+  if (sent_byte_count_ == snapshot_.state->size()) sent_snapshot_index_ = snapshot_.metadata.index;
   context_.send_message(address_, std::move(envelope), std::span(&bytes, 1));
 }
 

@@ -23,8 +23,8 @@ class Replicator {
   [[nodiscard]] bool needs_snapshot() const;
   [[nodiscard]] bool is_responsive() const;  // Replied within its election timeout.
   [[nodiscard]] bool is_connected() const { return is_responsive() && !is_connection_lost_; }
-  [[nodiscard]] bool is_verified() const { return is_verified_; }
-  [[nodiscard]] ReplicaId get_id() const { return id_; }  // 0 before the first reply.
+  [[nodiscard]] bool is_verified() const { return claim_.is_verified; }
+  [[nodiscard]] ReplicaId get_id() const { return claim_.id; }  // 0 before the first reply.
   [[nodiscard]] Trust get_trust(const Member& member) const;
   [[nodiscard]] LogIndex get_match_index() const { return match_index_; }
   [[nodiscard]] bool has_sent_all_entries() const;
@@ -56,10 +56,9 @@ class Replicator {
   std::uint64_t& sequence_;
   std::string address_;
 
-  ReplicaId id_{};
+  Claim claim_;
   std::uint64_t incarnation_ = 0;
   std::uint64_t incarnation_sequence_;  // Later messages were sent after incarnation_ had started.
-  bool is_verified_ = false;
   LogIndex barrier_index_{};
 
   Mode mode_ = Mode::streaming;
@@ -75,6 +74,7 @@ class Replicator {
   std::uint64_t transfer_id_ = 0;
   std::uint64_t sent_byte_count_ = 0;
   std::uint64_t received_byte_count_ = 0;
+  LogIndex sent_snapshot_index_{};  // Of the latest snapshot that was sent whole to incarnation_.
 
   Duration heartbeat_time_{};
   std::optional<Duration> reply_time_;

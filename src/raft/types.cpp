@@ -14,24 +14,34 @@ std::string encode_membership(const Membership& membership) {
     encoded.set_id(to_number(member.id));
     encoded.set_address(member.address);
     encoded.set_is_voter(member.is_voter);
+    encoded.set_transition(to_number(member.transition));
   }
+  for (const ReplicaId id : membership.removed_ids) message.add_removed_ids(to_number(id));
   return message.SerializeAsString();
 }
 
 std::optional<Membership> decode_membership(std::string_view bytes) {
   proto::raft::Membership message;
   if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
-      message.members_size() > static_cast<int>(max_member_count)) {
+      message.members_size() > static_cast<int>(max_member_count) ||
+      message.removed_ids_size() > static_cast<int>(max_removed_id_count)) {
     return std::nullopt;
   }
   Membership membership;
   for (const auto& member : message.members()) {
-    if (!is_valid_address(member.address()) || find_member(membership, member.address())) {
+    if (!is_valid_address(member.address()) || find_member(membership, member.address()) ||
+        member.transition() > to_number(Transition::leaving)) {
       return std::nullopt;
     }
-    membership.push_back({ReplicaId{member.id()}, member.address(), member.is_voter()});
+    membership.push_back({ReplicaId{member.id()}, member.address(), member.is_voter(),
+                          static_cast<Transition>(member.transition())});
   }
-  if (std::ranges::none_of(membership, &Member::is_voter)) return std::nullopt;
+  const auto is_remaining_voter = [](const Member& member) {
+    return member.is_voter && member.transition != Transition::leaving;
+  };
+  if (std::ranges::none_of(membership, is_remaining_voter)) return std::nullopt;
+  for (const std::uint64_t id : message.removed_ids())
+    membership.removed_ids.push_back(ReplicaId{id});
   return membership;
 }
 

@@ -20,8 +20,13 @@ enum class WriteId : std::uint64_t {};    // Increases by one per Write of one N
 using SharedBytes = std::shared_ptr<const std::string>;
 
 inline constexpr std::size_t max_member_count = 16;
+inline constexpr std::size_t max_removed_id_count = 256;
 inline constexpr std::size_t max_address_byte_count = 300;
 inline constexpr std::uint64_t max_snapshot_byte_count = std::uint64_t{8} << 30U;
+
+// Every change of the voters or of a voter's id takes two entries. The first marks that voter,
+// which restricts the quorums (raft/quorum.h), and the second completes the change. Stored on disk.
+enum class Transition : std::uint8_t { none = 0, joining = 1, leaving = 2 };
 
 // Messages are routed, and quorums are counted, by `address`. `id` names the disk that the shard
 // expects there; it is 0 until the leader has recorded it.
@@ -29,10 +34,16 @@ struct Member {
   ReplicaId id{};
   std::string address;
   bool is_voter = false;
+  Transition transition = Transition::none;
   bool operator==(const Member&) const = default;
 };
 
-using Membership = std::vector<Member>;
+struct Membership : std::vector<Member> {
+  using vector::vector;
+  bool operator==(const Membership&) const = default;
+
+  std::vector<ReplicaId> removed_ids;  // The latest ones, oldest first. They may not join again.
+};
 
 [[nodiscard]] std::string encode_membership(const Membership& membership);
 // Returns nullopt unless `bytes` has at most max_member_count members with distinct addresses, at
@@ -122,7 +133,7 @@ struct Effects {
 };
 
 struct MemberStatus {
-  // A replica that returned with an empty disk shows its new id, and is_voter only once promoted.
+  // Has the id of the replica that responds, and is_voter only once that id's vote is committed.
   Member member;
   bool is_leader = false;
   // Known for this replica, and on the leader for every member that responds.

@@ -11,7 +11,7 @@ namespace nimbara::raft {
 Cluster::Cluster(const ClusterOptions& options)
     : options_(options),
       random_(options.seed),
-      replicas_(options.voter_count + options.spare_count) {
+      replicas_(options.voter_count + options.spare_count + 1) {
   spdlog::set_level(spdlog::level::warn);
   Membership membership;
   for (int index = 0; index < get_replica_count(); ++index) {
@@ -159,7 +159,11 @@ void Cluster::start_sync(int replica_index) {
 }
 
 void Cluster::transmit_message(int source, const OutgoingMessage& message) {
-  const int destination = std::stoi(message.address);
+  const Replica& replaced = replicas_.back();
+  const int destination =
+      replaced.node && replaced.address == message.address && replaced_sources_.contains(source)
+          ? get_replaced_index()
+          : std::stoi(message.address);
   if (blocked_links_.contains({source, destination}) || draw_boolean(network.loss_probability) ||
       (filter_ && !filter_(source, destination, decode_message(message.bytes).message))) {
     return;
@@ -167,8 +171,9 @@ void Cluster::transmit_message(int source, const OutgoingMessage& message) {
   Link& link = links_[{source, destination}];
   link.idle_time = std::max(link.idle_time, now_) +
                    from_seconds(message.bytes.size() / network.bytes_per_second);
-  const auto receive_message = [this, destination,
+  const auto receive_message = [this, destination, address = message.address,
                                 bytes = std::make_shared<std::string>(message.bytes)](Node& node) {
+    if (replicas_[destination].address != address) return;  // For an earlier replaced process.
     ++replicas_[destination].received_message_count;
     replicas_[destination].received_byte_count += bytes->size();
     const ReceiveResult result = node.receive_message(*bytes, now_);
@@ -194,6 +199,10 @@ void Cluster::start_replica(int replica_index) {
   replica.written = replica.disk;
   replica.applied_index = replica.disk.stored.base.index;
   replica.unverified_commit_index = checker_.get_commit_index();
+  if (replica.is_recovery_forced) {
+    replica.unverified_commit_index.reset();
+    replica.node->force_verification();
+  }
   replica.poll_time = Instant::max();
   request_poll(replica_index, now_);
   for (int peer = 0; peer < get_replica_count(); ++peer) {
@@ -238,6 +247,22 @@ void Cluster::restart_replica(int replica_index, std::optional<Disk> disk) {
 
 Disk Cluster::make_empty_disk() { return {.id = ReplicaId{random_() | 1U}}; }
 
+void Cluster::replace_running_replica(int replica_index) {
+  crash_replica(get_replaced_index());
+  Replica& replaced = replicas_.back();
+  replaced = std::exchange(replicas_.at(replica_index), {.address = std::to_string(replica_index),
+                                                         .disk = make_empty_disk(),
+                                                         .sync_latency = options_.sync_latency});
+  // Its pending events name replica_index, so they are dropped or scheduled again.
+  replaced.deferred_events.clear();
+  replaced.is_paused = false;
+  replaced.is_syncing = false;
+  replaced.poll_time = Instant::max();
+  start_sync(get_replaced_index());
+  request_poll(get_replaced_index(), now_);
+  start_replica(replica_index);
+}
+
 void Cluster::pause_replica(int replica_index) {
   Replica& replica = replicas_.at(replica_index);
   replica.is_paused = replica.node != nullptr;
@@ -268,6 +293,17 @@ void Cluster::isolate_replica(int replica_index) {
   for (int peer = 0; peer < get_replica_count(); ++peer) {
     block_link(replica_index, peer);
     block_link(peer, replica_index);
+  }
+}
+
+void Cluster::partition_network(const std::set<int>& side) {
+  unblock_links();
+  for (const int index : side) {
+    for (int peer = 0; peer <= get_replaced_index(); ++peer) {
+      if (side.contains(peer)) continue;
+      block_link(index, peer);
+      block_link(peer, index);
+    }
   }
 }
 

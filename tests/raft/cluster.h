@@ -49,6 +49,7 @@ struct Replica {
   std::optional<LogIndex> unverified_commit_index;  // The commit index when the process started.
   Instant poll_time;
   bool is_paused = false;
+  bool is_recovery_forced = false;  // Applies at each start.
   std::vector<std::function<void()>> deferred_events;
   int restored_snapshot_count = 0;
   std::size_t received_message_count = 0;
@@ -71,12 +72,20 @@ class Cluster {
   void crash_replica(int replica_index, bool resets_connections = true);
   void restart_replica(int replica_index, std::optional<Disk> disk = std::nullopt);
   [[nodiscard]] Disk make_empty_disk();
+  // Starts an empty replica at the address of replica_index. The former process keeps running, at
+  // get_replaced_index, where it ends the previous one. It still sends to every replica.
+  void replace_running_replica(int replica_index);
+  // The messages of `sources` to that address reach the replaced process instead of its successor.
+  void route_to_replaced_process(std::set<int> sources) { replaced_sources_ = std::move(sources); }
+  [[nodiscard]] int get_replaced_index() const { return get_replica_count(); }
   void pause_replica(int replica_index);
   void resume_replica(int replica_index);  // Polls before it reads any message.
   void save_checkpoint(int replica_index);
 
   void block_link(int source, int destination) { blocked_links_.insert({source, destination}); }
   void isolate_replica(int replica_index);
+  // Blocks exactly the links between `side` and the other replicas, the replaced process included.
+  void partition_network(const std::set<int>& side);
   void unblock_links() { blocked_links_.clear(); }
   void set_filter(MessageFilter filter) { filter_ = std::move(filter); }
 
@@ -87,7 +96,7 @@ class Cluster {
   // Every member runs, votes, is verified and has applied the leader's whole log.
   [[nodiscard]] bool is_converged() const;
 
-  [[nodiscard]] int get_replica_count() const { return static_cast<int>(replicas_.size()); }
+  [[nodiscard]] int get_replica_count() const { return static_cast<int>(replicas_.size()) - 1; }
   [[nodiscard]] Replica& get_replica(int replica_index) { return replicas_.at(replica_index); }
   [[nodiscard]] Status get_status(int replica_index) const;
   [[nodiscard]] const SafetyChecker& get_checker() const { return checker_; }
@@ -123,6 +132,7 @@ class Cluster {
   SafetyChecker checker_{{}};
   std::map<std::pair<int, int>, Link> links_;
   std::set<std::pair<int, int>> blocked_links_;
+  std::set<int> replaced_sources_;
   MessageFilter filter_;
 };
 

@@ -18,7 +18,7 @@ constexpr Duration healing_timeout = 30s;
 constexpr Duration healing_timeout_per_entry = 200ms;
 // That extra time is granted only while the slowest member advances in each such period.
 constexpr Duration max_stall_duration = 2s;
-constexpr int min_voter_count = 3;  // Fewer voters tolerate no old disk.
+constexpr int min_voter_count = 3;  // Except in FaultMix::forgotten_changes.
 
 template <typename Value>
 Value draw_choice(std::mt19937_64& random, std::initializer_list<Value> values) {
@@ -26,8 +26,9 @@ Value draw_choice(std::mt19937_64& random, std::initializer_list<Value> values) 
 }
 
 // Small limits make batches, windows and snapshots split often.
-ClusterOptions draw_options(std::uint64_t seed, std::mt19937_64& random) {
+ClusterOptions draw_options(std::uint64_t seed, FaultMix mix, std::mt19937_64& random) {
   ClusterOptions options{.voter_count = seed % 2 == 0 ? 3 : 5, .spare_count = 2, .seed = random()};
+  if (mix == FaultMix::forgotten_changes) options.voter_count -= draw_choice(random, {0, 1});
   options.node.max_batch_byte_count = draw_choice<std::size_t>(random, {40, 200, 5'000});
   options.node.max_in_flight_byte_count = draw_choice<std::size_t>(random, {100, 1'000, 20'000});
   options.node.retained_byte_count = draw_choice<std::size_t>(random, {0, 500, 100'000});
@@ -43,7 +44,10 @@ ClusterOptions draw_options(std::uint64_t seed, std::mt19937_64& random) {
 class RandomSimulation {
  public:
   RandomSimulation(std::uint64_t seed, FaultMix mix, SimulationCounts& counts)
-      : random_(seed), options_(draw_options(seed, random_)), cluster_(options_), counts_(counts) {
+      : random_(seed),
+        options_(draw_options(seed, mix, random_)),
+        cluster_(options_),
+        counts_(counts) {
     cluster_.network = {
         .latency = draw_choice<Duration>(random_, {50us, 1ms, 10ms}),
         .jitter = draw_choice<Duration>(random_, {100us, 3ms, 30ms}),
@@ -61,6 +65,15 @@ class RandomSimulation {
       const std::size_t count = faults_.size();
       faults_.insert(faults_.end(), count, &RandomSimulation::forget_vote_for_leader);
       faults_.insert(faults_.end(), count, &RandomSimulation::forget_vote_for_candidate);
+    } else if (mix == FaultMix::replaced_processes) {
+      const std::size_t count = faults_.size() / 2 + 1;
+      faults_.insert(faults_.end(), count, &RandomSimulation::replace_running_replica);
+      faults_.insert(faults_.end(), count, &RandomSimulation::split_at_replaced_process);
+    } else if (mix == FaultMix::forced_recoveries) {
+      faults_.insert(faults_.end(), faults_.size() / 4 + 1, &RandomSimulation::force_recovery);
+    } else if (mix == FaultMix::forgotten_changes) {
+      min_remaining_voter_count_ = 2;
+      faults_.insert(faults_.end(), faults_.size(), &RandomSimulation::forget_membership_change);
     }
     for (int index = 0; index < cluster_.get_replica_count(); ++index) {
       disk_copies_.push_back({cluster_.get_replica(index).disk});
@@ -142,14 +155,24 @@ class RandomSimulation {
     return cluster_.draw_duration(draw_choice<Duration>(random_, {5ms, 300ms, 1500ms}));
   }
 
-  // The fault model: one disk at a time is old or empty, until its replica is verified and the
-  // committed membership has its id.
+  // The fault model: one disk at a time is old or empty, until its replica is verified, the
+  // committed membership has its id, and no replaced process runs at its address.
   void update_stale_replica() {
-    if (!stale_index_ || !cluster_.get_status(*stale_index_).is_verified) return;
-    const Replica& replica = cluster_.get_replica(*stale_index_);
-    const Member* member = find_member(cluster_.get_checker().get_membership(), replica.address);
-    if (member && member->id == replica.disk.id) stale_index_.reset();
+    if (cluster_.get_replica(cluster_.get_replaced_index()).node) return;
+    // An uncommitted entry may record the replaced process's id again.
+    if (has_replaced_process_ && !cluster_.is_converged()) return;
+    has_replaced_process_ = false;
+    std::erase_if(stale_indexes_, [&](int index) {
+      Replica& replica = cluster_.get_replica(index);
+      const Member* member = find_member(cluster_.get_checker().get_membership(), replica.address);
+      const bool has_recovered =
+          cluster_.get_status(index).is_verified && member && member->id == replica.disk.id;
+      if (has_recovered) replica.is_recovery_forced = false;
+      return has_recovered;
+    });
   }
+
+  [[nodiscard]] bool has_disk_fault() const { return !stale_indexes_.empty(); }
 
   void crash_replica(int replica_index) {
     ++counts_.crash_count;
@@ -171,9 +194,9 @@ class RandomSimulation {
   }
 
   void restore_old_disk(int replica_index) {
-    if (stale_index_) return;
+    if (has_disk_fault()) return;
     ++counts_.old_disk_count;
-    stale_index_ = replica_index;
+    stale_indexes_ = {replica_index};
     const std::vector<Disk>& copies = disk_copies_[replica_index];
     cluster_.restart_replica(replica_index, cluster_.draw_boolean(0.5)
                                                 ? copies.back()
@@ -181,9 +204,9 @@ class RandomSimulation {
   }
 
   void wipe_disk(int replica_index) {
-    if (stale_index_) return;
+    if (has_disk_fault()) return;
     ++counts_.empty_disk_count;
-    stale_index_ = replica_index;
+    stale_indexes_ = {replica_index};
     cluster_.restart_replica(replica_index, cluster_.make_empty_disk());
   }
 
@@ -245,6 +268,121 @@ class RandomSimulation {
     cluster_.resume_replica(candidate.value_or(voter));
   }
 
+  [[nodiscard]] std::set<int> draw_replica_subset() {
+    std::set<int> subset;
+    for (int index = 0; index < cluster_.get_replica_count(); ++index) {
+      if (cluster_.draw_boolean(0.5)) subset.insert(index);
+    }
+    return subset;
+  }
+
+  void replace_running_replica(int replica_index) {
+    if (has_disk_fault()) {
+      if (cluster_.draw_boolean(0.2)) cluster_.crash_replica(cluster_.get_replaced_index());
+      return;
+    }
+    ++counts_.replaced_process_count;
+    has_replaced_process_ = true;
+    stale_indexes_ = {replica_index};
+    cluster_.route_to_replaced_process(draw_replica_subset());
+    cluster_.replace_running_replica(replica_index);
+  }
+
+  // The replaced process and its successor are on different sides of a partition.
+  void split_at_replaced_process(int /*replica_index*/) {
+    const Replica& replaced = cluster_.get_replica(cluster_.get_replaced_index());
+    if (!replaced.node) return;
+    std::set<int> side = draw_replica_subset();
+    side.erase(std::stoi(replaced.address));
+    side.insert(cluster_.get_replaced_index());
+    cluster_.route_to_replaced_process(side);
+    cluster_.partition_network(side);
+    schedule_unblocking();
+  }
+
+  // A majority of the disks is lost, while lagging_index lags. The disks are kept instead if only
+  // they have the newest commit or term, because that loss is the documented one.
+  void force_recovery(int lagging_index) {
+    const int leader = prepare_forgotten_vote();
+    if (leader < 0 || has_disk_fault() || !cluster_.is_converged()) return;
+    const Membership membership = cluster_.get_replica(leader).node->get_membership();
+    cluster_.isolate_replica(lagging_index);
+    cluster_.propose_command("before the recovery");
+    cluster_.run_for(draw_fault_duration());
+    schedule_unblocking();
+
+    std::vector<int> survivors;
+    for (const Member& member : membership) {
+      survivors.push_back(std::stoi(member.address));
+      const auto& node = cluster_.get_replica(survivors.back()).node;
+      if (!node || node->get_membership() != membership) return;
+    }
+    std::set<int> lost_indexes;
+    while (lost_indexes.size() <= membership.size() / 2) {
+      const int index = survivors[cluster_.draw_number(survivors.size())];
+      lost_indexes.insert(index);
+      std::erase(survivors, index);
+    }
+    if (std::ranges::none_of(survivors, [&](int index) { return has_current_disk(index); })) return;
+    ++counts_.forced_recovery_count;
+    stale_indexes_ = lost_indexes;
+    for (const int index : survivors) cluster_.restart_replica(index);
+    for (const int index : lost_indexes) {
+      cluster_.get_replica(index).is_recovery_forced = true;
+      cluster_.restart_replica(index, cluster_.make_empty_disk());
+    }
+  }
+
+  [[nodiscard]] bool has_current_disk(int replica_index) {
+    const Status status = cluster_.get_status(replica_index);
+    return cluster_.get_replica(replica_index).disk.stored.term == get_highest_term() &&
+           std::min(status.synced_index, status.commit_index) ==
+               cluster_.get_checker().get_commit_index();
+  }
+
+  // Removes a member, adds a former one again, or starts a spare replica.
+  void start_membership_change(int leader) {
+    const int index = draw_any_replica();
+    if (find_member(cluster_.get_replica(leader).node->get_membership(), std::to_string(index))) {
+      remove_member(leader);
+    } else if (cluster_.get_replica(index).node) {
+      add_member(leader);
+    } else {
+      cluster_.start_replica(index);
+    }
+  }
+
+  // The network splits at an entry of a membership change, before that entry is sent.
+  // forgetful_index takes part on one side, and then restarts on the other with its earlier disk.
+  void forget_membership_change(int forgetful_index) {
+    const int leader = prepare_forgotten_vote();
+    if (leader < 0 || has_disk_fault()) return;
+    std::set<int> side = draw_replica_subset();
+    side.insert(forgetful_index);
+    const auto& node = cluster_.get_replica(leader).node;
+    Membership membership = node->get_membership();
+    int remaining_entry_count = draw_choice(random_, {1, 2, 2, 3});
+    cluster_.set_filter([&](int, int, const Message&) {
+      if (remaining_entry_count > 0 && node && node->get_membership() != membership) {
+        membership = node->get_membership();
+        --remaining_entry_count;
+      }
+      return remaining_entry_count > 0;
+    });
+    start_membership_change(leader);
+    const bool has_changed = cluster_.run_until([&] { return remaining_entry_count == 0; }, 300ms);
+    cluster_.set_filter({});
+    if (!has_changed) return;
+    ++counts_.forgotten_change_count;
+    cluster_.partition_network(side);
+    cluster_.run_for(cluster_.draw_duration(800ms));
+    side.erase(forgetful_index);
+    cluster_.partition_network(side);
+    restore_old_disk(forgetful_index);
+    cluster_.run_for(cluster_.draw_duration(800ms));
+    schedule_unblocking();
+  }
+
   void pause_replica(int replica_index) {
     cluster_.pause_replica(replica_index);
     cluster_.schedule_event(draw_fault_duration(),
@@ -304,7 +442,8 @@ class RandomSimulation {
   void remove_member(int replica_index) {
     cluster_.call_node(replica_index, [this, address = std::to_string(draw_replica())](Node& node) {
       const Membership membership = node.get_membership();
-      if (std::ranges::count_if(membership, &Member::is_voter) <= min_voter_count) return;
+      if (std::ranges::count_if(membership, &Member::is_voter) <= min_remaining_voter_count_)
+        return;
       std::ignore = node.remove_member(address);
       if (node.get_membership() != membership) ++counts_.removal_count;
     });
@@ -318,6 +457,7 @@ class RandomSimulation {
 
   void heal_cluster() {
     is_healed_ = true;
+    cluster_.crash_replica(cluster_.get_replaced_index());
     cluster_.unblock_links();
     cluster_.network.loss_probability = 0;
     cluster_.network.delay_probability = 0;
@@ -359,7 +499,13 @@ class RandomSimulation {
                              std::min(max_stall_duration, deadline - cluster_.get_time()))) {
         return true;
       }
-      if (cluster_.get_time() >= backlog_start_time && get_slowest_progress() <= progress) break;
+      const auto new_progress = get_slowest_progress();
+      const std::size_t member_count = std::get<0>(new_progress);
+      // The second entry of a removal follows the backlog before its first.
+      const bool has_removed_member = member_count != 0 && member_count < std::get<0>(progress);
+      if (cluster_.get_time() >= backlog_start_time && new_progress <= progress &&
+          !has_removed_member)
+        break;
     }
     return false;
   }
@@ -413,9 +559,11 @@ class RandomSimulation {
   SimulationCounts& counts_;
   std::vector<Fault> faults_;
   std::vector<std::vector<Disk>> disk_copies_;
-  std::optional<int> stale_index_;
+  std::set<int> stale_indexes_;
+  int min_remaining_voter_count_ = min_voter_count;
   int command_count_ = 0;
   int partition_count_ = 0;
+  bool has_replaced_process_ = false;
   bool is_healed_ = false;
 };
 

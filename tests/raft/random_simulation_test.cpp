@@ -9,7 +9,7 @@
 namespace nimbara::raft {
 namespace {
 
-void run_seed_range(FaultMix mix) {
+SimulationCounts run_seed_range(FaultMix mix) {
   const std::uint64_t first_seed = read_environment_number("NIMBARA_RAFT_FIRST_SEED", 1);
   const std::uint64_t seed_count = read_environment_number("NIMBARA_RAFT_SEED_COUNT", 200);
   SimulationCounts counts;
@@ -18,9 +18,11 @@ void run_seed_range(FaultMix mix) {
   }
   fmt::print(
       "{} committed entries, {} terms, {} crashes, {} old disks, {} empty disks, {} removals, "
-      "{} snapshots\n",
+      "{} snapshots, {} replaced processes, {} forced recoveries, {} forgotten changes\n",
       counts.committed_entry_count, counts.term_count, counts.crash_count, counts.old_disk_count,
-      counts.empty_disk_count, counts.removal_count, counts.restored_snapshot_count);
+      counts.empty_disk_count, counts.removal_count, counts.restored_snapshot_count,
+      counts.replaced_process_count, counts.forced_recovery_count, counts.forgotten_change_count);
+  return counts;
 }
 
 TEST(RaftSimulationTest, StaysSafeAndProgressesUnderRandomFaults) {
@@ -29,6 +31,18 @@ TEST(RaftSimulationTest, StaysSafeAndProgressesUnderRandomFaults) {
 
 TEST(RaftSimulationTest, StaysSafeAndProgressesUnderForgottenVotes) {
   run_seed_range(FaultMix::forgotten_votes);
+}
+
+TEST(RaftSimulationTest, StaysSafeAndProgressesWithReplacedProcesses) {
+  EXPECT_GT(run_seed_range(FaultMix::replaced_processes).replaced_process_count, 0U);
+}
+
+TEST(RaftSimulationTest, StaysSafeAndProgressesUnderForcedRecoveries) {
+  EXPECT_GT(run_seed_range(FaultMix::forced_recoveries).forced_recovery_count, 0U);
+}
+
+TEST(RaftSimulationTest, StaysSafeAndProgressesUnderForgottenMembershipChanges) {
+  EXPECT_GT(run_seed_range(FaultMix::forgotten_changes).forgotten_change_count, 0U);
 }
 
 // These seeds end with a backlog that needs more than 30 s to pass through their small window.

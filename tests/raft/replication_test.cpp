@@ -84,6 +84,26 @@ TEST(RaftReplicationTest, EmptyReplicaCatchesUpFromOneSnapshotUnderLoad) {
   EXPECT_EQ(scenario.get_replica(2).restored_snapshot_count, 1);
 }
 
+TEST(RaftReplicationTest, SnapshotRestoreOfTenSecondsNeedsNoSecondSnapshot) {
+  ClusterOptions options;
+  options.node.retained_byte_count = 10'000;
+  Scenario scenario(options);
+  scenario.start_load(10ms, 1'000);
+  scenario.run_for(1s);
+  scenario.restart_replica(2, scenario.make_empty_disk());
+  const Replica& follower = scenario.get_replica(2);
+  scenario.wait_until("the snapshot", [&] { return follower.restored_snapshot_count == 1; });
+
+  scenario.pause_replica(2);
+  scenario.run_for(5s);
+  scenario.call_node(0, [&](Node& node) { node.handle_connection_lost("2", scenario.get_time()); });
+  scenario.run_for(5s);
+  scenario.resume_replica(2);
+  scenario.wait_for_convergence();
+
+  EXPECT_EQ(follower.restored_snapshot_count, 1);
+}
+
 TEST(RaftReplicationTest, SnapshotTransferResumesAfterLostChunks) {
   ClusterOptions options{.snapshot_byte_count = 100'000};
   options.node.max_batch_byte_count = 1'000;

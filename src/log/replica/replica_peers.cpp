@@ -5,6 +5,7 @@
 #include "authority/authority.h"
 #include "core/limits.h"
 #include "protocol/peer.pb.h"
+#include "raft/quorum.h"
 
 namespace nimbara {
 namespace {
@@ -18,12 +19,13 @@ constexpr std::size_t max_connections_per_peer = 2;  // Both ends may dial at on
 }  // namespace
 
 ReplicaPeers::ReplicaPeers(Environment& environment, raft::Node& node, std::string address,
-                           std::uint64_t cluster_id,
+                           std::uint64_t replica_id, std::uint64_t cluster_id,
                            std::function<void(std::uint64_t)> store_cluster_id,
                            HandleProbe handle_probe)
     : environment_(environment),
       node_(node),
       address_(std::move(address)),
+      replica_id_(replica_id),
       cluster_id_(cluster_id),
       store_cluster_id_(std::move(store_cluster_id)),
       handle_probe_(std::move(handle_probe)) {}
@@ -58,12 +60,17 @@ std::optional<PeerIdentity> ReplicaPeers::release_shard_link(ConnectionId connec
   return connections_.extract(entry).mapped().accepted_peer;
 }
 
-void ReplicaPeers::send_hello(ConnectionId connection) {
+void ReplicaPeers::send_hello(ConnectionId connection, bool is_dialler_replaced) {
+  const LinkType type = connections_.at(connection).link.type;
   proto::ReplicaHello hello;
   hello.set_protocol_version(peer_protocol_version);
   hello.set_cluster_id(cluster_id_);
   hello.set_address(address_);
-  hello.set_is_probe_link(connections_.at(connection).link.is_for_probes);
+  hello.set_is_probe_link(type == LinkType::probes);
+  hello.set_replica_id(replica_id_);
+  hello.set_incarnation(node_.get_incarnation());
+  hello.set_is_address_check(type == LinkType::address_check);
+  hello.set_is_dialler_replaced(is_dialler_replaced);
   environment_.send(connection, hello.SerializeAsString());
 }
 
@@ -74,7 +81,7 @@ void ReplicaPeers::handle_message(ConnectionId connection, std::string_view byte
     return;
   }
   peers_.at(state.link).silence_deadline.reset();
-  if (state.link.is_for_probes) {
+  if (state.link.type == LinkType::probes) {
     proto::LinkProbe probe;
     if (!probe.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
       return refuse_connection(connection, "a message on its probe link is not a LinkProbe");
@@ -86,17 +93,17 @@ void ReplicaPeers::handle_message(ConnectionId connection, std::string_view byte
 }
 
 void ReplicaPeers::handle_disconnect(ConnectionId connection) {
-  const Link link = connections_.at(connection).link;
-  connections_.erase(connection);
+  const Connection state = std::move(connections_.extract(connection).mapped());
+  const Link& link = state.link;
   const auto entry = peers_.find(link);
-  if (entry == peers_.end()) return;
+  if (entry == peers_.end() || state.is_awaiting_check) return;
   Peer& peer = entry->second;
   const bool was_used = peer.connections.empty() || peer.connections.back() == connection;
   if (peer.dialled_connection == connection) peer.dialled_connection = {};
   std::erase(peer.connections, connection);
   if (!was_used) return;
   peer.silence_deadline.reset();
-  if (link.is_for_probes) return;
+  if (link.type != LinkType::raft) return;
   node_.handle_connection_lost(link.address, environment_.get_time());
   if (!peer.connections.empty()) node_.handle_connection_established(link.address);
 }
@@ -109,7 +116,7 @@ void ReplicaPeers::send(raft::OutgoingMessage message) {
 void ReplicaPeers::send_probe(const std::string& address, const proto::LinkProbe& probe) {
   const auto entry = peers_.find({address});
   if (entry == peers_.end() || entry->second.connections.empty()) return;
-  send_bytes({address, /*is_for_probes=*/true}, probe.SerializeAsString());
+  send_bytes({address, LinkType::probes}, probe.SerializeAsString());
 }
 
 void ReplicaPeers::send_bytes(const Link& link, std::string bytes) {
@@ -133,6 +140,7 @@ Instant ReplicaPeers::poll() {
   const Instant now = environment_.get_time();
   if (now < next_poll_time_) return next_poll_time_;
   next_poll_time_ = now + redial_interval;
+  check_partial_messages(now);
   close_expired_connections(now);
   std::erase_if(peers_, [&](const auto& entry) {
     const Peer& peer = entry.second;
@@ -140,6 +148,9 @@ Instant ReplicaPeers::poll() {
            peer.next_dial_time <= now;
   });
   for (const std::string& address : node_.get_peer_addresses()) dial_peer({address});
+  for (const auto& [connection, state] : connections_) {
+    if (state.is_awaiting_check) dial_peer({state.link.address, LinkType::address_check});
+  }
   return next_poll_time_;
 }
 
@@ -161,17 +172,25 @@ std::string ReplicaPeers::find_hello_error(const proto::ReplicaHello& hello,
   if (!connection.link.address.empty() && connection.link.address != hello.address()) {
     return fmt::format("it advertises the address {}; use that spelling", hello.address());
   }
+  if (hello.is_dialler_replaced()) {
+    return fmt::format(
+        "it reaches another process at this replica's address {}; if this replica was replaced, "
+        "stop it",
+        address_);
+  }
   return {};
 }
 
 void ReplicaPeers::handle_hello(ConnectionId connection, std::string_view bytes) {
   Connection& state = connections_.at(connection);
-  if (state.accepted_peer) send_hello(connection);
+  if (state.is_awaiting_check)
+    return refuse_connection(connection, "it did not wait for the ReplicaHello");
   proto::ReplicaHello hello;
   const std::string error = hello.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))
                                 ? find_hello_error(hello, state)
                                 : "its first message is not a ReplicaHello";
   if (!error.empty()) {
+    if (state.accepted_peer) send_hello(connection);  // The dialler then logs the cause too.
     refuse_connection(connection, error);
     return;
   }
@@ -179,14 +198,80 @@ void ReplicaPeers::handle_hello(ConnectionId connection, std::string_view bytes)
     cluster_id_ = hello.cluster_id();
     store_cluster_id_(cluster_id_);
   }
-  const Link link = state.accepted_peer ? Link{hello.address(), hello.is_probe_link()} : state.link;
-  state = {link, std::nullopt};
-  Peer& peer = peers_[link];
+  state.incarnation = hello.incarnation();
+  if (state.accepted_peer) return answer_hello(connection, hello);
+  handle_address_owner(hello.address(), hello.incarnation());
+  if (state.link.type == LinkType::address_check) return close_connection(connection);
+  complete_handshake(connection);
+}
+
+void ReplicaPeers::answer_hello(ConnectionId connection, const proto::ReplicaHello& hello) {
+  if (hello.is_address_check()) {
+    send_hello(connection);
+    return close_connection(connection);
+  }
+  Connection& state = connections_.at(connection);
+  state.accepted_peer.reset();
+  state.link = {hello.address(), hello.is_probe_link() ? LinkType::probes : LinkType::raft};
+  const raft::Member* member = raft::find_member(node_.get_membership(), hello.address());
+  state.is_awaiting_check =
+      (member != nullptr && to_number(member->id) != hello.replica_id()) ||
+      !find_conflicting_connections(hello.address(), hello.incarnation()).empty();
+  if (state.is_awaiting_check) return dial_peer({hello.address(), LinkType::address_check});
+  send_hello(connection);
+  complete_handshake(connection);
+}
+
+std::vector<ConnectionId> ReplicaPeers::find_conflicting_connections(
+    const std::string& address, std::uint64_t incarnation) const {
+  std::vector<ConnectionId> result;
+  for (const auto& [connection, state] : connections_) {
+    if (!state.handshake_deadline && state.link.address == address &&
+        state.incarnation != incarnation) {
+      result.push_back(connection);
+    }
+  }
+  return result;
+}
+
+void ReplicaPeers::handle_address_owner(const std::string& address, std::uint64_t incarnation) {
+  for (const ConnectionId connection : find_conflicting_connections(address, incarnation)) {
+    close_connection(connection);
+  }
+  std::vector<ConnectionId> waiting_connections;
+  for (const auto& [connection, state] : connections_) {
+    if (state.is_awaiting_check && state.link.address == address)
+      waiting_connections.push_back(connection);
+  }
+  for (const ConnectionId connection : waiting_connections) {
+    const bool is_replaced = connections_.at(connection).incarnation != incarnation;
+    send_hello(connection, is_replaced);
+    is_replaced ? close_connection(connection) : complete_handshake(connection);
+  }
+}
+
+void ReplicaPeers::complete_handshake(ConnectionId connection) {
+  Connection& state = connections_.at(connection);
+  state.handshake_deadline.reset();
+  state.is_awaiting_check = false;
+  Peer& peer = peers_[state.link];
   if (peer.dialled_connection == connection) peer.dialled_connection = {};
   peer.silence_deadline.reset();
   peer.connections.push_back(connection);
   if (peer.connections.size() > max_connections_per_peer) close_connection(peer.connections[0]);
-  if (!link.is_for_probes) node_.handle_connection_established(link.address);
+  if (state.link.type == LinkType::raft) node_.handle_connection_established(state.link.address);
+}
+
+// On a slow link, one message may take longer than any timeout.
+void ReplicaPeers::check_partial_messages(Instant now) {
+  for (auto& [connection, state] : connections_) {
+    if (state.handshake_deadline || state.link.type != LinkType::raft) continue;
+    const std::size_t byte_count = environment_.get_partial_byte_count(connection);
+    if (std::exchange(state.partial_byte_count, byte_count) == byte_count || byte_count == 0)
+      continue;
+    peers_.at(state.link).silence_deadline.reset();
+    node_.handle_partial_message(state.link.address, now);
+  }
 }
 
 void ReplicaPeers::dial_peer(const Link& link) {

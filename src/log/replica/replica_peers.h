@@ -13,14 +13,18 @@ namespace nimbara {
 
 // Dials, checks the handshake, and passes messages and connection changes to the Raft core. Either
 // end may dial; each sends on its newest connection to the other. Probes have a second connection.
+//
+// A replaced process may keep running and dialling, so an address belongs to the process that
+// answers a dial to it. An accepted connection that contradicts the membership's id, or the process
+// of an open connection, waits for such an address check.
 class ReplicaPeers {
  public:
   using HandleProbe = std::function<void(const std::string& address, const proto::LinkProbe&)>;
 
   // If `cluster_id` is 0, `store_cluster_id` gets the adopted one before `node` gets any message.
   ReplicaPeers(Environment& environment, raft::Node& node, std::string address,
-               std::uint64_t cluster_id, std::function<void(std::uint64_t)> store_cluster_id,
-               HandleProbe handle_probe);
+               std::uint64_t replica_id, std::uint64_t cluster_id,
+               std::function<void(std::uint64_t)> store_cluster_id, HandleProbe handle_probe);
 
   [[nodiscard]] bool owns_connection(ConnectionId connection) const;
   // For a connection that it owns, or whose peer is a replica.
@@ -37,27 +41,39 @@ class ReplicaPeers {
   [[nodiscard]] Instant poll();
 
  private:
+  enum class LinkType : std::uint8_t { raft, probes, address_check };
   struct Link {
     std::string address;
-    bool is_for_probes = false;
+    LinkType type = LinkType::raft;
     auto operator<=>(const Link&) const = default;
   };
   struct Connection {
     Link link;                                  // Empty for an accepted one, until its hello.
     std::optional<Instant> handshake_deadline;  // Absent after the handshake.
     std::optional<PeerIdentity> accepted_peer;  // Of an accepted one, until its first message.
+    std::uint64_t incarnation = 0;              // From its hello.
+    bool is_awaiting_check = false;
+    std::size_t partial_byte_count = 0;  // At the latest poll.
   };
   struct Peer {
     std::vector<ConnectionId> connections;  // Past the handshake, oldest first.
     ConnectionId dialled_connection{};      // Until its handshake ends.
     Instant next_dial_time;
-    std::optional<Instant> silence_deadline;  // Set by a send, and cleared by any message.
+    std::optional<Instant> silence_deadline;  // Set by a send, and cleared by any input.
   };
 
   [[nodiscard]] std::string find_hello_error(const proto::ReplicaHello& hello,
                                              const Connection& connection) const;
-  void send_hello(ConnectionId connection);
+  void send_hello(ConnectionId connection, bool is_dialler_replaced = false);
   void handle_hello(ConnectionId connection, std::string_view bytes);
+  void answer_hello(ConnectionId connection, const proto::ReplicaHello& hello);
+  // Returns the established connections of `address` whose process is not `incarnation`.
+  [[nodiscard]] std::vector<ConnectionId> find_conflicting_connections(
+      const std::string& address, std::uint64_t incarnation) const;
+  // The process `incarnation` has answered a dial to `address`.
+  void handle_address_owner(const std::string& address, std::uint64_t incarnation);
+  void complete_handshake(ConnectionId connection);
+  void check_partial_messages(Instant now);
   void send_bytes(const Link& link, std::string bytes);
   void dial_peer(const Link& link);
   void refuse_connection(ConnectionId connection, std::string_view reason);
@@ -67,6 +83,7 @@ class ReplicaPeers {
   Environment& environment_;
   raft::Node& node_;
   std::string address_;
+  std::uint64_t replica_id_;
   std::uint64_t cluster_id_;
   std::function<void(std::uint64_t)> store_cluster_id_;
   HandleProbe handle_probe_;

@@ -11,6 +11,7 @@
 #include "log/replica/replica_peers.h"
 #include "log/replica/replica_startup.h"
 #include "log/service/message_arena.h"
+#include "raft/quorum.h"
 
 namespace nimbara {
 namespace {
@@ -73,7 +74,7 @@ class ReplicaProcess::Implementation final : public RecordLog {
         checkpointer_(environment, node_, authority_, directory, identity_.replica_id,
                       make_schedule(options_, node_.get_membership(), get_applied_index())),
         peers_(
-            environment, node_, options_.address, identity_.cluster_id,
+            environment, node_, options_.address, identity_.replica_id, identity_.cluster_id,
             [this](std::uint64_t cluster_id) {
               identity_.cluster_id = cluster_id;
               committer_.store_identity(identity_);
@@ -85,8 +86,12 @@ class ReplicaProcess::Implementation final : public RecordLog {
                        options_.raft.retained_byte_count),
         service_(environment, authority_, *this, make_service_options()) {
     if (options_.is_recovery_forced) {
-      spdlog::warn("forced recovery: if this disk is an old copy, saved records are lost");
       node_.force_verification();
+      spdlog::warn("forced recovery: {}",
+                   node_.get_status().is_verified
+                       ? "if this disk is an old copy, saved records are lost"
+                       : "records that only lost disks held are lost; the election needs a running "
+                         "replica at every voter's address");
     }
   }
 
@@ -111,18 +116,14 @@ class ReplicaProcess::Implementation final : public RecordLog {
   }
 
   proto::RemoveReplicaReply remove_replica(const std::string& address) override {
-    const raft::Status before = node_.get_status();
-    const raft::ChangeResult result =
-        before.can_propose ? node_.remove_member(address) : raft::ChangeResult::not_leader;
-    if (const LogIndex index = node_.get_status().last_index; index != before.last_index) {
-      last_removal_ = {index, before.term};
-    }
+    const raft::ChangeResult result = node_.get_status().can_propose
+                                          ? node_.remove_member(address)
+                                          : raft::ChangeResult::not_leader;
     if (result == raft::ChangeResult::target_is_leader && !node_.transfer_leadership()) {
       return make_removal_reply(raft::ChangeResult::quorum_unavailable);
     }
-    // A leader that can propose has committed the entries of all earlier terms.
     const bool is_uncommitted =
-        last_removal_.term == before.term && last_removal_.index > before.commit_index;
+        raft::find_member(node_.get_committed_membership(), address) != nullptr;
     return make_removal_reply(result == raft::ChangeResult::accepted && is_uncommitted
                                   ? raft::ChangeResult::change_in_progress
                                   : result);
@@ -252,8 +253,7 @@ class ReplicaProcess::Implementation final : public RecordLog {
   LeaderSelector selector_;
   Leadership leadership_;  // As the service knows it.
   bool has_new_proposal_ = false;
-  bool has_lost_proposal_ = false;     // Later ones are dropped too, until the service is told.
-  storage::LogPosition last_removal_;  // Of the membership entry.
+  bool has_lost_proposal_ = false;  // Later ones are dropped too, until the service is told.
   std::optional<Instant> shutdown_deadline_;
   bool is_awaiting_successor_ = false;
   LogStreamServer stream_server_;

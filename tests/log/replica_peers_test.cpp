@@ -1,0 +1,67 @@
+// The choice of a peer's connection, and its silence timeout.
+#include <gtest/gtest.h>
+
+#include "tests/log/replica_cluster.h"
+
+namespace nimbara {
+namespace {
+
+using Replica = ReplicaCluster::Replica;
+
+// A follower is paused, its address passes to a new host, and it then resumes.
+void expect_former_process_is_ignored(bool is_disk_copied) {
+  ReplicaCluster cluster(1);
+  ASSERT_TRUE(cluster.save_accounts(5) && cluster.wait_for_agreement());
+  Replica& former = cluster.get_follower();
+  former.host->pause();
+  Replica& successor = cluster.add_replica();
+  successor.options.address = former.options.address;
+  successor.host = &cluster.simulation.add_host(former.options.address, Role::replica);
+  if (is_disk_copied) successor.disk = former.disk->clone();
+  cluster.start_replica(successor);
+  cluster.simulation.run_for(7s);
+  former.host->resume();
+  cluster.simulation.run_for(1s);
+  const LogIndex former_last_index = former.get_process().get_raft_status().last_index;
+
+  for (int round = 0; round < 20; ++round) {
+    ASSERT_TRUE(cluster.save_accounts(1));
+    cluster.simulation.run_for(1s);
+    ASSERT_EQ(successor.get_process().get_raft_status().commit_index,
+              cluster.wait_for_leader()->get_process().get_raft_status().commit_index);
+  }
+  EXPECT_EQ(former.get_process().get_raft_status().last_index, former_last_index);
+}
+
+TEST(ReplicaPeersTest, ReplacedProcessDoesNotDisplaceItsSuccessor) {
+  expect_former_process_is_ignored(/*is_disk_copied=*/false);
+}
+
+TEST(ReplicaPeersTest, FormerProcessDoesNotDisplaceTheCopyOfItsDisk) {
+  expect_former_process_is_ignored(/*is_disk_copied=*/true);
+}
+
+TEST(ReplicaPeersTest, FollowerCatchesUpWhenOneMessageTakesLongerThanTheSilenceTimeout) {
+  ReplicaCluster cluster(2);
+  for (Replica& replica : cluster.replicas) {
+    replica.host->kill();
+    replica.options.raft.retained_byte_count = 1'000'000;  // No snapshot replaces the record.
+    replica.host->restart();
+  }
+  ASSERT_TRUE(cluster.wait_for_agreement());
+  Replica& follower = cluster.get_follower();
+  Replica& leader = *cluster.wait_for_leader();
+  follower.host->downlink_bytes_per_second = 10'000;
+  proto::Record record;
+  record.mutable_claim_key()->set_key(std::string(120'000, 'x'));
+  leader.host->post([&] { leader.get_process().propose(record.SerializeAsString()); });
+
+  cluster.simulation.run_for(11s);
+  for (const raft::MemberStatus& status : leader.get_process().describe_members()) {
+    EXPECT_TRUE(status.is_verified) << status.member.address << " does not respond";
+  }
+  EXPECT_TRUE(cluster.wait_for_agreement());
+}
+
+}  // namespace
+}  // namespace nimbara

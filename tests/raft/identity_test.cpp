@@ -1,0 +1,141 @@
+// A replica counts only under the id that the membership records, also while that changes.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "tests/raft/scenario.h"
+
+namespace nimbara::raft {
+namespace {
+
+void start_forced_replica(Scenario& scenario, int replica_index) {
+  scenario.get_replica(replica_index).is_recovery_forced = true;
+  scenario.restart_replica(replica_index, scenario.make_empty_disk());
+}
+
+auto count_voters(Scenario& scenario, int replica_index) {
+  return std::ranges::count_if(scenario.get_replica(replica_index).node->get_membership(),
+                               &Member::is_voter);
+}
+
+// The partition starts at each stage of the replacement, and after it. The safety checker throws if
+// both sides commit.
+TEST(RaftIdentityTest, ReplacedProcessAndItsSuccessorNeverBothCompleteQuorums) {
+  for (Duration delay{}; delay < 120ms; delay += 1ms) {
+    Scenario scenario;
+    scenario.replace_running_replica(2);
+    scenario.run_for(delay);
+    scenario.route_to_replaced_process({1});
+    scenario.partition_network({0, 2});
+    scenario.propose_command("during the partition");
+    scenario.run_for(3s);
+
+    scenario.crash_replica(scenario.get_replaced_index());
+    scenario.unblock_links();
+    scenario.wait_for_convergence();
+  }
+}
+
+TEST(RaftIdentityTest, ForcedRecoveryWaitsForTheSurvivorWithTheNewestLog) {
+  Scenario scenario({.voter_count = 5});
+  scenario.crash_replica(1);
+  scenario.commit_command("saved");
+  scenario.run_for(10ms);
+  scenario.isolate_replica(2);
+  for (const int index : {1, 2}) scenario.restart_replica(index);
+  for (const int index : {0, 3, 4}) start_forced_replica(scenario, index);
+  EXPECT_FALSE(scenario.run_until([&] { return scenario.find_leader() >= 0; }));
+
+  scenario.unblock_links();
+  scenario.wait_for_convergence();
+  EXPECT_EQ(scenario.find_leader(), 2);
+}
+
+TEST(RaftIdentityTest, ForcedRecoveryPrefersASurvivorThatTheLaggingOneDoesNotKnow) {
+  Scenario scenario({.spare_count = 2});
+  scenario.crash_replica(1);
+  for (const int index : {3, 4}) scenario.start_replica(index);
+  scenario.run_for(1s);
+  ASSERT_EQ(count_voters(scenario, 3), 5);
+
+  scenario.isolate_replica(3);
+  for (const int index : {1, 3}) scenario.restart_replica(index);
+  for (const int index : {0, 2, 4}) start_forced_replica(scenario, index);
+  scenario.run_for(200ms);
+  scenario.unblock_links();
+
+  scenario.wait_for_convergence();
+  EXPECT_EQ(scenario.find_leader(), 3);
+}
+
+TEST(RaftIdentityTest, OldDiskFromTwoVotersLosesNothingAfterAPromotion) {
+  Scenario scenario({.voter_count = 2, .spare_count = 1});
+  const Disk old_disk = scenario.get_replica(0).disk;
+  scenario.set_filter([&](int, int destination, const Message&) {
+    return destination != 1 || count_voters(scenario, 0) == 2;
+  });
+  scenario.start_replica(2);
+  scenario.wait_until("the promotion", [&] { return count_voters(scenario, 0) == 3; });
+  scenario.propose_command("after the promotion");
+  scenario.run_for(100ms);
+
+  scenario.set_filter({});
+  scenario.isolate_replica(2);
+  scenario.restart_replica(0, old_disk);
+  scenario.run_for(3s);
+  scenario.unblock_links();
+  scenario.wait_for_convergence();
+}
+
+TEST(RaftIdentityTest, OldDiskLosesNothingDuringARemovalThatLeavesTwoVoters) {
+  Scenario scenario;
+  const Disk old_disk = scenario.get_replica(1).disk;
+  scenario.partition_network({0});
+  ASSERT_EQ(scenario.change_membership(0, &Node::remove_member, "2"), ChangeResult::accepted);
+  scenario.run_for(2s);
+  scenario.commit_command("saved");
+
+  scenario.partition_network({2});
+  scenario.restart_replica(1, old_disk);
+  EXPECT_FALSE(scenario.run_until([&] { return scenario.get_status(0).is_leader; }));
+  scenario.unblock_links();
+  scenario.wait_for_convergence();
+}
+
+TEST(RaftIdentityTest, FourVotersServeWithOneLostAndOneRestarted) {
+  for (const int restarted_index : {0, 1, 3}) {
+    Scenario scenario({.spare_count = 1});
+    scenario.crash_replica(2);
+    scenario.start_replica(3);
+    scenario.wait_until("the fourth voter", [&] {
+      const auto members = scenario.get_replica(0).node->describe_members();
+      return members.size() == 4 && members.back().member.is_voter;
+    });
+    scenario.restart_replica(restarted_index);
+    EXPECT_LT(scenario.commit_command("later"), 1s);
+  }
+}
+
+TEST(RaftIdentityTest, ReplicaThatIsRemovedDuringItsCatchUpRejoinsOnlyWithANewDisk) {
+  Scenario scenario({.spare_count = 1});
+  scenario.block_link(0, 3);
+  scenario.start_replica(3);
+  scenario.wait_until("the addition", [&] { return scenario.get_membership().size() == 4; });
+  ASSERT_EQ(scenario.change_membership(0, &Node::remove_member, "3"), ChangeResult::accepted);
+  scenario.unblock_links();
+  scenario.run_for(2s);
+  EXPECT_EQ(scenario.get_membership().size(), 3U);
+
+  for (const int index : {0, 1, 2, 3}) {
+    scenario.save_checkpoint(index);
+    scenario.restart_replica(index);
+  }
+  scenario.run_for(3s);
+  EXPECT_EQ(scenario.get_membership().size(), 3U);
+
+  scenario.restart_replica(3, scenario.make_empty_disk());
+  scenario.wait_until("the second addition", [&] { return scenario.get_membership().size() == 4; });
+}
+
+}  // namespace
+}  // namespace nimbara::raft
