@@ -240,9 +240,13 @@ void Transaction::apply_update(ObjectId id, proto::Operation::Update update) {
   apply_operation(std::move(operation));
 }
 
+std::uint32_t Transaction::get_last_counter() const {
+  return std::max(reserved_counter_, editor_->get_last_counter());
+}
+
 ObjectId Transaction::get_next_id() const {
-  require(editor_->get_last_counter() < max_object_counter, proto::RESULT_LIMIT_EXCEEDED);
-  return make_object_id(writer_.shard, writer_.session, editor_->get_last_counter() + 1);
+  require(get_last_counter() < max_object_counter, proto::RESULT_LIMIT_EXCEEDED);
+  return make_object_id(writer_.shard, writer_.session, get_last_counter() + 1);
 }
 
 // The editor can only undo everything, so the kept operations are applied again.

@@ -49,6 +49,9 @@ class Transaction {
   }
   // Undoes the operations and events after `savepoint`, in time linear in all operations.
   void roll_back(Savepoint savepoint);
+  // No id that has been assigned so far is assigned again after a rollback.
+  void reserve_used_ids() { reserved_counter_ = get_last_counter(); }
+  [[nodiscard]] std::uint32_t get_last_counter() const;
 
   // Runs `rule`. If it throws Refusal, undoes the whole transaction and returns the code.
   template <typename Rule>
@@ -127,6 +130,7 @@ class Transaction {
   std::int64_t world_time_us_;
   std::unique_ptr<StoreEditor> editor_;
   GrowthGuard growth_guard_{store_};
+  std::uint32_t reserved_counter_ = 0;
   proto::Transaction record_;
   std::set<ObjectId> read_pose_ids_;
 };

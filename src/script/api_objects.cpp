@@ -150,9 +150,7 @@ int call_protected(lua_State* state) {
     return lua_gettop(state);
   }
   return invocation->call_guarded([&] {
-    invocation->save_bound_tables();
-    const game::Transaction::Savepoint savepoint = invocation->get_transaction().get_savepoint();
-    if (call_first_argument(state) != LUA_OK) invocation->roll_back(savepoint);
+    invocation->attempt_call([&] { return call_first_argument(state) == LUA_OK; });
     return lua_gettop(state);
   });
 }
@@ -171,7 +169,7 @@ void apply_object_options(lua_State* state, ObjectId id, int index) {
   }
   for (const proto::Field& field : fields.table().fields()) {
     push_value(state, field.value());
-    Invocation::get(state).write_field(id, field.name(), lua_gettop(state));
+    Invocation::get(state).initialize_field(id, field.name(), lua_gettop(state));
     lua_pop(state, 1);
   }
 }

@@ -26,11 +26,7 @@ Invocation::Invocation(Sandbox& sandbox, const HandlerTable& handlers,
   sandbox_.reset_budget(handler_budget);
 }
 
-Invocation::~Invocation() {
-  for (const BoundTable& table : bound_tables_)
-    luaL_unref(state_, LUA_REGISTRYINDEX, table.reference);
-  sandbox_.invocation = nullptr;
-}
+Invocation::~Invocation() { sandbox_.invocation = nullptr; }
 
 Invocation& Invocation::get(lua_State* state) {
   Invocation* invocation = Sandbox::get(state).invocation;
@@ -131,15 +127,27 @@ void Invocation::add_party(ObjectId id) {
   parties_.push_back(id);
 }
 
+void Invocation::attempt_call(const std::function<bool()>& call) {
+  save_bound_tables();
+  const game::Transaction::Savepoint savepoint = transaction_.get_savepoint();
+  const BoundTables::Savepoint table_savepoint = bound_tables_.create_savepoint();
+  if (!call()) {
+    roll_back(savepoint);
+    bound_tables_.roll_back(table_savepoint);
+  }
+  bound_tables_.release_savepoint(table_savepoint);
+}
+
 void Invocation::roll_back(game::Transaction::Savepoint savepoint) {
   const game::Transaction::Savepoint current = transaction_.get_savepoint();
   if (current.operation_count != savepoint.operation_count ||
       current.event_count != savepoint.event_count) {
     sandbox_.charge(operation_cost * current.operation_count);
+    // The script may still have references to the objects that the call created.
+    transaction_.reserve_used_ids();
     transaction_.roll_back(savepoint);
     charged_operation_count_ = savepoint.operation_count;
   }
-  for (const BoundTable& table : bound_tables_) refill_table(table);
 }
 
 }  // namespace nimbara::script

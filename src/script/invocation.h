@@ -1,6 +1,7 @@
 // One run of a handler: its view of the world, and the state that ends with it.
 #pragma once
 
+#include "script/bound_tables.h"
 #include "script/handler_table.h"
 #include "script/host.h"
 #include "script/saved_state.h"
@@ -43,30 +44,25 @@ class Invocation {
   // The roots that the handler has read, and the ids that it did not find.
   [[nodiscard]] std::vector<ObjectId>& get_parties() { return parties_; }
 
-  // These three migrate the object first, and relocate its fields. A table that push_field returns
-  // stays bound to its field, so that `object.fields.list[1] = 2` is saved.
+  // These four migrate the object first, and relocate its fields. A table that push_field returns
+  // or write_field assigns stays bound to its field, so that `object.fields.list[1] = 2` is saved.
   void push_field(ObjectId id, const std::string& name);
   void write_field(ObjectId id, const std::string& name, int index);
+  // Copies a value into an object that the script has yet to see.
+  void initialize_field(ObjectId id, const std::string& name, int index);
   [[nodiscard]] const proto::TypeDefinition* migrate_object(ObjectId id);
   [[nodiscard]] bool is_migrating() const { return is_migrating_; }
   // Call it before a rule reads or copies whole objects.
   void save_bound_tables();
-  // Also restores the bound tables; save_bound_tables must precede the savepoint.
-  void roll_back(game::Transaction::Savepoint savepoint);
+  // Undoes the changes of `call`, also those to bound tables, if it returns false.
+  void attempt_call(const std::function<bool()>& call);
 
  private:
-  using FieldKey = std::pair<ObjectId, const proto::FieldDefinition*>;
-  struct BoundTable {
-    FieldKey key;
-    int reference = 0;
-  };
-
   void add_party(ObjectId id);
   [[nodiscard]] const proto::FieldDefinition& get_field_definition(ObjectId id,
                                                                    const std::string& name);
-  void save_field(ObjectId id, const proto::FieldDefinition& field, int index);
   void run_migrations(const Object& object, const proto::TypeDefinition& type);
-  void refill_table(const BoundTable& table);
+  void roll_back(game::Transaction::Savepoint savepoint);
 
   Sandbox& sandbox_;
   lua_State* state_;
@@ -77,7 +73,7 @@ class Invocation {
   bool must_rerun_ = false;
   bool is_migrating_ = false;
   std::vector<ObjectId> parties_;
-  std::vector<BoundTable> bound_tables_;
+  BoundTables bound_tables_{state_};
   int charged_operation_count_ = 0;
 };
 

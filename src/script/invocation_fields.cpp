@@ -10,12 +10,6 @@
 namespace nimbara::script {
 namespace {
 
-const char* describe_type(proto::FieldDefinition::Type type) {
-  constexpr const char* descriptions[] = {"a boolean", "an integer", "a number",
-                                          "a string",  "an Object",  "a table"};
-  return descriptions[std::min<std::size_t>(type, std::size(descriptions) - 1)];
-}
-
 // In a migration nil stands for the default in the files, so it gets every other implicit value.
 std::map<std::string, proto::Value> collect_migration_input(const proto::ObjectData& data,
                                                             const proto::TypeDefinition& type) {
@@ -52,29 +46,31 @@ void insert_defaults(lua_State* state, int table_index, const proto::TypeDefinit
 
 void Invocation::push_field(ObjectId id, const std::string& name) {
   const proto::FieldDefinition& field = get_field_definition(id, name);
-  const auto table = std::ranges::find(bound_tables_, FieldKey{id, &field}, &BoundTable::key);
-  if (table != bound_tables_.end()) {
-    lua_rawgeti(state_, LUA_REGISTRYINDEX, table->reference);
-    return;
-  }
-  push_value(state_, game::get_field(*transaction_.get_object(id).data, field));
-  if (!lua_istable(state_, -1)) return;
-  lua_pushvalue(state_, -1);
-  bound_tables_.push_back({{id, &field}, luaL_ref(state_, LUA_REGISTRYINDEX)});
+  if (const BoundTables::Binding* binding = bound_tables_.find_binding({id, &field}))
+    return bound_tables_.push_table(*binding);
+  proto::Value value = game::get_field(*transaction_.get_object(id).data, field);
+  push_value(state_, value);
+  if (lua_istable(state_, -1)) bound_tables_.bind_first_read({id, &field}, std::move(value));
 }
 
-// Another value ends the binding of a table, which would otherwise overwrite it later.
 void Invocation::write_field(ObjectId id, const std::string& name, int index) {
   const proto::FieldDefinition& field = get_field_definition(id, name);
-  save_field(id, field, index);
-  const auto table = std::ranges::find(bound_tables_, FieldKey{id, &field}, &BoundTable::key);
-  if (table == bound_tables_.end()) return;
-  lua_rawgeti(state_, LUA_REGISTRYINDEX, table->reference);
-  if (lua_rawequal(state_, index, -1) == 0) {
-    luaL_unref(state_, LUA_REGISTRYINDEX, table->reference);
-    bound_tables_.erase(table);
+  proto::Value value = read_field_value(state_, field, index);
+  game::set_field(transaction_, id, field, value);
+  if (field.type() != proto::FieldDefinition::TYPE_TABLE) return;
+  if (lua_isnil(state_, index)) {
+    value = game::get_field(*transaction_.get_object(id).data, field);
+    push_value(state_, value);
+  } else {
+    lua_pushvalue(state_, index);
   }
+  bound_tables_.bind_assigned({id, &field}, std::move(value));
   lua_pop(state_, 1);
+}
+
+void Invocation::initialize_field(ObjectId id, const std::string& name, int index) {
+  const proto::FieldDefinition& field = get_field_definition(id, name);
+  game::set_field(transaction_, id, field, read_field_value(state_, field, index));
 }
 
 const proto::TypeDefinition* Invocation::migrate_object(ObjectId id) {
@@ -92,14 +88,19 @@ const proto::TypeDefinition* Invocation::migrate_object(ObjectId id) {
 }
 
 void Invocation::save_bound_tables() {
-  for (const BoundTable& table : bound_tables_) {
-    const auto& [id, field] = table.key;
-    const Object* object = transaction_.get_store().find(id);
-    if (object == nullptr) continue;
-    static_cast<void>(migrate_object(id));
-    lua_rawgeti(state_, LUA_REGISTRYINDEX, table.reference);
-    save_field(id, *field, -1);
+  std::erase_if(bound_tables_.get_bindings(), [&](const BoundTables::Binding& binding) {
+    return !transaction_.get_store().contains(binding.key.first);
+  });
+  for (BoundTables::Binding& binding : bound_tables_.get_bindings()) {
+    const auto& [id, field] = binding.key;
+    bound_tables_.push_table(binding);
+    const proto::Value value = read_value(state_, -1);
     lua_pop(state_, 1);
+    std::string bytes = value.SerializeAsString();
+    if (bytes == binding.saved_value) continue;
+    static_cast<void>(migrate_object(id));  // A rollback may have undone the migration.
+    game::set_field(transaction_, id, *field, value);
+    binding.saved_value = std::move(bytes);
   }
 }
 
@@ -115,16 +116,6 @@ const proto::FieldDefinition& Invocation::get_field_definition(ObjectId id,
   if (field == nullptr)
     raise_error(state_, fmt::format("type '{}' has no field '{}'", type->name(), name));
   return *field;
-}
-
-void Invocation::save_field(ObjectId id, const proto::FieldDefinition& field, int index) {
-  proto::Value value = read_value(state_, index);
-  if (!lua_isnil(state_, index) && !game::convert_to_field_type(field, value)) {
-    raise_error(state_, fmt::format("field '{}' needs {}, not this {}", field.name(),
-                                    describe_type(field.type()),
-                                    value.has_object() ? "Object" : luaL_typename(state_, index)));
-  }
-  game::set_field(transaction_, id, field, value);
 }
 
 // Without a migration the saved fields stay as they are, also those that the type has lost.
@@ -159,27 +150,10 @@ void Invocation::run_migrations(const Object& object, const proto::TypeDefinitio
   for (const proto::FieldDefinition& field : type.fields()) {
     push_string(state_, field.name());
     lua_rawget(state_, fields);
-    save_field(object.id, field, -1);
+    game::set_field(transaction_, object.id, field, read_field_value(state_, field, -1));
     lua_pop(state_, 1);
   }
   lua_pop(state_, 1);
-}
-
-// The rollback may have undone the object's migration too.
-void Invocation::refill_table(const BoundTable& table) {
-  const auto& [id, field] = table.key;
-  if (transaction_.get_store().find(id) == nullptr) return;
-  static_cast<void>(migrate_object(id));
-  lua_rawgeti(state_, LUA_REGISTRYINDEX, table.reference);
-  const int bound = lua_gettop(state_);
-  for (lua_pushnil(state_); lua_next(state_, bound) != 0; lua_pop(state_, 1)) {
-    lua_pushvalue(state_, -2);
-    lua_pushnil(state_);
-    lua_rawset(state_, bound);
-  }
-  push_value(state_, game::get_field(*transaction_.get_object(id).data, *field));
-  copy_entries(state_, bound + 1, bound);
-  lua_pop(state_, 2);
 }
 
 }  // namespace nimbara::script

@@ -71,7 +71,13 @@ class Sandbox {
 };
 
 // Tables that last until the next Sandbox::reset_budget.
-enum class RunTable : std::uint8_t { metatables, sorted_keys };
+enum class RunTable : std::uint8_t {
+  metatables,
+  sorted_keys,
+  bound_tables,
+  savepoint_snapshots,
+  first_read_snapshots
+};
 // Pushes the table and returns true, or pushes nil if the run has none yet.
 bool find_run_table(lua_State* state, RunTable table);
 void push_run_table(lua_State* state, RunTable table);

@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "core/limits.h"
+#include "game/custom_fields.h"
 #include "protocol/game.pb.h"
 #include "script/freezing.h"
 #include "script/value_checks.h"
@@ -51,7 +52,8 @@ class ValueReader {
 
   void check_size(std::size_t byte_count) {
     if (byte_count <= max_value_byte_count) return;
-    raise_error(state_, fmt::format("a value exceeds the limit of {} bytes", max_value_byte_count));
+    Sandbox::get(state_).abort(
+        fmt::format("a value exceeds the limit of {} bytes", max_value_byte_count));
   }
 
  private:
@@ -65,8 +67,8 @@ class ValueReader {
 
   void read_table(int index, int depth, proto::Value& value) {
     if (depth == max_value_depth) {
-      raise_error(state_, fmt::format("a value nests more than {} tables, or contains itself",
-                                      max_value_depth));
+      Sandbox::get(state_).abort(
+          fmt::format("a value nests more than {} tables, or contains itself", max_value_depth));
     }
     luaL_checkstack(state_, LUA_MINSTACK, nullptr);
     push_contents(state_, index);
@@ -104,6 +106,12 @@ class ValueReader {
   lua_State* state_;
   std::size_t byte_count_ = 0;
 };
+
+const char* describe_type(proto::FieldDefinition::Type type) {
+  constexpr const char* descriptions[] = {"a boolean", "an integer", "a number",
+                                          "a string",  "an Object",  "a table"};
+  return descriptions[std::min<std::size_t>(type, std::size(descriptions) - 1)];
+}
 
 // Returns a name such as "insufficient_funds".
 std::string get_code_name(const proto::ActionResult& result) {
@@ -166,6 +174,14 @@ proto::Value read_value(lua_State* state, int index) {
   reader.read(lua_absindex(state, index), 0, value);
   reader.check_size(value.ByteSizeLong());
   return value;
+}
+
+proto::Value read_field_value(lua_State* state, const proto::FieldDefinition& field, int index) {
+  proto::Value value = read_value(state, index);
+  if (lua_isnil(state, index) || game::convert_to_field_type(field, value)) return value;
+  raise_error(state, fmt::format("field '{}' needs {}, not this {}", field.name(),
+                                 describe_type(field.type()),
+                                 value.has_object() ? "Object" : luaL_typename(state, index)));
 }
 
 void push_object(lua_State* state, ObjectId id) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "core/geometry.h"
+#include "protocol/content.pb.h"
 #include "protocol/object.pb.h"
 #include "protocol/value.pb.h"
 #include "script/sandbox.h"
@@ -11,6 +12,9 @@ namespace nimbara::script {
 void push_value(lua_State* state, const proto::Value& value);
 // The result is within max_value_depth and max_value_byte_count, and parses after serialization.
 [[nodiscard]] proto::Value read_value(lua_State* state, int index);
+// Like read_value, and requires nil or the type of `field`.
+[[nodiscard]] proto::Value read_field_value(lua_State* state, const proto::FieldDefinition& field,
+                                            int index);
 
 // An object is a light userdata whose address is the id. Id 0 is nil.
 void push_object(lua_State* state, ObjectId id);

@@ -204,7 +204,7 @@ void PartitionWriter::update_moved_items(game::Transaction& transaction) {
 
 void PartitionWriter::commit_transaction(game::Transaction& transaction) {
   const StoreEditor& editor = transaction.get_editor();
-  claim_ids(editor.get_last_counter());
+  claim_ids(transaction.get_last_counter());
   highest_tick_ = std::max(highest_tick_, editor.get_highest_tick());
   std::vector<ObjectId> distant_ids;
   for (const StoreEditor::TouchedObject& touched : editor.get_touched_objects()) {

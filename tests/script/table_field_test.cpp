@@ -1,0 +1,124 @@
+// The tables of fields within one handler, with and without pcall.
+#include "tests/script/runtime_fixture.h"
+
+namespace nimbara::script {
+namespace {
+
+constexpr const char* formatter_source = R"(
+  local function format_value(value)
+    if type(value) ~= 'table' then return tostring(value) end
+    local parts = {}
+    for key, element in pairs(value) do parts[#parts + 1] = key .. '=' .. format_value(element) end
+    return '{' .. table.concat(parts, ',') .. '}'
+  end)";
+
+class TableFieldTest : public RuntimeFixture {
+ protected:
+  std::string evaluate_text(const std::string& body, const std::string& prelude = "") {
+    const Outcome outcome = run_lua(body, prelude + formatter_source);
+    EXPECT_EQ(outcome.result.code(), proto::RESULT_OK) << outcome.error;
+    proto::Value value;
+    value.ParseFromString(outcome.result.detail());
+    return value.text();
+  }
+  std::string format_history() {
+    return evaluate_text("return format_value(alice.fields.history)");
+  }
+};
+
+TEST_F(TableFieldTest, NestedTableStaysBoundAfterAFailedPcall) {
+  evaluate_text("alice.fields.history = {{amount = 1000}, {amount = 10}}");
+  evaluate_text(R"(
+    for _, bill in ipairs({table.unpack(alice.fields.history)}) do
+      bill.is_paid = pcall(function() bill.is_tried = true nimbara.burn_money(alice, bill.amount) end)
+    end)");
+  EXPECT_EQ(format_history(),
+            "{1={amount=1000,is_paid=false},2={amount=10,is_paid=true,is_tried=true}}");
+}
+
+TEST_F(TableFieldTest, AssignedTableIsBound) {
+  evaluate_text("local list = {} alice.fields.history = list table.insert(list, 'kept')");
+  EXPECT_EQ(format_history(), "{1=kept}");
+}
+
+TEST_F(TableFieldTest, AssignedConstantIsCopied) {
+  const std::string prelude = "local defaults = {list = {1}}";
+  evaluate_text("alice.fields.history = defaults alice.fields.history.list[2] = 2", prelude);
+  EXPECT_EQ(format_history(), "{list={1=1,2=2}}");
+  evaluate_text("alice.fields.history = {{defaults}} alice.fields.history[1][1].list[1] = 3",
+                prelude);
+  EXPECT_EQ(format_history(), "{1={1={list={1=3}}}}");
+}
+
+TEST_F(TableFieldTest, ObjectOfAFailedPcallSharesNothingWithTheNextOne) {
+  evaluate_text(R"(
+    local undone
+    pcall(function() undone = nimbara.mint_item(alice, 'water') undone.fields.notes[1] = 'a' error() end)
+    local kept = nimbara.mint_item(alice, 'water')
+    assert(#kept.fields.notes == 0 and kept ~= undone and not undone.exists))");
+}
+
+TEST_F(TableFieldTest, PcallCatchesNoLimitOfAValue) {
+  for (const std::string value : {"{('x'):rep(9000)}", "cycle"}) {
+    EXPECT_THAT(describe_run("local cycle = {} cycle[1] = cycle "
+                             "pcall(function() alice.fields.history = " +
+                             value + " end)"),
+                HasSubstr("a value "));
+  }
+}
+
+// The model is an ordinary table, to which the statements of failed calls are never applied.
+TEST_F(TableFieldTest, RandomStatementsMatchOrdinaryTables) {
+  const std::string body = R"(
+    local function draw(count) seed = (seed * 1103515245 + 12345) % (1 << 31) return (seed >> 8) % count + 1 end
+    local function draw_block(depth)
+      local block = {}
+      for index = 1, depth == 0 and 30 or 4 do
+        local kind = draw(depth < 3 and 8 or 6)
+        block[index] = {kind = kind, register = draw(3), key = 'k' .. draw(2), value = draw(99),
+                        block = kind > 6 and draw_block(depth + 1)}
+      end
+      return block
+    end
+    local function run_block(block, fields, registers, is_model)
+      for _, statement in ipairs(block) do
+        local kind, register, key = statement.kind, statement.register, statement.key
+        local target = registers[register]
+        if kind == 1 then registers[register] = fields.history
+        elseif kind == 2 then registers[register] = {} fields.history = registers[register]
+        elseif kind == 3 then registers[register] = {} fields.history[key] = registers[register]
+        elseif kind == 4 or kind == 5 then target[key] = statement.value
+        elseif kind == 6 then if statement.value < 20 then fields.history = nil else target[key] = nil end
+        elseif kind == 7 then assert(pcall(run_block, statement.block, fields, registers, is_model))
+        elseif not is_model then
+          pcall(function() run_block(statement.block, fields, {table.unpack(registers)}) error() end)
+        end
+      end
+    end
+    local block = draw_block(0)
+    local model = setmetatable({}, {__index = function(self) self.history = {} return self.history end})
+    run_block(block, model, {{}, {}, {}}, true)
+    run_block(block, alice.fields, {{}, {}, {}})
+    return format_value(model.history))";
+  for (int seed = 1; seed <= 200 && !HasFailure(); ++seed) {
+    evaluate_text("alice.fields.history = nil");
+    const std::string expected = evaluate_text(fmt::format("local seed = {}{}", seed, body));
+    EXPECT_EQ(format_history(), expected) << "seed " << seed;
+  }
+}
+
+TEST_F(TableFieldTest, TableThatAFailedPcallReadFirstStaysBound) {
+  evaluate_text("alice.fields.history = {{}}");
+  evaluate_text(R"(
+    local entry
+    pcall(function()
+      assert(pcall(function() entry = alice.fields.history[1] entry.undone = 1 end))
+      alice.fields.history = {'undone'}
+      error()
+    end)
+    entry.kept = 1)");
+  EXPECT_EQ(format_history(), "{1={kept=1}}");
+}
+
+}  // namespace
+}  // namespace nimbara::script
