@@ -76,6 +76,26 @@ Visibility get_visibility(const proto::TypeDefinition* type, proto::Field saved)
              : FieldDefinition::VISIBILITY_SERVER;
 }
 
+// Returns what an assignment of `value` saves, or nullptr if the field then has its implicit value.
+const proto::Value* find_value_to_save(const FieldDefinition& field, const proto::Value& value) {
+  const proto::Value& resolved =
+      value.type_case() == proto::Value::TYPE_NOT_SET ? field.changed_default() : value;
+  const bool is_implicit = resolved.type_case() == proto::Value::TYPE_NOT_SET ||
+                           are_equal(resolved, get_implicit_value(field));
+  return is_implicit ? nullptr : &resolved;
+}
+
+proto::Field make_field(const std::string& name, const proto::Value& value) {
+  proto::Field field;
+  field.set_name(name);
+  *field.mutable_value() = value;
+  return field;
+}
+
+bool has_room(const Fields& fields, const proto::Field& field) {
+  return count_bytes(fields) + field.ByteSizeLong() <= max_field_byte_count;
+}
+
 // Returns no value if the object needs no change.
 std::optional<Sections> plan_relocation(const Content& content, const Object& object) {
   const std::string type_name = get_type_name(object);
@@ -92,8 +112,7 @@ std::optional<Sections> plan_relocation(const Content& content, const Object& ob
       Visibility destination = get_visibility(type, field);
       if (destination == source || (destination > source && needs_migration(content, object)))
         continue;
-      if (count_bytes(sections.get_fields(destination)) + field.ByteSizeLong() >
-          max_field_byte_count) {
+      if (!has_room(sections.get_fields(destination), field)) {
         destination = FieldDefinition::VISIBILITY_SERVER;  // It has room for every field.
         if (destination == source) continue;
       }
@@ -158,21 +177,19 @@ proto::Value get_field(const proto::ObjectData& data, const FieldDefinition& fie
 
 void set_field(Transaction& transaction, ObjectId id, const FieldDefinition& field,
                const proto::Value& value) {
-  const proto::Value& resolved =
-      value.type_case() == proto::Value::TYPE_NOT_SET ? field.changed_default() : value;
-  const bool is_implicit = resolved.type_case() == proto::Value::TYPE_NOT_SET ||
-                           are_equal(resolved, get_implicit_value(field));
+  const proto::Value* resolved = find_value_to_save(field, value);
   Sections sections(*transaction.get_object(id).data);
   for (const Visibility visibility : visibilities) {
     Fields& fields = sections.get_fields(visibility);
-    const bool is_saved = visibility == field.visibility() && !is_implicit;
+    const bool is_saved = visibility == field.visibility() && resolved != nullptr;
     // A change of visibility may have filled the section beyond the limit.
     const std::size_t max_byte_count =
         is_saved ? std::max(max_field_byte_count, count_bytes(fields)) : 0;
     const std::optional<proto::Value> previous = take_value(fields, field.name());
-    if (previous.has_value() == is_saved && (!is_saved || are_equal(*previous, resolved))) continue;
+    if (previous.has_value() == is_saved && (!is_saved || are_equal(*previous, *resolved)))
+      continue;
     if (is_saved) {
-      insert_value(fields, field.name(), resolved);
+      insert_value(fields, field.name(), *resolved);
       require(count_bytes(fields) <= max_byte_count, proto::RESULT_LIMIT_EXCEEDED);
     }
     sections.save(transaction, id, visibility);
@@ -189,12 +206,45 @@ std::map<std::string, proto::Value> collect_saved_fields(const proto::ObjectData
   return values;
 }
 
-void clear_fields(Transaction& transaction, ObjectId id) {
-  Sections sections(*transaction.get_object(id).data);
+// A change of visibility may have filled a section beyond the limit, so it may keep its size.
+bool fits_section_limits(const proto::ObjectData& data,
+                         std::span<const FieldAssignment> assignments) {
+  std::array<Fields, visibilities.size()> previous_fields;
+  std::array<Fields, visibilities.size()> assigned_fields;
+  std::map<std::string, proto::Value> previous_values = collect_saved_fields(data);
+  for (const auto& [field, value] : assignments) {
+    if (const auto previous = previous_values.extract(field->name()))
+      previous_fields.at(field->visibility()).Add(make_field(field->name(), previous.mapped()));
+    if (const proto::Value* resolved = find_value_to_save(*field, value))
+      assigned_fields.at(field->visibility()).Add(make_field(field->name(), *resolved));
+  }
+  for (const auto& [name, value] : previous_values)
+    previous_fields[FieldDefinition::VISIBILITY_SERVER].Add(make_field(name, value));
+  return std::ranges::all_of(visibilities, [&](Visibility visibility) {
+    return count_bytes(assigned_fields[visibility]) <=
+           std::max(max_field_byte_count, count_bytes(previous_fields[visibility]));
+  });
+}
+
+void replace_fields(Transaction& transaction, ObjectId id,
+                    std::span<const FieldAssignment> assignments) {
+  const Object object = transaction.get_object(id);
+  const proto::TypeDefinition* type = transaction.get_content().find_type(object);
+  Sections previous(*object.data);
+  Sections sections = previous;
+  for (const Visibility visibility : visibilities) sections.get_fields(visibility).Clear();
+  for (const auto& [field, value] : assignments) {
+    const proto::Value* resolved = find_value_to_save(*field, value);
+    if (resolved == nullptr) continue;
+    const proto::Field saved = make_field(field->name(), *resolved);
+    Visibility visibility = std::min(field->visibility(), get_visibility(type, saved));
+    if (!has_room(sections.get_fields(visibility), saved))
+      visibility = FieldDefinition::VISIBILITY_SERVER;
+    insert_value(sections.get_fields(visibility), field->name(), *resolved);
+  }
   for (const Visibility visibility : visibilities) {
-    if (sections.get_fields(visibility).empty()) continue;
-    sections.get_fields(visibility).Clear();
-    sections.save(transaction, id, visibility);
+    if (!previous.get_fields(visibility).empty() || !sections.get_fields(visibility).empty())
+      sections.save(transaction, id, visibility);
   }
 }
 

@@ -33,7 +33,16 @@ void set_field(Transaction& transaction, ObjectId id, const proto::FieldDefiniti
 // Includes the fields that the object's type no longer defines.
 [[nodiscard]] std::map<std::string, proto::Value> collect_saved_fields(
     const proto::ObjectData& data);
-void clear_fields(Transaction& transaction, ObjectId id);
+struct FieldAssignment {
+  const proto::FieldDefinition* field = nullptr;  // It may be of an earlier definition.
+  proto::Value value;                             // As for set_field.
+};
+[[nodiscard]] bool fits_section_limits(const proto::ObjectData& data,
+                                       std::span<const FieldAssignment> assignments);
+// Requires fits_section_limits, and drops every other value. No value becomes more visible than the
+// running definition allows.
+void replace_fields(Transaction& transaction, ObjectId id,
+                    std::span<const FieldAssignment> assignments);
 
 // Completes a new object, which has only the values that differ from the defaults in the files.
 void initialize_fields(const proto::TypeDefinition& type, proto::ObjectData& data);

@@ -51,6 +51,8 @@ class Invocation {
   // Copies a value into an object that the script has yet to see.
   void initialize_field(ObjectId id, const std::string& name, int index);
   [[nodiscard]] const proto::TypeDefinition* migrate_object(ObjectId id);
+  // Runs one step of migrate_object.
+  void advance_version(ObjectId id, const proto::TypeDefinition& type);
   [[nodiscard]] bool is_migrating() const { return is_migrating_; }
   // Call it before a rule reads or copies whole objects.
   void save_bound_tables();
@@ -61,7 +63,6 @@ class Invocation {
   void add_party(ObjectId id);
   [[nodiscard]] const proto::FieldDefinition& get_field_definition(ObjectId id,
                                                                    const std::string& name);
-  void run_migrations(const Object& object, const proto::TypeDefinition& type);
   void roll_back(game::Transaction::Savepoint savepoint);
 
   Sandbox& sandbox_;

@@ -4,45 +4,10 @@
 #include <algorithm>
 
 #include "game/objects.h"
-#include "script/freezing.h"
 #include "script/invocation.h"
+#include "script/migration.h"
 
 namespace nimbara::script {
-namespace {
-
-// In a migration nil stands for the default in the files, so it gets every other implicit value.
-std::map<std::string, proto::Value> collect_migration_input(const proto::ObjectData& data,
-                                                            const proto::TypeDefinition& type) {
-  std::map<std::string, proto::Value> values = game::collect_saved_fields(data);
-  for (const proto::TypeDefinition::RetiredField& retired : type.retired_fields()) {
-    if (retired.last_version() >= data.state_version())
-      values.try_emplace(retired.field().name(), game::get_implicit_value(retired.field()));
-  }
-  for (const proto::FieldDefinition& field : type.fields()) {
-    if (field.has_changed_default())
-      values.try_emplace(field.name(), game::get_implicit_value(field));
-  }
-  return values;
-}
-
-// A value that equals the default is not saved, but a migration must read it like any other. A
-// field that is newer than `version` - 1 stays nil.
-void insert_defaults(lua_State* state, int table_index, const proto::TypeDefinition& type,
-                     std::uint32_t version) {
-  for (const proto::FieldDefinition& field : type.fields()) {
-    if (field.first_migration_version() == 0 || field.first_migration_version() > version) continue;
-    push_string(state, field.name());
-    const bool is_absent = lua_rawget(state, table_index) == LUA_TNIL;
-    lua_pop(state, 1);
-    if (!is_absent) continue;
-    push_string(state, field.name());
-    push_value(state, field.has_changed_default() ? field.changed_default()
-                                                  : game::get_implicit_value(field));
-    lua_rawset(state, table_index);
-  }
-}
-
-}  // namespace
 
 void Invocation::push_field(ObjectId id, const std::string& name) {
   const proto::FieldDefinition& field = get_field_definition(id, name);
@@ -82,7 +47,8 @@ const proto::TypeDefinition* Invocation::migrate_object(ObjectId id) {
     host_->request_later_definition();
     wait_for_rerun();
   }
-  if (object.data->state_version() < type->version()) run_migrations(object, *type);
+  while (transaction_.get_store().get(id).data->state_version() < type->version())
+    advance_version(id, *type);
   if (revision < type->revision()) game::relocate_fields(transaction_, id);
   return type;
 }
@@ -118,42 +84,17 @@ const proto::FieldDefinition& Invocation::get_field_definition(ObjectId id,
   return *field;
 }
 
-// Without a migration the saved fields stay as they are, also those that the type has lost.
-void Invocation::run_migrations(const Object& object, const proto::TypeDefinition& type) {
-  std::span<const Handler> migrations = handlers_.find(HandlerType::migration, type.name());
-  migrations = {
-      std::ranges::upper_bound(migrations, object.data->state_version(), {}, &Handler::version),
-      migrations.end()};
-  transaction_.set_state_version(object.id, type.version());
-  if (migrations.empty()) return;
-
-  lua_newtable(state_);
-  const int fields = lua_gettop(state_);
-  for (const auto& [name, value] : collect_migration_input(*object.data, type)) {
-    push_string(state_, name);
-    push_value(state_, value);
-    lua_rawset(state_, fields);
-  }
+void Invocation::advance_version(ObjectId id, const proto::TypeDefinition& type) {
   is_migrating_ = true;
   try {
-    for (const Handler& migration : migrations) {
-      insert_defaults(state_, fields, type, migration.version);
-      lua_pushvalue(state_, fields);
-      call_handlers({&migration, 1}, 1);
-    }
+    run_migration_step(state_, transaction_, id, type,
+                       handlers_.find(HandlerType::migration, type.name()));
   } catch (...) {
     is_migrating_ = false;
     throw;
   }
   is_migrating_ = false;
-  game::clear_fields(transaction_, object.id);
-  for (const proto::FieldDefinition& field : type.fields()) {
-    push_string(state_, field.name());
-    lua_rawget(state_, fields);
-    game::set_field(transaction_, object.id, field, read_field_value(state_, field, -1));
-    lua_pop(state_, 1);
-  }
-  lua_pop(state_, 1);
+  game::relocate_fields(transaction_, id);
 }
 
 }  // namespace nimbara::script

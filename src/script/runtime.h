@@ -70,7 +70,8 @@ class Runtime {
                                     const proto::MessagePayload::Script& payload);
   // Runs the actor's find_call_to_retry.
   [[nodiscard]] Outcome retry_call(game::Transaction& transaction, Host& host);
-  // `id` is the actor or among its contents, and game::needs_migration holds for it.
+  // Runs the migrations of one edit. `id` is the actor or among its contents, and
+  // game::needs_migration holds for it.
   [[nodiscard]] Outcome run_migration(game::Transaction& transaction, ObjectId id);
 
  private:

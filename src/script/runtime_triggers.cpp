@@ -165,7 +165,8 @@ Outcome Runtime::run_migration(game::Transaction& transaction, ObjectId id) {
   return invoke(transaction, /*host=*/nullptr, HandlerType::migration,
                 game::get_type_name(transaction.get_object(id)),
                 [&](lua_State* /*state*/, Invocation& invocation, proto::ActionResult& /*result*/) {
-                  static_cast<void>(invocation.migrate_object(id));
+                  invocation.advance_version(
+                      id, *transaction.get_content().find_type(transaction.get_object(id)));
                 });
 }
 

@@ -27,27 +27,30 @@ void FieldUpdater::start_step() {
 
 void FieldUpdater::update_queued_objects(Instant deadline) {
   for (int count = 0; count < max_slice_object_count && !queued_ids_.empty(); ++count) {
-    update_object(queued_ids_.front(), /*may_migrate=*/true);
-    queued_ids_.pop_front();
+    if (update_object(queued_ids_.front(), /*may_migrate=*/true)) queued_ids_.pop_front();
     if (context_.environment.get_time() >= deadline) return;
   }
 }
 
 void FieldUpdater::update_with_contents(ObjectId root, Instant deadline) {
-  update_object(root, context_.environment.get_time() < deadline);
-  for (const ObjectId id : writer_.get_store().collect_contents(root))
-    update_object(id, context_.environment.get_time() < deadline);
+  const auto update_fully = [&](ObjectId id) {
+    while (!update_object(id, context_.environment.get_time() < deadline)) {
+    }
+  };
+  update_fully(root);
+  std::ranges::for_each(writer_.get_store().collect_contents(root), update_fully);
 }
 
-void FieldUpdater::update_object(ObjectId id, bool may_migrate) {
+bool FieldUpdater::update_object(ObjectId id, bool may_migrate) {
   const Object* object = writer_.get_store().find(id);
-  if (object == nullptr) return;
+  if (object == nullptr) return true;
   script::Runtime* runtime = context_.scripts.get_runtime();
   const bool is_migrated_now =
       may_migrate && runtime != nullptr && game::needs_migration(context_.content, *object);
-  if (!is_migrated_now && !game::needs_field_relocation(context_.content, *object)) return;
+  if (!is_migrated_now && !game::needs_field_relocation(context_.content, *object)) return true;
   const Object& root = writer_.get_store().get_root(*object);
-  if (writer_.is_locked(root)) return;  // It is queued again when it is unlocked.
+  if (writer_.is_locked(root)) return true;  // It is queued again when it is unlocked.
+  const std::uint32_t previous_version = object->data->state_version();
   writer_.run_transaction(root.id, "update_fields", [&](game::Transaction& transaction) {
     if (is_migrated_now) {
       const script::Outcome outcome = runtime->run_migration(transaction, id);
@@ -59,6 +62,9 @@ void FieldUpdater::update_object(ObjectId id, bool may_migrate) {
     const proto::Transaction& record = transaction.get_record();
     if (record.operations().empty() && record.events().empty()) throw game::Refusal{};
   });
+  const Object& updated = writer_.get_store().get(id);
+  return updated.data->state_version() == previous_version ||
+         !game::needs_migration(context_.content, updated);
 }
 
 }  // namespace nimbara::simulation

@@ -27,7 +27,8 @@ class FieldUpdater {
   void update_with_contents(ObjectId root, Instant deadline);
 
  private:
-  void update_object(ObjectId id, bool may_migrate);
+  // Returns false if it has run the migrations of one edit, and those of another remain.
+  [[nodiscard]] bool update_object(ObjectId id, bool may_migrate);
 
   SessionContext& context_;
   PartitionWriter& writer_;

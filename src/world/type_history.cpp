@@ -53,8 +53,27 @@ bool inherit_default(const FieldDefinition& previous, FieldDefinition& field) {
   return true;
 }
 
+// Records the settings of `previous`, a field of a type with `version`, if `field` is the first to
+// change them since the type reached that version.
+void inherit_settings(const FieldDefinition& previous, std::uint32_t version,
+                      FieldDefinition& field) {
+  auto& history = *field.mutable_former_settings() = previous.former_settings();
+  const bool has_changed = previous.type() != field.type() ||
+                           previous.visibility() != field.visibility() ||
+                           !game::are_equal(previous.changed_default(), field.changed_default());
+  if (!has_changed || (!history.empty() && history.rbegin()->last_version() == version)) return;
+  FieldDefinition::FormerSettings& settings = *history.Add();
+  settings.set_last_version(version);
+  settings.set_type(previous.type());
+  settings.set_visibility(previous.visibility());
+  if (previous.has_changed_default())
+    *settings.mutable_changed_default() = previous.changed_default();
+}
+
 void inherit_history(const TypeDefinition& previous, TypeDefinition& type) {
   check_versions(previous, type);
+  *type.mutable_former_versions() = previous.former_versions();
+  if (type.version() > previous.version()) type.add_former_versions(previous.version());
   // The fields whose values an object of the previous version has.
   std::map<std::string, FieldDefinition> saved_fields;
   for (const FieldDefinition& field : previous.fields()) saved_fields[field.name()] = field;
@@ -81,6 +100,7 @@ void inherit_history(const TypeDefinition& previous, TypeDefinition& type) {
     }
     is_new_revision = is_new_revision || saved->second.visibility() != field.visibility();
     if (inherit_default(saved->second, field)) {
+      inherit_settings(saved->second, previous.version(), field);
       field.set_first_migration_version(saved->second.first_migration_version());
       if (field.first_migration_version() == 0 && type.version() > previous.version())
         field.set_first_migration_version(previous.version() + 1);
@@ -93,11 +113,12 @@ void inherit_history(const TypeDefinition& previous, TypeDefinition& type) {
     }
   }
 
-  for (auto& [name, field] : saved_fields) {
+  for (const auto& [name, field] : saved_fields) {
     is_new_revision = is_new_revision || field.visibility() != FieldDefinition::VISIBILITY_SERVER;
-    field.set_visibility(FieldDefinition::VISIBILITY_SERVER);
     TypeDefinition::RetiredField& retired = *type.add_retired_fields();
-    *retired.mutable_field() = std::move(field);
+    *retired.mutable_field() = field;
+    retired.mutable_field()->set_visibility(FieldDefinition::VISIBILITY_SERVER);
+    inherit_settings(field, previous.version(), *retired.mutable_field());
     retired.set_last_version(previous.version());
   }
   type.set_revision(previous.revision() + (is_new_revision ? 1 : 0));

@@ -1,0 +1,23 @@
+# Dormant objects migrated differently from live ones
+
+- **Found by** an independent model tester of scripts and world files, in two cases.
+- **Symptom.** An offline player's 400 became 0, while an online player kept it. Either a later edit had
+  changed the default of a renamed field, or had removed a field that was then restored.
+- **Cause.** Old migrations ran against today's fields. A changed default or a later removal made a new
+  field non-nil, and the result kept only the current fields. For the same reason, `nil` took a later
+  default, integers were not converted between migrations, dropped fields reached later migrations, and
+  the whole chain had one budget.
+- **Fix.** `apply` records the versions that the type really had, and each field's former type,
+  visibility and default. An object is migrated in those steps, each saved by itself. A section that a
+  change of visibility had overfilled no longer fails every later migration.
+- **Rejected.** A copy of all fields per version grows with fields times versions, and stored
+  definitions have none. Saving after every migration would drop the intermediate field of a version
+  that an edit skipped; so versions of earlier releases count as skipped, and run as one chain.
+- **Wrong first attempt.** It required each version's former types. A migration that had failed on a
+  wrongly declared type could then never be corrected by editing the field. Values that don't fit now
+  pass on to the next edit.
+- **One difference stays.** If a migration writes an undeclared field that a later edit of the same
+  version declares, dormant objects keep the value that live ones dropped. Dropping it would lose data
+  when one edit corrects a failing migration and adds its field.
+- **Tests.** `DormantMigrationTest`. Its random edits failed at the first seed before the fix.
+- **Cost.** A few bytes of history per edited field and version, and one transaction per missed version.

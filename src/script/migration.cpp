@@ -1,0 +1,138 @@
+#include "script/migration.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "game/custom_fields.h"
+#include "script/values.h"
+
+namespace nimbara::script {
+namespace {
+
+// A field, and the versions of its type that had it.
+struct VersionedField {
+  proto::FieldDefinition definition;
+  std::uint32_t first_version = 0;
+  std::uint32_t last_version = 0;
+
+  [[nodiscard]] bool is_in_version(std::uint32_t version) const {
+    return first_version <= version && version <= last_version;
+  }
+};
+
+// Returns the current and the retired fields, with the settings that they had when the type reached
+// `version`.
+std::vector<VersionedField> collect_fields(const proto::TypeDefinition& type,
+                                           std::uint64_t version) {
+  std::vector<VersionedField> fields;
+  const auto add_field = [&](proto::FieldDefinition field, std::uint32_t last_version) {
+    const auto settings =
+        std::ranges::lower_bound(field.former_settings(), version, {},
+                                 &proto::FieldDefinition::FormerSettings::last_version);
+    if (settings != field.former_settings().end()) {
+      field.set_type(settings->type());
+      field.set_visibility(settings->visibility());
+      field.clear_changed_default();
+      if (settings->has_changed_default())
+        *field.mutable_changed_default() = settings->changed_default();
+    }
+    const std::uint32_t first_version =
+        field.first_migration_version() == 0 ? last_version : field.first_migration_version() - 1;
+    fields.push_back({std::move(field), first_version, last_version});
+  };
+  for (const proto::FieldDefinition& field : type.fields()) add_field(field, type.version());
+  for (const proto::TypeDefinition::RetiredField& retired : type.retired_fields())
+    add_field(retired.field(), retired.last_version());
+  return fields;
+}
+
+std::uint32_t get_next_version(const proto::TypeDefinition& type, std::uint32_t version) {
+  const auto next = std::ranges::upper_bound(type.former_versions(), version);
+  return next == type.former_versions().end() ? type.version() : *next;
+}
+
+// Does nothing if the table at the top of the stack has `name`.
+void insert_value(lua_State* state, const std::string& name, const proto::Value& value) {
+  push_string(state, name);
+  const bool is_absent = lua_rawget(state, -2) == LUA_TNIL;
+  lua_pop(state, 1);
+  if (!is_absent) return;
+  push_string(state, name);
+  push_value(state, value);
+  lua_rawset(state, -3);
+}
+
+// Edits the table at the top of the stack. `previous_version` is that of the migration that has
+// edited it last, or 0.
+void call_migration(lua_State* state, const Handler& migration,
+                    std::span<const VersionedField> fields, std::uint32_t previous_version) {
+  // A value that equals the first default is not saved, but a migration reads it like any other.
+  for (const VersionedField& field : fields) {
+    if (!field.is_in_version(migration.version - 1)) continue;
+    const bool was_left_nil = field.first_version < previous_version;
+    insert_value(state, field.definition.name(),
+                 was_left_nil && field.definition.has_changed_default()
+                     ? field.definition.changed_default()
+                     : game::get_implicit_value(field.definition));
+  }
+  lua_rawgeti(state, LUA_REGISTRYINDEX, migration.reference);
+  lua_pushvalue(state, -2);
+  lua_call(state, 1, 0);
+}
+
+// Saves the table at the top of the stack. If its values don't fit the fields of `version`, fails
+// if `is_required`, and otherwise returns false.
+bool save_values(lua_State* state, game::Transaction& transaction, const Object& object,
+                 std::span<const VersionedField> fields, std::uint32_t version, bool is_required) {
+  std::vector<game::FieldAssignment> assignments;
+  for (const VersionedField& field : fields) {
+    if (!field.is_in_version(version)) continue;
+    push_string(state, field.definition.name());
+    const bool is_nil = lua_rawget(state, -2) == LUA_TNIL;
+    proto::Value value =
+        is_required ? read_field_value(state, field.definition, -1) : read_value(state, -1);
+    lua_pop(state, 1);
+    if (!is_nil && !game::convert_to_field_type(field.definition, value)) return false;
+    assignments.push_back({&field.definition, std::move(value)});
+  }
+  if (!game::fits_section_limits(*object.data, assignments)) {
+    game::require(!is_required, proto::RESULT_LIMIT_EXCEEDED);
+    return false;
+  }
+  transaction.set_state_version(object.id, version);
+  game::replace_fields(transaction, object.id, assignments);
+  return true;
+}
+
+}  // namespace
+
+void run_migration_step(lua_State* state, game::Transaction& transaction, ObjectId id,
+                        const proto::TypeDefinition& type, std::span<const Handler> migrations) {
+  const Object object = transaction.get_object(id);
+  std::uint32_t version = object.data->state_version();
+  auto migration = std::ranges::upper_bound(migrations, version, {}, &Handler::version);
+  version = get_next_version(type, version);
+  // Without a migration the saved fields stay as they are, also those that the type has lost.
+  if (migration == migrations.end() || migration->version > version)
+    return transaction.set_state_version(id, version);
+
+  lua_newtable(state);
+  for (const auto& [name, value] : game::collect_saved_fields(*object.data))
+    insert_value(state, name, value);
+  // Values that don't fit a version would have failed in a live object too. A later edit may be the
+  // correction, so they pass on to it.
+  for (std::uint32_t previous_version = 0;; version = get_next_version(type, version)) {
+    const std::vector<VersionedField> fields = collect_fields(type, version);
+    for (; migration != migrations.end() && migration->version <= version; ++migration)
+      call_migration(state, *migration, fields,
+                     std::exchange(previous_version, migration->version));
+    if (save_values(state, transaction, object, fields, version, /*is_required=*/false)) break;
+    if (version < type.version()) continue;
+    save_values(state, transaction, object, collect_fields(type, version + 1ULL), version,
+                /*is_required=*/true);
+    break;
+  }
+  lua_pop(state, 1);
+}
+
+}  // namespace nimbara::script
