@@ -32,6 +32,7 @@ int send_message(lua_State* state, Invocation& invocation) {
   const ObjectId target = read_object_id(state, 2);
   proto::MessagePayload payload;
   payload.mutable_script()->set_name(read_name(state, 3));
+  payload.mutable_script()->set_definition_version(invocation.get_definition_version());
   const int contents = push_options(state, 4, {"arguments", "money", "items"});
   *payload.mutable_script()->mutable_arguments() = read_value(state, contents);
   const std::int64_t amount =
@@ -114,7 +115,7 @@ int set_timer(lua_State* state, Invocation& invocation) {
   const Object root = invocation.read_root(1);
   proto::ScriptState script_state = get_script_state(root);
   add_timer(script_state, std::move(timer));
-  set_script_state(transaction, root.id, std::move(script_state));
+  invocation.save_script_state(root.id, std::move(script_state));
   return 0;
 }
 

@@ -40,6 +40,8 @@ int claim_key(lua_State* state, Invocation& invocation) {
   const std::string key = read_name(state, 2);
   luaL_argcheck(state, !key.starts_with("account:"), 2, "the prefix 'account:' is reserved");
   invocation.get_transaction().begin_key_claim(object.id, key);
+  const Object root = invocation.get_transaction().get_store().get_root(object);
+  invocation.save_script_state(root.id, get_script_state(root));
   return 0;
 }
 
@@ -61,6 +63,8 @@ int create_object(lua_State* state, Invocation& invocation) {
   type != nullptr ? request.set_type_name(name) : request.set_kind(kind);
   if (kind != proto::KIND_ACCOUNT) *request.mutable_pose() = to_proto(read_pose(state, options));
   const ObjectId id = game::create_object(transaction, Object{}, request);
+  if (!invocation.get_handlers().find(HandlerType::create, name).empty())
+    invocation.save_script_state(id, {});
   apply_object_options(state, id, options + 1);
   push_object(state, id);
   return 1;

@@ -2,17 +2,42 @@
 
 #include <algorithm>
 
+#include "game/privileged_actions.h"
 #include "script/limits.h"
 
 namespace nimbara::script {
 namespace {
 
-// Returns the first type of the pair of handlers that alternate, or no value.
-std::optional<HandlerType> find_presence_type(HandlerType type) {
-  if (type == HandlerType::login || type == HandlerType::logout) return HandlerType::login;
-  if (type == HandlerType::zone_enter || type == HandlerType::zone_leave)
-    return HandlerType::zone_enter;
+HandlerType get_type(const Call& call) { return static_cast<HandlerType>(call.handler_type()); }
+
+// Returns the type that alternates with `type`, if any.
+std::optional<HandlerType> find_opposite_type(HandlerType type) {
+  if (type == HandlerType::login) return HandlerType::logout;
+  if (type == HandlerType::logout) return HandlerType::login;
+  if (type == HandlerType::zone_enter) return HandlerType::zone_leave;
+  if (type == HandlerType::zone_leave) return HandlerType::zone_enter;
   return std::nullopt;
+}
+
+// Alternating calls stay in their root while they fit, because later ones must wait for them.
+void move_excess_calls(game::Transaction& transaction, proto::ScriptState& state) {
+  proto::ScriptState remaining;
+  proto::ScriptState overflow;
+  std::size_t alternating_byte_count = 0;
+  for (const Call& call : state.failed_calls()) {
+    const bool is_alternating = find_opposite_type(get_type(call)).has_value();
+    if (is_alternating) alternating_byte_count += call.ByteSizeLong();
+    const bool stays = is_alternating && alternating_byte_count <= max_alternating_call_byte_count;
+    *(stays ? remaining : overflow).add_failed_calls() = call;
+  }
+  if (game::count_bytes(overflow.failed_calls()) <= max_failed_call_byte_count) return;
+  for (Call& call : *overflow.mutable_failed_calls())
+    call.set_root(to_number(transaction.get_actor_id()));
+  proto::Action::CreateObject request;
+  request.set_kind(proto::KIND_ACCOUNT);
+  set_script_state(transaction, game::create_object(transaction, Object{}, request),
+                   std::move(overflow));
+  state.mutable_failed_calls()->Swap(remaining.mutable_failed_calls());
 }
 
 Duration get_backoff(std::uint32_t previous_error_count) {
@@ -32,22 +57,54 @@ Call make_call(HandlerType type, const std::string& name,
   return call;
 }
 
-void add_failed_call(proto::ScriptState& state, Call call, std::uint64_t definition_version) {
+void keep_failed_call(game::Transaction& transaction, Call call, std::uint64_t definition_version) {
+  proto::ScriptState state = get_script_state(transaction.get_actor());
   call.set_definition_version(definition_version);
   *state.add_failed_calls() = std::move(call);
-  if (game::count_bytes(state.failed_calls()) > max_failed_call_byte_count)
-    state.mutable_failed_calls()->RemoveLast();
+  move_excess_calls(transaction, state);
+  set_script_state(transaction, transaction.get_actor_id(), std::move(state));
 }
 
-void erase_superseded_calls(proto::ScriptState& state, HandlerType type, const std::string& name) {
-  const std::optional<HandlerType> presence_type = find_presence_type(type);
-  if (!presence_type) return;
-  auto& calls = *state.mutable_failed_calls();
-  const auto is_superseded = [&](const Call& call) {
-    return call.name() == name &&
-           find_presence_type(static_cast<HandlerType>(call.handler_type())) == presence_type;
-  };
-  calls.erase(std::remove_if(calls.begin(), calls.end(), is_superseded), calls.end());
+bool is_overflow_account(const proto::ScriptState& state) {
+  return !state.failed_calls().empty() && state.failed_calls(0).root() != 0;
+}
+
+void record_retry(game::Transaction& transaction, int index,
+                  std::optional<std::uint64_t> failed_definition_version) {
+  const ObjectId actor = transaction.get_actor_id();
+  if (!transaction.get_store().contains(actor)) return;
+  proto::ScriptState state = get_script_state(transaction.get_actor());
+  Call& call = *state.mutable_failed_calls(index);
+  if (failed_definition_version) {
+    call.set_definition_version(*failed_definition_version);
+    call.set_is_due(false);
+  } else if (const auto opposite_type = find_opposite_type(get_type(call));
+             opposite_type && call.successor_count() > 0) {
+    call.set_handler_type(static_cast<std::uint32_t>(*opposite_type));
+    call.set_successor_count(call.successor_count() - 1);
+  } else if (is_overflow_account(state) && state.failed_calls_size() == 1) {
+    return transaction.delete_with_contents(actor);
+  } else {
+    state.mutable_failed_calls()->DeleteSubrange(index, 1);
+  }
+  set_script_state(transaction, actor, std::move(state));
+}
+
+bool queue_behind_failed_call(proto::ScriptState& state, HandlerType type, const std::string& name,
+                              std::uint64_t definition_version) {
+  const std::optional<HandlerType> opposite_type = find_opposite_type(type);
+  if (!opposite_type) return false;
+  for (Call& call : *state.mutable_failed_calls()) {
+    if (call.name() != name || (get_type(call) != type && get_type(call) != opposite_type))
+      continue;
+    // Two of one type had an opposite one between them, which had no handler and so no trigger.
+    const bool repeats_type = (get_type(call) == type) == (call.successor_count() % 2 == 0);
+    call.set_successor_count(call.successor_count() + (repeats_type ? 2 : 1));
+    call.set_definition_version(std::max(call.definition_version(), definition_version));
+    call.set_is_due(true);
+    return true;
+  }
+  return false;
 }
 
 std::optional<Timer> make_next_timer(Timer timer, std::int64_t due_time_us, std::int64_t now_us,
@@ -71,7 +128,10 @@ std::optional<Timer> make_next_timer(Timer timer, std::int64_t due_time_us, std:
 std::optional<int> find_call_to_retry(const proto::ScriptState& state,
                                       std::uint64_t definition_version) {
   for (int index = 0; index < state.failed_calls_size(); ++index) {
-    if (state.failed_calls(index).definition_version() < definition_version) return index;
+    const Call& call = state.failed_calls(index);
+    if (call.definition_version() < definition_version ||
+        (call.is_due() && call.definition_version() == definition_version))
+      return index;
   }
   return std::nullopt;
 }

@@ -12,11 +12,18 @@ using Call = proto::ScriptState::FailedCall;
 [[nodiscard]] Call make_call(HandlerType type, const std::string& name,
                              std::initializer_list<proto::Value> arguments);
 
-// Does nothing beyond max_failed_call_byte_count.
-void add_failed_call(proto::ScriptState& state, Call call, std::uint64_t definition_version);
-// A login or logout replaces a failed one, as does a change of the same zone. A late run would
-// otherwise report a state that has ended.
-void erase_superseded_calls(proto::ScriptState& state, HandlerType type, const std::string& name);
+// Saves `call` in the actor. Calls that no longer fit move to a new overflow account, which stays
+// live until they have completed.
+void keep_failed_call(game::Transaction& transaction, Call call, std::uint64_t definition_version);
+[[nodiscard]] bool is_overflow_account(const proto::ScriptState& state);
+// Updates the actor's kept call at `index` after another run of it.
+void record_retry(game::Transaction& transaction, int index,
+                  std::optional<std::uint64_t> failed_definition_version);
+// A login or logout waits for a kept one, as does a change of the same zone, so that they still
+// alternate. Makes that call due, or returns false if there is none.
+[[nodiscard]] bool queue_behind_failed_call(proto::ScriptState& state, HandlerType type,
+                                            const std::string& name,
+                                            std::uint64_t definition_version);
 
 // Returns the timer that follows a run at `now_us`, which was due at `due_time_us`, if any. After a
 // failure it is the same timer with an exponential backoff.
@@ -24,7 +31,8 @@ void erase_superseded_calls(proto::ScriptState& state, HandlerType type, const s
     Timer timer, std::int64_t due_time_us, std::int64_t now_us,
     std::optional<std::uint64_t> failed_definition_version);
 
-// Both find one that has failed under a version below `definition_version`. This returns its index.
+// Both find one that has failed under a version below `definition_version`. This also finds a due
+// one, and returns the index.
 [[nodiscard]] std::optional<int> find_call_to_retry(const proto::ScriptState& state,
                                                     std::uint64_t definition_version);
 [[nodiscard]] const Timer* find_timer_to_retry(const proto::ScriptState& state,

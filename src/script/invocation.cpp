@@ -15,12 +15,13 @@ constexpr std::size_t bytes_per_instruction = 8;
 }  // namespace
 
 Invocation::Invocation(Sandbox& sandbox, const HandlerTable& handlers,
-                       game::Transaction& transaction, Host* host)
+                       game::Transaction& transaction, Host* host, std::uint64_t definition_version)
     : sandbox_(sandbox),
       state_(sandbox.get_state()),
       handlers_(handlers),
       transaction_(transaction),
       host_(host),
+      definition_version_(definition_version),
       parties_{transaction.get_actor_id()} {
   sandbox_.invocation = this;
   sandbox_.reset_budget(handler_budget);
@@ -76,6 +77,11 @@ std::uint64_t Invocation::draw_random_number() {
   bits = (bits ^ (bits >> 30U)) * 0xBF58476D1CE4E5B9U;
   bits = (bits ^ (bits >> 27U)) * 0x94D049BB133111EBU;
   return bits ^ (bits >> 31U);
+}
+
+void Invocation::save_script_state(ObjectId root, proto::ScriptState state) {
+  raise_definition_version(state, definition_version_);
+  set_script_state(transaction_, root, std::move(state));
 }
 
 const Object* Invocation::find_object(ObjectId id) {

@@ -14,7 +14,7 @@ class Invocation {
  public:
   // `host` is null for a migration alone, which can't use the API.
   Invocation(Sandbox& sandbox, const HandlerTable& handlers, game::Transaction& transaction,
-             Host* host);
+             Host* host, std::uint64_t definition_version);
   ~Invocation();
   Invocation(const Invocation&) = delete;
   Invocation& operator=(const Invocation&) = delete;
@@ -30,6 +30,9 @@ class Invocation {
   [[nodiscard]] Host& get_host() { return *host_; }
   [[nodiscard]] const HandlerTable& get_handlers() const { return handlers_; }
   [[nodiscard]] std::uint64_t draw_random_number();
+  [[nodiscard]] std::uint64_t get_definition_version() const { return definition_version_; }
+  // Saves the state of a root that this handler has given work, which earlier scripts leave alone.
+  void save_script_state(ObjectId root, proto::ScriptState state);
 
   // Ends the handler if the object may be elsewhere. A held object is found only after its root,
   // because the log can't locate one, and the answer must not depend on the owner.
@@ -70,6 +73,7 @@ class Invocation {
   const HandlerTable& handlers_;
   game::Transaction& transaction_;
   Host* host_;
+  std::uint64_t definition_version_;
   std::optional<std::uint64_t> random_state_;
   bool must_rerun_ = false;
   bool is_migrating_ = false;

@@ -8,8 +8,9 @@
 
 namespace nimbara::script {
 
-PresenceRules::PresenceRules(const game::Content& content, const HandlerTable& handlers)
-    : handlers_(handlers) {
+PresenceRules::PresenceRules(const game::Content& content, const HandlerTable& handlers,
+                             std::uint64_t definition_version)
+    : handlers_(handlers), definition_version_(definition_version) {
   for (const proto::Zone& zone : content.get_message().zones()) {
     if (!handlers.find(HandlerType::zone_enter, zone.name()).empty() ||
         !handlers.find(HandlerType::zone_leave, zone.name()).empty()) {
@@ -38,11 +39,15 @@ bool PresenceRules::update_state(const Object& character, proto::ScriptState& st
   bool has_changed = false;
   const auto record_change = [&](Trigger::Type type, HandlerType handler, const std::string& name) {
     if (state.triggers_size() >= max_trigger_count) return false;
-    if (!handlers_.find(handler, name).empty()) add_trigger(state, type, name);
+    if (!handlers_.find(handler, name).empty()) add_trigger(state, type, name, definition_version_);
     return has_changed = true;
   };
-  const std::vector<std::string> names = find_zones(character);
   auto& saved_names = *state.mutable_zones();
+  // A later definition may have other zones.
+  const bool keeps_zones =
+      character.layers != 0 && state.definition_version() > definition_version_;
+  const std::vector<std::string> names =
+      keeps_zones ? std::vector(saved_names.begin(), saved_names.end()) : find_zones(character);
   for (auto name = saved_names.begin(); name != saved_names.end();) {
     const bool has_left = !std::ranges::binary_search(names, *name) &&
                           record_change(Trigger::TYPE_ZONE_LEAVE, HandlerType::zone_leave, *name);
@@ -68,8 +73,10 @@ bool PresenceRules::update_state(const Object& character, proto::ScriptState& st
       state.add_zones(name);
     }
   }
-  if (has_changed) std::sort(saved_names.begin(), saved_names.end());
-  return has_changed;
+  if (!has_changed) return false;
+  std::sort(saved_names.begin(), saved_names.end());
+  raise_definition_version(state, definition_version_);
+  return true;
 }
 
 std::vector<std::string> PresenceRules::find_zones(const Object& character) const {

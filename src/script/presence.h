@@ -8,7 +8,8 @@ namespace nimbara::script {
 
 class PresenceRules {
  public:
-  PresenceRules(const game::Content& content, const HandlerTable& handlers);
+  PresenceRules(const game::Content& content, const HandlerTable& handlers,
+                std::uint64_t definition_version);
 
   [[nodiscard]] bool has_zones() const { return !zones_.empty(); }
   // Returns how far `pose` can move along each axis without entering or leaving a zone.
@@ -26,6 +27,7 @@ class PresenceRules {
   [[nodiscard]] std::vector<std::string> find_zones(const Object& character) const;
 
   const HandlerTable& handlers_;
+  std::uint64_t definition_version_;
   std::vector<Zone> zones_;  // Those with a handler, ascending by name.
 };
 

@@ -40,7 +40,7 @@ void require_nearby(const game::Transaction& transaction, ObjectId target_id) {
 Runtime::Runtime(const game::Content& content, std::uint64_t definition_version)
     : sandbox_(std::make_unique<Sandbox>()),
       load_errors_(load_scripts(*sandbox_, handlers_, content, node_load_budget)),
-      presence_rules_(content, handlers_),
+      presence_rules_(content, handlers_, definition_version),
       definition_version_(definition_version) {}
 
 Runtime::~Runtime() = default;
@@ -96,7 +96,7 @@ Outcome Runtime::invoke(game::Transaction& transaction, Host* host, HandlerType 
   if (!handlers_.find(type, name).empty()) transaction.get_record().set_handler(handler);
   const game::Transaction::Savepoint savepoint = transaction.get_savepoint();
   Outcome outcome;
-  Invocation invocation(*sandbox_, handlers_, transaction, host);
+  Invocation invocation(*sandbox_, handlers_, transaction, host, definition_version_);
   const std::optional<Failure> failure = sandbox_->run([&](lua_State* state) {
     if (const auto entry = quarantined_handlers_.find(handler);
         entry != quarantined_handlers_.end()) {

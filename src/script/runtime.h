@@ -83,6 +83,7 @@ class Runtime {
   // Returns whether the rate limit of `handler` has room for a script_error event.
   [[nodiscard]] bool admit_error_event(const game::Transaction& transaction,
                                        const std::string& handler);
+  [[nodiscard]] Outcome invoke_call(game::Transaction& transaction, Host& host, const Call& call);
   // Saves `call` in the actor if it fails.
   [[nodiscard]] Outcome run_call(game::Transaction& transaction, Host& host, Call call);
   [[nodiscard]] Outcome run_hooked_action(game::Transaction& transaction, Host& host,

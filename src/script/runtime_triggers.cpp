@@ -81,8 +81,10 @@ Outcome Runtime::run_trigger(game::Transaction& transaction, Host& host) {
     if (!key_owner) return {.must_rerun = true, .parties = {root}};
   }
   script_state.mutable_triggers()->DeleteSubrange(0, 1);
-  erase_superseded_calls(script_state, type, trigger.name());
+  const bool is_queued =
+      queue_behind_failed_call(script_state, type, trigger.name(), definition_version_);
   set_script_state(transaction, root, std::move(script_state));
+  if (is_queued) return {};
   if (key_owner) {
     return run_call(transaction, host,
                     make_claim_call(subject, trigger.name(), *key_owner == subject));
@@ -153,12 +155,12 @@ Outcome Runtime::run_message(game::Transaction& transaction, Host& host,
 }
 
 Outcome Runtime::retry_call(game::Transaction& transaction, Host& host) {
-  proto::ScriptState script_state = get_script_state(transaction.get_actor());
+  const proto::ScriptState script_state = get_script_state(transaction.get_actor());
   const int index = find_call_to_retry(script_state, definition_version_).value();
-  Call call = script_state.failed_calls(index);
-  script_state.mutable_failed_calls()->DeleteSubrange(index, 1);
-  set_script_state(transaction, transaction.get_actor_id(), std::move(script_state));
-  return run_call(transaction, host, std::move(call));
+  Outcome outcome = invoke_call(transaction, host, script_state.failed_calls(index));
+  record_retry(transaction, index,
+               outcome.has_failed() ? std::optional(definition_version_) : std::nullopt);
+  return outcome;
 }
 
 Outcome Runtime::run_migration(game::Transaction& transaction, ObjectId id) {
@@ -170,18 +172,22 @@ Outcome Runtime::run_migration(game::Transaction& transaction, ObjectId id) {
                 });
 }
 
-Outcome Runtime::run_call(game::Transaction& transaction, Host& host, Call call) {
+Outcome Runtime::invoke_call(game::Transaction& transaction, Host& host, const Call& call) {
   const auto type = static_cast<HandlerType>(call.handler_type());
-  Outcome outcome =
-      invoke(transaction, &host, type, call.name(),
-             [&](lua_State* state, Invocation& invocation, proto::ActionResult& /*result*/) {
-               for (const proto::Value& argument : call.arguments()) push_value(state, argument);
-               invocation.call_handlers(handlers_.find(type, call.name()), call.arguments_size());
-             });
-  if (!outcome.has_failed()) return outcome;
-  proto::ScriptState script_state = get_script_state(transaction.get_actor());
-  add_failed_call(script_state, std::move(call), definition_version_);
-  set_script_state(transaction, transaction.get_actor_id(), std::move(script_state));
+  return invoke(transaction, &host, type, call.name(),
+                [&](lua_State* state, Invocation& invocation, proto::ActionResult& /*result*/) {
+                  // The root counts as read, like an actor, and its calls end with it.
+                  if (call.root() != 0 && invocation.find_object(ObjectId{call.root()}) == nullptr)
+                    return;
+                  for (const proto::Value& argument : call.arguments()) push_value(state, argument);
+                  invocation.call_handlers(handlers_.find(type, call.name()),
+                                           call.arguments_size());
+                });
+}
+
+Outcome Runtime::run_call(game::Transaction& transaction, Host& host, Call call) {
+  Outcome outcome = invoke_call(transaction, host, call);
+  if (outcome.has_failed()) keep_failed_call(transaction, std::move(call), definition_version_);
   return outcome;
 }
 

@@ -17,13 +17,17 @@ void set_script_state(game::Transaction& transaction, ObjectId root, proto::Scri
   transaction.set_state(root, server_state);
 }
 
+void raise_definition_version(proto::ScriptState& state, std::uint64_t definition_version) {
+  state.set_definition_version(std::max(state.definition_version(), definition_version));
+}
+
 void add_trigger(proto::ScriptState& state, Trigger::Type type, const std::string& name,
-                 ObjectId subject) {
+                 std::uint64_t definition_version) {
   game::require(state.triggers_size() < max_trigger_count, proto::RESULT_LIMIT_EXCEEDED);
   Trigger& trigger = *state.add_triggers();
   trigger.set_type(type);
   trigger.set_name(name);
-  trigger.set_subject(to_number(subject));
+  trigger.set_definition_version(definition_version);
 }
 
 void add_timer(proto::ScriptState& state, Timer timer) {

@@ -24,16 +24,22 @@ proto::MessagePayload parse_payload(const proto::Message& message) {
 void ScriptSystem::refresh_root(const Object& root) {
   const script::Runtime* runtime = context_.scripts.get_runtime();
   if (messages_.contains(root.id)) due_ids_.insert(root.id);
+  proto::ScriptState state = script::get_script_state(root);
+  const std::uint64_t version = context_.scripts.get_definition_version();
+  if (state.definition_version() > version || script::is_overflow_account(state) ||
+      (runtime == nullptr && !root.has_pose && !state.timers().empty())) {
+    reload_waiting_ids_.insert(root.id);
+  } else {
+    reload_waiting_ids_.erase(root.id);
+  }
   if (runtime == nullptr) {
     timers_.remove_root(root.id);
     zone_watches_.erase(root.id);
     return;
   }
-  proto::ScriptState state = script::get_script_state(root);
   timers_.refresh_root(root.id, state, context_.get_world_time());
   if (runtime->needs_initialization(root, state)) new_ids_.insert(root.id);
   if (update_presence(root, state) || !state.triggers().empty()) due_ids_.insert(root.id);
-  const std::uint64_t version = context_.scripts.get_definition_version();
   if (script::find_call_to_retry(state, version) ||
       script::find_timer_to_retry(state, version) != nullptr)
     due_ids_.insert(root.id);
@@ -50,6 +56,7 @@ void ScriptSystem::release_root(ObjectId id) {
   due_ids_.erase(id);
   action_id_counts_.erase(id);
   new_ids_.erase(id);
+  reload_waiting_ids_.erase(id);
   costs_.remove_root(id);
   timers_.remove_root(id);
   zone_watches_.erase(id);
@@ -80,6 +87,7 @@ bool ScriptSystem::queue_message(const proto::Message& message) {
 
 bool ScriptSystem::has_work(ObjectId id) const {
   return due_ids_.contains(id) || new_ids_.contains(id) || other_jobs_.contains(id) ||
+         messages_.contains(id) || reload_waiting_ids_.contains(id) ||
          writer_.get_key_claims().find_claim(id) || is_pinned({&id, 1});
 }
 
@@ -144,21 +152,23 @@ bool ScriptSystem::run_next_handler(ObjectId id) {
     timers_.refresh_root(id, state, context_.get_world_time());
     if (update_presence(*root, state)) return save_state(id, "script_presence", state);
     if (is_waiting) return false;
+    const std::uint64_t version = context_.scripts.get_definition_version();
+    const bool is_up_to_date = state.definition_version() <= version;
     if (runtime->needs_initialization(*root, state)) {
-      return run_transaction(id, "script_create",
+      return is_up_to_date &&
+             run_transaction(id, "script_create",
                              std::bind_front(&script::Runtime::run_initialization, runtime));
     }
-    const std::uint64_t version = context_.scripts.get_definition_version();
     if (script::find_call_to_retry(state, version)) {
       return run_transaction(id, "script_retry",
                              std::bind_front(&script::Runtime::retry_call, runtime));
     }
-    if (!state.triggers().empty()) {
+    if (!state.triggers().empty() && state.triggers(0).definition_version() <= version) {
       return run_transaction(id, "script_trigger",
                              std::bind_front(&script::Runtime::run_trigger, runtime));
     }
     if (const auto claim = writer_.get_key_claims().find_claim(id);
-        claim && claim->is_granted.has_value()) {
+        is_up_to_date && claim && claim->is_granted.has_value()) {
       return run_transaction(id, "script_trigger",
                              [&](game::Transaction& transaction, script::Host& host) {
                                return runtime->run_claim_outcome(transaction, host, claim->claimant,
@@ -168,7 +178,7 @@ bool ScriptSystem::run_next_handler(ObjectId id) {
     std::optional<TimerQueue::DueTimer> due = timers_.find_due_timer(id, state);
     if (const script::Timer* failed = script::find_timer_to_retry(state, version))
       due = {*failed, failed->due_time_us()};
-    if (due) {
+    if (is_up_to_date && due) {
       return run_transaction(
           id, "script_timer", [&](game::Transaction& transaction, script::Host& host) {
             return runtime->run_timer(transaction, host, due->timer, due->due_time_us);
@@ -183,7 +193,16 @@ bool ScriptSystem::run_next_handler(ObjectId id) {
 
 bool ScriptSystem::run_message(ObjectId id) {
   std::deque<proto::Message>& queue = messages_.at(id);
-  const proto::Message& message = queue.front();
+  const auto entry = std::ranges::find_if(queue, [&](const proto::Message& queued) {
+    return parse_payload(queued).script().definition_version() <=
+           context_.scripts.get_definition_version();
+  });
+  if (entry == queue.end()) {
+    other_jobs_.erase(id);
+    return false;
+  }
+  const proto::Message& message = *entry;
+  const auto index = entry - queue.begin();
   if (script::Runtime* runtime = context_.scripts.get_runtime()) {
     const auto handler = [&](game::Transaction& transaction, script::Host& host) {
       return runtime->run_message(transaction, host, message, parse_payload(message).script());
@@ -197,7 +216,7 @@ bool ScriptSystem::run_message(ObjectId id) {
     writer_.receive_message(message);
   }
   message_keys_.erase(get_key(message));
-  queue.pop_front();
+  queue.erase(queue.begin() + index);
   if (queue.empty()) messages_.erase(id);
   return true;
 }

@@ -119,6 +119,7 @@ class ScriptSystem {
   ObjectId last_run_id_{};
   // They become due in the next step, so a handler that creates its own type can't hold up a step.
   std::set<ObjectId> new_ids_;
+  std::set<ObjectId> reload_waiting_ids_;  // They have work for later scripts, so they stay live.
   TimerQueue timers_;
   HashMap<ObjectId, ZoneWatch> zone_watches_;
   HashMap<ObjectId, std::deque<proto::Message>> messages_;  // By target.

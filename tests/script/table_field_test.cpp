@@ -67,6 +67,15 @@ TEST_F(TableFieldTest, PcallCatchesNoLimitOfAValue) {
   }
 }
 
+TEST_F(TableFieldTest, ReadingAnEmptyDefaultChangesNothing) {
+  proto::Content content = make_content(
+      "nimbara.define_action('read', function(actor) return #actor.fields.history end)");
+  content.mutable_types(0)->mutable_fields(3)->mutable_default_value()->mutable_table();
+  load_content(content);
+  ASSERT_EQ(format_detail(perform_action(make_script_action("read")).result), "integer: 0");
+  EXPECT_TRUE(game::collect_saved_fields(*store_.get(alice).data).empty());
+}
+
 // The model is an ordinary table, to which the statements of failed calls are never applied.
 TEST_F(TableFieldTest, RandomStatementsMatchOrdinaryTables) {
   const std::string body = R"(

@@ -105,7 +105,7 @@ TEST_F(ScriptFailureTest, FailingTimersBackOffAndSaveFewErrors) {
   EXPECT_EQ(count_events("script_error"), 11);
 }
 
-TEST_F(ScriptFailureTest, OtherFailedHandlersRunOnceAfterAReloadUnlessSuperseded) {
+TEST_F(ScriptFailureTest, OtherFailedHandlersRunOnceAfterAReload) {
   start_with_broken_script(R"(
     local function record(name)
       return function(character) if character.id == 1 then check() nimbara.emit_event(name) end end
@@ -132,8 +132,89 @@ TEST_F(ScriptFailureTest, OtherFailedHandlersRunOnceAfterAReloadUnlessSuperseded
   repair_script();
   std::vector<std::string> names = collect_event_names();
   names.erase(names.begin(), names.begin() + 5);
-  EXPECT_THAT(names, ElementsAre("create", "login", "leave", "returned 5"));
+  EXPECT_THAT(names, ElementsAre("create", "login", "enter", "leave", "returned 5"));
   EXPECT_EQ(get_balance(alice_), 100);
+}
+
+TEST_F(ScriptFailureTest, LoginsAndLogoutsAlternateAfterAFailedLogin) {
+  start_with_broken_script(R"(
+    nimbara.on_login(function(character) if character.id == 1 then check() nimbara.emit_event('in') end end)
+    nimbara.on_logout(function() nimbara.emit_event('out') end))");
+  for (int count = 0; count < 2; ++count) {
+    log_out(alice_);
+    log_in(alice_);
+  }
+  repair_script();
+  repair_script();
+  std::vector<std::string> names = collect_event_names();
+  std::erase(names, "script_error");
+  EXPECT_THAT(names, ElementsAre("in", "out", "in", "out", "in"));
+}
+
+TEST_F(ScriptFailureTest, NextLoginRetriesAFailedOneWithoutAReload) {
+  start_with_script(R"(
+    nimbara.on_login(function(character) assert(character.fields.count > 0) nimbara.emit_event('in') end)
+    nimbara.define_action('allow', function(actor) actor.fields.count = 1 end))");
+  ASSERT_EQ(run_action(alice_, make_script_action("allow")), proto::RESULT_OK);
+  log_out(alice_);
+  log_in(alice_);
+  cluster_.run_for(200ms);
+  EXPECT_EQ(count_events("in"), 2);
+}
+
+TEST_F(ScriptFailureTest, KeepsMoreFailedCallsThanFitInTheirObject) {
+  const std::string source = R"(
+    nimbara.on_message('order', function() nimbara.refuse() end)
+    nimbara.on_message_return('order', function(_, message)
+      check()
+      assert(message.items[1].exists and #message.arguments == 4000)
+      nimbara.emit_event('returned')
+    end)
+    nimbara.define_action('send', function(actor)
+      for _ = 1, 40 do
+        nimbara.send_message(actor, nimbara.get_object(1), 'order',
+                             {arguments = ('x'):rep(4000), items = {nimbara.mint_item(actor, 'water')}})
+      end
+    end))";
+  start_with_broken_script(source);
+  const std::size_t object_count = get_store().get_object_count();
+  ASSERT_EQ(run_action(bob_, make_script_action("send")), proto::RESULT_OK);
+  cluster_.run_for(1s);
+  EXPECT_EQ(get_store().get_held_ids(bob_).size(), 40U);
+  reload_script("local function check() error('still broken') end " + source);
+  cluster_.run_for(4s);
+  take_over_east();
+  repair_script();
+  cluster_.run_for(2s);
+  EXPECT_EQ(count_events("returned"), 40);
+  EXPECT_EQ(get_store().get_object_count(), object_count + 40);
+}
+
+TEST_F(ScriptFailureTest, LaterHandlerDoesNotReuseTheIdOfAFailedPcall) {
+  start_with_script(R"(
+    nimbara.define_action('undo', function(actor)
+      local undone
+      pcall(function() undone = nimbara.mint_item(actor, 'water') error() end)
+      actor.fields.partner = undone
+    end)
+    nimbara.define_action('mint', function(actor) assert(nimbara.mint_item(actor, 'water') ~= actor.fields.partner) end))");
+  ASSERT_EQ(run_action(alice_, make_script_action("undo")), proto::RESULT_OK);
+  EXPECT_EQ(run_action(alice_, make_script_action("mint")), proto::RESULT_OK);
+}
+
+TEST_F(ScriptFailureTest, AccountTimerContinuesAfterADefinitionWithoutScripts) {
+  const std::string source = R"(
+    nimbara.on_timer('pay', function() nimbara.emit_event('paid') end)
+    nimbara.define_action('start', function() nimbara.set_timer(nimbara.create_object('bank'), 'pay', 1) end))";
+  start_with_script(source);
+  ASSERT_EQ(run_action(alice_, make_script_action("start")), proto::RESULT_OK);
+  definition_.set_version(definition_.version() + 1);
+  definition_.clear_content();
+  install_definition(definition_);
+  cluster_.run_for(4s);
+  reload_script(source);
+  cluster_.run_for(500ms);
+  EXPECT_EQ(count_events("paid"), 1);
 }
 
 TEST_F(ScriptFailureTest, QuarantinedHandlerWaitsForAReload) {
