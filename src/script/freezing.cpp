@@ -6,8 +6,8 @@
 #include <cstring>
 
 #include "core/containers.h"
-#include "script/closing.h"
 #include "script/iteration.h"
+#include "script/metatables.h"
 
 namespace nimbara::script {
 namespace {
@@ -176,8 +176,8 @@ void freeze_table(lua_State* state, int table, const char* message) {
     chain_index(state, table, contents, guard);
   }
   lua_rawsetp(state, guard, &metatable_key);
-  guard_close_function(state, contents);
-  guard_close_function(state, guard);
+  guard_metamethods(state, contents);
+  guard_metamethods(state, guard);
   if (push_least_key(state, contents) > max_small_table_key_count)
     lua_rawsetp(state, guard, &least_key_key);
   for (const char* name : {"__gc", "__mode"}) {
@@ -296,7 +296,7 @@ int push_recorded_least_key(lua_State* state, int index) {
 }
 
 // A table whose metatable is frozen has that metatable's contents as its real one.
-void push_script_metatable(lua_State* state, int index) {
+void push_original_metatable(lua_State* state, int index) {
   const bool has_guard = is_frozen(state, index);
   if (lua_getmetatable(state, index) == 0) return lua_pushnil(state);
   if (has_guard) {

@@ -24,7 +24,7 @@ void copy_entries(lua_State* state, int source, int destination);
 void push_contents(lua_State* state, int index);
 // Pushes the least key of a large frozen table, or nil for any other table. Returns its type.
 int push_recorded_least_key(lua_State* state, int index);
-// Pushes the metatable that a script has set on the value at `index`, or nil.
-void push_script_metatable(lua_State* state, int index);
+// Pushes the metatable of the value at `index`, or nil, as if nothing were frozen.
+void push_original_metatable(lua_State* state, int index);
 
 }  // namespace nimbara::script

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "script/freezing.h"
+#include "script/metatables.h"
 
 namespace nimbara::script {
 namespace {
@@ -158,7 +159,7 @@ int find_next_entry(lua_State* state) {
 
 int iterate_entries(lua_State* state) {
   lua_settop(state, 1);
-  if (luaL_getmetafield(state, 1, "__pairs") != LUA_TNIL) {
+  if (find_metafield(state, 1, "__pairs") != LUA_TNIL) {
     lua_pushvalue(state, 1);
     lua_call(state, 1, 3);
     return 3;

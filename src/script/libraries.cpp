@@ -4,10 +4,10 @@
 
 #include <algorithm>
 
-#include "script/closing.h"
 #include "script/freezing.h"
 #include "script/invocation.h"
 #include "script/iteration.h"
+#include "script/metatables.h"
 #include "script/metering.h"
 #include "script/pattern_cost.h"
 
@@ -47,6 +47,15 @@ std::int64_t get_text_cost(lua_State* state) {
   return lua_type(state, 1) == LUA_TSTRING
              ? std::ssize(get_string(state, 1)) / bytes_per_instruction
              : 0;
+}
+
+// A string that stands for a number is parsed, and may have any count of leading spaces.
+std::int64_t get_conversion_cost(lua_State* state) {
+  std::int64_t byte_count = 0;
+  for (int index = 1; index <= lua_gettop(state); ++index) {
+    if (lua_type(state, index) == LUA_TSTRING) byte_count += std::ssize(get_string(state, index));
+  }
+  return byte_count / 64;
 }
 
 std::int64_t get_repetition_cost(lua_State* state) {
@@ -126,22 +135,38 @@ std::int64_t get_find_cost(lua_State* state) {
   return is_plain ? get_text_cost(state) * (1 + std::ssize(pattern) / 64) : get_match_cost(state);
 }
 
-std::int64_t get_gmatch_cost(lua_State* state) {
-  return get_search_cost(state, luaL_optinteger(state, 3, 1), false, PatternSearch::all_matches);
+// An iterator that has ended or failed repeats its last search at each call.
+int find_next_match(lua_State* state) {
+  Sandbox::get(state).check_cpu_time();
+  return call_upvalue(state);
+}
+
+int iterate_matches(lua_State* state) {
+  Sandbox::get(state).charge(
+      get_search_cost(state, luaL_optinteger(state, 3, 1), false, PatternSearch::all_matches));
+  call_library_function(state);
+  lua_pushcclosure(state, find_next_match, 1);
+  return 1;
 }
 
 std::int64_t prepare_gsub(lua_State* state) {
   meter_table_accesses(state, 3);
-  const std::int64_t replacement_size =
-      lua_type(state, 3) == LUA_TSTRING ? std::ssize(get_string(state, 3)) : 0;
-  return get_search_cost(state, 1, true, PatternSearch::all_matches) * (1 + replacement_size / 256);
+  if (lua_iscfunction(state, 3) != 0) {
+    lua_pushvalue(state, 3);
+    lua_pushcclosure(state, call_upvalue, 1);
+    lua_replace(state, 3);
+  }
+  const std::string_view replacement =
+      lua_type(state, 3) == LUA_TSTRING ? get_string(state, 3) : "";
+  return get_search_cost(state, 1, true, PatternSearch::all_matches) *
+         (1 + std::ssize(replacement) / 256 + std::ranges::count(replacement, '%') / 16);
 }
 
 // Like luaL_tolstring, without addresses.
 void push_text(lua_State* state, int index) {
   const int top = lua_gettop(state);
   const bool has_address = (lua_type(state, index) > LUA_TSTRING) &&
-                           luaL_getmetafield(state, index, "__tostring") == LUA_TNIL;
+                           find_metafield(state, index, "__tostring") == LUA_TNIL;
   lua_settop(state, top);
   has_address ? lua_pushstring(state, luaL_typename(state, index))
               : luaL_tolstring(state, index, nullptr);
@@ -164,10 +189,11 @@ std::int64_t prepare_format(lua_State* state) {
   }
   for (int index = 2; index <= lua_gettop(state); ++index) {
     if (lua_type(state, index) <= LUA_TSTRING) continue;
+    Sandbox::get(state).charge(1);
     push_text(state, index);
     lua_replace(state, index);
   }
-  return get_text_cost(state);
+  return get_text_cost(state) + get_conversion_cost(state);
 }
 
 int print_values(lua_State* state) {
@@ -184,33 +210,18 @@ int print_values(lua_State* state) {
   return 0;
 }
 
-int get_metatable(lua_State* state) {
-  if (!lua_istable(state, 1)) {
-    lua_pushnil(state);
-  } else if (luaL_getmetafield(state, 1, "__metatable") == LUA_TNIL) {
-    push_script_metatable(state, 1);
+// Lua's math.max and math.min also compare strings and tables, which can be slow.
+template <bool IsMaximum>
+int find_extreme_value(lua_State* state) {
+  luaL_checkany(state, 1);
+  int extreme_index = 1;
+  for (int index = 2; index <= lua_gettop(state); ++index) {
+    Sandbox::get(state).charge(1);
+    if (lua_compare(state, IsMaximum ? extreme_index : index, IsMaximum ? index : extreme_index,
+                    LUA_OPLT) != 0)
+      extreme_index = index;
   }
-  return 1;
-}
-
-int set_metatable(lua_State* state) {
-  luaL_checktype(state, 1, LUA_TTABLE);
-  luaL_argexpected(state, lua_isnil(state, 2) || lua_istable(state, 2), 2, "nil or table");
-  if (is_frozen(state, 1) || luaL_getmetafield(state, 1, "__metatable") != LUA_TNIL) {
-    raise_error(state, "can't change the metatable of a constant or protected table");
-  }
-  push_contents(state, 2);
-  for (const char* name : {"__gc", "__mode"}) {
-    if (lua_isnil(state, -1)) break;
-    lua_pushstring(state, name);
-    if (lua_rawget(state, -2) != LUA_TNIL) {
-      raise_error(state, fmt::format("a metatable can't have {}", name));
-    }
-    lua_pop(state, 1);
-  }
-  if (lua_istable(state, 2) && !is_frozen(state, 2)) track_metatable(state, 2);
-  lua_setmetatable(state, 1);
-  lua_settop(state, 1);
+  lua_pushvalue(state, extreme_index);
   return 1;
 }
 
@@ -266,14 +277,16 @@ void open_string_library(lua_State* state) {
   open_library(state, LUA_STRLIBNAME, luaopen_string);
   remove_functions(state, {"dump", "pack", "packsize", "unpack"});
   meter_functions<get_no_cost>(state, {"byte"});
+  meter_functions<get_conversion_cost>(state, {"char"});
   meter_functions<get_repetition_cost>(state, {"rep"});
   meter_functions<prepare_format>(state, {"format"});
   meter_functions<get_find_cost>(state, {"find"});
   meter_functions<get_match_cost>(state, {"match"});
-  meter_functions<get_gmatch_cost>(state, {"gmatch"});
+  wrap_functions(state, iterate_matches, {"gmatch"});
   meter_functions<prepare_gsub>(state, {"gsub"});
   open_library(state, LUA_UTF8LIBNAME, luaopen_utf8);
   meter_functions<get_text_cost>(state, {"codepoint", "len", "offset"});
+  meter_functions<get_conversion_cost>(state, {"char"});
 }
 
 void open_table_library(lua_State* state) {
@@ -294,11 +307,14 @@ void open_table_library(lua_State* state) {
 void open_libraries(lua_State* state) {
   const int top = lua_gettop(state);
   open_metering(state);
+  open_metatables(state);
   open_base_library(state);
   open_string_library(state);
   open_table_library(state);
   open_library(state, LUA_MATHLIBNAME, luaopen_math);
   remove_functions(state, {"randomseed"});
+  set_function(state, "max", find_extreme_value<true>);
+  set_function(state, "min", find_extreme_value<false>);
   set_function(state, "random", draw_random_number);
   lua_settop(state, top);
 }

@@ -41,6 +41,18 @@ int call_library_function(lua_State* state) {
   return result_count;
 }
 
+int call_top_value(lua_State* state, int result_count) {
+  Sandbox::get(state).charge(access_cost + lua_gettop(state) / 8);
+  lua_insert(state, 1);
+  lua_call(state, lua_gettop(state) - 1, result_count);
+  return lua_gettop(state);
+}
+
+int call_upvalue(lua_State* state) {
+  lua_pushvalue(state, lua_upvalueindex(1));
+  return call_top_value(state, LUA_MULTRET);
+}
+
 void wrap_functions(lua_State* state, lua_CFunction wrapper,
                     std::initializer_list<const char*> names) {
   for (const char* name : names) {

@@ -8,6 +8,12 @@ namespace nimbara::script {
 // Calls the library function in upvalue 1 with the whole stack, and charges for its results.
 int call_library_function(lua_State* state);
 
+// Charges for a call of the value at the top of the stack with all the others, and makes it. Lua
+// limits the depth of such calls.
+int call_top_value(lua_State* state, int result_count);
+// Like call_top_value, for upvalue 1.
+int call_upvalue(lua_State* state);
+
 // Replaces the functions `names` of the table at the top of the stack with closures of `wrapper`,
 // which have the original function as upvalue 1.
 void wrap_functions(lua_State* state, lua_CFunction wrapper,

@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "core/check.h"
-#include "script/closing.h"
 
 namespace nimbara::script {
 namespace {
@@ -72,7 +71,6 @@ void Sandbox::reset_budget(const Budget& budget) {
   interval_start_time_ = std::chrono::steady_clock::now();
   cpu_deadline_.reset();
   unchecked_instruction_count_ = 0;
-  has_raised_abort_ = false;
   for (const char& key : run_table_keys) {
     lua_pushboolean(spare_thread_, 0);
     lua_rawsetp(spare_thread_, LUA_REGISTRYINDEX, &key);
@@ -130,10 +128,7 @@ void Sandbox::abort(std::string_view message) {
   raise_abort();
 }
 
-void Sandbox::raise_abort() {
-  if (!std::exchange(has_raised_abort_, true)) disable_close_functions(spare_thread_);
-  raise_text(state_, abort_message_);
-}
+void Sandbox::raise_abort() { raise_text(state_, abort_message_); }
 
 // For a new block, `old_size` is the type of the Lua value.
 void* Sandbox::allocate(void* context, void* block, std::size_t old_size, std::size_t new_size) {

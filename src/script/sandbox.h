@@ -41,6 +41,8 @@ class Sandbox {
 
   // Raises an error if the budget has fewer instructions or no CPU time left, or after an abort.
   void charge(std::int64_t instruction_count);
+  // For slow work that was charged in advance; charge calls it only once per 100 instructions.
+  void check_cpu_time();
   [[nodiscard]] std::int64_t get_remaining_instruction_count() const {
     return remaining_.instruction_count;
   }
@@ -54,7 +56,6 @@ class Sandbox {
   static void* allocate(void* context, void* block, std::size_t old_size, std::size_t new_size);
   static int describe_error(lua_State* state);
   static void count_instructions(lua_State* state, lua_Debug* frame);
-  void check_cpu_time();
   [[noreturn]] void raise_abort();
 
   Budget budget_;
@@ -63,7 +64,6 @@ class Sandbox {
   std::optional<Duration> cpu_deadline_;
   std::int64_t unchecked_instruction_count_ = 0;  // Charged since check_cpu_time.
   bool is_running_ = false;
-  bool has_raised_abort_ = false;
   std::string abort_message_;
   Failure failure_;
   lua_State* state_;
