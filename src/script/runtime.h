@@ -31,6 +31,10 @@ struct Outcome {
   }
 };
 
+// Makes room for a trigger: the actor's oldest one becomes a due call, which runs before the
+// others.
+void defer_oldest_trigger(game::Transaction& transaction);
+
 // Unless the handler must rerun, the transaction is to be committed. A failed handler leaves in it
 // only the update of its cause, such as a timer, and a "script_error" event for an error.
 class Runtime {

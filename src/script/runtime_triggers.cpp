@@ -51,7 +51,32 @@ Call make_claim_call(ObjectId claimant, const std::string& key, bool is_granted)
                     game::make_boolean_value(is_granted)});
 }
 
+Call make_trigger_call(ObjectId root, const Trigger& trigger) {
+  Call call =
+      make_call(get_handler_type(trigger.type()), trigger.name(), {game::make_object_value(root)});
+  if (!trigger.name().empty()) call.add_arguments()->set_text(trigger.name());
+  return call;
+}
+
 }  // namespace
+
+void defer_oldest_trigger(game::Transaction& transaction) {
+  const ObjectId root = transaction.get_actor_id();
+  proto::ScriptState state = get_script_state(transaction.get_actor());
+  const auto oldest = std::ranges::find_if(state.triggers(), [](const Trigger& trigger) {
+    return trigger.type() != Trigger::TYPE_KEY_CLAIM;
+  });
+  game::require(oldest != state.triggers().end(), proto::RESULT_LIMIT_EXCEEDED);
+  const Trigger trigger = *oldest;
+  state.mutable_triggers()->erase(oldest);
+  const bool is_queued = queue_behind_failed_call(state, get_handler_type(trigger.type()),
+                                                  trigger.name(), trigger.definition_version());
+  set_script_state(transaction, root, std::move(state));
+  if (is_queued) return;
+  Call call = make_trigger_call(root, trigger);
+  call.set_is_due(true);
+  keep_failed_call(transaction, std::move(call), trigger.definition_version());
+}
 
 bool Runtime::needs_initialization(const Object& root, const proto::ScriptState& state) const {
   return !state.is_initialized() && handlers_.has_any(HandlerType::create) &&
@@ -93,9 +118,7 @@ Outcome Runtime::run_trigger(game::Transaction& transaction, Host& host) {
     transaction.begin_key_claim(subject, trigger.name());
     return {};
   }
-  Call call = make_call(type, trigger.name(), {game::make_object_value(root)});
-  if (!trigger.name().empty()) call.add_arguments()->set_text(trigger.name());
-  return run_call(transaction, host, std::move(call));
+  return run_call(transaction, host, make_trigger_call(root, trigger));
 }
 
 Outcome Runtime::run_claim_outcome(game::Transaction& transaction, Host& host, ObjectId claimant,

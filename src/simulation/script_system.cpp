@@ -2,6 +2,7 @@
 #include "simulation/script_system.h"
 
 #include "game/objects.h"
+#include "script/limits.h"
 
 namespace nimbara::simulation {
 namespace {
@@ -151,6 +152,9 @@ bool ScriptSystem::run_next_handler(ObjectId id) {
     proto::ScriptState state = script::get_script_state(*root);
     timers_.refresh_root(id, state, context_.get_world_time());
     if (update_presence(*root, state)) return save_state(id, "script_presence", state);
+    if (state.triggers_size() >= script::max_trigger_count &&
+        writer_.run_transaction(id, "script_presence", script::defer_oldest_trigger))
+      return true;
     if (is_waiting) return false;
     const std::uint64_t version = context_.scripts.get_definition_version();
     const bool is_up_to_date = state.definition_version() <= version;

@@ -98,7 +98,8 @@ void inherit_history(const TypeDefinition& previous, TypeDefinition& type) {
                       "still have its old values. Choose another name",
                       type.name(), field.name()));
     }
-    is_new_revision = is_new_revision || saved->second.visibility() != field.visibility();
+    is_new_revision = is_new_revision || saved->second.visibility() != field.visibility() ||
+                      saved->second.type() != field.type();
     if (inherit_default(saved->second, field)) {
       inherit_settings(saved->second, previous.version(), field);
       field.set_first_migration_version(saved->second.first_migration_version());

@@ -254,5 +254,24 @@ TEST_F(FieldEditTest, NodeWithAnEarlierDefinitionNeitherRevealsNorMisreadsAnObje
   run_script(alice_, "expect", "text: 'red'");
 }
 
+TEST_F(FieldEditTest, NodeWithAnEarlierDefinitionDoesNotResetAWidenedField) {
+  files_["world.toml"] += "\nfields.credit.type = 'integer'";
+  files_["scripts/credit.lua"] = R"(
+    nimbara.define_action('add', function(actor, amount)
+      actor.items[1].fields.credit = actor.items[1].fields.credit + amount
+    end))";
+  apply_files();
+  const ObjectId card = mint_card(alice_);
+  east_host_.background_delay = {1500ms, 1500ms};
+  edit_types("'integer'", "'number'");
+  apply_files();
+  run_script(alice_, "add", "number: 1000.5");
+  ASSERT_EQ(run_action(alice_, game::make_teleport_action({}, make_pose(800, 100))),
+            proto::RESULT_OK);
+  cluster_.run_for(500ms);
+  run_script(alice_, "add", "integer: 1");
+  EXPECT_EQ(game::collect_saved_fields(*get_object(card).data)["credit"].number(), 1001.5);
+}
+
 }  // namespace
 }  // namespace nimbara::simulation

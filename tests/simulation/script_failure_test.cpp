@@ -217,6 +217,29 @@ TEST_F(ScriptFailureTest, AccountTimerContinuesAfterADefinitionWithoutScripts) {
   EXPECT_EQ(count_events("paid"), 1);
 }
 
+TEST_F(ScriptFailureTest, EveryZoneChangeRunsAfterAHandlerHasWaited) {
+  // FakeLeader answers no key request.
+  start_with_script(R"(
+    nimbara.on_zone_enter('plaza', function() nimbara.find_by_key('treasury') nimbara.emit_event('enter') end)
+    nimbara.on_zone_leave('plaza', function() nimbara.emit_event('leave') end))");
+  std::vector<std::string> expected_names;
+  for (int index = 0; index < 40; ++index) {
+    const bool is_entering = index % 2 == 0;
+    ASSERT_EQ(
+        run_action(alice_, game::make_teleport_action({}, make_pose(is_entering ? 495 : 480, 100))),
+        proto::RESULT_OK);
+    cluster_.run_for(100ms);
+    expected_names.emplace_back(is_entering ? "enter" : "leave");
+  }
+  ASSERT_THAT(collect_event_names(), ElementsAre());
+  run_on_leader([session = get_session("west")](FakeLeader& leader) {
+    leader.send_to_session(
+        session, script::parse_text<proto::FromReplica>("key_reply { key: 'treasury' object: 1 }"));
+  });
+  cluster_.run_for(500ms);
+  EXPECT_EQ(collect_event_names(), expected_names);
+}
+
 TEST_F(ScriptFailureTest, QuarantinedHandlerWaitsForAReload) {
   const std::string source = std::string("local function check() end") + crafting_source;
   start_with_script(source);
