@@ -160,7 +160,8 @@ TEST_P(DataDirectoryFixtureTest, ReplicaRecoversTheRecordedState) {
 
 INSTANTIATE_TEST_SUITE_P(Releases, DataDirectoryFixtureTest,
                          testing::Values(std::pair{"0.1.0", 0}, std::pair{"0.2.0", 0},
-                                         std::pair{"0.2.0", 1}));
+                                         std::pair{"0.2.0", 1}, std::pair{"0.3.0", 0},
+                                         std::pair{"0.3.0", 1}));
 
 class OperationsFixtureTest : public testing::TestWithParam<std::string> {
  protected:
@@ -204,7 +205,7 @@ TEST_P(OperationsFixtureTest, BackupRestoresTheRecordedStateAndHistory) {
   fixture_.expect_history(restored.get_root(), "restored-history.json");
 }
 
-INSTANTIATE_TEST_SUITE_P(Releases, OperationsFixtureTest, testing::Values("0.2.0"));
+INSTANTIATE_TEST_SUITE_P(Releases, OperationsFixtureTest, testing::Values("0.2.0", "0.3.0"));
 
 // In entry 86 character 98 stores item 137, and in entry 148 character 99 takes it.
 TEST(MigrationTest, HistoryKeepsItsEntriesAndGainsTheVictimsOfThefts) {
@@ -240,6 +241,19 @@ TEST(MigrationTest, ConsoleKeepsItsKeysAndAnIntegrationTheActionsThatItHasRun) {
               member.name == "integration" ? "pay" : "");
     EXPECT_THAT(member.scope.events, testing::IsEmpty());
   }
+  console::OperationLog log(fixture.get_path("console"));
+  EXPECT_EQ(log.find_by_key("integration", "order-1").value().detail, "510");
+}
+
+TEST(MigrationTest, ConsoleOfTheThirdReleaseKeepsItsKeysAndScopes) {
+  const Fixture fixture("0.3.0-console");
+
+  const auto members = console::MemberTable(fixture.get_path("console")).list_members();
+
+  ASSERT_EQ(members.size(), 4);
+  EXPECT_EQ(members[1].name, "integration");
+  EXPECT_THAT(members[1].scope.actions, testing::ElementsAre("pay"));
+  EXPECT_THAT(members[1].scope.events, testing::ElementsAre("chat", "sms*"));
   console::OperationLog log(fixture.get_path("console"));
   EXPECT_EQ(log.find_by_key("integration", "order-1").value().detail, "510");
 }
