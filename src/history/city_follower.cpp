@@ -3,12 +3,24 @@
 #include <spdlog/spdlog.h>
 
 #include "log/replica/replica_storage.h"
+#include "protocol/log_stream.pb.h"
 
 namespace nimbara::history {
 namespace {
 
 constexpr Duration proposal_retry_interval = 2s;
 constexpr std::size_t max_poll_byte_count = std::size_t{256} << 10U;
+constexpr Duration leader_request_interval = 1s;
+
+using LeaderStart = std::pair<LogIndex, std::int64_t>;
+
+// Returns the last start up to `index`; zeros if the log has none, and no value if it is evicted.
+std::optional<LeaderStart> find_leader_start(const std::map<LogIndex, std::int64_t>& starts,
+                                             LogIndex index) {
+  const auto next = starts.upper_bound(index);
+  if (next != starts.begin()) return *std::prev(next);
+  return starts.size() < max_leader_start_count ? std::optional(LeaderStart()) : std::nullopt;
+}
 
 }  // namespace
 
@@ -39,6 +51,10 @@ void CityFollower::handle_message(ConnectionId connection, std::string_view byte
     if (message && message->has_proposal_reply()) {
       handle_proposal_reply(link, message->proposal_reply());
     }
+    if (proto::StreamReply reply;
+        message && message->has_stream_reply() && reply.ParseFromString(message->stream_reply())) {
+      link.stream.handle_leader_index(LogIndex{reply.applied_index()});
+    }
     return;
   }
 }
@@ -51,6 +67,7 @@ void CityFollower::handle_disconnect(ConnectionId connection) {
 }
 
 Instant CityFollower::poll() {
+  check_leader_starts();
   Instant deadline = consume_elements() ? environment_.get_time() : Instant::max();
   const proto::WorldDefinition* definition = state_.find_definition();
   while (definition != nullptr && std::ssize(links_) < definition->districts_size()) {
@@ -59,6 +76,8 @@ Instant CityFollower::poll() {
     add_link({addresses.begin(), addresses.end()});
   }
   const Instant now = environment_.get_time();
+  if (now >= next_leader_request_time_) request_leader_indexes();
+  deadline = std::min(deadline, next_leader_request_time_);
   for (ShardLink& link : links_) {
     if (now >= link.proposal_time) {
       link.leader.send(link.cursor_proposal);
@@ -115,6 +134,28 @@ void CityFollower::handle_proposal_reply(ShardLink& link, const proto::ProposalR
   }
   link.cursor_record_index = LogIndex{reply.index()};
   link.proposal_time = Instant::max();
+}
+
+// The reply to a request beyond the log's end has only the applied index.
+void CityFollower::request_leader_indexes() {
+  next_leader_request_time_ = environment_.get_time() + leader_request_interval;
+  proto::StreamRequest request;
+  request.set_first_index(std::numeric_limits<std::uint64_t>::max());
+  proto::ToReplica message;
+  message.set_stream_request(request.SerializeAsString());
+  for (ShardLink& link : links_) link.leader.send(message);
+}
+
+void CityFollower::check_leader_starts() {
+  for (ShardId shard{}; to_number(shard) < links_.size(); shard = get_successor(shard)) {
+    const std::optional<LeaderStarts> starts = links_[to_number(shard)].stream.take_leader_starts();
+    if (!starts) continue;
+    const ShardMetadata& metadata = state_.get_shard(shard).authority.get_metadata();
+    const LogIndex index = std::min(metadata.index, starts->index);
+    const auto expected = find_leader_start(metadata.leader_starts, index);
+    const auto actual = find_leader_start(starts->wall_times_us, index);
+    if (expected && actual && expected != actual) throw_lost_entry(index);
+  }
 }
 
 // Takes the earliest record that may be applied. It does not wait for a shard that has none.

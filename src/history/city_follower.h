@@ -56,6 +56,9 @@ class CityFollower {
 
   void add_link(const std::vector<std::string>& replica_addresses);
   void handle_proposal_reply(ShardLink& link, const proto::ProposalReply& reply);
+  void request_leader_indexes();
+  // Throws if a replica has another log than the one from which the state was computed.
+  void check_leader_starts();
   [[nodiscard]] std::optional<ShardId> select_next_shard();
   // Returns whether elements may remain.
   [[nodiscard]] bool consume_elements();
@@ -65,6 +68,7 @@ class CityFollower {
   LogConsumer& consumer_;
   StreamStart start_;
   std::deque<ShardLink> links_;
+  Instant next_leader_request_time_;
 };
 
 }  // namespace nimbara::history

@@ -83,6 +83,11 @@ std::uint64_t CityState::get_last_action_sequence(ObjectId character) const {
 }
 
 bool CityState::has_dependencies_applied(ShardId shard, const proto::Record& record) const {
+  if (record.has_change_definition() && shard != ShardId{}) {
+    const proto::WorldDefinition* original = find_definition();
+    return original != nullptr &&
+           original->version() >= record.change_definition().definition().version();
+  }
   if (record.has_import_entries()) {
     const proto::Import& import = record.import_entries();
     const auto is_sealed = [&](const proto::SealedGroup& group) {

@@ -39,7 +39,8 @@ class CityState {
   [[nodiscard]] std::uint64_t get_last_action_sequence(ObjectId character) const;
 
   // Returns whether the other shards have applied what `record` of `shard` depends on: the seals of
-  // an Import, or the imports of a Release. Applying only such records keeps a cut consistent.
+  // an Import, the imports of a Release, or shard 0's original of a copied definition. Applying
+  // only such records keeps a cut consistent.
   [[nodiscard]] bool has_dependencies_applied(ShardId shard, const proto::Record& record) const;
 
  private:

@@ -36,13 +36,22 @@ void EventBudget::charge_entry(const Entry& entry, std::uint64_t sequence,
   std::vector<std::int64_t> ids;  // Signed, as SQLite stores them.
   ids.reserve(participants.size());
   for (const ObjectId id : participants) ids.push_back(static_cast<std::int64_t>(id));
+  insert_cost_.run(charge_source(entry, byte_count), sequence, byte_count,
+                   fmt::format("[{}]", fmt::join(ids, ",")));
+}
+
+void EventBudget::mark_event_dropped(const Entry& event) {
+  database_->prepare("UPDATE event_sources SET dropped_until_us = ? WHERE id = ?")
+      .run(event.time_us, charge_source(event, 0));
+}
+
+std::int64_t EventBudget::charge_source(const Entry& entry, std::size_t byte_count) {
   charge_source_.bind(entry.is_caused_by_player ? entry.actor.id : ObjectId{}, entry.name,
                       byte_count);
-  while (charge_source_.step()) {
-    insert_cost_.run(charge_source_.get_integer(0), sequence, byte_count,
-                     fmt::format("[{}]", fmt::join(ids, ",")));
-  }
+  std::int64_t source = 0;
+  while (charge_source_.step()) source = charge_source_.get_integer(0);
   total_byte_count_ += static_cast<std::int64_t>(byte_count);
+  return source;
 }
 
 void EventBudget::drop_excess(const Retention& retention) {
@@ -91,8 +100,8 @@ void EventBudget::drop_events(std::int64_t source, std::int64_t byte_count) {
       .run(source, sequence);
   database_
       ->prepare(
-          "UPDATE event_sources SET byte_count = byte_count - ?, dropped_until_us = ? "
-          "WHERE id = ?")
+          "UPDATE event_sources SET byte_count = byte_count - ?, "
+          "dropped_until_us = max(coalesce(dropped_until_us, 0), ?) WHERE id = ?")
       .run(freed_byte_count, time_us, source);
   total_byte_count_ -= freed_byte_count;
 }

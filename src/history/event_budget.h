@@ -20,9 +20,12 @@ class EventBudget {
   // charged, and only they are ever dropped.
   void charge_entry(const Entry& entry, std::uint64_t sequence,
                     std::span<const ObjectId> participants);
+  void mark_event_dropped(const Entry& event);
   void drop_excess(const Retention& retention);
 
  private:
+  // Returns the id of the entry's source.
+  [[nodiscard]] std::int64_t charge_source(const Entry& entry, std::size_t byte_count);
   // Drops the source's oldest events until `byte_count` is freed.
   void drop_events(std::int64_t source, std::int64_t byte_count);
 

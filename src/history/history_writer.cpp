@@ -31,7 +31,9 @@ HistoryWriter::HistoryWriter(const std::filesystem::path& database_file)
       insert_entry_(database_.prepare("INSERT INTO entries VALUES "
                                       "(?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?)")),
       insert_participant_(database_.prepare("INSERT INTO participants VALUES (?,?,?)")),
-      insert_key_(database_.prepare("INSERT OR IGNORE INTO keys VALUES (?,?,?)")),
+      insert_key_(database_.prepare(
+          "INSERT OR IGNORE INTO keys SELECT ?1, ?2, max(?3, coalesce(max(time_us) + 1, ?3)) "
+          "FROM keys WHERE key = ?2")),
       insert_movement_(database_.prepare("INSERT INTO movement VALUES (NULL,?,?,?,?,?)")),
       deposits_(database_),
       budget_(database_),
@@ -82,6 +84,11 @@ void HistoryWriter::add_entry(const Entry& entry) {
   if (entry.is_transfer) ids.clear();  // Its parties list it for good.
   std::ranges::for_each(entry.related_ids, add_participant);
   budget_.charge_entry(entry, sequence, ids);
+}
+
+void HistoryWriter::add_dropped_event(const Entry& event) {
+  begin_transaction();
+  budget_.mark_event_dropped(event);
 }
 
 void HistoryWriter::add_key(ObjectId object, const std::string& key, std::int64_t time_us) {

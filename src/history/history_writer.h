@@ -25,7 +25,9 @@ class HistoryWriter {
 
   [[nodiscard]] std::map<ShardId, ShardCursor> read_cursors();
   void add_entry(const Entry& entry);
-  // Ignores an object whose key is known.
+  // Notes that the history lacks `event`, as if prune_events had dropped it.
+  void add_dropped_event(const Entry& event);
+  // Ignores an object whose key is known. Raises `time_us` above that of the key's earlier owners.
   void add_key(ObjectId object, const std::string& key, std::int64_t time_us);
   void add_gap(const Gap& gap);
   // `tracks` is a serialized proto::MovementWindow.
@@ -35,6 +37,7 @@ class HistoryWriter {
   void prune_events(const Retention& retention);
   // Later entries get sequences above `sequence`.
   void skip_sequences(std::uint64_t sequence);
+  [[nodiscard]] std::uint64_t get_last_sequence() const { return last_sequence_; }
   // Returns the webhook's cursor; that of a new one starts after the latest entry.
   [[nodiscard]] std::uint64_t register_webhook(const std::string& name);
   void set_webhook_cursor(const std::string& name, std::uint64_t sequence);

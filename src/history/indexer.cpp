@@ -73,8 +73,12 @@ void Indexer::load_checkpoints() {
 
 void Indexer::consume_state(ShardId shard, const StreamElement& element) {
   ShardCursor& cursor = cursors_[shard];
-  write_movement(shard, state_.get_shard(shard).get_index());
+  const LogIndex previous_index = state_.get_shard(shard).get_index();
+  write_movement(shard, previous_index);
   install_state(shard, element.index, element.bytes);
+  if (previous_index != LogIndex{} && element.index >= cursor.log_index) {
+    check_skipped_records(shard);
+  }
   shards_[shard].applied_byte_count = std::numeric_limits<std::int64_t>::max();
   cursor.movement_index = std::max(cursor.movement_index, element.index);
   if (element.index <= cursor.log_index) return;
@@ -120,7 +124,7 @@ void Indexer::commit() {
   for (const auto& [shard, cursor] : cursors_) {
     latest_time_us = std::max(latest_time_us, cursor.time_us);
   }
-  writer_.prune_movement(retention_, latest_time_us);
+  writer_.prune_movement(retention_, limit_to_present(latest_time_us));
   writer_.prune_events(retention_);
   writer_.commit(cursors_);
 }
@@ -173,10 +177,25 @@ void Indexer::install_state(ShardId shard, LogIndex index, std::string_view byte
   shards_[shard].movement.handle_state(state.authority.get_store());
 }
 
-// The cursor has the time of its record, unless a gap ends there.
 void Indexer::check_last_record(ShardId shard, const proto::Record& record) {
+  if (record.wall_time_us() != 0 && record.wall_time_us() != cursors_[shard].time_us) {
+    require_gap_at_cursor(shard);
+  }
+}
+
+// The leadership of the cursor's record can't have started after that record's time.
+void Indexer::check_skipped_records(ShardId shard) {
   const ShardCursor& cursor = cursors_[shard];
-  if (record.wall_time_us() == 0 || record.wall_time_us() == cursor.time_us) return;
+  const auto& starts = state_.get_shard(shard).authority.get_metadata().leader_starts;
+  const auto next = starts.upper_bound(cursor.log_index);
+  if (next != starts.begin() && std::prev(next)->second > cursor.time_us) {
+    require_gap_at_cursor(shard);
+  }
+}
+
+// The cursor has the time of its record, unless a gap ends there.
+void Indexer::require_gap_at_cursor(ShardId shard) {
+  const ShardCursor& cursor = cursors_[shard];
   for (const Gap& gap : HistoryReader(get_database_file(directory_)).read_gaps()) {
     if (gap.shard == shard && gap.last_index == cursor.log_index) return;
   }
@@ -192,7 +211,7 @@ void Indexer::write_entries(ShardId shard, const proto::Record& record) {
     entry.log_id = state.log_id;
     entry.log_index = state.get_index();
     entry.time_us = record.wall_time_us();
-    writer_.add_entry(entry);
+    write_entry_ ? write_entry_(entry) : writer_.add_entry(entry);
   }
 }
 

@@ -25,6 +25,10 @@ class Indexer final : public LogConsumer {
                      const proto::Record& record) override;
 
   [[nodiscard]] HistoryWriter& get_writer() { return writer_; }
+  // `write_entry` gets each new entry instead of the writer.
+  void redirect_entries(std::function<void(const Entry&)> write_entry) {
+    write_entry_ = std::move(write_entry);
+  }
   void commit();
   // Returns whether the entries since the shard's checkpoint exceed `interval_byte_count` and that
   // checkpoint's size, or have a change of the leader or the members. A replica that has installed
@@ -49,6 +53,8 @@ class Indexer final : public LogConsumer {
   [[nodiscard]] std::filesystem::path get_checkpoint_file(ShardId shard) const;
   void install_state(ShardId shard, LogIndex index, std::string_view bytes);
   void check_last_record(ShardId shard, const proto::Record& record);
+  void check_skipped_records(ShardId shard);
+  void require_gap_at_cursor(ShardId shard);
   void write_entries(ShardId shard, const proto::Record& record);
   void write_keys(const proto::Record& record, const Authority& authority);
   void write_gap(const Gap& gap);
@@ -61,6 +67,7 @@ class Indexer final : public LogConsumer {
   CityState& state_;
   std::unique_ptr<storage::DirectoryLock> lock_;
   HistoryWriter writer_;
+  std::function<void(const Entry&)> write_entry_;
   std::map<ShardId, ShardCursor> cursors_;
   std::map<ShardId, Shard> shards_;
   EntryExtractor extractor_;

@@ -1,5 +1,6 @@
 #include "history/stream_client.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -20,8 +21,10 @@ constexpr Duration entries_timeout = 15s;
 constexpr Duration state_timeout = 120s;
 // A replica that is cut off from the leader still answers, with no new entries.
 constexpr Duration progress_timeout = 3s;
+constexpr Duration max_replica_lag = 2s;  // Behind the leader.
+constexpr Duration warning_interval = 10s;
 constexpr Duration leader_exit_interval = 10s;
-// How long an unreachable replica is awaited, because it may have entries that the others lack.
+// For a reader with can_restart_from_state_: how long it awaits an unreachable replica.
 constexpr Duration missing_entry_timeout = 60s;
 constexpr std::size_t max_buffered_byte_count = std::size_t{4} << 20U;
 
@@ -46,7 +49,8 @@ StreamClient::StreamClient(Environment& environment, std::vector<std::string> re
       addresses_(std::move(replica_addresses)),
       log_id_(log_id),
       last_index_(last_index.value_or(LogIndex{})),
-      needs_state_(!last_index) {
+      needs_state_(!last_index),
+      can_restart_from_state_(!last_index) {
   if (addresses_.empty()) throw std::runtime_error("a shard has no replica address");
 }
 
@@ -81,8 +85,15 @@ void StreamClient::handle_disconnect() {
   switch_replica(redial_delay);
 }
 
+void StreamClient::handle_leader_index(LogIndex index) {
+  if (last_index_ < leader_index_) return;
+  leader_index_ = index;
+  leader_index_time_ = environment_.get_time();
+}
+
 Instant StreamClient::poll() {
   const Instant now = environment_.get_time();
+  if (is_replica_lagging(now)) switch_replica(redial_delay);
   if (now < next_action_time_) return next_action_time_;
   if (is_awaiting_reply_) {
     switch_replica(redial_delay);
@@ -111,6 +122,10 @@ const StreamElement* StreamClient::find_next_element() const {
 void StreamClient::drop_next_element() {
   buffered_byte_count_ -= get_byte_count(elements_.front());
   elements_.pop_front();
+}
+
+std::optional<LeaderStarts> StreamClient::take_leader_starts() {
+  return std::exchange(leader_starts_, std::nullopt);
 }
 
 void StreamClient::handle_leader_status(const proto::LeaderStatus& status) {
@@ -142,6 +157,11 @@ void StreamClient::handle_reply(const proto::StreamReply& reply) {
   log_id_ = reply.log_id();
   replica_index_ = std::max(replica_index_, LogIndex{reply.applied_index()});
   if (initial_replica_index_ == LogIndex{}) initial_replica_index_ = replica_index_;
+  connection_index_ = LogIndex{reply.applied_index()};
+  leader_starts_ = LeaderStarts{*connection_index_};
+  for (const auto& [index, time_us] : reply.leader_starts()) {
+    leader_starts_->wall_times_us[LogIndex{index}] = time_us;
+  }
   if (reply.has_entries()) return handle_entries(reply.entries(), LogIndex{reply.applied_index()});
   if (reply.has_chunk()) return handle_chunk(reply.chunk());
   // The replica may have trimmed only the entry that was to be checked.
@@ -185,10 +205,25 @@ void StreamClient::handle_missing_entry() {
   const Instant now = environment_.get_time();
   if (addresses_without_entry_.empty()) missing_entry_time_ = now;
   addresses_without_entry_.insert(addresses_[address_index_]);
-  needs_state_ = now - missing_entry_time_ > missing_entry_timeout ||
-                 std::ranges::all_of(member_addresses_, [&](const std::string& address) {
-                   return addresses_without_entry_.contains(address);
-                 });
+  std::vector<std::string> awaited_addresses = member_addresses_;
+  std::erase_if(awaited_addresses, [&](const std::string& address) {
+    return addresses_without_entry_.contains(address);
+  });
+  const Duration duration = now - missing_entry_time_;
+  needs_state_ =
+      awaited_addresses.empty() || (can_restart_from_state_ && duration > missing_entry_timeout);
+  if (needs_state_ || duration < warning_interval || now < next_warning_time_) return;
+  next_warning_time_ = now + warning_interval;
+  spdlog::error(
+      "waiting for log entry {}, which only {} may still have; start that replica, or remove it "
+      "with `nimbara remove-replica` to accept a gap",
+      to_number(last_index_) + 1, fmt::join(awaited_addresses, " or "));
+}
+
+// A reader that is behind its replica would gain nothing from another.
+bool StreamClient::is_replica_lagging(Instant now) const {
+  return !needs_state_ && connection_index_ && *connection_index_ <= last_index_ &&
+         last_index_ < leader_index_ && now - leader_index_time_ > max_replica_lag;
 }
 
 void StreamClient::add_element(StreamElement element) {
@@ -220,6 +255,7 @@ void StreamClient::switch_replica(Duration delay) {
   if (connection_ != ConnectionId{}) environment_.close(std::exchange(connection_, {}));
   address_index_ = (address_index_ + 1) % addresses_.size();
   is_awaiting_reply_ = false;
+  connection_index_.reset();
   partial_state_.clear();
   next_action_time_ = environment_.get_time() + delay;
 }

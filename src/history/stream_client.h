@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 #include <set>
 #include <vector>
@@ -29,8 +30,16 @@ struct StreamElement {
 // For a log whose entry `index` is not the one that was read, as after a forced recovery.
 [[noreturn]] void throw_lost_entry(LogIndex index);
 
-// Reads from one replica at a time, a follower if possible, and from the next one when it fails or
-// falls silent. It skips to a state only if no replica has the next entry.
+// A replica's ShardMetadata::leader_starts at `index`.
+struct LeaderStarts {
+  LogIndex index{};
+  std::map<LogIndex, std::int64_t> wall_times_us;
+};
+
+// Reads from one replica at a time, a follower if possible, and from the next one when it fails,
+// falls silent or lags. It skips to a state only if no replica has the next entry. A reader that
+// began with the current state can begin again, so it awaits an unreachable replica only for a
+// time.
 class StreamClient {
  public:
   // Without `last_index` the stream starts with the current state. `log_id` is 0 if unknown.
@@ -44,11 +53,15 @@ class StreamClient {
   // that this reader has got.
   void handle_message(std::string_view bytes);
   void handle_disconnect();
+  // `index` is the applied index that the leader has just reported.
+  void handle_leader_index(LogIndex index);
   [[nodiscard]] Instant poll();
 
   // Returns null if nothing is buffered.
   [[nodiscard]] const StreamElement* find_next_element() const;
   void drop_next_element();
+  // Returns those of the latest reply, once.
+  [[nodiscard]] std::optional<LeaderStarts> take_leader_starts();
   [[nodiscard]] std::uint64_t get_log_id() const { return log_id_; }
   [[nodiscard]] LogIndex get_replica_index() const { return replica_index_; }
   [[nodiscard]] LogIndex get_initial_replica_index() const { return initial_replica_index_; }
@@ -59,6 +72,7 @@ class StreamClient {
   void handle_entries(const proto::EntryBlock& block, LogIndex applied_index);
   void handle_chunk(const proto::StateChunk& chunk);
   void handle_missing_entry();
+  [[nodiscard]] bool is_replica_lagging(Instant now) const;
   void add_element(StreamElement element);
   void send_request();
   void switch_replica(Duration delay);
@@ -81,11 +95,17 @@ class StreamClient {
   std::optional<std::size_t> last_entry_hash_;
   bool is_checking_last_entry_ = false;
   LogIndex replica_index_{};
-  LogIndex initial_replica_index_{};  // The first that a replica reported.
+  LogIndex initial_replica_index_{};          // The first that a replica reported.
+  std::optional<LogIndex> connection_index_;  // The latest that the connected replica reported.
+  LogIndex leader_index_{};                   // It stays until the reader has reached it.
+  Instant leader_index_time_;
+  std::optional<LeaderStarts> leader_starts_;
   bool needs_state_;
+  bool can_restart_from_state_;
   std::string partial_state_;
   std::set<std::string> addresses_without_entry_;
   Instant missing_entry_time_;  // Of the first of those replies.
+  Instant next_warning_time_;
   std::deque<StreamElement> elements_;
   std::size_t buffered_byte_count_ = 0;
 };

@@ -1,6 +1,7 @@
 // Times and durations as operators read and type them.
 #pragma once
 
+#include <algorithm>
 #include <string>
 
 #include "core/time.h"
@@ -9,6 +10,12 @@ namespace nimbara::history {
 
 [[nodiscard]] inline std::int64_t to_time_us(WallTime time) {
   return to_microseconds(time.time_since_epoch());
+}
+
+// A retention must hold by both a record's time and this machine's, since either clock may be
+// ahead.
+[[nodiscard]] inline std::int64_t limit_to_present(std::int64_t time_us) {
+  return std::min(time_us, to_time_us(WallTime::clock::now()));
 }
 
 // Returns "2027-01-07T21:30:05.123Z".

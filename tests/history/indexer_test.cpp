@@ -3,6 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "history/time_text.h"
 #include "protocol/game.pb.h"
 #include "storage/posix_file_system.h"
 #include "tests/authority/authority_fixture.h"
@@ -15,7 +16,7 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-constexpr std::int64_t start_us = 1'800'000'000'000'000;
+constexpr std::int64_t start_us = 1'700'000'000'000'000;
 
 // The fixture's own Authority builds the records, and the indexer starts from its state.
 class IndexerTest : public AuthorityTest {
@@ -177,6 +178,25 @@ TEST_F(IndexerTest, WritesNoEntryForARateLimitedAction) {
   const FeedPage page = commit_and_read().read_feed({0, {"transfer.cash"}, 10});
   ASSERT_EQ(page.entries.size(), 1U);
   EXPECT_EQ(page.entries[0].sequence, 1);
+}
+
+TEST_F(IndexerTest, KeepsMovementWhileTheLeadersClockIsFarAhead) {
+  time_us = to_time_us(WallTime::clock::now() - 1h);
+  const SceneQuery query{{}, 100, time_us, time_us + 1'000'000};
+  walk_west(200);
+  ASSERT_EQ(commit_and_read().read_scene(query).tracks.size(), 1);
+
+  time_us += to_microseconds(24h * 8);
+  walk_west(1);
+
+  EXPECT_EQ(commit_and_read().read_scene(query).tracks.size(), 1);
+}
+
+TEST_F(IndexerTest, ResolvesAKeyToItsLastOwnerDespiteClockSkew) {
+  indexer->get_writer().add_key(ObjectId{21}, "phone:555", start_us + 30'000'000);
+  indexer->get_writer().add_key(ObjectId{20}, "phone:555", start_us);
+
+  EXPECT_EQ(commit_and_read().resolve_object("phone:555"), ObjectId{20});
 }
 
 TEST_F(IndexerTest, SelectsEventsByNameAndKeepsTheirTextAsText) {

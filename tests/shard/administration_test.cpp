@@ -36,6 +36,18 @@ TEST_F(AdministrationTest, AnswersProposalOnlyAfterItIsApplied) {
   EXPECT_THAT(authority.take_snapshot().to_proto().revoked_credentials(), ElementsAre("worker"));
 }
 
+TEST_F(AdministrationTest, AnswersProposalThatIsTheFirstRecordOfALeadership) {
+  change_term();
+  administrator = connect_peer(Role::administrator, "operator");
+  request_revocation("worker");
+  ASSERT_EQ(log.proposals.size(), 1);
+  ASSERT_TRUE(log.proposals.front().is_leader_start());
+
+  commit_proposals();
+
+  EXPECT_THAT(take_replies(administrator), Contains(has_fields("proposal_reply { request: 7 }")));
+}
+
 TEST_F(AdministrationTest, RefusesRecordsOfOtherRoles) {
   send_text(administrator, "proposal { record { takeover { session: 2 } } }");
 

@@ -183,6 +183,9 @@ void LogStreamServer::send_reply(ConnectionId connection, proto::StreamReply& re
   if (environment_.get_queued_byte_count(connection) > reply_byte_count) return;
   reply.set_log_id(identity_.cluster_id);
   reply.set_applied_index(to_number(authority_.get_metadata().index));
+  for (const auto& [index, time_us] : authority_.get_metadata().leader_starts) {
+    (*reply.mutable_leader_starts())[to_number(index)] = time_us;
+  }
   proto::FromReplica message;
   message.set_stream_reply(reply.SerializeAsString());
   environment_.send(connection, message.SerializeAsString());
