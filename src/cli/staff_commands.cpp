@@ -75,18 +75,30 @@ void log_member_change(const fs::path& directory, const std::string& command,
                                                      .result = console::success_result});
 }
 
+void print_token(const fs::path& directory, const std::string& token) {
+  std::cout << token << '\n' << std::flush;
+  std::cerr << "The token is not saved, and can't be shown again.\n";
+  const auto access = console::load_local_access(directory);
+  const auto member = console::MemberTable(directory).find_member(token);
+  if (access && member && member->role != console::StaffRole::integration) {
+    std::cerr << fmt::format("Login link: {}#token={}\n", access->url, token);
+  }
+}
+
 void add_member(const MemberArguments& arguments) {
   const fs::path directory = find_console_directory(arguments.directory);
   const console::StaffRole role = console::parse_role(arguments.role);
   const std::string token =
       console::MemberTable(directory).add_member(arguments.name, role, arguments.scope);
   log_member_change(directory, "add", arguments);
-  std::cout << token << '\n' << std::flush;
-  std::cerr << "The token is not saved, and can't be shown again.\n";
-  const auto access = console::load_local_access(directory);
-  if (access && role != console::StaffRole::integration) {
-    std::cerr << fmt::format("Login link: {}#token={}\n", access->url, token);
-  }
+  print_token(directory, token);
+}
+
+void reissue_token(const MemberArguments& arguments) {
+  const fs::path directory = find_console_directory(arguments.directory);
+  const std::string token = console::MemberTable(directory).reissue_token(arguments.name);
+  log_member_change(directory, "reissue", arguments);
+  print_token(directory, token);
 }
 
 void change_scope(const MemberArguments& arguments) {
@@ -110,11 +122,12 @@ void revoke_member(const MemberArguments& arguments) {
 }
 
 void print_members(const MemberArguments& arguments) {
-  std::vector<Row> rows{{"NAME", "ROLE", "ADDED", "ACTIONS", "EVENTS"}};
+  std::vector<Row> rows{{"NAME", "ROLE", "ADDED", "TOKEN", "ACTIONS", "EVENTS"}};
   for (const console::Member& member :
        console::MemberTable(find_console_directory(arguments.directory)).list_members()) {
     rows.push_back({member.name, console::get_role_name(member.role),
                     history::format_time(member.creation_time_us),
+                    member.has_token ? "valid" : "none",
                     fmt::to_string(fmt::join(member.scope.actions, ",")),
                     fmt::to_string(fmt::join(member.scope.events, ","))});
   }
@@ -255,6 +268,11 @@ void add_staff_commands(CLI::App& app) {
   const auto revoke = add_command(staff, "revoke", "Remove a member and its token", revoke_member);
   revoke.parser.add_option("name", revoke.arguments.name, "The member")->required();
   add_directory_argument(revoke.parser, revoke.arguments.directory);
+
+  const auto reissue = add_command(staff, "reissue",
+                                   "Replace a member's token and print the new one", reissue_token);
+  reissue.parser.add_option("name", reissue.arguments.name, "The member")->required();
+  add_directory_argument(reissue.parser, reissue.arguments.directory);
 
   const auto members = add_command(staff, "members", "List the members", print_members);
   add_directory_argument(members.parser, members.arguments.directory);

@@ -16,6 +16,10 @@ namespace {
 
 constexpr std::size_t max_member_name_byte_count = 64;
 
+// A member without a token has its name in token_hash, as text, which equals no blob.
+constexpr std::string_view select_members =
+    "SELECT name, role, time_us, actions, events, typeof(token_hash) = 'blob' FROM members";
+
 std::vector<Member> read_members(history::Statement& rows) {
   std::vector<Member> members;
   while (rows.step()) {
@@ -23,7 +27,8 @@ std::vector<Member> read_members(history::Statement& rows) {
         {rows.get_bytes(0),
          parse_role(rows.get_bytes(1)),
          rows.get_integer(2),
-         {nlohmann::json::parse(rows.get_bytes(3)), nlohmann::json::parse(rows.get_bytes(4))}});
+         {nlohmann::json::parse(rows.get_bytes(3)), nlohmann::json::parse(rows.get_bytes(4))},
+         rows.get_integer<bool>(5)});
   }
   return members;
 }
@@ -40,15 +45,34 @@ void check_scope(StaffRole role, const Scope& scope) {
   }
 }
 
+bool is_name_covered(const std::vector<std::string>& granted_names, const std::string& requested) {
+  return std::ranges::any_of(granted_names, [&](std::string_view granted) {
+    return granted.ends_with('*') ? requested.starts_with(granted.substr(0, granted.size() - 1))
+                                  : requested == granted;
+  });
+}
+
+// Two names or prefixes overlap only if one covers the other.
+std::vector<std::string> intersect_names(const std::vector<std::string>& names,
+                                         const std::vector<std::string>& limit) {
+  std::vector<std::string> intersection;
+  for (const std::string& name : names) {
+    if (is_name_covered(limit, name)) {
+      intersection.push_back(name);
+    } else {
+      std::ranges::copy_if(limit, std::back_inserter(intersection), [&](const std::string& other) {
+        return is_name_covered({name}, other);
+      });
+    }
+  }
+  return intersection;
+}
+
 }  // namespace
 
 void Member::require_scope(std::vector<std::string> Scope::*list,
                            const std::string& requested) const {
-  const auto covers_request = [&](std::string_view granted) {
-    return granted.ends_with('*') ? requested.starts_with(granted.substr(0, granted.size() - 1))
-                                  : requested == granted;
-  };
-  if (role != StaffRole::integration || std::ranges::any_of(scope.*list, covers_request)) return;
+  if (role != StaffRole::integration || is_name_covered(scope.*list, requested)) return;
   throw ApiError(
       ErrorStatus::forbidden,
       fmt::format("\"{}\" is not among the {} of {}, [{}]; `nimbara staff scope` changes them",
@@ -83,6 +107,10 @@ bool is_valid_member_name(std::string_view name) {
          std::ranges::all_of(name, is_allowed);
 }
 
+std::vector<Member> read_member_table(history::Database& database) {
+  return read_members(database.prepare(fmt::format("{} ORDER BY name", select_members)).bind());
+}
+
 std::string MemberTable::add_member(const std::string& name, StaffRole role, const Scope& scope) {
   check_scope(role, scope);
   if (!is_valid_member_name(name)) {
@@ -98,13 +126,25 @@ std::string MemberTable::add_member(const std::string& name, StaffRole role, con
            history::format_json(scope.events));
   if (database_.query_integer("SELECT changes()") == 0) {
     throw std::invalid_argument(
-        fmt::format("a member is named \"{}\"; revoke it first to replace its token", name));
+        fmt::format("a member is named \"{}\"; `nimbara staff reissue` replaces its token", name));
   }
   return token;
 }
 
 void MemberTable::set_scope(const std::string& name, const Scope& scope) {
   check_scope(StaffRole::integration, scope);
+  write_scope(name, scope);
+}
+
+bool MemberTable::narrow_scope(const Member& member, const Scope& limit) {
+  const Scope scope{intersect_names(member.scope.actions, limit.actions),
+                    intersect_names(member.scope.events, limit.events)};
+  if (scope == member.scope) return false;
+  write_scope(member.name, scope);
+  return true;
+}
+
+void MemberTable::write_scope(const std::string& name, const Scope& scope) {
   const std::lock_guard lock(mutex_);
   database_
       .prepare("UPDATE members SET actions = ?, events = ? WHERE name = ? AND role = 'integration'")
@@ -117,6 +157,24 @@ void MemberTable::set_scope(const std::string& name, const Scope& scope) {
 void MemberTable::remove_member(const std::string& name) {
   const std::lock_guard lock(mutex_);
   database_.prepare("DELETE FROM members WHERE name = ?").run(name);
+  require_changed_member(name);
+}
+
+std::string MemberTable::reissue_token(const std::string& name) {
+  std::string token = generate_staff_token();
+  const std::lock_guard lock(mutex_);
+  database_.prepare("UPDATE members SET token_hash = ? WHERE name = ?")
+      .run(history::Blob{hash_token(token)}, name);
+  require_changed_member(name);
+  return token;
+}
+
+void MemberTable::invalidate_tokens() {
+  const std::lock_guard lock(mutex_);
+  database_.execute("UPDATE members SET token_hash = name");
+}
+
+void MemberTable::require_changed_member(const std::string& name) {
   if (database_.query_integer("SELECT changes()") == 0) {
     throw std::invalid_argument(fmt::format("no member is named \"{}\"", name));
   }
@@ -125,18 +183,15 @@ void MemberTable::remove_member(const std::string& name) {
 std::optional<Member> MemberTable::find_member(std::string_view token) {
   const std::string hash = hash_token(token);
   const std::lock_guard lock(mutex_);
-  const std::vector<Member> members = read_members(
-      database_
-          .prepare("SELECT name, role, time_us, actions, events FROM members WHERE token_hash = ?")
-          .bind(history::Blob{hash}));
+  const std::vector<Member> members =
+      read_members(database_.prepare(fmt::format("{} WHERE token_hash = ?", select_members))
+                       .bind(history::Blob{hash}));
   return members.empty() ? std::nullopt : std::optional(members.front());
 }
 
 std::vector<Member> MemberTable::list_members() {
   const std::lock_guard lock(mutex_);
-  return read_members(
-      database_.prepare("SELECT name, role, time_us, actions, events FROM members ORDER BY name")
-          .bind());
+  return read_member_table(database_);
 }
 
 }  // namespace nimbara::console

@@ -24,6 +24,7 @@ inline constexpr std::array staff_role_names{"integration", "viewer", "moderator
 struct Scope {
   std::vector<std::string> actions;
   std::vector<std::string> events;
+  bool operator==(const Scope&) const = default;
 };
 
 struct Member {
@@ -34,6 +35,7 @@ struct Member {
   StaffRole role = StaffRole::integration;
   std::int64_t creation_time_us = 0;
   Scope scope;
+  bool has_token = true;  // False after a restore, until reissue_token.
 };
 
 // Returns 256 random bits in hexadecimal, after a prefix that secret scanners can match.
@@ -41,6 +43,9 @@ struct Member {
 [[nodiscard]] std::string hash_token(std::string_view token);
 // Returns whether `name` has 1 to 64 ASCII letters, digits or characters of "._-@".
 [[nodiscard]] bool is_valid_member_name(std::string_view name);
+
+// Returns the members by name.
+[[nodiscard]] std::vector<Member> read_member_table(history::Database& database);
 
 // Thread-safe. A change by another process takes effect at once.
 class MemberTable {
@@ -53,12 +58,19 @@ class MemberTable {
   [[nodiscard]] std::string add_member(const std::string& name, StaffRole role, const Scope& scope);
   // Throws std::invalid_argument if no integration has the name.
   void set_scope(const std::string& name, const Scope& scope);
-  // Throws std::invalid_argument if no member has the name.
+  // Keeps only the part of the member's scope that `limit` covers. Returns whether it had more.
+  [[nodiscard]] bool narrow_scope(const Member& member, const Scope& limit);
+  // Both throw std::invalid_argument if no member has the name.
   void remove_member(const std::string& name);
+  [[nodiscard]] std::string reissue_token(const std::string& name);
+  void invalidate_tokens();
   [[nodiscard]] std::optional<Member> find_member(std::string_view token);
   [[nodiscard]] std::vector<Member> list_members();
 
  private:
+  void write_scope(const std::string& name, const Scope& scope);
+  void require_changed_member(const std::string& name);
+
   std::mutex mutex_;
   history::Database database_;
 };
