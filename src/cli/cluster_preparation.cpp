@@ -52,6 +52,7 @@ void set_history_aside(const fs::path& root) {
 
 void create_missing_cluster_files(const fs::path& root, std::optional<Deployment> deployment) {
   const ClusterDirectory directory(root);
+  directory.check_complete();
   const bool has_configuration = fs::exists(directory.get_configuration_file());
   const bool has_data = fs::exists(root / "data");
   if (has_data && !has_configuration) {

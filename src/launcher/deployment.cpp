@@ -162,6 +162,23 @@ void format_data_directories(const ClusterDirectory& directory, const Deployment
   }
 }
 
+// It exists from before the first other entry until cluster.toml is written.
+constexpr std::string_view incomplete_marker_name = ".incomplete";
+// In the order of their removal.
+constexpr std::array<std::string_view, 5> created_entry_names{
+    "data", "history", "console", "credentials", incomplete_marker_name};
+
+bool has_only_incomplete_entries(const ClusterDirectory& directory) {
+  return directory.is_incomplete() &&
+         std::ranges::all_of(fs::directory_iterator(directory.get_root()), [](const auto& entry) {
+           return std::ranges::count(created_entry_names, entry.path().filename().string()) != 0;
+         });
+}
+
+void remove_created_entries(const fs::path& root) {
+  for (const std::string_view name : created_entry_names) fs::remove_all(root / name);
+}
+
 }  // namespace
 
 ShardId Deployment::get_replica_shard(std::size_t replica_index) const {
@@ -217,7 +234,19 @@ fs::path ClusterDirectory::get_log_file(const std::string& process_name) const {
   return root_ / "logs" / (process_name + ".log");
 }
 
+bool ClusterDirectory::is_incomplete() const {
+  return fs::exists(root_ / incomplete_marker_name) && !fs::exists(get_configuration_file());
+}
+
+void ClusterDirectory::check_complete() const {
+  if (!is_incomplete()) return;
+  throw std::runtime_error(fmt::format(
+      "{} is incomplete, because `restore` or `init` has not finished; repeat that command",
+      root_.string()));
+}
+
 Deployment ClusterDirectory::load_deployment() const {
+  check_complete();
   const std::string path = get_configuration_file();
   if (!fs::exists(path)) {
     throw std::runtime_error(path + " does not exist; `nimbara init` creates a cluster directory");
@@ -260,20 +289,27 @@ std::vector<InitialReplica> list_initial_replicas(storage::FileSystem& file_syst
 void create_cluster_directory(const fs::path& root, const Deployment& deployment,
                               const std::function<void(const ClusterDirectory&)>& write_data) {
   validate_deployment(deployment);
-  if (fs::exists(root) && !(fs::is_directory(root) && fs::is_empty(root))) {
+  const ClusterDirectory directory(root);
+  storage::PosixFileSystem file_system;
+  if (!fs::exists(root)) file_system.create_directory(directory.get_root());
+  const auto lock = fs::is_directory(root) ? file_system.lock_directory(root) : nullptr;
+  if (lock && has_only_incomplete_entries(directory)) remove_created_entries(root);
+  if (!lock || !fs::is_empty(root)) {
     throw std::runtime_error(
         fmt::format("{} exists and is not an empty directory; nothing was changed", root.string()));
   }
-  const ClusterDirectory directory(root);
   try {
+    net::write_new_file(root / incomplete_marker_name, "", 0644);
     write_data(directory);
+    net::generate_credentials(directory.get_credentials_root());
+    net::write_new_file(directory.get_configuration_file(), format_deployment(deployment), 0644);
   } catch (const std::exception&) {
-    for (const char* name : {"data", "history", "console"})
-      fs::remove_all(directory.get_root() / name);
+    fs::remove(directory.get_configuration_file());
+    remove_created_entries(root);
     throw;
   }
-  net::generate_credentials(directory.get_credentials_root());
-  net::write_new_file(directory.get_configuration_file(), format_deployment(deployment), 0644);
+  fs::remove(root / incomplete_marker_name);
+  file_system.sync_directory(root);
 }
 
 }  // namespace nimbara

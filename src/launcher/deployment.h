@@ -66,6 +66,11 @@ class ClusterDirectory {
   [[nodiscard]] std::filesystem::path get_archive_directory(std::size_t replica_index) const;
   [[nodiscard]] std::filesystem::path get_log_file(const std::string& process_name) const;
 
+  // Returns whether create_cluster_directory is running or was killed.
+  [[nodiscard]] bool is_incomplete() const;
+  // Throws std::runtime_error if is_incomplete.
+  void check_complete() const;
+
   // Both throw std::runtime_error that names the file and the cause.
   [[nodiscard]] Deployment load_deployment() const;
   [[nodiscard]] net::Credentials load_credentials(Role role) const;
@@ -80,7 +85,8 @@ class ClusterDirectory {
 void initialize_cluster(const std::filesystem::path& root, const Deployment& deployment,
                         const proto::CreateWorld& world,
                         const std::vector<std::string>& log_readers = {});
-// The same, with data from `write_data`. If that throws, its files are removed.
+// The same, with data from `write_data`. If that throws, its files are removed. Those of a killed
+// call are removed by the next one.
 void create_cluster_directory(const std::filesystem::path& root, const Deployment& deployment,
                               const std::function<void(const ClusterDirectory&)>& write_data);
 [[nodiscard]] std::vector<InitialReplica> list_initial_replicas(storage::FileSystem& file_system,
