@@ -10,10 +10,12 @@
 #include "backup/backup_set.h"
 #include "backup/console_copy.h"
 #include "backup/history_copy.h"
+#include "backup/history_order.h"
 #include "history/follower_process.h"
 #include "history/time_text.h"
 #include "net/event_loop.h"
 #include "protocol/districts.h"
+#include "storage/encoding.h"
 #include "storage/files.h"
 #include "storage/posix_file_system.h"
 
@@ -22,6 +24,9 @@ namespace {
 
 constexpr Duration step_interval = 50ms;
 constexpr Duration console_result_timeout = 10s;  // A running console needs less than 1 s.
+constexpr Duration history_order_timeout = 2s;    // A running console commits every second.
+constexpr Duration cursor_removal_timeout = 2s;
+constexpr Duration max_silent_duration = 10s;  // Of a shard, beyond the increment interval.
 // The removal of a cursor that does not exist is a record without an effect.
 constexpr auto barrier_reader_name = "backup barrier";
 
@@ -31,6 +36,9 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
       : environment_(environment),
         options_(options),
         output_(std::filesystem::absolute(options.output)),
+        reader_name_(fmt::format(
+            "backup {:08x}",
+            storage::compute_checksum((std::filesystem::weakly_canonical(output_) / "").string()))),
         follower_(environment, options.replica_addresses, state_, *this,
                   history::StreamStart::current_state),
         console_(file_system_, options.console_database, make_temporary_path("console")) {
@@ -47,44 +55,62 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
 
   Instant poll() override {
     const Instant deadline = follower_.poll();
-    const Instant step_time = advance_full_file();
-    if (increment_ && environment_.get_time() >= next_increment_time_) rotate_increment();
-    return std::min(deadline, step_time);
+    const Instant now = environment_.get_time();
+    if (!closed_files_.empty() && now >= next_commit_check_time_) {
+      next_commit_check_time_ = now + step_interval;
+      if (!is_awaiting_history(now)) commit_closed_files();
+    }
+    if (!closed_files_.empty()) return std::min(deadline, next_commit_check_time_);
+    if (increment_ && now >= next_increment_time_) {
+      report_silent_shards(now);
+      close_increment();
+      open_increment();
+      return now;
+    }
+    return std::min(deadline, advance_phase());
   }
 
   void request_shutdown() override {
-    if (increment_) rotate_increment();
-    is_finished_ = true;
+    if (phase_ < Phase::stopping) end_chain(Phase::stopping);
   }
-  [[nodiscard]] bool is_finished() const override { return is_finished_; }
+  [[nodiscard]] bool is_finished() const override { return phase_ == Phase::finished; }
 
-  [[nodiscard]] proto::BackupManifest get_last_manifest() const {
-    if (!last_manifest_)
+  [[nodiscard]] std::int64_t get_saved_time_us() const {
+    if (!saved_time_us_)
       throw std::runtime_error("the backup was interrupted; no file was written");
-    return *last_manifest_;
+    return *saved_time_us_;
   }
 
  private:
-  enum class Phase : std::uint8_t { reading_states, copying_history, awaiting_barrier, idle };
+  enum class Phase : std::uint8_t {
+    reading_states,
+    copying_history,
+    awaiting_barrier,
+    idle,
+    stopping,
+    removing_cursors,
+    finished
+  };
   struct OpenFile {
     OpenFile(storage::FileSystem& file_system, const storage::Path& path,
              proto::BackupManifest start)
         : writer(file_system, path), manifest(std::move(start)) {}
     BackupWriter writer;
     proto::BackupManifest manifest;
+    std::int64_t complete_time_us = 0;  // The lowest of the shards' latest times at its end.
+  };
+  struct ShardProgress {
+    std::int64_t latest_time_us = 0;
+    Instant receipt_time;  // Of that record.
   };
 
   history::CityFollower& get_follower() override { return follower_; }
 
   void consume_state(ShardId shard, const history::StreamElement& element) override {
-    if (phase_ != Phase::reading_states) {
+    if (phase_ != Phase::reading_states && phase_ < Phase::stopping) {
       spdlog::error("the backup fell behind the trimming of shard {}; starting a new full file",
                     to_number(shard));
-      if (increment_) rotate_increment();
-      increment_.reset();
-      history_.reset();
-      full_.reset();
-      enter_phase(Phase::reading_states);
+      end_chain(Phase::reading_states);
     }
     state_.get_shard(shard).install_state(element.index, element.bytes);
   }
@@ -92,7 +118,8 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
   void consume_entry(ShardId shard, const history::StreamElement& element,
                      const proto::Record& record) override {
     state_.get_shard(shard).authority.apply(element.index, record);
-    latest_time_us_ = std::max(latest_time_us_, record.wall_time_us());
+    if (record.wall_time_us() != 0)
+      progress_[shard] = {record.wall_time_us(), environment_.get_time()};
     has_new_entries_ = true;
     if (full_) full_->writer.add_entry(shard, element.bytes);
     if (increment_) increment_->writer.add_entry(shard, element.bytes);
@@ -106,7 +133,7 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
   }
 
   // Returns when to call it again.
-  Instant advance_full_file() {
+  Instant advance_phase() {
     const Instant now = environment_.get_time();
     switch (phase_) {
       case Phase::reading_states:
@@ -137,7 +164,27 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
         }
         break;
       case Phase::idle:
-        if (now >= phase_time_ + options_.continuous->full_interval) start_full_file();
+        if (needs_new_history_ || now >= phase_time_ + options_.continuous->full_interval) {
+          start_full_file();
+        }
+        break;
+      case Phase::stopping:
+        if (!options_.continuous || !saved_time_us_) {
+          enter_phase(Phase::finished);
+          break;
+        }
+        for (const ShardId shard : list_shards()) follower_.move_cursor(shard, reader_name_, {});
+        enter_phase(Phase::removing_cursors);
+        break;
+      case Phase::removing_cursors:
+        if (now >= phase_time_ + cursor_removal_timeout ||
+            std::ranges::all_of(list_shards(), [&](ShardId shard) {
+              return follower_.find_cursor_record(shard).has_value();
+            })) {
+          enter_phase(Phase::finished);
+        }
+        break;
+      case Phase::finished:
         break;
     }
     return now + step_interval;
@@ -148,6 +195,26 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
   [[nodiscard]] bool is_awaiting_console(Instant now) const {
     return now < phase_time_ + console_result_timeout &&
            console_.has_pending_operation(last_operation_id_);
+  }
+
+  // A file should have the sequences of all its entries. With one shard, a copy of the history
+  // implies them.
+  [[nodiscard]] bool is_awaiting_history(Instant now) const {
+    const proto::BackupManifest& manifest = closed_files_.back()->manifest;
+    return (manifest.shards_size() > 1 || options_.omits_history) &&
+           now < close_time_ + history_order_timeout && full_order_->is_history_behind(manifest);
+  }
+
+  // Each file moves the cursors, so even an idle shard has a record in each interval.
+  void report_silent_shards(Instant now) const {
+    for (const auto& [shard, progress] : progress_) {
+      if (now - progress.receipt_time >
+          options_.continuous->increment_interval + max_silent_duration) {
+        spdlog::error(
+            "the backup has no record of shard {} after {}, so later times can't be restored",
+            to_number(shard), history::format_time(progress.latest_time_us));
+      }
+    }
   }
 
   // After the timeout it throws `timeout_message`, or logs it in a continuous backup.
@@ -188,12 +255,14 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
   }
 
   void start_full_file() {
-    full_.emplace(file_system_, make_temporary_path("full"), describe_start());
+    full_ = std::make_unique<OpenFile>(file_system_, make_temporary_path("full"), describe_start());
     full_->manifest.set_is_full(true);
     for (const ShardId shard : list_shards()) {
       full_->writer.add_state(shard, state_.get_shard(shard).serialize());
     }
-    if (std::filesystem::exists(options_.history_database)) {
+    full_order_.emplace(options_.history_database, state_.get_shard({}).log_id);
+    needs_new_history_ = false;
+    if (!options_.omits_history && std::filesystem::exists(options_.history_database)) {
       history_.emplace(file_system_, options_.history_database, make_temporary_path("history"),
                        full_->manifest);
     }
@@ -203,34 +272,80 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
 
   // The previous chain ends at the same cut, so every time can be restored.
   void finish_full_file() {
-    if (increment_) rotate_increment();
-    commit_file(*full_);
-    full_.reset();
-    enter_phase(Phase::idle);
-    is_finished_ = !options_.continuous;
-    if (is_finished_) return;
-    spdlog::info("wrote a full backup up to {}", history::format_time(latest_time_us_));
-    prune_backups(file_system_, output_,
-                  latest_time_us_ - to_microseconds(options_.continuous->retention));
-    has_new_entries_ = false;
-    rotate_increment();
+    close_increment();
+    close_file(std::move(full_));
+    enter_phase(options_.continuous ? Phase::idle : Phase::stopping);
+    if (options_.continuous) open_increment();
   }
 
-  void rotate_increment() {
-    if (std::exchange(has_new_entries_, false)) commit_file(*increment_);
-    increment_.emplace(file_system_, make_temporary_path("increment"), describe_start());
+  void end_chain(Phase next_phase) {
+    close_increment();
+    history_.reset();
+    full_.reset();
+    enter_phase(next_phase);
+  }
+
+  // The previous increment may still be a temporary file.
+  void open_increment() {
+    increment_ = std::make_unique<OpenFile>(
+        file_system_, make_temporary_path(fmt::format("increment-{}", ++increment_count_ % 2)),
+        describe_start());
+    has_new_entries_ = false;
     next_increment_time_ = environment_.get_time() + options_.continuous->increment_interval;
   }
 
-  void commit_file(OpenFile& file) {
+  // Before a full file even an empty one is kept, so that the increments alone have every change.
+  void close_increment() {
+    std::unique_ptr<OpenFile> file = std::move(increment_);
+    if (file && (has_new_entries_ || phase_ == Phase::awaiting_barrier))
+      close_file(std::move(file));
+  }
+
+  void close_file(std::unique_ptr<OpenFile> file) {
+    std::vector<std::int64_t> times_us;
     for (const ShardId shard : list_shards()) {
-      file.manifest.mutable_shards(static_cast<int>(shard))
+      file->manifest.mutable_shards(static_cast<int>(shard))
           ->set_end_index(to_number(state_.get_shard(shard).get_index()));
+      times_us.push_back(progress_[shard].latest_time_us);
     }
-    file.manifest.set_end_time_us(latest_time_us_);
-    console_.export_database(file.writer, file.manifest.is_full());
+    file->manifest.set_end_time_us(std::ranges::max(times_us));
+    file->complete_time_us = std::ranges::min(times_us);
+    closed_files_.push_back(std::move(file));
+    close_time_ = environment_.get_time();
+  }
+
+  void commit_closed_files() {
+    const auto files = std::exchange(closed_files_, {});
+    for (const std::unique_ptr<OpenFile>& file : files) {
+      commit_file(*file);
+      // Any other full file may be skipped by a restore, so the increments continue each other.
+      if (file == files.front() && file->manifest.is_full()) increment_order_ = full_order_;
+    }
+    if (!increment_) return;
+    next_increment_time_ =
+        std::max(next_increment_time_,
+                 environment_.get_time() + options_.continuous->increment_interval / 2);
+    // A barrier and a cursor share the follower's one proposal.
+    if (phase_ == Phase::awaiting_barrier) return;
+    for (const ShardId shard : list_shards()) {
+      const auto& position = increment_->manifest.shards(static_cast<int>(shard));
+      follower_.move_cursor(shard, reader_name_, LogIndex{position.start_index()});
+    }
+  }
+
+  void commit_file(OpenFile& file) {
+    const bool is_full = file.manifest.is_full();
+    const bool is_order_continued =
+        (is_full ? full_order_ : increment_order_)->export_order(file.writer);
+    needs_new_history_ = !is_order_continued || (needs_new_history_ && !is_full);
+    console_.export_database(file.writer, is_full);
     file.writer.commit(file.manifest, options_.continuous ? make_next_path() : output_);
-    last_manifest_ = file.manifest;
+    saved_time_us_ = file.complete_time_us;
+    if (!is_full || !options_.continuous) return;
+    spdlog::info("wrote a full backup up to {}", history::format_time(file.complete_time_us));
+    prune_backups(file_system_, output_,
+                  history::limit_to_present(file.manifest.end_time_us()) -
+                      to_microseconds(options_.continuous->retention));
   }
 
   [[nodiscard]] storage::Path make_next_path() {
@@ -244,6 +359,7 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
   Environment& environment_;
   const BackupOptions& options_;
   storage::Path output_;
+  std::string reader_name_;  // Of the cursor that keeps the entries after the last file.
   storage::PosixFileSystem file_system_;
   std::unique_ptr<storage::DirectoryLock> lock_;
   history::CityState state_;
@@ -252,27 +368,33 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
   std::int64_t last_operation_id_ = 0;  // Of the console, when full_ got its states.
   Phase phase_{};
   Instant phase_time_;
-  std::optional<OpenFile> full_;
+  std::unique_ptr<OpenFile> full_;
   std::optional<HistoryCopy> history_;
-  std::optional<OpenFile> increment_;
+  std::optional<OrderExporter> full_order_;
+  std::optional<OrderExporter> increment_order_;
+  bool needs_new_history_ = false;  // The database no longer continues the last full file's copy.
+  std::unique_ptr<OpenFile> increment_;
+  std::uint64_t increment_count_ = 0;
   bool has_new_entries_ = false;  // Since the start of increment_.
   Instant next_increment_time_;
-  std::int64_t latest_time_us_ = 0;
+  std::vector<std::unique_ptr<OpenFile>> closed_files_;  // They await the history.
+  Instant close_time_;
+  Instant next_commit_check_time_;
+  std::map<ShardId, ShardProgress> progress_;
   std::uint64_t last_number_ = 0;
-  std::optional<proto::BackupManifest> last_manifest_;
-  bool is_finished_ = false;
+  std::optional<std::int64_t> saved_time_us_;
 };
 
 }  // namespace
 
-proto::BackupManifest run_backup(const BackupOptions& options) {
+std::int64_t run_backup(const BackupOptions& options) {
   net::EventLoop loop;
   loop.handle_termination_signals();
   net::Host& host = loop.add_host({.credentials = options.credentials});
   BackupProcess process(host, options);
   host.start(process);
   loop.run();
-  return process.get_last_manifest();
+  return process.get_saved_time_us();
 }
 
 }  // namespace nimbara::backup

@@ -5,8 +5,8 @@
 #include <optional>
 #include <vector>
 
+#include "core/time.h"
 #include "net/credentials.h"
-#include "protocol/backup.pb.h"
 
 namespace nimbara::backup {
 
@@ -21,13 +21,15 @@ struct BackupOptions {
   net::Credentials credentials;                // An administrator's.
   std::filesystem::path history_database;      // Included whenever that file exists.
   std::filesystem::path console_database;      // Likewise.
+  bool omits_history = false;                  // Saves only the sequences of its new entries.
   std::filesystem::path output;                // A new file, or a directory if `continuous`.
   std::optional<ContinuousOptions> continuous;
   Duration timeout = 60s;  // Of each wait for the cluster, unless `continuous`.
 };
 
-// Returns the manifest of the last file. A continuous backup returns at SIGTERM or SIGINT. Throws
-// std::runtime_error if it has written no file by then, and leaves no partial one.
-proto::BackupManifest run_backup(const BackupOptions& options);
+// Returns the time up to which it has saved the records of every shard. A continuous backup returns
+// at SIGTERM or SIGINT. Throws std::runtime_error if it has written no file by then, and leaves no
+// partial one.
+std::int64_t run_backup(const BackupOptions& options);
 
 }  // namespace nimbara::backup

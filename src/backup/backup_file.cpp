@@ -86,6 +86,12 @@ void BackupWriter::add_console(std::string bytes) {
   write_block(block);
 }
 
+void BackupWriter::add_order(proto::BackupBlock::HistoryOrder order) {
+  proto::BackupBlock block;
+  *block.mutable_history_order() = std::move(order);
+  write_block(block);
+}
+
 void BackupWriter::commit(proto::BackupManifest manifest, const storage::Path& path) {
   write_entries();
   manifest.set_format_version(backup_format_version);
@@ -119,8 +125,11 @@ void BackupWriter::write_bytes(std::string_view bytes) {
   synced_offset_ = offset_;
 }
 
-BackupReader::BackupReader(storage::FileSystem& file_system, storage::Path path)
-    : file_system_(&file_system), path_(std::move(path)) {
+BackupReader::BackupReader(storage::FileSystem& file_system, storage::Path path,
+                           InterruptionCheck check_interruption)
+    : file_system_(&file_system),
+      path_(std::move(path)),
+      check_interruption_(std::move(check_interruption)) {
   const auto file = file_system.open_file(path_, storage::OpenMode::read);
   if (file->read_at(0, file_magic.size()) != file_magic) {
     throw storage::DamageError(path_.string() + " is not a Nimbara backup, or is damaged");
@@ -171,6 +180,7 @@ void BackupReader::read_blocks(
         !decode_block(compressed, block)) {
       throw_damage(fmt::format("the block at offset {} fails its checksum", offset));
     }
+    if (check_interruption_) check_interruption_();
     visit_block(block);
     offset = end;
   }

@@ -24,6 +24,7 @@ class BackupWriter {
   void add_entry(ShardId shard, const std::string& record);
   void add_history(std::string bytes);
   void add_console(std::string bytes);
+  void add_order(proto::BackupBlock::HistoryOrder order);
   // Syncs the file and renames it to `path`, in the same directory.
   void commit(proto::BackupManifest manifest, const storage::Path& path);
 
@@ -42,12 +43,16 @@ class BackupWriter {
   std::size_t entry_byte_count_ = 0;
 };
 
+// Called between the steps of a long operation, which it ends by throwing. May be empty.
+using InterruptionCheck = std::function<void()>;
+
 // Methods throw storage::DamageError that names the file, and std::runtime_error for another format
 // version.
 class BackupReader {
  public:
   // Reads only the manifest.
-  BackupReader(storage::FileSystem& file_system, storage::Path path);
+  BackupReader(storage::FileSystem& file_system, storage::Path path,
+               InterruptionCheck check_interruption = {});
 
   [[nodiscard]] const storage::Path& get_path() const { return path_; }
   [[nodiscard]] const proto::BackupManifest& get_manifest() const { return manifest_; }
@@ -59,6 +64,7 @@ class BackupReader {
 
   storage::FileSystem* file_system_;
   storage::Path path_;
+  InterruptionCheck check_interruption_;
   proto::BackupManifest manifest_;
   std::uint64_t manifest_offset_ = 0;
 };

@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <ranges>
 
+#include "backup/record_times.h"
 #include "history/time_text.h"
 #include "storage/files.h"
 
@@ -19,6 +19,42 @@ bool is_continuation(const proto::BackupManifest& previous, const proto::BackupM
   });
 }
 
+bool have_equal_ends(const BackupReader& first, const BackupReader& second) {
+  return std::ranges::equal(
+      first.get_manifest().shards(), second.get_manifest().shards(), [](auto& left, auto& right) {
+        return left.log_id() == right.log_id() && left.end_index() == right.end_index();
+      });
+}
+
+// Returns whether the chain `index` starts at the cut where the previous one ends.
+bool is_adjacent_chain(const std::vector<BackupChain>& chains, std::size_t index) {
+  return index > 0 && index < chains.size() &&
+         have_equal_ends(chains[index - 1].files.back(), chains[index].files.front());
+}
+
+// Adds the increments of the adjacent chains, which have the rest of a shard that lagged.
+std::vector<BackupReader> list_continued_files(const std::vector<BackupChain>& chains,
+                                               std::size_t index) {
+  std::vector<BackupReader> files = chains[index].files;
+  while (is_adjacent_chain(chains, ++index)) {
+    files.insert(files.end(), chains[index].files.begin() + 1, chains[index].files.end());
+  }
+  return files;
+}
+
+// Returns the duration of the shortest file that passes `time_us`, or 0 if none does.
+std::int64_t measure_step_us(const std::vector<BackupReader>& files, std::int64_t time_us) {
+  std::optional<std::int64_t> step_us;
+  for (std::size_t index = 1; index < files.size(); ++index) {
+    const std::int64_t start_us = get_end_time_us(files[index - 1]);
+    const std::int64_t end_us = get_end_time_us(files[index]);
+    if (start_us <= time_us && time_us < end_us && (!step_us || end_us - start_us < *step_us)) {
+      step_us = end_us - start_us;
+    }
+  }
+  return step_us.value_or(0);
+}
+
 std::vector<storage::Path> list_files(storage::FileSystem& file_system,
                                       const storage::Path& directory) {
   std::vector<storage::Path> paths;
@@ -30,19 +66,20 @@ std::vector<storage::Path> list_files(storage::FileSystem& file_system,
 
 }  // namespace
 
-std::vector<BackupChain> list_chains(storage::FileSystem& file_system,
-                                     const storage::Path& source) {
+std::vector<BackupChain> list_chains(storage::FileSystem& file_system, const storage::Path& source,
+                                     const InterruptionCheck& check_interruption) {
   std::vector<BackupChain> chains(1);  // The first takes the error before any full file.
   for (const storage::Path& path : std::filesystem::is_directory(source)
                                        ? list_files(file_system, source)
                                        : std::vector{source}) {
     try {
-      BackupReader file(file_system, path);
+      BackupReader file(file_system, path, check_interruption);
       if (file.get_manifest().is_full()) chains.emplace_back();
       BackupChain& chain = chains.back();
       if (!file.get_manifest().is_full() &&
           (chain.files.empty() ||
            !is_continuation(chain.files.back().get_manifest(), file.get_manifest()))) {
+        chain.detached_files.push_back(std::move(file));
         throw storage::DamageError(path.string() + " continues a file that is missing");
       }
       chain.files.push_back(std::move(file));
@@ -64,17 +101,26 @@ std::vector<BackupChain> list_chains(storage::FileSystem& file_system,
 std::vector<BackupReader> select_files(const std::vector<BackupChain>& chains,
                                        std::optional<std::int64_t> time_us) {
   if (!time_us && chains.back().error.empty()) return chains.back().files;
-  for (const auto& [files, error] : chains | std::views::reverse) {
-    if (!time_us || *time_us < get_end_time_us(files.front()) ||
-        *time_us > get_end_time_us(files.back())) {
-      continue;
+  std::vector<BackupReader> selected_files;
+  for (std::size_t index = chains.size(); time_us && index-- > 0;) {
+    if (*time_us < get_end_time_us(chains[index].files.front())) continue;
+    std::vector<BackupReader> files = list_continued_files(chains, index);
+    // A later chain may seem to cover the time because a clock was wrong at one of its ends.
+    const bool is_closer = selected_files.empty() || measure_step_us(files, *time_us) <
+                                                         measure_step_us(selected_files, *time_us);
+    if (is_closer && *time_us <= get_end_time_us(files.back()) &&
+        *time_us <= read_complete_time_us(files)) {
+      selected_files = std::move(files);
     }
-    // A shard that lagged has records of that time in later files.
-    constexpr std::int64_t lag_allowance_us = to_microseconds(5min);
-    const auto last = std::ranges::find_if(files, [&](const BackupReader& file) {
-      return get_end_time_us(file) > *time_us + lag_allowance_us;
-    });
-    return {files.begin(), last == files.end() ? last : last + 1};
+  }
+  if (!selected_files.empty()) return selected_files;
+  const auto next_chain = std::ranges::find_if(chains, [&](const BackupChain& chain) {
+    return time_us && get_end_time_us(chain.files.front()) >= *time_us;
+  });
+  // Times are shown in milliseconds.
+  if (next_chain != chains.end() &&
+      read_complete_time_us({next_chain->files.data(), 1}) / 1'000 == *time_us / 1'000) {
+    return {next_chain->files.front()};
   }
   throw std::runtime_error(fmt::format(
       "the backup does not have {}. It can restore:\n{}",
@@ -83,22 +129,17 @@ std::vector<BackupReader> select_files(const std::vector<BackupChain>& chains,
 }
 
 std::string describe_restorable_times(const std::vector<BackupChain>& chains) {
-  std::vector<std::pair<std::int64_t, std::int64_t>> intervals;
-  for (const BackupChain& chain : chains) {
-    const std::int64_t start_us = get_end_time_us(chain.files.front());
-    if (intervals.empty() || intervals.back().second != start_us) {
-      intervals.emplace_back(start_us, 0);
-    }
-    intervals.back().second = get_end_time_us(chain.files.back());
-  }
   std::vector<std::string> lines;
-  lines.reserve(intervals.size());
-  for (const auto& [start_us, end_us] : intervals) {
+  for (std::size_t index = 0; index < chains.size(); ++index) {
+    if (is_adjacent_chain(chains, index)) continue;
+    const std::vector<BackupReader> files = list_continued_files(chains, index);
     // Rounded inward to the milliseconds that are shown, so that both ends can be typed.
-    lines.push_back(start_us == end_us
-                        ? "  " + history::format_time(end_us)
-                        : fmt::format("  {} to {}", history::format_time(start_us + 999),
-                                      history::format_time(end_us)));
+    const std::int64_t start_us = (get_end_time_us(files.front()) + 999) / 1'000 * 1'000;
+    const std::int64_t end_us = files.size() == 1 ? 0 : read_complete_time_us(files);
+    lines.push_back(start_us < end_us
+                        ? fmt::format("  {} to {}", history::format_time(start_us),
+                                      history::format_time(end_us))
+                        : "  " + history::format_time(read_complete_time_us({files.data(), 1})));
   }
   for (const BackupChain& chain : chains) {
     if (!chain.error.empty()) lines.push_back(chain.error);
@@ -109,10 +150,12 @@ std::string describe_restorable_times(const std::vector<BackupChain>& chains) {
 void prune_backups(storage::FileSystem& file_system, const storage::Path& directory,
                    std::int64_t time_us) {
   const std::vector<storage::Path> paths = list_files(file_system, directory);
+  const std::int64_t now_us = history::to_time_us(WallTime::clock::now());
   std::size_t obsolete_count = 0;
   for (std::size_t index = 0; index < paths.size(); ++index) {
     try {
       const BackupReader file(file_system, paths[index]);
+      if (get_end_time_us(file) > now_us) continue;  // A leader's clock was ahead.
       if (get_end_time_us(file) > time_us) break;
       if (file.get_manifest().is_full()) obsolete_count = index;
     } catch (const storage::DamageError& error) {

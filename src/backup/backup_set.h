@@ -11,16 +11,19 @@ namespace nimbara::backup {
 struct BackupChain {
   std::vector<BackupReader> files;  // A full file, then files that each continue the previous one.
   std::string error;  // Why the next file does not continue it, if one exists and is not full.
+  std::vector<BackupReader> detached_files;  // Later increments that continue a missing file.
 };
 
 // Returns one chain for each full file with an intact manifest, oldest first. Throws if there is
 // none.
-[[nodiscard]] std::vector<BackupChain> list_chains(storage::FileSystem& file_system,
-                                                   const storage::Path& source);
+[[nodiscard]] std::vector<BackupChain> list_chains(
+    storage::FileSystem& file_system, const storage::Path& source,
+    const InterruptionCheck& check_interruption = {});
 
-// Returns the files that a restore to `time_us` reads; without it, to the latest time. Throws
-// std::runtime_error, with the retained intervals, if no chain covers that time, or if
-// the latest files are unusable.
+// Returns the files that a restore to `time_us` may read; without it, to the latest time. Throws
+// std::runtime_error, with the retained intervals, if no chain has the records of every shard up to
+// that time, or if the latest files are unusable. A full file is restored whole, so `time_us` may
+// be before its end if it is that file's own time.
 [[nodiscard]] std::vector<BackupReader> select_files(const std::vector<BackupChain>& chains,
                                                      std::optional<std::int64_t> time_us);
 

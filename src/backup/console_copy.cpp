@@ -57,6 +57,8 @@ void ConsoleExporter::export_database(BackupWriter& writer, bool is_full) {
   } else {
     database.copy_to(temporary_path_);
   }
+  // The next increment must also continue the previous one, since a restore may skip a full file.
+  if (is_full && previous) final_operation_ = previous;
   const auto copy = file_system_.open_file(temporary_path_, storage::OpenMode::read);
   for (std::uint64_t offset = 0; offset < copy->get_size(); offset += block_byte_count) {
     writer.add_console(copy->read_at(offset, block_byte_count));
@@ -145,19 +147,28 @@ void ConsoleImporter::roll_back_operations(const history::CityState& state) {
       .run(commands.dump());
 }
 
-void ConsoleImporter::remove_revoked_members(const BackupReader& later_file) {
-  if (!fs::exists(database_file_)) return;
+std::optional<std::vector<console::Member>> ConsoleImporter::read_members(
+    const BackupReader& file) {
   try {
-    later_file.read_blocks([&](const proto::BackupBlock& block) { add_block(block); });
-    if (!copy_) return;
-    attach_copy().execute(
-        "DELETE FROM main.members WHERE token_hash NOT IN (SELECT token_hash FROM copy.members)");
-  } catch (const storage::DamageError& error) {
-    spdlog::warn("{}; later revocations are unknown, so add the console's members again",
-                 error.what());
-    Database(database_file_, Database::Access::create).execute("DELETE FROM members");
+    file.read_blocks([&](const proto::BackupBlock& block) { add_block(block); });
+  } catch (const storage::DamageError&) {
+    if (std::exchange(copy_, nullptr)) file_system_.remove_file(copy_path_);
+    throw;
   }
-  fs::remove(copy_path_);
+  if (!std::exchange(copy_, nullptr)) return std::nullopt;
+  std::vector<console::Member> members;
+  {
+    Database copy(copy_path_, Database::Access::create);
+    // Schema version 1 has no scopes, so it limits none.
+    if (copy.prepare("SELECT * FROM members").get_column_count() == 4) {
+      copy.execute(R"(
+        ALTER TABLE members ADD actions DEFAULT '["*"]';
+        ALTER TABLE members ADD events DEFAULT '["*"]')");
+    }
+    members = console::read_member_table(copy);
+  }
+  file_system_.remove_file(copy_path_);
+  return members;
 }
 
 Database ConsoleImporter::attach_copy() {

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "backup/backup_file.h"
+#include "console/members.h"
 #include "history/city_state.h"
 #include "history/sqlite.h"
 
@@ -55,8 +56,8 @@ class ConsoleImporter {
   // Gives each operation whose action is not in `state` the result ROLLED_BACK, and frees its key.
   // A command that `state` has yet to execute becomes pending, since its outcome may now differ.
   void roll_back_operations(const history::CityState& state);
-  // Removes the members that `later_file` lacks, so that a restore undoes no revocation.
-  void remove_revoked_members(const BackupReader& later_file);
+  // Returns the members that `file` has, if it has the database. Changes nothing.
+  [[nodiscard]] std::optional<std::vector<console::Member>> read_members(const BackupReader& file);
 
  private:
   // Returns the database, with the blocks that were added attached as the schema `copy`.

@@ -61,6 +61,13 @@ proto::Access get_access(const AccessTable& table, const std::string& key) {
 
 }  // namespace
 
+void AccessRestriction::restrict_access(proto::Access& access) const {
+  if (revokes_allowlisting) access.set_is_allowlisted(false);
+  if (ban_expiry_us <= access.ban_expiry_wall_time_us()) return;
+  access.set_ban_expiry_wall_time_us(ban_expiry_us);
+  access.set_ban_reason(ban_reason);
+}
+
 AccessTable read_access_table(const history::CityState& state) {
   AccessTable table;
   for (const history::CityState::Shard& shard : state.get_shards()) {
@@ -95,12 +102,7 @@ void apply_restrictions(const AccessRestrictions& restrictions, proto::ShardStat
   edit_characters(state, [&](const std::string& key, proto::Access& access) {
     const auto entry = restrictions.find(key);
     if (entry == restrictions.end()) return false;
-    const AccessRestriction& restriction = entry->second;
-    if (restriction.revokes_allowlisting) access.set_is_allowlisted(false);
-    if (restriction.ban_expiry_us != 0) {
-      access.set_ban_expiry_wall_time_us(restriction.ban_expiry_us);
-      access.set_ban_reason(restriction.ban_reason);
-    }
+    entry->second.restrict_access(access);
     return true;
   });
 }

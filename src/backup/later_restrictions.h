@@ -10,6 +10,8 @@
 namespace nimbara::backup {
 
 struct AccessRestriction {
+  void restrict_access(proto::Access& access) const;
+
   std::int64_t ban_expiry_us = 0;  // 0 if the account has no later ban.
   std::string ban_reason;
   bool revokes_allowlisting = false;

@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "backup/later_restrictions.h"
+#include "backup/later_access.h"
 #include "launcher/deployment.h"
 
 namespace nimbara::backup {
@@ -15,13 +15,17 @@ struct RestoreOptions {
   // Returns the new cluster's addresses.
   std::function<Deployment(std::size_t shard_count)> make_deployment;
   bool lifts_later_restrictions = false;
+  InterruptionCheck check_interruption;
 };
 
 struct RestoreResult {
-  std::vector<LogIndex> indexes;  // The cut, by shard.
-  std::int64_t time_us = 0;       // Of its latest record.
+  std::vector<LogIndex> indexes;    // The cut, by shard.
+  std::int64_t time_us = 0;         // The cut has the records of every shard up to it.
+  std::int64_t latest_time_us = 0;  // Of its latest record.
   std::size_t history_gap_count = 0;
   AccessRestrictions later_restrictions;  // Between RestoreOptions::time_us and the backup's end.
+  MemberChanges later_member_changes;     // Likewise.
+  std::vector<console::Member> members;   // None has a token.
 };
 
 // The cluster has new log ids and credentials, and its sessions are closed. Throws

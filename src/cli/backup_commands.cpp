@@ -7,6 +7,7 @@
 #include "backup/restore.h"
 #include "cli/administrator_access.h"
 #include "cli/history_commands.h"
+#include "cli/termination_signals.h"
 #include "cli/text_table.h"
 #include "console/database.h"
 #include "history/configuration.h"
@@ -14,6 +15,26 @@
 #include "storage/posix_file_system.h"
 
 namespace nimbara::cli {
+namespace {
+
+void print_restored_members(const backup::RestoreResult& result,
+                            const std::filesystem::path& directory) {
+  for (const std::string& name : result.later_member_changes.revoked_names) {
+    std::cout << fmt::format("Kept the later revocation of the member {}\n", make_printable(name));
+  }
+  for (const std::string& name : result.later_member_changes.narrowed_names) {
+    std::cout << fmt::format("Kept the later narrowing of the scope of {}\n", make_printable(name));
+  }
+  if (result.members.empty()) return;
+  std::cout
+      << "Every staff token is invalid. For each member that should still have access, run:\n";
+  for (const console::Member& member : result.members) {
+    std::cout << fmt::format("  nimbara staff reissue {} {}  # {}\n", make_printable(member.name),
+                             directory.string(), console::get_role_name(member.role));
+  }
+}
+
+}  // namespace
 
 void run_backup(const BackupArguments& arguments) {
   backup::BackupOptions options{.replica_addresses = get_first_shard_addresses(arguments.cluster),
@@ -26,14 +47,13 @@ void run_backup(const BackupArguments& arguments) {
     spdlog::warn("{} does not exist, so the backup has no staff members or idempotency keys",
                  options.console_database.string());
   }
-  if (!arguments.omits_history) {
-    options.history_database =
-        history::get_database_file(history::get_history_directory(arguments.cluster.directory));
-  }
+  options.history_database =
+      history::get_database_file(history::get_history_directory(arguments.cluster.directory));
+  options.omits_history = arguments.omits_history;
   if (arguments.is_continuous) options.continuous = arguments.continuous;
-  const proto::BackupManifest manifest = backup::run_backup(options);
+  const std::int64_t time_us = backup::run_backup(options);
   std::cout << fmt::format("Backed up to {}, as of {}\n", arguments.output.string(),
-                           history::format_time(manifest.end_time_us()));
+                           history::format_time(time_us));
 }
 
 void run_verify_backup(const VerifyBackupArguments& arguments) {
@@ -51,6 +71,12 @@ void run_verify_backup(const VerifyBackupArguments& arguments) {
 }
 
 void run_restore(const RestoreArguments& arguments) {
+  const TerminationSignals signals;
+  const auto check_interruption = [&] {
+    if (signals.wait_for_signal(0s)) {
+      throw std::runtime_error("the restore was interrupted; no file was written");
+    }
+  };
   const backup::RestoreResult result =
       backup::restore_cluster({arguments.source, arguments.directory, arguments.time_us,
                                [&](std::size_t shard_count) {
@@ -58,10 +84,14 @@ void run_restore(const RestoreArguments& arguments) {
                                  deployment.deployment.shard_count = shard_count;
                                  return make_deployment(deployment);
                                },
-                               arguments.lifts_later_bans});
+                               arguments.lifts_later_bans, check_interruption});
   std::cout << fmt::format("Restored the city as of {}\n", history::format_time(result.time_us));
   for (std::size_t shard = 0; shard < result.indexes.size(); ++shard) {
     std::cout << fmt::format("  shard {}: log index {}\n", shard, to_number(result.indexes[shard]));
+  }
+  if (result.latest_time_us - result.time_us > to_microseconds(1s)) {
+    std::cout << fmt::format("That is the last record of one shard; another is restored up to {}\n",
+                             history::format_time(result.latest_time_us));
   }
   const char* verb = arguments.lifts_later_bans ? "Lifted" : "Kept";
   for (const auto& [key, restriction] : result.later_restrictions) {
@@ -76,6 +106,7 @@ void run_restore(const RestoreArguments& arguments) {
                                make_printable(key));
     }
   }
+  print_restored_members(result, arguments.directory);
   if (result.history_gap_count != 0) {
     std::cout << "The history is incomplete; `nimbara history` shows its gaps.\n";
   }

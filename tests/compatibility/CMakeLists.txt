@@ -1,4 +1,4 @@
-nimbara_add_tests(compatibility nimbara_console nimbara_launcher nimbara_log
+nimbara_add_tests(compatibility nimbara_backup nimbara_console nimbara_launcher nimbara_log
                   nlohmann_json::nlohmann_json)
 target_sources(compatibility_tests PRIVATE ../process/command_runner.cpp)
 add_dependencies(compatibility_tests nimbara)

@@ -7,6 +7,7 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
+#include "backup/backup_file.h"
 #include "console/members.h"
 #include "console/operation_log.h"
 #include "history/indexer.h"
@@ -48,6 +49,8 @@ proto::ShardState clear_ownership(proto::ShardState state) {
   state.clear_world_time_us();
   state.clear_sessions();
   state.clear_map();
+  state.clear_latest_steps();
+  state.clear_leader_starts();
   return state;
 }
 
@@ -115,11 +118,29 @@ class Fixture {
     return get_last_checkpoint(dump_directory(get_path(name)));
   }
 
-  void expect_history(const fs::path& cluster_directory, const std::string& expected_file) {
-    const auto expected = nlohmann::json::parse(net::read_file(get_path(expected_file)));
+  // `adjust_entry` gets the expected and the actual form of each entry before they are compared.
+  void expect_history(
+      const fs::path& cluster_directory, const std::string& expected_file,
+      const std::function<void(nlohmann::json&, const nlohmann::json&)>& adjust_entry = {}) {
+    auto expected = nlohmann::json::parse(net::read_file(get_path(expected_file)));
     ASSERT_FALSE(expected.at("entries").empty());
-    EXPECT_EQ(nlohmann::json::parse(run_nimbara({"history", "id:1", cluster_directory, "--json"})),
-              expected);
+    const auto actual =
+        nlohmann::json::parse(run_nimbara({"history", "id:1", cluster_directory, "--json"}));
+    for (std::size_t index = 0; adjust_entry && index < expected.at("entries").size(); ++index) {
+      adjust_entry(expected.at("entries").at(index), actual.at("entries").at(index));
+    }
+    EXPECT_EQ(actual, expected);
+  }
+
+  // Returns the last sequence in the backup's copy of the history.
+  [[nodiscard]] std::int64_t read_last_saved_sequence() const {
+    storage::PosixFileSystem file_system;
+    std::string bytes;
+    backup::BackupReader(file_system, get_path("city.backup"))
+        .read_blocks([&](const proto::BackupBlock& block) { bytes += block.history(); });
+    net::write_new_file(get_path("copy.sqlite"), bytes, 0600);
+    return history::Database(get_path("copy.sqlite"), history::Database::Access::create)
+        .query_integer("SELECT max(sequence) FROM entries");
   }
 
  private:
@@ -199,10 +220,23 @@ TEST_P(OperationsFixtureTest, BackupRestoresTheRecordedStateAndHistory) {
     return state;
   };
   for (const int shard : {0, 1}) {
-    expect_equal_messages(get_state(fixture_.load_dump(fmt::format("restored-{}", shard))),
-                          get_state(dump_directory(restored.get_data_directory(shard))));
+    const auto expected = get_state(fixture_.load_dump(fmt::format("restored-{}", shard)));
+    proto::ShardState actual = get_state(dump_directory(restored.get_data_directory(shard)));
+    // It also skips ids.
+    EXPECT_GT(actual.last_counter(), expected.last_counter());
+    EXPECT_GT(actual.last_session(), expected.last_session());
+    actual.set_last_counter(expected.last_counter());
+    actual.set_last_session(expected.last_session());
+    expect_equal_messages(expected, actual);
   }
-  fixture_.expect_history(restored.get_root(), "restored-history.json");
+  // These releases saved no later sequences, and their restores reused those of other entries.
+  const std::int64_t last_saved_sequence = fixture_.read_last_saved_sequence();
+  fixture_.expect_history(restored.get_root(), "restored-history.json",
+                          [&](nlohmann::json& expected, const nlohmann::json& actual) {
+                            if (expected.at("sequence") <= last_saved_sequence) return;
+                            EXPECT_GT(actual.at("sequence"), std::int64_t{1} << 50);
+                            expected["sequence"] = actual.at("sequence");
+                          });
 }
 
 INSTANTIATE_TEST_SUITE_P(Releases, OperationsFixtureTest, testing::Values("0.2.0", "0.3.0"));

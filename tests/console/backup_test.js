@@ -23,8 +23,8 @@ async function listPaymentResults(city) {
 
 await test("the console's database in a backup", (context) => runInCity({ initOptions: NODE_OPTIONS }, async (original) => {
   const [file, directory] = [`${original.directory}/city.backup`, `${original.directory}/backups`];
-  const runInRestoredCity = (backup, options, run) => runInCity({ backup, initOptions: [...NODE_OPTIONS, ...options] }, (city) => {
-    city.tokens = original.tokens;
+  const runInRestoredCity = (backup, options, run) => runInCity({ backup, initOptions: [...NODE_OPTIONS, ...options] }, async (city) => {
+    for (const token of Object.values(original.tokens)) assert.equal((await city.get("session", {}, { token })).status, 401);
     return run(city);
   });
   await original.loadScript();
@@ -76,7 +76,7 @@ await test("the console's database in a backup", (context) => runInCity({ initOp
     const repeated = await pay(city, "order-3");
     assert.notEqual(repeated.id, third.id);
     assert.equal(repeated.detail, second.detail + 10);
-    assert.equal((await city.get("session", {}, { token: city.tokens.moderator })).status, 401);
+    assert.match((await city.runStaffCommand("reissue", "moderator")).stderr, /no member is named/);
 
     // At the cut, ada was online, bob was dormant, and newcomer did not exist.
     for (const account of ["ada", "bob", "newcomer"]) await assert.rejects(city.connectPlayer(account), /griefing/);

@@ -53,7 +53,9 @@ export class ConsoleCity extends LocalCity {
   async start({ initOptions = ["--simulation-node-count", "2"], upOptions = [], backup } = {}) {
     await super.start({ initOptions, upOptions, backup });
     this.url = this.output.match(/^Console: (.*)$/m)?.[1];
-    for (const role of backup ? [] : ROLES) this.tokens[role] = await this.addMember(role, role);
+    for (const role of ROLES) {
+      this.tokens[role] = backup ? (await this.runStaffCommand("reissue", role)).stdout : await this.addMember(role, role);
+    }
   }
 
   async stop() {

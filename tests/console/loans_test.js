@@ -136,7 +136,6 @@ await test("the console of four shards", async (context) => {
   await context.test("a restore completes the loans and key claims of its cut", async () => {
     for (const { path, options, confirmedCount } of backups) {
       await runInCity({ backup: path, initOptions: [...PROCESS_COUNTS, ...options] }, async (restored) => {
-        restored.tokens = city.tokens;
         assert.ok((await checkTrades(restored)) >= confirmedCount);
       });
     }

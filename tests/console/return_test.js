@@ -106,7 +106,6 @@ await test("returns", (context) => runInCity({ initOptions }, async (city) => {
     const backup = `${city.directory}/city.backup`;
     assert.equal((await runCommand(["backup", city.directory, "-o", backup])).exitCode, 0);
     await runInCity({ backup, initOptions }, async (restored) => {
-      restored.tokens = city.tokens;
       await waitForStacks(restored, { thief: "4" });
       await expectRefusal(restored, theft, /returned already/);
     });

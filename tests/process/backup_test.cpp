@@ -4,12 +4,14 @@
 #include <csignal>
 #include <fstream>
 
+#include "authority/authority.h"
 #include "backup/backup_set.h"
 #include "bench/checker/checker.h"
 #include "history/time_text.h"
 #include "launcher/city_status.h"
 #include "launcher/world_division.h"
 #include "log/export/dump.h"
+#include "log/replica/replica_storage.h"
 #include "net/files.h"
 #include "protocol/conversions.h"
 #include "storage/posix_file_system.h"
@@ -31,6 +33,31 @@ Dump read_shard_dump(const ClusterDirectory& directory, std::size_t replica_inde
   read_dump(file_system, {directory.get_data_directory(replica_index)},
             [&](const proto::DumpEntry& entry) { dump.push_back(entry); });
   return dump;
+}
+
+Authority replay_dump(const Dump& dump) {
+  Authority authority;
+  for (const proto::DumpEntry& entry : dump) {
+    if (entry.has_record()) authority.apply(LogIndex{entry.index()}, entry.record());
+  }
+  return authority;
+}
+
+std::set<std::uint32_t> list_shards_with_cursor(const fs::path& backup_directory) {
+  storage::PosixFileSystem file_system;
+  std::set<std::uint32_t> shards;
+  const auto visit_block = [&](const proto::BackupBlock& block) {
+    for (int index = 0; index < block.entries().records_size(); ++index) {
+      const proto::LogCursor cursor = parse_record(block.entries().records(index)).move_cursor();
+      if (cursor.reader().starts_with("backup") && cursor.index() != 0) {
+        shards.insert(block.entries().shards(index));
+      }
+    }
+  };
+  for (const backup::BackupChain& chain : backup::list_chains(file_system, backup_directory)) {
+    for (const backup::BackupReader& file : chain.files) file.read_blocks(visit_block);
+  }
+  return shards;
 }
 
 // A running cluster directory with its players.
@@ -135,9 +162,14 @@ class BackupTest : public testing::TestWithParam<std::size_t> {
       proto::DumpEntry entry;
       entry.set_index(states[shard].index());
       entry.set_term(dump.back().term());
-      // Undoes the two changes that a restore makes on purpose.
+      // Undoes the changes that a restore makes on purpose.
       proto::ShardState& state = *entry.mutable_checkpoint() = states[shard];
       *state.mutable_definition()->mutable_districts() = initial_world.definition().districts();
+      const ShardMetadata original = replay_dump(dump).get_metadata();
+      EXPECT_GT(state.last_counter(), original.last_counter);
+      EXPECT_GT(state.last_session(), to_number(original.last_session));
+      state.set_last_counter(original.last_counter);
+      state.set_last_session(to_number(original.last_session));
       for (proto::Session& session : *state.mutable_sessions()) {
         EXPECT_TRUE(session.is_closed());
         session.set_is_closed(session.node_name().empty());
@@ -261,6 +293,24 @@ TEST_P(BackupTest, RestoresAnyTimeOfAContinuousBackup) {
       commands.run_nimbara({"restore", get_path("continuous"), get_path("early"), "--at", "1d"})
           .output,
       HasSubstr("It can restore:"));
+}
+
+TEST_P(BackupTest, ContinuousBackupHoldsACursorUntilItIsStopped) {
+  for (const int signal : {SIGKILL, SIGTERM}) {
+    const std::string directory = get_path(fmt::format("continuous-{}", signal));
+    const pid_t backup = commands.start_nimbara(
+        {"backup", get_path("old"), "-o", directory, "--continuous", "--interval", "0.3s"});
+    commands.wait_for_output(backup, "wrote a full backup");
+    wait_until("the files have a cursor record of each shard",
+               [&] { return list_shards_with_cursor(directory).size() == GetParam(); });
+    ::kill(backup, signal);
+    std::ignore = commands.wait_for_exit(backup);
+  }
+  old_city->players.wait_for_progress();
+  for (const Dump& dump : stop_and_dump_old_city()) {
+    EXPECT_THAT(replay_dump(dump).get_metadata().cursors,
+                testing::Contains(testing::Key(testing::StartsWith("backup"))).Times(1));
+  }
 }
 
 TEST_P(BackupTest, RefusesADamagedBackup) {

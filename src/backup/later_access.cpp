@@ -1,0 +1,141 @@
+#include "backup/later_access.h"
+
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+
+#include "backup/chain_replay.h"
+#include "history/time_text.h"
+
+namespace nimbara::backup {
+namespace {
+
+using console::Member;
+using Members = std::vector<Member>;
+
+// Both lists are oldest first.
+struct ClusterFiles {
+  std::uint64_t log_id = 0;  // Of shard 0.
+  std::vector<const BackupChain*> chains;
+  std::vector<const BackupReader*> files;  // Also those that continue no chain.
+};
+
+// Returns the cluster of `cut`, and then those whose first file is newer than its first.
+std::vector<ClusterFiles> list_clusters(const std::vector<BackupChain>& chains,
+                                        const proto::BackupManifest& cut) {
+  std::vector<ClusterFiles> clusters;
+  const auto get_cluster = [&](const proto::BackupManifest& manifest) {
+    const std::uint64_t log_id = manifest.shards(0).log_id();
+    const auto cluster = std::ranges::find(clusters, log_id, &ClusterFiles::log_id);
+    return cluster != clusters.end() ? cluster : clusters.insert(cluster, ClusterFiles{log_id});
+  };
+  for (const BackupChain& chain : chains) {
+    get_cluster(chain.files.front().get_manifest())->chains.push_back(&chain);
+    for (const auto* files : {&chain.files, &chain.detached_files}) {
+      for (const BackupReader& file : *files)
+        get_cluster(file.get_manifest())->files.push_back(&file);
+    }
+  }
+  const auto restored_cluster = get_cluster(cut);
+  clusters.erase(clusters.begin(), restored_cluster);
+  for (ClusterFiles& cluster : clusters)
+    std::ranges::sort(cluster.files, {}, &BackupReader::get_path);
+  return clusters;
+}
+
+// Returns the accounts' access at the end of the first readable chain, or at its full file.
+template <typename Chains>
+std::optional<AccessTable> read_first_access(const Chains& chains, bool includes_increments) {
+  for (const BackupChain* chain : chains) {
+    history::CityState state;
+    ChainReplay replay(state, nullptr, {});
+    std::string error = includes_increments ? chain->error : "";
+    try {
+      replay.replay_files({chain->files.data(), includes_increments ? chain->files.size() : 1});
+    } catch (const storage::DamageError& damage) {
+      error = damage.what();
+    }
+    if (!error.empty()) {
+      spdlog::warn("{}; the bans from there on are unknown, so repeat them", error);
+    }
+    if (replay.has_full_file()) return read_access_table(state);
+  }
+  return std::nullopt;
+}
+
+// Returns the members in the first intact file that has the console's database.
+template <typename Files>
+std::optional<Members> read_first_members(ConsoleImporter& importer, const Files& files) {
+  for (const BackupReader* file : files) {
+    try {
+      if (std::optional<Members> members = importer.read_members(*file)) return members;
+    } catch (const storage::DamageError& error) {
+      spdlog::warn("{}; its changes of staff members are unknown", error.what());
+    }
+  }
+  return std::nullopt;
+}
+
+const Member* find_member(const Members& members, const Member& expected) {
+  const auto member = std::ranges::find(members, expected.name, &Member::name);
+  return member != members.end() && member->role == expected.role ? &*member : nullptr;
+}
+
+void apply_withdrawals(const Members& earlier, const Members& later, console::MemberTable& table,
+                       MemberChanges& changes) {
+  for (const Member& member : table.list_members()) {
+    const Member* before = find_member(earlier, member);
+    const Member* after = find_member(later, member);
+    if (before == nullptr) continue;
+    if (after == nullptr) {
+      table.remove_member(member.name);
+      changes.revoked_names.push_back(member.name);
+    } else if (after->scope != before->scope && table.narrow_scope(member, after->scope)) {
+      changes.narrowed_names.push_back(member.name);
+    }
+  }
+}
+
+}  // namespace
+
+AccessRestrictions find_later_restrictions(const std::vector<BackupChain>& chains,
+                                           const proto::BackupManifest& cut,
+                                           const history::CityState& restored_state) {
+  const std::int64_t now_us = history::to_time_us(WallTime::clock::now());
+  const AccessTable restored = read_access_table(restored_state);
+  AccessTable restricted = restored;
+  const std::vector<ClusterFiles> clusters = list_clusters(chains, cut);
+  for (const ClusterFiles& cluster : clusters) {
+    const std::optional<AccessTable> earlier =
+        &cluster == &clusters.front()
+            ? restored
+            : read_first_access(cluster.chains, /*includes_increments=*/false);
+    const auto later =
+        read_first_access(cluster.chains | std::views::reverse, /*includes_increments=*/true);
+    if (!earlier || !later) continue;
+    for (const auto& [key, restriction] : find_restrictions(*earlier, *later, now_us)) {
+      restriction.restrict_access(restricted[key]);
+    }
+  }
+  return find_restrictions(restored, restricted, now_us);
+}
+
+MemberChanges restrict_members(storage::FileSystem& file_system,
+                               const std::vector<BackupChain>& chains,
+                               const proto::BackupManifest& cut,
+                               const storage::Path& console_directory) {
+  ConsoleImporter importer(file_system, console_directory);
+  console::MemberTable table(console_directory);
+  MemberChanges changes;
+  const std::vector<ClusterFiles> clusters = list_clusters(chains, cut);
+  for (const ClusterFiles& cluster : clusters) {
+    const std::optional<Members> earlier = &cluster == &clusters.front()
+                                               ? table.list_members()
+                                               : read_first_members(importer, cluster.files);
+    const auto later = read_first_members(importer, cluster.files | std::views::reverse);
+    if (earlier && later) apply_withdrawals(*earlier, *later, table, changes);
+  }
+  return changes;
+}
+
+}  // namespace nimbara::backup

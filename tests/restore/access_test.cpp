@@ -1,0 +1,128 @@
+// A restore revives no withdrawn access, and invents no withdrawal.
+#include "protocol/game.pb.h"
+#include "tests/restore/restore_fixture.h"
+
+namespace nimbara::backup {
+namespace {
+
+using console::StaffRole;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Not;
+
+class RestoredAccessTest : public RestoreTest {
+ protected:
+  std::string add_member(const std::string& name) {
+    return members.add_member(name, StaffRole::administrator, {});
+  }
+  console::MemberTable open_restored_members() {
+    return console::MemberTable(get_path("new/console"));
+  }
+  std::vector<std::string> list_restored_names() {
+    std::vector<std::string> names;
+    for (const auto& member : open_restored_members().list_members()) names.push_back(member.name);
+    return names;
+  }
+  // For the next full files.
+  void set_access(const std::string& access) {
+    proto::ObjectData& data = *initial_state.mutable_objects(1)->mutable_data();
+    data.set_unique_key("account:ada");
+    data.set_controller_state(
+        parse_text<proto::ControllerState>("access { " + access + " }").SerializeAsString());
+  }
+
+  console::MemberTable members{get_path("console")};
+};
+
+TEST_F(RestoredAccessTest, MemberNeedsANewToken) {
+  const std::string token = add_member("sam");
+  write_full_file(1);
+
+  EXPECT_THAT(restore_backup(), HasSubstr("nimbara staff reissue sam"));
+
+  console::MemberTable restored = open_restored_members();
+  EXPECT_FALSE(restored.find_member(token));
+  EXPECT_FALSE(restored.find_member("sam"));
+  EXPECT_FALSE(restored.list_members().at(0).has_token);
+  EXPECT_EQ(restored.find_member(restored.reissue_token("sam")).value().name, "sam");
+  EXPECT_THROW(std::ignore = restored.reissue_token("nobody"), std::invalid_argument);
+}
+
+TEST_F(RestoredAccessTest, KeepsARevocationBehindATruncatedFile) {
+  add_member("alice");
+  add_member("mallory");
+  write_full_file(1);
+  write_increment(3);
+  std::filesystem::resize_file(write_increment(4), 100);
+  members.remove_member("mallory");
+  write_increment(5);
+
+  restore_backup(format_time(2));
+
+  EXPECT_THAT(list_restored_names(), ElementsAre("alice"));
+}
+
+TEST_F(RestoredAccessTest, ReadsTheMembersBeforeADamagedNewestFile) {
+  add_member("alice");
+  add_member("mallory");
+  write_full_file(1);
+  write_increment(3);
+  members.remove_member("mallory");
+  write_increment(4);
+  damage_first_block(write_increment(5));
+
+  restore_backup(format_time(2));
+
+  EXPECT_THAT(list_restored_names(), ElementsAre("alice"));
+}
+
+TEST_F(RestoredAccessTest, IntegrationGetsTheIntersectionOfItsScopes) {
+  std::ignore =
+      members.add_member("shop", StaffRole::integration, {{"deliver", "ping"}, {"order.*"}});
+  write_full_file(1);
+  write_increment(3);
+  members.set_scope("shop", {{"p*", "refund"}, {"order.paid", "chat"}});
+  write_increment(4);
+
+  restore_backup(format_time(2));
+
+  const console::Scope scope = open_restored_members().list_members().at(0).scope;
+  EXPECT_THAT(scope.actions, ElementsAre("ping"));
+  EXPECT_THAT(scope.events, ElementsAre("order.paid"));
+}
+
+TEST_F(RestoredAccessTest, ClusterFromAnEarlierCutWithdrawsNothing) {
+  add_member("sam");
+  set_access("is_allowlisted: true");
+  write_full_file(1);
+  write_increment(3);
+  first_log_id = 20;
+  members.remove_member("sam");
+  set_access("");
+  write_full_file(10);
+
+  EXPECT_THAT(restore_backup(format_time(2)), Not(HasSubstr("Kept the later")));
+
+  EXPECT_THAT(list_restored_names(), ElementsAre("sam"));
+}
+
+TEST_F(RestoredAccessTest, KeepsTheWithdrawalsWithinALaterCluster) {
+  add_member("sam");
+  set_access("is_allowlisted: true");
+  write_full_file(1);
+  write_increment(3);
+  first_log_id = 20;
+  write_full_file(10);
+  members.remove_member("sam");
+  set_access("ban_expiry_wall_time_us: 7000000000000000");
+  write_full_file(11);
+
+  const std::string output = restore_backup(format_time(2));
+
+  EXPECT_THAT(output, HasSubstr("Kept the later ban of account:ada"));
+  EXPECT_THAT(output, HasSubstr("Kept the later removal of account:ada"));
+  EXPECT_THAT(list_restored_names(), ElementsAre());
+}
+
+}  // namespace
+}  // namespace nimbara::backup
