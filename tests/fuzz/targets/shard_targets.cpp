@@ -3,6 +3,7 @@
 #include "log/replica/replica_storage.h"
 #include "log/service/shard_service.h"
 #include "protocol/log_link.h"
+#include "protocol/rules_version.h"
 #include "protocol/shard.pb.h"
 #include "tests/authority/transfer_fixture.h"
 #include "tests/fuzz/targets/support.h"
@@ -15,6 +16,10 @@ namespace {
 constexpr std::uint8_t next_sequence_bit = 0x04;
 // Records: in the first step, starts before create_world. Peers: starts a new term first.
 constexpr std::uint8_t restart_bit = 0x08;
+
+std::string make_hello_text() {
+  return "hello { protocol_version: " + std::to_string(peer_protocol_version) + " }";
+}
 
 class ExampleWorld final : public AuthorityTest {
  public:
@@ -287,7 +292,7 @@ Input make_example_requests() {
   const auto make_request = make_step<proto::ToReplica>;
   Input input;
   for (const auto peer : {west_node, east_node, gateway, administrator}) {
-    input.push_back(make_request(peer, "hello { protocol_version: 2 }"));
+    input.push_back(make_request(peer, make_hello_text()));
   }
   input.insert(
       input.end(),
@@ -331,7 +336,7 @@ bool run_shard_messages(const Input& input) {
   LeaderHarness leader(authority, Role::replica);
   bool is_accepted = true;
   for (std::uint8_t peer = 0; peer < LeaderHarness::peer_count; ++peer) {
-    leader.run_step(make_step<proto::ToReplica>(peer, "hello { protocol_version: 2 }"));
+    leader.run_step(make_step<proto::ToReplica>(peer, make_hello_text()));
   }
   for (const Step& step : input) {
     proto::ToReplica envelope;
