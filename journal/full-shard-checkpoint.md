@@ -23,7 +23,9 @@ names its limit instead. Waking is now bounded too: while a shard has 3 GiB of a
 | Restrict waking by the whole size | A shard that is full of dormant groups could never shrink, since a deletion needs a wake. |
 
 **Tests.** `log/state_codec` uses parts of 200 bytes. `districts/full_shard` covers simultaneous logins and
-the messages of a target that had to wait.
+the messages of a target that had to wait. On real processes, in one run, a city whose 0.3.0 replicas had all
+exited opened with this fix, restarted with a checkpoint above 2 GiB, and sent an emptied replica a snapshot of
+2.09 GiB.
 
 **Cost.** Earlier releases can't read a checkpoint above 2 GiB. Past 3 GiB, a login with a large inventory
 times out, and only `nimbara status` names the cause. Registration and changes of up to 1 KiB are still never

@@ -3,7 +3,8 @@
 **Found by** the author of [the probe](isolated-shard-leader.md), a model, who listed it as not covered.
 
 **How it showed.** Four sets of cuts, each with a choice of leaders that connects all shards, were tried on the
-simulated network. A crossing had not ended after 40 s in the first three, and took 18.8 s in the last.
+simulated network. A crossing had not ended after 40 s in the first three, and took 18.8 s in the last. On real processes
+the second set stalled a crossing for the 25 s that were watched; it now takes about 2 s.
 
 | Cuts | Cause | Fix |
 |---|---|---|
@@ -15,6 +16,11 @@ simulated network. A crossing had not ended after 40 s in the first three, and t
 Counting each direction of a link separately was rejected: a follower's inbound failures are unknown until it has
 led, so every follower would look better. That asymmetry is kept only as the last criterion, where the backoff
 bounds it.
+
+Random sets of cuts between four shards were tried too, with 5% to 20% of the dials blocked, in one direction or
+also in reverse. Of the 106 that cut two leaders and had a solution, 81 were repaired within 5 s, 96 within 10 s and
+100 within 40 s. The other 6 were not. Among the 10 without a solution, the worst had 7 transfers from
+the 20th to the 40th second.
 
 **Tests.** Four cases in `districts/isolated_leader`.
 

@@ -115,5 +115,17 @@ TEST_F(IsolatedNodeTest, KeepsItsAreasWhileTheNeighbourIsDown) {
   EXPECT_EQ(get_metadata().map.version(), expected_version);
 }
 
+TEST_F(IsolatedNodeTest, NeighboursNodesDoNotHideALeadersLackOfItsOwn) {
+  start_pinned_nodes(/*extra_node_count=*/0);
+  get_driver().log_in(character_);
+  cluster.run_for(2s);
+  const Replica* isolated_leader = find_leader(1);
+
+  cluster.get_network().block_dials(*nodes[1], *isolated_leader->host);
+  cluster.run_for(1500ms);
+
+  EXPECT_NE(find_leader(1), isolated_leader);
+}
+
 }  // namespace
 }  // namespace nimbara

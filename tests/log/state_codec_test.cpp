@@ -46,8 +46,9 @@ TEST(StateCodecTest, DecodesALargeStateWhereverAPartEnds) {
 
 TEST(StateCodecTest, RefusesMalformedBytes) {
   const std::string bytes = make_large_state().SerializeAsString();
-  for (const std::string& malformed :
-       {bytes.substr(0, bytes.size() - 1), bytes + '\0', bytes + '\0' + bytes}) {
+  const std::vector<std::string> inputs{bytes.substr(0, bytes.size() - 1), bytes + '\0',
+                                        bytes + '\0' + bytes};
+  for (const std::string& malformed : inputs) {
     proto::ShardState decoded;
     EXPECT_FALSE(merge_encoded_state(malformed, decoded, part_byte_count));
   }

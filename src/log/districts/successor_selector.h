@@ -28,8 +28,8 @@ using UnreachableReplicas = std::map<ShardId, std::set<std::string>>;
 
 // Without gateways or without nodes the whole district stands still, so they count first. Then the
 // fewest broken links to other shards' leaders win. Such a transfer lowers the number of broken
-// links in the city, so it can't recur while the network is constant. A peer that is down is
-// missing for every member, and causes no transfer.
+// links in the city, unless the successor has an inbound cut that is not reported yet. A peer that
+// is down is missing for every member, and causes no transfer.
 class SuccessorSelector {
  public:
   // Call it for each round. Returns the address of the follower that should lead, if any.
