@@ -57,7 +57,8 @@ void add_log_command(CLI::App& app) {
                   "Bytes of log kept for a history service or backup that lags");
   add_coordinator_options(parser, options.service.coordinator);
   parser.add_flag("--force-recovery", options.is_recovery_forced,
-                  "Declare this disk current. If it is an old copy, saved records are lost");
+                  "Declare this disk current or, if it is empty, its predecessor lost. With an old "
+                  "copy, saved records are lost");
 }
 
 void add_simulate_command(CLI::App& app) {

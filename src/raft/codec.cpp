@@ -113,7 +113,7 @@ DecodeResult decode_message(std::string_view bytes) {
 
 Claim read_sender_claim(const wire::Envelope& envelope) {
   return {ReplicaId{envelope.sender_id()}, envelope.is_sender_verified(),
-          envelope.is_sender_recovery_forced()};
+          envelope.is_sender_recovery_forced(), envelope.sender_incarnation()};
 }
 
 }  // namespace nimbara::raft

@@ -20,7 +20,9 @@ struct Context {
   // Brings Effects::deadline forward to `time`.
   void request_poll(Duration time) { poll_time = std::min(poll_time, time); }
   void mark_verified();
-  [[nodiscard]] Claim get_claim() const { return {options.id, is_verified, is_recovery_forced}; }
+  [[nodiscard]] Claim get_claim() const {
+    return {options.id, is_verified, is_recovery_forced, incarnation};
+  }
 
   const Options options;
   std::mt19937_64 random;

@@ -14,6 +14,14 @@ constexpr double non_voter_timer_factor = 4;
 // Of two candidates in one term, the preferred one retries early, in case the vote is split.
 constexpr double split_vote_timer_factor = 0.2;
 
+Trust classify_grant(const std::map<std::string, Claim>& grants, const Member& member) {
+  const auto grant = grants.find(member.address);
+  if (grant == grants.end()) return Trust::absent;
+  Claim claim = grant->second;
+  if (is_bug_planted("vote_while_unverified")) claim.is_verified = true;
+  return classify_replica(member, claim);
+}
+
 }  // namespace
 
 Election::Election(Context& context)
@@ -97,6 +105,10 @@ void Election::handle_vote_request(const wire::Envelope& envelope) {
   Candidate candidate{envelope.sender_address(), envelope.sender_incarnation()};
   if (request.is_pre_vote()) {
     if (decide_pre_vote(envelope)) send_grant(candidate, /*is_pre_vote=*/true);
+  } else if (request.is_confirmation()) {
+    if (vote_ != candidate || is_vote_unsent_) return;
+    send_grant(candidate, /*is_pre_vote=*/false, /*is_confirmation=*/true);
+    restart_timer();
   } else if (std::is_gteq(compare_with_own_log(request)) && (!vote_ || vote_ == candidate)) {
     vote_ = std::move(candidate);
     is_vote_unsent_ = true;
@@ -131,10 +143,18 @@ bool Election::decide_pre_vote(const wire::Envelope& envelope) {
 
 void Election::handle_vote_grant(const wire::Envelope& envelope) {
   const wire::VoteGrant& grant = envelope.vote_grant();
-  if (grant.candidate_incarnation() == context_.incarnation &&
-      phase_ == (grant.is_pre_vote() ? Phase::pre_vote : Phase::vote) &&
-      find_member(context_.log.get_membership(), envelope.sender_address())) {
-    grants_[envelope.sender_address()] = read_sender_claim(envelope);
+  const std::string& address = envelope.sender_address();
+  if (grant.candidate_incarnation() != context_.incarnation ||
+      phase_ != (grant.is_pre_vote() ? Phase::pre_vote : Phase::vote) ||
+      !find_member(context_.log.get_membership(), address)) {
+    return;
+  }
+  if (!confirmations_) {
+    grants_[address] = read_sender_claim(envelope);
+  } else if (const auto vote = grants_.find(address);
+             grant.is_confirmation() && vote != grants_.end() &&
+             vote->second.incarnation == envelope.sender_incarnation()) {
+    confirmations_->insert(*vote);
   }
 }
 
@@ -142,6 +162,7 @@ void Election::start_phase(Phase phase) {
   phase_ = phase;
   leader_address_.clear();
   grants_ = {{context_.options.address, context_.get_claim()}};
+  confirmations_.reset();
   request_time_ = context_.now;
   restart_timer();
 }
@@ -155,13 +176,20 @@ void Election::start_candidacy() {
 }
 
 bool Election::has_won_phase() const {
-  return has_quorum(context_.log.get_membership(), [&](const Member& member) {
-    const auto grant = grants_.find(member.address);
-    if (grant == grants_.end()) return Trust::absent;
-    Claim claim = grant->second;
-    if (is_bug_planted("vote_while_unverified")) claim.is_verified = true;
-    return classify_replica(member, claim);
-  });
+  return has_quorum(context_.log.get_membership(),
+                    std::bind_front(classify_grant, std::cref(grants_)));
+}
+
+bool Election::confirm_votes() {
+  const Membership& membership = context_.log.get_membership();
+  if (has_verified_quorum(membership, std::bind_front(classify_grant, std::cref(grants_))))
+    return true;
+  if (!confirmations_) {
+    confirmations_.emplace().insert(*grants_.find(context_.options.address));
+    request_time_ = context_.now;
+    restart_timer();
+  }
+  return has_quorum(membership, std::bind_front(classify_grant, std::cref(*confirmations_)));
 }
 
 bool Election::poll() {
@@ -173,7 +201,7 @@ bool Election::poll() {
     }
     if (is_vote_unsent_ && vote_) send_grant(*vote_, /*is_pre_vote=*/false);
     is_vote_unsent_ = false;
-    if (phase_ == Phase::vote && has_won_phase()) return true;
+    if (phase_ == Phase::vote && has_won_phase() && confirm_votes()) return true;
   }
   const Member* self = find_member(context_.log.get_membership(), context_.options.address);
   if (!self) return false;
@@ -196,8 +224,9 @@ bool Election::poll() {
 void Election::send_requests() {
   if (context_.now >= request_time_) {
     request_time_ = context_.now + context_.options.heartbeat_interval;
+    const auto& answers = confirmations_ ? *confirmations_ : grants_;
     for (const Member& member : context_.log.get_membership()) {
-      if (member.is_voter && !grants_.contains(member.address)) send_request(member.address);
+      if (member.is_voter && !answers.contains(member.address)) send_request(member.address);
     }
   }
   context_.request_poll(request_time_);
@@ -208,15 +237,17 @@ void Election::send_request(const std::string& address) {
   wire::VoteRequest& request = *envelope.mutable_vote_request();
   const LogIndex last_index = context_.log.get_last_index();
   request.set_is_pre_vote(phase_ == Phase::pre_vote);
+  request.set_is_confirmation(confirmations_.has_value());
   request.set_last_index(to_number(last_index));
   request.set_last_term(to_number(context_.log.get_term(last_index)));
   context_.send_message(address, std::move(envelope));
 }
 
-void Election::send_grant(const Candidate& candidate, bool is_pre_vote) {
+void Election::send_grant(const Candidate& candidate, bool is_pre_vote, bool is_confirmation) {
   wire::Envelope envelope;
   wire::VoteGrant& grant = *envelope.mutable_vote_grant();
   grant.set_is_pre_vote(is_pre_vote);
+  grant.set_is_confirmation(is_confirmation);
   grant.set_candidate_incarnation(candidate.incarnation);
   context_.send_message(candidate.address, std::move(envelope));
 }

@@ -45,13 +45,15 @@ class Election {
   void restart_timer();
   void start_phase(Phase phase);
   [[nodiscard]] bool has_won_phase() const;
+  // Returns whether a won vote is confirmed or needs no confirmation. Otherwise requests that.
+  [[nodiscard]] bool confirm_votes();
   [[nodiscard]] std::strong_ordering compare_with_own_log(const wire::VoteRequest& request) const;
   // Compares with the sender of a vote request: the newer log wins, then the lower address.
   [[nodiscard]] bool is_preferred_over(const wire::Envelope& envelope) const;
   [[nodiscard]] bool decide_pre_vote(const wire::Envelope& envelope);
   void send_requests();
   void send_request(const std::string& address);
-  void send_grant(const Candidate& candidate, bool is_pre_vote);
+  void send_grant(const Candidate& candidate, bool is_pre_vote, bool is_confirmation = false);
 
   Context& context_;
   std::string leader_address_;
@@ -67,6 +69,8 @@ class Election {
   int attempt_count_ = 0;  // Pre-votes started or conceded in this term since a leader was heard.
   Duration request_time_{};
   std::map<std::string, Claim> grants_;
+  // Present while grants_, which then no longer changes, awaits its confirmation.
+  std::optional<std::map<std::string, Claim>> confirmations_;
   RecoveryVoteFilter recovery_filter_;
 
   // The vote of the current term. It is not stored: a replica starts with a vote for nobody.

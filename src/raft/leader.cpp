@@ -80,32 +80,70 @@ void Leader::send_resignation() {
   for (const auto& [address, replicator] : replicators_) context_.send_message(address, envelope);
 }
 
-bool Leader::is_replicated(LogIndex index) const {
-  const bool is_synced = context_.writes.get_synced_index() >= index;
-  if (is_bug_planted("commit_before_replication") && is_synced) return true;
+Trust Leader::classify_acknowledgement(LogIndex index, const Member& member) const {
+  if (member.address == context_.options.address) {
+    return context_.writes.get_synced_index() >= index
+               ? classify_replica(member, context_.get_claim())
+               : Trust::absent;
+  }
+  const Replicator& replicator = replicators_.at(member.address);
+  return replicator.get_match_index() >= index ? replicator.get_trust(member) : Trust::absent;
+}
+
+bool Leader::is_replicated(LogIndex index,
+                           const std::function<bool(const Replicator&)>& is_counted) const {
   return has_quorum(context_.log.get_membership(), [&](const Member& member) {
-    if (member.address == context_.options.address) {
-      return is_synced ? classify_replica(member, context_.get_claim()) : Trust::absent;
-    }
-    const Replicator& replicator = replicators_.at(member.address);
-    return replicator.get_match_index() >= index ? replicator.get_trust(member) : Trust::absent;
+    return member.address == context_.options.address || is_counted(replicators_.at(member.address))
+               ? classify_acknowledgement(index, member)
+               : Trust::absent;
   });
+}
+
+// Commits unconfirmed_index_ once its quorum has answered again, or drops it if that quorum is
+// gone.
+void Leader::finish_confirmation() {
+  if (!unconfirmed_index_) return;
+  const LogIndex index = *unconfirmed_index_;
+  const auto may_confirm = [&](const Replicator& replicator) {
+    return replicator.get_confirmation_index() >= index && replicator.is_responsive();
+  };
+  const auto has_confirmed = [&](const Replicator& replicator) {
+    return may_confirm(replicator) && replicator.has_confirmed();
+  };
+  if (is_replicated(index, has_confirmed)) context_.log.raise_commit_index(index);
+  if (index <= context_.log.get_commit_index() || !is_replicated(index, may_confirm)) {
+    unconfirmed_index_.reset();
+  }
 }
 
 void Leader::advance_commit_index() {
   Log& log = context_.log;
+  LogIndex replicated_index{};
   const auto commit_if_replicated = [&](LogIndex index) {
     // Raft 5.4.2: only an entry of the current term commits by counting replicas.
     const bool is_countable =
         index >= first_index_ || is_bug_planted("commit_old_term_by_counting");
-    if (index > log.get_commit_index() && is_countable && is_replicated(index)) {
+    if (index <= log.get_commit_index() || !is_countable) return;
+    const auto get_trust = [this, index](const Member& member) {
+      return classify_acknowledgement(index, member);
+    };
+    if (has_verified_quorum(log.get_membership(), get_trust) ||
+        (is_bug_planted("commit_before_replication") &&
+         context_.writes.get_synced_index() >= index)) {
       log.raise_commit_index(index);
+    } else if (is_replicated(index, &Replicator::is_responsive)) {
+      replicated_index = std::max(replicated_index, index);
     }
   };
   commit_if_replicated(context_.writes.get_synced_index());
   for (const auto& [address, replicator] : replicators_) {
     commit_if_replicated(replicator.get_match_index());
   }
+  finish_confirmation();
+  if (unconfirmed_index_ || replicated_index <= log.get_commit_index()) return;
+  unconfirmed_index_ = replicated_index;
+  for (auto& [address, replicator] : replicators_) replicator.request_confirmation();
+  finish_confirmation();  // A single voter needs no answer.
 }
 
 // A replica is verified by an entry that was created after it started, once that entry is committed

@@ -38,7 +38,11 @@ class Leader {
 
   [[nodiscard]] bool has_present_quorum(
       const Membership& membership, const std::function<bool(const Replicator&)>& is_present) const;
-  [[nodiscard]] bool is_replicated(LogIndex index) const;
+  // Returns how far `member` is trusted to have synced `index`.
+  [[nodiscard]] Trust classify_acknowledgement(LogIndex index, const Member& member) const;
+  [[nodiscard]] bool is_replicated(LogIndex index,
+                                   const std::function<bool(const Replicator&)>& is_counted) const;
+  void finish_confirmation();
   void advance_commit_index();
   void append_barrier();
   [[nodiscard]] ChangeResult check_change_allowed() const;
@@ -57,6 +61,8 @@ class Leader {
   Duration quorum_check_time_;
   std::map<std::string, Replicator> replicators_;  // One per other member.
   std::optional<Transfer> transfer_;
+  // Synced by a quorum with unverified voters, which has yet to confirm it.
+  std::optional<LogIndex> unconfirmed_index_;
 };
 
 }  // namespace nimbara::raft

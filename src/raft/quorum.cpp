@@ -48,4 +48,11 @@ bool has_quorum(const Membership& membership,
           original_count + forced_count + replacement_count == voter_count);
 }
 
+bool has_verified_quorum(const Membership& membership,
+                         const std::function<Trust(const Member&)>& get_trust) {
+  return has_quorum(membership, [&](const Member& member) {
+    return get_trust(member) == Trust::verified ? Trust::verified : Trust::absent;
+  });
+}
+
 }  // namespace nimbara::raft

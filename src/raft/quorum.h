@@ -21,6 +21,7 @@ struct Claim {
   ReplicaId id{};
   bool is_verified = false;
   bool is_recovery_forced = false;
+  std::uint64_t incarnation = 0;
 };
 
 [[nodiscard]] bool is_valid_address(std::string_view address);
@@ -40,5 +41,10 @@ struct Claim {
 // most one disk is old or empty. docs/consensus.md has the argument.
 [[nodiscard]] bool has_quorum(const Membership& membership,
                               const std::function<Trust(const Member&)>& get_trust);
+
+// Counts only verified voters. Any other quorum holds only once the same incarnations have answered
+// a second time: until then, one voter may have forgotten its answer before another gave its own.
+[[nodiscard]] bool has_verified_quorum(const Membership& membership,
+                                       const std::function<Trust(const Member&)>& get_trust);
 
 }  // namespace nimbara::raft

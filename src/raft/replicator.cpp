@@ -24,7 +24,7 @@ bool Replicator::has_replied_within(Duration duration) const {
 bool Replicator::is_responsive() const { return has_replied_within(get_election_timeout()); }
 
 bool Replicator::needs_barrier() const {
-  return incarnation_ != 0 && !claim_.is_verified && barrier_index_ == LogIndex{};
+  return claim_.incarnation != 0 && !claim_.is_verified && barrier_index_ == LogIndex{};
 }
 
 bool Replicator::needs_snapshot() const {
@@ -75,15 +75,15 @@ void Replicator::handle_connection_lost() {
 // Incarnations are random, and so unordered. Another one is newer if it answers a message that was
 // sent after the known one had replied; otherwise the reply is dropped.
 bool Replicator::adopt_incarnation(const wire::Envelope& envelope) {
-  if (envelope.sender_incarnation() == incarnation_) return true;
+  if (envelope.sender_incarnation() == claim_.incarnation) return true;
   if (envelope.follower_reply().sequence() <= incarnation_sequence_) return false;
-  if (incarnation_ != 0) enter_mode(Mode::probing);
+  if (claim_.incarnation != 0) enter_mode(Mode::probing);
   claim_ = read_sender_claim(envelope);
-  incarnation_ = envelope.sender_incarnation();
   incarnation_sequence_ = sequence_;
   sent_snapshot_index_ = {};
   barrier_index_ = {};
   match_index_ = {};
+  confirmation_index_ = {};
   return true;
 }
 
@@ -112,6 +112,7 @@ void Replicator::handle_reply(const wire::Envelope& envelope) {
   measure_round_trip(reply);
   claim_.is_verified = claim_.is_verified || envelope.is_sender_verified();
   match_index_ = std::max(match_index_, synced_index);
+  if (reply.sequence() > confirmation_sequence_) confirmation_sequence_.reset();
 
   const bool is_current = reply.sequence() > mode_sequence_;
   if (mode_ == Mode::sending_snapshot) {
@@ -154,6 +155,12 @@ void Replicator::handle_snapshot_reply(const wire::FollowerReply& reply, bool is
     sent_byte_count_ = received_byte_count_;
   }
   sent_byte_count_ = std::max(sent_byte_count_, received_byte_count_);
+}
+
+void Replicator::request_confirmation() {
+  confirmation_index_ = match_index_;
+  confirmation_sequence_ = sequence_;
+  heartbeat_time_ = context_.now;
 }
 
 void Replicator::offer_snapshot(const Snapshot& snapshot) {
@@ -210,7 +217,7 @@ void Replicator::fill_header(wire::LeaderHeader& header) {
   header.set_sequence(++sequence_);
   header.set_election_timeout_us(to_microseconds(get_election_timeout()));
   if (!claim_.is_verified) {
-    header.set_follower_incarnation(incarnation_);
+    header.set_follower_incarnation(claim_.incarnation);
     header.set_barrier_index(to_number(barrier_index_));
   }
   if (context_.now >= heartbeat_time_) {

@@ -17,6 +17,8 @@ class Replicator {
   void handle_connection_lost();
   void offer_snapshot(const Snapshot& snapshot);
   void set_barrier_index(LogIndex index) { barrier_index_ = index; }
+  // Asks the follower to show that the incarnation that reported the match index still runs.
+  void request_confirmation();
   void send_messages();
 
   [[nodiscard]] bool needs_barrier() const;
@@ -27,6 +29,9 @@ class Replicator {
   [[nodiscard]] ReplicaId get_id() const { return claim_.id; }  // 0 before the first reply.
   [[nodiscard]] Trust get_trust(const Member& member) const;
   [[nodiscard]] LogIndex get_match_index() const { return match_index_; }
+  // The match index at the latest request_confirmation, or 0 after a restart of the follower.
+  [[nodiscard]] LogIndex get_confirmation_index() const { return confirmation_index_; }
+  [[nodiscard]] bool has_confirmed() const { return !confirmation_sequence_; }
   [[nodiscard]] bool has_sent_all_entries() const;
   [[nodiscard]] Duration get_election_timeout() const;
   // Returns the index after which the follower still needs the entries in memory.
@@ -57,14 +62,15 @@ class Replicator {
   std::string address_;
 
   Claim claim_;
-  std::uint64_t incarnation_ = 0;
-  std::uint64_t incarnation_sequence_;  // Later messages were sent after incarnation_ had started.
+  std::uint64_t incarnation_sequence_;  // Later messages were sent after the incarnation started.
   LogIndex barrier_index_{};
 
   Mode mode_ = Mode::streaming;
   std::uint64_t mode_sequence_ = 0;  // Later messages were sent in the current mode.
   LogIndex sent_index_{};
   LogIndex match_index_{};
+  LogIndex confirmation_index_{};
+  std::optional<std::uint64_t> confirmation_sequence_;  // Until a later message is answered.
   LogIndex pinned_index_{};
   std::uint64_t window_offset_ = 0;  // Log::get_end_offset of the acknowledged prefix.
   LogIndex sent_commit_index_{};
@@ -74,7 +80,8 @@ class Replicator {
   std::uint64_t transfer_id_ = 0;
   std::uint64_t sent_byte_count_ = 0;
   std::uint64_t received_byte_count_ = 0;
-  LogIndex sent_snapshot_index_{};  // Of the latest snapshot that was sent whole to incarnation_.
+  LogIndex
+      sent_snapshot_index_{};  // Of the latest snapshot that was sent whole to this incarnation.
 
   Duration heartbeat_time_{};
   std::optional<Duration> reply_time_;

@@ -104,6 +104,57 @@ TEST(RaftVerificationTest, ForgottenVoteCannotCompleteAnElection) {
   EXPECT_FALSE(scenario.run_until([&] { return scenario.get_status(1).is_leader; }, 100ms));
 }
 
+TEST(RaftVerificationTest, VotesOfConsecutiveOldDisksElectNobody) {
+  Scenario scenario({.voter_count = 4});
+  const Disk first_old_disk = scenario.get_replica(2).disk;
+  const Disk second_old_disk = scenario.get_replica(3).disk;
+  const Term term = scenario.get_status(0).term;
+  scenario.set_filter([&](int source, int destination, const Message& message) {
+    return Term{message.envelope.term()} == term || std::set{source, destination} == std::set{1, 2};
+  });
+  scenario.call_node(0, [](Node& node) { node.transfer_leadership(Successor::next_member); });
+  scenario.run_for(15ms);
+  ASSERT_GT(scenario.get_status(2).term, term);
+  scenario.pause_replica(1);
+  scenario.restart_replica(2, first_old_disk);
+  scenario.wait_until("verification", [&] { return scenario.get_status(2).is_verified; });
+  scenario.commit_command("saved");
+
+  scenario.set_filter({});
+  scenario.partition_network({1, 3});
+  scenario.run_for(10ms);
+  scenario.restart_replica(3, second_old_disk);
+  scenario.resume_replica(1);
+  EXPECT_FALSE(scenario.run_until([&] { return scenario.get_status(1).is_leader; }, 1s));
+}
+
+// Replica 1 acknowledges an entry and forgets it. Replica 2 later forgets the next leader, and
+// acknowledges that entry too. The two never held it at the same time.
+TEST(RaftVerificationTest, ForgottenAcknowledgementCannotCompleteACommit) {
+  Scenario scenario({.voter_count = 4});
+  const Disk first_old_disk = scenario.get_replica(1).disk;
+  const Disk second_old_disk = scenario.get_replica(2).disk;
+  scenario.partition_network({0, 1});
+  scenario.propose_command("stale");
+  scenario.run_for(10ms);
+  scenario.pause_replica(0);
+  scenario.partition_network({0});
+  scenario.restart_replica(1, first_old_disk);
+  scenario.elect_leader(3);
+  scenario.commit_command("saved");
+  scenario.wait_until("verification", [&] { return scenario.get_status(1).is_verified; });
+
+  scenario.partition_network({0, 2});
+  scenario.run_for(10ms);
+  scenario.restart_replica(2, second_old_disk);
+  scenario.resume_replica(0);
+  scenario.run_for(1s);
+
+  scenario.unblock_links();
+  scenario.wait_for_convergence();
+  EXPECT_FALSE(scenario.get_checker().is_committed("stale"));
+}
+
 TEST(RaftVerificationTest, VoteForEarlierIncarnationDoesNotCount) {
   Scenario scenario;
   std::optional<wire::Envelope> grant;
