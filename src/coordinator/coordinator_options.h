@@ -13,6 +13,7 @@ struct CoordinatorOptions {
   Duration max_failure_timeout = 3s;
   Duration attach_timeout = 1s;    // For a session's first heartbeat to this leader.
   Duration progress_timeout = 3s;  // For a node with an area to save a record.
+  Duration busy_timeout = 3s;      // For one call of a node that reports that it computes.
 
   // Planning.
   Duration planning_interval = 250ms;

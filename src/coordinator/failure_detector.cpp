@@ -36,6 +36,7 @@ void FailureDetector::update_sessions(const ShardMetadata& metadata) {
     SessionHealth& health = sessions_[id];
     health.start_time = running_time_;
     health.last_heartbeat_time = running_time_;
+    health.last_poll_time = running_time_;
     health.last_progress_time = running_time_;
   }
 }
@@ -49,6 +50,16 @@ void FailureDetector::handle_heartbeat(SessionId session, const proto::Heartbeat
                                           -std::chrono::microseconds{heartbeat.round_trip_us()});
   }
   health->heartbeat = heartbeat;
+  health->activity.reset();
+  health->last_poll_time = running_time_;
+}
+
+void FailureDetector::handle_activity(SessionId session, proto::BusyNotice::Activity activity) {
+  SessionHealth* health = find_health(session);
+  if (health == nullptr) return;
+  heartbeat_senders_.push_back(session);
+  health->activity = activity;
+  if (activity == proto::BusyNotice::ACTIVITY_RECEIVING) health->last_poll_time = running_time_;
 }
 
 void FailureDetector::handle_disconnect(SessionId session) {
@@ -96,21 +107,45 @@ Duration FailureDetector::check_timeouts(const ShardMetadata& metadata) {
   }
   const Duration progress_timeout = std::max(
       options_.progress_timeout, progress_timeout_step_count * get_step_duration(metadata));
+  // All nodes may still be in the calls in which they have timed out.
+  if (area_owners.empty()) progress_timeouts_.extend_series(running_time_);
+  const bool is_uplink_congested = are_most_sessions_receiving();
   Duration interval = detection_interval;
   for (auto& [id, health] : sessions_) {
-    const bool has_work = area_owners.contains(id) || health.is_draining();
+    const bool has_work = area_owners.contains(id) || (health.is_draining() && health.is_ready());
     // A node that waits for the log is not at fault.
-    if (!has_work || health.unapplied_record_count > 0) health.last_progress_time = running_time_;
+    if (!has_work || health.unapplied_record_count > 0 ||
+        (is_uplink_congested && health.activity == proto::BusyNotice::ACTIVITY_RECEIVING)) {
+      health.last_progress_time = running_time_;
+    }
+    if (health.failure) continue;
     const Duration heartbeat_age = running_time_ - health.last_heartbeat_time;
     const Duration progress_age = running_time_ - health.last_progress_time;
-    if (health.failure) continue;
-    const Duration remaining_time = get_heartbeat_timeout(health, median_gap) - heartbeat_age;
-    if (remaining_time > Duration{} && progress_age <= progress_timeout) {
-      interval = std::min(interval, remaining_time);
+    const Duration busy_duration = health.activity == proto::BusyNotice::ACTIVITY_COMPUTING
+                                       ? running_time_ - health.last_poll_time
+                                       : Duration{};
+    const Instant work_start_time = running_time_ - std::max(busy_duration, progress_age);
+    const Duration heartbeat_timeout = get_heartbeat_timeout(
+        health, median_gap, heartbeat_timeouts_.count_timeouts_before(health.last_heartbeat_time));
+    const Duration busy_timeout =
+        get_busy_timeout(progress_timeouts_.count_timeouts_before(work_start_time));
+    const bool is_silent = heartbeat_age >= heartbeat_timeout;
+    if (!is_silent && busy_duration <= busy_timeout &&
+        progress_age <= std::max(progress_timeout, busy_timeout)) {
+      interval = std::min(interval, heartbeat_timeout - heartbeat_age);
+      if (busy_duration > options_.busy_timeout || progress_age > progress_timeout)
+        progress_timeouts_.extend_series(running_time_);
+      continue;
+    }
+    spdlog::warn("session {} timed out: last heartbeat {:.0f} ms ago, last record {:.0f} ms ago{}",
+                 to_number(id), to_milliseconds(std::max(heartbeat_age, busy_duration)),
+                 to_milliseconds(progress_age),
+                 !is_silent && health.activity ? "; its node is busy" : "");
+    health.failure = proto::Takeover::REASON_TIMEOUT;
+    if (is_silent) {
+      heartbeat_timeouts_.record_timeout(health.last_heartbeat_time, running_time_);
     } else {
-      spdlog::warn("session {} timed out: last heartbeat {:.0f} ms ago, last record {:.0f} ms ago",
-                   to_number(id), to_milliseconds(heartbeat_age), to_milliseconds(progress_age));
-      health.failure = proto::Takeover::REASON_TIMEOUT;
+      progress_timeouts_.record_timeout(work_start_time, running_time_);
     }
   }
   return interval;
@@ -122,15 +157,31 @@ SessionHealth* FailureDetector::find_health(SessionId session) {
 }
 
 // The jitter of most other nodes predicts this one's, since they may share a machine or a network.
-Duration FailureDetector::get_heartbeat_timeout(const SessionHealth& health,
-                                                Duration median_gap) const {
+Duration FailureDetector::get_heartbeat_timeout(const SessionHealth& health, Duration median_gap,
+                                                int previous_timeout_count) const {
   if (!health.heartbeat) return options_.attach_timeout;
   const bool is_measured = running_time_ - health.start_time >= measurement_duration;
   const Duration gap = std::max(
       {health.get_longest_gap(), median_gap, is_measured ? node_heartbeat_interval : initial_gap});
   const Duration jitter = gap - node_heartbeat_interval;
-  return std::min(std::max(options_.min_failure_timeout + jitter, heartbeat_gap_factor * gap),
+  const Duration timeout =
+      std::max(options_.min_failure_timeout + jitter, heartbeat_gap_factor * gap);
+  // One timeout is an ordinary failure. Each further one suggests that the work causes them.
+  return std::min(timeout * (1 << std::max(previous_timeout_count - 1, 0)),
                   options_.max_failure_timeout);
+}
+
+// With the defaults 3, 4, 8 and 16 s, and so on: a successor that hangs too is replaced within 5 s.
+Duration FailureDetector::get_busy_timeout(int previous_timeout_count) const {
+  return std::max(options_.busy_timeout, options_.busy_timeout * (2 << previous_timeout_count) / 3);
+}
+
+// Then the leader's uplink or the amount of data is the cause, and no other node would be faster.
+bool FailureDetector::are_most_sessions_receiving() const {
+  const auto receiver_count = std::ranges::count_if(sessions_, [](const auto& entry) {
+    return entry.second.activity == proto::BusyNotice::ACTIVITY_RECEIVING;
+  });
+  return receiver_count > 1 && 2 * receiver_count > std::ssize(sessions_);
 }
 
 }  // namespace nimbara::coordinator

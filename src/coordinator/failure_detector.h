@@ -7,6 +7,7 @@
 
 #include "authority/authority.h"
 #include "coordinator/coordinator_options.h"
+#include "coordinator/timeout_series.h"
 #include "coordinator/windowed_maximum.h"
 #include "protocol/peer.pb.h"
 
@@ -22,7 +23,9 @@ struct SessionHealth {
   std::optional<proto::Heartbeat> heartbeat;  // The latest.
   std::optional<proto::Takeover::Reason> failure;
   Instant start_time;
-  Instant last_heartbeat_time;
+  std::optional<proto::BusyNotice::Activity> activity;  // The latest, since `heartbeat`.
+  Instant last_heartbeat_time;                          // Or that of the latest activity.
+  Instant last_poll_time;  // The node's stepping thread was last known to be between calls.
   Instant last_progress_time;
   std::size_t unapplied_record_count = 0;
   WindowedMaximum heartbeat_gap{15s};
@@ -48,6 +51,8 @@ class FailureDetector {
   void update_sessions(const ShardMetadata& metadata);
   // These ignore a session that is not tracked.
   void handle_heartbeat(SessionId session, const proto::Heartbeat& heartbeat);
+  // An activity replaces a heartbeat, but the progress timeout still applies.
+  void handle_activity(SessionId session, proto::BusyNotice::Activity activity);
   void handle_disconnect(SessionId session);
   void handle_record_proposed(SessionId session);
   void handle_record_applied(SessionId session);
@@ -62,14 +67,18 @@ class FailureDetector {
 
  private:
   [[nodiscard]] SessionHealth* find_health(SessionId session);
-  [[nodiscard]] Duration get_heartbeat_timeout(const SessionHealth& health,
-                                               Duration median_gap) const;
+  [[nodiscard]] Duration get_heartbeat_timeout(const SessionHealth& health, Duration median_gap,
+                                               int previous_timeout_count) const;
+  [[nodiscard]] Duration get_busy_timeout(int previous_timeout_count) const;
+  [[nodiscard]] bool are_most_sessions_receiving() const;
 
   CoordinatorOptions options_;
   Instant last_advance_time_;
   Instant running_time_;
   std::map<SessionId, SessionHealth> sessions_;
-  std::vector<SessionId> heartbeat_senders_;  // Since advance_time.
+  TimeoutSeries heartbeat_timeouts_{/*retention=*/2s};
+  TimeoutSeries progress_timeouts_{/*retention=*/10s};  // Also those of busy_timeout.
+  std::vector<SessionId> heartbeat_senders_;            // Since advance_time.
 };
 
 }  // namespace nimbara::coordinator

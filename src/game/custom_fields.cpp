@@ -69,9 +69,16 @@ void insert_value(Fields& fields, const std::string& name, const proto::Value& v
   std::rotate(fields.pointer_begin() + index, fields.pointer_end() - 1, fields.pointer_end());
 }
 
-Visibility get_visibility(const proto::TypeDefinition* type, proto::Field saved) {
+Visibility get_visibility(const proto::TypeDefinition* type, const proto::Field& saved) {
   const FieldDefinition* field = type == nullptr ? nullptr : find_field(*type, saved.name());
-  return field != nullptr && convert_to_field_type(*field, *saved.mutable_value())
+  // The elements of a table don't affect its conversion, and are costly to copy.
+  proto::Value value;
+  if (saved.value().has_list() || saved.value().has_table()) {
+    value.mutable_list();
+  } else {
+    value = saved.value();
+  }
+  return field != nullptr && convert_to_field_type(*field, value)
              ? field->visibility()
              : FieldDefinition::VISIBILITY_SERVER;
 }
@@ -108,6 +115,10 @@ std::optional<Sections> plan_relocation(const Content& content, const Object& ob
   sections.server_state.set_type_revision(revision);
   bool has_changed = saved_revision != revision;
   for (const Visibility source : visibilities) {
+    const auto is_in_its_section = [&](const proto::Field& field) {
+      return get_visibility(type, field) == source;
+    };
+    if (std::ranges::all_of(sections.get_fields(source), is_in_its_section)) continue;
     for (const proto::Field& field : Fields(sections.get_fields(source))) {
       Visibility destination = get_visibility(type, field);
       if (destination == source || (destination > source && needs_migration(content, object)))

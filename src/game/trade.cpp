@@ -126,7 +126,7 @@ void offer_trade(Transaction& transaction, const Object& partner, const proto::T
   require_goods(transaction, get_offered_goods(terms), offerer);
   require_cash(transaction, offerer, terms.offered_cash());
 
-  Offer offer{.digest = digest_terms(transaction.get_store(), terms, offerer, partner.id)};
+  Offer offer;
   offer.shown.set_offerer(to_number(offerer));
   offer.shown.set_offer_sequence(transaction.get_record().action_sequence());
   *offer.shown.mutable_terms() = terms;
@@ -139,6 +139,8 @@ void offer_trade(Transaction& transaction, const Object& partner, const proto::T
   }
   std::vector<Offer> offers = read_current_offers(transaction, partner);
   add_offer(offers, std::move(offer));
+  // It reads all contents, so it follows the checks of the limits.
+  offers.back().digest = digest_terms(transaction.get_store(), terms, offerer, partner.id);
   save_offers(transaction, partner.id, std::move(offers));
 }
 

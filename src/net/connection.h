@@ -43,6 +43,9 @@ struct TcpLimits {
   bool has_short_retransmission_timeout = false;
 };
 
+// Queues one message and starts writing the queue. Any thread may call it, also after a close.
+using ConcurrentSender = std::function<void(std::string)>;
+
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
   Connection(const ConnectionSetup& setup, const TcpLimits& limits);
@@ -59,6 +62,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   [[nodiscard]] virtual std::size_t get_queued_byte_count() const = 0;
   [[nodiscard]] virtual std::size_t get_partial_byte_count() const { return 0; }
   [[nodiscard]] virtual std::optional<SegmentCounts> read_segment_counts() const { return {}; }
+  // Returns null for a player link.
+  [[nodiscard]] virtual ConcurrentSender make_concurrent_sender() { return {}; }
   // Writes the queue and waits for the peer's close, for at most one second.
   void close();
 

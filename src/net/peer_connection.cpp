@@ -42,6 +42,15 @@ class PeerConnection final : public Connection {
     return read_tcp_info(descriptor_);
   }
 
+  [[nodiscard]] ConcurrentSender make_concurrent_sender() override {
+    return [job = make_write_job(/*threads=*/nullptr)](std::string message) {
+      job.stream->enqueue(std::move(message));
+      // It also continues a write that waits for the loop's thread, which remains responsible.
+      const bool is_new_write = job.stream->begin_write();
+      if (!job.stream->write_until_blocked() && is_new_write) job.report_blocked_write();
+    };
+  }
+
  private:
   using WriteResult = PeerStream::WriteResult;
 
@@ -50,7 +59,10 @@ class PeerConnection final : public Connection {
     void operator()() const {
       const WriteResult result = stream->write_queue();
       if (result == WriteResult::unfinished) asio::post(*threads, *this);
-      if (result != WriteResult::blocked) return;
+      if (result == WriteResult::blocked) report_blocked_write();
+    }
+
+    void report_blocked_write() const {
       asio::post(loop_executor, [connection = connection] {
         if (const auto self = connection.lock()) self->wait_until_writable();
       });
@@ -61,6 +73,11 @@ class PeerConnection final : public Connection {
     std::shared_ptr<PeerStream> stream;
     std::weak_ptr<PeerConnection> connection;
   };
+
+  WriteJob make_write_job(asio::thread_pool* threads) {
+    return {threads, socket_.get_executor(), stream_,
+            std::static_pointer_cast<PeerConnection>(shared_from_this())};
+  }
 
   void start_handshake(const Address* dialled_address) override {
     descriptor_ = socket_.native_handle();
@@ -129,13 +146,9 @@ class PeerConnection final : public Connection {
   // The records of a handshake bypass the queue, so a write in progress could miss them.
   void continue_write() {
     if (auto* threads = state_ == State::established ? senders_.find_threads() : nullptr) {
-      return asio::post(*threads,
-                        WriteJob{threads, socket_.get_executor(), stream_,
-                                 std::static_pointer_cast<PeerConnection>(shared_from_this())});
+      return asio::post(*threads, make_write_job(threads));
     }
-    WriteResult result = WriteResult::unfinished;
-    while (result == WriteResult::unfinished) result = stream_->write_queue();
-    if (result == WriteResult::blocked) wait_until_writable();
+    if (!stream_->write_until_blocked()) wait_until_writable();
   }
 
   void wait_until_writable() {

@@ -53,6 +53,7 @@ bool PeerStream::begin_write() {
 }
 
 PeerStream::WriteResult PeerStream::write_queue() {
+  const std::scoped_lock write_lock(write_mutex_);
   if (records_.size() > 0) return send_records() ? WriteResult::unfinished : WriteResult::blocked;
   encrypt_chunks();
   if (!send_records()) return WriteResult::blocked;
@@ -61,6 +62,12 @@ PeerStream::WriteResult PeerStream::write_queue() {
   if (has_end_) shut_down_socket(SHUT_WR);
   is_writing_ = false;
   return WriteResult::finished;
+}
+
+bool PeerStream::write_until_blocked() {
+  WriteResult result = WriteResult::unfinished;
+  while (result == WriteResult::unfinished) result = write_queue();
+  return result == WriteResult::finished;
 }
 
 void PeerStream::detach_socket() {

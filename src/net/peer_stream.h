@@ -11,7 +11,7 @@ namespace nimbara::net {
 
 inline constexpr std::size_t peer_prefix_byte_count = 4;
 
-// write_queue may run on any thread; the other methods belong to the loop's thread.
+// enqueue and the methods that write may run on any thread; the others belong to the loop's thread.
 class PeerStream {
  public:
   enum class WriteResult : std::uint8_t {
@@ -38,6 +38,8 @@ class PeerStream {
   [[nodiscard]] bool begin_write();
   // Encrypts and sends a bounded part of the queue.
   [[nodiscard]] WriteResult write_queue();
+  // Repeats write_queue. Returns true if it has finished, and false if it is blocked.
+  [[nodiscard]] bool write_until_blocked();
   // Waits for a system call in progress. Later writes discard their bytes.
   void detach_socket();
 
@@ -61,7 +63,7 @@ class PeerStream {
   std::mutex descriptor_mutex_;
   int descriptor_;
 
-  // Used by write_queue only.
+  std::mutex write_mutex_;  // Held by write_queue, which alone uses the following members.
   std::string chunk_;
   std::size_t chunk_offset_ = 0;  // The bytes of chunk_ that are encrypted already.
   boost::beast::flat_buffer records_;

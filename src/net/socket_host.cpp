@@ -58,6 +58,7 @@ void SocketHost::start(Process& process) {
 
 void SocketHost::stop() {
   if (std::exchange(process_, nullptr) != nullptr) --loop_.running_host_count;
+  busy_report_thread_.reset();
   if (listener_) listener_->close();
   for (const auto& [id, link] : std::exchange(links_, {})) {
     if (link.connection) link.connection->close();
@@ -221,6 +222,18 @@ std::size_t SocketHost::get_partial_byte_count(ConnectionId id) {
 std::optional<SegmentCounts> SocketHost::read_segment_counts(ConnectionId id) {
   const Link* link = find_established_link(id);
   return link == nullptr ? std::nullopt : link->connection->read_segment_counts();
+}
+
+void SocketHost::schedule_busy_report(const std::vector<ConnectionId>& connections,
+                                      BusyReport report) {
+  std::vector<ConcurrentSender> senders;
+  for (const ConnectionId id : connections) {
+    const Link* link = find_established_link(id);
+    if (link != nullptr && !link->is_player)
+      senders.push_back(link->connection->make_concurrent_sender());
+  }
+  if (!busy_report_thread_) busy_report_thread_.emplace();
+  busy_report_thread_->schedule_report(std::move(senders), std::move(report));
 }
 
 void SocketHost::run_in_background(WorkQueue queue, std::function<void()> work,

@@ -10,6 +10,7 @@
 #include "core/containers.h"
 #include "core/ids.h"
 #include "core/segment_counter.h"
+#include "net/busy_report_thread.h"
 #include "net/event_loop.h"
 #include "net/listener.h"
 #include "net/openssl.h"
@@ -40,7 +41,10 @@ struct LoopState {
   SenderPool senders;  // After `context`, which its threads use.
 };
 
-class SocketHost final : public Host, public SegmentCounter, private ConnectionObserver {
+class SocketHost final : public Host,
+                         public SegmentCounter,
+                         public BusyReporter,
+                         private ConnectionObserver {
  public:
   SocketHost(LoopState& loop, HostOptions options);
 
@@ -60,6 +64,8 @@ class SocketHost final : public Host, public SegmentCounter, private ConnectionO
   [[nodiscard]] std::size_t get_queued_byte_count(ConnectionId id) override;
   [[nodiscard]] std::size_t get_partial_byte_count(ConnectionId id) override;
   [[nodiscard]] std::optional<SegmentCounts> read_segment_counts(ConnectionId id) override;
+  void schedule_busy_report(const std::vector<ConnectionId>& connections,
+                            BusyReport report) override;
   void run_in_background(WorkQueue queue, std::function<void()> work,
                          std::function<void()> completion) override;
   [[nodiscard]] Duration get_cpu_time() override;
@@ -117,6 +123,7 @@ class SocketHost final : public Host, public SegmentCounter, private ConnectionO
   Instant timer_expiry_ = Instant::max();
   Timer timer_;
   std::mt19937_64 random_generator_;
+  std::optional<BusyReportThread> busy_report_thread_;             // From its first use.
   std::array<std::unique_ptr<asio::thread_pool>, 3> work_queues_;  // By WorkQueue.
 };
 

@@ -101,6 +101,12 @@ std::size_t LogLink::get_queued_byte_count() const {
   return has_leader() ? environment_.get_queued_byte_count(leader_connection_) : 0;
 }
 
+bool LogLink::take_partial_receipt() {
+  const std::size_t byte_count =
+      has_leader() ? environment_.get_partial_byte_count(leader_connection_) : 0;
+  return std::exchange(partial_byte_count_, byte_count) != byte_count;
+}
+
 void LogLink::reset_leader_connection() {
   if (has_leader()) close_connection(leader_connection_, 0s);
 }

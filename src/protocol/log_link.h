@@ -43,6 +43,9 @@ class LogLink {
   void send(const proto::ToReplica& message);
   void send_serialized(std::string message);
   [[nodiscard]] std::size_t get_queued_byte_count() const;
+  // Returns whether bytes of an incomplete message from the leader have arrived since the last
+  // call.
+  [[nodiscard]] bool take_partial_receipt();
   // Redials the leader, whose connection the caller has found silent or inconsistent.
   void reset_leader_connection();
   // Dials `address` too, until a leader's list of members lacks it.
@@ -77,6 +80,7 @@ class LogLink {
   Term leader_term_{};
   bool has_leader_changed_ = false;
   bool is_presence_reported_ = true;
+  std::size_t partial_byte_count_ = 0;  // As of take_partial_receipt.
   google::protobuf::RepeatedPtrField<proto::Object> partial_upserts_;
 };
 

@@ -20,6 +20,7 @@ void ShardLink::update_addresses(const std::vector<std::string>& addresses) {
 }
 
 void ShardLink::check_silence(Instant now, Duration timeout) {
+  if (link.take_partial_receipt()) message_time = now;
   if (!link.has_leader() || now - message_time < timeout) return;
   spdlog::warn("the leader of shard {} was silent for {} s; reconnecting", to_number(shard),
                to_seconds(timeout));

@@ -57,6 +57,14 @@ void InputProcessor::release_character(ObjectId id) {
   controllers_.erase(entry);
 }
 
+bool InputProcessor::is_login_applicable(const proto::Input& input) const {
+  const ObjectId id{input.character()};
+  if (!input.has_login() || !controllers_.contains(id)) return false;
+  const Object& character = writer_.get_store().get(id);
+  return input.login_epoch() == character.data->input().login_epoch() &&
+         !writer_.is_locked(character);
+}
+
 bool InputProcessor::handle_input(proto::Input& input) {
   const auto entry = controllers_.find(ObjectId{input.character()});
   if (entry == controllers_.end()) return false;

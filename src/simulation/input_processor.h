@@ -4,6 +4,7 @@
 #include <map>
 
 #include "game/actions.h"
+#include "simulation/action_scheduler.h"
 #include "simulation/controller.h"
 #include "simulation/script_system.h"
 
@@ -21,12 +22,17 @@ class InputProcessor {
   // Returns the unapplied inputs of a root that was handed off.
   void release_character(ObjectId id);
 
+  // Renews the time budget of actions.
+  void start_poll() { scheduler_.start_poll(); }
+  // Returns whether handle_input would apply `input` as a login now. Gateways repeat a login.
+  [[nodiscard]] bool is_login_applicable(const proto::Input& input) const;
   // Both return false if they concern no character of this partition.
   bool handle_input(proto::Input& input);
   bool handle_target_reply(const proto::TargetReply& reply);
   // Runs the waiting actions whose parties have arrived, and repeats the due requests of the rest.
+  // Then it runs deferred actions, within the time budget.
   void retry_waiting_actions();
-  // Returns when retry_waiting_actions has a request to repeat.
+  // Returns when retry_waiting_actions has a request to repeat or a deferred action.
   [[nodiscard]] Instant get_retry_time() const;
   // Returns whether a member's action has waited longer than the action behind `order`.
   [[nodiscard]] bool has_older_request(std::span<const ObjectId> members,
@@ -63,7 +69,8 @@ class InputProcessor {
   void discard_inputs(ObjectId id, Controller& controller);
   void accept_move(const Object& character, Controller& controller, proto::Input& input);
   void accept_action(const Object& character, Controller& controller, proto::Input& input);
-  void run_actions(ObjectId id, Controller& controller, const proto::TargetReply* reply);
+  void run_actions(ObjectId id, Controller& controller, const proto::TargetReply* reply,
+                   bool is_admitted = false);
   // Returns false if the action must wait for a party.
   bool resolve_parties(ObjectId id, const Controller& controller, game::ParsedAction& parsed,
                        const proto::TargetReply* reply);
@@ -90,6 +97,7 @@ class InputProcessor {
   PartitionWriter& writer_;
   ScriptSystem& scripts_;
   ControllerTable controllers_;
+  ActionScheduler scheduler_;
   std::map<ObjectId, TargetWait> waits_;  // By character.
 };
 

@@ -65,7 +65,7 @@ bool InputProcessor::handle_target_reply(const proto::TargetReply& reply) {
       reply.request_number() != wait->second.request_number) {
     return false;
   }
-  run_actions(id, controllers_.at(id), &reply);
+  run_actions(id, controllers_.at(id), &reply, /*is_admitted=*/true);
   return true;
 }
 
@@ -74,10 +74,16 @@ void InputProcessor::retry_waiting_actions() {
     const ObjectId id = (wait++)->first;
     run_actions(id, controllers_.at(id), nullptr);
   }
-  for (const ObjectId id : scripts_.poll_jobs()) run_actions(id, controllers_.at(id), nullptr);
+  for (const ObjectId id : scripts_.poll_jobs())
+    run_actions(id, controllers_.at(id), nullptr, /*is_admitted=*/true);
+  while (const std::optional<ObjectId> id = scheduler_.take_deferred_actor()) {
+    if (const auto entry = controllers_.find(*id); entry != controllers_.end())
+      run_actions(*id, entry->second, nullptr, /*is_admitted=*/true);
+  }
 }
 
 Instant InputProcessor::get_retry_time() const {
+  if (scheduler_.has_deferred_actors()) return {};
   Instant time = scripts_.get_poll_time();
   for (const auto& [id, wait] : waits_) time = std::min(time, wait.next_request_time);
   return time;
@@ -109,7 +115,7 @@ void InputProcessor::append_pins(std::vector<PartyPin*>& pins) {
 std::optional<proto::Input> InputProcessor::resume_character(ObjectId id) {
   const auto entry = controllers_.find(id);
   if (entry == controllers_.end()) return std::nullopt;
-  run_actions(id, entry->second, nullptr);
+  run_actions(id, entry->second, nullptr, /*is_admitted=*/true);
   return std::exchange(entry->second.deferred_login, {});
 }
 
@@ -135,29 +141,39 @@ void InputProcessor::accept_action(const Object& character, Controller& controll
   if (queued.due_slot() == 0) {
     queued.set_due_slot(to_number(context_.get_current_slot()) + (is_returned ? 0 : 1));
   }
-  run_actions(id, controller, nullptr);
+  // The action for which the character has moved here runs before the character can leave again.
+  run_actions(id, controller, nullptr, is_returned && !controller.has_applied_action);
 }
 
-// `reply`, if not null, answers the request of the first action.
+// `reply`, if not null, answers the request of the first action. With `is_admitted`, that action
+// is not deferred.
 void InputProcessor::run_actions(ObjectId id, Controller& controller,
-                                 const proto::TargetReply* reply) {
-  for (; !controller.actions.empty(); reply = nullptr) {
+                                 const proto::TargetReply* reply, bool is_admitted) {
+  for (; !controller.actions.empty(); reply = nullptr, is_admitted = false) {
     const proto::Input::Action& action = controller.actions.begin()->second.action();
     const Object& character = writer_.get_store().get(id);
     if (action.sequence() != character.data->input().last_action_sequence() + 1) return;
     if (writer_.is_locked(character)) return suspend_wait(id);
+    const bool has_started = waits_.contains(id) || scripts_.has_waiting_action(id);
+    if (!is_admitted && !has_started && !scheduler_.admit_actor(id)) return;
     game::ParsedAction parsed =
         action.is_rate_limited()
             ? game::ParsedAction{.name = "rate_limited", .refusal = proto::RESULT_RATE_LIMITED}
             : game::parse_action(id, action.action(), action.is_privileged());
     const bool is_scripted = scripts_.prepare_action(id, action.is_privileged(), parsed);
     if (!resolve_parties(id, controller, parsed, reply) || !load_doors(id, parsed)) return;
+    // Many actions may have waited for the same party.
+    if (!is_admitted && waits_.contains(id) && scheduler_.is_budget_spent())
+      return suspend_wait(id);
     const Pose previous_pose = character.pose;
     // An action that has waited only for its actor's budget stays paced by the steps.
     const bool is_overdue = Slot{action.due_slot()} <= context_.get_current_slot() &&
                             (waits_.contains(id) || scripts_.has_waiting_action(id) ||
                              controller.actions.begin()->second.return_count() > 0);
-    if (!execute_action(id, action, parsed, is_scripted)) return;
+    const Instant start_time = context_.environment.get_time();
+    const bool is_executed = execute_action(id, action, parsed, is_scripted);
+    scheduler_.record_spent_time(context_.environment.get_time() - start_time);
+    if (!is_executed) return;
     if (is_overdue) writer_.mark_overdue();
     // The next action may run before refresh_character.
     if (writer_.get_store().get(id).pose != previous_pose) controller.mark_repositioned();

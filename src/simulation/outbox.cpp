@@ -16,9 +16,13 @@ void Outbox::resume(Sequence saved_sequence) {
   for (const UnsavedRecord& record : unsaved_records_) link_.send_serialized(record.message);
 }
 
-void Outbox::handle_saved(Sequence sequence) {
+void Outbox::raise_saved_sequence(Sequence sequence) {
   saved_sequence_ = std::clamp(sequence, saved_sequence_, last_sequence_);
-  while (!unsaved_records_.empty() && unsaved_records_.front().sequence <= saved_sequence_) {
+}
+
+void Outbox::handle_saved(Sequence sequence) {
+  raise_saved_sequence(sequence);
+  while (!unsaved_records_.empty() && unsaved_records_.front().sequence <= sequence) {
     for (const MessageKey& key : unsaved_records_.front().consumed_messages) {
       consumed_messages_.erase(key);
     }

@@ -22,6 +22,8 @@ class Outbox {
   // Resends the records above `saved_sequence`.
   void resume(Sequence saved_sequence);
   void handle_saved(Sequence sequence);
+  // Like handle_saved, but keeps the marks of mark_consumed. So it may overtake a repeated Message.
+  void raise_saved_sequence(Sequence sequence);
   [[nodiscard]] bool is_attached() const { return is_attached_; }
   [[nodiscard]] Sequence get_saved_sequence() const { return saved_sequence_; }
 

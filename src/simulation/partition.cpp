@@ -82,8 +82,7 @@ void Partition::adopt_objects(std::vector<Object> objects, Slot covered_slot, Mo
 
 bool Partition::handle_input(proto::Input& input) {
   const ObjectId login_character{input.has_login() ? input.character() : 0};
-  if (login_character != ObjectId{} && has_object(login_character))
-    scripts_.prepare_login(login_character);
+  if (inputs_.is_login_applicable(input)) scripts_.prepare_login(login_character);
   if (!inputs_.handle_input(input)) return false;
   // The login's handlers precede its first action.
   while (login_character != ObjectId{} && !scripts_.must_yield() &&
@@ -127,6 +126,7 @@ void Partition::handle_order(const proto::HandoffOrder& order) {
 Instant Partition::poll() {
   const Instant now = context_.environment.get_time();
   scripts_.start_poll();
+  inputs_.start_poll();
   if (now >= inputs_.get_retry_time()) retry_handlers();
   for (const auto& [id, message] : attacks_.take_messages()) {
     if (has_object(ObjectId{message.target()})) handle_message(message);

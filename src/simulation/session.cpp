@@ -1,7 +1,5 @@
 #include "simulation/session.h"
 
-#include "protocol/packed_moves.h"
-
 namespace nimbara::simulation {
 
 Session::Session(Environment& environment, LogLink& link, const WorldClock& clock,
@@ -19,22 +17,36 @@ Session::Session(Environment& environment, LogLink& link, const WorldClock& cloc
   finish_script_load();
 }
 
+void Session::write_resume_position(proto::Attach& attach) const {
+  grants_.write_position(attach);
+  attach.set_definition_version(context_.definition.version());
+}
+
+// The backlog is lost like the messages in transit, which the next leader or a gateway repeats.
+void Session::suspend() {
+  context_.outbox.suspend();
+  inbox_.discard_backlog();
+}
+
 void Session::resume(const proto::Attached& attached) {
   context_.outbox.resume(Sequence{attached.last_sequence()});
   context_.restrictions = attached.restrictions();
   grants_.discard_partial_group();
   arriving_moves_.clear();
-  handle_definition(attached.definition());
+  if (attached.has_definition()) handle_definition(attached.definition());
   handle_map(attached.map());
   for (auto& [id, partition] : partitions_) partition.handle_resume();
 }
 
 void Session::handle_message(proto::FromReplica& message) {
+  // Steps don't wait for the backlog.
+  context_.outbox.raise_saved_sequence(
+      Sequence{std::max(message.saved().sequence(), message.heartbeat_reply().saved_sequence())});
+  inbox_.receive_message(message);
+}
+
+void Session::dispatch_message(proto::FromReplica& message) {
   switch (message.type_case()) {
-    case proto::FromReplica::kInputs:
-      visit_inputs(std::move(*message.mutable_inputs()),
-                   std::bind_front(&Session::handle_input, this));
-      break;
     case proto::FromReplica::kSaved:
       context_.outbox.handle_saved(Sequence{message.saved().sequence()});
       break;
@@ -82,7 +94,8 @@ void Session::handle_message(proto::FromReplica& message) {
 
 Instant Session::poll() {
   finish_script_load();
-  Instant deadline = Instant::max();
+  inbox_.poll();
+  Instant deadline = inbox_.has_backlog() ? context_.environment.get_time() : Instant::max();
   for (auto& [id, partition] : partitions_) deadline = std::min(deadline, partition.poll());
   std::erase_if(partitions_, [](const auto& entry) { return entry.second.is_obsolete(); });
   context_.outbox.flush_returned_inputs();

@@ -5,6 +5,7 @@
 
 #include "simulation/ghost_feed.h"
 #include "simulation/grant_receiver.h"
+#include "simulation/inbox.h"
 #include "simulation/partition.h"
 
 namespace nimbara::simulation {
@@ -15,10 +16,12 @@ class Session {
           const proto::Attached& attached);
 
   [[nodiscard]] SessionId get_id() const { return context_.session; }
-  void write_grant_position(proto::Attach& attach) const { grants_.write_position(attach); }
+  // Sets the fields that tell a leader which grants and which definition the session has.
+  void write_resume_position(proto::Attach& attach) const;
+  [[nodiscard]] std::uint32_t get_allocated_id_count() const { return context_.last_counter; }
   [[nodiscard]] bool is_attached() const { return context_.outbox.is_attached(); }
   // The partitions keep stepping, up to max_unsaved_step_count, until the next resume.
-  void suspend() { context_.outbox.suspend(); }
+  void suspend();
   void resume(const proto::Attached& attached);
 
   // Takes the contents of `message`.
@@ -33,6 +36,7 @@ class Session {
   void request_doors();
 
  private:
+  void dispatch_message(proto::FromReplica& message);
   void finish_script_load();
   void handle_definition(const proto::WorldDefinition& definition);
   void handle_map(const proto::PartitionMap& map);
@@ -46,6 +50,8 @@ class Session {
   SessionContext context_;
   GhostFeed& ghost_feed_;
   std::map<PartitionId, Partition> partitions_;
+  Inbox inbox_{context_.environment, std::bind_front(&Session::dispatch_message, this),
+               std::bind_front(&Session::handle_input, this)};
   GrantReceiver grants_;
   MoveTable arriving_moves_;  // Of unknown characters, while a grant is incomplete.
   PartitionId last_script_partition_{};

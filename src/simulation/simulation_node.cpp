@@ -19,6 +19,12 @@ constexpr Duration drain_timeout = 100s;
 // After it, a node stays where it can't drain, or gives up an assigned shard that does not answer.
 constexpr Duration assignment_timeout = 10s;
 
+std::string make_busy_notice(proto::BusyNotice::Activity activity) {
+  proto::ToReplica message;
+  message.mutable_busy_notice()->set_activity(activity);
+  return message.SerializeAsString();
+}
+
 }  // namespace
 
 SimulationNode::SimulationNode(Environment& environment, SimulationNodeOptions options)
@@ -58,9 +64,12 @@ Instant SimulationNode::poll() {
     is_finished_ = true;
     return Instant::max();
   }
+  replace_exhausted_session();
   if (now >= next_heartbeat_time_) {
+    if (shard_->link.take_partial_receipt()) last_receive_time_ = now;
     check_assignment(now);
     check_leader_silence(now);
+    schedule_busy_notices(now);
     send_heartbeat(now);
   }
   const Instant deadline = std::min(shard_->link.poll(), next_heartbeat_time_);
@@ -103,7 +112,7 @@ void SimulationNode::join_assigned_shard() {
 }
 
 void SimulationNode::check_assignment(Instant now) {
-  if (now < assignment_deadline_) return;
+  if (now < assignment_deadline_ || (!session_ && is_receiving(now))) return;
   assignment_deadline_ = Instant::max();
   next_assignment_.reset();
   if (session_) return;
@@ -155,7 +164,7 @@ void SimulationNode::send_attach() {
   if (session_) {
     session_->suspend();
     attach.set_session(to_number(session_->get_id()));
-    session_->write_grant_position(attach);
+    session_->write_resume_position(attach);
   }
   shard_->link.send(message);
   shard_->unanswered_attach_connections.insert(shard_->leader_connection);
@@ -163,6 +172,8 @@ void SimulationNode::send_attach() {
 }
 
 void SimulationNode::dispatch_message(proto::FromReplica& message) {
+  // The feed outlasts the session, so it does not show that the leader gets this node's messages.
+  if (!message.has_feed_update()) last_receive_time_ = environment_.get_time();
   if (message.has_feed_update()) {
     shard_->ghost_feed.apply_update(message.feed_update());
   } else if (message.has_attached()) {
@@ -213,25 +224,49 @@ void SimulationNode::handle_session_closed(const proto::SessionClosed& closed) {
   if (id <= shard_->last_closed_session || (session_ && session_->get_id() != id)) return;
   spdlog::info("session {} of node {} is closed: {}", closed.session(), options_.node_name,
                closed.reason());
-  shard_->last_closed_session = id;
-  session_.reset();
-  nonce_ = 0;
-  is_finished_ = is_draining_;
+  discard_session(id);
+  // After any other closure, the shard may have no node but draining ones.
+  is_finished_ = is_draining_ && closed.is_drained();
+  if (is_draining_) next_assignment_.reset();
   if (!is_finished_) next_assignment_ ? join_assigned_shard() : send_attach();
 }
 
-void SimulationNode::check_leader_silence(Instant now) {
-  // After a pause of this process, the leader has had no heartbeat to answer.
-  const bool was_paused =
-      next_heartbeat_time_ != Instant{} && now - next_heartbeat_time_ > leader_silence_timeout / 2;
-  if (was_paused) last_reply_time_ = now;
-  if (now - last_reply_time_ < leader_silence_timeout) return;
-  if (is_draining_) {
-    spdlog::warn("node {} exits without a drain: no log leader has answered for {} s",
-                 options_.node_name, to_seconds(leader_silence_timeout));
-    is_finished_ = true;
-  }
+void SimulationNode::discard_session(SessionId id) {
+  shard_->last_closed_session = id;
+  session_.reset();
+  nonce_ = 0;
+}
+
+// The reset causes an immediate takeover, as a crash does, and the next connection opens a session.
+void SimulationNode::replace_exhausted_session() {
+  if (!session_ || session_->get_allocated_id_count() < options_.max_session_id_count) return;
+  spdlog::info("node {} ends session {}, which has allocated {} ids", options_.node_name,
+               to_number(session_->get_id()), session_->get_allocated_id_count());
+  discard_session(session_->get_id());
   shard_->link.reset_leader_connection();
+}
+
+bool SimulationNode::is_receiving(Instant now) const {
+  return now - last_receive_time_ < max_unanswered_heartbeat_count * node_heartbeat_interval;
+}
+
+void SimulationNode::check_leader_silence(Instant now) {
+  // After a pause or a long call of this process, the leader has had no heartbeat to answer.
+  const bool was_paused =
+      now - std::exchange(last_silence_check_time_, now) > leader_silence_timeout / 2;
+  if (was_paused) last_reply_time_ = now;
+  if (now - std::max(last_reply_time_, last_receive_time_) < leader_silence_timeout) return;
+  shard_->link.reset_leader_connection();
+}
+
+// They start when the next heartbeat is one interval late.
+void SimulationNode::schedule_busy_notices(Instant now) {
+  if (busy_reporter_ == nullptr) return;
+  busy_reporter_->schedule_busy_report(
+      {shard_->leader_connection},
+      {.message = make_busy_notice(proto::BusyNotice::ACTIVITY_COMPUTING),
+       .start_time = now + 2 * node_heartbeat_interval,
+       .interval = node_heartbeat_interval});
 }
 
 void SimulationNode::send_heartbeat(Instant now) {
@@ -240,9 +275,13 @@ void SimulationNode::send_heartbeat(Instant now) {
       std::chrono::abs(clock_.get_world_time(now) + node_heartbeat_interval / 2) %
       node_heartbeat_interval;
   next_heartbeat_time_ = now + node_heartbeat_interval - phase;
-  if (!session_ || !session_->is_attached()) return;
-  session_->request_doors();
-  if (unanswered_heartbeat_count_ == max_unanswered_heartbeat_count) return;
+  const bool is_attached = session_ && session_->is_attached();
+  if (is_attached) session_->request_doors();
+  if (!is_attached || unanswered_heartbeat_count_ == max_unanswered_heartbeat_count) {
+    if (is_receiving(now))
+      shard_->link.send_serialized(make_busy_notice(proto::BusyNotice::ACTIVITY_RECEIVING));
+    return;
+  }
   ++unanswered_heartbeat_count_;
 
   proto::ToReplica message;

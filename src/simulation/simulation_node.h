@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "core/busy_reporter.h"
 #include "core/health_report.h"
 #include "core/lateness_monitor.h"
 #include "core/process.h"
@@ -25,6 +26,8 @@ struct SimulationNodeOptions {
   std::vector<std::string> replica_addresses;  // "HOST:PORT" of at least one replica.
   std::string node_name;
   std::optional<ShardId> pinned_shard;  // Without it, the node pool chooses the shard.
+  // A session that has allocated this many ids is replaced. No poll uses up the remaining ones.
+  std::uint32_t max_session_id_count = max_object_counter - (1U << 24U);
 };
 
 // Keeps a session attached to the log's leader, and opens a new one when it closes. In a city with
@@ -64,7 +67,11 @@ class SimulationNode final : public Process {
   void dispatch_message(proto::FromReplica& message);
   void handle_attached(const proto::Attached& attached);
   void handle_session_closed(const proto::SessionClosed& closed);
+  void discard_session(SessionId id);
+  void replace_exhausted_session();
+  [[nodiscard]] bool is_receiving(Instant now) const;
   void check_leader_silence(Instant now);
+  void schedule_busy_notices(Instant now);
   void send_heartbeat(Instant now);
 
   Environment& environment_;
@@ -74,6 +81,7 @@ class SimulationNode final : public Process {
   LatenessMonitor lateness_{environment_};
   DelayWindow round_trips_;
   simulation::LinkLossMeter loss_meter_{dynamic_cast<SegmentCounter*>(&environment_)};
+  BusyReporter* busy_reporter_ = dynamic_cast<BusyReporter*>(&environment_);
   std::unique_ptr<simulation::Session> session_;
   std::uint64_t nonce_ = 0;   // Of the session that is open or being opened; 0 before the first.
   bool is_assigned_ = false;  // The pool has chosen this shard, or the node has had a session.
@@ -83,6 +91,8 @@ class SimulationNode final : public Process {
   Instant next_heartbeat_time_;
   int unanswered_heartbeat_count_ = 0;  // Sent since the last reply.
   Instant last_reply_time_;             // Or the time of the latest Attach.
+  Instant last_receive_time_;  // Of bytes from the leader, behind which a reply may be queued.
+  Instant last_silence_check_time_;
   bool is_draining_ = false;
   Instant drain_deadline_ = Instant::max();
   bool is_finished_ = false;

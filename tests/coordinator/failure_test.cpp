@@ -25,6 +25,15 @@ class FailureTest : public CoordinatorTest {
     run_for(100ms);
   }
 
+  void report_receiving(const std::vector<SessionId>& receivers, Duration duration) {
+    for (const SessionId session : receivers)
+      nodes[session] = {.is_heartbeating = false, .is_saving = false};
+    for (const Instant end_time = now + duration; now < end_time; run_for(50ms)) {
+      for (const SessionId session : receivers)
+        coordinator->handle_activity(session, proto::BusyNotice::ACTIVITY_RECEIVING);
+    }
+  }
+
   std::vector<SessionId> sessions;
 };
 
@@ -83,6 +92,30 @@ TEST_F(FailureTest, NewLeaderWaitsForAttachTimeout) {
 TEST_F(FailureTest, NodeThatSavesNothingIsTakenOver) {
   nodes[sessions[0]].is_saving = false;
   EXPECT_NEAR(to_seconds(run_until_closed(sessions[0], 10s)), 3, 0.1);
+}
+
+TEST_F(FailureTest, RepeatedTimeoutsOfTheSameObjectLengthenTheNextOne) {
+  for (int index = 0; index < 4; ++index) join_node();
+  run_for(6s);
+  for (const Duration expected_timeout : {270ms, 270ms, 540ms, 1'080ms, 2'160ms, 3'000ms}) {
+    const SessionId owner = get_object(ObjectId{1}).session;
+    nodes[owner] = {.is_heartbeating = false, .is_saving = false};
+    EXPECT_NEAR(to_milliseconds(run_until_closed(owner, 5s)), to_milliseconds(expected_timeout),
+                50);
+    run_for(100ms);
+  }
+}
+
+TEST_F(FailureTest, OnlyReceivingNodeIsTakenOverAtTheProgressTimeout) {
+  report_receiving({sessions[0]}, 2'900ms);
+  EXPECT_THAT(takeovers, IsEmpty());
+  report_receiving({sessions[0]}, 200ms);
+  EXPECT_EQ(takeovers.size(), 1U);
+}
+
+TEST_F(FailureTest, NodesAreKeptWhileMostOfThemAreReceiving) {
+  report_receiving({sessions[0], sessions[1]}, 10s);
+  EXPECT_THAT(takeovers, IsEmpty());
 }
 
 TEST_F(FailureTest, NodeThatWaitsForTheLogIsKept) {

@@ -194,9 +194,10 @@ void FakeLeader::send_grants(std::span<const ObjectId> root_ids, std::uint64_t c
   for (const auto& [id, message] : store.get_messages()) deliver_message(*message);
 }
 
-void FakeLeader::send_session_closed(SessionId session) {
+void FakeLeader::send_session_closed(SessionId session, bool is_drained) {
   proto::FromReplica message;
   message.mutable_session_closed()->set_session(to_number(session));
+  message.mutable_session_closed()->set_is_drained(is_drained);
   send_to_session(session, message);
 }
 
@@ -256,7 +257,10 @@ void FakeLeader::publish_result(const proto::Record& record, const ApplyResult& 
       environment_.send(connection, message.SerializeAsString());
     }
   }
-  if (result.closed_session != SessionId{}) send_session_closed(result.closed_session);
+  if (result.closed_session != SessionId{}) {
+    send_session_closed(result.closed_session,
+                        record.takeover().reason() == proto::Takeover::REASON_DRAINED);
+  }
   if (!result.granted_roots.empty() || !result.deliverable_messages.empty()) {
     send_grants(result.granted_roots, record.session_record().handoff().covered_slot());
   }

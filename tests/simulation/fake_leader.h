@@ -60,7 +60,7 @@ class FakeLeader final : public Process {
   void handle_target_request(SessionId session, const proto::TargetRequest& request);
   void send_attached(SessionId session, LogIndex last_grant_index);
   void send_grants(std::span<const ObjectId> root_ids, std::uint64_t covered_slot);
-  void send_session_closed(SessionId session);
+  void send_session_closed(SessionId session, bool is_drained = false);
   void deliver_message(const proto::Message& message);
   void send_doors(ConnectionId connection, const Peer& peer);
   void apply_record(const proto::Record& record);

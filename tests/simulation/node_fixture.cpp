@@ -76,7 +76,8 @@ void NodeFixture::run_on_leader(const std::function<void(FakeLeader&)>& action) 
   leader_host_.post([this, action] { action(get_leader()); });
 }
 
-void NodeFixture::install_map(const std::vector<Area>& areas, SessionId closed_session) {
+void NodeFixture::install_map(const std::vector<Area>& areas, SessionId closed_session,
+                              proto::Takeover::Reason reason) {
   proto::PartitionMap map = get_leader().get_authority().get_metadata().map;
   map.set_version(map.version() + 1);
   map.clear_partitions();
@@ -95,6 +96,7 @@ void NodeFixture::install_map(const std::vector<Area>& areas, SessionId closed_s
     *record.mutable_change_map() = map;
   } else {
     record.mutable_takeover()->set_session(to_number(closed_session));
+    record.mutable_takeover()->set_reason(reason);
     *record.mutable_takeover()->mutable_map() = map;
   }
   run_on_leader([record](FakeLeader& leader) { leader.propose(record); });

@@ -45,7 +45,8 @@ class NodeFixture : public testing::Test {
 
   void run_on_leader(const std::function<void(FakeLeader&)>& action);
   // `areas` ascend along x. A nonzero `closed_session` is taken over.
-  void install_map(const std::vector<Area>& areas, SessionId closed_session = {});
+  void install_map(const std::vector<Area>& areas, SessionId closed_session = {},
+                   proto::Takeover::Reason reason = {});
   void log_in(ObjectId character);
   // Has the character's saved login epoch.
   [[nodiscard]] proto::Input make_input(ObjectId character) const;

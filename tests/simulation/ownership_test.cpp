@@ -120,7 +120,7 @@ TEST_F(OwnershipTest, DrainHandsOffPlayersFirstAtALimitedRateAndThenExits) {
   EXPECT_TRUE(get_leader().get_heartbeats().at(west_session).loads().empty());
   EXPECT_TRUE(west_host_.is_running());
 
-  install_map(areas, west_session);
+  install_map(areas, west_session, proto::Takeover::REASON_DRAINED);
   cluster_.run_for(10ms);
   EXPECT_FALSE(west_host_.is_running());
 }
@@ -148,13 +148,13 @@ TEST_F(OwnershipTest, RequestedDrainWithoutSuccessorHasNoTimeout) {
   EXPECT_TRUE(west_host_.is_running());
 }
 
-TEST_F(OwnershipTest, DrainingNodeExitsWhenNoLeaderAnswers) {
+TEST_F(OwnershipTest, DrainingNodeWithoutALeaderExitsAtTheDrainTimeout) {
   start_cluster();
   leader_host_.kill();
   west_host_.request_shutdown();
-  cluster_.run_for(1s);
+  cluster_.run_for(99s);
   EXPECT_TRUE(west_host_.is_running());
-  cluster_.run_for(3s);
+  cluster_.run_for(2s);
   EXPECT_FALSE(west_host_.is_running());
 }
 

@@ -57,10 +57,11 @@ void sweep_delays(std::uint64_t seed_count,
 }
 
 ScriptedCity::ScriptedCity(std::uint64_t seed, const proto::CreateWorld& world,
-                           const std::vector<ObjectId>& characters, std::size_t node_count)
-    : SimulatedCity(seed, world, {.node_count = node_count}) {
+                           const std::vector<ObjectId>& characters, const CityOptions& options)
+    : SimulatedCity(seed, world, options) {
   wait_until("an area for each node", [&] {
-    return get_authority().get_metadata().map.partitions_size() == static_cast<int>(node_count);
+    return get_authority().get_metadata().map.partitions_size() ==
+           static_cast<int>(options.node_count);
   });
   const proto::Rectangle& area =
       find_partition(get_authority().get_metadata().map, Vector3{})->area();

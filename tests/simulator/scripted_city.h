@@ -27,7 +27,10 @@ class ScriptedCity : public SimulatedCity {
  public:
   // Waits until each node has an area, and until the `characters` are logged in as `players`.
   ScriptedCity(std::uint64_t seed, const proto::CreateWorld& world,
-               const std::vector<ObjectId>& characters, std::size_t node_count = 2);
+               const std::vector<ObjectId>& characters, std::size_t node_count = 2)
+      : ScriptedCity(seed, world, characters, CityOptions{.node_count = node_count}) {}
+  ScriptedCity(std::uint64_t seed, const proto::CreateWorld& world,
+               const std::vector<ObjectId>& characters, const CityOptions& options);
 
   void wait_until(const std::string& description, const std::function<bool()>& condition,
                   Duration timeout = 10s);

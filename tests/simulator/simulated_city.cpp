@@ -70,6 +70,7 @@ SimulatedHost& SimulatedCity::add_node() {
   const std::uint32_t shard = nodes.size() % logs_.size();
   SimulationNodeOptions options{replica_addresses_[shard], name};
   if (options_.are_nodes_pinned) options.pinned_shard = ShardId{shard};
+  if (options_.max_session_id_count) options.max_session_id_count = *options_.max_session_id_count;
   host.start([options](Environment& environment) {
     return std::make_unique<SimulationNode>(environment, options);
   });

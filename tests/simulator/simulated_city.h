@@ -17,6 +17,7 @@ struct CityOptions {
   CoordinatorOptions coordinator;
   bool are_nodes_pinned = false;  // To the shards in turn; otherwise the node pool places them.
   bool are_gateways_advertised = false;
+  std::optional<std::uint32_t> max_session_id_count;  // As in SimulationNodeOptions.
 };
 
 class SimulatedCity {

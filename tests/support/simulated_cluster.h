@@ -9,6 +9,7 @@
 #include <set>
 #include <string>
 
+#include "core/busy_reporter.h"
 #include "core/process.h"
 
 namespace nimbara {
@@ -46,7 +47,7 @@ struct DurationRange {
 };
 
 // One machine with at most one process, which dials and accepts like a real one.
-class SimulatedHost final : public Environment {
+class SimulatedHost final : public Environment, public BusyReporter {
  public:
   using ProcessFactory = std::function<std::unique_ptr<Process>(Environment&)>;
 
@@ -67,6 +68,8 @@ class SimulatedHost final : public Environment {
   // Runs `action` on the process's thread, followed by a poll.
   void post(std::function<void()> action);
 
+  // Like get_time, without clock_read_duration.
+  [[nodiscard]] Instant get_local_time() const;
   [[nodiscard]] bool is_running() const { return process_ != nullptr; }
   [[nodiscard]] bool is_paused() const { return is_paused_; }
   [[nodiscard]] bool has_power() const { return has_power_; }
@@ -91,11 +94,15 @@ class SimulatedHost final : public Environment {
   void run_in_background(WorkQueue queue, std::function<void()> work,
                          std::function<void()> completion) override;
   void consume_cpu(Duration duration) override;
+  void schedule_busy_report(const std::vector<ConnectionId>& connections,
+                            BusyReport report) override;
   void record_script_instructions(std::int64_t instruction_count) override {
     consume_cpu(script_instruction_duration * instruction_count);
   }
 
   Duration script_instruction_duration{};
+  // The CPU time of each get_time: a stand-in for the cost of the work that is no script.
+  Duration clock_read_duration{};
   DurationRange background_delay{200us, 2ms};  // Duration of one background job.
   DurationRange network_delay{50us, 500us};    // Added to each message that this host sends.
   // Of the messages from and to this host. A loss delays its connection by retransmission_timeout.
@@ -124,6 +131,8 @@ class SimulatedHost final : public Environment {
   Instant next_run_time_ = Instant::max();
   Instant busy_until_;
   Duration cpu_time_{};
+  std::vector<ConnectionId> busy_report_connections_;
+  BusyReport busy_report_{.start_time = Instant::max()};
   Instant steal_start_time_;  // Of the current or the next burst.
   Instant steal_end_time_;
   std::map<WorkQueue, Instant> queue_idle_times_;

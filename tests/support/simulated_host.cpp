@@ -42,6 +42,7 @@ void SimulatedHost::kill() {
   ++generation_;
   inbox_.clear();
   queue_idle_times_.clear();
+  busy_report_.start_time = Instant::max();
   next_run_time_ = Instant::max();
   is_paused_ = false;
   network_.close_all(*this);
@@ -67,7 +68,14 @@ void SimulatedHost::post(std::function<void()> action) {
   schedule_run(scheduler_.get_time());
 }
 
-Instant SimulatedHost::get_time() { return std::max(scheduler_.get_time(), busy_until_); }
+Instant SimulatedHost::get_local_time() const {
+  return std::max(scheduler_.get_time(), busy_until_);
+}
+
+Instant SimulatedHost::get_time() {
+  if (clock_read_duration > Duration{}) consume_cpu(clock_read_duration);
+  return get_local_time();
+}
 
 WallTime SimulatedHost::get_wall_time() {
   return WallTime{wall_clock_origin + get_time().time_since_epoch() + wall_clock_offset_};
@@ -105,7 +113,21 @@ void SimulatedHost::run_in_background(WorkQueue queue, std::function<void()> wor
 
 void SimulatedHost::consume_cpu(Duration duration) {
   cpu_time_ += duration;
-  busy_until_ = get_time() + std::chrono::duration_cast<Duration>(duration / cpu_share);
+  const Instant end_time =
+      get_local_time() + std::chrono::duration_cast<Duration>(duration / cpu_share);
+  while (busy_report_.start_time < end_time) {
+    busy_until_ = std::max(get_local_time(), busy_report_.start_time);
+    busy_report_.start_time = busy_until_ + busy_report_.interval;
+    for (const ConnectionId connection : busy_report_connections_)
+      send(connection, busy_report_.message);
+  }
+  busy_until_ = end_time;
+}
+
+void SimulatedHost::schedule_busy_report(const std::vector<ConnectionId>& connections,
+                                         BusyReport report) {
+  busy_report_connections_ = connections;
+  busy_report_ = std::move(report);
 }
 
 Instant SimulatedHost::draw_runnable_time() {

@@ -127,7 +127,7 @@ void SimulatedNetwork::transmit(ConnectionId source, Packet packet) {
   Endpoint& endpoint = endpoints_.at(source);
   const DurationRange delay = endpoint.host->network_delay;
   Instant arrival_time =
-      endpoint.host->get_time() + scheduler_.draw_duration(delay.minimum, delay.maximum);
+      endpoint.host->get_local_time() + scheduler_.draw_duration(delay.minimum, delay.maximum);
   for (const SimulatedHost* host : {endpoint.host, endpoints_.at(get_peer(source)).host}) {
     if (host->loss_fraction > 0 && scheduler_.draw_fraction() < host->loss_fraction) {
       arrival_time += host->retransmission_timeout;

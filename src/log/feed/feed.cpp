@@ -43,6 +43,7 @@ void Feed::handle_subscribe(ConnectionId connection, Role role, proto::Subscribe
   }
   Subscriber& subscriber = subscribers_[connection];
   subscriber.connection = connection;
+  subscriber.needs_definition = role != Role::simulation;
   if (role == Role::gateway && !subscriber.event_cursors) subscriber.event_cursors.emplace();
   if (role == Role::gateway && !subscriber.interest) {
     subscriber.interest.emplace().install_map(authority_.get_metadata().map, subscriber.topics);
@@ -237,6 +238,11 @@ void Feed::add_holder_movement(const proto::BatchHeader& batch) {
 
 void Feed::send_entry(Subscriber& subscriber, const FeedEntry& entry) {
   const proto::FeedUpdate& header = entry.header;
+  if (header.has_definition() && !subscriber.needs_definition) {
+    proto::FeedUpdate short_header = header;
+    short_header.clear_definition();
+    return send_update(subscriber, short_header);
+  }
   if (subscriber.has_pending_update() || header.has_map() || header.has_definition() ||
       (entry.is_announced && subscriber.interest &&
        subscriber.interest->has_partition(PartitionId{header.batch().partition()}))) {
@@ -346,7 +352,8 @@ void Feed::send_reset(Subscriber& subscriber) {
   proto::FeedUpdate header = make_update_header(authority_.get_metadata());
   header.set_is_reset(true);
   *header.mutable_map() = authority_.get_metadata().map;
-  *header.mutable_definition() = *authority_.get_metadata().definition;
+  if (subscriber.needs_definition)
+    *header.mutable_definition() = *authority_.get_metadata().definition;
   send_update(subscriber, header);
 }
 

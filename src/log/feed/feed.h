@@ -45,6 +45,7 @@ class Feed {
     // Unless it is synchronized, it needs the history after this index, or a reset if it has none.
     std::optional<LogIndex> replay_index;
     bool has_update_in_slot = false;
+    bool needs_definition = true;  // A node gets it with its session instead.
     // The queue limit excludes it: the largest snapshot from the latest reset on.
     std::size_t snapshot_byte_count = 0;
     std::optional<EventCursors> event_cursors;  // Of a gateway.

@@ -47,6 +47,9 @@ void LeaderService::handle_message(ConnectionId connection, Role role, proto::To
       return propose_session_record(connection, message.session_record(), bytes);
     case proto::ToReplica::kHeartbeat:
       return handle_heartbeat(connection, message.heartbeat());
+    case proto::ToReplica::kBusyNotice:
+      return coordinator_.handle_activity(sessions_.get_session(connection),
+                                          message.busy_notice().activity());
     case proto::ToReplica::kTargetRequest:
     case proto::ToReplica::kLocateRequest:
     case proto::ToReplica::kShardMessage:
@@ -103,6 +106,10 @@ Instant LeaderService::poll() {
   const Instant delivery_deadline =
       std::min({growth_.poll(now), sessions_.poll(now), dispatcher_.poll(now)});
   const Instant input_deadline = router_.flush_inputs(now, step_time, coordinator_);
+  if (now >= coordinator_.get_next_poll_time()) {
+    for (const SessionId session : sessions_.collect_sending_sessions(environment_))
+      coordinator_.handle_activity(session, proto::BusyNotice::ACTIVITY_SENDING);
+  }
   if (std::optional<proto::Record> record = coordinator_.poll(now)) {
     proposer_.propose(std::move(*record));
   }

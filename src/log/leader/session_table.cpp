@@ -59,7 +59,9 @@ void SessionTable::handle_applied(const proto::Record& record, const ApplyResult
   if (auto entry = connections_.extract(result.closed_session)) {
     grant_queues_.erase(entry.key());
     unreported_sequences_.erase(entry.key());
-    send_session_closed(entry.mapped(), entry.key(), describe_closure(record, result));
+    send_session_closed(
+        entry.mapped(), entry.key(), describe_closure(record, result),
+        record.has_takeover() && record.takeover().reason() == proto::Takeover::REASON_DRAINED);
   }
   if (quarantine_.handle_applied(record, result, authority_.get_metadata().definition->version())) {
     for (const auto& [session, connection] : connections_) send_quarantine(connection);
@@ -91,6 +93,16 @@ SessionId SessionTable::get_session(ConnectionId connection) const {
 Sequence SessionTable::take_unreported_sequence(SessionId session) {
   const auto entry = unreported_sequences_.find(session);
   return entry == unreported_sequences_.end() ? Sequence{} : std::exchange(entry->second, {});
+}
+
+std::vector<SessionId> SessionTable::collect_sending_sessions(Environment& environment) {
+  std::vector<SessionId> sessions;
+  for (const auto& [session, connection] : connections_) {
+    const std::size_t byte_count = environment.get_partial_byte_count(connection);
+    if (std::exchange(partial_byte_counts_[connection], byte_count) != byte_count && byte_count > 0)
+      sessions.push_back(session);
+  }
+  return sessions;
 }
 
 // A record that is no batch has slot 0.
@@ -169,7 +181,10 @@ void SessionTable::attach_session(ConnectionId connection, const proto::Attach& 
   proto::Attached& attached = *reply.mutable_attached();
   attached.set_session(to_number(session));
   attached.set_last_sequence(metadata.sessions.at(session).last_sequence());
-  *attached.mutable_definition() = *metadata.definition;
+  if (!attach.has_definition_version() ||
+      attach.definition_version() != metadata.definition->version()) {
+    *attached.mutable_definition() = *metadata.definition;
+  }
   *attached.mutable_map() = metadata.map;
   attached.set_world_time_us(proposer_.get_world_time_us());
   *attached.mutable_restrictions() = restrictions_;
@@ -184,6 +199,7 @@ void SessionTable::attach_session(ConnectionId connection, const proto::Attach& 
 
 void SessionTable::detach_connection(ConnectionId connection) {
   if (auto entry = sessions_.extract(connection)) {
+    partial_byte_counts_.erase(connection);
     connections_.erase(entry.mapped());
     grant_queues_.erase(entry.mapped());
     unreported_sequences_.erase(entry.mapped());
@@ -191,10 +207,11 @@ void SessionTable::detach_connection(ConnectionId connection) {
 }
 
 void SessionTable::send_session_closed(ConnectionId connection, SessionId session,
-                                       const std::string& reason) {
+                                       const std::string& reason, bool is_drained) {
   proto::FromReplica message;
   message.mutable_session_closed()->set_session(to_number(session));
   message.mutable_session_closed()->set_reason(reason);
+  message.mutable_session_closed()->set_is_drained(is_drained);
   peers_.send(connection, message);
 }
 
@@ -214,7 +231,8 @@ void SessionTable::broadcast_map() {
 void SessionTable::broadcast_definition() {
   proto::FromReplica message;
   *message.mutable_definition() = *authority_.get_metadata().definition;
-  for (const auto& [session, connection] : connections_) peers_.send(connection, message);
+  const std::string bytes = message.SerializeAsString();
+  for (const auto& [session, connection] : connections_) peers_.send_serialized(connection, bytes);
 }
 
 std::uint64_t SessionTable::take_covered_slot(const proto::Record& record,

@@ -35,6 +35,9 @@ class SessionTable {
   [[nodiscard]] bool has_unsent_grants(SessionId session) const {
     return grant_queues_.contains(session);
   }
+  // Returns the sessions of which more bytes of an incomplete message have arrived since the last
+  // call. Their heartbeats are queued behind that message.
+  [[nodiscard]] std::vector<SessionId> collect_sending_sessions(Environment& environment);
   // Returns the sessions that have attached since the last call.
   [[nodiscard]] std::vector<SessionId> take_new_attachments() {
     return std::exchange(new_attachments_, {});
@@ -52,7 +55,8 @@ class SessionTable {
   void complete_openings(std::uint64_t nonce, const ApplyResult& result);
   void attach_session(ConnectionId connection, const proto::Attach& attach);
   void detach_connection(ConnectionId connection);
-  void send_session_closed(ConnectionId connection, SessionId session, const std::string& reason);
+  void send_session_closed(ConnectionId connection, SessionId session, const std::string& reason,
+                           bool is_drained = false);
   [[nodiscard]] bool can_await_heartbeat(const proto::BatchHeader& header) const;
   void send_saved(SessionId session);
   void send_quarantine(ConnectionId connection);
@@ -75,6 +79,7 @@ class SessionTable {
   std::map<SessionId, GrantQueue> grant_queues_;       // Of attached sessions; never empty.
   HashMap<SessionId, Sequence> unreported_sequences_;  // Of attached sessions.
   std::map<SessionId, std::uint64_t> covered_slots_;   // Upper bounds for the sessions' characters.
+  HashMap<ConnectionId, std::size_t> partial_byte_counts_;  // Of attached connections.
   std::vector<SessionId> new_attachments_;
   proto::GrowthRestrictions restrictions_;
   HandlerQuarantine quarantine_;

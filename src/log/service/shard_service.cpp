@@ -38,6 +38,7 @@ bool is_permitted(Role role, proto::ToReplica::TypeCase type) {
     case proto::ToReplica::kAttach:
     case proto::ToReplica::kSessionRecord:
     case proto::ToReplica::kHeartbeat:
+    case proto::ToReplica::kBusyNotice:
     case proto::ToReplica::kTargetRequest:
       return role == Role::simulation;
     case proto::ToReplica::kAccountRequest:

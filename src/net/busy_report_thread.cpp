@@ -1,0 +1,52 @@
+#include "net/busy_report_thread.h"
+
+#include <pthread.h>
+
+#include "core/check.h"
+
+namespace nimbara::net {
+namespace {
+
+// Returns 0 after the thread of `cpu_clock` has ended.
+Duration read_cpu_time(clockid_t cpu_clock) {
+  timespec time{};
+  ::clock_gettime(cpu_clock, &time);
+  return std::chrono::seconds{time.tv_sec} + std::chrono::nanoseconds{time.tv_nsec};
+}
+
+}  // namespace
+
+BusyReportThread::BusyReportThread() {
+  clockid_t cpu_clock{};
+  const int error = ::pthread_getcpuclockid(::pthread_self(), &cpu_clock);
+  NIMBARA_CHECK(error == 0, "pthread_getcpuclockid failed with error {}", error);
+  thread_ = std::jthread(
+      [this, cpu_clock](const std::stop_token& token) { send_reports(token, cpu_clock); });
+}
+
+void BusyReportThread::schedule_report(std::vector<ConcurrentSender> senders, BusyReport report) {
+  const std::scoped_lock lock(mutex_);
+  // The usual call only postpones the report, and needs no wake-up.
+  if (senders_.empty() || report.start_time < report_.start_time) condition_.notify_one();
+  senders_ = std::move(senders);
+  report_ = std::move(report);
+}
+
+void BusyReportThread::send_reports(const std::stop_token& stop_token, clockid_t cpu_clock) {
+  Duration cpu_time{};
+  std::unique_lock lock(mutex_);
+  while (condition_.wait(lock, stop_token, [this] { return !senders_.empty(); })) {
+    const Instant wake_time = report_.start_time;
+    condition_.wait_until(lock, stop_token, wake_time,
+                          [&] { return report_.start_time < wake_time; });
+    if (stop_token.stop_requested()) return;
+    const Duration previous_cpu_time = std::exchange(cpu_time, read_cpu_time(cpu_clock));
+    const Instant now = Instant::clock::now();
+    if (now < report_.start_time) continue;
+    report_.start_time = now + report_.interval;
+    if (cpu_time <= previous_cpu_time) continue;
+    for (const ConcurrentSender& send : senders_) send(report_.message);
+  }
+}
+
+}  // namespace nimbara::net

@@ -1,0 +1,83 @@
+#include <gtest/gtest.h>
+
+#include <atomic>
+#include <thread>
+
+#include "core/busy_reporter.h"
+#include "tests/net/scripted_process.h"
+#include "tests/support/temporary_directory.h"
+
+namespace nimbara::net {
+namespace {
+
+// The server has its own loop and thread, so it reads while the client is in a call.
+class BusyReportTest : public testing::Test {
+ protected:
+  BusyReportTest() { generate_credentials(directory_.get_path()); }
+
+  // Runs `call` in the client's handle_connect.
+  void run_client_call(const std::function<void(Host&, ConnectionId)>& call) {
+    EventLoop server_loop;
+    ScriptedProcess server(server_loop,
+                           {.credentials = load_role(Role::replica), .listen_address = ":0"});
+    server.message_callback = [&](ConnectionId) { ++message_count_; };
+    EventLoop client_loop;
+    ScriptedProcess client(client_loop, {.credentials = load_role(Role::simulation)});
+    client.connect_callback = [&](ConnectionId connection) {
+      call(client.host, connection);
+      client_loop.stop();
+    };
+    client.dial_process(server);
+    const std::jthread server_thread([&] { server_loop.run(); });
+    client_loop.run();
+    server_loop.stop();
+  }
+
+  static void schedule_report(Host& host, ConnectionId connection, Duration delay = {}) {
+    dynamic_cast<BusyReporter&>(host).schedule_busy_report(
+        {connection}, {.message = "busy", .start_time = host.get_time() + delay, .interval = 5ms});
+  }
+
+  // Returns whether the server has received `expected_count` messages.
+  [[nodiscard]] bool spin_until_received(int expected_count) const {
+    const Instant deadline = Instant::clock::now() + 30s;
+    while (message_count_ < expected_count && Instant::clock::now() < deadline) {
+    }
+    return message_count_ >= expected_count;
+  }
+
+  [[nodiscard]] Credentials load_role(Role role) const {
+    return load_credentials(get_role_directory(directory_.get_path(), role), role);
+  }
+
+  TemporaryDirectory directory_;
+  std::atomic<int> message_count_ = 0;
+};
+
+TEST_F(BusyReportTest, IsSentDuringALongCall) {
+  run_client_call([&](Host& host, ConnectionId connection) {
+    schedule_report(host, connection, 1h);
+    schedule_report(host, connection);
+    EXPECT_TRUE(spin_until_received(5));
+  });
+}
+
+TEST_F(BusyReportTest, CompletesAWriteThatWaitsForTheBusyThread) {
+  run_client_call([&](Host& host, ConnectionId connection) {
+    host.send(connection, std::string(std::size_t{8} << 20U, 'x'));
+    host.flush_messages();
+    schedule_report(host, connection);
+    EXPECT_TRUE(spin_until_received(2));
+  });
+}
+
+TEST_F(BusyReportTest, StopsWhileTheThreadIsBlocked) {
+  run_client_call([&](Host& host, ConnectionId connection) {
+    schedule_report(host, connection);
+    std::this_thread::sleep_for(500ms);
+    EXPECT_LT(message_count_, 20);  // Of 100 intervals.
+  });
+}
+
+}  // namespace
+}  // namespace nimbara::net
