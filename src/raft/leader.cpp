@@ -71,7 +71,7 @@ bool Leader::has_present_quorum(const Membership& membership,
 
 bool Leader::has_lost_quorum() const {
   return context_.now >= quorum_check_time_ &&
-         !has_present_quorum(context_.log.get_membership(), &Replicator::is_responsive);
+         !has_present_quorum(context_.log.get_membership(), &Replicator::is_responsive_or_busy);
 }
 
 void Leader::send_resignation() {

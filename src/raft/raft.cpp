@@ -234,6 +234,12 @@ void Node::handle_partial_message(const std::string& address, Instant now) {
   roles_->follower->report_progress();
 }
 
+void Node::handle_busy_notice(const std::string& address, Instant now) {
+  roles_->advance_time(now);
+  if (auto* replicator = roles_->find_replicator(address)) replicator->handle_busy_notice();
+  if (roles_->follower && address == get_leader_address()) roles_->record_leader_contact(address);
+}
+
 void Node::handle_connection_established(const std::string& address) {
   if (auto* replicator = roles_->find_replicator(address)) {
     replicator->handle_connection_established();

@@ -45,6 +45,9 @@ class Node {
   [[nodiscard]] ReceiveResult receive_message(std::string_view bytes, Instant now);
   // More bytes of an incomplete message from `address` have arrived. Call it about every 100 ms.
   void handle_partial_message(const std::string& address, Instant now);
+  // The replica at `address` is in a long call, such as the application of a large entry. That
+  // postpones an election or a resignation, and affects no commit.
+  void handle_busy_notice(const std::string& address, Instant now);
   // A dial to `address` succeeded.
   void handle_connection_established(const std::string& address);
   // A dial to `address` failed, or a connection with it ended. Report accepted connections too, by

@@ -15,6 +15,7 @@ class Replicator {
   void handle_reply(const wire::Envelope& envelope);
   void handle_connection_established() { heartbeat_time_ = context_.now; }
   void handle_connection_lost();
+  void handle_busy_notice() { busy_deadline_ = context_.now + get_election_timeout(); }
   void offer_snapshot(const Snapshot& snapshot);
   void set_barrier_index(LogIndex index) { barrier_index_ = index; }
   // Asks the follower to show that the incarnation that reported the match index still runs.
@@ -24,6 +25,9 @@ class Replicator {
   [[nodiscard]] bool needs_barrier() const;
   [[nodiscard]] bool needs_snapshot() const;
   [[nodiscard]] bool is_responsive() const;  // Replied within its election timeout.
+  [[nodiscard]] bool is_responsive_or_busy() const {
+    return is_responsive() || context_.now < busy_deadline_;
+  }
   [[nodiscard]] bool is_connected() const { return is_responsive() && !is_connection_lost_; }
   [[nodiscard]] bool is_verified() const { return claim_.is_verified; }
   [[nodiscard]] ReplicaId get_id() const { return claim_.id; }  // 0 before the first reply.
@@ -85,6 +89,7 @@ class Replicator {
 
   Duration heartbeat_time_{};
   std::optional<Duration> reply_time_;
+  Duration busy_deadline_{};
   bool is_connection_lost_ = false;
   Duration silence_end_time_{};
   Duration round_trip_{};

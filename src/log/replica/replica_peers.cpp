@@ -14,6 +14,11 @@ constexpr Duration redial_interval = 100ms;
 constexpr Duration refusal_redial_interval = 2s;
 // After a partition, TCP's retransmission backoff can outlast a new connection's setup by far.
 constexpr Duration silence_timeout = 5s;
+// A replica that has not polled for busy_notice_delay sends empty messages on its Raft links.
+constexpr Duration busy_notice_delay = 120ms;
+constexpr Duration busy_notice_interval = 50ms;
+// A replica whose call lasts longer counts as hung.
+constexpr Duration busy_timeout = 3s;
 constexpr std::size_t max_connections_per_peer = 2;  // Both ends may dial at once.
 
 }  // namespace
@@ -88,6 +93,8 @@ void ReplicaPeers::handle_message(ConnectionId connection, std::string_view byte
     }
     return handle_probe_(state.link.address, probe);
   }
+  if (bytes.empty()) return handle_busy_notice(state.link);
+  peers_.at(state.link).busy_start_time.reset();
   const raft::ReceiveResult result = node_.receive_message(bytes, environment_.get_time());
   if (!result.error.empty()) refuse_connection(connection, result.error);
 }
@@ -138,6 +145,7 @@ void ReplicaPeers::send_bytes(const Link& link, std::string bytes) {
 
 Instant ReplicaPeers::poll() {
   const Instant now = environment_.get_time();
+  schedule_busy_notices(now);
   if (now < next_poll_time_) return next_poll_time_;
   next_poll_time_ = now + redial_interval;
   check_partial_messages(now);
@@ -260,6 +268,25 @@ void ReplicaPeers::complete_handshake(ConnectionId connection) {
   peer.connections.push_back(connection);
   if (peer.connections.size() > max_connections_per_peer) close_connection(peer.connections[0]);
   if (state.link.type == LinkType::raft) node_.handle_connection_established(state.link.address);
+}
+
+void ReplicaPeers::schedule_busy_notices(Instant now) {
+  if (busy_reporter_ == nullptr || now - busy_schedule_time_ < busy_notice_interval / 2) return;
+  busy_schedule_time_ = now;
+  std::vector<ConnectionId> connections;
+  for (const auto& [link, peer] : peers_) {
+    if (link.type == LinkType::raft && !peer.connections.empty())
+      connections.push_back(peer.connections.back());
+  }
+  busy_reporter_->schedule_busy_report(
+      connections, {.start_time = now + busy_notice_delay, .interval = busy_notice_interval});
+}
+
+void ReplicaPeers::handle_busy_notice(const Link& link) {
+  const Instant now = environment_.get_time();
+  std::optional<Instant>& start_time = peers_.at(link).busy_start_time;
+  if (!start_time) start_time = now;
+  if (now - *start_time < busy_timeout) node_.handle_busy_notice(link.address, now);
 }
 
 // On a slow link, one message may take longer than any timeout.

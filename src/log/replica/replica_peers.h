@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 
+#include "core/busy_reporter.h"
 #include "core/process.h"
 #include "protocol/replica.pb.h"
 #include "raft/raft.h"
@@ -60,6 +61,7 @@ class ReplicaPeers {
     ConnectionId dialled_connection{};      // Until its handshake ends.
     Instant next_dial_time;
     std::optional<Instant> silence_deadline;  // Set by a send, and cleared by any input.
+    std::optional<Instant> busy_start_time;   // Of the first busy notice since any other message.
   };
 
   [[nodiscard]] std::string find_hello_error(const proto::ReplicaHello& hello,
@@ -73,6 +75,8 @@ class ReplicaPeers {
   // The process `incarnation` has answered a dial to `address`.
   void handle_address_owner(const std::string& address, std::uint64_t incarnation);
   void complete_handshake(ConnectionId connection);
+  void schedule_busy_notices(Instant now);
+  void handle_busy_notice(const Link& link);
   void check_partial_messages(Instant now);
   void send_bytes(const Link& link, std::string bytes);
   void dial_peer(const Link& link);
@@ -90,6 +94,8 @@ class ReplicaPeers {
   std::map<ConnectionId, Connection> connections_;
   std::map<Link, Peer> peers_;
   Instant next_poll_time_;
+  BusyReporter* busy_reporter_ = dynamic_cast<BusyReporter*>(&environment_);
+  Instant busy_schedule_time_;  // Of the latest schedule_busy_report.
 };
 
 }  // namespace nimbara

@@ -1,0 +1,196 @@
+// A server that computes, receives or sends for long is kept, and a paused or hung one is replaced.
+#include "tests/script/test_content.h"
+#include "tests/simulator/scripted_city.h"
+
+namespace nimbara {
+namespace {
+
+class LongWorkTest : public testing::Test {
+ protected:
+  void start_city(const CityOptions& options = {}) {
+    city_ = std::make_unique<ScriptedCity>(/*seed=*/1, world_, std::vector{alice_, bob_}, options);
+    city_->cluster.run_for(6s);
+    initial_last_session_ = city_->get_authority().get_metadata().last_session;
+  }
+
+  // Adds `byte_count` bytes of public state to each container.
+  void enlarge_containers(std::size_t byte_count) {
+    proto::PublicState state;
+    state.add_fields()->mutable_value()->set_text(std::string(byte_count, 'x'));
+    for (proto::Object& object : *world_.mutable_objects()) {
+      if (object.data().kind() == proto::KIND_CONTAINER)
+        object.mutable_data()->set_public_state(state.SerializeAsString());
+    }
+  }
+
+  void set_script(const std::string& source) {
+    world_.mutable_definition()->set_content(script::make_content(source).SerializeAsString());
+  }
+
+  void limit_node_downlinks(double bytes_per_second) {
+    for (SimulatedHost* node : city_->nodes) node->downlink_bytes_per_second = bytes_per_second;
+  }
+
+  // Returns the time until Alice has the result.
+  Duration measure_action(const proto::Action& action, Duration timeout = 10s) {
+    const Instant start_time = city_->cluster.get_scheduler().get_time();
+    const SimulatedCity::Player& player = city_->players[0];
+    const std::uint64_t sequence = city_->send_action(player, action);
+    city_->wait_until(
+        "the result", [&] { return player.get_process().find_result(sequence).has_value(); },
+        timeout);
+    EXPECT_EQ(player.get_process().find_result(sequence), proto::RESULT_OK);
+    return city_->cluster.get_scheduler().get_time() - start_time;
+  }
+
+  Duration measure_payment() {
+    return measure_action(make_action(bob_, "remote_pay { amount: 1 }"));
+  }
+
+  static void start_long_call(SimulatedHost& host, Duration duration) {
+    host.post([&host, duration] { host.consume_cpu(duration); });
+  }
+
+  void occupy_owner(Duration duration) { start_long_call(*city_->find_owner(alice_), duration); }
+
+  [[nodiscard]] Term get_term() {
+    return city_->replicas[0].find_process()->get_raft_status().term;
+  }
+
+  // Each takeover of a running node opens one.
+  [[nodiscard]] std::uint32_t count_new_sessions() {
+    city_->cluster.run_for(5s);
+    return to_number(city_->get_authority().get_metadata().last_session) -
+           to_number(initial_last_session_);
+  }
+
+  WorldBuilder builder_ = make_uniform_world();
+  const ObjectId alice_ = builder_.add_character(make_pose(50, 50), 1'000);
+  const ObjectId bob_ = builder_.add_character(make_pose(52, 50), 1'000);
+  proto::CreateWorld world_ = builder_.get_world();
+  std::unique_ptr<ScriptedCity> city_;
+  SessionId initial_last_session_{};
+};
+
+TEST_F(LongWorkTest, NodeInALongCallKeepsItsSession) {
+  start_city();
+  occupy_owner(2'500ms);
+  EXPECT_LT(measure_payment(), 3s);
+  EXPECT_EQ(count_new_sessions(), 0U);
+  city_->expect_no_violations();
+}
+
+TEST_F(LongWorkTest, LongCallDoesNotDelayTheDetectionOfALaterPause) {
+  start_city();
+  occupy_owner(2s);
+  city_->cluster.run_for(3s);
+  city_->find_owner(alice_)->pause();
+  EXPECT_LT(measure_payment(), 500ms);
+}
+
+TEST_F(LongWorkTest, HungNodeAndItsHungSuccessorAreReplacedWithinFiveSeconds) {
+  start_city();
+  for (int hang_count = 0; hang_count < 2; ++hang_count) {
+    occupy_owner(60s);
+    EXPECT_LT(measure_payment(), 4'500ms);
+  }
+}
+
+TEST_F(LongWorkTest, ActionAboveTheBusyTimeoutFinishesOnALaterOwner) {
+  set_script("nimbara.define_action('count', function() for _ = 1, 60000 do end end)");
+  start_city();
+  for (SimulatedHost* node : city_->nodes) node->script_instruction_duration = 100us;
+  // The owners have 3, 4 and 8 s for about 6 s of work.
+  EXPECT_GT(measure_action(script::make_script_action("count"), 16s), 12s);
+  EXPECT_EQ(count_new_sessions(), 2U);
+
+  city_->cluster.run_for(6s);
+  occupy_owner(60s);
+  EXPECT_LT(measure_payment(), 3'500ms);
+}
+
+TEST_F(LongWorkTest, LongCallsOfTheLeaderAndThenOfItsFollowersCauseNoElection) {
+  start_city();
+  const Term initial_term = get_term();
+  const SimulatedCity::Replica* leader = city_->find_leader();
+  start_long_call(*leader->host, 1'500ms);
+  EXPECT_LT(measure_payment(), 2s);
+  for (const SimulatedCity::Replica& replica : city_->replicas) {
+    if (&replica != leader) start_long_call(*replica.host, 1'500ms);
+  }
+  EXPECT_LT(measure_payment(), 2s);
+  EXPECT_EQ(count_new_sessions(), 0U);
+  EXPECT_EQ(get_term(), initial_term);
+}
+
+TEST_F(LongWorkTest, HungLeaderIsReplacedWithinFiveSeconds) {
+  start_city();
+  start_long_call(*city_->find_leader()->host, 60s);
+  EXPECT_LT(measure_payment(), 4s);
+}
+
+TEST_F(LongWorkTest, SuccessorOnASlowLinkReceivesItsWholeGrant) {
+  enlarge_containers(8'000);
+  start_city();
+  limit_node_downlinks(250'000);
+  city_->find_owner(alice_)->kill();
+  EXPECT_LT(measure_payment(), 5s);
+  EXPECT_EQ(count_new_sessions(), 0U);
+}
+
+TEST_F(LongWorkTest, NodeThatSendsALargeRecordKeepsItsSession) {
+  set_script(R"(nimbara.define_action('open_accounts', function()
+    for _ = 1, 1000 do nimbara.create_object('account') end
+  end))");
+  start_city();
+  city_->find_leader()->host->downlink_bytes_per_second = 30'000;
+  EXPECT_GT(measure_action(script::make_script_action("open_accounts")), 500ms);
+  EXPECT_EQ(count_new_sessions(), 0U);
+}
+
+TEST_F(LongWorkTest, NewLeaderDoesNotResendTheDefinition) {
+  set_script("--" + std::string(600'000, 'x'));
+  start_city();
+  limit_node_downlinks(100'000);
+  city_->find_leader()->host->request_shutdown();
+  EXPECT_LT(measure_payment(), 1s);
+  EXPECT_LT(measure_payment(), 1s);
+  EXPECT_EQ(count_new_sessions(), 0U);
+}
+
+TEST_F(LongWorkTest, NewNodeOnASlowLinkReceivesTheDefinitionInOneSession) {
+  set_script("--" + std::string(600'000, 'x'));
+  start_city();
+  city_->add_node().downlink_bytes_per_second = 100'000;
+  city_->cluster.run_for(5s);
+  EXPECT_EQ(count_new_sessions(), 1U);
+  EXPECT_EQ(city_->get_authority().get_metadata().map.partitions_size(), 4);
+}
+
+TEST_F(LongWorkTest, DrainingNodesServeOnAfterATimeout) {
+  start_city({.node_count = 1});
+  SimulatedHost& node = *city_->nodes[0];
+  node.request_shutdown();
+  for (const Duration outage_duration : {700ms, 5'000ms}) {
+    city_->cluster.run_for(1s);
+    city_->cluster.get_network().isolate(node);
+    city_->cluster.run_for(outage_duration);
+    city_->cluster.get_network().heal();
+    EXPECT_LT(measure_payment(), 5s);
+  }
+  city_->add_node();
+  city_->wait_until(
+      "the end of the drain", [&] { return !node.is_running(); }, 3s);
+  city_->expect_no_violations();
+}
+
+TEST_F(LongWorkTest, NodeReplacesASessionBeforeItsIdsRunOut) {
+  start_city({.node_count = 1, .max_session_id_count = 10});
+  for (int payment_count = 0; payment_count < 25; ++payment_count) EXPECT_LT(measure_payment(), 1s);
+  EXPECT_EQ(count_new_sessions(), 2U);
+  EXPECT_EQ(city_->get_object(bob_).data->balance(), 1'025);
+  city_->expect_no_violations();
+}
+
+}  // namespace
+}  // namespace nimbara
