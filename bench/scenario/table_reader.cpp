@@ -5,11 +5,13 @@
 #include <algorithm>
 #include <stdexcept>
 
+#include "core/toml_document.h"
+
 namespace nimbara::bench {
 
 toml::table parse_toml(std::string_view text) {
   try {
-    return toml::parse(text);
+    return parse_toml_document(text);
   } catch (const toml::parse_error& error) {
     throw std::runtime_error(
         fmt::format("line {}: {}", error.source().begin.line, error.description()));

@@ -3,10 +3,12 @@
 #include <fstream>
 #include <iostream>
 
+#include "world/saved_file.h"
+
 namespace nimbara::cli {
 namespace {
 
-// Short, because crashed processes are not restarted meanwhile. The next poll tries again.
+// Short, because Ctrl-C and later saves wait meanwhile. The next poll tries again.
 constexpr Duration update_timeout = 3s;
 constexpr std::string_view script_marker = "[script]";
 
@@ -30,7 +32,7 @@ void WorldWatcher::poll() {
 
 void WorldWatcher::apply_saved_files() {
   const std::string fingerprint = world::get_source_fingerprint(directory_);
-  // A placement is created once, so it must not come from a file that is still being written.
+  // An editor may rename a file before it writes the new one, or save several files at once.
   const bool is_stable = std::exchange(seen_fingerprint_, fingerprint) == fingerprint;
   if (!is_stable || fingerprint == handled_fingerprint_) return;
   try {
@@ -38,15 +40,19 @@ void WorldWatcher::apply_saved_files() {
     if (world::get_source_fingerprint(directory_) != fingerprint) return;
     updater_.update_world(world::parse_world(files), update_timeout);
   } catch (const LogUnavailable& error) {
-    if (std::exchange(last_unavailability_, error.what()) != error.what()) {
-      std::cout << "Still applying the world files: " << error.what() << '\n';
-    }
-    return;
+    return print_delay(error.what());
+  } catch (const world::IncompleteSave& error) {
+    return print_delay(error.what());
   } catch (const std::runtime_error& error) {
-    std::cout << "The running world stays as it is, because " << error.what() << '\n';
+    std::cout << "The running world stays as it is, because " + std::string(error.what()) + '\n';
   }
   handled_fingerprint_ = fingerprint;
   last_unavailability_.clear();
+}
+
+void WorldWatcher::print_delay(const std::string& cause) {
+  if (std::exchange(last_unavailability_, cause) == cause) return;
+  std::cout << "Still applying the world files: " + cause + '\n';
 }
 
 void WorldWatcher::print_script_output() {
@@ -61,7 +67,7 @@ void WorldWatcher::print_script_output() {
       const std::size_t marker_position = line.find(script_marker);
       if (line.starts_with('[')) is_script_entry = marker_position != std::string::npos;
       if (!is_script_entry) continue;
-      std::cout << line.substr(marker_position == std::string::npos ? 0 : marker_position) << '\n';
+      std::cout << line.substr(marker_position == std::string::npos ? 0 : marker_position) + '\n';
     }
   }
 }

@@ -17,6 +17,7 @@ class WorldWatcher {
 
  private:
   void apply_saved_files();
+  void print_delay(const std::string& cause);
   void print_script_output();
 
   std::filesystem::path directory_;

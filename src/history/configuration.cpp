@@ -7,6 +7,7 @@
 #include <CLI/Validators.hpp>
 #include <algorithm>
 
+#include "core/toml_document.h"
 #include "history/time_text.h"
 #include "history/webhook_sender.h"
 #include "net/files.h"
@@ -150,7 +151,7 @@ Configuration parse_configuration(const toml::table& root, const fs::path& direc
 Configuration load_configuration(const fs::path& file) {
   const std::string text = net::read_file(file);
   try {
-    return parse_configuration(toml::parse(text), file.parent_path());
+    return parse_configuration(parse_toml_document(text), file.parent_path());
   } catch (const toml::parse_error& error) {
     throw std::runtime_error(fmt::format("{}: line {}: {}", file.string(),
                                          error.source().begin.line, error.description()));

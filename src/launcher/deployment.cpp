@@ -6,6 +6,7 @@
 #include <random>
 #include <set>
 
+#include "core/toml_document.h"
 #include "launcher/process_id.h"
 #include "launcher/world_division.h"
 #include "log/replica/bootstrap.h"
@@ -93,7 +94,7 @@ std::vector<std::string> read_strings(const toml::node& node, std::string_view k
 
 Deployment parse_deployment(std::string_view text) {
   Deployment deployment;
-  for (const auto& [key, node] : toml::parse(text)) {
+  for (const auto& [key, node] : parse_toml_document(text)) {
     if (key == "replica_addresses") {
       deployment.replica_addresses = read_strings(node, key);
     } else if (key == "gateway_addresses") {

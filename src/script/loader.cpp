@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
 #include <charconv>
 #include <set>
 
@@ -24,7 +25,7 @@ constexpr const char* modules_key = "modules";  // Their return values; false wh
 
 // Makes "scripts/jobs/taxi.lua", "jobs/taxi" and "jobs.taxi" equal.
 std::string get_module_name(std::string_view path) {
-  if (path.ends_with(".lua")) path.remove_suffix(4);
+  if (boost::iends_with(path, ".lua")) path.remove_suffix(4);
   std::string name(path);
   std::ranges::replace(name, '.', '/');
   return name.starts_with("scripts/") ? name.substr(name.find('/') + 1) : name;

@@ -3,10 +3,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
 #include <set>
 
 #include "net/files.h"
 #include "world/mistake.h"
+#include "world/saved_file.h"
 
 namespace nimbara::world {
 namespace {
@@ -17,7 +19,7 @@ constexpr std::uintmax_t max_total_byte_count = 64U << 20U;
 
 // Editors keep lock files and backups under names that start with a dot.
 bool is_visible_file(const fs::path& path, std::string_view directory, std::string_view extension) {
-  return *path.begin() == directory && path.extension() == extension &&
+  return *path.begin() == directory && boost::iequals(path.extension().native(), extension) &&
          std::ranges::none_of(path, [](const fs::path& part) { return part.native()[0] == '.'; });
 }
 
@@ -62,7 +64,7 @@ SourceFiles read_source_files(const fs::path& directory) {
             {path, 0, fmt::format("the world files exceed {} bytes", max_total_byte_count)});
         break;
       }
-      files[path] = net::read_file(directory / path);
+      files[path] = read_saved_file(directory / path);
     } catch (const std::system_error& error) {
       mistakes.push_back({path, 0, "cannot read the file: " + error.code().message()});
     }

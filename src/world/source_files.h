@@ -20,7 +20,7 @@ using SourceFiles = std::map<std::string, std::string>;
 [[nodiscard]] bool is_definition_file(const std::filesystem::path& relative_path);
 [[nodiscard]] bool is_script_file(const std::filesystem::path& relative_path);
 
-// Throws InvalidWorld for a file that is missing, unreadable or too large.
+// Throws InvalidWorld for a file that is missing, unreadable or too large, and IncompleteSave.
 [[nodiscard]] SourceFiles read_source_files(const std::filesystem::path& directory);
 
 // Returns a text that changes when a file is added, removed or saved.

@@ -3,10 +3,14 @@
 #include <fmt/format.h>
 
 #include <deque>
+#include <thread>
 
+#include "core/time.h"
+#include "core/toml_document.h"
 #include "game/constants.h"
 #include "game/content.h"
 #include "world/object_reader.h"
+#include "world/saved_file.h"
 #include "world/script_check.h"
 
 namespace nimbara::world {
@@ -19,6 +23,8 @@ constexpr std::size_t max_placed_object_count = 1'000'000;
 constexpr double max_building_side_m = 1'000;
 constexpr double max_view_radius_m = 5'000;
 constexpr std::size_t max_world_name_byte_count = 128;
+constexpr Duration save_timeout = 10s;
+constexpr Duration save_poll_interval = 100ms;
 
 void read_view(Section& section, proto::ViewContract& view) {
   constexpr Range<double> radius_range{1, max_view_radius_m};
@@ -60,8 +66,8 @@ class WorldParser {
     for (const auto& [path, text] : files) {
       if (!is_definition_file(path)) continue;
       try {
-        Section& root =
-            roots_.emplace_back(documents_.emplace_back(toml::parse(text)), path, mistakes_);
+        Section& root = roots_.emplace_back(documents_.emplace_back(parse_toml_document(text)),
+                                            path, mistakes_);
         if (path == main_file_name) main_root_ = &root;
       } catch (const toml::parse_error& error) {
         mistakes_.push_back({path, error.source().begin.line, std::string(error.description())});
@@ -245,7 +251,15 @@ proto::WorldDefinition World::make_initial_definition() const {
 World parse_world(const SourceFiles& files) { return WorldParser().parse(files); }
 
 World load_world(const std::filesystem::path& directory) {
-  return parse_world(read_source_files(directory));
+  const Instant deadline = Instant::clock::now() + save_timeout;
+  while (true) {
+    try {
+      return parse_world(read_source_files(directory));
+    } catch (const IncompleteSave&) {
+      if (Instant::clock::now() >= deadline) throw;
+      std::this_thread::sleep_for(save_poll_interval);
+    }
+  }
 }
 
 }  // namespace nimbara::world

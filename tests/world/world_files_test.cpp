@@ -135,5 +135,52 @@ TEST(WorldFilesTest, WindowsFilesAndEditorBackupsGiveTheSameWorld) {
   EXPECT_EQ(world.placements.at("stroller").digest, expected.placements.at("stroller").digest);
 }
 
+TEST(WorldFilesTest, FileExtensionsAreCaseInsensitive) {
+  SourceFiles files = get_starter_files();
+  files["world/x.TOML"] = "[placements.vault]\ntype = 'account'";
+  files["scripts/prices.LUA"] = "return 3";
+  files["scripts/x.lua"] = "assert(require('prices') == 3)";
+  const TemporaryDirectory directory;
+  write_source_files(directory.get_path(), files);
+
+  EXPECT_TRUE(load_world(directory.get_path()).placements.contains("vault"));
+}
+
+std::string repeat_text(const std::string& text, int count) {
+  std::string result;
+  for (int index = 0; index < count; ++index) result += text;
+  return result;
+}
+
+TEST(WorldFilesTest, RefusesAKeyWithTooManyParts) {
+  for (const char* part : {"a.", "'=' . ", R"("\",#".)", "''."}) {
+    const std::string key = repeat_text(part, 200'000) + "a";
+    for (const std::string& line :
+         {key + " = 1", "[" + key + "]", R"(x = { y = """a"""", z = '\', )" + key + " = 1 }"}) {
+      EXPECT_THAT(describe_mistakes("# It's a comment.\n" + line),
+                  HasSubstr("x.toml:2: a key has more than 32 parts"));
+    }
+  }
+}
+
+TEST(WorldFilesTest, DotsOfValuesAndCommentsAreNoKeyParts) {
+  const std::string dots(40, '.');
+  EXPECT_EQ(describe_mistakes("#" + dots + "\n[placements.x]\ntype = 'npc_pedestrian'\n" +
+                              "name = '''it's " + dots + "'''\nposition_m = [1.5, 1.5]\n" +
+                              "route = { speed_mps = 1.5, waypoints_m = [" +
+                              repeat_text("[1.5, 2.5], ", 20) + "] }"),
+            "");
+}
+
+TEST(WorldFilesTest, RefusesDeeplyNestedValues) {
+  const std::string level = "{ " + repeat_text("a.", 31) + "a = ";
+  const auto describe_nesting = [&](int depth) {
+    return describe_mistakes("[placements.x]\ntype = 'account'\nfields = " +
+                             repeat_text(level, depth) + "1" + repeat_text(" }", depth));
+  };
+  EXPECT_THAT(describe_nesting(32), HasSubstr("x.toml:3: placements.x.fields.a"));
+  EXPECT_THAT(describe_nesting(33), HasSubstr("x.toml:3: a value has more than 32 levels"));
+}
+
 }  // namespace
 }  // namespace nimbara::world

@@ -1,0 +1,24 @@
+# `up` applied a file that was still being written
+
+**Found by** an independent model tester of the operator's tools.
+
+**How it showed.** With 400 ms between the writes of one save, an empty script ran as a version of its own, and 8
+or 9 of 38 confirmed deposits were never credited. A placement that was cut before its `balance` line was created
+with balance 0.
+
+**Cause.** Equal sizes and modification times at two polls, 100 ms apart, counted as a finished save. `apply` had
+no check.
+
+**Fix.** Each file is read under a read lease. The kernel refuses the lease while the file has a writer, and delays
+a new writer until the read ends. `up` waits for the writer, and `apply` and `validate` wait up to 10 s.
+
+`IN_CLOSE_WRITE` was rejected: it misses a writer that precedes the watch, as in a new directory, at the start of
+`up`, and in every `apply`.
+
+A lease is unavailable for another user's file without `CAP_LEASE`, and proves nothing on a network file system.
+There a file must be unchanged for 2 s, so a longer stall still shows the bug.
+
+**Tests.** `UpWaitsUntilTheWriterClosesAFile` in `process/world_commands`.
+
+**Cost.** A program that keeps a file open for writing blocks reloads, and `up` names the file. Without a lease a
+reload takes 2 s longer.

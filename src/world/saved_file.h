@@ -1,0 +1,19 @@
+// Reading a file that an editor or an upload may be writing.
+#pragma once
+
+#include <filesystem>
+#include <stdexcept>
+#include <string>
+
+namespace nimbara::world {
+
+// A file's save has not finished. A later read may succeed.
+class IncompleteSave : public std::runtime_error {
+ public:
+  using runtime_error::runtime_error;
+};
+
+// Throws IncompleteSave while a process has `path` open for writing, or std::system_error.
+[[nodiscard]] std::string read_saved_file(const std::filesystem::path& path);
+
+}  // namespace nimbara::world
