@@ -1,12 +1,19 @@
 #include "world/change_planner.h"
 
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "core/limits.h"
+#include "script/validation.h"
 #include "world/edit_checks.h"
 #include "world/type_history.h"
 
 namespace nimbara::world {
 namespace {
 
-// A change stops taking placements at this size, which bounds the pause of the log.
+// A change stops taking placements without a unique key at this size, which bounds the pause of the
+// log.
 constexpr std::size_t new_object_byte_budget = 512U << 10U;
 
 proto::Content parse_content(const proto::WorldDefinition& definition) {
@@ -15,6 +22,28 @@ proto::Content parse_content(const proto::WorldDefinition& definition) {
     throw std::runtime_error("the content of the running world's definition does not parse");
   }
   return content;
+}
+
+// Release 0.2.0 saved no migration_versions, so the saved scripts supply them. If those no longer
+// load, each recent version may have had a migration.
+void derive_migration_versions(proto::Content& content) {
+  constexpr std::uint32_t max_assumed_version_count = 100;
+  const auto lacks_list = [](const proto::TypeDefinition& type) {
+    return type.migration_versions().empty();
+  };
+  const auto is_migrated = [](const proto::TypeDefinition& type) { return type.version() > 1; };
+  if (!std::ranges::all_of(content.types(), lacks_list) ||
+      std::ranges::none_of(content.types(), is_migrated) ||
+      script::validate_scripts(content).empty()) {
+    return;
+  }
+  for (proto::TypeDefinition& type : *content.mutable_types()) {
+    if (!is_migrated(type)) continue;
+    type.clear_migration_versions();
+    for (auto count = std::min(type.version() - 1, max_assumed_version_count); count > 0; --count) {
+      type.add_migration_versions(type.version() - count + 1);
+    }
+  }
 }
 
 PlacementDigests read_digests(proto::Content content) {
@@ -46,23 +75,52 @@ void add_objects(const Placement& placement, proto::ChangeDefinition& change) {
   }
 }
 
+bool has_unique_key(const Placement& placement) {
+  return std::ranges::any_of(placement.objects, [](const proto::Object& object) {
+    return !object.data().unique_key().empty();
+  });
+}
+
+std::size_t count_new_keyed_bytes(const World& world, const PlacementDigests& digests) {
+  std::size_t byte_count = 0;
+  for (const auto& [key, placement] : world.placements) {
+    if (!digests.contains(key) && has_unique_key(placement))
+      byte_count += get_byte_count(placement);
+  }
+  return byte_count;
+}
+
+void check_change_size(const proto::ChangeDefinition& change) {
+  constexpr std::size_t max_byte_count = max_session_record_byte_count - 1'024;
+  const std::size_t byte_count = change.ByteSizeLong();
+  if (byte_count <= max_byte_count) return;
+  throw std::runtime_error(fmt::format(
+      "the definition and the new placements with a unique_key take {} bytes; the limit "
+      "is {}. Add those placements in several edits",
+      byte_count, max_byte_count));
+}
+
 }  // namespace
 
 std::optional<PlannedChange> plan_change(const World& world,
                                          const proto::WorldDefinition& current) {
-  const proto::Content current_content = parse_content(current);
+  proto::Content current_content = parse_content(current);
+  derive_migration_versions(current_content);
   check_instances(world.content, current_content);
   PlannedChange plan;
   // The keys of removed placements stay, so that restoring one to the files creates nothing.
   PlacementDigests digests = read_digests(current_content);
   retire_keys(world, digests);
-  std::size_t byte_count = 0;
+  // The first change has every unique key. So a taken key refuses the whole edit, and each
+  // on_create handler finds the keys of its own files.
+  std::size_t byte_count = count_new_keyed_bytes(world, digests);
   for (const auto& [key, placement] : world.placements) {
     if (const auto created = digests.find(key); created != digests.end()) {
       if (created->second != placement.digest) plan.edited_keys.push_back(key);
       created->second = placement.digest;
-    } else if (byte_count < new_object_byte_budget) {
-      byte_count += get_byte_count(placement);
+    } else if (const bool is_keyed = has_unique_key(placement);
+               is_keyed || byte_count < new_object_byte_budget) {
+      if (!is_keyed) byte_count += get_byte_count(placement);
       add_objects(placement, plan.change);
       plan.created_keys.push_back(key);
       digests[key] = placement.digest;
@@ -84,6 +142,7 @@ std::optional<PlannedChange> plan_change(const World& world,
   definition.set_version(current.version());
   if (definition.SerializeAsString() == current.SerializeAsString()) return std::nullopt;
   definition.set_version(current.version() + 1);
+  check_change_size(plan.change);
   return plan;
 }
 

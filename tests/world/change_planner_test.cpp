@@ -136,5 +136,68 @@ TEST_F(ChangePlannerTest, ManyPlacementsTakeSeveralChanges) {
   EXPECT_FALSE(plan_next_change());
 }
 
+// Returns accounts whose keys are the prefix "p" and an index.
+std::string make_large_placements(int count, bool has_unique_keys) {
+  std::string text;
+  for (int index = 0; index < count; ++index) {
+    text += fmt::format(
+        "[placements.p{}]\ntype = 'account'\n"
+        "items = [{{ type = 'apartment_key', name = '{}', quantity = 2000 }}]\n",
+        index, std::string(120, 'n'));
+    if (has_unique_keys) text += fmt::format("unique_key = 'bank:{}'\n", index);
+  }
+  return text;
+}
+
+constexpr const char* keyed_account = "type = 'account'\nunique_key = 'bank:vault'\n";
+
+TEST_F(ChangePlannerTest, FirstChangeCreatesEveryUniqueKey) {
+  files["world/placements.toml"] =
+      make_large_placements(5, false) + "[placements.vault]\n" + keyed_account +
+      "[placements.wallet]\ntype = 'account'\n"
+      "items = [{ type = 'apartment_key', unique_key = 'key:master' }]\n";
+
+  const PlannedChange plan = apply_files();
+
+  EXPECT_TRUE(plan.has_remaining_placements);
+  EXPECT_THAT(plan.created_keys, testing::IsSupersetOf({"vault", "wallet"}));
+}
+
+TEST_F(ChangePlannerTest, TakenUniqueKeyRefusesTheFirstChange) {
+  files["world/placements.toml"] = std::string("[placements.first]\n") + keyed_account;
+  apply_files();
+  files["world.toml"].insert(0, "removed_placements = ['first']\n");
+  files["world/placements.toml"] =
+      make_large_placements(5, true) + "[placements.vault]\n" + keyed_account;
+
+  EXPECT_EQ(apply_change(plan_next_change().value_or(PlannedChange{})), proto::VERDICT_KEY_TAKEN);
+}
+
+TEST_F(ChangePlannerTest, RefusesMorePlacementsWithUniqueKeysThanFitOneChange) {
+  files["world/placements.toml"] = make_large_placements(60, true);
+
+  EXPECT_THAT([&] { plan_next_change(); }, throws_error_containing("in several edits"));
+}
+
+// Release 0.2.0 saved definitions without migration_versions.
+TEST_F(ChangePlannerTest, MigrationsOfADefinitionWithoutTheirListCannotBeRemoved) {
+  files["world/more.toml"] = "[types.car]\nkind = 'vehicle'\nversion = 3";
+  files["scripts/car.lua"] = "nimbara.define_migration('car', 3, function() end)\n";
+  const World incomplete_world = parse_world(files);
+  files["scripts/car.lua"] += "nimbara.define_migration('car', 2, function() end)\n";
+  const World complete_world = parse_world(files);
+
+  for (const char* script_prefix : {"", "error('this release does not load it') "}) {
+    World saved_world = complete_world;
+    for (auto& type : *saved_world.content.mutable_types()) type.clear_migration_versions();
+    saved_world.content.mutable_scripts(0)->mutable_source()->insert(0, script_prefix);
+    const proto::WorldDefinition saved = saved_world.make_initial_definition();
+
+    EXPECT_THAT([&] { std::ignore = plan_change(incomplete_world, saved); },
+                throws_error_containing("define_migration(\"car\", 2) was removed"));
+    EXPECT_TRUE(plan_change(complete_world, saved));
+  }
+}
+
 }  // namespace
 }  // namespace nimbara::world

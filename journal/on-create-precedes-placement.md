@@ -1,0 +1,17 @@
+# In a large apply, `on_create` missed the keys of its own files
+
+**Found by** an independent model tester of the operator's tools.
+
+**How it showed.** With more than 512 KiB of new placements, 28 of 200 handlers found `bank:treasury`. The others
+got `nil`.
+
+**Cause.** The placements were divided into records in the order of their names, and each record's objects were
+live at once.
+
+**Fix.** The first record creates [every unique key](large-apply-is-partial.md). `find_nearby` can still miss a
+placement without a key from a later record. Deferring `on_create` until the last record's version was rejected:
+after an interrupted apply, that version may never come.
+
+**Tests.** `FirstChangeCreatesEveryUniqueKey` in `world/change_planner`.
+
+**Cost.** That of the larger first record.
