@@ -23,8 +23,9 @@ ShardAddresses find_shard_addresses(const AdministratorAccess& cluster, double t
   if (addresses.empty()) {
     return ClusterDirectory(cluster.directory).load_deployment().list_shard_addresses();
   }
-  return discover_shards(addresses, load_credentials(cluster), from_seconds(timeout_s))
-      .value_or(ShardAddresses{addresses});
+  auto shards = discover_shards(addresses, load_credentials(cluster), from_seconds(timeout_s));
+  if (!shards) throw MissingLeader(describe_missing_leader(addresses, timeout_s));
+  return std::move(*shards);
 }
 
 }  // namespace nimbara::cli

@@ -100,7 +100,15 @@ void run_remove_replica(const RemoveReplicaArguments& arguments) {
 void run_map(const MapArguments& arguments) {
   const TerminationSignals signals;
   constexpr double discovery_timeout_s = 5;
-  const ShardAddresses addresses = find_shard_addresses(arguments.cluster, discovery_timeout_s);
+  ShardAddresses addresses;
+  while (addresses.empty()) {
+    try {
+      addresses = find_shard_addresses(arguments.cluster, discovery_timeout_s);
+    } catch (const MissingLeader& error) {
+      std::cout << "Still waiting: " << error.what() << '\n' << std::flush;
+      if (signals.wait_for_signal(0s)) return;
+    }
+  }
   const LiveMap map(arguments.listen_address, addresses, load_credentials(arguments.cluster));
   std::cout << "Live map: " << map.get_url() << '\n' << std::flush;
   while (!signals.wait_for_signal(1h)) {

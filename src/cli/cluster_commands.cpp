@@ -2,6 +2,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <future>
 #include <iostream>
 
 #include "auth/token.h"
@@ -69,6 +70,15 @@ class Supervisor {
   LocalCluster& cluster_;
   std::map<ProcessId, Instant> restart_times_;
 };
+
+// A poll may wait for the log, which may need the restart of a replica.
+void poll_watcher(WorldWatcher& watcher, Supervisor& supervisor, bool is_serving) {
+  std::future<void> completion = std::async(std::launch::async, [&] { watcher.poll(); });
+  while (completion.wait_for(supervision_interval) != std::future_status::ready) {
+    supervisor.supervise_processes(is_serving);
+  }
+  completion.get();
+}
 
 // Returns false if a signal arrives first.
 bool wait_until_serving(const LocalCluster& cluster, const net::Credentials& credentials,
@@ -150,7 +160,7 @@ void serve_until_signal(LocalCluster& cluster, std::size_t bot_count,
   cluster.start_all();
   Supervisor supervisor(cluster);
   if (!wait_until_serving(cluster, credentials, supervisor, signals)) return;
-  if (watcher) watcher->poll();
+  if (watcher) poll_watcher(*watcher, supervisor, /*is_serving=*/false);
   std::optional<std::string> console_login;
   while (runs_console && !(console_login = describe_console_login(root))) {
     if (signals.wait_for_signal(supervision_interval)) return;
@@ -167,7 +177,7 @@ void serve_until_signal(LocalCluster& cluster, std::size_t bot_count,
   print_line("Press Ctrl-C to stop.");
   while (!signals.wait_for_signal(supervision_interval)) {
     supervisor.supervise_processes(/*is_serving=*/true);
-    if (watcher) watcher->poll();
+    if (watcher) poll_watcher(*watcher, supervisor, /*is_serving=*/true);
   }
 }
 

@@ -48,6 +48,37 @@ void set_history_aside(const fs::path& root) {
   std::cout << fmt::format("Moved the former world's history to {}\n", destination.string());
 }
 
+// Revocations are removed with the log, so a new world needs a new certificate authority. The token
+// secret and the operator's own files stay. The replaced files move to credentials/former-TIME.
+void replace_certificates(const fs::path& staging, const fs::path& root) {
+  const fs::path source = ClusterDirectory(staging).get_credentials_root();
+  const fs::path target = ClusterDirectory(root).get_credentials_root();
+  if (!fs::exists(target)) return;
+  const fs::path former =
+      target / fmt::format("former-{}", WallTime::clock::now().time_since_epoch() / 1ms);
+  storage::PosixFileSystem file_system;
+  const auto replace_entry = [&](const fs::path& path) {
+    for (const auto& [from, to] : {std::pair(target, former), std::pair(source, target)}) {
+      if (!fs::exists(from / path)) continue;
+      fs::create_directories((to / path).parent_path());
+      fs::rename(from / path, to / path);
+      file_system.sync_directory((to / path).parent_path());
+    }
+  };
+  for (const Role role : net::certified_roles) {
+    const fs::path directory = net::get_role_directory({}, role);
+    for (const fs::path& file :
+         std::vector<fs::path>(fs::directory_iterator(source / directory), {})) {
+      const fs::path path = directory / file.filename();
+      if (file.filename() != "token_secret" || !fs::exists(target / path)) replace_entry(path);
+    }
+  }
+  replace_entry("authority");
+  std::cout << fmt::format(
+      "Moved the former world's certificates to {}; its join tokens are no longer valid\n",
+      former.string());
+}
+
 }  // namespace
 
 void create_missing_cluster_files(const fs::path& root, std::optional<Deployment> deployment) {
@@ -70,7 +101,11 @@ void create_missing_cluster_files(const fs::path& root, std::optional<Deployment
   try {
     initialize_cluster(staging, deployment ? *deployment : make_default_deployment(), world,
                        {history::log_reader_name});
-    if (!has_data) set_history_aside(root);
+    const auto lock = storage::PosixFileSystem().lock_directory(root);
+    if (!fs::exists(root / "data")) {
+      set_history_aside(root);
+      replace_certificates(staging, root);
+    }
     move_missing_entries(staging, root, has_configuration);
   } catch (const std::exception&) {
     fs::remove_all(staging);

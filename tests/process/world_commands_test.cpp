@@ -15,6 +15,17 @@ namespace {
 namespace fs = std::filesystem;
 using testing::HasSubstr;
 
+pid_t find_child_process(pid_t parent_pid, const std::string& argument) {
+  for (const auto& task : fs::directory_iterator(fmt::format("/proc/{}/task", parent_pid))) {
+    std::ifstream children(task.path() / "children");
+    for (pid_t pid = 0; children >> pid;) {
+      if (net::read_file(fmt::format("/proc/{}/cmdline", pid)).find(argument) != std::string::npos)
+        return pid;
+    }
+  }
+  throw std::runtime_error("no child process has the argument " + argument);
+}
+
 class WorldCommandsTest : public testing::Test {
  protected:
   void run_init(const std::string& shard_count) {
@@ -129,6 +140,77 @@ TEST_F(WorldCommandsTest, ConcurrentAppliesReachEveryShardAndCreateOnce) {
   EXPECT_EQ(fetch_shard_status(1).definition().content(),
             fetch_shard_status(0).definition().content());
   stop_cluster(cluster_pid);
+}
+
+TEST_F(WorldCommandsTest, UpWaitsUntilTheWriterClosesAFile) {
+  run_init("1");
+  const pid_t pid = start_cluster("as version 1");
+  std::ofstream file(path_ / "world/more.toml");
+  file << "[placements.vault]\ntype = 'account'\n" << std::flush;
+  ASSERT_FALSE(
+      poll_condition(1s, [&] { return fetch_shard_status(0).definition().version() > 1; }));
+  commands_.wait_for_output(pid, "world/more.toml is still being written");
+
+  file << new_door;
+  file.close();
+
+  commands_.wait_for_output(pid, "as version 2; new placements: 2");
+  stop_cluster(pid);
+}
+
+// The replica starts after the timeout of the first request, and within that of a second one.
+TEST_F(WorldCommandsTest, RevokeFailsUnlessItReachesEveryShard) {
+  run_init("2");
+  const ClusterDirectory directory(path_);
+  const std::string address = directory.load_deployment().replica_addresses.front();
+  const pid_t pid = commands_.start_nimbara(
+      {"revoke", "spot", path_, "--force", "--timeout", "3", "--replicas", address});
+  std::this_thread::sleep_for(3500ms);
+  const pid_t replica_pid = commands_.start_nimbara(
+      {"log", "--address", address, "--data-directory", directory.get_data_directory(0),
+       "--replicas", address, "--credentials", path_ / "credentials/replica"});
+
+  const CommandResult result = commands_.wait_for_exit(pid);
+
+  EXPECT_EQ(result.exit_code, 1);
+  EXPECT_THAT(result.output, HasSubstr("no log leader answered"));
+  ::kill(replica_pid, SIGKILL);
+  std::ignore = commands_.wait_for_exit(replica_pid);
+}
+
+TEST_F(WorldCommandsTest, NewWorldAcceptsNoCredentialOfTheFormerOne) {
+  run_init("1");
+  const ClusterDirectory directory(path_);
+  const net::Credentials former = directory.load_credentials(Role::administrator);
+  const fs::path server_key_file = path_ / "credentials/gateway/privkey.pem";
+  net::write_new_file(server_key_file, "key", 0600);
+  fs::remove_all(path_ / "data");
+
+  const pid_t pid = start_cluster("as version 1");
+
+  EXPECT_FALSE(fetch_status(directory.load_deployment().replica_addresses, former, {}, 1s));
+  EXPECT_EQ(directory.load_credentials(Role::gateway).token_secret, former.token_secret);
+  EXPECT_EQ(directory.load_credentials(Role::administrator).token_secret, former.token_secret);
+  EXPECT_EQ(net::read_file(server_key_file), "key");
+  stop_cluster(pid);
+}
+
+// "Still applying" follows the timeout of the update's request.
+TEST_F(WorldCommandsTest, UpNoticesACrashWhileAnUpdateWaitsForTheLog) {
+  run_init("1");
+  const pid_t pid = start_cluster("as version 1");
+  const pid_t replica_pid = find_child_process(pid, "data/replica-0");
+  ::kill(replica_pid, SIGSTOP);
+  save_file(new_door);
+  std::this_thread::sleep_for(500ms);
+
+  ::kill(replica_pid, SIGKILL);
+
+  commands_.wait_for_output(pid, "version 2");
+  ::kill(pid, SIGINT);
+  const std::string output = commands_.wait_for_exit(pid).output;
+  EXPECT_LT(output.find("restarting it"), output.find("Still applying", output.find("Ctrl-C")))
+      << output;
 }
 
 }  // namespace
