@@ -109,10 +109,12 @@ void EventHistory::handle_applied(LogIndex index, const proto::Record& record,
     handoff_count_ += result.granted_roots.size();
   }
 
+  // A restarted replica replays earlier faults. The leader, which logs, applies only new records.
+  const bool is_counted = is_logged || record.wall_time_us() >= start_time_us_;
   std::vector<Event> events = std::exchange(pending_events_, {});
   if (result.verdict > proto::VERDICT_DUPLICATE) {
     // The batches of a node that was taken over are expected to be rejected.
-    if (result.closed_session != SessionId{}) ++rejected_batch_count_;
+    if (is_counted && result.closed_session != SessionId{}) ++rejected_batch_count_;
     events.push_back(make_event(
         "rejection",
         fmt::format("{}: {}", proto::Verdict_Name(result.verdict), result.rejection_detail)));
@@ -122,7 +124,8 @@ void EventHistory::handle_applied(LogIndex index, const proto::Record& record,
                                to_number(result.opened_session))));
   } else if (record.has_takeover()) {
     const proto::Takeover::Reason reason = record.takeover().reason();
-    if (reason == proto::Takeover::REASON_DISCONNECTED || reason == proto::Takeover::REASON_TIMEOUT)
+    if (is_counted && (reason == proto::Takeover::REASON_DISCONNECTED ||
+                       reason == proto::Takeover::REASON_TIMEOUT))
       ++failover_count_;
     events.push_back(
         make_takeover_event(record.takeover(), previous_map_, result.granted_roots.size()));

@@ -14,7 +14,8 @@ namespace nimbara::shard {
 
 class EventHistory {
  public:
-  explicit EventHistory(const Authority& authority) : authority_(authority) {
+  explicit EventHistory(const Authority& authority, WallTime start_time = {})
+      : authority_(authority), start_time_us_(to_microseconds(start_time.time_since_epoch())) {
     handle_state_replaced();
   }
 
@@ -30,6 +31,7 @@ class EventHistory {
 
  private:
   const Authority& authority_;
+  std::int64_t start_time_us_;
   proto::PartitionMap previous_map_;
   std::deque<proto::Status::Event> events_;
   std::vector<proto::Status::Event> pending_events_;

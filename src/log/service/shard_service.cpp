@@ -95,7 +95,7 @@ class ShardService::Implementation {
         log_(log),
         options_(options),
         peers_(environment, options.max_peer_queue_byte_count),
-        events_(authority),
+        events_(authority, environment.get_wall_time()),
         recent_events_(environment, authority) {}
 
   bool is_shard_link(ConnectionId connection) {
