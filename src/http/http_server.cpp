@@ -45,13 +45,17 @@ bool is_trusted_host(std::string_view host_header, const net::Address& listen_ad
 }
 
 // Browsers send Origin with every POST. The scheme is https behind a TLS proxy. If a proxy replaces
-// the Host, the browser's own verdict in Sec-Fetch-Site decides.
+// the Host, the browser's own verdict in Sec-Fetch-Site decides. Over plain HTTP that header is
+// absent, but another origin can't send a bearer token without a preflight request, which this
+// server refuses.
 bool is_own_origin(const HttpRequest& request) {
   const auto origin = request.headers.find("origin");
   const std::string host = get_value(request.headers, "host");
+  const std::string fetch_site = get_value(request.headers, "sec-fetch-site");
   return origin == request.headers.end() || origin->second == "http://" + host ||
-         origin->second == "https://" + host ||
-         get_value(request.headers, "sec-fetch-site") == "same-origin";
+         origin->second == "https://" + host || fetch_site == "same-origin" ||
+         (fetch_site.empty() &&
+          boost::istarts_with(get_value(request.headers, "authorization"), "Bearer "));
 }
 
 std::string decode_component(std::string_view text) {

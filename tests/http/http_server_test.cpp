@@ -117,5 +117,12 @@ TEST(HttpServerOptionsTest, WorkersOverlapAndAnyHostIsAccepted) {
   EXPECT_THAT(first_response.get(), EndsWith("done"));
 }
 
+// Behind a plain HTTP proxy that replaces Host, a browser sends no Sec-Fetch-Site.
+TEST_F(HttpServerTest, AcceptsPostWithBearerTokenBehindAPlainProxy) {
+  const std::string request = "POST / HTTP/1.1\r\nOrigin: http://console.test\r\nAuthorization: ";
+  EXPECT_THAT(send_request(request + "Bearer a", "localhost:80"), StartsWith("HTTP/1.1 200"));
+  EXPECT_THAT(send_request(request + "Basic YTpi", "localhost:80"), StartsWith("HTTP/1.1 403"));
+}
+
 }  // namespace
 }  // namespace nimbara
