@@ -63,11 +63,11 @@ Call make_trigger_call(ObjectId root, const Trigger& trigger) {
 void defer_oldest_trigger(game::Transaction& transaction) {
   const ObjectId root = transaction.get_actor_id();
   proto::ScriptState state = get_script_state(transaction.get_actor());
-  const auto oldest = std::ranges::find_if(state.triggers(), [](const Trigger& trigger) {
+  const auto oldest = std::ranges::find_if(*state.mutable_triggers(), [](const Trigger& trigger) {
     return trigger.type() != Trigger::TYPE_KEY_CLAIM;
   });
   game::require(oldest != state.triggers().end(), proto::RESULT_LIMIT_EXCEEDED);
-  const Trigger trigger = *oldest;
+  const Trigger trigger = std::move(*oldest);
   state.mutable_triggers()->erase(oldest);
   const bool is_queued = queue_behind_failed_call(state, get_handler_type(trigger.type()),
                                                   trigger.name(), trigger.definition_version());

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "core/limits.h"
+#include "game/objects.h"
 #include "script/validation.h"
 #include "world/edit_checks.h"
 #include "world/type_history.h"
@@ -100,6 +101,29 @@ void check_change_size(const proto::ChangeDefinition& change) {
       byte_count, max_byte_count));
 }
 
+// Earlier scripts then don't run the object's on_create.
+void require_definition_version(proto::ObjectData& data, std::uint64_t version) {
+  if (version == 0) return;
+  proto::ServerState state = game::get_server_state(data);
+  state.mutable_script()->set_definition_version(version);
+  data.set_server_state(state.SerializeAsString());
+}
+
+// A node gets the new objects before it has loaded their scripts. New characters wait only for the
+// last edit of new_character.
+void require_edited_scripts(const proto::WorldDefinition& current,
+                            proto::ChangeDefinition& change) {
+  for (proto::Object& object : *change.mutable_new_objects()) {
+    if (object.holder() == 0 && !game::get_public_state(object.data()).type_name().empty())
+      require_definition_version(*object.mutable_data(), current.version() + 1);
+  }
+  proto::ObjectData& character = *change.mutable_definition()->mutable_new_character();
+  require_definition_version(
+      character, game::get_server_state(current.new_character()).script().definition_version());
+  if (character.SerializeAsString() != current.new_character().SerializeAsString())
+    require_definition_version(character, current.version() + 1);
+}
+
 }  // namespace
 
 std::optional<PlannedChange> plan_change(const World& world,
@@ -136,6 +160,7 @@ std::optional<PlannedChange> plan_change(const World& world,
   }
   proto::WorldDefinition& definition = *plan.change.mutable_definition() = world.definition;
   inherit_type_history(current_content, content, plan.change);
+  if (!content.scripts().empty()) require_edited_scripts(current, plan.change);
   definition.set_content(content.SerializeAsString());
   definition.set_shard(current.shard());
   *definition.mutable_districts() = current.districts();

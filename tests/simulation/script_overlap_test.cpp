@@ -9,7 +9,9 @@ class ScriptOverlapTest : public ScriptFixture, public testing::WithParamInterfa
  protected:
   // The east node loads `source` 2 s after the west node, on which alice calls the action "start".
   void run_during_overlap(const std::string& source) {
-    GetParam() ? start_with_script("nimbara.on_timer('timer', function() end)") : start_cluster();
+    GetParam()
+        ? start_with_script("nimbara.on_timer('timer', type) nimbara.on_create('sign', type)")
+        : start_cluster();
     east_host_.background_delay = {2s, 2s};
     reload_script(
         "local function record(name) return function() nimbara.emit_event(name) end end " + source);
@@ -60,6 +62,13 @@ TEST_P(ScriptOverlapTest, ClaimWaitsForTheScriptsThatMadeIt) {
       nimbara.claim_key(nimbara.create_object('sign', {position = {x = 800, y = 100}}), 'key')
     end))");
   EXPECT_THAT(collect_event_names(), ElementsAre("claim"));
+}
+
+TEST_P(ScriptOverlapTest, NewObjectWaitsForTheScriptsThatCreatedIt) {
+  run_during_overlap(R"(
+    nimbara.on_create('sign', record('create'))
+    nimbara.define_action('start', function() nimbara.create_object('sign', {position = {x = 800, y = 100}}) end))");
+  EXPECT_THAT(collect_event_names(), ElementsAre("create"));
 }
 
 TEST_P(ScriptOverlapTest, ZoneOfLaterScriptsIsEnteredOnce) {

@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "authority/authority.h"
+#include "game/objects.h"
 #include "tests/support/error_matchers.h"
 
 namespace nimbara::world {
@@ -197,6 +198,26 @@ TEST_F(ChangePlannerTest, MigrationsOfADefinitionWithoutTheirListCannotBeRemoved
                 throws_error_containing("define_migration(\"car\", 2) was removed"));
     EXPECT_TRUE(plan_change(complete_world, saved));
   }
+}
+
+TEST_F(ChangePlannerTest, NewObjectsWaitForTheScriptsOfTheirEdit) {
+  const auto get_required_version = [](const proto::ObjectData& data) {
+    return game::get_server_state(data).script().definition_version();
+  };
+  apply_files();
+  files["scripts/main.lua"] = "-- first";
+  boost::replace_first(files["world.toml"], "balance = 500", "balance = 7");
+  files["world/bakery.toml"] = R"(
+    types.bakery.kind = "shop"
+    placements.bakery = { type = "bakery", position_m = [5, 5] })";
+  const proto::ChangeDefinition change = apply_files().change;
+  const std::uint64_t version = change.definition().version();
+  EXPECT_EQ(get_required_version(change.new_objects(0).data()), version);
+  EXPECT_EQ(get_required_version(change.definition().new_character()), version);
+  EXPECT_FALSE(plan_next_change());
+
+  files["scripts/main.lua"] = "-- second";
+  EXPECT_EQ(get_required_version(apply_files().change.definition().new_character()), version);
 }
 
 }  // namespace
