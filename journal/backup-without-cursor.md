@@ -17,3 +17,7 @@ a random one, each crash would use up one of the 16 cursors.
 
 **Cost.** One record per file and shard. After a kill, the logs grow to `--reader-log-size` until
 the backup runs again.
+
+**Wrong guess.** The cursor alone was not enough: the backup read 0.5 s of the log in 8 s. For each
+segment that it served, the replica opened every newer one, 1,100 in that run. It now finds the
+segment by binary search.

@@ -107,14 +107,21 @@ LogContents SegmentReader::scan_log() {
 std::optional<std::vector<EntryLocation>> SegmentReader::scan_committed_entries(
     LogIndex first_index) {
   const auto numbers = merge_numbered_files(file_system_, directories_, segment_extension);
-  // The log had no entry at first_index when this segment began, so no earlier one has its final
+  // The log had no entry at first_index when such a segment began, so no earlier one has its final
   // version.
-  Segment segment;
-  for (auto number = numbers.rbegin(); !segment.file || segment.header.last_index >= first_index;
-       ++number) {
-    if (number == numbers.rend()) return std::nullopt;
-    segment = open_segment(*number);
-  }
+  const auto starts_before_entry = [&](std::uint64_t number) {
+    try {
+      return open_segment(number).header.last_index < first_index;
+    } catch (const DamageError&) {
+      return true;  // It is opened again if the entry needs it.
+    }
+  };
+  auto number = std::reverse_iterator(std::ranges::partition_point(numbers, starts_before_entry));
+  // After a truncation, a segment may start below its predecessor.
+  if (number == numbers.rend())
+    number = std::find_if(numbers.rbegin(), number, starts_before_entry);
+  if (number == numbers.rend()) return std::nullopt;
+  Segment segment = open_segment(*number);
   LogContents contents;
   contents.base_index = contents.last_index = segment.header.last_index;
   while (contents.commit_index < first_index) {
