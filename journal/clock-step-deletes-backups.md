@@ -10,7 +10,7 @@ samples were deleted.
 **Fix.** They are measured from the earlier of that time and the reader's own clock. A file with a
 future time does not end the search for obsolete files.
 
-**Test.** `IndexerTest.KeepsMovementWhileTheLeadersClockIsFarAhead`. The backup uses the same
-function, and was checked on real processes.
+**Test.** `IndexerTest.KeepsMovementWhileTheLeadersClockIsFarAhead` and
+`BackupFileTest.PruningIgnoresAnEndTimeInTheFuture`.
 
 **Cost.** Data with a future time may be kept longer.

@@ -343,9 +343,8 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
     saved_time_us_ = file.complete_time_us;
     if (!is_full || !options_.continuous) return;
     spdlog::info("wrote a full backup up to {}", history::format_time(file.complete_time_us));
-    prune_backups(file_system_, output_,
-                  history::limit_to_present(file.manifest.end_time_us()) -
-                      to_microseconds(options_.continuous->retention));
+    prune_backups(file_system_, output_, file.manifest.end_time_us(),
+                  options_.continuous->retention);
   }
 
   [[nodiscard]] storage::Path make_next_path() {

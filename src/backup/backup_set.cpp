@@ -148,7 +148,8 @@ std::string describe_restorable_times(const std::vector<BackupChain>& chains) {
 }
 
 void prune_backups(storage::FileSystem& file_system, const storage::Path& directory,
-                   std::int64_t time_us) {
+                   std::int64_t end_time_us, Duration retention) {
+  const std::int64_t time_us = history::limit_to_present(end_time_us) - to_microseconds(retention);
   const std::vector<storage::Path> paths = list_files(file_system, directory);
   const std::int64_t now_us = history::to_time_us(WallTime::clock::now());
   std::size_t obsolete_count = 0;

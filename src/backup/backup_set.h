@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "backup/backup_file.h"
+#include "core/time.h"
 
 namespace nimbara::backup {
 
@@ -31,8 +32,9 @@ struct BackupChain {
 // their errors.
 [[nodiscard]] std::string describe_restorable_times(const std::vector<BackupChain>& chains);
 
-// Removes the files of a continuous backup that no restore to `time_us` or later needs.
+// Removes the files of a continuous backup that no restore needs within `retention` before
+// `end_time_us`, or before the present if that is earlier.
 void prune_backups(storage::FileSystem& file_system, const storage::Path& directory,
-                   std::int64_t time_us);
+                   std::int64_t end_time_us, Duration retention);
 
 }  // namespace nimbara::backup

@@ -98,11 +98,19 @@ TEST_F(BackupFileTest, DamageRefusesOnlyTheTimesThatNeedTheFile) {
   EXPECT_EQ(select_full_file(to_time_us(8)), get_path(6));
 }
 
+TEST_F(BackupFileTest, PruningIgnoresAnEndTimeInTheFuture) {
+  const std::int64_t current_hour = WallTime::clock::now().time_since_epoch() / 1h;
+  write_file(1, true, current_hour - 2);
+  write_file(2, true, current_hour - 1);
+  prune_backups(file_system, directory.get_path(), to_time_us(current_hour + 200), 168h);
+  EXPECT_TRUE(exists(get_path(1)));
+}
+
 TEST_F(BackupFileTest, PruningKeepsTheChainOfTheOldestRetainedTime) {
   write_directory();
-  prune_backups(file_system, directory.get_path(), to_time_us(2));
+  prune_backups(file_system, directory.get_path(), to_time_us(9), 7h);
   EXPECT_TRUE(exists(get_path(1)));
-  prune_backups(file_system, directory.get_path(), to_time_us(4));
+  prune_backups(file_system, directory.get_path(), to_time_us(9), 5h);
   EXPECT_THAT(storage::list_numbered_files(file_system, directory.get_path(), backup_extension),
               testing::ElementsAre(4, 5, 6, 7));
 }
