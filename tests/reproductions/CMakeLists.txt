@@ -5,12 +5,18 @@ if(NIMBARA_SANITIZERS)
   return()
 endif()
 
+execute_process(COMMAND id -u OUTPUT_VARIABLE user_id OUTPUT_STRIP_TRAILING_WHITESPACE)
+
 # Adds a test for each script of `directory` and each of its variants. The remaining arguments are
 # those of run.js.
 function(add_reproductions suite directory)
   file(GLOB scripts CONFIGURE_DEPENDS ${directory}/*.js)
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${scripts})
   foreach(script ${scripts})
+    file(STRINGS ${script} root_line REGEX "^// Needs root")
+    if(root_line AND NOT user_id EQUAL 0)
+      continue()
+    endif()
     get_filename_component(name ${script} NAME_WE)
     file(STRINGS ${script} variant_line REGEX "^// Variants:")
     string(REGEX MATCHALL "--[a-z-]+" variants "${variant_line}")
