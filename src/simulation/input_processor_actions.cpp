@@ -333,9 +333,23 @@ bool InputProcessor::execute_action(ObjectId id, const proto::Input::Action& inp
     transaction.record_result(result,
                               std::min(input.acknowledged_sequence(), input.sequence() - 1));
   };
+  // The writer adds operations after the rule. If one is refused, the result is undone too.
+  const auto record_missing_result = [&] {
+    if (writer_.get_store().get(id).data->input().last_action_sequence() >= input.sequence())
+      return;
+    writer_.run_transaction(id, "", [&](game::Transaction& transaction) {
+      transaction.get_record().set_action_sequence(input.sequence());
+      const game::ParsedAction refused{.name = parsed.name,
+                                       .refusal = proto::RESULT_LIMIT_EXCEEDED};
+      record_result(transaction, game::run_action(transaction, refused));
+    });
+  };
   if (is_scripted && parsed.refusal == proto::RESULT_OK) {
     waits_.erase(id);
-    return scripts_.run_action(id, input, parsed, get_priority_advance(id), record_result);
+    if (!scripts_.run_action(id, input, parsed, get_priority_advance(id), record_result))
+      return false;
+    record_missing_result();
+    return true;
   }
   std::set<ObjectId> stopped_root_ids;
   const auto rule = [&](game::Transaction& transaction) {
@@ -349,6 +363,7 @@ bool InputProcessor::execute_action(ObjectId id, const proto::Input::Action& inp
     update_wait(id, parsed).pin.stopped_root_ids.merge(stopped_root_ids);
     return false;
   }
+  record_missing_result();
   waits_.erase(id);
   return true;
 }
