@@ -14,7 +14,11 @@ token of a resumption only names the account.
 of each client whose decoder drops unknown fields. Checking the expiry at a resumption would end
 sessions at a gateway crash.
 
-**Test.** `SessionProofTest.ResumedSessionHasTheRightsOfItsLogin`.
+**First attempt.** It refused every proof without the HMAC. An independent model tester showed that the
+upgrade from 0.3.0 then ended every session. Such a proof now needs a token that could log in, and
+takes its rights. A session of 0.3.0 whose token has expired still ends at the upgrade: nothing records its rights.
+
+**Tests.** `SessionProofTest.ResumedSessionHasTheRightsOfItsLogin` and `UnsignedProofOfTheSavedLoginResumesWithACurrentToken`.
 
 **Cost.** One more HMAC per `hello`. Two logins of one account that race for the same epoch get
 the same nonce with a probability of 2^-24, instead of 2^-63.

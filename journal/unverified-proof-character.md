@@ -6,7 +6,7 @@
 the gateway's two probe topics, a client could hide a silent leader from that gateway.
 
 **Fix.** The proof's HMAC covers the character ([resumed-session-rights.md](resumed-session-rights.md)),
-so an id that no gateway issued is refused at `hello`. Refusing only the two ids would have left every
+so an id that no gateway issued is ignored. Refusing only the two ids would have left every
 other topic.
 
-**Test.** `SessionProofTest.RefusesAStandbyWithAnyAlteredField`. **Cost:** none.
+**Test.** `ClaimedCharacterTest.DoesNotHideASilentLeader`. **Cost:** none.

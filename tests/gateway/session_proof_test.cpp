@@ -1,6 +1,9 @@
-// Only a proof that a gateway has issued resumes a session, and it has the rights of its login.
+// Only a valid proof resumes a session, and it has the rights of its login.
+#include "gateway/session/session_proof.h"
+
 #include <jwt/jwt.hpp>
 
+#include "tests/gateway/district_fixture.h"
 #include "tests/gateway/scripted_client.h"
 
 namespace nimbara {
@@ -66,18 +69,18 @@ TEST_F(SessionProofTest, TokenWithStartTimeSurvivesAGatewayCrash) {
   EXPECT_EQ(player.result_sequences.size(), 1U);
 }
 
-TEST_F(SessionProofTest, RefusesAStandbyWithAnyAlteredField) {
+TEST_F(SessionProofTest, RefusesAnExpiredTokenWithAnyAlteredField) {
   const proto::SessionProof proof = log_in_with_token(make_token("ada"));
-  EXPECT_TRUE(
-      start_script({make_standby_hello(make_token("ada"), proof)}).last_message.has_heartbeat());
+  EXPECT_TRUE(start_script({make_standby_hello(make_token("ada", -1s), proof)})
+                  .last_message.has_heartbeat());
   std::vector<proto::SessionProof> altered_proofs(4, proof);
   altered_proofs[0].set_login_epoch(proof.login_epoch() + 1);
   altered_proofs[1].set_login_nonce(proof.login_nonce() ^ 2U);
   altered_proofs[2].set_login_nonce(proof.login_nonce() ^ (std::uint64_t{3} << 62U));
-  altered_proofs[3].set_character(UINT64_MAX);  // A probe topic of LogMonitor.
-  std::vector<std::string> hellos{make_standby_hello(make_token("bob"), proof)};
+  altered_proofs[3].set_character(7);
+  std::vector<std::string> hellos{make_standby_hello(make_token("bob", -1s), proof)};
   for (const proto::SessionProof& altered : altered_proofs)
-    hellos.push_back(make_standby_hello(make_token("ada"), altered));
+    hellos.push_back(make_standby_hello(make_token("ada", -1s), altered));
   for (const std::string& hello : hellos)
     EXPECT_EQ(start_script({hello}).last_message.close().reason(), Close::REASON_TOKEN_REJECTED);
 }
@@ -92,6 +95,56 @@ TEST_F(SessionProofTest, EndedSessionHoldsFewConnectionsAndDisplacesNoLaterOne) 
     standby = &start_script({make_standby_hello(make_token("ada", -1s), ended_proof)});
   EXPECT_EQ(std::ranges::count(standbys, false, &ScriptedClient::is_disconnected), 7);
   EXPECT_EQ(player.events.size(), event_count);
+}
+
+TEST_F(SessionProofTest, UnsignedProofOfTheSavedLoginResumesWithACurrentToken) {
+  proto::SessionProof proof = log_in_with_token(make_token("ada"));
+  proof.set_login_nonce(7);
+  get_log().edit_object(character_, [](Object& /*object*/, proto::ObjectData& data) {
+    data.mutable_input()->set_login_nonce(7);
+  });
+  cluster_.run_for(200ms);
+  proto::ToGateway activation;
+  activation.mutable_activate();
+  const ScriptedClient& client =
+      start_script({make_standby_hello(make_token("ada"), proof), activation.SerializeAsString()});
+  cluster_.run_for(300ms);
+  EXPECT_GT(client.frame_count, 0);
+}
+
+using ClaimedCharacterTest = DistrictFixture;
+
+// LogMonitor probes the leader with these ids, and a topic that a session holds is always ready.
+TEST_F(ClaimedCharacterTest, DoesNotHideASilentLeader) {
+  const SimulatedHost& gateway_host = add_gateway();
+  cluster_.run_for(2s);
+  proto::ToGateway activation;
+  activation.mutable_activate();
+  const auto connect = [&](const proto::SessionProof& proof, bool is_active) -> ScriptedClient& {
+    proto::ToGateway hello;
+    hello.mutable_hello()->set_protocol_version(client_protocol_version);
+    hello.mutable_hello()->set_token(make_token("ada"));
+    *hello.mutable_hello()->mutable_session() = proof;
+    std::vector<std::string> messages{hello.SerializeAsString()};
+    if (is_active) messages.push_back(activation.SerializeAsString());
+    SimulatedHost& host =
+        cluster_.add_host("script:" + std::to_string(proof.character()), Role::player);
+    host.start([=](Environment& environment) {
+      return std::make_unique<ScriptedClient>(environment, messages);
+    });
+    cluster_.run_for(200ms);
+    return *host.get_process<ScriptedClient>();
+  };
+  for (const std::uint64_t id : {UINT64_MAX, UINT64_MAX - 1}) {
+    proto::SessionProof proof;
+    proof.set_character(id);
+    connect(proof, /*is_active=*/true);
+  }
+  cluster_.get_network().block(log_host_, gateway_host);
+  cluster_.run_for(500ms);
+  const ScriptedClient& standby =
+      connect(gateway::sign_session_proof({"ada"}, {}, 1, 0, secret), /*is_active=*/false);
+  EXPECT_GT(standby.last_message.heartbeat().log_silence_ms(), 300U);
 }
 
 }  // namespace

@@ -124,7 +124,6 @@ void PlayerConnection::handle_hello(const proto::ToGateway::Hello& hello, Instan
     advice_mode_ = hello.accepts_redirect() ? AdviceMode::redirect : AdviceMode::advice;
   }
   if (hello.redundancy_key() != 0) return accept_offer(hello.redundancy_key(), claims.account, now);
-  if (hello.has_session()) proof_ = hello.session();
   register_connection(claims.account);
   if (channel_.is_closed()) return;
   proof_ ? send_heartbeat(now) : start_session(claims, {}, now);
@@ -133,21 +132,23 @@ void PlayerConnection::handle_hello(const proto::ToGateway::Hello& hello, Instan
 std::optional<TokenClaims> PlayerConnection::authenticate_hello(
     const proto::ToGateway::Hello& hello) {
   const std::string& secret = context_.options.token_secret;
-  // A session outlives its token, so only a login checks the token's times.
-  const TokenVerdict verdict = verify_token(
-      hello.token(), secret,
-      hello.has_session() ? std::nullopt : std::optional(context_.environment.get_wall_time()));
-  if (const auto* error = std::get_if<TokenError>(&verdict)) {
-    channel_.close_connection(CloseMessage::REASON_TOKEN_REJECTED, error->reason);
-    return std::nullopt;
+  if (hello.has_session()) {
+    // A session outlives its token, which then only names the account.
+    const TokenVerdict identity = verify_token(hello.token(), secret, std::nullopt);
+    const auto* token = std::get_if<TokenClaims>(&identity);
+    auto claims = token ? verify_session_proof(hello.session(), *token, secret) : std::nullopt;
+    is_proof_unsigned_ = !claims;
+    proof_.emplace(hello.session()).set_character(claims ? hello.session().character() : 0);
+    if (claims) return claims;
   }
-  if (!hello.has_session()) return std::get<TokenClaims>(verdict);
-  auto claims = verify_session_proof(hello.session(), std::get<TokenClaims>(verdict), secret);
-  if (!claims) {
-    channel_.close_connection(CloseMessage::REASON_TOKEN_REJECTED,
-                              "no gateway has issued the session proof to the account");
-  }
-  return claims;
+  // A proof that `secret` has not signed needs a token that could log in, so it gains nothing. The
+  // activation compares it with the saved login.
+  const TokenVerdict verdict =
+      verify_token(hello.token(), secret, context_.environment.get_wall_time());
+  if (const auto* claims = std::get_if<TokenClaims>(&verdict)) return *claims;
+  channel_.close_connection(CloseMessage::REASON_TOKEN_REJECTED,
+                            std::get<TokenError>(verdict).reason);
+  return std::nullopt;
 }
 
 // A standby's proof is not compared with the log, so it may be that of an ended session or of a
@@ -169,6 +170,7 @@ void PlayerConnection::register_connection(const std::string& account) {
 
 // A login that is not saved yet will have a higher epoch than any other.
 std::uint64_t PlayerConnection::get_login_epoch() const {
+  if (is_proof_unsigned_) return 0;
   const std::optional<proto::SessionProof>& proof = session_ ? session_->get_proof() : proof_;
   return proof ? proof->login_epoch() : UINT64_MAX;
 }

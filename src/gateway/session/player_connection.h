@@ -31,7 +31,7 @@ class PlayerConnection {
  private:
   void dispatch_message(const proto::ToGateway& message, Instant now);
   void handle_hello(const proto::ToGateway::Hello& hello, Instant now);
-  // Closes the channel and returns nothing if the token or the session proof is invalid.
+  // Sets proof_. Closes the channel and returns nothing if it refuses `hello`.
   [[nodiscard]] std::optional<TokenClaims> authenticate_hello(const proto::ToGateway::Hello& hello);
   // Closes one connection of `account`, possibly this one, if it then has too many.
   void register_connection(const std::string& account);
@@ -53,6 +53,7 @@ class PlayerConnection {
   RateLimiter deactivation_limiter_;
   std::optional<TokenClaims> claims_;
   std::optional<proto::SessionProof> proof_;
+  bool is_proof_unsigned_ = false;
   AdviceMode advice_mode_ = AdviceMode::none;
   std::optional<ShardId> pinged_shard_;
   std::optional<PlayerSession> session_;
