@@ -18,3 +18,7 @@ generation.
 
 **Cost.** New ids take about 2 more bytes as varints. Each restore uses 4% of the remaining ids on
 average. Two restores of one backup differ only with high probability.
+
+**Later find.** An independent model tester of this fix showed that the ids of staff operations
+repeated too. The restore logs itself with the time in milliseconds as its id
+(`OperationGetsNoIdOfALostOne`).

@@ -23,3 +23,11 @@ s later.
 
 **Mistake.** At first `--no-history` also omitted the sequences, so an old cursor got every restored
 entry again. `tests/console/backup_test.js` showed it.
+
+**Later finds.** An independent model tester of this fix found three more. A damaged or moved
+history database ended the backup; it now counts as absent (`UnreadableHistoryStopsNoBackup`). A
+return's mark named a sequence that the restore had replaced, so a later return took another
+victim's goods; the tracer now resolves the mark's id
+(`FindsAReturnedTransferWhoseSequenceARestoreHasRaised`). A webhook that was newer than the full
+file skipped its undelivered entries; each file now has the cursors
+(`WebhookThatIsNewerThanTheFullFileKeepsItsCursor`).

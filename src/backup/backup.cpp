@@ -144,7 +144,7 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
         }
         break;
       case Phase::copying_history:
-        if (history_ && !history_->is_copied()) break;
+        if (is_copying_history()) break;
         if (history_ && history_->write_next_block(full_->writer)) return now;
         history_.reset();
         if (is_awaiting_console(now)) break;
@@ -188,6 +188,18 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
         break;
     }
     return now + step_interval;
+  }
+
+  // Once the backup runs, the loss of the history must not end that of the world.
+  [[nodiscard]] bool is_copying_history() {
+    try {
+      return history_ && !history_->is_copied();
+    } catch (const std::runtime_error& error) {
+      if (!saved_time_us_) throw;
+      spdlog::error("{}; the next full file has no history", error.what());
+      history_.reset();
+      return false;
+    }
   }
 
   // An outcome that precedes the file's states can't be recomputed from it, so the console must

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "console/database.h"
+#include "history/time_text.h"
 #include "storage/files.h"
 
 namespace nimbara::backup {
@@ -145,6 +146,18 @@ void ConsoleImporter::roll_back_operations(const history::CityState& state) {
           "UPDATE operations SET result = NULL, is_accepted = 1 WHERE result != 'ROLLED_BACK' AND "
           "(actor, action_sequence) IN (SELECT value ->> 0, value ->> 1 FROM json_each(?))")
       .run(commands.dump());
+}
+
+void ConsoleImporter::skip_operation_ids() {
+  if (!fs::exists(database_file_)) return;
+  // A console saves less than one operation per millisecond on average.
+  Database(database_file_, Database::Access::create)
+      .prepare(
+          "INSERT INTO operations (id, time_us, staff_name, command, arguments, result) "
+          "SELECT max(coalesce(max(id), 0) + 1, ?1 / 1000), ?1, 'local:restore', 'restore', '{}', "
+          "'OK' "
+          "FROM operations")
+      .run(history::to_time_us(WallTime::clock::now()));
 }
 
 std::optional<std::vector<console::Member>> ConsoleImporter::read_members(

@@ -56,6 +56,8 @@ class ConsoleImporter {
   // Gives each operation whose action is not in `state` the result ROLLED_BACK, and frees its key.
   // A command that `state` has yet to execute becomes pending, since its outcome may now differ.
   void roll_back_operations(const history::CityState& state);
+  // Logs the restore with an id above all that the original console can have assigned.
+  void skip_operation_ids();
   // Returns the members that `file` has, if it has the database. Changes nothing.
   [[nodiscard]] std::optional<std::vector<console::Member>> read_members(const BackupReader& file);
 

@@ -1,5 +1,6 @@
 #include "backup/history_order.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -32,6 +33,10 @@ void export_rows(Database& database, std::int64_t after_sequence, BackupWriter& 
     row.set_ordinal(rows.get_integer(3));
     if (order.rows_size() == max_block_row_count) writer.add_order(std::exchange(order, {}));
   }
+  for (auto webhooks = database.prepare("SELECT name, sequence FROM webhooks"); webhooks.step();) {
+    (*order.mutable_webhook_cursors())[webhooks.get_bytes(0)] =
+        webhooks.get_integer<std::uint64_t>(1);
+  }
   const std::int64_t last_shard = database.query_integer("SELECT max(shard) FROM shards");
   for (int shard = 0; shard <= last_shard; ++shard) {
     order.add_ordered_indexes(to_number(read_log_index(database, shard)));
@@ -43,42 +48,57 @@ void export_rows(Database& database, std::int64_t after_sequence, BackupWriter& 
 
 OrderExporter::OrderExporter(storage::Path database_file, std::uint64_t log_id)
     : database_file_(std::move(database_file)), log_id_(log_id) {
-  if (std::optional<Database> database = open_database()) position_ = read_end(*database);
+  read_database([&](Database& database) { position_ = read_end(database); });
 }
 
 bool OrderExporter::is_history_behind(const proto::BackupManifest& manifest) const {
-  std::optional<Database> database = open_database();
-  for (int shard = 0; database && shard < manifest.shards_size(); ++shard) {
-    if (read_log_index(*database, shard) < LogIndex{manifest.shards(shard).end_index()})
-      return true;
-  }
-  return false;
+  bool is_behind = false;
+  read_database([&](Database& database) {
+    for (int shard = 0; shard < manifest.shards_size(); ++shard) {
+      is_behind |= read_log_index(database, shard) < LogIndex{manifest.shards(shard).end_index()};
+    }
+  });
+  return is_behind;
 }
 
 bool OrderExporter::export_order(BackupWriter& writer) {
-  std::optional<Database> database = open_database();
-  const Position start = std::exchange(position_, database ? read_end(*database) : Position());
-  if (position_.inode != start.inode || position_.gap_count != start.gap_count ||
-      position_.sequence < start.sequence) {
-    proto::BackupBlock::HistoryOrder order;
-    order.set_is_interrupted(true);
-    writer.add_order(std::move(order));
-    return false;
-  }
-  if (database) export_rows(*database, start.sequence, writer);
-  return true;
+  const Position start = std::exchange(position_, {});
+  bool is_continued = false;
+  const bool is_readable = read_database([&](Database& database) {
+    position_ = read_end(database);
+    if (position_.inode != start.inode || position_.gap_count != start.gap_count ||
+        position_.sequence < start.sequence) {
+      return;
+    }
+    export_rows(database, start.sequence, writer);
+    is_continued = true;
+  });
+  if (is_continued) return true;
+  proto::BackupBlock::HistoryOrder order;
+  order.set_is_interrupted(true);
+  writer.add_order(std::move(order));
+  return !is_readable;
 }
 
-std::optional<Database> OrderExporter::open_database() const {
-  if (!std::filesystem::exists(database_file_) ||
-      Database(database_file_, Database::Access::read).query_integer("PRAGMA user_version") == 0) {
-    return std::nullopt;
+bool OrderExporter::read_database(const std::function<void(Database&)>& read) const {
+  try {
+    if (!std::filesystem::exists(database_file_) ||
+        Database(database_file_, Database::Access::read).query_integer("PRAGMA user_version") ==
+            0) {
+      return false;
+    }
+    Database database = history::open_for_reading(database_file_);
+    const auto log_id = static_cast<std::uint64_t>(
+        database.query_integer("SELECT log_id FROM shards WHERE shard = 0"));
+    if (log_id != 0 && log_id != log_id_) return false;
+    read(database);
+    return true;
+  } catch (const storage::IoError&) {
+    throw;  // Of the backup file.
+  } catch (const std::runtime_error& error) {
+    spdlog::error("{}; the backup continues without the history's sequences", error.what());
+    return false;
   }
-  Database database = history::open_for_reading(database_file_);
-  const auto log_id = static_cast<std::uint64_t>(
-      database.query_integer("SELECT log_id FROM shards WHERE shard = 0"));
-  if (log_id != 0 && log_id != log_id_) return std::nullopt;
-  return database;
 }
 
 OrderExporter::Position OrderExporter::read_end(Database& database) const {
@@ -154,6 +174,10 @@ void OrderImporter::read_next_file() {
 }
 
 void OrderImporter::add_rows(const proto::BackupBlock::HistoryOrder& order) {
+  for (const auto& [name, sequence] : order.webhook_cursors()) {
+    std::ignore = writer_.register_webhook(name);
+    writer_.set_webhook_cursor(name, sequence);
+  }
   for (const proto::BackupBlock::HistoryOrder::Row& row : order.rows()) {
     if (row.sequence() <= last_read_sequence_ || row.shard() >= shards_.size()) continue;
     last_read_sequence_ = row.sequence();

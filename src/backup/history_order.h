@@ -10,7 +10,7 @@
 
 namespace nimbara::backup {
 
-// A position in the history database, which need not exist.
+// A position in the history database, which counts as absent if it is unreadable.
 class OrderExporter {
  public:
   // Starts at the database's end. One whose shard 0 has another log than `log_id` counts as absent.
@@ -18,8 +18,8 @@ class OrderExporter {
 
   // Returns whether the database exists and is behind the end of `manifest`.
   [[nodiscard]] bool is_history_behind(const proto::BackupManifest& manifest) const;
-  // Adds the sequences from the position on, and advances it. Returns false, and adds a mark
-  // instead, if the database was created or replaced or has got a gap.
+  // Adds the sequences from the position on, and advances it. Adds a mark instead if the database
+  // was created, replaced or lost, or has got a gap. Returns false if it then needs a new copy.
   [[nodiscard]] bool export_order(BackupWriter& writer);
 
  private:
@@ -29,7 +29,8 @@ class OrderExporter {
     std::int64_t sequence = 0;
   };
 
-  [[nodiscard]] std::optional<history::Database> open_database() const;
+  // Returns whether `read` has completed.
+  bool read_database(const std::function<void(history::Database&)>& read) const;
   [[nodiscard]] Position read_end(history::Database& database) const;
 
   storage::Path database_file_;

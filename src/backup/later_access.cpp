@@ -106,13 +106,15 @@ AccessRestrictions find_later_restrictions(const std::vector<BackupChain>& chain
   AccessTable restricted = restored;
   const std::vector<ClusterFiles> clusters = list_clusters(chains, cut);
   for (const ClusterFiles& cluster : clusters) {
-    const std::optional<AccessTable> earlier =
+    std::optional<AccessTable> earlier =
         &cluster == &clusters.front()
             ? restored
             : read_first_access(cluster.chains, /*includes_increments=*/false);
     const auto later =
         read_first_access(cluster.chains | std::views::reverse, /*includes_increments=*/true);
     if (!earlier || !later) continue;
+    // A ban is no missing grant, so it counts even if it precedes the cluster's first file.
+    for (auto& [key, access] : *earlier) access.clear_ban_expiry_wall_time_us();
     for (const auto& [key, restriction] : find_restrictions(*earlier, *later, now_us)) {
       restriction.restrict_access(restricted[key]);
     }

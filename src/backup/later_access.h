@@ -1,7 +1,7 @@
 // The access that the files after a restore's cut have withdrawn.
 //
 // A directory may go on with the files of a restored cluster. That cluster lacks what was granted
-// after its own cut, so only a change between two files of one cluster is a withdrawal.
+// after its own cut, so a missing grant is a withdrawal only between two files of one cluster.
 #pragma once
 
 #include "backup/backup_set.h"

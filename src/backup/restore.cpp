@@ -98,6 +98,7 @@ RestoreResult replay_chain(const std::vector<BackupReader>& chain,
   indexer.redirect_entries({});
   order.skip_original_sequences();
   console.roll_back_operations(state);
+  console.skip_operation_ids();
 
   for (ShardId shard{}; to_number(shard) < state.get_shards().size();
        shard = get_successor(shard)) {

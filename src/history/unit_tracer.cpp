@@ -60,14 +60,6 @@ bool removes_units(const Entry& entry) {
   return entry.name == "transfer.units" || (entry.name == "transfer.mint" && entry.quantity < 0);
 }
 
-// Whether `entry` hands its item to a player from whom a return of `transfer` must not take it.
-bool ends_loss(const Entry& entry, const Entry& transfer, ObjectId owner) {
-  if (entry.name == "transfer.send" || entry.name == "transfer.refuse") return false;
-  const std::optional<ReturnMark> mark = find_return_mark(entry);
-  return entry.destination_root.id == owner ||
-         (entry.name == "transfer.deliver" && mark && mark->sequence <= transfer.sequence);
-}
-
 }  // namespace
 
 UnitRange get_lost_units(const Entry& transfer, ObjectId owner) {
@@ -150,10 +142,34 @@ UnitTracer::Stacks UnitTracer::trace_units(const Entry& transfer, ObjectId owner
   return stacks;
 }
 
+bool UnitTracer::ends_loss(const Entry& entry, const Entry& transfer, ObjectId owner) {
+  if (entry.name == "transfer.send" || entry.name == "transfer.refuse") return false;
+  const std::optional<ReturnMark> mark = resolve_return_mark(entry);
+  return entry.destination_root.id == owner ||
+         (entry.name == "transfer.deliver" && mark && mark->sequence <= transfer.sequence);
+}
+
+std::optional<ReturnMark> UnitTracer::resolve_return_mark(const Entry& entry) {
+  std::optional<ReturnMark> mark = find_return_mark(entry);
+  if (!mark) return mark;
+  const auto [known, is_new] = marked_sequences_.try_emplace(mark->id, mark->sequence);
+  if (is_new) {
+    // The last condition is get_entry_id. The first row usually matches.
+    Statement row = database_.prepare(
+        "SELECT sequence FROM entries WHERE sequence BETWEEN ? AND ? AND "
+        "printf('%016x-%d-%s%d', log_id, log_index, iif(ordinal < 0, 'o', 'e'), abs(ordinal)) = ?");
+    if (row.bind(mark->sequence, entry.sequence, mark->id).step()) {
+      known->second = row.get_integer<std::uint64_t>(0);
+    }
+  }
+  mark->sequence = known->second;
+  return mark;
+}
+
 // A return's units may have left the stack after it was planned. It then took the first others.
 UnitTracer::Ranges UnitTracer::select_removed_units(const Entry& entry, int depth) {
   const std::int64_t quantity = std::abs(entry.quantity);
-  const std::optional<ReturnMark> mark = find_return_mark(entry);
+  const std::optional<ReturnMark> mark = resolve_return_mark(entry);
   const std::optional<Entry> transfer = mark ? find_entry(mark->sequence) : std::nullopt;
   if (!transfer || get_entry_id(*transfer) != mark->id) return {{0, quantity}};
   if (const auto known = returned_units_.find(entry.sequence); known != returned_units_.end()) {

@@ -45,6 +45,10 @@ class UnitTracer {
   // Returns where the units are before the entry `end_sequence`.
   [[nodiscard]] Stacks trace_units(const Entry& transfer, ObjectId owner,
                                    std::uint64_t end_sequence, int depth);
+  // Whether `entry` hands its item to a player from whom a return of `transfer` must not take it.
+  [[nodiscard]] bool ends_loss(const Entry& entry, const Entry& transfer, ObjectId owner);
+  // Returns the entry's mark with the present sequence of its transfer, which a restore may raise.
+  [[nodiscard]] std::optional<ReturnMark> resolve_return_mark(const Entry& entry);
   // Returns the units that `entry` takes from its stack.
   [[nodiscard]] Ranges select_removed_units(const Entry& entry, int depth);
 
@@ -52,6 +56,7 @@ class UnitTracer {
   Statement select_entry_;
   Statement select_next_sequence_;
   std::map<std::uint64_t, Ranges> returned_units_;  // Results of select_removed_units by sequence.
+  std::map<std::string, std::uint64_t> marked_sequences_;  // By entry id.
   std::size_t read_entry_count_ = 0;
 };
 

@@ -112,6 +112,18 @@ TEST_F(UnitTracerTest, AHolderUsesUpItsEarlierUnitsFirst) {
               ElementsAre(Pair(get_stack(thief), 1), Pair(get_stack(buyer), 1)));
 }
 
+TEST_F(UnitTracerTest, FindsAReturnedTransferWhoseSequenceARestoreHasRaised) {
+  mint_units(ada, 2);
+  mint_units(bob, 2);
+  const std::uint64_t first_theft = give_units(ada, thief, 2);
+  const Units units = get_first_units(bob, 2);
+  const std::uint64_t second_theft = move_units(bob, thief, units);
+  move_units(thief, bob, units,
+             format_return_mark({get_entry_id(read_entry(second_theft)), second_theft - 1, bob}));
+
+  EXPECT_THAT(locate_units(first_theft, ada), ElementsAre(Pair(get_stack(thief), 2)));
+}
+
 TEST_F(UnitTracerTest, AgreesWithUnitIdsUnderRandomTransfersAndReturns) {
   struct Loss {
     std::uint64_t sequence = 0;

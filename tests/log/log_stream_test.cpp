@@ -112,6 +112,15 @@ TEST(LogStreamTest, SkipsToAStateOnlyAfterEveryReplicaHasTrimmedTheEntry) {
   EXPECT_FALSE(read_log(cluster, host, {}).at(0).is_state);
 
   cluster.replicas[2].host->kill();  // The only one with an archive.
+  host.start([](Environment& environment) {
+    return std::make_unique<ReaderProcess>(environment, LogIndex{});
+  });
+  EXPECT_FALSE(cluster.simulation.run_until(
+      [&] { return !host.get_process<ReaderProcess>()->elements.empty(); }, 120s));
+  host.kill();
+
+  cluster.replicas[2].options.storage.archive_directory.clear();
+  cluster.start_replica(cluster.replicas[2]);
   const history::StreamElement element = read_log(cluster, host, {}).at(0);
   ASSERT_TRUE(element.is_state);
   EXPECT_NE(Authority(parse_shard_state(element.bytes, element.index)).find_key_owner("account:99"),

@@ -106,6 +106,16 @@ TEST_F(RestoredAccessTest, ClusterFromAnEarlierCutWithdrawsNothing) {
   EXPECT_THAT(list_restored_names(), ElementsAre("sam"));
 }
 
+TEST_F(RestoredAccessTest, KeepsABanFromBeforeTheFirstFileOfALaterCluster) {
+  write_full_file(1);
+  write_increment(3);
+  first_log_id = 20;
+  set_access("ban_expiry_wall_time_us: 7000000000000000");
+  write_full_file(10);
+
+  EXPECT_THAT(restore_backup(format_time(2)), HasSubstr("Kept the later ban of account:ada"));
+}
+
 TEST_F(RestoredAccessTest, KeepsTheWithdrawalsWithinALaterCluster) {
   add_member("sam");
   set_access("is_allowlisted: true");

@@ -1,4 +1,5 @@
 // An identifier keeps its meaning across a restore, or names nothing.
+#include "console/operation_log.h"
 #include "history/indexer.h"
 #include "tests/restore/restore_fixture.h"
 
@@ -112,6 +113,38 @@ TEST_F(RestoredIdentifierTest, DroppedEventsShiftNoSequence) {
 
   EXPECT_EQ(read_sequences("new/history", /*cursor=*/4), read_sequences("history", /*cursor=*/4));
   EXPECT_EQ(open_history("new/history").read_dropped_events(ObjectId{1}).size(), 1);
+}
+
+TEST_F(RestoredIdentifierTest, WebhookThatIsNewerThanTheFullFileKeepsItsCursor) {
+  ASSERT_EQ(indexer.get_writer().register_webhook("shop"), 4);
+  index_records({1, 1, 0});
+  write_file(/*is_full=*/false);
+
+  restore_backup();
+
+  history::HistoryWriter writer(history::get_database_file(get_path("new/history")));
+  EXPECT_EQ(writer.register_webhook("shop"), 4);
+}
+
+TEST_F(RestoredIdentifierTest, UnreadableHistoryStopsNoBackup) {
+  std::ofstream(get_path("damaged.sqlite")) << std::string(4'096, 'x');
+  order.emplace(get_path("damaged.sqlite"), first_log_id);
+  write_file(/*is_full=*/false);
+
+  restore_backup();
+
+  EXPECT_EQ(read_sequences("new/history", /*cursor=*/16).size(), 12);
+}
+
+TEST_F(RestoredIdentifierTest, OperationGetsNoIdOfALostOne) {
+  console::OperationLog original(get_path("console"));
+  write_file(/*is_full=*/false);
+  std::int64_t lost_id = 0;
+  for (int count = 0; count < 3; ++count) lost_id = original.insert_operation({});
+
+  restore_backup();
+
+  EXPECT_GT(console::OperationLog(get_path("new/console")).insert_operation({}), lost_id);
 }
 
 TEST_F(RestoredIdentifierTest, NewIdsFollowThoseThatTheOriginalCityAllocatedLater) {
