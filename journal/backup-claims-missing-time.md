@@ -21,3 +21,6 @@ backups wrong.
 
 **Cost.** While a shard is down, later times are refused for `--at`; a restore to the end still has
 every record. Selecting the files reads the last ones once more.
+
+**Changed test.** `BackupTest.RestoresAnyTimeOfAContinuousBackup` took the same maximum as its end, and
+so sometimes asked for a time that is now refused. It computes the minimum from the replicas' logs.

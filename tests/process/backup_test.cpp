@@ -60,6 +60,20 @@ std::set<std::uint32_t> list_shards_with_cursor(const fs::path& backup_directory
   return shards;
 }
 
+// Returns the lowest time of the shards' last records in the file of `manifest` or before it.
+std::int64_t find_earliest_end_time_us(const std::vector<Dump>& dumps,
+                                       const proto::BackupManifest& manifest) {
+  std::vector<std::int64_t> times_us(dumps.size());
+  for (int shard = 0; shard < manifest.shards_size(); ++shard) {
+    for (const proto::DumpEntry& entry : dumps[shard]) {
+      if (entry.has_record() && entry.index() <= manifest.shards(shard).end_index()) {
+        times_us[shard] = entry.record().wall_time_us();
+      }
+    }
+  }
+  return std::ranges::min(times_us);
+}
+
 // A running cluster directory with its players.
 struct RunningCity {
   explicit RunningCity(const fs::path& root)
@@ -258,8 +272,9 @@ TEST_P(BackupTest, RestoresAnyTimeOfAContinuousBackup) {
   });
   ::kill(backup, SIGKILL);
   std::ignore = commands.wait_for_exit(backup);
-  const std::int64_t end_us = list_chains().back().files.back().get_manifest().end_time_us();
+  const proto::BackupManifest last_manifest = list_chains().back().files.back().get_manifest();
   const std::vector<Dump> dumps = stop_and_dump_old_city();
+  const std::int64_t end_us = find_earliest_end_time_us(dumps, last_manifest);
 
   // The times are those of records between the shards, if any, where a cut is easiest to get wrong.
   std::vector<std::int64_t> candidate_times_us;
