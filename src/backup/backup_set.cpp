@@ -83,7 +83,7 @@ std::vector<BackupChain> list_chains(storage::FileSystem& file_system, const sto
         throw storage::DamageError(path.string() + " continues a file that is missing");
       }
       chain.files.push_back(std::move(file));
-      chain.error.clear();
+      if (!chain.error.empty()) chain.skipped_errors.push_back(std::exchange(chain.error, {}));
     } catch (const storage::DamageError& error) {
       if (chains.back().error.empty()) chains.back().error = error.what();
     }
@@ -94,7 +94,7 @@ std::vector<BackupChain> list_chains(storage::FileSystem& file_system, const sto
     throw std::runtime_error(first_error.empty() ? source.string() + " has no backup file"
                                                  : first_error);
   }
-  if (!first_error.empty()) spdlog::warn("{}", first_error);
+  if (!first_error.empty()) chains.front().skipped_errors.push_back(first_error);
   return chains;
 }
 
@@ -142,6 +142,7 @@ std::string describe_restorable_times(const std::vector<BackupChain>& chains) {
                         : "  " + history::format_time(read_complete_time_us({files.data(), 1})));
   }
   for (const BackupChain& chain : chains) {
+    lines.insert(lines.end(), chain.skipped_errors.begin(), chain.skipped_errors.end());
     if (!chain.error.empty()) lines.push_back(chain.error);
   }
   return fmt::to_string(fmt::join(lines, "\n"));

@@ -61,7 +61,7 @@ void run_verify_backup(const VerifyBackupArguments& arguments) {
   const auto chains = backup::list_chains(file_system, arguments.source);
   for (const backup::BackupChain& chain : chains) {
     for (const backup::BackupReader& file : chain.files) file.read_blocks([](const auto&) {});
-    if (!chain.error.empty()) {
+    if (!chain.error.empty() || !chain.skipped_errors.empty()) {
       throw std::runtime_error("the backup is incomplete. It can restore:\n" +
                                backup::describe_restorable_times(chains));
     }

@@ -121,6 +121,20 @@ TEST_F(RestoredCutTest, AppliesTheCopyOfADefinitionOnlyWithItsOriginal) {
   EXPECT_THAT(count_restored_records(), ElementsAre(2, 2));
 }
 
+TEST_F(RestoredCutTest, VerificationNamesATruncatedFullFileThatNoRestoreNeeds) {
+  write_full_file(1);
+  write_increment(2);
+  const storage::Path path = write_file(/*is_full=*/true);
+  write_increment(3);
+  fs::resize_file(path, 100);
+
+  const CommandResult result = commands.run_nimbara({"verify-backup", get_path("backups")});
+
+  EXPECT_EQ(result.exit_code, 1);
+  EXPECT_THAT(result.output, HasSubstr(path.string() + " is damaged or truncated"));
+  EXPECT_THAT(restore_backup(), HasSubstr("as of " + format_time(3)));
+}
+
 TEST_F(RestoredCutTest, SignalLeavesNoFile) {
   write_full_file(1);
   // The signal is pending from the start, so the result does not depend on timing.
