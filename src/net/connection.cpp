@@ -4,6 +4,8 @@
 
 #include <boost/asio/connect.hpp>
 
+#include "net/host_resolver.h"
+
 namespace nimbara::net {
 namespace {
 
@@ -46,11 +48,7 @@ ErrorCode configure_socket(Socket& socket, const TcpLimits& limits) {
 }  // namespace
 
 Connection::Connection(const ConnectionSetup& setup, const TcpLimits& limits)
-    : socket_(setup.executor),
-      setup_(setup),
-      limits_(limits),
-      timer_(setup.executor),
-      resolver_(setup.executor) {
+    : socket_(setup.executor), setup_(setup), limits_(limits), timer_(setup.executor) {
   ++*setup_.open_connection_count;
 }
 
@@ -59,18 +57,20 @@ void Connection::dial(const Address& address) {
   const auto connect_handler = [this, address](const ErrorCode& error, const auto&...) {
     handle_tcp_connect(error, &address);
   };
-  // An IP address bypasses the resolver's thread, which a slow name server may occupy.
   ErrorCode parse_error;
   const auto ip_address = asio::ip::make_address(address.host, parse_error);
   if (!parse_error) {
     socket_.async_connect({ip_address, address.port}, make_handler(connect_handler));
     return;
   }
-  resolver_.async_resolve(
-      address.host, std::to_string(address.port),
-      make_handler([this, connect_handler, host = address.host](
-                       const ErrorCode& error, const tcp::resolver::results_type& endpoints) {
-        if (error) return fail("cannot resolve " + host + ": " + error.message(), true);
+  resolve_host(
+      setup_.executor, address.host,
+      make_handler([this, connect_handler, address](const ErrorCode& error, const auto& results) {
+        if (error) return fail("cannot resolve " + address.host + ": " + error.message(), true);
+        std::vector<tcp::endpoint> endpoints;
+        endpoints.reserve(results.size());
+        for (const asio::ip::address& result : results)
+          endpoints.emplace_back(result, address.port);
         asio::async_connect(socket_, endpoints, make_handler(connect_handler));
       }));
 }
@@ -130,7 +130,6 @@ void Connection::release_socket() {
   if (std::exchange(state_, State::closed) == State::closed) return;
   --*setup_.open_connection_count;
   timer_.cancel();
-  resolver_.cancel();
   release_transport();
   ErrorCode ignored_error;
   socket_.close(ignored_error);

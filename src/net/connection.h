@@ -103,7 +103,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Role peer_role_ = Role::player;
   TcpLimits limits_;
   Timer timer_;
-  asio::ip::basic_resolver<asio::ip::tcp, Executor> resolver_;
 };
 
 // Messages with a 4-byte big-endian length prefix, over mutually authenticated TLS.
