@@ -6,7 +6,6 @@
 #include <array>
 #include <numbers>
 
-#include "game/constants.h"
 #include "socket_client.h"
 #include "update_collector.h"
 
@@ -72,10 +71,6 @@ proto::Action parse_action(const char* json) {
   proto::Action action;
   const auto status = google::protobuf::util::JsonStringToMessage(json, &action);
   if (!status.ok()) throw std::runtime_error("action_json is not an Action: " + status.ToString());
-  if (action.ByteSizeLong() > game::max_action_byte_count) {
-    throw std::runtime_error(fmt::format("the action has {} bytes, above {}", action.ByteSizeLong(),
-                                         game::max_action_byte_count));
-  }
   return action;
 }
 

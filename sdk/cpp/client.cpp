@@ -4,6 +4,7 @@
 
 #include "core/check.h"
 #include "core/limits.h"
+#include "game/constants.h"
 #include "gateway_pair.h"
 #include "protocol/conversions.h"
 #include "view_table.h"
@@ -12,6 +13,14 @@ namespace nimbara {
 namespace {
 
 constexpr Duration logout_timeout = 5s;
+
+void check_action_size(const proto::Action& action) {
+  if (const std::size_t byte_count = action.ByteSizeLong();
+      byte_count > game::max_action_byte_count) {
+    throw std::runtime_error(
+        fmt::format("the action has {} bytes, above {}", byte_count, game::max_action_byte_count));
+  }
+}
 
 void apply_item_changes(const proto::ItemChanges& changes, std::vector<HeldItem>& items) {
   const auto find_position = [&](std::uint64_t id) {
@@ -54,7 +63,9 @@ class Client::Session final : private sdk::GatewayPair::Listener {
         observer_(observer),
         gateways_(environment, options_, *this),
         actions_(options_.backlog.actions.begin(), options_.backlog.actions.end()),
-        first_sequence_(options_.backlog.first_sequence) {}
+        first_sequence_(options_.backlog.first_sequence) {
+    std::ranges::for_each(actions_, check_action_size);
+  }
 
  private:
   friend class Client;
@@ -304,10 +315,15 @@ std::uint64_t Client::report_pose(const Pose& pose) {
 
 std::uint64_t Client::send_action(const proto::Action& action) {
   session_->check_login();
+  check_action_size(action);
   if (session_->actions_.size() >= session_->max_action_count_) return 0;
   session_->actions_.push_back(action);
   session_->send_new_actions();
   return session_->first_sequence_ + session_->actions_.size() - 1;
+}
+
+void Client::set_poll_interval(Duration interval) {
+  session_->gateways_.set_poll_interval(interval);
 }
 
 void Client::repeat_move() { session_->send_latest_move(); }

@@ -57,7 +57,7 @@ class Client final : public Process {
   // speed and collision allow. pose.velocity is ignored.
   std::uint64_t report_pose(const Pose& pose);
   // Returns the action's sequence. Actions beyond max_action_window wait in a queue. If that is
-  // full, it returns 0 and drops the action.
+  // full, it returns 0 and drops the action. Throws std::runtime_error above 16,384 bytes.
   std::uint64_t send_action(const proto::Action& action);
   // Sends the latest move, or an earlier action, again with its original sequence.
   void repeat_move();
@@ -69,6 +69,9 @@ class Client final : public Process {
   void logout();
   // Closes the connections without a logout, as a crash of the player's machine would.
   void abort_session();
+  // Tells the client that it gets its events only once per `interval`, which slows a gateway
+  // switch. SocketClient::poll calls it.
+  void set_poll_interval(Duration interval);
   // Returns the actions without a result, for ClientOptions::backlog of the next session.
   [[nodiscard]] ActionBacklog export_actions() const;
 

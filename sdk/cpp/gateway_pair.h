@@ -34,6 +34,7 @@ class GatewayPair {
   void send_message(proto::ToGateway message);
   // Final: nothing is dialled afterwards.
   void close_connections();
+  void set_poll_interval(Duration interval) { policy_.set_poll_interval(interval); }
 
   [[nodiscard]] std::uint64_t get_login_epoch() const { return proof_ ? proof_->login_epoch() : 0; }
   [[nodiscard]] std::string get_active_address() const { return get_address(active_); }

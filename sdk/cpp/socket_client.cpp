@@ -1,5 +1,7 @@
 #include "socket_client.h"
 
+#include <utility>
+
 #include "net/address.h"
 
 namespace nimbara {
@@ -27,6 +29,8 @@ SocketClient::SocketClient(ClientOptions options, ClientObserver& observer,
 SocketClient::~SocketClient() { host_.stop(); }
 
 void SocketClient::poll() {
+  const Instant now = host_.get_time();
+  client_.set_poll_interval(now - std::exchange(poll_time_, now));
   host_.request_poll();
   loop_.run_ready();
 }

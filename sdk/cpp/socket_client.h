@@ -26,6 +26,7 @@ class SocketClient {
   net::EventLoop loop_;
   net::Host& host_;
   Client client_;
+  Instant poll_time_ = host_.get_time();
 };
 
 }  // namespace nimbara

@@ -17,6 +17,10 @@ constexpr Duration min_switch_delay = 30ms;
 constexpr Duration max_switch_delay = 750ms;
 constexpr Duration max_recorded_gap = 2s;
 constexpr Duration gap_memory = 5s;
+// The last message, the suspicion, the probe, the switch delay (twice) and the activation each wait
+// for a poll. The longest timeout leaves time for that, so that a switch takes less than 5 s.
+constexpr int polls_per_switch = 6;
+constexpr Duration max_poll_interval = 500ms;
 // Gaps raise the timeout above this only after a switch or a late answer of the standby. Otherwise
 // a gateway that gets steadily slower would never time out.
 constexpr Duration max_jitter_timeout = 400ms;
@@ -125,7 +129,9 @@ Instant SwitchPolicy::probe_standby(const GatewayConnection& active, GatewayConn
 Instant SwitchPolicy::get_suspicion_time(const GatewayConnection& active, Instant now) const {
   const Instant start_time =
       std::min(active.get_receive_time(), active.get_progress_time() + max_healthy_log_silence);
-  const Duration limit = now < shared_fault_end_time_ ? Duration::max() : max_jitter_timeout;
+  const Duration max_timeout =
+      2 * max_recorded_gap - polls_per_switch * std::min(poll_interval_, max_poll_interval);
+  const Duration limit = now < shared_fault_end_time_ ? max_timeout : max_jitter_timeout;
   return start_time +
          std::max(silence_timeout_ - min_switch_delay, std::min(2 * longest_gap_, limit));
 }

@@ -18,6 +18,7 @@ class SwitchPolicy {
   // From when the client may follow the advice.
   [[nodiscard]] Instant get_move_time() const { return move_time_; }
 
+  void set_poll_interval(Duration interval) { poll_interval_ = interval; }
   void forget_standby();
   // Spreads the moves that one change of the advice causes.
   void delay_move();
@@ -57,6 +58,7 @@ class SwitchPolicy {
   Environment& environment_;
   GatewayChooser& chooser_;
   Duration silence_timeout_;
+  Duration poll_interval_{};
   StandbyState standby_;
   Instant move_time_;
   Instant rebalancing_time_;  // Of the next decision.
