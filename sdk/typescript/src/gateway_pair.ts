@@ -42,6 +42,20 @@ const CONNECT_TIMEOUT = 2000;
 const ABANDON_TIMEOUT = 15_000;
 const FAILURE_AVOIDANCE = 10_000;
 
+// In a hidden tab, Chromium runs a chain of timers only once per minute, and any other timer once
+// per second. A message task ends the chain. `callback` may therefore run after clearTimeout.
+function startUnnestedTimer(callback: () => void, delay: number) {
+  return setTimeout(() => {
+    if (!globalThis.document?.hidden) return callback();
+    const { port1, port2 } = new MessageChannel();
+    port1.onmessage = () => {
+      port1.close();
+      callback();
+    };
+    port2.postMessage(null);
+  }, delay);
+}
+
 export class GatewayPair implements SocketListener {
   readonly #options: PairOptions;
   readonly #listener: PairListener;
@@ -130,7 +144,7 @@ export class GatewayPair implements SocketListener {
       this.#timerTime = Infinity;
       this.checkConnections();
     };
-    this.#timer = setTimeout(handleTimeout, Math.max(0, Math.ceil(deadline - now)));
+    this.#timer = startUnnestedTimer(handleTimeout, Math.max(0, Math.ceil(deadline - now)));
   }
 
   #makeHello(redundancyKey?: bigint): Request {
