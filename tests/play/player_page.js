@@ -3,7 +3,7 @@ import { execFileSync } from "node:child_process";
 import { chromium } from "playwright-core";
 import { waitUntil } from "../typescript/local_city.js";
 
-const TIMEOUT_MS = 120_000;
+export const TIMEOUT_MS = 120_000;
 
 export function launchBrowser() {
   const executablePath = execFileSync("sh", ["-c", "command -v chromium"]).toString().trim();
@@ -20,7 +20,7 @@ export class PlayerPage {
     this.page.on("console", (message) => {
       if (message.text().includes("Content Security Policy")) this.errors.push(message.text());
     });
-    await this.page.goto(`${city.output.match(/^Play: (.*)$/m)[1]}?name=${name}`);
+    await this.page.goto(city.output.match(/^Play: (.*)$/m)[1] + (name ? `?name=${name}` : ""));
     await this.waitForText("#hints", "Walk");
     return this;
   }

@@ -39,8 +39,12 @@ export class LocalCity {
     this.gateways = this.output.match(/^Gateways: (.*)$/m)[1].split(" ");
   }
 
+  signalLauncher(signal) {
+    this.#launcher?.kill(signal);
+  }
+
   async stop() {
-    this.#launcher?.kill("SIGTERM");
+    for (const signal of ["SIGCONT", "SIGTERM"]) this.signalLauncher(signal);
     await this.#exit;
     fs.rmSync(this.directory, { recursive: true });
   }

@@ -47,7 +47,7 @@ export class Chat {
       if (!line) return;
       this.#submitLine(line).catch((error: Error) => addMessage("failure", `${line}: ${error.message}`));
     });
-    client.on("event", (event) => this.#showEvent(event));
+    client.on("event", (event) => this.showEvent(event));
     addMessage("muted", "Buy something, then press K and see that you still have it.");
   }
 
@@ -78,7 +78,7 @@ export class Chat {
     return actions.call(command, parseArguments(rest), target);
   }
 
-  #showEvent({ name, actor, payload, channel }: GameEvent): void {
+  showEvent({ name, actor, payload, channel }: GameEvent): void {
     const prefix = channel ? `[${channel}] ` : "";
     const fields = typeof payload === "object" && !Array.isArray(payload) ? payload : null;
     if (name !== "chat" || !fields) {

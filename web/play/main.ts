@@ -1,5 +1,5 @@
 // Logs a guest in, and runs the page. docs/play.md describes it.
-import { Client } from "@nimbara/client";
+import { Client, type GameEvent } from "@nimbara/client";
 import { Availability } from "./availability.js";
 import { Chat } from "./chat.js";
 import { Controls } from "./controls.js";
@@ -36,7 +36,7 @@ function showStatus(client: Client): void {
   setText("view-size", `${playerCount} of ${objects.length} are players`);
 }
 
-function runPage(client: Client): void {
+function runPage(client: Client, loginEvents: readonly GameEvent[]): void {
   const scene = new Scene(client);
   const controls = new Controls(client);
   const availability = new Availability(client);
@@ -44,7 +44,8 @@ function runPage(client: Client): void {
   const interactions = new Interactions(client, availability, offers);
   const panels = new Panels(client, availability);
   const failover = new Failover(client);
-  new Chat(client, scene, availability);
+  const chat = new Chat(client, scene, availability);
+  for (const event of loginEvents) chat.showEvent(event);
   client.on("world", () => showToast("The world was updated"));
   client.on(
     "connection",
@@ -87,9 +88,13 @@ try {
   const guest = await requestLauncher<{ gateways: string[]; token: string }>("POST", "guest", {
     name: getGuestName(),
   });
-  const client = await Client.connect(guest);
+  const client = new Client(guest);
+  const loginEvents: GameEvent[] = [];
+  const unsubscribe = client.on("event", (event) => loginEvents.push(event));
+  await client.ready;
+  unsubscribe();
   setText("notice", "");
-  runPage(client);
+  runPage(client, loginEvents);
   throw await client.ended;
 } catch (error) {
   setText("notice", `${(error as Error).message}. Reload the page to try again.`);

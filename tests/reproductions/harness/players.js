@@ -23,7 +23,7 @@ export async function callAction(client, name, values, target) {
 export const teleportPlayer = (client, x, y) => callAction(client, "travel", { x, y });
 
 export function findObject(client, kind) {
-  return waitUntil(`a ${kind} is in view`, () => [...client.objects.values()].find((object) => object.kind === kind));
+  return waitUntil(`a ${kind} is in view`, () => [...client.objects.values()].find((object) => object.kind === kind && object !== client.self));
 }
 
 // Returns { texts, hasEventGap }, which follow the client's events.

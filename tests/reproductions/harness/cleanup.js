@@ -1,0 +1,2 @@
+// Asynchronous functions that run.js awaits before it exits.
+export const cleanupCallbacks = [];
