@@ -34,6 +34,9 @@ nimbara.define_action("text", function(player, arguments)
   local number = check.get_integer(arguments, "to", MIN_NUMBER, MAX_NUMBER)
   local line = nimbara.find_by_key("phone:" .. number) or nimbara.refuse("no such number")
   local entry = {from = player.fields.phone_number, text = check.get_text(arguments, "text")}
+  -- The line counts the texts in transit too, so that every confirmed text fits into the inbox.
+  if line.fields.text_count >= MAX_INBOX_SIZE then nimbara.refuse("that number's inbox is full") end
+  line.fields.text_count = line.fields.text_count + 1
   nimbara.send_message(player, line, "forward_text", {arguments = entry})
 end)
 
@@ -45,8 +48,8 @@ end)
 nimbara.on_message("text", function(player, message)
   local inbox, entry = player.fields.inbox, message.arguments
   table.insert(inbox, entry)
-  if #inbox > MAX_INBOX_SIZE then table.remove(inbox, 1) end
   notify(player, ("Text from %d: %s"):format(entry.from, entry.text))
+  if #inbox >= MAX_INBOX_SIZE then notify(player, "Your /inbox is full.") end
 end)
 
 nimbara.on_login(function(player)
@@ -57,5 +60,13 @@ end)
 nimbara.define_action("inbox", function(player)
   local inbox = player.fields.inbox
   player.fields.inbox = {}
+  if #inbox > 0 then
+    local line = nimbara.find_by_key("phone:" .. player.fields.phone_number)
+    nimbara.send_message(player, line, "texts_deleted", {arguments = #inbox})
+  end
   return inbox
+end)
+
+nimbara.on_message("texts_deleted", function(line, message)
+  line.fields.text_count = math.max(0, line.fields.text_count - message.arguments)
 end)
