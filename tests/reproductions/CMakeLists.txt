@@ -1,4 +1,4 @@
-add_custom_target(reproductions_tests DEPENDS nimbara nimbara_typescript)
+add_custom_target(reproductions_tests DEPENDS nimbara nimbara_c nimbara_typescript)
 
 # Sanitizers slow the servers about tenfold, which changes whether a trigger takes effect.
 if(NIMBARA_SANITIZERS)
@@ -6,6 +6,7 @@ if(NIMBARA_SANITIZERS)
 endif()
 
 execute_process(COMMAND id -u OUTPUT_VARIABLE user_id OUTPUT_STRIP_TRAILING_WHITESPACE)
+set(environment NIMBARA_EXECUTABLE=$<TARGET_FILE:nimbara> NIMBARA_C_LIBRARY=$<TARGET_FILE:nimbara_c>)
 
 # Adds a test for each script of `directory` and each of its variants. The remaining arguments are
 # those of run.js.
@@ -20,12 +21,16 @@ function(add_reproductions suite directory)
     get_filename_component(name ${script} NAME_WE)
     file(STRINGS ${script} variant_line REGEX "^// Variants:")
     string(REGEX MATCHALL "--[a-z-]+" variants "${variant_line}")
+    file(STRINGS ${script} browser_import REGEX "harness/pages.js")
     foreach(variant "" ${variants})
       add_test(NAME ${suite}.${name}${variant}
                COMMAND node ${CMAKE_CURRENT_SOURCE_DIR}/run.js ${script} ${variant} ${ARGN}
                WORKING_DIRECTORY ${CMAKE_SOURCE_DIR})
       set_tests_properties(${suite}.${name}${variant} PROPERTIES LABELS reproductions TIMEOUT 900
-                           ENVIRONMENT NIMBARA_EXECUTABLE=$<TARGET_FILE:nimbara>)
+                           ENVIRONMENT "${environment}")
+      if(browser_import)
+        set_tests_properties(${suite}.${name}${variant} PROPERTIES PROCESSORS 2)
+      endif()
     endforeach()
   endforeach()
 endfunction()

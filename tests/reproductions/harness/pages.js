@@ -88,8 +88,8 @@ export class PlayCity extends LocalCity {
   }
 }
 
-export async function createPage() {
-  const page = await browser.newPage({ viewport: { width: 1000, height: 600 } });
+export async function createPage(options) {
+  const page = await browser.newPage({ viewport: { width: 1000, height: 600 }, ...options });
   page.setDefaultTimeout(TIMEOUT_MS);
   return page;
 }
