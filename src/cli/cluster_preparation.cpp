@@ -7,6 +7,7 @@
 
 #include "cli/commands.h"
 #include "history/configuration.h"
+#include "net/files.h"
 #include "storage/posix_file_system.h"
 #include "world/world.h"
 
@@ -48,6 +49,26 @@ void set_history_aside(const fs::path& root) {
   std::cout << fmt::format("Moved the former world's history to {}\n", destination.string());
 }
 
+// `source` and `target` may be on different file systems.
+void move_entry(const fs::path& source, const fs::path& target) {
+  std::error_code error;
+  fs::rename(source, target, error);
+  if (error == std::errc::cross_device_link) {
+    if (fs::is_directory(source)) {
+      fs::create_directory(target, source);
+      for (const fs::path& entry : std::vector<fs::path>(fs::directory_iterator(source), {}))
+        move_entry(entry, target / entry.filename());
+    } else {
+      net::write_new_file(target, net::read_file(source),
+                          static_cast<mode_t>(fs::status(source).permissions()));
+    }
+    fs::remove(source);
+  } else if (error) {
+    throw fs::filesystem_error("cannot rename", source, target, error);
+  }
+  storage::PosixFileSystem().sync_directory(target.parent_path());
+}
+
 // Revocations are removed with the log, so a new world needs a new certificate authority. The token
 // secret and the operator's own files stay. The replaced files move to credentials/former-TIME.
 void replace_certificates(const fs::path& staging, const fs::path& root) {
@@ -56,13 +77,11 @@ void replace_certificates(const fs::path& staging, const fs::path& root) {
   if (!fs::exists(target)) return;
   const fs::path former =
       target / fmt::format("former-{}", WallTime::clock::now().time_since_epoch() / 1ms);
-  storage::PosixFileSystem file_system;
   const auto replace_entry = [&](const fs::path& path) {
     for (const auto& [from, to] : {std::pair(target, former), std::pair(source, target)}) {
       if (!fs::exists(from / path)) continue;
       fs::create_directories((to / path).parent_path());
-      fs::rename(from / path, to / path);
-      file_system.sync_directory((to / path).parent_path());
+      move_entry(from / path, to / path);
     }
   };
   for (const Role role : net::certified_roles) {
@@ -86,6 +105,12 @@ void create_missing_cluster_files(const fs::path& root, std::optional<Deployment
   directory.check_complete();
   const bool has_configuration = fs::exists(directory.get_configuration_file());
   const bool has_data = fs::exists(root / "data");
+  for (const fs::path& path : {root / "data", root / "credentials"}) {
+    if (fs::exists(path) || !fs::is_symlink(path)) continue;
+    throw std::runtime_error(fmt::format(
+        "{} is a symbolic link to {}, which does not exist; restore its target, or remove the link",
+        path.string(), fs::read_symlink(path).string()));
+  }
   if (has_data && !has_configuration) {
     throw std::runtime_error(fmt::format(
         "{} has data/ but no cluster.toml; restore that file, or remove data/ to start a new world",

@@ -195,6 +195,19 @@ TEST_F(WorldCommandsTest, NewWorldAcceptsNoCredentialOfTheFormerOne) {
   stop_cluster(pid);
 }
 
+TEST_F(WorldCommandsTest, DanglingDataLinkStartsNoNewWorld) {
+  run_init("1");
+  const auto modification_time = fs::last_write_time(path_ / "credentials");
+  fs::remove_all(path_ / "data");
+  fs::create_directory_symlink(path_ / "unmounted", path_ / "data");
+
+  const CommandResult result = commands_.wait_for_exit(commands_.start_nimbara({"up", path_}));
+
+  EXPECT_EQ(result.exit_code, 1);
+  EXPECT_THAT(result.output, HasSubstr("symbolic link"));
+  EXPECT_EQ(fs::last_write_time(path_ / "credentials"), modification_time);
+}
+
 // "Still applying" follows the timeout of the update's request.
 TEST_F(WorldCommandsTest, UpNoticesACrashWhileAnUpdateWaitsForTheLog) {
   run_init("1");
