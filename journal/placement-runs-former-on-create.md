@@ -8,5 +8,4 @@
   that changes. Earlier scripts leave them alone (`message-skips-new-handler.md`). Waiting only while a load
   runs would miss a district that has yet to receive the definition.
 - **Test.** `ChangePlannerTest.NewObjectsWaitForTheScriptsOfTheirEdit`, which failed before.
-- **Cost.** About six bytes per placement. A player who registers during the load after an edit of
-  `new_character` can act before `on_create` and `on_login` have run.
+- **Cost.** About six bytes per placement. It also caused [action-precedes-on-create.md](action-precedes-on-create.md).

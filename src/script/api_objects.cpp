@@ -42,6 +42,8 @@ int claim_key(lua_State* state, Invocation& invocation) {
   invocation.get_transaction().begin_key_claim(object.id, key);
   const Object root = invocation.get_transaction().get_store().get_root(object);
   invocation.save_script_state(root.id, get_script_state(root));
+  // An item may have another holder by the time of the outcome.
+  if (!object.is_root()) invocation.save_script_state(object.id, get_script_state(object));
   return 0;
 }
 
@@ -118,6 +120,7 @@ int set_channel_membership(lua_State* state, Invocation& invocation) {
 int call_first_argument(lua_State* state) {
   luaL_checkany(state, 1);
   const int status = lua_pcall(state, lua_gettop(state) - 1, LUA_MULTRET, 0);
+  if (status == exception_status) Sandbox::get(state).abort(exception_message);
   const bool has_overflowed = status != LUA_OK && lua_type(state, -1) == LUA_TSTRING &&
                               get_string(state, -1).ends_with("C stack overflow");
   if (has_overflowed) Sandbox::get(state).abort("the calls nest too deeply");
@@ -173,7 +176,7 @@ void apply_object_options(lua_State* state, ObjectId id, int index) {
   }
   for (const proto::Field& field : fields.table().fields()) {
     push_value(state, field.value());
-    Invocation::get(state).initialize_field(id, field.name(), lua_gettop(state));
+    Invocation::get(state).write_field(id, field.name(), lua_gettop(state));
     lua_pop(state, 1);
   }
 }

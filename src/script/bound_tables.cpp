@@ -1,9 +1,10 @@
 #include "script/bound_tables.h"
 
 #include <algorithm>
+#include <ranges>
 #include <span>
 
-#include "script/freezing.h"
+#include "script/iteration.h"
 
 namespace nimbara::script {
 namespace {
@@ -17,26 +18,6 @@ void convert_empty_tables(proto::Value& value) {
   } else if (value.has_table()) {
     for (proto::Field& field : *value.mutable_table()->mutable_fields())
       convert_empty_tables(*field.mutable_value());
-  }
-}
-
-// Edits or replaces the table at the top of the stack, which read_value has accepted.
-void copy_constant_tables(lua_State* state) {
-  luaL_checkstack(state, LUA_MINSTACK, nullptr);
-  const int table = lua_gettop(state);
-  if (is_frozen(state, table)) {
-    push_contents(state, table);
-    lua_newtable(state);
-    copy_entries(state, table + 1, table + 2);
-    lua_replace(state, table);
-    lua_pop(state, 1);
-  }
-  for (lua_pushnil(state); lua_next(state, table) != 0; lua_settop(state, table + 1)) {
-    if (!lua_istable(state, -1)) continue;
-    copy_constant_tables(state);
-    lua_pushvalue(state, -2);
-    lua_insert(state, -2);
-    lua_rawset(state, table);
   }
 }
 
@@ -69,6 +50,12 @@ void TableSnapshots::restore_tables(lua_Integer offset) {
   for (; offset < size_; lua_settop(state_, storage)) {
     Sandbox::get(state_).charge(1);
     lua_rawgeti(state_, storage, ++offset);
+    for (lua_Integer index = offset + 1; lua_rawgeti(state_, storage, index) != LUA_TNIL;
+         index += 2) {
+      if (lua_rawget(state_, table) == LUA_TNIL) discard_sorted_keys(state_, table);
+      lua_pop(state_, 1);
+    }
+    lua_pop(state_, 1);
     for (lua_pushnil(state_); lua_next(state_, table) != 0; lua_pop(state_, 1)) {
       lua_pushvalue(state_, -2);
       lua_pushnil(state_);
@@ -96,21 +83,30 @@ void BoundTables::push_table(const Binding& binding) {
 void BoundTables::bind_first_read(const FieldKey& key, proto::Value value) {
   bindings_.push_back(make_binding(key, std::move(value)));
   if (savepoint_count_ == 0) return;
-  first_reads_.push_back(bindings_.back());
+  const auto last_assignment = std::ranges::find(assigned_keys_ | std::views::reverse, key);
+  first_reads_.push_back(
+      {bindings_.back(), static_cast<std::size_t>(assigned_keys_.rend() - last_assignment)});
   lua_pushvalue(state_, -1);
   first_read_snapshots_.append_reachable();
 }
 
-void BoundTables::bind_assigned(const FieldKey& key, proto::Value value) {
-  copy_constant_tables(state_);
-  Binding binding = make_binding(key, std::move(value));
-  Binding* previous = find_binding(key);
-  (previous == nullptr ? bindings_.emplace_back() : *previous) = std::move(binding);
+void BoundTables::record_assignment(const FieldKey& key, int index, const proto::Value& value) {
+  if (Binding* binding = find_binding(key)) {
+    push_table(*binding);
+    const bool is_bound_table = lua_rawequal(state_, index, -1) != 0;
+    lua_pop(state_, 1);
+    if (is_bound_table) {
+      binding->saved_value = value.SerializeAsString();
+      return;
+    }
+    bindings_.erase(bindings_.begin() + (binding - bindings_.data()));
+  }
+  if (savepoint_count_ > 0) assigned_keys_.push_back(key);
 }
 
 BoundTables::Savepoint BoundTables::create_savepoint() {
   Savepoint savepoint{bindings_, snapshots_.get_size(), first_reads_.size(),
-                      first_read_snapshots_.get_size()};
+                      first_read_snapshots_.get_size(), assigned_keys_.size()};
   for (const Binding& binding : bindings_) {
     push_table(binding);
     snapshots_.append_reachable();
@@ -123,8 +119,12 @@ void BoundTables::roll_back(const Savepoint& savepoint) {
   snapshots_.restore_tables(savepoint.snapshot_offset);
   first_read_snapshots_.restore_tables(savepoint.first_read_offset);
   bindings_ = savepoint.bindings;
-  std::ranges::copy(std::span(first_reads_).subspan(savepoint.first_read_count),
-                    std::back_inserter(bindings_));
+  assigned_keys_.resize(savepoint.assignment_count);
+  std::erase_if(first_reads_, [&](const FirstRead& read) {
+    return read.assignment_count > savepoint.assignment_count;
+  });
+  for (const FirstRead& read : std::span(first_reads_).subspan(savepoint.first_read_count))
+    bindings_.push_back(read.binding);
 }
 
 void BoundTables::release_savepoint(const Savepoint& savepoint) {

@@ -40,6 +40,7 @@ class BoundTables {
     lua_Integer snapshot_offset = 0;
     std::size_t first_read_count = 0;
     lua_Integer first_read_offset = 0;
+    std::size_t assignment_count = 0;
   };
 
   explicit BoundTables(lua_State* state) : state_(state) {}
@@ -49,9 +50,9 @@ class BoundTables {
   void push_table(const Binding& binding);
   // Binds the table at the top of the stack, a copy of `value`, to a field without a binding.
   void bind_first_read(const FieldKey& key, proto::Value value);
-  // Binds the table at the top of the stack, which a field has just saved as `value`. Constant
-  // tables, also nested ones, are replaced by copies.
-  void bind_assigned(const FieldKey& key, proto::Value value);
+  // The field has just saved the Lua value at the absolute `index` as `value`. Ends the binding of
+  // any other table, which would overwrite that.
+  void record_assignment(const FieldKey& key, int index, const proto::Value& value);
 
   // Requires that the tables have just been saved. Savepoints nest, and each must be released.
   [[nodiscard]] Savepoint create_savepoint();
@@ -59,15 +60,21 @@ class BoundTables {
   void release_savepoint(const Savepoint& savepoint);
 
  private:
+  struct FirstRead {
+    Binding binding;
+    std::size_t assignment_count = 0;  // The size of assigned_keys_ after the field's assignment.
+  };
+
   [[nodiscard]] Binding make_binding(const FieldKey& key, proto::Value value);
 
   lua_State* state_;
   std::vector<Binding> bindings_;
   int savepoint_count_ = 0;
   TableSnapshots snapshots_{state_, RunTable::savepoint_snapshots};
-  // Every assignment binds, so a first read has the value that its field had at each open
-  // savepoint.
-  std::vector<Binding> first_reads_;
+  // Both within savepoints. A table stays bound unless a rollback undoes the assignment that it
+  // read.
+  std::vector<FieldKey> assigned_keys_;
+  std::vector<FirstRead> first_reads_;
   TableSnapshots first_read_snapshots_{state_, RunTable::first_read_snapshots};
 };
 

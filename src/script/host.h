@@ -26,6 +26,8 @@ class Host {
 
   // An object was saved under a later definition than the one of the running scripts.
   virtual void request_later_definition() = 0;
+  // Returns whether the transaction of the previous run was refused after the handler had ended.
+  [[nodiscard]] virtual bool has_commit_failed() const { return false; }
 
   [[nodiscard]] virtual WallTime get_wall_time() = 0;
   // Equal for the reruns of a handler, so that it asks for the same objects again.

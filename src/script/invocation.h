@@ -1,6 +1,8 @@
 // One run of a handler: its view of the world, and the state that ends with it.
 #pragma once
 
+#include <set>
+
 #include "script/bound_tables.h"
 #include "script/handler_table.h"
 #include "script/host.h"
@@ -47,13 +49,12 @@ class Invocation {
   // The roots that the handler has read, and the ids that it did not find.
   [[nodiscard]] std::vector<ObjectId>& get_parties() { return parties_; }
 
-  // These four migrate the object first, and relocate its fields. A table that push_field returns
-  // or write_field assigns stays bound to its field, so that `object.fields.list[1] = 2` is saved.
+  // These three migrate the object first, and relocate its fields. A table that push_field returns
+  // stays bound to its field, so that `object.fields.list[1] = 2` is saved.
   void push_field(ObjectId id, const std::string& name);
   void write_field(ObjectId id, const std::string& name, int index);
-  // Copies a value into an object that the script has yet to see.
-  void initialize_field(ObjectId id, const std::string& name, int index);
   [[nodiscard]] const proto::TypeDefinition* migrate_object(ObjectId id);
+  [[nodiscard]] std::set<ObjectId>& get_migrated_ids() { return migrated_ids_; }
   // Runs one step of migrate_object.
   void advance_version(ObjectId id, const proto::TypeDefinition& type);
   [[nodiscard]] bool is_migrating() const { return is_migrating_; }
@@ -78,6 +79,7 @@ class Invocation {
   bool must_rerun_ = false;
   bool is_migrating_ = false;
   std::vector<ObjectId> parties_;
+  std::set<ObjectId> migrated_ids_;
   BoundTables bound_tables_{state_};
   int charged_operation_count_ = 0;
 };

@@ -20,22 +20,10 @@ void Invocation::push_field(ObjectId id, const std::string& name) {
 
 void Invocation::write_field(ObjectId id, const std::string& name, int index) {
   const proto::FieldDefinition& field = get_field_definition(id, name);
-  proto::Value value = read_field_value(state_, field, index);
+  const proto::Value value = read_field_value(state_, field, index);
   game::set_field(transaction_, id, field, value);
-  if (field.type() != proto::FieldDefinition::TYPE_TABLE) return;
-  if (lua_isnil(state_, index)) {
-    value = game::get_field(*transaction_.get_object(id).data, field);
-    push_value(state_, value);
-  } else {
-    lua_pushvalue(state_, index);
-  }
-  bound_tables_.bind_assigned({id, &field}, std::move(value));
-  lua_pop(state_, 1);
-}
-
-void Invocation::initialize_field(ObjectId id, const std::string& name, int index) {
-  const proto::FieldDefinition& field = get_field_definition(id, name);
-  game::set_field(transaction_, id, field, read_field_value(state_, field, index));
+  if (field.type() == proto::FieldDefinition::TYPE_TABLE)
+    bound_tables_.record_assignment({id, &field}, lua_absindex(state_, index), value);
 }
 
 const proto::TypeDefinition* Invocation::migrate_object(ObjectId id) {
@@ -47,6 +35,7 @@ const proto::TypeDefinition* Invocation::migrate_object(ObjectId id) {
     host_->request_later_definition();
     wait_for_rerun();
   }
+  if (object.data->state_version() < type->version()) migrated_ids_.insert(id);
   while (transaction_.get_store().get(id).data->state_version() < type->version())
     advance_version(id, *type);
   if (revision < type->revision()) game::relocate_fields(transaction_, id);

@@ -85,11 +85,7 @@ constexpr int contents_index = 3;
 
 int start_traversal(lua_State* state) {
   if (push_recorded_least_key(state, 1) == LUA_TNIL) {
-    if (find_run_table(state, RunTable::sorted_keys)) {
-      lua_pushvalue(state, contents_index);
-      lua_pushnil(state);
-      lua_rawset(state, -3);
-    }
+    discard_sorted_keys(state, contents_index);
     Sandbox::get(state).charge(scan_cost_per_key * push_least_key(state, contents_index));
     if (lua_isnil(state, -1)) return 1;
   }
@@ -135,6 +131,15 @@ int advance_iterator(lua_State* state) {
 }
 
 }  // namespace
+
+void discard_sorted_keys(lua_State* state, int index) {
+  if (find_run_table(state, RunTable::sorted_keys)) {
+    lua_pushvalue(state, index);
+    lua_pushnil(state);
+    lua_rawset(state, -3);
+  }
+  lua_pop(state, 1);
+}
 
 std::int64_t push_least_key(lua_State* state, int index) {
   lua_pushnil(state);

@@ -38,6 +38,8 @@ std::vector<VersionedField> collect_fields(const proto::TypeDefinition& type,
     }
     const std::uint32_t first_version =
         field.first_migration_version() == 0 ? last_version : field.first_migration_version() - 1;
+    // A new field has its first default, also if release 0.3.0 has recorded no settings.
+    if (first_version >= version) field.clear_changed_default();
     fields.push_back({std::move(field), first_version, last_version});
   };
   for (const proto::FieldDefinition& field : type.fields()) add_field(field, type.version());
@@ -127,10 +129,9 @@ void run_migration_step(lua_State* state, game::Transaction& transaction, Object
       call_migration(state, *migration, fields,
                      std::exchange(previous_version, migration->version));
     if (save_values(state, transaction, object, fields, version, /*is_required=*/false)) break;
-    if (version < type.version()) continue;
-    save_values(state, transaction, object, collect_fields(type, version + 1ULL), version,
-                /*is_required=*/true);
-    break;
+    if (save_values(state, transaction, object, collect_fields(type, version + 1ULL), version,
+                    /*is_required=*/version == type.version()))
+      break;
   }
   lua_pop(state, 1);
 }

@@ -104,6 +104,11 @@ Outcome Runtime::invoke(game::Transaction& transaction, Host* host, HandlerType 
                                      "the log rejected its batch: {}",
                                      handler, entry->second));
     }
+    if (host != nullptr && host->has_commit_failed()) {
+      raise_error(state, fmt::format("the changes of {} exceed the limits of a transaction once "
+                                     "its links to other districts are added",
+                                     handler));
+    }
     invocation.call_guarded([&] {
       body(state, invocation, outcome.result);
       invocation.save_bound_tables();
@@ -118,6 +123,7 @@ Outcome Runtime::invoke(game::Transaction& transaction, Host* host, HandlerType 
       handler_budget.instruction_count - sandbox_->get_remaining_instruction_count();
   outcome.must_rerun = invocation.must_rerun();
   outcome.parties = std::move(invocation.get_parties());
+  outcome.migrated_ids = std::move(invocation.get_migrated_ids());
   outcome.error = restore_upvalues(sandbox_->get_state());
   if (outcome.must_rerun) outcome.error.clear();
   if (!failure && outcome.error.empty()) return outcome;

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 
 #include "game/actions.h"
 #include "script/failures.h"
@@ -24,6 +25,7 @@ struct Outcome {
   proto::ActionResult result;     // Without a sequence.
   std::string error;              // With RESULT_SCRIPT_ERROR: the message and the stack trace.
   std::int64_t instruction_count = 0;
+  std::set<ObjectId> migrated_ids;  // The objects whose migrations it has been charged for.
 
   // Unlike other refusals, a limit is no decision of the script.
   [[nodiscard]] bool has_failed() const {

@@ -104,6 +104,7 @@ std::optional<Failure> Sandbox::run(const std::function<void(lua_State*)>& body)
   if (status == LUA_OK && !is_aborted()) return std::nullopt;
   lua_remove(state_, 1);
   lua_settop(state_, 1);
+  if (status == exception_status && !is_aborted()) abort_message_ = exception_message;
   // Lua calls no message handler for a failed allocation.
   if (failure_.message.empty()) {
     failure_.message = is_aborted() ? abort_message_ : "the stack overflowed";

@@ -14,6 +14,10 @@ namespace nimbara::script {
 
 class Invocation;
 
+// What lua_pcall returns after it has caught a C++ exception that is no Lua error.
+inline constexpr int exception_status = -1;
+inline constexpr const char* exception_message = "the server threw a C++ exception";
+
 struct Failure {
   std::string message;
   std::string traceback;

@@ -10,6 +10,7 @@ constexpr int max_slice_object_count = 4'096;
 }  // namespace
 
 void FieldUpdater::queue_all_objects() {
+  dequeued_count_ += queued_ids_.size();
   queued_ids_.clear();
   for (const Object& object : writer_.get_store().get_elements()) {
     if (object.id != ObjectId{}) queued_ids_.push_back(object.id);
@@ -25,9 +26,20 @@ void FieldUpdater::start_step() {
   std::ranges::copy(writer_.take_outdated_items(), std::back_inserter(queued_ids_));
 }
 
+std::optional<std::uint64_t> FieldUpdater::find_final_count(const std::set<ObjectId>& ids) const {
+  if (ids.empty()) return std::nullopt;
+  for (std::size_t count = queued_ids_.size(); count > 0; --count) {
+    if (ids.contains(queued_ids_[count - 1])) return dequeued_count_ + count;
+  }
+  return std::nullopt;
+}
+
 void FieldUpdater::update_queued_objects(Instant deadline) {
   for (int count = 0; count < max_slice_object_count && !queued_ids_.empty(); ++count) {
-    if (update_object(queued_ids_.front(), /*may_migrate=*/true)) queued_ids_.pop_front();
+    if (update_object(queued_ids_.front(), /*may_migrate=*/true)) {
+      queued_ids_.pop_front();
+      ++dequeued_count_;
+    }
     if (context_.environment.get_time() >= deadline) return;
   }
 }

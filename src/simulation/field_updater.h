@@ -3,6 +3,8 @@
 #pragma once
 
 #include <deque>
+#include <optional>
+#include <set>
 
 #include "simulation/partition_writer.h"
 
@@ -19,6 +21,10 @@ class FieldUpdater {
   // Queues the outdated items that have arrived.
   void start_step();
   [[nodiscard]] bool has_queued_objects() const { return !queued_ids_.empty(); }
+  // Counts the objects that have left the queue.
+  [[nodiscard]] std::uint64_t get_dequeued_count() const { return dequeued_count_; }
+  // Returns the count at which all of `ids` have left the queue, if any of them is in it.
+  [[nodiscard]] std::optional<std::uint64_t> find_final_count(const std::set<ObjectId>& ids) const;
   // Updates at least one queued object, if any, and stops at `deadline`.
   void update_queued_objects(Instant deadline);
 
@@ -33,6 +39,7 @@ class FieldUpdater {
   SessionContext& context_;
   PartitionWriter& writer_;
   std::deque<ObjectId> queued_ids_;
+  std::uint64_t dequeued_count_ = 0;
 };
 
 }  // namespace nimbara::simulation

@@ -106,7 +106,13 @@ bool ScriptJob::are_ghosts_ready(const GhostRequest& request) {
   return is_ready;
 }
 
+bool ScriptJob::is_waiting_for_condition() const {
+  const auto* condition = std::get_if<Condition>(&request_);
+  return condition != nullptr && !(*condition)();
+}
+
 bool ScriptJob::is_answered() {
+  if (std::holds_alternative<Condition>(request_)) return !is_waiting_for_condition();
   if (const auto* request = std::get_if<DefinitionRequest>(&request_))
     return context_.scripts.get_definition_version() > request->outdated_version;
   if (const auto* request = std::get_if<GhostRequest>(&request_)) return are_ghosts_ready(*request);

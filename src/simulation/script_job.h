@@ -2,6 +2,7 @@
 // saved. After a handoff or a failover the next owner starts the handler anew.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <variant>
@@ -26,11 +27,18 @@ class ScriptJob final : public script::Host {
   void request_later_definition() override {
     request_ = DefinitionRequest{context_.scripts.get_definition_version()};
   }
+  [[nodiscard]] bool has_commit_failed() const override { return has_commit_failed_; }
   WallTime get_wall_time() override { return context_.environment.get_wall_time(); }
   std::uint64_t get_random_seed() override;
 
   // Every later run waits for stopped loans of these roots, if it borrows them.
   void request_stopped_loans(std::set<ObjectId> root_ids);
+  using Condition = std::function<bool()>;
+  // The next run waits until `condition` holds.
+  void request_condition(Condition condition) { request_ = std::move(condition); }
+  [[nodiscard]] bool is_waiting_for_condition() const;
+  // The next run then fails, and records that like any failure.
+  void record_failed_commit() { has_commit_failed_ = true; }
   // Call it after a run that must be repeated, outside any transaction.
   void start_waiting(std::vector<ObjectId> parties);
   // Returns whether a run would get further. If not, repeats the request when that is due.
@@ -67,8 +75,9 @@ class ScriptJob final : public script::Host {
   std::optional<std::uint64_t> random_seed_;
   std::set<ObjectId> missing_ids_;
   std::map<KeyRequest, ObjectId> key_owners_;
+  bool has_commit_failed_ = false;
 
-  std::variant<ObjectId, KeyRequest, GhostRequest, DefinitionRequest> request_;
+  std::variant<ObjectId, KeyRequest, GhostRequest, DefinitionRequest, Condition> request_;
   std::uint64_t request_number_ = 0;  // As in TargetRequest.
   Instant request_time_;              // Of the next repetition.
   Instant poll_time_;

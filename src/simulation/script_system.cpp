@@ -172,7 +172,9 @@ bool ScriptSystem::run_next_handler(ObjectId id) {
                              std::bind_front(&script::Runtime::run_trigger, runtime));
     }
     if (const auto claim = writer_.get_key_claims().find_claim(id);
-        is_up_to_date && claim && claim->is_granted.has_value()) {
+        is_up_to_date && claim && claim->is_granted.has_value() &&
+        script::get_script_state(writer_.get_store().get(claim->claimant)).definition_version() <=
+            version) {
       return run_transaction(id, "script_trigger",
                              [&](game::Transaction& transaction, script::Host& host) {
                                return runtime->run_claim_outcome(transaction, host, claim->claimant,

@@ -95,6 +95,9 @@ class ScriptSystem {
   };
 
   [[nodiscard]] bool can_run_due_handler() const;
+  // If later scripts have yet to initialize `actor`, its first action waits for their on_create and
+  // on_login.
+  void defer_first_action(ObjectId actor);
   // Returns false if the handler waits, or if `commit` fails. The last two parameters are for an
   // action.
   bool run_job(Jobs& jobs, ObjectId id, const Handler& handler, const Committer& commit,

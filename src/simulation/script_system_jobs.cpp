@@ -23,14 +23,37 @@ void ScriptSystem::prepare_login(ObjectId character) {
   record_spent_time(start_time);
 }
 
+void ScriptSystem::defer_first_action(ObjectId actor) {
+  const Object& character = writer_.get_store().get(actor);
+  if (character.data->input().last_action_sequence() != 0 || action_jobs_.contains(actor)) return;
+  if (const proto::ScriptState state = script::get_script_state(character);
+      state.is_initialized() ||
+      state.definition_version() <= context_.scripts.get_definition_version())
+    return;
+  ScriptJob& job =
+      action_jobs_.try_emplace(actor, context_, writer_, actor, Duration{}).first->second;
+  job.request_condition([this, actor] {
+    const Object* root = writer_.get_store().find(actor);
+    if (root == nullptr) return true;
+    proto::ScriptState state = script::get_script_state(*root);
+    if (state.definition_version() > context_.scripts.get_definition_version()) return false;
+    const script::Runtime* runtime = context_.scripts.get_runtime();
+    return runtime == nullptr ||
+           (!runtime->needs_initialization(*root, state) && state.triggers().empty() &&
+            !runtime->get_presence_rules().update_state(*root, state));
+  });
+  job.start_waiting({actor});
+}
+
 bool ScriptSystem::prepare_action(ObjectId actor, bool is_privileged, game::ParsedAction& parsed) {
   const script::Runtime* runtime = context_.scripts.get_runtime();
   if (context_.scripts.is_unavailable()) parsed.refusal = proto::RESULT_SCRIPT_ERROR;
-  if (runtime == nullptr) return false;
-  if (const auto job = action_jobs_.find(actor);
-      job != action_jobs_.end() && job->second.has_timed_out()) {
-    parsed.refusal = proto::RESULT_UNAVAILABLE;
+  defer_first_action(actor);
+  if (const auto job = action_jobs_.find(actor); job != action_jobs_.end()) {
+    if (job->second.has_timed_out()) parsed.refusal = proto::RESULT_UNAVAILABLE;
+    if (job->second.is_waiting_for_condition()) return true;
   }
+  if (runtime == nullptr) return false;
   runtime->prepare_action(actor, is_privileged, parsed);
   return runtime->is_scripted(parsed);
 }
@@ -132,6 +155,13 @@ bool ScriptSystem::run_job(Jobs& jobs, ObjectId id, const Handler& handler, cons
   script::Outcome outcome;
   const auto rule = [&](game::Transaction& transaction) {
     outcome = handler(transaction, job);
+    // Queued migrations have their own budgets, so the handler may succeed after them.
+    if (const auto count =
+            outcome.has_failed() ? fields_.find_final_count(outcome.migrated_ids) : std::nullopt) {
+      job.request_condition([this, count] { return fields_.get_dequeued_count() >= *count; });
+      outcome.must_rerun = true;
+      outcome.error.clear();
+    }
     if (outcome.must_rerun) throw game::Refusal{};
     std::set<ObjectId> root_ids = writer_.collect_roots_to_stop(transaction);
     if (root_ids.empty()) return;
@@ -139,7 +169,16 @@ bool ScriptSystem::run_job(Jobs& jobs, ObjectId id, const Handler& handler, cons
     outcome.must_rerun = true;
     throw game::Refusal{};
   };
-  const bool is_committed = writer_.run_with_loans(parties, [&] { return commit(rule); });
+  const auto run_rule = [&] {
+    return writer_.run_with_loans(parties, [&] { return commit(rule); });
+  };
+  bool is_committed = run_rule();
+  if (!is_committed && !outcome.must_rerun && &jobs == &other_jobs_) {
+    // The writer has added operations past a limit, which also undid the removal of the cause.
+    job.record_failed_commit();
+    parties.clear();
+    is_committed = run_rule();
+  }
   if (outcome.must_rerun) {
     job.start_waiting(std::move(outcome.parties));
   } else {

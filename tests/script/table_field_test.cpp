@@ -36,9 +36,41 @@ TEST_F(TableFieldTest, NestedTableStaysBoundAfterAFailedPcall) {
             "{1={amount=1000,is_paid=false},2={amount=10,is_paid=true,is_tried=true}}");
 }
 
-TEST_F(TableFieldTest, AssignedTableIsBound) {
-  evaluate_text("local list = {} alice.fields.history = list table.insert(list, 'kept')");
-  EXPECT_EQ(format_history(), "{1=kept}");
+TEST_F(TableFieldTest, AssignmentCopiesTheTable) {
+  evaluate_text(R"(
+    local cart = nimbara.mint_item(alice, 'water').fields.notes
+    cart[1] = 'paid' alice.fields.history = cart cart[1] = nil)");
+  EXPECT_EQ(format_history(), "{1=paid}");
+}
+
+TEST_F(TableFieldTest, TableStaysBoundWhenAssignedToItsOwnField) {
+  evaluate_text(R"(
+    local list = alice.fields.history
+    list[1] = 'removed' alice.fields.history = list list[1] = nil)");
+  EXPECT_EQ(format_history(), "{}");
+}
+
+TEST_F(TableFieldTest, AssignmentDoesNotChangeTheAssignedTable) {
+  evaluate_text("local contract = {job} alice.fields.history = contract assert(contract[1] == job)",
+                "local job = {}");
+}
+
+TEST_F(TableFieldTest, PcallIsNotChargedForAssignedTables) {
+  evaluate_text(R"(
+    for _ = 1, 20 do nimbara.mint_item(alice, 'water').fields.notes = {('x'):rep(100):byte(1, -1)} end
+    for _ = 1, 300 do pcall(type, 1) end)");
+}
+
+TEST_F(TableFieldTest, NextVisitsAKeyThatARollbackRestored) {
+  EXPECT_EQ(evaluate_text(R"(
+    alice.fields.history = {a = 1, b = 2, c = 3}
+    local bills, names = alice.fields.history, ''
+    for name in next, bills do
+      names = names .. name
+      pcall(function() bills.b = nil for _ in next, bills do end error() end)
+    end
+    return names)"),
+            "abc");
 }
 
 TEST_F(TableFieldTest, AssignedConstantIsCopied) {
@@ -94,7 +126,7 @@ TEST_F(TableFieldTest, RandomStatementsMatchOrdinaryTables) {
         local kind, register, key = statement.kind, statement.register, statement.key
         local target = registers[register]
         if kind == 1 then registers[register] = fields.history
-        elseif kind == 2 then registers[register] = {} fields.history = registers[register]
+        elseif kind == 2 then fields.history = {} if statement.value < 50 then registers[register] = fields.history end
         elseif kind == 3 then registers[register] = {} fields.history[key] = registers[register]
         elseif kind == 4 or kind == 5 then target[key] = statement.value
         elseif kind == 6 then if statement.value < 20 then fields.history = nil else target[key] = nil end
@@ -127,6 +159,16 @@ TEST_F(TableFieldTest, TableThatAFailedPcallReadFirstStaysBound) {
     end)
     entry.kept = 1)");
   EXPECT_EQ(format_history(), "{1={kept=1}}");
+}
+
+class ThrowingHostTest : public RuntimeFixture {
+ protected:
+  std::uint64_t get_random_seed() override { throw std::runtime_error("no entropy"); }
+};
+
+TEST_F(ThrowingHostTest, PcallCatchesNoCppException) {
+  for (const char* body : {"math.random()", "pcall(math.random)", "pcall(pcall, math.random)"})
+    EXPECT_THAT(describe_run(body), HasSubstr("C++ exception")) << body;
 }
 
 }  // namespace

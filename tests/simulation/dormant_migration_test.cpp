@@ -117,6 +117,38 @@ TEST_F(DormantMigrationTest, LaterEditCorrectsTheTypeOfAMigratedField) {
   EXPECT_THAT(update_card(card), testing::HasSubstr("high"));
 }
 
+TEST_F(DormantMigrationTest, NewFieldGetsItsFirstDefaultWithoutFormerSettings) {
+  const std::string source = "nimbara.define_migration('card', 2, function() end)";
+  ASSERT_TRUE(apply_edit(1, "", ""));
+  const ObjectId live_card = mint_card();
+  const ObjectId dormant_card = mint_card();
+  ASSERT_TRUE(apply_edit(2, "fields.credit = { type = 'integer', default = 400 }", source));
+  update_card(live_card);
+  ASSERT_TRUE(apply_edit(2, "fields.credit = { type = 'integer', default = 0 }", source));
+  proto::Content content = content_.get_message();  // As release 0.3.0 saved it.
+  for (proto::TypeDefinition& type : *content.mutable_types()) {
+    type.clear_former_versions();
+    for (proto::FieldDefinition& field : *type.mutable_fields()) field.clear_former_settings();
+  }
+  load_content(content);
+  EXPECT_EQ(update_card(dormant_card), update_card(live_card));
+}
+
+TEST_F(DormantMigrationTest, CorrectionOfAVersionStillAppliesAfterTheNextOne) {
+  std::string source = "nimbara.define_migration('card', 2, function(fields) fields.a = 1.5 end) ";
+  const std::string corrected_fields =
+      "fields.a.type = 'number'\nfields.b = { type = 'integer', default = 400 }";
+  ASSERT_TRUE(apply_edit(1, "", ""));
+  const ObjectId live_card = mint_card();
+  const ObjectId dormant_card = mint_card();
+  ASSERT_TRUE(apply_edit(2, "fields.a.type = 'integer'\nfields.b.type = 'integer'", source));
+  ASSERT_TRUE(apply_edit(2, corrected_fields, source));
+  update_card(live_card);
+  source += "nimbara.define_migration('card', 3, function() end)";
+  ASSERT_TRUE(apply_edit(3, corrected_fields, source));
+  EXPECT_EQ(update_card(dormant_card), update_card(live_card));
+}
+
 // The files of the type "card".
 class RandomFiles {
  public:

@@ -229,6 +229,22 @@ TEST_F(FieldEditTest, FailingMigrationLosesAndRevealsNothing) {
   EXPECT_EQ(format_public_fields(card), "pin=8000 digits;");
 }
 
+TEST_F(FieldEditTest, HandlerDoesNotFailOverQueuedMigrations) {
+  for (int index = 0; index < 20; ++index) mint_card(bob_);
+  make_bob_dormant();
+  east_host_.script_instruction_duration = 50ns;
+  add_migration("for _ = 1, 300000 do end");
+  files_["scripts/login.lua"] = R"(
+    nimbara.on_login(function(actor)
+      for _, card in ipairs(actor.items) do assert(card.fields.color) end
+      if #actor.items > 0 then nimbara.emit_event('login') end
+    end))";
+  apply_files();
+  log_in(bob_);
+  cluster_.run_for(2s);
+  EXPECT_THAT(collect_event_names(), ElementsAre("login"));
+}
+
 TEST_F(FieldEditTest, ItemOfAnEarlierDefinitionIsUpdatedWhenItArrives) {
   const ObjectId card = mint_card(bob_, "text: 'red'");
   east_host_.background_delay = {5s, 5s};

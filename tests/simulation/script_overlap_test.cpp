@@ -9,6 +9,11 @@ class ScriptOverlapTest : public ScriptFixture, public testing::WithParamInterfa
  protected:
   // The east node loads `source` 2 s after the west node, on which alice calls the action "start".
   void run_during_overlap(const std::string& source) {
+    start_overlap(source);
+    finish_overlap();
+  }
+
+  void start_overlap(const std::string& source) {
     GetParam()
         ? start_with_script("nimbara.on_timer('timer', type) nimbara.on_create('sign', type)")
         : start_cluster();
@@ -16,6 +21,9 @@ class ScriptOverlapTest : public ScriptFixture, public testing::WithParamInterfa
     reload_script(
         "local function record(name) return function() nimbara.emit_event(name) end end " + source);
     ASSERT_EQ(run_action(alice_, make_script_action("start")), proto::RESULT_OK);
+  }
+
+  void finish_overlap() {
     cluster_.run_for(1s);
     refuse_key_claims();
     cluster_.run_for(2s);
@@ -28,7 +36,7 @@ class ScriptOverlapTest : public ScriptFixture, public testing::WithParamInterfa
       if (object.id == ObjectId{} || object.data->key_claims().empty()) continue;
       proto::FromReplica message;
       message.mutable_key_reply()->set_claim(object.data->key_claims(0).id());
-      run_on_leader([message, session = object.session](FakeLeader& leader) {
+      run_on_leader([message, session = get_store().get_root(object).session](FakeLeader& leader) {
         leader.send_to_session(session, message);
       });
     }
@@ -62,6 +70,19 @@ TEST_P(ScriptOverlapTest, ClaimWaitsForTheScriptsThatMadeIt) {
       nimbara.claim_key(nimbara.create_object('sign', {position = {x = 800, y = 100}}), 'key')
     end))");
   EXPECT_THAT(collect_event_names(), ElementsAre("claim"));
+}
+
+TEST_P(ScriptOverlapTest, ClaimOfAGivenItemWaitsForTheScriptsThatMadeIt) {
+  start_overlap(R"(
+    nimbara.on_key_claim(record('claim'))
+    nimbara.define_action('start', function(actor)
+      nimbara.claim_key(nimbara.mint_item(actor, 'water'), 'key')
+    end))");
+  const ObjectId item = get_store().get_held_ids(alice_).back();
+  ASSERT_EQ(run_action(alice_, make_item_action(bob_, "remote_give", item)), proto::RESULT_OK);
+  finish_overlap();
+  EXPECT_THAT(collect_event_names(), testing::Contains("claim"));
+  EXPECT_FALSE(game::get_server_state(*get_object(item).data).has_script());
 }
 
 TEST_P(ScriptOverlapTest, NewObjectWaitsForTheScriptsThatCreatedIt) {
