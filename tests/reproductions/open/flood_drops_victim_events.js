@@ -3,7 +3,9 @@
 import fs from "node:fs";
 import { Cluster, IS_CONTROL, callAction, expectEqual, pollCondition, readExampleCity, requireCommand, waitUntil } from "../harness/index.js";
 
-const cluster = await Cluster.start({ hasConsole: true, files: readExampleCity(),
+const files = readExampleCity(); // With a phone that accepts 1,000 texts, and stores none.
+files["scripts/phone.lua"] = files["scripts/phone.lua"].replace("MAX_INBOX_SIZE = 20", "MAX_INBOX_SIZE = 1000").replace("table.insert(inbox, entry)", "");
+const cluster = await Cluster.start({ hasConsole: true, files,
   configureProcesses: ({ directory }) => fs.appendFileSync(`${directory}/cluster.toml`, '\n[history]\nplayer_event_size = "64KiB"\n') });
 const [victim, friend, flooder] = await cluster.connectClients("victim", "friend", "flooder");
 const getNumber = (client) => waitUntil("the player has a phone number", () => callAction(client, "phone"));
