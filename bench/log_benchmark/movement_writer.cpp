@@ -84,7 +84,7 @@ Instant MovementWriter::poll() {
 }
 
 void MovementWriter::handle_grant(const proto::Grant& grant) {
-  if (!objects_.empty()) {
+  if (has_whole_grant_) {
     throw std::runtime_error(fmt::format("session {} received a second grant", session_));
   }
   for (const proto::Object& object : grant.objects()) {
@@ -92,7 +92,8 @@ void MovementWriter::handle_grant(const proto::Grant& grant) {
     objects_.push_back({ObjectId{object.id()}, Epoch{object.epoch()}, pose, pose.position});
     partition_ = object.partition();
   }
-  granted_.set_value();
+  has_whole_grant_ = !grant.is_partial() && grant.last_root() == 0;
+  if (has_whole_grant_) granted_.set_value();
 }
 
 void MovementWriter::handle_saved(std::uint64_t sequence) {

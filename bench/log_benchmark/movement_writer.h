@@ -55,6 +55,7 @@ class MovementWriter final : public Process {
   LogLink link_;
   std::size_t writer_index_;
   std::promise<void> connected_;
+  bool has_whole_grant_ = false;
   std::promise<void> granted_;
   std::promise<void> drained_;
   bool is_connected_ = false;
