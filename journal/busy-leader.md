@@ -12,5 +12,8 @@ the election timer and for the leader's quorum check. It acknowledges nothing, s
 **Tests.** `LongCallsOfTheLeaderAndThenOfItsFollowersCauseNoElection` and `HungLeaderIsReplacedWithinFiveSeconds` in
 `simulator/long_work_test.cpp`.
 
+`log_benchmark nimbara --writers 8 --objects-per-writer 30000`, which was known to lose its quorum, completed in one run. Its writers first
+had to learn to accept a grant in several chunks.
+
 **Cost.** A leader that spins is replaced 3 s later than before. A paused or killed one is not affected. Each replica has one more
 thread, and an empty message on a Raft link is new in peer protocol 3.

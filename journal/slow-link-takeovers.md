@@ -14,6 +14,13 @@ record. The progress timeout still replaces one node on a slow link, but does no
 its definition's version, and nodes get no definition in the feed. A new session always gets the definition, because
 a restore can give a version number other contents.
 
+**Failed attempt.** The first version kept one node on a slow link for too long, which an independent model tester of this change suspected.
+Each late reply restarted its heartbeats and steps, and each of its rejoins lengthened its timeout, so a simulated player waited 5.3 s.
+After a reply that is 1 s late, heartbeats now resume only when all are answered, 3 s without one end the session, and one node's own timeouts form no series.
+
+**Not solved.** A node whose link drains the queue of about 1.3 MB within 3 s is kept, however large its grant is. The players in that grant
+wait for their part of it. A slower node gets an area again after each takeover.
+
 **Rejected.** Letting replies overtake the bulk bytes needs a second connection or fragmented messages, and a `Saved` that
 overtakes a repeated message would make the node consume it twice.
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "coordinator/median.h"
 #include "protocol/heartbeat.h"
 
@@ -114,21 +116,23 @@ Duration FailureDetector::check_timeouts(const ShardMetadata& metadata) {
   for (auto& [id, health] : sessions_) {
     const bool has_work = area_owners.contains(id) || (health.is_draining() && health.is_ready());
     // A node that waits for the log is not at fault.
-    if (!has_work || health.unapplied_record_count > 0 ||
-        (is_uplink_congested && health.activity == proto::BusyNotice::ACTIVITY_RECEIVING)) {
-      health.last_progress_time = running_time_;
-    }
+    const bool is_receiving = health.activity == proto::BusyNotice::ACTIVITY_RECEIVING;
+    const bool is_exempt = !has_work || (is_uplink_congested && is_receiving);
+    if (is_exempt || health.unapplied_record_count > 0) health.last_progress_time = running_time_;
+    if (is_exempt || !health.activity) health.receive_start_time = running_time_;
     if (health.failure) continue;
     const Duration heartbeat_age = running_time_ - health.last_heartbeat_time;
     const Duration progress_age = running_time_ - health.last_progress_time;
-    const Duration busy_duration = health.activity == proto::BusyNotice::ACTIVITY_COMPUTING
-                                       ? running_time_ - health.last_poll_time
-                                       : Duration{};
+    Duration busy_duration = is_receiving ? running_time_ - health.receive_start_time : Duration{};
+    if (health.activity == proto::BusyNotice::ACTIVITY_COMPUTING)
+      busy_duration = running_time_ - health.last_poll_time;
     const Instant work_start_time = running_time_ - std::max(busy_duration, progress_age);
     const Duration heartbeat_timeout = get_heartbeat_timeout(
         health, median_gap, heartbeat_timeouts_.count_timeouts_before(health.last_heartbeat_time));
     const Duration busy_timeout =
-        get_busy_timeout(progress_timeouts_.count_timeouts_before(work_start_time));
+        get_busy_timeout(is_only_failing_node(id, metadata)
+                             ? 0
+                             : progress_timeouts_.count_timeouts_before(work_start_time));
     const bool is_silent = heartbeat_age >= heartbeat_timeout;
     if (!is_silent && busy_duration <= busy_timeout &&
         progress_age <= std::max(progress_timeout, busy_timeout)) {
@@ -145,7 +149,9 @@ Duration FailureDetector::check_timeouts(const ShardMetadata& metadata) {
     if (is_silent) {
       heartbeat_timeouts_.record_timeout(health.last_heartbeat_time, running_time_);
     } else {
+      if (is_only_failing_node(id, metadata)) progress_timeouts_.end_series();
       progress_timeouts_.record_timeout(work_start_time, running_time_);
+      timed_out_node_name_ = metadata.sessions.at(id).node_name();
     }
   }
   return interval;
@@ -174,6 +180,15 @@ Duration FailureDetector::get_heartbeat_timeout(const SessionHealth& health, Dur
 // With the defaults 3, 4, 8 and 16 s, and so on: a successor that hangs too is replaced within 5 s.
 Duration FailureDetector::get_busy_timeout(int previous_timeout_count) const {
   return std::max(options_.busy_timeout, options_.busy_timeout * (2 << previous_timeout_count) / 3);
+}
+
+// No other node has timed out since this one did, so the work was not the cause.
+bool FailureDetector::is_only_failing_node(SessionId session, const ShardMetadata& metadata) const {
+  const auto has_timed_out = [&](SessionId id) {
+    return metadata.sessions.at(id).node_name() == timed_out_node_name_;
+  };
+  return sessions_.size() > 1 && has_timed_out(session) &&
+         std::ranges::count_if(std::views::keys(sessions_), has_timed_out) == 1;
 }
 
 // Then the leader's uplink or the amount of data is the cause, and no other node would be faster.

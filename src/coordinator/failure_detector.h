@@ -27,6 +27,7 @@ struct SessionHealth {
   Instant last_heartbeat_time;                          // Or that of the latest activity.
   Instant last_poll_time;  // The node's stepping thread was last known to be between calls.
   Instant last_progress_time;
+  Instant receive_start_time;  // Of the activities for which its link is at fault.
   std::size_t unapplied_record_count = 0;
   WindowedMaximum heartbeat_gap{15s};
   WindowedMaximum recent_stall{1s};  // By how much a heartbeat gap exceeded the interval.
@@ -71,6 +72,7 @@ class FailureDetector {
                                                int previous_timeout_count) const;
   [[nodiscard]] Duration get_busy_timeout(int previous_timeout_count) const;
   [[nodiscard]] bool are_most_sessions_receiving() const;
+  [[nodiscard]] bool is_only_failing_node(SessionId session, const ShardMetadata& metadata) const;
 
   CoordinatorOptions options_;
   Instant last_advance_time_;
@@ -78,6 +80,7 @@ class FailureDetector {
   std::map<SessionId, SessionHealth> sessions_;
   TimeoutSeries heartbeat_timeouts_{/*retention=*/2s};
   TimeoutSeries progress_timeouts_{/*retention=*/10s};  // Also those of busy_timeout.
+  std::optional<std::string> timed_out_node_name_;      // Of the latest of progress_timeouts_.
   std::vector<SessionId> heartbeat_senders_;            // Since advance_time.
 };
 

@@ -24,6 +24,7 @@ class TimeoutSeries {
     last_timeout_time_ = now;
     expiry_time_ = now + retention_;
   }
+  void end_series() { expiry_time_ = Instant::min(); }
   // Restarts the retention of a series that has not expired.
   void extend_series(Instant now) {
     if (now < expiry_time_) expiry_time_ = now + retention_;

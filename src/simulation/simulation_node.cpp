@@ -10,6 +10,9 @@ namespace {
 
 // A node that can send but not receive must fall silent, so that the leader takes its objects over.
 constexpr int max_unanswered_heartbeat_count = 8;
+// After a reply this late, heartbeats resume only when all are answered. The leader therefore sees
+// for how long its messages are queued, and replaces a node that stays far behind.
+constexpr Duration stale_reply_age = 1s;
 // Longer stalls would make the tails of equally lossy nodes differ widely.
 constexpr Duration max_stall_sample = 50ms;
 // The replicas announce a new leader, so this only covers a connection that is silently broken.
@@ -190,8 +193,9 @@ void SimulationNode::dispatch_message(proto::FromReplica& message) {
   } else if (message.has_heartbeat_reply()) {
     const proto::HeartbeatReply& reply = message.heartbeat_reply();
     last_reply_time_ = environment_.get_time();
-    unanswered_heartbeat_count_ = 0;
     const Instant send_time{Duration{reply.send_time_ns()}};
+    if (last_reply_time_ - send_time < stale_reply_age || send_time == heartbeat_send_time_)
+      unanswered_heartbeat_count_ = 0;
     const Duration round_trip = last_reply_time_ - send_time - lateness_.get_recent_work();
     round_trips_.add_sample(last_reply_time_,
                             std::min(round_trip, clock_.get_round_trip() + max_stall_sample));
@@ -286,7 +290,8 @@ void SimulationNode::send_heartbeat(Instant now) {
 
   proto::ToReplica message;
   proto::Heartbeat& heartbeat = *message.mutable_heartbeat();
-  heartbeat.set_send_time_ns(Duration{environment_.get_time().time_since_epoch()}.count());
+  heartbeat_send_time_ = environment_.get_time();
+  heartbeat.set_send_time_ns(Duration{heartbeat_send_time_.time_since_epoch()}.count());
   heartbeat.set_round_trip_us(saturate_microseconds(clock_.get_round_trip()));
   const Duration loss_delay = loss_meter_.measure_delay(shard_->leader_connection, now);
   if (const std::optional<Duration> tail = round_trips_.get_tail(now)) {

@@ -89,7 +89,8 @@ class SimulationNode final : public Process {
   // For that drain, or for the first session in an assigned shard.
   Instant assignment_deadline_ = Instant::max();
   Instant next_heartbeat_time_;
-  int unanswered_heartbeat_count_ = 0;  // Sent since the last reply.
+  Instant heartbeat_send_time_;         // Of the latest heartbeat.
+  int unanswered_heartbeat_count_ = 0;  // Sent since the last reply that was not stale.
   Instant last_reply_time_;             // Or the time of the latest Attach.
   Instant last_receive_time_;  // Of bytes from the leader, behind which a reply may be queued.
   Instant last_silence_check_time_;

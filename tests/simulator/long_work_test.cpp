@@ -138,6 +138,20 @@ TEST_F(LongWorkTest, SuccessorOnASlowLinkReceivesItsWholeGrant) {
   EXPECT_EQ(count_new_sessions(), 0U);
 }
 
+TEST_F(LongWorkTest, OneNodeOnASlowLinkIsReplacedWithinFiveSecondsEachTimeItJoins) {
+  enlarge_containers(8'000);
+  start_city({.node_count = 2});
+  SimulatedHost& slow_node = *city_->find_owner(alice_);
+  slow_node.kill();
+  slow_node.downlink_bytes_per_second = 120'000;
+  slow_node.restart();
+  for (int payment_count = 0; payment_count < 40; ++payment_count) {
+    EXPECT_LT(measure_payment(), 5s);
+    city_->cluster.run_for(500ms);
+  }
+  EXPECT_GT(count_new_sessions(), 3U);
+}
+
 TEST_F(LongWorkTest, NodeThatSendsALargeRecordKeepsItsSession) {
   set_script(R"(nimbara.define_action('open_accounts', function()
     for _ = 1, 1000 do nimbara.create_object('account') end
