@@ -36,5 +36,18 @@ was never saved, so each successor repeated it. Built-in actions, messages and l
 **Not built.** A built-in action has no CPU limit of its own. The limits on the size of a root and a group bound it, and a
 refusal by elapsed time would make a legal login or gift depend on the machine.
 
+**Measured** on a shared machine at a load average near 50. The longest wait of 16 players after `SIGSTOP`, in ms:
+
+| Paused | 0.3.0 | With the fix |
+|---|---|---|
+| Node | 309, 332, 254 | 283, 293, 265 |
+| Leader | 268, 282, 283 | 264, 259, 253 |
+
+With all servers on one CPU instead of four, the first four cases had no takeover of a running node (one run each).
+
+**Not solved.** With all servers on one CPU, the loan finishes without a takeover, but a bystander waits 9.9 s, because each node and replica
+copies the group in one call. It waits 2 to 3.6 s without that limit. A profile had no function above 6%.
+`tests/reproductions/open/large_loan_delays_bystanders.js` shows it.
+
 **Cost.** A node that spins is replaced after 3 s instead of 0.27 s, and its spinning successor after 4 s. A third one within 10 s of
 that takeover has 8 s, which exceeds the 5 s of a failover; it can't be told from long work. Peer protocol 3 has `BusyNotice`.
