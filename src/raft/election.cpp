@@ -13,6 +13,9 @@ constexpr std::uint64_t max_jitter_permille = 400;
 constexpr double non_voter_timer_factor = 4;
 // Of two candidates in one term, the preferred one retries early, in case the vote is split.
 constexpr double split_vote_timer_factor = 0.2;
+// The lost disks of a forced recovery may have had later terms. Running nodes and gateways remember
+// those, and ignore a leader of an earlier one.
+constexpr std::uint64_t forced_recovery_term_increment = 1'000'000;
 
 Trust classify_grant(const std::map<std::string, Claim>& grants, const Member& member) {
   const auto grant = grants.find(member.address);
@@ -167,8 +170,21 @@ void Election::start_phase(Phase phase) {
   restart_timer();
 }
 
+// A replica claims is_recovery_forced for its whole run. The recovery is over once the membership
+// has that replica's id, and this replica has had a leader, which sets silence_timeout_.
+bool Election::is_forced_recovery() const {
+  return phase_ == Phase::pre_vote &&
+         std::ranges::any_of(context_.log.get_membership(), [&](const Member& member) {
+           const auto grant = grants_.find(member.address);
+           return grant != grants_.end() && grant->second.is_recovery_forced &&
+                  (silence_timeout_ == Duration{} ||
+                   classify_replica(member, grant->second) == Trust::forced_replacement);
+         });
+}
+
 void Election::start_candidacy() {
-  context_.term = get_successor(context_.term);
+  const std::uint64_t term_increment = is_forced_recovery() ? forced_recovery_term_increment : 1;
+  context_.term = Term{to_number(context_.term) + term_increment};
   context_.writes.add_term(context_.term);
   handle_term_change();
   vote_ = Candidate{context_.options.address, context_.incarnation};

@@ -45,6 +45,7 @@ class Election {
   void restart_timer();
   void start_phase(Phase phase);
   [[nodiscard]] bool has_won_phase() const;
+  [[nodiscard]] bool is_forced_recovery() const;
   // Returns whether a won vote is confirmed or needs no confirmation. Otherwise requests that.
   [[nodiscard]] bool confirm_votes();
   [[nodiscard]] std::strong_ordering compare_with_own_log(const wire::VoteRequest& request) const;

@@ -1,4 +1,5 @@
 // A replica counts only under the id that the membership records, also while that changes.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -16,6 +17,16 @@ void start_forced_replica(Scenario& scenario, int replica_index) {
 auto count_voters(Scenario& scenario, int replica_index) {
   return std::ranges::count_if(scenario.get_replica(replica_index).node->get_membership(),
                                &Member::is_voter);
+}
+
+// Returns the message of the SafetyViolation that `steps` throws, or an empty string.
+std::string catch_violation(const std::function<void()>& steps) {
+  try {
+    steps();
+    return "";
+  } catch (const SafetyViolation& violation) {
+    return violation.what();
+  }
 }
 
 // The partition starts at each stage of the replacement, and after it. The safety checker throws if
@@ -66,6 +77,65 @@ TEST(RaftIdentityTest, ForcedRecoveryPrefersASurvivorThatTheLaggingOneDoesNotKno
 
   scenario.wait_for_convergence();
   EXPECT_EQ(scenario.find_leader(), 3);
+}
+
+TEST(RaftIdentityTest, OnlyTheElectionOfAForcedRecoverySkipsTheLostTerms) {
+  for (const bool are_disks_empty : {true, false}) {
+    Scenario scenario;
+    const std::array old_disks{scenario.get_replica(0).disk, scenario.get_replica(1).disk};
+    // No replica can learn the term of the lost disks.
+    const Term lost_term{to_number(scenario.get_status(0).term) + 10'000};
+
+    scenario.restart_replica(2);
+    for (const int index : {0, 1}) {
+      scenario.get_replica(index).is_recovery_forced = true;
+      scenario.restart_replica(index,
+                               are_disks_empty ? scenario.make_empty_disk() : old_disks.at(index));
+    }
+    scenario.wait_for_convergence();
+    const Term recovered_term = scenario.get_status(2).term;
+    EXPECT_GT(to_number(recovered_term), to_number(lost_term));
+
+    scenario.crash_replica(scenario.find_leader());
+    scenario.commit_command("after a failover");
+    EXPECT_LT(to_number(scenario.get_status(scenario.find_leader()).term),
+              to_number(recovered_term) + 10);
+  }
+}
+
+// Expected to fail: a limit of docs/consensus.md.
+TEST(RaftIdentityTest, KnownDefectOldDiskOfASoleVoterElectsItself) {
+  Scenario scenario({.voter_count = 1, .spare_count = 2});
+  const Disk old_disk = scenario.get_replica(0).disk;
+  for (const int index : {1, 2}) scenario.start_replica(index);
+  scenario.wait_until("the promotions", [&] { return count_voters(scenario, 0) == 3; });
+  scenario.commit_command("saved");
+  scenario.isolate_replica(0);
+
+  const std::string violation = catch_violation([&] {
+    scenario.restart_replica(0, old_disk);
+    scenario.run_for(3s);
+  });
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "leader completeness");
+}
+
+// Expected to fail: a limit of docs/consensus.md.
+TEST(RaftIdentityTest, KnownDefectCopiesOfOneDiskBothCompleteQuorums) {
+  Scenario scenario;
+  const Disk copied_disk = scenario.get_replica(2).disk;
+  scenario.replace_running_replica(2);
+  scenario.restart_replica(2, copied_disk);
+  scenario.wait_until("the verification", [&] { return scenario.get_status(2).is_verified; });
+  scenario.route_to_replaced_process({1});
+  scenario.partition_network({0, 2});
+
+  const std::string violation = catch_violation([&] {
+    scenario.propose_command("during the partition");
+    scenario.run_for(3s);
+  });
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "leader completeness");
 }
 
 TEST(RaftIdentityTest, OldDiskFromTwoVotersLosesNothingAfterAPromotion) {
