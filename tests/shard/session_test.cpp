@@ -126,6 +126,13 @@ TEST_F(SessionTest, DisconnectCausesATakeoverUnlessTheNodeHasResumed) {
   EXPECT_EQ(get_object(1).session, SessionId{3});
 }
 
+// The Attach of a connection that the node has abandoned arrives after that of its current one.
+TEST_F(SessionTest, DelayedAttachClosesTheDisplacedConnection) {
+  send_text(connect_peer(Role::simulation), "attach { session: 2 }");
+
+  expect_refusal(west, "session 2 is attached on another connection");
+}
+
 TEST_F(SessionTest, GrantHasContentsAndPrecedesPendingMessages) {
   commit_batch(3, {fmt::format("send_message {{ id: {} sender: 5 target: 1 }}", make_id(3, 1))});
   EXPECT_THAT(take_replies(west), ElementsAre(has_fields("message { target: 1 }")));

@@ -170,6 +170,10 @@ void SessionTable::attach_session(ConnectionId connection, const proto::Attach& 
     // An Attach that crossed a leader change is followed by a second one. The first was answered,
     // and a repeated Grant would carry state that the node has since advanced.
     if (previous->second == connection) return;
+    // `attach` may be a delayed one, while the node uses the previous connection. Its heartbeats
+    // there would still be answered, so only a closure makes it attach again.
+    peers_.refuse(previous->second,
+                  fmt::format("session {} is attached on another connection", attach.session()));
     detach_connection(previous->second);
   }
   detach_connection(connection);
