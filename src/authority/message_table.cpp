@@ -1,10 +1,12 @@
 #include "authority/message_table.h"
 
+#include "authority/message_priority.h"
+
 namespace nimbara {
 namespace {
 
 constexpr std::size_t message_overhead_byte_count = 256;
-constexpr std::uint64_t first_ordinary_position = std::uint64_t{1} << 63U;
+constexpr std::uint64_t position_count_per_priority = UINT64_MAX / message_priority_count;
 
 }  // namespace
 
@@ -34,8 +36,9 @@ std::size_t MessageUsage::get_byte_count(ObjectId sender) const {
 void MessageTable::put_message(std::shared_ptr<const proto::Message> message) {
   const QueuedMessage queued{MessageId{message->id()}, ++last_arrival_number_,
                              get_message_charge(*message), message->has_loan()};
+  const std::size_t priority_index = get_priority_index(message->payload(), queued.is_urgent);
   const QueueKey key{ObjectId{message->target()},
-                     queued.arrival_number + (queued.is_urgent ? 0 : first_ordinary_position)};
+                     queued.arrival_number + priority_index * position_count_per_priority};
   erase_message(queued.id);
   usage_.add_charge(queued.charge);
   queues_.emplace(key, queued);

@@ -1,6 +1,7 @@
 // Grants, snapshots and messages leave the leader in bounded amounts, whatever their total.
 #include "log/feed/reset_pacer.h"
 #include "log/leader/message_dispatcher.h"
+#include "protocol/game.pb.h"
 #include "protocol/log_link.h"
 #include "simulation/grant_receiver.h"
 #include "tests/shard/shard_fixture.h"
@@ -185,6 +186,30 @@ TEST_F(FlowControlTest, NewLeaderDeliversABacklogOneWindowAtATime) {
     commit_batch(3, consumptions);
   }
   EXPECT_THAT(store.get_messages(), IsEmpty());
+}
+
+TEST_F(FlowControlTest, FullWindowOfWaitingMessagesDelaysNoMessageOfAHigherPriority) {
+  constexpr std::size_t window = MessageDispatcher::target_window_message_count;
+  std::uint32_t counter = 0;
+  const auto count_deliveries = [&](const std::string& payload_text, std::size_t message_count) {
+    proto::Operation operation;
+    proto::Operation::SendMessage& message = *operation.mutable_send_message();
+    message.set_sender(1);
+    message.set_target(5);
+    message.set_payload(parse_text<proto::MessagePayload>(payload_text).SerializeAsString());
+    std::vector<std::string> operations;
+    while (operations.size() < message_count) {
+      message.set_id(make_id(2, ++counter));
+      operations.push_back(operation.ShortDebugString());
+    }
+    commit_batch(2, operations);
+    return take_consumptions(east).size();
+  };
+
+  EXPECT_EQ(count_deliveries("script { name: 'mail' }", window + 50), window);
+  EXPECT_EQ(count_deliveries("health_change { amount: -1 }", window + 50), window);
+  EXPECT_EQ(count_deliveries("", window + 50), window);
+  EXPECT_EQ(count_deliveries("staff { command { ban {} } }", 1), 1U);
 }
 
 TEST_F(FlowControlTest, EachBatchRenewsTheCreditAlthoughNoMessageIsConsumed) {

@@ -85,14 +85,16 @@ void MessageDispatcher::send_messages(SessionId session, Channel& channel, Objec
   if (get_owner(target) != session) return;
   proto::FromReplica envelope;
   for (const auto& queued : messages_.collect_queue(target, target_window_message_count)) {
-    std::uint64_t& cursor = channel.cursors[target][queued.is_urgent ? 1 : 0];
+    const proto::Message& message = *store_.get_messages().at(queued.id);
+    std::uint64_t& cursor =
+        channel.cursors[target][get_priority_index(message.payload(), queued.is_urgent)];
     if (queued.arrival_number <= cursor) continue;
     if (!channel.has_credit())
       return channel.ready_targets.push_target(queued.charge.sender, target);
     cursor = queued.arrival_number;
     ++channel.sent_message_count;
     channel.sent_byte_count += queued.charge.byte_count;
-    *envelope.mutable_message() = *store_.get_messages().at(queued.id);
+    *envelope.mutable_message() = message;
     sessions_.send(session, envelope);
   }
 }

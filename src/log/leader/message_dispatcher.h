@@ -4,6 +4,7 @@
 #include <array>
 #include <map>
 
+#include "authority/message_priority.h"
 #include "log/leader/dormant_waker.h"
 #include "log/leader/message_recovery.h"
 #include "log/leader/session_table.h"
@@ -13,7 +14,7 @@ namespace nimbara::shard {
 // The work for one record or one poll does not depend on the number of pending messages.
 class MessageDispatcher {
  public:
-  // Sent to a node and not consumed yet, per target.
+  // Only this prefix of a target's queue is sent. It bounds the unconsumed messages per priority.
   static constexpr std::size_t target_window_message_count = 256;
   // Sent to a node between two of its batches. Renewal does not depend on consumption, so handlers
   // that wait for something delay only their own targets.
@@ -34,8 +35,8 @@ class MessageDispatcher {
   // The state of one attachment.
   struct Channel {
     FairQueue ready_targets;
-    // By target, the arrival numbers of the last ordinary and the last urgent message sent.
-    HashMap<ObjectId, std::array<std::uint64_t, 2>> cursors;
+    // By target and priority index, the arrival number of the last message sent.
+    HashMap<ObjectId, std::array<std::uint64_t, message_priority_count>> cursors;
     std::size_t sent_message_count = 0;  // Both since the session's latest batch.
     std::size_t sent_byte_count = 0;
 

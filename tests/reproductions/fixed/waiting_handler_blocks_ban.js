@@ -1,4 +1,4 @@
-// 300 script messages behind a handler that waits for a stopped district block a later payment or ban
+// 300 script messages behind a handler that waits for a stopped district blocked a later payment or ban
 // of a player in a healthy one. --control has 200, fewer than the window of 256 per target.
 import { Cluster, IS_CONTROL, callAction, expectEqual, pollCondition, requireOk, teleportPlayer } from "../harness/index.js";
 

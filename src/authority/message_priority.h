@@ -1,0 +1,37 @@
+// Orders a target's pending messages. A node can leave a whole delivery window of one type
+// unconsumed while another shard is down, which must not block the types that need less.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "protocol/game.pb.h"
+
+namespace nimbara {
+
+// In the order of delivery. Value 0 is reserved for urgent messages, whatever their payload.
+enum class PayloadPriority : std::uint8_t { staff = 1, goods, health_change, script };
+
+inline constexpr std::size_t message_priority_count = 5;
+
+// Reads only the first tag of `payload`, a serialized MessagePayload.
+[[nodiscard]] inline PayloadPriority get_payload_priority(const std::string& payload) {
+  constexpr unsigned wire_type_bit_count = 3;
+  switch (payload.empty() ? 0 : static_cast<std::uint8_t>(payload.front()) >> wire_type_bit_count) {
+    case proto::MessagePayload::kStaffFieldNumber:
+      return PayloadPriority::staff;
+    case proto::MessagePayload::kHealthChangeFieldNumber:
+      return PayloadPriority::health_change;
+    case proto::MessagePayload::kScriptFieldNumber:
+      return PayloadPriority::script;
+    default:
+      return PayloadPriority::goods;
+  }
+}
+
+// Returns a value below message_priority_count. Lower values are delivered first.
+[[nodiscard]] inline std::size_t get_priority_index(const std::string& payload, bool is_urgent) {
+  return is_urgent ? 0 : static_cast<std::size_t>(get_payload_priority(payload));
+}
+
+}  // namespace nimbara
