@@ -4,12 +4,15 @@
 
 #include "game/doors.h"
 #include "game/health.h"
+#include "game/loans.h"
 #include "game/motion.h"
 #include "game/objects.h"
 #include "game/speed.h"
 
 namespace nimbara::game {
 namespace {
+
+constexpr std::size_t max_detached_state_byte_count = max_transaction_byte_count / 4;
 
 bool is_linked(const Object& object, ObjectId other) {
   return std::ranges::binary_search(object.data->links(), to_number(other));
@@ -163,11 +166,26 @@ void detach_object(Transaction& transaction, const Object& target) {
 
 void remove_couplings(Transaction& transaction, ObjectId id) {
   const ObjectStore& store = transaction.get_store();
-  for (const ObjectId child : collect_children(store, transaction.get_object(id))) {
-    detach_object(transaction, transaction.get_object(child));
+  std::size_t state_byte_count = 0;
+  for (const ObjectId child_id : collect_children(store, transaction.get_object(id))) {
+    const Object child = transaction.get_object(child_id);
+    transaction.unlink_objects(child_id, id);
+    state_byte_count += child.data->public_state().size();
+    if (state_byte_count <= max_detached_state_byte_count)
+      set_parent(transaction, child, ObjectId{});
+    vacate_seat(transaction, child, transaction.get_object(id));
   }
   const Object object = transaction.get_object(id);
   if (find_parent(store, object) != nullptr) detach_object(transaction, object);
+}
+
+bool has_stale_parent(const Object& root) {
+  const ObjectId parent{get_public_state(*root.data).parent()};
+  return parent != ObjectId{} && !is_linked(root, parent) && !has_pending_links(*root.data);
+}
+
+void clear_parent(Transaction& transaction) {
+  set_parent(transaction, transaction.get_actor(), ObjectId{});
 }
 
 }  // namespace nimbara::game

@@ -24,7 +24,13 @@ void detach_object(Transaction& transaction, const Object& target);
 
 // Makes `child`, which must be free, follow `parent`.
 void couple_objects(Transaction& transaction, const Object& child, const Object& parent);
-// Detaches the object from its parent, and its children from it.
+// Detaches the object from its parent, and its children from it. If the children's public sections
+// are too large for one transaction, some lose only their link, and keep a stale
+// PublicState.parent.
 void remove_couplings(Transaction& transaction, ObjectId id);
+// Returns whether PublicState.parent has neither a link nor a pending one. The owner of `root` then
+// calls clear_parent, in a transaction of its own.
+[[nodiscard]] bool has_stale_parent(const Object& root);
+void clear_parent(Transaction& transaction);
 
 }  // namespace nimbara::game

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "game/coupling.h"
 #include "game/objects.h"
 #include "protocol/heartbeat.h"
 
@@ -11,6 +12,13 @@ namespace {
 // Uncoupled NPCs step this fraction of a slot early. The log and the gateways are then done with
 // their rows when the players' arrive (journal/early-steps.md).
 constexpr int early_step_lead_percent = 30;
+
+// Completes game::remove_couplings, also for a former owner that failed in between.
+void clear_stale_parent(PartitionWriter& writer, ObjectId id) {
+  const Object* root = writer.get_store().find(id);
+  if (root != nullptr && game::has_stale_parent(*root) && !writer.is_locked(*root))
+    writer.run_transaction(id, "clear_parent", game::clear_parent);
+}
 
 }  // namespace
 
@@ -77,6 +85,7 @@ void Partition::adopt_objects(std::vector<Object> objects, Slot covered_slot, Mo
     if (auto move = moves.extract(id)) inputs_.handle_input(move.mapped());
   }
   catch_up(root_ids, covered_slot);
+  for (const ObjectId id : root_ids) clear_stale_parent(writer_, id);
   retry_handlers();
 }
 
@@ -204,6 +213,7 @@ void Partition::resume_unlocked_roots() {
 void Partition::refresh_changed_roots() {
   for (const ObjectId id : handoffs_.take_sealed_ids()) remove_root(id);
   for (const PartitionWriter::ChangedRoot& changed : writer_.take_changed_roots()) {
+    clear_stale_parent(writer_, changed.id);
     const Object* root = store_.find(changed.id);
     if (root == nullptr) {
       release_root(changed.id);

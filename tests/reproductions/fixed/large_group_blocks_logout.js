@@ -1,4 +1,4 @@
-// A character whose coupled objects have over 2 MiB of public state can't be banned or logged out.
+// A character whose coupled objects have over 2 MiB of public state could not be banned or logged out.
 // --control has 100 bytes per object.
 import { Cluster, IS_CONTROL, callAction, expectEqual } from "../harness/index.js";
 
