@@ -1,4 +1,7 @@
 // A shard above its size limit serves the players that enter it, and its growth stays bounded.
+#include <gtest/gtest-spi.h>
+
+#include "protocol/accounts.h"
 #include "protocol/districts.h"
 #include "tests/districts/district_city.h"
 
@@ -96,6 +99,59 @@ TEST_F(FullShardTest, SimultaneousLoginsStopAtTwiceTheLimit) {
 
   delete_container();
   EXPECT_EQ(count_awake(), 4);
+}
+
+// Expected to fail: a known issue of README.md.
+TEST_F(FullShardTest, KnownDefectRegistrationGrowsAShardAboveTwiceTheLimit) {
+  set_state_limit(100 * kibibyte);
+  start_city();
+  cluster.run_for(1s);
+  ASSERT_EQ(create_account(), proto::RESULT_LIMIT_EXCEEDED);
+
+  proto::ToReplica request;
+  request.mutable_account_request()->set_account("newcomer");
+  get_driver().send_request(0, request);
+  cluster.run_for(1s);
+
+  const ObjectId new_character = find_authority(0)->find_key_owner(make_account_key("newcomer"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(new_character, ObjectId{}), "new_character");
+}
+
+// Expected to fail: a known issue of README.md.
+TEST_F(FullShardTest, KnownDefectSmallChangesGrowAShardAboveTwiceTheLimit) {
+  proto::Content content;
+  for (int index = 0; index < 30; ++index) {
+    proto::Content::Channel& channel = *content.add_channels();
+    channel.set_name(fmt::format("{:x>60}", index));
+    channel.set_is_open(true);
+  }
+  set_content(content);
+  set_state_limit(100 * kibibyte);
+  start_city();
+  cluster.run_for(1s);
+  ASSERT_EQ(create_account(), proto::RESULT_LIMIT_EXCEEDED);
+  const std::size_t initial_byte_count = find_object(resident_)->data->controller_state().size();
+
+  for (const proto::Content::Channel& channel : content.channels())
+    run_action(resident_, {}, fmt::format("join_channel {{ name: '{}' }}", channel.name()));
+
+  const std::size_t byte_count = find_object(resident_)->data->controller_state().size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(byte_count, initial_byte_count + kibibyte), "byte_count");
+}
+
+// Expected to fail: a known issue of README.md.
+TEST_F(FullShardTest, KnownDefectLoginWithALargeInventoryHasNoAnswer) {
+  const ObjectId id = add_large_items(add_offline_character(0, make_pose(10, 10)));
+  set_state_limit(100 * kibibyte);
+  start_city();
+  cluster.run_for(1s);
+  get_driver().replies.clear();
+
+  get_driver().log_in(id);
+  cluster.run_for(5s);
+
+  const bool has_answer = is_awake(id) || !get_driver().replies.empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_answer), "has_answer");
 }
 
 TEST_F(FullShardTest, LargeTargetInAnotherShardGetsItsMessageOnceThereIsCapacity) {

@@ -1,4 +1,6 @@
 // Leaders that reach their own shard, but are cut off from other shards.
+#include <gtest/gtest-spi.h>
+
 #include "tests/districts/district_city.h"
 
 namespace nimbara {
@@ -215,6 +217,27 @@ TEST_F(IsolatedShardLeaderTest, OnlyOneEndOfACutLinkTransfers) {
 
   expect_crossing_within(5s);
   expect_stable_leaders();
+}
+
+// Expected to fail: a known issue of README.md. One transfer each in shards 2 and 3 would suffice.
+TEST_F(IsolatedShardLeaderTest, KnownDefectLeadersSettleOnACutLink) {
+  const std::array<std::pair<const Replica*, const Replica*>, 6> cut_links{{
+      {&get_member(0, 0), &get_member(3, 0)},
+      {&get_member(0, 1), &get_member(3, 0)},
+      {&get_member(0, 2), &get_member(1, 1)},
+      {&get_member(1, 0), &get_member(2, 0)},
+      {&get_member(1, 1), &get_member(3, 2)},
+      {&get_member(1, 2), &get_member(2, 0)},
+  }};
+  for (const auto& [first, second] : cut_links) cut_link(*first, *second);
+
+  cluster.run_for(30s);
+
+  const auto cut_leader_link_count = std::ranges::count_if(cut_links, [&](const auto& link) {
+    return find_leader(link.first->shard) == link.first &&
+           find_leader(link.second->shard) == link.second;
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cut_leader_link_count, 0), "cut_leader_link_count");
 }
 
 // Shards 1 and 3 are not neighbours, so shard 3 has no link to shard 1.
