@@ -15,17 +15,16 @@
 namespace nimbara::cli {
 namespace {
 
-// Returns the addresses of the shard that has a member at `address`. The log confirms the removal
-// of any non-member, which would hide a mistyped address.
-std::vector<std::string> find_member_shard(const RemoveReplicaArguments& arguments) {
-  const ShardAddresses shards = find_shard_addresses(arguments.cluster, arguments.timeout_s);
-  const CityStatus statuses = CityStatusClient(shards, load_credentials(arguments.cluster))
-                                  .fetch_statuses({}, from_seconds(arguments.timeout_s));
+// Returns the shard that has a member at `address`. The log confirms the removal of any non-member,
+// which would hide a mistyped address.
+ShardId find_member_shard(const RemoveReplicaArguments& arguments, const ShardAddresses& shards,
+                          CityStatusClient& city) {
+  const CityStatus statuses = city.fetch_statuses({}, from_seconds(arguments.timeout_s));
   std::vector<std::string> members;
   for (std::size_t shard = 0; shard < shards.size(); ++shard) {
     if (!statuses[shard]) continue;
     for (const auto& replica : statuses[shard]->replicas()) {
-      if (replica.address() == arguments.address) return shards[shard];
+      if (replica.address() == arguments.address) return ShardId{static_cast<std::uint32_t>(shard)};
       members.push_back(replica.address());
     }
   }
@@ -73,7 +72,9 @@ void run_remove_replica(const RemoveReplicaArguments& arguments) {
   // always elects one. So only a refusal that lasts this long is final.
   constexpr Duration refusal_timeout = 5s;
   Instant refusal_deadline = Instant::max();
-  StatusClient client(find_member_shard(arguments), load_credentials(arguments.cluster));
+  const ShardAddresses shards = find_shard_addresses(arguments.cluster, arguments.timeout_s);
+  CityStatusClient city(shards, load_credentials(arguments.cluster));
+  StatusClient& client = city.get_client(find_member_shard(arguments, shards, city));
   const Instant deadline = Instant::clock::now() + from_seconds(arguments.timeout_s);
   std::string reason = "no log leader answered";
   while (const auto reply =

@@ -6,8 +6,8 @@
 
 #include "cli/administrator_access.h"
 #include "cli/options.h"
+#include "launcher/city_status.h"
 #include "launcher/join_token.h"
-#include "launcher/status_client.h"
 
 namespace nimbara::cli {
 namespace {
@@ -34,9 +34,10 @@ void print_join_token(const MachineArguments& arguments) {
 void require_known_credential(const MachineArguments& arguments) {
   const ClusterDirectory directory(arguments.cluster.directory);
   if (net::is_credential_issued(directory.get_credentials_root(), arguments.name)) return;
-  for (const auto& addresses : find_shard_addresses(arguments.cluster, arguments.timeout_s)) {
-    const auto status = fetch_status(addresses, load_credentials(arguments.cluster), {},
-                                     from_seconds(arguments.timeout_s));
+  for (const auto& status :
+       CityStatusClient(find_shard_addresses(arguments.cluster, arguments.timeout_s),
+                        load_credentials(arguments.cluster))
+           .fetch_statuses({}, from_seconds(arguments.timeout_s))) {
     if (status && std::ranges::count(status->nodes(), arguments.name,
                                      &proto::Status::Node::credential_name) > 0) {
       return;
@@ -52,9 +53,11 @@ void revoke_credential(const MachineArguments& arguments) {
   proto::Record record;
   record.mutable_revoke_credential()->set_name(arguments.name);
   std::string failures;
-  for (const auto& addresses : find_shard_addresses(arguments.cluster, arguments.timeout_s)) {
-    const auto reply = StatusClient(addresses, load_credentials(arguments.cluster))
-                           .propose(record, from_seconds(arguments.timeout_s));
+  const ShardAddresses shards = find_shard_addresses(arguments.cluster, arguments.timeout_s);
+  CityStatusClient city(shards, load_credentials(arguments.cluster));
+  for (std::uint32_t shard = 0; const auto& addresses : shards) {
+    StatusClient& client = city.get_client(ShardId{shard++});
+    const auto reply = client.propose(record, from_seconds(arguments.timeout_s));
     if (reply && reply->verdict() == proto::VERDICT_ACCEPTED) continue;
     failures += "; " + (reply ? reply->rejection_detail()
                               : describe_missing_leader(addresses, arguments.timeout_s));
@@ -68,8 +71,10 @@ void revoke_credential(const MachineArguments& arguments) {
 
 void drain_node(const MachineArguments& arguments) {
   std::string failures;
-  for (const auto& addresses : find_shard_addresses(arguments.cluster, arguments.timeout_s)) {
-    StatusClient client(addresses, load_credentials(arguments.cluster));
+  const ShardAddresses shards = find_shard_addresses(arguments.cluster, arguments.timeout_s);
+  CityStatusClient city(shards, load_credentials(arguments.cluster));
+  for (std::uint32_t shard = 0; const auto& addresses : shards) {
+    StatusClient& client = city.get_client(ShardId{shard++});
     const auto reply = client.drain_node(arguments.name, from_seconds(arguments.timeout_s));
     if (!reply) {
       failures += "; " + describe_missing_leader(addresses, arguments.timeout_s);

@@ -68,8 +68,9 @@ HttpResponse LogAdministrator::fetch_map_snapshot() {
 
 std::optional<proto::DrainNode> LogAdministrator::drain_node(const std::string& node_name) const {
   bool has_every_answer = true;
-  for (const auto& addresses : list_shard_addresses()) {
-    auto reply = StatusClient(addresses, credentials_).drain_node(node_name, request_timeout);
+  for (std::uint32_t shard = 0; const auto& addresses : list_shard_addresses()) {
+    auto reply = StatusClient(addresses, credentials_, ShardId{shard++})
+                     .drain_node(node_name, request_timeout);
     if (reply && !reply->node_name().empty()) return reply;
     has_every_answer = has_every_answer && reply.has_value();
   }
