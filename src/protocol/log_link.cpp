@@ -12,6 +12,8 @@ namespace {
 
 constexpr Duration redial_delay = 100ms;
 constexpr Duration refused_redial_delay = 2s;
+// The leader may be the replacement of a process that still holds a connection to its address.
+constexpr Duration leaderless_redial_interval = 3s;
 
 }  // namespace
 
@@ -73,6 +75,14 @@ Instant LogLink::poll() {
   const Instant now = environment_.get_time();
   Instant deadline = Instant::max();
   for (Replica& replica : replicas_) {
+    if (has_leader() || !replica.has_answered) {
+      replica.expiry_time = Instant::max();
+    } else if (now >= replica.expiry_time) {
+      close_connection(replica.connection, 0s);
+    } else {
+      replica.expiry_time = std::min(replica.expiry_time, now + leaderless_redial_interval);
+      deadline = std::min(deadline, replica.expiry_time);
+    }
     if (replica.connection != ConnectionId{}) continue;
     if (now >= replica.next_dial_time) {
       replica.connection = environment_.dial(replica.address);
@@ -139,6 +149,7 @@ void LogLink::handle_leader_status(ConnectionId connection, const proto::LeaderS
   if (replica != replicas_.end() && !shard_filter_.accept_status(replica->address, status)) {
     return close_connection(connection, refused_redial_delay);
   }
+  if (replica != replicas_.end()) replica->has_answered = true;
   const Term term{status.term()};
   if (status.is_leader() && term >= leader_term_) {
     if (connection != leader_connection_ || term != leader_term_) {
@@ -190,6 +201,8 @@ void LogLink::forget_connection(ConnectionId connection, Duration delay) {
   const auto replica = std::ranges::find(replicas_, connection, &Replica::connection);
   if (replica == replicas_.end()) return;
   replica->connection = {};
+  replica->has_answered = false;
+  replica->expiry_time = Instant::max();
   replica->next_dial_time = environment_.get_time() + delay;
   if (connection == leader_connection_) leader_connection_ = {};
 }

@@ -63,6 +63,8 @@ class LogLink {
     bool is_configured = false;  // Given at start, and so never forgotten.
     ConnectionId connection{};
     Instant next_dial_time;
+    bool has_answered = false;             // On `connection`.
+    Instant expiry_time = Instant::max();  // Of `connection`, while no leader is known.
   };
 
   void handle_leader_status(ConnectionId connection, const proto::LeaderStatus& status);

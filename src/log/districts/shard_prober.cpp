@@ -11,7 +11,10 @@ namespace nimbara::shard {
 namespace {
 
 constexpr Duration follower_timeout = 300ms;
-// Longer, so that it gets the followers' replies, and a slow shard favours the leader.
+// For the round after one in which a gateway or node replied later than that.
+constexpr Duration extended_follower_timeout = 1'200ms;
+// Longer than follower_timeout, so that it gets the followers' replies, and a slow shard favours
+// the leader.
 constexpr Duration leader_timeout = 500ms;
 // A leader without gateways or nodes also waits for a distant follower.
 constexpr Duration extended_leader_timeout = 1'500ms;
@@ -71,6 +74,9 @@ void ShardProber::handle_request(ConnectionId connection, const proto::WorldDefi
   }
   start_measurement(definition, request);
   round_->requester = connection;
+  // A leader that lacks only shards does not wait that long.
+  round_->is_extended = std::exchange(has_late_presence_, false) && request.shards().empty();
+  request_time_ = round_->start_time;
 }
 
 void ShardProber::handle_shard_message(const std::string& bytes) {
@@ -80,6 +86,10 @@ void ShardProber::handle_shard_message(const std::string& bytes) {
 }
 
 void ShardProber::record_presence(Role role) {
+  if (request_time_) {
+    const Duration delay = environment_.get_time() - *request_time_;
+    has_late_presence_ |= delay >= follower_timeout && delay < extended_follower_timeout;
+  }
   if (!round_) return;
   proto::ProbeReply& reply = round_->own_reply;
   role == Role::gateway ? reply.set_has_gateway(true) : reply.set_has_node(true);
@@ -89,6 +99,7 @@ void ShardProber::handle_connect(ConnectionId connection, const PeerIdentity& pe
   if (peer.role != Role::replica) return close_connection(connection);
   environment_.send(connection, make_peer_hello());
   if (targets_.at(connection).shard_index) return;
+  round_->has_reached_follower = true;
   proto::ToReplica message;
   *message.mutable_probe_request() = round_->request;
   environment_.send(connection, message.SerializeAsString());
@@ -150,7 +161,9 @@ Instant ShardProber::get_deadline() const {
   const proto::ProbeReply& own_reply = round_->own_reply;
   if (round_->requester) {
     const bool is_complete = targets_.empty() && has_both_roles(own_reply);
-    return round_->start_time + (is_complete ? Duration{} : follower_timeout);
+    if (is_complete) return round_->start_time;
+    return round_->start_time +
+           (round_->is_extended ? extended_follower_timeout : follower_timeout);
   }
   const bool needs_follower =
       !has_both_roles(own_reply) &&

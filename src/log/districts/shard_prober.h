@@ -69,6 +69,7 @@ class ShardProber {
   struct Round : ProbeResult {
     Instant start_time;
     std::optional<ConnectionId> requester;  // Absent on the leader.
+    bool is_extended = false;
   };
   struct StoredPing {
     std::string bytes;
@@ -89,6 +90,8 @@ class ShardProber {
   std::optional<ProbeResult> result_;
   MissingPeers probed_peers_;  // The reason for the latest round.
   Instant next_round_time_;
+  std::optional<Instant> request_time_;  // Of the latest handle_request.
+  bool has_late_presence_ = false;
   std::map<ShardId, StoredPing> pings_;
 };
 

@@ -17,6 +17,7 @@ struct ProbeResult {
   std::string leader_address;
   proto::ProbeReply own_reply;
   std::map<std::string, proto::ProbeReply> follower_replies;  // By address.
+  bool has_reached_follower = false;                          // A dial to one has succeeded.
 };
 
 // For each reporting shard, the members of this shard that it can't dial.
@@ -41,6 +42,7 @@ class SuccessorSelector {
 
  private:
   std::map<std::string, int> round_counts_;  // Consecutive rounds in which a follower was better.
+  int unanswered_round_count_ = 0;  // Consecutive ones without a role and without a follower.
   // For transfers that exchange one broken link for another, which its other end may repair.
   Backoff exchange_backoff_{10s, 5min, 5min};
 };
