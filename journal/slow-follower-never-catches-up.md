@@ -6,8 +6,8 @@
 **Cause.** Only a complete message ended a connection's silence. An append of 1 MiB took longer than the
 timeout of 5 s, and was sent again on each new connection.
 
-**Fix.** Bytes of an incomplete message count as input. The follower treats them as contact with the
-leader and replies, so the leader also keeps the connection and the entries.
+**Fix.** Bytes of an incomplete message count as input. The follower ([no longer](throttled-leader-stays.md)
+postponing its election) replies, so the leader also keeps the connection and the entries.
 
 **Test.** `ReplicaPeersTest.FollowerCatchesUpWhenOneMessageTakesLongerThanTheSilenceTimeout`. Its first
 version passed without the fix, because a small snapshot replaced the large entry.

@@ -25,25 +25,29 @@ bool has_quorum(const Membership& membership,
                 const std::function<Trust(const Member&)>& get_trust) {
   const auto voter_count = static_cast<int>(std::ranges::count_if(membership, &Member::is_voter));
   const bool is_even = voter_count % 2 == 0;
-  bool has_transition = false;
   int verified_count = 0;
   int original_count = 0;
   int replacement_count = 0;
   int forced_count = 0;
+  bool has_transition = false;
   for (const Member& member : membership) {
     if (!member.is_voter) continue;
     const Trust trust = get_trust(member);
-    const bool is_in_transition = member.transition != Transition::none;
-    has_transition = has_transition || is_in_transition;
-    if (trust == Trust::verified && (is_even || !is_in_transition)) ++verified_count;
+    if (member.transition != Transition::none) {
+      has_transition = true;
+    } else if (trust == Trust::verified) {
+      ++verified_count;
+    }
     if (trust >= Trust::unverified) ++original_count;
     if (trust == Trust::replacement) ++replacement_count;
     if (trust == Trust::forced_replacement) ++forced_count;
   }
   if (original_count + forced_count == 0) return false;
   const int majority = voter_count / 2 + 1;
-  const int unverified_quorum = is_even && !has_transition ? majority : majority + 1;
-  return verified_count >= majority || original_count >= unverified_quorum ||
+  int min_verified_count = majority;
+  if (is_even) min_verified_count = has_transition ? majority - 1 : 0;
+  return (original_count == majority && verified_count >= min_verified_count) ||
+         original_count > majority ||
          (replacement_count <= 1 &&
           original_count + forced_count + replacement_count == voter_count);
 }

@@ -34,7 +34,7 @@ struct Claim {
 // A quorum is one of:
 //  - a majority of verified voters;
 //  - one voter more than a majority (at most all), with no replacement; a majority suffices if the
-//    voter count is even and no voter is in transition;
+//    voter count is even, but in a transition only with a verified majority of the other voters;
 //  - all voters, with at most one replacement that is not forced.
 // If the voter count is odd, a voter in transition counts as unverified at best. Two quorums of one
 // membership, or of consecutive ones, therefore share a voter that has forgotten nothing, while at

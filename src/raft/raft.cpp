@@ -12,6 +12,12 @@
 #include "raft/silence_timeout.h"
 
 namespace nimbara::raft {
+namespace {
+
+constexpr Duration partial_contact_duration = 10min;
+constexpr Duration recovery_warning_interval = 5s;
+
+}  // namespace
 
 // Passes each event to the role that it concerns, and switches between the roles.
 struct Node::Roles {
@@ -83,7 +89,7 @@ struct Node::Roles {
         replicator->handle_reply(envelope);
       }
     } else if (envelope.has_vote_request()) {
-      election.handle_vote_request(envelope);
+      if (check_recovery_peers()) election.handle_vote_request(envelope);
     } else if (envelope.has_vote_grant()) {
       election.handle_vote_grant(envelope);
     } else if (envelope.has_resignation() && is_from_leader) {
@@ -96,6 +102,19 @@ struct Node::Roles {
     return "";
   }
 
+  // Returns false while a forced recovery has not reached a peer, which may have the newest log.
+  bool check_recovery_peers() {
+    if (unreached_addresses.empty() || context.is_verified) return true;
+    if (context.now >= recovery_warning_time) {
+      recovery_warning_time = context.now + recovery_warning_interval;
+      spdlog::warn(
+          "raft {}: the forced recovery waits for {}; start each, or remove it from --replicas if "
+          "it is not a member",
+          context.options.address, fmt::join(unreached_addresses, ", "));
+    }
+    return false;
+  }
+
   std::string follow_leader(Message& message, const wire::LeaderHeader& header) {
     const std::string& address = message.envelope.sender_address();
     if (leader) return fmt::format("{} also leads term {}", address, to_number(context.term));
@@ -103,9 +122,19 @@ struct Node::Roles {
         header.election_timeout_us(), to_microseconds(context.options.min_election_timeout),
         to_microseconds(context.options.max_election_timeout))};
     leader_timeout = timeout;
+    update_partial_contact();
+    partial_message_term.reset();
     record_leader_contact(address);
     if (!follower) follower = std::make_unique<Follower>(context, address);
     return follower->handle_message(message, header);
+  }
+
+  // A leader whose message takes longer than the election timeout is replaced. Its successors'
+  // links may be as slow, so their partial messages then count as contact.
+  void update_partial_contact() {
+    if (!partial_message_term || partial_message_term == context.term) return;
+    partial_message_term.reset();
+    partial_contact_end_time = context.now + partial_contact_duration;
   }
 
   void record_leader_contact(const std::string& address) {
@@ -126,6 +155,7 @@ struct Node::Roles {
       leader.reset();
       election.handle_resignation();
     }
+    update_partial_contact();
     if (follower) follower->poll();
     if (!leader) poll_election();
     if (leader) leader->poll();
@@ -203,7 +233,11 @@ struct Node::Roles {
   Instant driver_time;
   bool has_started_empty;
   bool has_reported_removal = false;
-  Duration leader_timeout{};  // From the latest LeaderHeader.
+  Duration leader_timeout{};                 // From the latest LeaderHeader.
+  std::optional<Term> partial_message_term;  // Of the leader whose message is incomplete.
+  Duration partial_contact_end_time{};
+  std::vector<std::string> unreached_addresses;  // Of force_verification's peer_addresses.
+  Duration recovery_warning_time = recovery_warning_interval;
   Duration join_time{};
   std::string redirect_address;  // The leader, according to a seed.
   bool is_snapshot_requested = false;
@@ -230,7 +264,9 @@ ReceiveResult Node::receive_message(std::string_view bytes, Instant now) {
 void Node::handle_partial_message(const std::string& address, Instant now) {
   roles_->advance_time(now);
   if (!roles_->follower || roles_->follower->get_leader_address() != address) return;
-  roles_->record_leader_contact(address);
+  roles_->partial_message_term = roles_->context.term;
+  if (roles_->context.now < roles_->partial_contact_end_time)
+    roles_->record_leader_contact(address);
   roles_->follower->report_progress();
 }
 
@@ -246,6 +282,7 @@ void Node::handle_connection_established(const std::string& address) {
   }
   roles_->election.handle_connection_established();
   roles_->join_time = {};
+  std::erase(roles_->unreached_addresses, address);
 }
 
 void Node::handle_connection_lost(const std::string& address, Instant now) {
@@ -282,8 +319,10 @@ bool Node::transfer_leadership(Successor successor, std::string_view address) {
   return roles_->leader && roles_->leader->start_transfer(successor, address);
 }
 
-void Node::force_verification() {
+void Node::force_verification(std::vector<std::string> peer_addresses) {
   Context& context = roles_->context;
+  std::erase(peer_addresses, context.options.address);
+  if (roles_->has_started_empty) roles_->unreached_addresses = std::move(peer_addresses);
   context.is_recovery_forced = true;
   const Member* self = find_member(get_membership(), context.options.address);
   if (self && classify_replica(*self, context.get_claim()) >= Trust::unverified)

@@ -63,5 +63,44 @@ TEST(ReplicaPeersTest, FollowerCatchesUpWhenOneMessageTakesLongerThanTheSilenceT
   EXPECT_TRUE(cluster.wait_for_agreement());
 }
 
+// Proposes a record that takes 6 s to reach each follower.
+void propose_over_slow_links(ReplicaCluster& cluster, Replica& leader) {
+  for (Replica& replica : cluster.replicas)
+    replica.host->downlink_bytes_per_second = &replica == &leader ? 0 : 10'000;
+  proto::Record record;
+  record.mutable_claim_key()->set_key(std::string(60'000, 'x'));
+  leader.host->post(
+      [&leader, record] { leader.get_process().propose(record.SerializeAsString()); });
+}
+
+TEST(ReplicaPeersTest, LeaderWithSlowLinksIsReplacedOnce) {
+  ReplicaCluster cluster(3);
+  ASSERT_TRUE(cluster.wait_for_agreement());
+  Replica& first_leader = *cluster.wait_for_leader();
+  propose_over_slow_links(cluster, first_leader);
+  cluster.simulation.run_for(2s);
+  ASSERT_NE(cluster.wait_for_leader(), &first_leader);
+
+  cluster.simulation.run_for(10s);
+  Replica& second_leader = *cluster.wait_for_leader();
+  const raft::Status previous = second_leader.get_process().get_raft_status();
+  propose_over_slow_links(cluster, second_leader);
+  cluster.simulation.run_for(10s);
+  EXPECT_EQ(second_leader.get_process().get_raft_status().term, previous.term);
+  EXPECT_GT(second_leader.get_process().get_raft_status().commit_index, previous.last_index);
+}
+
+TEST(ReplicaPeersTest, EmptyReplicaJoinsOnlyTheClusterOfItsSeeds) {
+  ReplicaCluster cluster(4);
+  ASSERT_TRUE(cluster.wait_for_agreement());
+  Replica& replica = cluster.get_follower();
+  replica.host->kill();
+  replica.disk = std::make_unique<storage::MemoryFileSystem>();
+  replica.options.join_addresses = {"other-shard:1"};
+  cluster.start_replica(replica);
+  cluster.simulation.run_for(3s);
+  EXPECT_EQ(replica.get_process().get_raft_status().last_index, LogIndex{});
+}
+
 }  // namespace
 }  // namespace nimbara

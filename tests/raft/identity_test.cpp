@@ -186,6 +186,16 @@ TEST(RaftIdentityTest, FourVotersServeWithOneLostAndOneRestarted) {
   }
 }
 
+TEST(RaftIdentityTest, RemovalOfALostFourthVoterSurvivesARestart) {
+  for (const int restarted_index : {1, 3}) {
+    Scenario scenario({.voter_count = 4});
+    scenario.crash_replica(2);
+    ASSERT_EQ(scenario.change_membership(0, &Node::remove_member, "2"), ChangeResult::accepted);
+    scenario.restart_replica(restarted_index);
+    EXPECT_LT(scenario.commit_command("later"), 1s);
+  }
+}
+
 TEST(RaftIdentityTest, ReplicaThatIsRemovedDuringItsCatchUpRejoinsOnlyWithANewDisk) {
   Scenario scenario({.spare_count = 1});
   scenario.block_link(0, 3);

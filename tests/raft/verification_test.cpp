@@ -232,7 +232,7 @@ TEST(RaftVerificationTest, OperatorRecoversShardWithLostVoter) {
 
   for (const int survivor : {0, 1}) {
     scenario.get_replica(survivor).unverified_commit_index.reset();
-    scenario.call_node(survivor, &Node::force_verification);
+    scenario.call_node(survivor, [](Node& node) { node.force_verification(); });
   }
   scenario.commit_command("later");
   EXPECT_EQ(scenario.change_membership(scenario.find_leader(), &Node::remove_member, "2"),
@@ -245,7 +245,7 @@ TEST(RaftVerificationTest, OperatorRecoversShardFromOneSurvivingDisk) {
   for (const int index : {0, 1}) {
     scenario.restart_replica(index, scenario.make_empty_disk());
     scenario.get_replica(index).unverified_commit_index.reset();
-    scenario.call_node(index, &Node::force_verification);
+    scenario.call_node(index, [](Node& node) { node.force_verification(); });
   }
   scenario.commit_command("later");
   scenario.wait_for_convergence();

@@ -180,6 +180,14 @@ std::string ReplicaPeers::find_hello_error(const proto::ReplicaHello& hello,
   if (!connection.link.address.empty() && connection.link.address != hello.address()) {
     return fmt::format("it advertises the address {}; use that spelling", hello.address());
   }
+  // A former member of another shard may still dial this address.
+  if (cluster_id_ == 0) {
+    const std::vector<std::string> seed_addresses = node_.get_peer_addresses();
+    if (!seed_addresses.empty() && std::ranges::count(seed_addresses, hello.address()) == 0) {
+      return fmt::format("this replica has yet to join a cluster, and its --replicas lacks {}",
+                         hello.address());
+    }
+  }
   if (hello.is_dialler_replaced()) {
     return fmt::format(
         "it reaches another process at this replica's address {}; if this replica was replaced, "

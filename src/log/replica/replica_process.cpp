@@ -86,7 +86,7 @@ class ReplicaProcess::Implementation final : public RecordLog {
                        options_.raft.retained_byte_count),
         service_(environment, authority_, *this, make_service_options()) {
     if (options_.is_recovery_forced) {
-      node_.force_verification();
+      node_.force_verification(options_.join_addresses);
       spdlog::warn("forced recovery: {}",
                    node_.get_status().is_verified
                        ? "if this disk is an old copy, saved records are lost"
