@@ -105,7 +105,7 @@ LogContents SegmentReader::scan_log() {
 }
 
 std::optional<std::vector<EntryLocation>> SegmentReader::scan_committed_entries(
-    LogIndex first_index) {
+    LogIndex first_index, LogIndex checkpoint_index) {
   const auto numbers = merge_numbered_files(file_system_, directories_, segment_extension);
   // The log had no entry at first_index when such a segment began, so no earlier one has its final
   // version.
@@ -127,6 +127,8 @@ std::optional<std::vector<EntryLocation>> SegmentReader::scan_committed_entries(
   while (contents.commit_index < first_index) {
     if (segment.header.number == *numbers.rbegin()) {
       scan_segment(segment, std::nullopt, contents);
+      // Not earlier, because a later segment may replace an entry.
+      contents.commit_index = std::max(contents.commit_index, checkpoint_index);
       break;
     }
     Segment successor = open_segment(segment.header.number + 1);

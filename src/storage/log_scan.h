@@ -58,8 +58,9 @@ class SegmentReader {
   // Scans only as many segments as it takes to find that the entry at `first_index` is committed.
   // Returns the consecutive committed entries from there on, none if the files don't show its
   // commit yet, and no value if it was trimmed or skipped by a snapshot. Throws DamageError.
+  // The entries up to `checkpoint_index` are committed even if no sync marker says so.
   [[nodiscard]] std::optional<std::vector<EntryLocation>> scan_committed_entries(
-      LogIndex first_index);
+      LogIndex first_index, LogIndex checkpoint_index = {});
   // The frame's payload is valid until the next call.
   [[nodiscard]] Frame read_entry(const EntryLocation& location);
 

@@ -39,5 +39,19 @@ TEST(CommittedScanTest, FindsTheFinalVersionOfEachEntryAfterATruncation) {
   }
 }
 
+TEST(CommittedScanTest, CheckpointCommitsTheEntriesAfterTheLastSyncMarker) {
+  TestDisk disk;
+  append_committed_entries(disk, 1, 10, 1);
+  disk.append_entries(11, 150, 1);
+  disk.append_entries(11, 20, 2);
+  SegmentReader reader = disk.directory.make_history_reader(test_replica_id);
+  ASSERT_TRUE(reader.scan_committed_entries(LogIndex{11}).value().empty());
+
+  const auto locations = reader.scan_committed_entries(LogIndex{11}, LogIndex{15}).value();
+
+  ASSERT_EQ(locations.size(), 5U);
+  EXPECT_EQ(locations.back().position, make_position(15, 2));
+}
+
 }  // namespace
 }  // namespace nimbara::storage

@@ -21,9 +21,10 @@ bool has_entry(const std::deque<raft::Entry>& entries, LogIndex index) {
 // yet that it is committed.
 std::optional<std::deque<raft::Entry>> read_stored_entries(const storage::DataDirectory& directory,
                                                            std::uint64_t replica_id,
-                                                           LogIndex first_index) {
+                                                           LogIndex first_index,
+                                                           LogIndex checkpoint_index) {
   storage::SegmentReader reader = directory.make_history_reader(replica_id);
-  const auto locations = reader.scan_committed_entries(first_index);
+  const auto locations = reader.scan_committed_entries(first_index, checkpoint_index);
   if (!locations) return std::nullopt;
   std::deque<raft::Entry> entries;
   for (const storage::EntryLocation& location : *locations) {
@@ -102,9 +103,10 @@ void LogStreamServer::start_disk_read(ConnectionId connection, LogIndex first_in
   reader->is_busy = true;
   environment_.run_in_background(
       WorkQueue::checkpoints,
-      [reader, is_available, first_index, directory = directory_, id = identity_.replica_id] {
+      [reader, is_available, first_index, directory = directory_, id = identity_.replica_id,
+       checkpoint_index = loaded_checkpoint_index_] {
         try {
-          auto entries = read_stored_entries(directory, id, first_index);
+          auto entries = read_stored_entries(directory, id, first_index, checkpoint_index);
           *is_available = entries.has_value();
           reader->stored_entries = std::move(entries).value_or(std::deque<raft::Entry>());
         } catch (const std::runtime_error& error) {

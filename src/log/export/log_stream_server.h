@@ -50,6 +50,7 @@ class LogStreamServer {
 
   Environment& environment_;
   const Authority& authority_;
+  LogIndex loaded_checkpoint_index_ = authority_.get_metadata().index;
   const storage::Identity& identity_;
   storage::DataDirectory directory_;
   std::size_t max_recent_byte_count_;
