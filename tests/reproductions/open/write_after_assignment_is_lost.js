@@ -1,0 +1,13 @@
+// A write to a table that was assigned to a field with contents is not saved. --control assigns it empty.
+import { Cluster, IS_CONTROL, callAction, expectEqual } from "../harness/index.js";
+
+const cluster = await Cluster.start({ tables: '[types.character.fields]\nbills = { type = "table" }', script: `
+nimbara.define_action("add_bills", function(player)
+  local bills = {${IS_CONTROL ? "" : "10"}}
+  player.fields.bills = bills
+  bills[1], bills[2] = 10, 20
+end)
+nimbara.define_action("get_bills", function(player) return player.fields.bills end)` });
+const client = await cluster.connectClient("ada");
+await callAction(client, "add_bills");
+expectEqual("the list of saved bills", await callAction(client, "get_bills"), [10, 20]);
