@@ -85,6 +85,25 @@ TEST_F(SessionProofTest, RefusesAnExpiredTokenWithAnyAlteredField) {
     EXPECT_EQ(start_script({hello}).last_message.close().reason(), Close::REASON_TOKEN_REJECTED);
 }
 
+TEST_F(SessionProofTest, CurrentTokenActivatesNoProofOfAnotherLogin) {
+  const proto::SessionProof proof = log_in_with_token(make_token("ada"));
+  log_in("bob");
+  std::vector<std::pair<std::string, proto::SessionProof>> cases(4, {"ada", proof});
+  cases[0].first = "bob";
+  cases[1].second.set_login_epoch(proof.login_epoch() + 1);
+  cases[2].second.set_login_nonce(proof.login_nonce() ^ 2U);
+  cases[3].second.set_login_nonce(proof.login_nonce() ^ (std::uint64_t{3} << 62U));
+  proto::ToGateway activation;
+  activation.mutable_activate();
+  for (const auto& [account, altered] : cases) {
+    const ScriptedClient& client = start_script(
+        {make_standby_hello(make_token(account), altered), activation.SerializeAsString()});
+    cluster_.run_for(300ms);
+    EXPECT_EQ(client.last_message.close().reason(), Close::REASON_TOKEN_REJECTED);
+    EXPECT_EQ(client.frame_count, 0);
+  }
+}
+
 TEST_F(SessionProofTest, EndedSessionHoldsFewConnectionsAndDisplacesNoLaterOne) {
   const proto::SessionProof ended_proof = log_in_with_token(make_token("ada"));
   const Player& player = start_player({.token = make_token("ada")});
