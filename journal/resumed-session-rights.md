@@ -16,7 +16,8 @@ sessions at a gateway crash.
 
 **First attempt.** It refused every proof without the HMAC. An independent model tester showed that the
 upgrade from 0.3.0 then ended every session. Such a proof now needs a token that could log in, and
-takes its rights. A session of 0.3.0 whose token has expired still ends at the upgrade: nothing records its rights.
+takes its rights. A session of 0.3.0 still can't change its gateway once its token has expired, as a second
+tester showed: nothing records its rights, and its saved nonce has no HMAC. The changelog says so.
 
 **Tests.** `SessionProofTest.ResumedSessionHasTheRightsOfItsLogin` and `UnsignedProofOfTheSavedLoginResumesWithACurrentToken`.
 
