@@ -14,9 +14,10 @@ record. The progress timeout still replaces one node on a slow link, but does no
 its definition's version, and nodes get no definition in the feed. A new session always gets the definition, because
 a restore can give a version number other contents.
 
-**Failed attempt.** The first version kept one node on a slow link for too long, which an independent model tester of this change suspected.
+**Failed attempt.** The first version kept one node on a slow link for too long, which an independent model tester of this change found.
 Each late reply restarted its heartbeats and steps, and each of its rejoins lengthened its timeout, so a simulated player waited 5.3 s.
-After a reply that is 1 s late, heartbeats now resume only when all are answered, 3 s without one end the session, and one node's own timeouts form no series.
+After a reply that is 0.5 s late, heartbeats now resume only when all are answered, 3 s without one end the session, and one node's own timeouts form no series.
+The second version applied that limit only to owners of areas. The tester's slow node lost its area but still had its players, who waited 7.3 s.
 
 **Not solved.** A node whose link drains the queue of about 1.3 MB within 3 s is kept, however large its grant is. The players in that grant
 wait for their part of it. A slower node gets an area again after each takeover.

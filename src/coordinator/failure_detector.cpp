@@ -117,9 +117,12 @@ Duration FailureDetector::check_timeouts(const ShardMetadata& metadata) {
     const bool has_work = area_owners.contains(id) || (health.is_draining() && health.is_ready());
     // A node that waits for the log is not at fault.
     const bool is_receiving = health.activity == proto::BusyNotice::ACTIVITY_RECEIVING;
-    const bool is_exempt = !has_work || (is_uplink_congested && is_receiving);
-    if (is_exempt || health.unapplied_record_count > 0) health.last_progress_time = running_time_;
-    if (is_exempt || !health.activity) health.receive_start_time = running_time_;
+    const bool is_exempt = is_uplink_congested && is_receiving;
+    if (!has_work || is_exempt || health.unapplied_record_count > 0)
+      health.last_progress_time = running_time_;
+    // A node that has lost its areas may still own objects, so only a joining one has no limit.
+    const bool is_joining = !has_work && !health.is_ready();
+    if (is_joining || is_exempt || !health.activity) health.receive_start_time = running_time_;
     if (health.failure) continue;
     const Duration heartbeat_age = running_time_ - health.last_heartbeat_time;
     const Duration progress_age = running_time_ - health.last_progress_time;

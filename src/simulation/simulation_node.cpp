@@ -12,7 +12,7 @@ namespace {
 constexpr int max_unanswered_heartbeat_count = 8;
 // After a reply this late, heartbeats resume only when all are answered. The leader therefore sees
 // for how long its messages are queued, and replaces a node that stays far behind.
-constexpr Duration stale_reply_age = 1s;
+constexpr Duration stale_reply_age = 500ms;
 // Longer stalls would make the tails of equally lossy nodes differ widely.
 constexpr Duration max_stall_sample = 50ms;
 // The replicas announce a new leader, so this only covers a connection that is silently broken.

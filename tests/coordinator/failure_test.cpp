@@ -113,6 +113,31 @@ TEST_F(FailureTest, OnlyReceivingNodeIsTakenOverAtTheProgressTimeout) {
   EXPECT_EQ(takeovers.size(), 1U);
 }
 
+TEST_F(FailureTest, ReceivingNodeThatHasLostItsAreaButNotItsObjectsIsTakenOver) {
+  proto::Record record;
+  proto::PartitionMap& map = *record.mutable_change_map() = get_map();
+  map.set_version(map.version() + 1);
+  map.set_last_partition_id(map.last_partition_id() + 1);
+  const SessionId former_owner{map.partitions(0).session()};
+  map.mutable_partitions(0)->set_id(map.last_partition_id());
+  map.mutable_partitions(0)->set_session(map.partitions(1).session());
+  ASSERT_EQ(authority.apply(get_successor(authority.get_metadata().index), record).verdict,
+            proto::VERDICT_ACCEPTED);
+
+  // Without the planner, which would give it another area.
+  FailureDetector detector(options, now);
+  detector.update_sessions(authority.get_metadata());
+  detector.handle_heartbeat(former_owner, {});
+  const Instant start_time = now;
+  while (!detector.get_sessions().at(former_owner).failure && now - start_time < 5s) {
+    detector.handle_activity(former_owner, proto::BusyNotice::ACTIVITY_RECEIVING);
+    now += detection_interval;
+    detector.advance_time(now);
+    std::ignore = detector.check_timeouts(authority.get_metadata());
+  }
+  EXPECT_NEAR(to_seconds(now - start_time), 3, 0.1);
+}
+
 TEST_F(FailureTest, NodesAreKeptWhileMostOfThemAreReceiving) {
   report_receiving({sessions[0], sessions[1]}, 10s);
   EXPECT_THAT(takeovers, IsEmpty());
