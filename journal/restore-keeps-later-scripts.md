@@ -18,3 +18,8 @@ or without `--at`.
 its first early copy.
 
 **Cost.** A reader holds back a shard after an `apply` until it has read shard 0's record.
+
+**Cities that were already restored.** The fix did not repair them, since `apply` compared only version
+numbers. It now compares the definitions if a shard's version is not lower, and raises shard 0's version
+until the copy is accepted. After a concurrent apply that proposal is stale, so it reverts nothing.
+`WorldCommandsTest.ApplyReplacesADefinitionThatShard0NeverHad` shows it. It costs one record per skipped version.

@@ -29,16 +29,32 @@ void print_change(const world::PlannedChange& plan) {
 }  // namespace
 
 void WorldUpdater::update_world(const world::World& world, Duration timeout) {
-  const proto::WorldDefinition definition = update_first_shard(world, timeout);
+  proto::ChangeDefinition change;
+  proto::WorldDefinition& definition = *change.mutable_definition();
+  definition = update_first_shard(world, timeout);
+  // A restore by a release up to 0.3.0 could leave a shard with a version that shard 0 never had,
+  // which only a higher version replaces. If a concurrent update is the cause, the proposal is
+  // stale.
+  while (!update_other_shards(definition, timeout)) {
+    definition.set_version(definition.version() + 1);
+    if (!propose_change(change, timeout)) return;
+    std::cout << fmt::format("A shard has a different definition; raised the version to {}.\n",
+                             definition.version())
+              << std::flush;
+  }
+}
+
+bool WorldUpdater::update_other_shards(const proto::WorldDefinition& definition, Duration timeout) {
+  bool is_consistent = true;
   std::vector<std::string> errors;
   for (std::uint32_t shard = 1; shard < shard_count_; ++shard) {
     try {
-      copy_definition(definition, ShardId{shard}, timeout);
+      is_consistent &= copy_definition(definition, ShardId{shard}, timeout);
     } catch (const LogUnavailable& error) {
       errors.emplace_back(error.what());
     }
   }
-  if (errors.empty()) return;
+  if (errors.empty()) return is_consistent;
   throw LogUnavailable(fmt::format("not every shard has version {} yet: {}", definition.version(),
                                    fmt::join(errors, "; ")));
 }
@@ -65,13 +81,19 @@ proto::WorldDefinition WorldUpdater::update_first_shard(const world::World& worl
   }
 }
 
-void WorldUpdater::copy_definition(proto::WorldDefinition definition, ShardId shard,
+bool WorldUpdater::copy_definition(proto::WorldDefinition definition, ShardId shard,
                                    Duration timeout) {
-  if (fetch_definition(shard, timeout).version() >= definition.version()) return;
+  const proto::WorldDefinition current = fetch_definition(shard, timeout);
+  if (current.version() >= definition.version()) {
+    definition.set_shard(current.shard());
+    definition.set_version(current.version());
+    return definition.SerializeAsString() == current.SerializeAsString();
+  }
   definition.set_shard(to_number(shard));
   proto::ChangeDefinition change;
   *change.mutable_definition() = std::move(definition);
   std::ignore = propose_change(change, timeout);
+  return true;
 }
 
 proto::WorldDefinition WorldUpdater::fetch_definition(ShardId shard, Duration timeout) {

@@ -26,7 +26,11 @@ class WorldUpdater {
  private:
   [[nodiscard]] proto::WorldDefinition update_first_shard(const world::World& world,
                                                           Duration timeout);
-  void copy_definition(proto::WorldDefinition definition, ShardId shard, Duration timeout);
+  // Both return false if a shard has another definition with an equal or higher version.
+  [[nodiscard]] bool update_other_shards(const proto::WorldDefinition& definition,
+                                         Duration timeout);
+  [[nodiscard]] bool copy_definition(proto::WorldDefinition definition, ShardId shard,
+                                     Duration timeout);
   [[nodiscard]] proto::WorldDefinition fetch_definition(ShardId shard, Duration timeout);
   // Returns false if the shard's version has moved on.
   [[nodiscard]] bool propose_change(const proto::ChangeDefinition& change, Duration timeout);

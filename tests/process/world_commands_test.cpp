@@ -142,6 +142,45 @@ TEST_F(WorldCommandsTest, ConcurrentAppliesReachEveryShardAndCreateOnce) {
   stop_cluster(cluster_pid);
 }
 
+// A restore by a release up to 0.3.0 could create this state.
+TEST_F(WorldCommandsTest, ApplyReplacesADefinitionThatShard0NeverHad) {
+  run_init("2");
+  const pid_t pid = start_cluster("as version 1");
+  const ClusterDirectory directory(path_);
+  CityStatusClient clients(directory.load_deployment().list_shard_addresses(),
+                           directory.load_credentials(Role::administrator));
+  for (const bool has_edit : {false, true}) {
+    const fs::path files = root_.get_path() / "files";
+    fs::create_directory(files);
+    for (const char* name : {"world.toml", "world", "scripts"}) {
+      if (!fs::exists(path_ / name)) continue;
+      fs::copy(path_ / name, files / name,
+               fs::copy_options::recursive | fs::copy_options::skip_existing);
+    }
+    if (has_edit) std::ofstream(files / "world/more.toml") << new_door;
+    proto::Record record;
+    proto::WorldDefinition& divergent = *record.mutable_change_definition()->mutable_definition();
+    divergent = fetch_shard_status(0).definition();
+    divergent.set_shard(1);
+    divergent.set_version(divergent.version() + (has_edit ? 1 : 2));
+    divergent.set_interaction_radius_m(divergent.interaction_radius_m() + 1);
+    ASSERT_EQ(clients.get_client(ShardId{1}).propose(record, wait_timeout).value().verdict(),
+              proto::VERDICT_ACCEPTED);
+
+    const CommandResult result = commands_.run_nimbara(
+        {"apply", files, "--replicas", directory.load_deployment().replica_addresses.front(),
+         "--credentials", directory.get_credentials_directory(Role::administrator)});
+
+    EXPECT_EQ(result.exit_code, 0) << result.output;
+    for (const std::uint32_t shard : {0U, 1U}) {
+      const proto::WorldDefinition definition = fetch_shard_status(shard).definition();
+      EXPECT_EQ(definition.version(), divergent.version() + 1);
+      EXPECT_DOUBLE_EQ(definition.interaction_radius_m(), divergent.interaction_radius_m() - 1);
+    }
+  }
+  stop_cluster(pid);
+}
+
 TEST_F(WorldCommandsTest, UpWaitsUntilTheWriterClosesAFile) {
   run_init("1");
   const pid_t pid = start_cluster("as version 1");
