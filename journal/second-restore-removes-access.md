@@ -15,8 +15,8 @@ later cluster's first file with its last.
 
 **Rejected options.** Ignoring other log ids would lift the real bans of the intermediate city.
 
-**Cost.** Two more replays for each later cluster. A removal from the allowlist or of a member between
-a restore and that city's first backup is not carried into a restore of the older city.
+**Cost.** Two more replays for each later cluster. It also lost the removals between a restore and that
+city's first backup; see [removal-before-first-backup.md](removal-before-first-backup.md).
 
 **Mistake.** At first a later cluster's bans counted only from its first file on, which an
 independent model tester of this fix found. They now all count, also one that this cluster inherited

@@ -7,12 +7,34 @@
 
 #include "console/database.h"
 #include "history/time_text.h"
+#include "protocol/game.pb.h"
 #include "storage/files.h"
 
 namespace nimbara::backup {
 
 namespace fs = std::filesystem;
 using history::Database;
+
+namespace {
+
+// An operation without a known result may have been applied.
+void read_withdrawals(Database& database, SavedAccess& access) {
+  history::Statement rows = database.prepare(R"(
+    SELECT command, arguments ->> 'name', action FROM operations
+    WHERE command IN ('revoke', 'scope', 'allowlist')
+      AND coalesce(result, 'UNKNOWN') IN ('OK', 'UNKNOWN')
+      AND id > (SELECT coalesce(max(id), 0) FROM operations WHERE command = 'restore'))");
+  for (proto::Action action; rows.step();) {
+    if (rows.get_bytes(0) != "allowlist") {
+      access.restricted_member_names.insert(rows.get_bytes(1));
+    } else if (action.ParseFromString(rows.get_bytes(2)) &&
+               !action.staff().allowlist().is_enabled()) {
+      access.allowlist_removals.insert(ObjectId{action.target()});
+    }
+  }
+}
+
+}  // namespace
 
 ConsoleExporter::ConsoleExporter(storage::FileSystem& file_system, storage::Path database_file,
                                  storage::Path temporary_path)
@@ -160,8 +182,7 @@ void ConsoleImporter::skip_operation_ids() {
       .run(history::to_time_us(WallTime::clock::now()));
 }
 
-std::optional<std::vector<console::Member>> ConsoleImporter::read_members(
-    const BackupReader& file) {
+std::optional<SavedAccess> ConsoleImporter::read_access(const BackupReader& file) {
   try {
     file.read_blocks([&](const proto::BackupBlock& block) { add_block(block); });
   } catch (const storage::DamageError&) {
@@ -169,7 +190,7 @@ std::optional<std::vector<console::Member>> ConsoleImporter::read_members(
     throw;
   }
   if (!std::exchange(copy_, nullptr)) return std::nullopt;
-  std::vector<console::Member> members;
+  SavedAccess access;
   {
     Database copy(copy_path_, Database::Access::create);
     // Schema version 1 has no scopes, so it limits none.
@@ -178,10 +199,11 @@ std::optional<std::vector<console::Member>> ConsoleImporter::read_members(
         ALTER TABLE members ADD actions DEFAULT '["*"]';
         ALTER TABLE members ADD events DEFAULT '["*"]')");
     }
-    members = console::read_member_table(copy);
+    access.members = console::read_member_table(copy);
+    read_withdrawals(copy, access);
   }
   file_system_.remove_file(copy_path_);
-  return members;
+  return access;
 }
 
 Database ConsoleImporter::attach_copy() {

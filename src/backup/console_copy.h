@@ -4,6 +4,8 @@
 // it sends the action, so the copy has every operation in the cut, and the restore marks the rest.
 #pragma once
 
+#include <set>
+
 #include "backup/backup_file.h"
 #include "console/members.h"
 #include "history/city_state.h"
@@ -44,6 +46,13 @@ class ConsoleExporter {
   std::optional<FinalOperation> final_operation_;
 };
 
+struct SavedAccess {
+  std::vector<console::Member> members;
+  // The targets of the staff log's withdrawals since its last restore. Some may have access again.
+  std::set<std::string> restricted_member_names;
+  std::set<ObjectId> allowlist_removals;
+};
+
 // Creates the database, unless the backup has none.
 class ConsoleImporter {
  public:
@@ -58,8 +67,8 @@ class ConsoleImporter {
   void roll_back_operations(const history::CityState& state);
   // Logs the restore with an id above all that the original console can have assigned.
   void skip_operation_ids();
-  // Returns the members that `file` has, if it has the database. Changes nothing.
-  [[nodiscard]] std::optional<std::vector<console::Member>> read_members(const BackupReader& file);
+  // Returns no value unless `file` has the database. Changes nothing.
+  [[nodiscard]] std::optional<SavedAccess> read_access(const BackupReader& file);
 
  private:
   // Returns the database, with the blocks that were added attached as the schema `copy`.

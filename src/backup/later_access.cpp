@@ -43,9 +43,12 @@ std::vector<ClusterFiles> list_clusters(const std::vector<BackupChain>& chains,
   return clusters;
 }
 
+using AccessReader = std::function<AccessTable(const history::CityState&)>;
+
 // Returns the accounts' access at the end of the first readable chain, or at its full file.
 template <typename Chains>
-std::optional<AccessTable> read_first_access(const Chains& chains, bool includes_increments) {
+std::optional<AccessTable> read_first_access(const Chains& chains, bool includes_increments,
+                                             const AccessReader& read_table = read_access_table) {
   for (const BackupChain* chain : chains) {
     history::CityState state;
     ChainReplay replay(state, nullptr, {});
@@ -58,22 +61,53 @@ std::optional<AccessTable> read_first_access(const Chains& chains, bool includes
     if (!error.empty()) {
       spdlog::warn("{}; the bans from there on are unknown, so repeat them", error);
     }
-    if (replay.has_full_file()) return read_access_table(state);
+    if (replay.has_full_file()) return read_table(state);
   }
   return std::nullopt;
 }
 
-// Returns the members in the first intact file that has the console's database.
+// Reads the first intact file that has the console's database.
 template <typename Files>
-std::optional<Members> read_first_members(ConsoleImporter& importer, const Files& files) {
+std::optional<SavedAccess> read_first_console(ConsoleImporter& importer, const Files& files) {
   for (const BackupReader* file : files) {
     try {
-      if (std::optional<Members> members = importer.read_members(*file)) return members;
+      if (std::optional<SavedAccess> access = importer.read_access(*file)) return access;
     } catch (const storage::DamageError& error) {
       spdlog::warn("{}; its changes of staff members are unknown", error.what());
     }
   }
   return std::nullopt;
+}
+
+// Both return the access in the cluster's first file, plus the part of `restored` that the staff
+// log shows to have been withdrawn before that file.
+std::optional<AccessTable> read_initial_access(ConsoleImporter& importer,
+                                               const ClusterFiles& cluster,
+                                               const AccessTable& restored) {
+  const SavedAccess saved = read_first_console(importer, cluster.files).value_or(SavedAccess());
+  const auto read_table = [&](const history::CityState& state) {
+    AccessTable table = read_access_table(state);
+    for (const auto& [key, access] : restored) {
+      if (saved.allowlist_removals.contains(
+              state.get_shards().front().authority.find_key_owner(key))) {
+        table[key].set_is_allowlisted(true);
+      }
+    }
+    return table;
+  };
+  return read_first_access(cluster.chains, /*includes_increments=*/false, read_table);
+}
+
+std::optional<Members> read_initial_members(ConsoleImporter& importer, const ClusterFiles& cluster,
+                                            const Members& restored) {
+  std::optional<SavedAccess> saved = read_first_console(importer, cluster.files);
+  if (!saved) return std::nullopt;
+  for (const Member& member : restored) {
+    if (!saved->restricted_member_names.contains(member.name)) continue;
+    std::erase_if(saved->members, [&](const Member& other) { return other.name == member.name; });
+    saved->members.push_back(member);
+  }
+  return saved->members;
 }
 
 const Member* find_member(const Members& members, const Member& expected) {
@@ -98,7 +132,8 @@ void apply_withdrawals(const Members& earlier, const Members& later, console::Me
 
 }  // namespace
 
-AccessRestrictions find_later_restrictions(const std::vector<BackupChain>& chains,
+AccessRestrictions find_later_restrictions(ConsoleImporter importer,
+                                           const std::vector<BackupChain>& chains,
                                            const proto::BackupManifest& cut,
                                            const history::CityState& restored_state) {
   const std::int64_t now_us = history::to_time_us(WallTime::clock::now());
@@ -107,9 +142,7 @@ AccessRestrictions find_later_restrictions(const std::vector<BackupChain>& chain
   const std::vector<ClusterFiles> clusters = list_clusters(chains, cut);
   for (const ClusterFiles& cluster : clusters) {
     std::optional<AccessTable> earlier =
-        &cluster == &clusters.front()
-            ? restored
-            : read_first_access(cluster.chains, /*includes_increments=*/false);
+        &cluster == &clusters.front() ? restored : read_initial_access(importer, cluster, restored);
     const auto later =
         read_first_access(cluster.chains | std::views::reverse, /*includes_increments=*/true);
     if (!earlier || !later) continue;
@@ -131,11 +164,12 @@ MemberChanges restrict_members(storage::FileSystem& file_system,
   MemberChanges changes;
   const std::vector<ClusterFiles> clusters = list_clusters(chains, cut);
   for (const ClusterFiles& cluster : clusters) {
-    const std::optional<Members> earlier = &cluster == &clusters.front()
-                                               ? table.list_members()
-                                               : read_first_members(importer, cluster.files);
-    const auto later = read_first_members(importer, cluster.files | std::views::reverse);
-    if (earlier && later) apply_withdrawals(*earlier, *later, table, changes);
+    const std::optional<Members> earlier =
+        &cluster == &clusters.front()
+            ? table.list_members()
+            : read_initial_members(importer, cluster, table.list_members());
+    const auto later = read_first_console(importer, cluster.files | std::views::reverse);
+    if (earlier && later) apply_withdrawals(*earlier, later->members, table, changes);
   }
   return changes;
 }

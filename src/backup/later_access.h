@@ -1,10 +1,12 @@
 // The access that the files after a restore's cut have withdrawn.
 //
 // A directory may go on with the files of a restored cluster. That cluster lacks what was granted
-// after its own cut, so a missing grant is a withdrawal only between two files of one cluster.
+// after its own cut, so a missing grant is a withdrawal only between two files of one cluster,
+// or if its staff log has the withdrawal.
 #pragma once
 
 #include "backup/backup_set.h"
+#include "backup/console_copy.h"
 #include "backup/later_restrictions.h"
 #include "console/members.h"
 
@@ -17,7 +19,8 @@ struct MemberChanges {
 };
 
 // In both, `cut` is a manifest of the restored chain.
-[[nodiscard]] AccessRestrictions find_later_restrictions(const std::vector<BackupChain>& chains,
+[[nodiscard]] AccessRestrictions find_later_restrictions(ConsoleImporter importer,
+                                                         const std::vector<BackupChain>& chains,
                                                          const proto::BackupManifest& cut,
                                                          const history::CityState& restored_state);
 [[nodiscard]] MemberChanges restrict_members(storage::FileSystem& file_system,

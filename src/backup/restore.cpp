@@ -132,7 +132,10 @@ RestoreResult write_cluster_data(storage::FileSystem& file_system,
     members.invalidate_tokens();
     result.members = members.list_members();
   }
-  if (time_us) result.later_restrictions = find_later_restrictions(chains, manifest, state);
+  if (time_us) {
+    result.later_restrictions = find_later_restrictions(
+        ConsoleImporter(file_system, console_directory), chains, manifest, state);
+  }
   const AccessRestrictions restrictions =
       options.lifts_later_restrictions ? AccessRestrictions() : result.later_restrictions;
   register_accounts(restrictions, state, indexer);

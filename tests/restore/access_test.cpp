@@ -1,4 +1,7 @@
 // A restore revives no withdrawn access, and invents no withdrawal.
+#include <gtest/gtest-spi.h>
+
+#include "console/operation_log.h"
 #include "protocol/game.pb.h"
 #include "tests/restore/restore_fixture.h"
 
@@ -29,6 +32,28 @@ class RestoredAccessTest : public RestoreTest {
     data.set_unique_key("account:ada");
     data.set_controller_state(
         parse_text<proto::ControllerState>("access { " + access + " }").SerializeAsString());
+  }
+  void log_operation(const std::string& command, const std::string& name = {},
+                     const proto::Action& action = {}) {
+    console::OperationLog(get_path("console"))
+        .insert_operation({.staff_name = "local:root",
+                           .command = command,
+                           .arguments = fmt::format(R"({{"name":"{}"}})", name),
+                           .action = action,
+                           .result = console::success_result});
+  }
+  void log_allowlist_removal() {
+    auto action = parse_text<proto::Action>("staff { allowlist {} }");
+    action.set_target(initial_state.objects(1).id());
+    log_operation("allowlist", {}, action);
+  }
+  // Writes the files of the first cluster, in which ada is allowlisted.
+  void switch_to_restored_cluster() {
+    set_access("is_allowlisted: true");
+    write_full_file(1);
+    write_increment(3);
+    first_log_id = 20;
+    log_operation("restore");
   }
 
   console::MemberTable members{get_path("console")};
@@ -132,6 +157,62 @@ TEST_F(RestoredAccessTest, KeepsTheWithdrawalsWithinALaterCluster) {
   EXPECT_THAT(output, HasSubstr("Kept the later ban of account:ada"));
   EXPECT_THAT(output, HasSubstr("Kept the later removal of account:ada"));
   EXPECT_THAT(list_restored_names(), ElementsAre());
+}
+
+TEST_F(RestoredAccessTest, KeepsLoggedWithdrawalsFromBeforeTheFirstFileOfALaterCluster) {
+  add_member("sam");
+  std::ignore = members.add_member("shop", StaffRole::integration, {{"deliver", "ping"}, {}});
+  switch_to_restored_cluster();
+  members.remove_member("sam");
+  log_operation("revoke", "sam");
+  members.set_scope("shop", {{"ping"}, {}});
+  log_operation("scope", "shop");
+  set_access("");
+  log_allowlist_removal();
+  write_full_file(10);
+
+  EXPECT_THAT(restore_backup(format_time(2)), HasSubstr("Kept the later removal of account:ada"));
+
+  ASSERT_THAT(list_restored_names(), ElementsAre("shop"));
+  EXPECT_THAT(open_restored_members().list_members().at(0).scope.actions, ElementsAre("ping"));
+}
+
+TEST_F(RestoredAccessTest, IgnoresLoggedWithdrawalsThatALaterClusterHasReverted) {
+  add_member("sam");
+  switch_to_restored_cluster();
+  log_operation("revoke", "sam");
+  log_allowlist_removal();
+  write_full_file(10);
+
+  EXPECT_THAT(restore_backup(format_time(2)), Not(HasSubstr("Kept the later")));
+
+  EXPECT_THAT(list_restored_names(), ElementsAre("sam"));
+}
+
+TEST_F(RestoredAccessTest, IgnoresLoggedWithdrawalsThatALaterClusterHasInherited) {
+  log_operation("revoke", "sam");
+  log_allowlist_removal();
+  add_member("sam");
+  switch_to_restored_cluster();
+  members.remove_member("sam");
+  set_access("");
+  write_full_file(10);
+
+  EXPECT_THAT(restore_backup(format_time(2)), Not(HasSubstr("Kept the later")));
+
+  EXPECT_THAT(list_restored_names(), ElementsAre("sam"));
+}
+
+// The staff log lacks a command that a client with a privileged token has sent.
+TEST_F(RestoredAccessTest, KnownDefectLosesAnUnloggedRemovalBeforeTheFirstFileOfALaterCluster) {
+  switch_to_restored_cluster();
+  set_access("");
+  write_full_file(10);
+
+  const std::string output = restore_backup(format_time(2));
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(output, HasSubstr("Kept the later removal of account:ada")),
+                          "output");
 }
 
 }  // namespace
