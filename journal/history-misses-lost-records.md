@@ -25,3 +25,13 @@ the new leader's own Raft entries, usually one, is not detected.
 **Mistake.** The first version broke administrators' proposals: the leader matches an applied record
 with its pending copy by its bytes, and the mark made them differ.
 `AdministrationTest.AnswersProposalThatIsTheFirstRecordOfALeadership` covers it.
+
+**Still open.** Two `CityFollowerTest.KnownDefect...` tests show the undetected losses. Neither was run on
+the real programs. In both the history records a gap after the lost records, but keeps them.
+
+- A Raft entry replaces the last record that was read. The mark is on the leader's first record, which
+  follows its Raft entries, so a loss that ends among those looks like an intact log. An exact check needs
+  the index of the last record before each mark in the state, which is a format change. Checking only the
+  index right before a mark would miss a leadership that starts with several Raft entries.
+- The mark is evicted. The state then has no evidence either way. A refusal would make operators discard
+  an intact history after a long outage of the console, and unlimited marks would grow every stream reply.

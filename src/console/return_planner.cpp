@@ -53,7 +53,7 @@ ReturnSource make_item_source(const history::ObjectState& item) {
   return {item.holders.back(), item.object, item.contents, count_units(item.object)};
 }
 
-void check_returnable(const Backend& backend, const Entry& transfer, ObjectId owner) {
+void check_returnable(history::UnitTracer& tracer, const Entry& transfer, ObjectId owner) {
   constexpr std::array names{"transfer.move", "transfer.units", "transfer.cash",
                              "transfer.deliver"};
   if (!transfer.is_transfer || std::ranges::count(names, transfer.name) == 0 ||
@@ -71,13 +71,9 @@ void check_returnable(const Backend& backend, const Entry& transfer, ObjectId ow
       history::get_lost_units(transfer, owner).end == 0) {
     refuse_return("this account lost nothing in entry {}", transfer.sequence);
   }
-  // A gap may hide a move of the goods, or their return.
-  for (const history::Gap& gap : backend.history.get_reader().read_gaps()) {
-    if (gap.shard == transfer.shard ? gap.last_index > transfer.log_index
-                                    : gap.end_us > transfer.time_us) {
-      refuse_return("the history has a gap after entry {}; return the goods by item or amount",
-                    transfer.sequence);
-    }
+  if (tracer.has_gap_after(transfer)) {
+    refuse_return("the history has a gap after entry {}; return the goods by item or amount",
+                  transfer.sequence);
   }
 }
 
@@ -189,7 +185,7 @@ TransferTrace trace_transfer(const Backend& backend, std::uint64_t sequence, Obj
   if (!transfer) {
     throw ApiError(ErrorStatus::not_found, fmt::format("the history has no entry {}", sequence));
   }
-  check_returnable(backend, *transfer, owner);
+  check_returnable(tracer, *transfer, owner);
   const bool is_cash = transfer->item.id == ObjectId{};
   const history::UnitRange units = history::get_lost_units(*transfer, owner);
   TransferTrace trace{*transfer, is_cash ? transfer->balance : units.end - units.begin,

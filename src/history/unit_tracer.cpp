@@ -84,6 +84,13 @@ std::optional<Entry> UnitTracer::find_entry(std::uint64_t sequence) {
   return entries.empty() ? std::nullopt : std::optional(std::move(entries.front()));
 }
 
+bool UnitTracer::has_gap_after(const Entry& transfer) {
+  return std::ranges::any_of(read_gap_rows(database_), [&](const Gap& gap) {
+    return gap.shard == transfer.shard ? gap.last_index > transfer.log_index
+                                       : gap.end_us > transfer.time_us;
+  });
+}
+
 // Without depositors the goods are one share, whoever has received them.
 std::int64_t UnitTracer::count_returned_goods(const Entry& transfer, ObjectId owner) {
   Statement rows = database_.prepare(

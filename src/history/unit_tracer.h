@@ -31,6 +31,8 @@ class UnitTracer {
   explicit UnitTracer(const std::filesystem::path& database_file);
 
   [[nodiscard]] std::optional<Entry> find_entry(std::uint64_t sequence);
+  // Returns whether a gap may hide a move of the goods of `transfer`, or their return.
+  [[nodiscard]] bool has_gap_after(const Entry& transfer);
   // Returns the units, or the cash, that staff returns of `transfer` have delivered.
   [[nodiscard]] std::int64_t count_returned_goods(const Entry& transfer, ObjectId owner);
   // Returns the number of lost units in each stack. It omits those that were destroyed, that have

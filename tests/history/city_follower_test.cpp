@@ -1,6 +1,8 @@
 // Which replica a reader follows, and when it refuses a log or skips entries.
 #include "history/city_follower.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "history/indexer.h"
 #include "protocol/log_stream.pb.h"
 #include "storage/posix_file_system.h"
@@ -63,6 +65,17 @@ class CityFollowerTest : public testing::Test, public Environment {
     while (log.size() < 5) append_record();
     run_reader(1s);
     ASSERT_EQ(get_read_index(), 5);
+  }
+  // Returns an empty string if the restarted reader reaches the end of the log.
+  std::string get_restart_error() {
+    restart_reader();
+    try {
+      run_reader(5s);
+    } catch (const std::runtime_error& error) {
+      return error.what();
+    }
+    EXPECT_EQ(get_read_index(), log.size());
+    return {};
   }
   std::uint64_t get_read_index() { return to_number(state_->get_shard({}).get_index()); }
   std::size_t count_gaps() {
@@ -197,6 +210,24 @@ TEST_F(CityFollowerTest, RefusesALogThatLostRecordsBeforeTheCheckpoint) {
   replace_log_after(3, /*first_index=*/1);
   restart_reader();
   EXPECT_THAT([&] { run_reader(5s); }, throws_error_containing("a recovery has lost records"));
+}
+
+TEST_F(CityFollowerTest, KnownDefectAcceptsATrimmedLogWhoseRaftEntryReplacedTheLastReadRecord) {
+  read_past_checkpoint();
+  log.back().Clear();  // The new leader's Raft entry has no record.
+  replace_log_after(5, /*first_index=*/10);
+  const std::string error = get_restart_error();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(error, testing::HasSubstr("has lost records")), "error");
+}
+
+TEST_F(CityFollowerTest, KnownDefectAcceptsATrimmedLossWhoseLeaderStartIsEvicted) {
+  read_past_checkpoint();
+  replace_log_after(3, /*first_index=*/10);
+  for (std::size_t count = 0; count < max_leader_start_count; ++count) {
+    append_record("is_leader_start: true move_cursor {}");
+  }
+  const std::string error = get_restart_error();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(error, testing::HasSubstr("has lost records")), "error");
 }
 
 }  // namespace

@@ -1,0 +1,63 @@
+// Whether a gap in shard 1 follows a transfer in shard 0, whose leader has another wall clock.
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "history/indexer.h"
+#include "history/time_text.h"
+#include "history/unit_tracer.h"
+#include "storage/posix_file_system.h"
+#include "tests/authority/authority_fixture.h"
+#include "tests/support/temporary_directory.h"
+
+namespace nimbara::history {
+namespace {
+
+class GapOrderTest : public AuthorityTest {
+ protected:
+  void read_gap(ShardId shard) {
+    indexer_.consume_state(shard, {.index = LogIndex{initial_state_.index()},
+                                   .bytes = initial_state_.SerializeAsString()});
+  }
+  void read_transfer(std::chrono::hours clock_offset) {
+    read_gap(ShardId{0});
+    proto::Record record = make_batch(2, {"transfer { source: 1 destination: 2 balance: 1 }"});
+    record.set_wall_time_us(to_time_us(WallTime::clock::now() + clock_offset));
+    indexer_.consume_entry(ShardId{0}, {LogIndex{initial_state_.index() + 1}}, record);
+  }
+  bool has_gap_after_transfer() {
+    indexer_.commit();
+    UnitTracer tracer(get_database_file(directory_.get_path()));
+    return tracer.has_gap_after(tracer.find_entry(1).value());
+  }
+
+ private:
+  proto::ShardState initial_state_ = authority.take_snapshot().to_proto();
+  TemporaryDirectory directory_;
+  storage::PosixFileSystem file_system_;
+  CityState state_;
+  Indexer indexer_{file_system_, directory_.get_path(), Retention(), state_};
+};
+
+TEST_F(GapOrderTest, GapFollowsAnIndexedTransferWhoseClockIsAhead) {
+  read_transfer(/*clock_offset=*/1h);
+  ASSERT_FALSE(has_gap_after_transfer());
+  read_gap(ShardId{1});
+  EXPECT_TRUE(has_gap_after_transfer());
+}
+
+// In these two, the transfer precedes the state of shard 1, but the reader lags in shard 0.
+TEST_F(GapOrderTest, GapFollowsAnUnreadTransferWithAnEarlierTime) {
+  read_gap(ShardId{1});
+  read_transfer(/*clock_offset=*/-1h);
+  EXPECT_TRUE(has_gap_after_transfer());
+}
+
+TEST_F(GapOrderTest, KnownDefectGapPrecedesAnUnreadTransferWhoseClockIsAhead) {
+  read_gap(ShardId{1});
+  read_transfer(/*clock_offset=*/1h);
+  const bool has_gap = has_gap_after_transfer();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_gap), "has_gap");
+}
+
+}  // namespace
+}  // namespace nimbara::history
