@@ -4,7 +4,6 @@
 #include <ranges>
 #include <span>
 
-#include "script/freezing.h"
 #include "script/iteration.h"
 
 namespace nimbara::script {
@@ -92,28 +91,17 @@ void BoundTables::bind_first_read(const FieldKey& key, proto::Value value) {
 }
 
 void BoundTables::record_assignment(const FieldKey& key, int index, const proto::Value& value) {
-  const auto has_assigned_table = [&](const Binding& binding) {
-    push_table(binding);
-    const bool is_equal = lua_rawequal(state_, index, -1) != 0;
-    lua_pop(state_, 1);
-    return is_equal;
-  };
   if (Binding* binding = find_binding(key)) {
-    if (has_assigned_table(*binding)) {
+    push_table(*binding);
+    const bool is_bound_table = lua_rawequal(state_, index, -1) != 0;
+    lua_pop(state_, 1);
+    if (is_bound_table) {
       binding->saved_value = value.SerializeAsString();
       return;
     }
     bindings_.erase(bindings_.begin() + (binding - bindings_.data()));
   }
   if (savepoint_count_ > 0) assigned_keys_.push_back(key);
-  // A script assigns an empty table in order to fill it, and any other one to save its contents.
-  if (!value.has_list() || !value.list().elements().empty() || is_frozen(state_, index) ||
-      std::ranges::any_of(bindings_, has_assigned_table)) {
-    return;
-  }
-  lua_pushvalue(state_, index);
-  bindings_.push_back(make_binding(key, value));
-  lua_pop(state_, 1);
 }
 
 BoundTables::Savepoint BoundTables::create_savepoint() {

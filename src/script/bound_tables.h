@@ -51,7 +51,7 @@ class BoundTables {
   // Binds the table at the top of the stack, a copy of `value`, to a field without a binding.
   void bind_first_read(const FieldKey& key, proto::Value value);
   // The field has just saved the Lua value at the absolute `index` as `value`. Ends the binding of
-  // any other table, which would overwrite that. Binds an empty table that no other field has.
+  // any other table, which would overwrite that.
   void record_assignment(const FieldKey& key, int index, const proto::Value& value);
 
   // Requires that the tables have just been saved. Savepoints nest, and each must be released.

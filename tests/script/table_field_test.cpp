@@ -43,18 +43,6 @@ TEST_F(TableFieldTest, AssignmentCopiesTheTable) {
   EXPECT_EQ(format_history(), "{1=paid}");
 }
 
-TEST_F(TableFieldTest, AssignedEmptyTableIsBoundToItsFirstField) {
-  EXPECT_EQ(evaluate_text(R"(
-    local list, item = {}, nimbara.mint_item(alice, 'water')
-    alice.fields.history = list item.fields.notes = list table.insert(list, 'kept')
-    return format_value(item.fields.notes))"),
-            "{}");
-  EXPECT_EQ(format_history(), "{1=kept}");
-  evaluate_text("alice.fields.history = constant alice.fields.history[1] = 'copied'",
-                "local constant = {}");
-  EXPECT_EQ(format_history(), "{1=copied}");
-}
-
 TEST_F(TableFieldTest, TableStaysBoundWhenAssignedToItsOwnField) {
   evaluate_text(R"(
     local list = alice.fields.history
@@ -138,7 +126,6 @@ TEST_F(TableFieldTest, RandomStatementsMatchOrdinaryTables) {
         local kind, register, key = statement.kind, statement.register, statement.key
         local target = registers[register]
         if kind == 1 then registers[register] = fields.history
-        elseif kind == 2 and statement.value % 2 == 0 then registers[register] = {} fields.history = registers[register]
         elseif kind == 2 then fields.history = {} if statement.value < 50 then registers[register] = fields.history end
         elseif kind == 3 then registers[register] = {} fields.history[key] = registers[register]
         elseif kind == 4 or kind == 5 then target[key] = statement.value
