@@ -10,7 +10,7 @@
 
 **Fix.** A node that can't send heartbeats sends busy notices while the leader's bytes arrive, also those of an incomplete message.
 Neither it nor a `ShardLink` takes such a connection for silent. The leader likewise counts the bytes of a node's incomplete
-record. The progress timeout still replaces one node on a slow link, but does not run while most nodes are receiving. A resumed session names
+record. The progress timeout still replaces one node on a slow link, but does not run while [all nodes](two-slow-downlinks.md) are receiving. A resumed session names
 its definition's version, and nodes get no definition in the feed. A new session always gets the definition, because
 a restore can give a version number other contents.
 

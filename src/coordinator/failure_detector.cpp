@@ -111,7 +111,7 @@ Duration FailureDetector::check_timeouts(const ShardMetadata& metadata) {
       options_.progress_timeout, progress_timeout_step_count * get_step_duration(metadata));
   // All nodes may still be in the calls in which they have timed out.
   if (area_owners.empty()) progress_timeouts_.extend_series(running_time_);
-  const bool is_uplink_congested = are_most_sessions_receiving();
+  const bool is_uplink_congested = are_all_sessions_receiving();
   Duration interval = detection_interval;
   for (auto& [id, health] : sessions_) {
     const bool has_work = area_owners.contains(id) || (health.is_draining() && health.is_ready());
@@ -195,11 +195,11 @@ bool FailureDetector::is_only_failing_node(SessionId session, const ShardMetadat
 }
 
 // Then the leader's uplink or the amount of data is the cause, and no other node would be faster.
-bool FailureDetector::are_most_sessions_receiving() const {
+bool FailureDetector::are_all_sessions_receiving() const {
   const auto receiver_count = std::ranges::count_if(sessions_, [](const auto& entry) {
     return entry.second.activity == proto::BusyNotice::ACTIVITY_RECEIVING;
   });
-  return receiver_count > 1 && 2 * receiver_count > std::ssize(sessions_);
+  return receiver_count > 1 && receiver_count == std::ssize(sessions_);
 }
 
 }  // namespace nimbara::coordinator

@@ -71,7 +71,7 @@ class FailureDetector {
   [[nodiscard]] Duration get_heartbeat_timeout(const SessionHealth& health, Duration median_gap,
                                                int previous_timeout_count) const;
   [[nodiscard]] Duration get_busy_timeout(int previous_timeout_count) const;
-  [[nodiscard]] bool are_most_sessions_receiving() const;
+  [[nodiscard]] bool are_all_sessions_receiving() const;
   [[nodiscard]] bool is_only_failing_node(SessionId session, const ShardMetadata& metadata) const;
 
   CoordinatorOptions options_;

@@ -138,9 +138,14 @@ TEST_F(FailureTest, ReceivingNodeThatHasLostItsAreaButNotItsObjectsIsTakenOver) 
   EXPECT_NEAR(to_seconds(now - start_time), 3, 0.1);
 }
 
-TEST_F(FailureTest, NodesAreKeptWhileMostOfThemAreReceiving) {
-  report_receiving({sessions[0], sessions[1]}, 10s);
+TEST_F(FailureTest, NodesAreKeptWhileAllOfThemAreReceiving) {
+  report_receiving({sessions[0], sessions[1], sessions[2]}, 10s);
   EXPECT_THAT(takeovers, IsEmpty());
+}
+
+TEST_F(FailureTest, ReceivingMajorityIsTakenOverWhileOneNodeKeepsUp) {
+  report_receiving({sessions[0], sessions[1]}, 4'200ms);  // The second timeout is 4 s.
+  EXPECT_EQ(takeovers.size(), 2U);
 }
 
 TEST_F(FailureTest, NodeThatWaitsForTheLogIsKept) {
