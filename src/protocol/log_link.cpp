@@ -13,6 +13,7 @@ namespace {
 constexpr Duration redial_delay = 100ms;
 constexpr Duration refused_redial_delay = 2s;
 // The leader may be the replacement of a process that still holds a connection to its address.
+// The redial is a second entry of replicas_, so the established connection stays if it fails.
 constexpr Duration leaderless_redial_interval = 3s;
 
 }  // namespace
@@ -74,15 +75,21 @@ void LogLink::handle_disconnect(ConnectionId connection) {
 Instant LogLink::poll() {
   const Instant now = environment_.get_time();
   Instant deadline = Instant::max();
+  std::vector<Replica> redials;
   for (Replica& replica : replicas_) {
     if (has_leader() || !replica.has_answered) {
       replica.expiry_time = Instant::max();
     } else if (now >= replica.expiry_time) {
-      close_connection(replica.connection, 0s);
+      if (std::ranges::count(replicas_, replica.address, &Replica::address) == 1) {
+        redials.push_back({.address = replica.address, .is_configured = replica.is_configured});
+      }
     } else {
       replica.expiry_time = std::min(replica.expiry_time, now + leaderless_redial_interval);
       deadline = std::min(deadline, replica.expiry_time);
     }
+  }
+  std::ranges::move(redials, std::back_inserter(replicas_));
+  for (Replica& replica : replicas_) {
     if (replica.connection != ConnectionId{}) continue;
     if (now >= replica.next_dial_time) {
       replica.connection = environment_.dial(replica.address);
@@ -149,7 +156,6 @@ void LogLink::handle_leader_status(ConnectionId connection, const proto::LeaderS
   if (replica != replicas_.end() && !shard_filter_.accept_status(replica->address, status)) {
     return close_connection(connection, refused_redial_delay);
   }
-  if (replica != replicas_.end()) replica->has_answered = true;
   const Term term{status.term()};
   if (status.is_leader() && term >= leader_term_) {
     if (connection != leader_connection_ || term != leader_term_) {
@@ -160,6 +166,14 @@ void LogLink::handle_leader_status(ConnectionId connection, const proto::LeaderS
     leader_term_ = term;
   } else if (connection == leader_connection_) {
     leader_connection_ = {};
+  }
+  // A redial's first status closes the established connection. A leader's status cancels its
+  // redial.
+  if (replica != replicas_.end() &&
+      (!std::exchange(replica->has_answered, true) || connection == leader_connection_)) {
+    remove_replicas([&, address = replica->address](const Replica& other) {
+      return other.address == address && other.connection != connection;
+    });
   }
   adopt_addresses(status, connection == leader_connection_);
 }
