@@ -12,7 +12,7 @@ namespace {
 
 class ReaderProcess final : public Process {
  public:
-  ReaderProcess(Environment& environment, LogIndex last_index)
+  ReaderProcess(Environment& environment, std::optional<LogIndex> last_index)
       : client_(environment, {"replica-1:1", "replica-2:1", "replica-3:1"}, last_index, 0) {}
 
   void handle_connect(ConnectionId, const PeerIdentity& peer) override {
@@ -100,13 +100,44 @@ TEST(LogStreamTest, GivesExactlyTheCommittedEntriesAfterFaults) {
   }
 }
 
-TEST(LogStreamTest, SkipsToAStateOnlyAfterEveryReplicaHasTrimmedTheEntry) {
-  ReplicaCluster cluster(1);
-  for (ReplicaCluster::Replica& replica : std::views::take(cluster.replicas, 2)) {
+// Restarts the first replica_count replicas without an archive_directory.
+void disable_archives(ReplicaCluster& cluster, int replica_count) {
+  for (ReplicaCluster::Replica& replica : std::views::take(cluster.replicas, replica_count)) {
     replica.options.storage.archive_directory.clear();
     replica.host->kill();
     cluster.start_replica(replica);
   }
+}
+
+TEST(LogStreamTest, ReaderWithoutLastIndexSkipsToAStateAfterTheMissingEntryTimeout) {
+  ReplicaCluster cluster(1);
+  disable_archives(cluster, 2);
+  ASSERT_TRUE(cluster.wait_for_agreement());
+  SimulatedHost& host = cluster.simulation.add_host("reader:1", Role::administrator);
+  host.start([](Environment& environment) {
+    return std::make_unique<ReaderProcess>(environment, std::nullopt);
+  });
+  auto& elements = host.get_process<ReaderProcess>()->elements;
+  const auto has_state = [&] {
+    return std::ranges::any_of(elements, &history::StreamElement::is_state);
+  };
+  ASSERT_TRUE(cluster.simulation.run_until(has_state, 10s));
+
+  host.pause();
+  ASSERT_TRUE(cluster.save_accounts(100));
+  cluster.replicas[2].host->kill();  // The only one with an archive.
+  elements.clear();
+  host.resume();
+  ASSERT_FALSE(cluster.simulation.run_until(has_state, 59s));
+  ASSERT_TRUE(cluster.simulation.run_until(has_state, 10s));
+  const auto state = std::ranges::find_if(elements, &history::StreamElement::is_state);
+  EXPECT_NE(Authority(parse_shard_state(state->bytes, state->index)).find_key_owner("account:99"),
+            ObjectId{});
+}
+
+TEST(LogStreamTest, SkipsToAStateOnlyAfterEveryReplicaHasTrimmedTheEntry) {
+  ReplicaCluster cluster(1);
+  disable_archives(cluster, 2);
   ASSERT_TRUE(cluster.save_accounts(100));
   SimulatedHost& host = cluster.simulation.add_host("reader:1", Role::administrator);
   EXPECT_FALSE(read_log(cluster, host, {}).at(0).is_state);
