@@ -102,7 +102,7 @@ bool Election::is_preferred_over(const wire::Envelope& envelope) const {
 void Election::handle_vote_request(const wire::Envelope& envelope) {
   const wire::VoteRequest& request = envelope.vote_request();
   if (context_.is_recovery_forced && !context_.is_verified &&
-      !recovery_filter_.accept_request(request, context_.now)) {
+      !recovery_filter_.accept_request(envelope, context_.now)) {
     return;
   }
   Candidate candidate{envelope.sender_address(), envelope.sender_incarnation()};

@@ -24,6 +24,10 @@ class Election {
   void handle_resignation();
   void handle_connection_established() { request_time_ = context_.now; }
   void handle_vote_request(const wire::Envelope& envelope);
+  // Records the log position of a vote request of any term, for a forced recovery.
+  void record_candidate(const wire::Envelope& envelope) {
+    recovery_filter_.record_candidate(envelope);
+  }
   void handle_vote_grant(const wire::Envelope& envelope);
   void start_candidacy();
   // Returns true when this replica has won the current term.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include "core/check.h"
@@ -47,6 +48,9 @@ struct Node::Roles {
   std::string route_message(Message& message) {
     const wire::Envelope& envelope = message.envelope;
     const Term term{envelope.term()};
+    update_partial_contact(envelope.sender_address());
+    partial_message_terms.erase(envelope.sender_address());
+    if (envelope.has_vote_request()) election.record_candidate(envelope);
     if (term > context.term) adopt_term(term);
     if (envelope.has_join_request()) {
       answer_join_request(envelope);
@@ -122,18 +126,19 @@ struct Node::Roles {
         header.election_timeout_us(), to_microseconds(context.options.min_election_timeout),
         to_microseconds(context.options.max_election_timeout))};
     leader_timeout = timeout;
-    update_partial_contact();
-    partial_message_term.reset();
     record_leader_contact(address);
     if (!follower) follower = std::make_unique<Follower>(context, address);
     return follower->handle_message(message, header);
   }
 
   // A leader whose message takes longer than the election timeout is replaced. Its successors'
-  // links may be as slow, so their partial messages then count as contact.
-  void update_partial_contact() {
-    if (!partial_message_term || partial_message_term == context.term) return;
-    partial_message_term.reset();
+  // links may be as slow, so their partial messages then count as contact. Called for input from
+  // `address`, because only input after the term change distinguishes a slow leader from a crashed
+  // one.
+  void update_partial_contact(const std::string& address) {
+    const auto entry = partial_message_terms.find(address);
+    if (entry == partial_message_terms.end() || entry->second == context.term) return;
+    partial_message_terms.erase(entry);
     partial_contact_end_time = context.now + partial_contact_duration;
   }
 
@@ -155,7 +160,6 @@ struct Node::Roles {
       leader.reset();
       election.handle_resignation();
     }
-    update_partial_contact();
     if (follower) follower->poll();
     if (!leader) poll_election();
     if (leader) leader->poll();
@@ -233,8 +237,8 @@ struct Node::Roles {
   Instant driver_time;
   bool has_started_empty;
   bool has_reported_removal = false;
-  Duration leader_timeout{};                 // From the latest LeaderHeader.
-  std::optional<Term> partial_message_term;  // Of the leader whose message is incomplete.
+  Duration leader_timeout{};                          // From the latest LeaderHeader.
+  std::map<std::string, Term> partial_message_terms;  // By the address of the sending leader.
   Duration partial_contact_end_time{};
   std::vector<std::string> unreached_addresses;  // Of force_verification's peer_addresses.
   Duration recovery_warning_time = recovery_warning_interval;
@@ -263,8 +267,9 @@ ReceiveResult Node::receive_message(std::string_view bytes, Instant now) {
 
 void Node::handle_partial_message(const std::string& address, Instant now) {
   roles_->advance_time(now);
+  roles_->update_partial_contact(address);
   if (!roles_->follower || roles_->follower->get_leader_address() != address) return;
-  roles_->partial_message_term = roles_->context.term;
+  roles_->partial_message_terms[address] = roles_->context.term;
   if (roles_->context.now < roles_->partial_contact_end_time)
     roles_->record_leader_contact(address);
   roles_->follower->report_progress();
@@ -288,6 +293,7 @@ void Node::handle_connection_established(const std::string& address) {
 void Node::handle_connection_lost(const std::string& address, Instant now) {
   roles_->advance_time(now);
   if (auto* replicator = roles_->find_replicator(address)) replicator->handle_connection_lost();
+  roles_->partial_message_terms.erase(address);
   if (!roles_->leader && !address.empty() && address == get_leader_address()) {
     roles_->election.handle_leader_loss();
   }

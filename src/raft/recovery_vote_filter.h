@@ -2,6 +2,8 @@
 // the candidates with each other. That covers a survivor that a lagging one's membership lacks.
 #pragma once
 
+#include <spdlog/spdlog.h>
+
 #include <utility>
 
 #include "raft/codec.h"
@@ -10,23 +12,41 @@ namespace nimbara::raft {
 
 class RecoveryVoteFilter {
  public:
-  // Returns whether `request` has the newest log among the recent candidates.
-  [[nodiscard]] bool accept_request(const wire::VoteRequest& request, Duration now) {
-    if (!first_request_time_) first_request_time_ = now;
+  // Returns whether the vote request in `envelope` has the newest log among all candidates so far.
+  bool record_candidate(const wire::Envelope& envelope) {
+    const wire::VoteRequest& request = envelope.vote_request();
     const std::pair position{request.last_term(), request.last_index()};
-    if (position < newest_position_ && now - newest_request_time_ < candidate_timeout) return false;
+    if (position < newest_position_) return false;
     newest_position_ = position;
-    newest_request_time_ = now;
-    return now - *first_request_time_ >= collection_duration;
+    newest_address_ = envelope.sender_address();
+    return true;
+  }
+
+  // Like record_candidate, but false for collection_duration from the first call.
+  [[nodiscard]] bool accept_request(const wire::Envelope& envelope, Duration now) {
+    if (!first_request_time_) first_request_time_ = now;
+    if (record_candidate(envelope)) {
+      warning_time_ = now + warning_interval;
+      return now - *first_request_time_ >= collection_duration;
+    }
+    if (now >= warning_time_) {
+      warning_time_ = now + warning_interval;
+      spdlog::warn(
+          "the forced recovery waits for {}, which has the newest log; if its disk is lost too, "
+          "restart this replica",
+          newest_address_);
+    }
+    return false;
   }
 
  private:
   static constexpr Duration collection_duration = 1s;
-  static constexpr Duration candidate_timeout = 5s;
+  static constexpr Duration warning_interval = 5s;
 
   std::optional<Duration> first_request_time_;
   std::pair<std::uint64_t, std::uint64_t> newest_position_;
-  Duration newest_request_time_{};
+  std::string newest_address_;
+  Duration warning_time_{};
 };
 
 }  // namespace nimbara::raft

@@ -90,6 +90,28 @@ TEST(ReplicaPeersTest, LeaderWithSlowLinksIsReplacedOnce) {
   EXPECT_GT(second_leader.get_process().get_raft_status().commit_index, previous.last_index);
 }
 
+TEST(ReplicaPeersTest, LeaderWithSlowLinksIsReplacedAfterACrashDuringAMessage) {
+  for (const bool is_power_loss : {false, true}) {
+    SCOPED_TRACE(is_power_loss ? "cut_power" : "kill");
+    ReplicaCluster cluster(3);
+    ASSERT_TRUE(cluster.wait_for_agreement());
+    Replica& first_leader = *cluster.wait_for_leader();
+    propose_over_slow_links(cluster, first_leader);
+    cluster.simulation.run_for(120ms);
+    is_power_loss ? first_leader.host->cut_power() : first_leader.host->kill();
+    for (Replica& replica : cluster.replicas) replica.host->downlink_bytes_per_second = 0;
+    cluster.simulation.run_for(2s);
+    cluster.start_replica(first_leader);
+    cluster.simulation.run_for(10s);
+    ASSERT_TRUE(cluster.wait_for_agreement());
+
+    Replica& second_leader = *cluster.wait_for_leader();
+    propose_over_slow_links(cluster, second_leader);
+    cluster.simulation.run_for(2s);
+    EXPECT_NE(cluster.wait_for_leader(), &second_leader);
+  }
+}
+
 TEST(ReplicaPeersTest, EmptyReplicaJoinsOnlyTheClusterOfItsSeeds) {
   ReplicaCluster cluster(4);
   ASSERT_TRUE(cluster.wait_for_agreement());
