@@ -5,6 +5,7 @@
 #include <iostream>
 
 #include "protocol/districts.h"
+#include "world/type_history.h"
 
 namespace nimbara::cli {
 namespace {
@@ -84,6 +85,13 @@ proto::WorldDefinition WorldUpdater::update_first_shard(const world::World& worl
 bool WorldUpdater::copy_definition(proto::WorldDefinition definition, ShardId shard,
                                    Duration timeout) {
   const proto::WorldDefinition current = fetch_definition(shard, timeout);
+  if (const std::string conflict = world::find_history_conflict(current, definition);
+      !conflict.empty()) {
+    // A concurrent update may have given the shard a descendant of `definition`.
+    if (fetch_definition(ShardId{}, timeout).version() != definition.version()) return true;
+    throw std::runtime_error(fmt::format("shard {} keeps a definition that shard 0 has lost: {}",
+                                         to_number(shard), conflict));
+  }
   if (current.version() >= definition.version()) {
     definition.set_shard(current.shard());
     definition.set_version(current.version());

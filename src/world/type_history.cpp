@@ -125,7 +125,53 @@ void inherit_history(const TypeDefinition& previous, TypeDefinition& type) {
   type.set_revision(previous.revision() + (is_new_revision ? 1 : 0));
 }
 
+// Includes the retired types.
+std::map<std::string, TypeDefinition> read_types(const proto::WorldDefinition& definition) {
+  proto::Content content;
+  std::map<std::string, TypeDefinition> types_by_name;
+  if (!content.ParseFromString(definition.content())) return types_by_name;
+  for (const auto* types : {&content.types(), &content.retired_types()}) {
+    for (const TypeDefinition& type : *types) types_by_name[type.name()] = type;
+  }
+  return types_by_name;
+}
+
+bool has_other_first_default(const TypeDefinition& type, const FieldDefinition& previous) {
+  // A field that was retired with a change of its type has started a new history.
+  const auto has_name = [&](const auto& retired) {
+    return retired.field().name() == previous.name();
+  };
+  return std::ranges::none_of(type.retired_fields(), has_name) &&
+         std::ranges::any_of(type.fields(), [&](const FieldDefinition& field) {
+           return field.name() == previous.name() &&
+                  !game::are_equal(field.default_value(), previous.default_value());
+         });
+}
+
 }  // namespace
+
+std::string find_history_conflict(const proto::WorldDefinition& current,
+                                  const proto::WorldDefinition& replacement) {
+  const std::map<std::string, TypeDefinition> types = read_types(replacement);
+  for (const auto& [name, previous] : read_types(current)) {
+    const auto type = types.find(name);
+    if (type == types.end()) continue;
+    if (type->second.version() < previous.version()) {
+      return fmt::format(
+          "types.{}.version is {}, but objects are saved with version {}. Restore that version and "
+          "its migrations",
+          name, type->second.version(), previous.version());
+    }
+    for (const FieldDefinition& field : previous.fields()) {
+      if (!has_other_first_default(type->second, field)) continue;
+      return fmt::format(
+          "types.{}.fields.{} has another first default, so saved values would change. Migrate "
+          "them to a field with another name",
+          name, field.name());
+    }
+  }
+  return {};
+}
 
 void inherit_type_history(const proto::Content& current, proto::Content& edited,
                           proto::ChangeDefinition& change) {
