@@ -27,6 +27,7 @@ constexpr Duration console_result_timeout = 10s;  // A running console needs les
 constexpr Duration history_order_timeout = 2s;    // A running console commits every second.
 constexpr Duration cursor_removal_timeout = 2s;
 constexpr Duration max_silent_duration = 10s;  // Of a shard, beyond the increment interval.
+constexpr int first_retry_interval_count = 6;  // Increment intervals after a failed history copy.
 // The removal of a cursor that does not exist is a record without an effect.
 constexpr auto barrier_reader_name = "backup barrier";
 
@@ -164,7 +165,8 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
         }
         break;
       case Phase::idle:
-        if (needs_new_history_ || now >= phase_time_ + options_.continuous->full_interval) {
+        if (needs_new_history_ || now >= phase_time_ + history_retry_delay_.value_or(
+                                                           options_.continuous->full_interval)) {
           start_full_file();
         }
         break;
@@ -193,13 +195,20 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
   // Once the backup runs, the loss of the history must not end that of the world.
   [[nodiscard]] bool is_copying_history() {
     try {
-      return history_ && !history_->is_copied();
+      if (history_ && !history_->is_copied()) return true;
+      history_retry_delay_.reset();
     } catch (const std::runtime_error& error) {
       if (!saved_time_us_) throw;
       spdlog::error("{}; the next full file has no history", error.what());
       history_.reset();
-      return false;
+      // Each retry writes a full file, so the backoff is exponential.
+      history_retry_delay_ =
+          std::min(options_.continuous->full_interval,
+                   history_retry_delay_
+                       ? *history_retry_delay_ * 2
+                       : options_.continuous->increment_interval * first_retry_interval_count);
     }
+    return false;
   }
 
   // An outcome that precedes the file's states can't be recomputed from it, so the console must
@@ -381,6 +390,7 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
   Instant phase_time_;
   std::unique_ptr<OpenFile> full_;
   std::optional<HistoryCopy> history_;
+  std::optional<Duration> history_retry_delay_;  // Set if the last copy has failed.
   std::optional<OrderExporter> full_order_;
   std::optional<OrderExporter> increment_order_;
   bool needs_new_history_ = false;  // The database no longer continues the last full file's copy.

@@ -165,6 +165,14 @@ BackupReader::BackupReader(storage::FileSystem& file_system, storage::Path path,
 
 void BackupReader::read_blocks(
     const std::function<void(const proto::BackupBlock&)>& visit_block) const {
+  has_block([&](const proto::BackupBlock& block) {
+    visit_block(block);
+    return false;
+  });
+}
+
+bool BackupReader::has_block(
+    const std::function<bool(const proto::BackupBlock&)>& predicate) const {
   const auto file = file_system_->open_file(path_, storage::OpenMode::read);
   std::uint32_t checksum = 0;
   proto::BackupBlock block;
@@ -181,10 +189,11 @@ void BackupReader::read_blocks(
       throw_damage(fmt::format("the block at offset {} fails its checksum", offset));
     }
     if (check_interruption_) check_interruption_();
-    visit_block(block);
+    if (predicate(block)) return true;
     offset = end;
   }
   if (checksum != manifest_.last_checksum()) throw_damage("blocks are missing before its manifest");
+  return false;
 }
 
 void BackupReader::throw_damage(std::string_view cause) const {

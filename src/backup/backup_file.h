@@ -58,6 +58,8 @@ class BackupReader {
   [[nodiscard]] const proto::BackupManifest& get_manifest() const { return manifest_; }
   // Visits each block after checking its checksum.
   void read_blocks(const std::function<void(const proto::BackupBlock&)>& visit_block) const;
+  // Like read_blocks, but stops at the first block that satisfies `predicate`.
+  bool has_block(const std::function<bool(const proto::BackupBlock&)>& predicate) const;
 
  private:
   [[noreturn]] void throw_damage(std::string_view cause) const;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "backup/record_times.h"
 #include "history/time_text.h"
@@ -42,6 +43,10 @@ std::vector<BackupReader> list_continued_files(const std::vector<BackupChain>& c
   return files;
 }
 
+bool has_history(const BackupReader& file) {
+  return file.get_manifest().is_full() && file.has_block(&proto::BackupBlock::has_history);
+}
+
 // Returns the duration of the shortest file that passes `time_us`, or 0 if none does.
 std::int64_t measure_step_us(const std::vector<BackupReader>& files, std::int64_t time_us) {
   std::optional<std::int64_t> step_us;
@@ -62,6 +67,21 @@ std::vector<storage::Path> list_files(storage::FileSystem& file_system,
     paths.push_back(storage::make_numbered_path(directory, number, backup_extension));
   }
   return paths;
+}
+
+// Returns the newest chain of `paths` that has a readable copy of the history, or an empty span.
+std::span<const storage::Path> find_history_chain(storage::FileSystem& file_system,
+                                                  std::span<const storage::Path> paths) {
+  for (std::size_t index = paths.size(); index-- > 0;) {
+    try {
+      const BackupReader file(file_system, paths[index]);
+      if (has_history(file)) return paths.subspan(index);
+      if (file.get_manifest().is_full()) paths = paths.first(index);
+    } catch (const storage::DamageError& error) {
+      spdlog::error("{}", error.what());
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -128,6 +148,28 @@ std::vector<BackupReader> select_files(const std::vector<BackupChain>& chains,
       describe_restorable_times(chains)));
 }
 
+std::vector<BackupReader> extend_to_history(const std::vector<BackupChain>& chains,
+                                            const std::vector<BackupReader>& files) {
+  const storage::Path& full_path = files.front().get_path();
+  std::size_t index = 0;
+  while (chains.at(index).files.front().get_path() != full_path) ++index;
+  try {
+    for (; !has_history(chains[index].files.front()); --index) {
+      if (!is_adjacent_chain(chains, index)) return files;
+    }
+    std::vector<BackupReader> extended_files = list_continued_files(chains, index);
+    // Damage in the additional files must not prevent the restore of the world.
+    for (const BackupReader& file : extended_files) {
+      if (file.get_path() >= full_path) break;
+      file.read_blocks([](const auto&) {});
+    }
+    return extended_files;
+  } catch (const storage::DamageError& error) {
+    spdlog::warn("{}", error.what());
+    return files;
+  }
+}
+
 std::string describe_restorable_times(const std::vector<BackupChain>& chains) {
   std::vector<std::string> lines;
   for (std::size_t index = 0; index < chains.size(); ++index) {
@@ -148,6 +190,29 @@ std::string describe_restorable_times(const std::vector<BackupChain>& chains) {
   return fmt::to_string(fmt::join(lines, "\n"));
 }
 
+std::vector<std::string> verify_chains(std::vector<BackupChain>& chains) {
+  std::vector<std::string> errors;
+  const auto verify_file = [&](const BackupReader& file) {
+    try {
+      file.read_blocks([](const auto&) {});
+    } catch (const storage::DamageError& error) {
+      errors.emplace_back(error.what());
+    }
+  };
+  for (BackupChain& chain : chains) {
+    std::ranges::move(std::exchange(chain.skipped_errors, {}), std::back_inserter(errors));
+    const std::size_t error_count = errors.size();
+    for (const BackupReader& file : std::exchange(chain.files, {})) {
+      verify_file(file);
+      if (errors.size() == error_count) chain.files.push_back(file);
+    }
+    if (!chain.error.empty()) errors.push_back(std::exchange(chain.error, {}));
+    std::ranges::for_each(chain.detached_files, verify_file);
+  }
+  std::erase_if(chains, [](const BackupChain& chain) { return chain.files.empty(); });
+  return errors;
+}
+
 void prune_backups(storage::FileSystem& file_system, const storage::Path& directory,
                    std::int64_t end_time_us, Duration retention) {
   const std::int64_t time_us = history::limit_to_present(end_time_us) - to_microseconds(retention);
@@ -164,8 +229,16 @@ void prune_backups(storage::FileSystem& file_system, const storage::Path& direct
       spdlog::error("{}", error.what());
     }
   }
+  const auto obsolete_paths = std::span(paths).first(obsolete_count);
+  auto kept_paths = find_history_chain(file_system, obsolete_paths);
+  if (!kept_paths.empty() &&
+      !find_history_chain(file_system, std::span(paths).subspan(obsolete_count)).empty()) {
+    kept_paths = {};
+  }
   // Newest first, so that an interruption leaves chains that start with their full file.
-  while (obsolete_count > 0) file_system.remove_file(paths[--obsolete_count]);
+  for (const storage::Path& path : obsolete_paths | std::views::reverse) {
+    if (!std::ranges::binary_search(kept_paths, path)) file_system.remove_file(path);
+  }
 }
 
 }  // namespace nimbara::backup

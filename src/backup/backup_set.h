@@ -29,12 +29,22 @@ struct BackupChain {
 [[nodiscard]] std::vector<BackupReader> select_files(const std::vector<BackupChain>& chains,
                                                      std::optional<std::int64_t> time_us);
 
+// Returns `files`, a result of select_files. If their full file has no copy of the history, the
+// result starts from the nearest adjacent chain that has one, unless a file in between is damaged.
+[[nodiscard]] std::vector<BackupReader> extend_to_history(const std::vector<BackupChain>& chains,
+                                                          const std::vector<BackupReader>& files);
+
 // Returns the times that the chains can restore, one interval or instant per line, and then
 // their errors.
 [[nodiscard]] std::string describe_restorable_times(const std::vector<BackupChain>& chains);
 
+// Reads every block, and returns the error of each damaged file. Truncates each chain before its
+// first damaged file, and removes it if that is its full file.
+[[nodiscard]] std::vector<std::string> verify_chains(std::vector<BackupChain>& chains);
+
 // Removes the files of a continuous backup that no restore needs within `retention` before
-// `end_time_us`, or before the present if that is earlier.
+// `end_time_us`, or before the present if that is earlier. Keeps the newest chain that has a copy
+// of the history.
 void prune_backups(storage::FileSystem& file_system, const storage::Path& directory,
                    std::int64_t end_time_us, Duration retention);
 

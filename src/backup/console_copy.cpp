@@ -18,12 +18,13 @@ using history::Database;
 namespace {
 
 // An operation without a known result may have been applied.
-void read_withdrawals(Database& database, SavedAccess& access) {
+void read_withdrawals(Database& database, std::int64_t previous_restore_id, SavedAccess& access) {
   history::Statement rows = database.prepare(R"(
     SELECT command, arguments ->> 'name', action FROM operations
     WHERE command IN ('revoke', 'scope', 'allowlist')
       AND coalesce(result, 'UNKNOWN') IN ('OK', 'UNKNOWN')
-      AND id > (SELECT coalesce(max(id), 0) FROM operations WHERE command = 'restore'))");
+      AND id > (SELECT coalesce(min(id), ?1) FROM operations WHERE command = 'restore' AND id > ?1))");
+  rows.bind(previous_restore_id);
   for (proto::Action action; rows.step();) {
     if (rows.get_bytes(0) != "allowlist") {
       access.restricted_member_names.insert(rows.get_bytes(1));
@@ -31,6 +32,17 @@ void read_withdrawals(Database& database, SavedAccess& access) {
                !action.staff().allowlist().is_enabled()) {
       access.allowlist_removals.insert(ObjectId{action.target()});
     }
+  }
+}
+
+void read_ban_operations(Database& database, SavedAccess& access) {
+  history::Statement rows = database.prepare(R"(
+    SELECT id, time_us, action FROM operations
+    WHERE command IN ('ban', 'unban') AND coalesce(result, 'UNKNOWN') IN ('OK', 'UNKNOWN'))");
+  for (proto::Action action; rows.step();) {
+    if (!action.ParseFromString(rows.get_bytes(2))) continue;
+    access.ban_operations[ObjectId{action.target()}].insert(
+        {rows.get_integer(0), rows.get_integer(1), action.staff().ban().expiry_wall_time_us()});
   }
 }
 
@@ -200,10 +212,26 @@ std::optional<SavedAccess> ConsoleImporter::read_access(const BackupReader& file
         ALTER TABLE members ADD events DEFAULT '["*"]')");
     }
     access.members = console::read_member_table(copy);
-    read_withdrawals(copy, access);
+    read_withdrawals(copy, read_previous_restore_id(), access);
+    read_ban_operations(copy, access);
   }
   file_system_.remove_file(copy_path_);
   return access;
+}
+
+bool ConsoleImporter::has_operation(const BanOperation& operation) const {
+  return fs::exists(database_file_) &&
+         Database(database_file_, Database::Access::create)
+                 .query_integer(fmt::format("SELECT count(*) FROM operations WHERE id = {} AND "
+                                            "time_us = {} AND result != 'ROLLED_BACK'",
+                                            operation.id, operation.time_us)) != 0;
+}
+
+std::int64_t ConsoleImporter::read_previous_restore_id() const {
+  if (!fs::exists(database_file_)) return 0;
+  return Database(database_file_, Database::Access::create).query_integer(R"(
+    SELECT max(id) FROM operations
+    WHERE command = 'restore' AND id < (SELECT max(id) FROM operations))");
 }
 
 Database ConsoleImporter::attach_copy() {

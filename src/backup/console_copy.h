@@ -4,6 +4,7 @@
 // it sends the action, so the copy has every operation in the cut, and the restore marks the rest.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "backup/backup_file.h"
@@ -46,11 +47,20 @@ class ConsoleExporter {
   std::optional<FinalOperation> final_operation_;
 };
 
+struct BanOperation {
+  std::int64_t id = 0;
+  std::int64_t time_us = 0;
+  std::int64_t expiry_us = 0;  // 0 for an unban.
+  auto operator<=>(const BanOperation&) const = default;
+};
+
 struct SavedAccess {
   std::vector<console::Member> members;
-  // The targets of the staff log's withdrawals since its last restore. Some may have access again.
+  // The targets of the staff log's withdrawals since it diverged from the restored log. Some may
+  // have access again.
   std::set<std::string> restricted_member_names;
   std::set<ObjectId> allowlist_removals;
+  std::map<ObjectId, std::set<BanOperation>> ban_operations;  // By target; also inherited ones.
 };
 
 // Creates the database, unless the backup has none.
@@ -69,10 +79,15 @@ class ConsoleImporter {
   void skip_operation_ids();
   // Returns no value unless `file` has the database. Changes nothing.
   [[nodiscard]] std::optional<SavedAccess> read_access(const BackupReader& file);
+  // Returns whether the restored staff log has `operation`, and has not rolled it back.
+  [[nodiscard]] bool has_operation(const BanOperation& operation) const;
 
  private:
   // Returns the database, with the blocks that were added attached as the schema `copy`.
   [[nodiscard]] history::Database attach_copy();
+  // Returns the id of the restore that created the restored cluster, or 0. Call it after
+  // skip_operation_ids.
+  [[nodiscard]] std::int64_t read_previous_restore_id() const;
 
   storage::FileSystem& file_system_;
   storage::Path database_file_;

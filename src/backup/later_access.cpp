@@ -79,28 +79,39 @@ std::optional<SavedAccess> read_first_console(ConsoleImporter& importer, const F
   return std::nullopt;
 }
 
-// Both return the access in the cluster's first file, plus the part of `restored` that the staff
-// log shows to have been withdrawn before that file.
-std::optional<AccessTable> read_initial_access(ConsoleImporter& importer,
-                                               const ClusterFiles& cluster,
-                                               const AccessTable& restored) {
-  const SavedAccess saved = read_first_console(importer, cluster.files).value_or(SavedAccess());
-  const auto read_table = [&](const history::CityState& state) {
-    AccessTable table = read_access_table(state);
-    for (const auto& [key, access] : restored) {
-      if (saved.allowlist_removals.contains(
-              state.get_shards().front().authority.find_key_owner(key))) {
-        table[key].set_is_allowlisted(true);
-      }
+// Returns the members of the cluster's first file, and the staff log up to its last file.
+std::optional<SavedAccess> read_staff_log(ConsoleImporter& importer, const ClusterFiles& cluster) {
+  std::optional<SavedAccess> saved = read_first_console(importer, cluster.files);
+  if (!saved) return std::nullopt;
+  for (const BackupReader* file : cluster.files | std::views::drop(1) | std::views::reverse) {
+    std::optional<SavedAccess> later = read_first_console(importer, std::views::single(file));
+    if (!later) continue;
+    saved->restricted_member_names.merge(later->restricted_member_names);
+    saved->allowlist_removals.merge(later->allowlist_removals);
+    for (auto& [target, operations] : later->ban_operations) {
+      saved->ban_operations[target].merge(operations);
     }
-    return table;
-  };
-  return read_first_access(cluster.chains, /*includes_increments=*/false, read_table);
+    if (file->get_manifest().is_full()) break;  // It has every earlier operation.
+  }
+  return saved;
 }
 
+// Returns whether the ban in `access` precedes the cut. The restored state then has it already,
+// unless it was lifted.
+bool is_ban_before_cut(const ConsoleImporter& importer, const SavedAccess& saved,
+                       ObjectId character, const proto::Access& access) {
+  const auto operations = saved.ban_operations.find(character);
+  if (operations == saved.ban_operations.end()) return false;
+  const BanOperation& last_operation = *operations->second.rbegin();
+  return last_operation.expiry_us == access.ban_expiry_wall_time_us() &&
+         importer.has_operation(last_operation);
+}
+
+// Returns the members in the cluster's first file, plus those of `restored` that its staff log
+// shows to have been restricted.
 std::optional<Members> read_initial_members(ConsoleImporter& importer, const ClusterFiles& cluster,
                                             const Members& restored) {
-  std::optional<SavedAccess> saved = read_first_console(importer, cluster.files);
+  std::optional<SavedAccess> saved = read_staff_log(importer, cluster);
   if (!saved) return std::nullopt;
   for (const Member& member : restored) {
     if (!saved->restricted_member_names.contains(member.name)) continue;
@@ -141,11 +152,33 @@ AccessRestrictions find_later_restrictions(ConsoleImporter importer,
   AccessTable restricted = restored;
   const std::vector<ClusterFiles> clusters = list_clusters(chains, cut);
   for (const ClusterFiles& cluster : clusters) {
+    const bool is_restored_cluster = &cluster == &clusters.front();
+    const SavedAccess saved = is_restored_cluster
+                                  ? SavedAccess()
+                                  : read_staff_log(importer, cluster).value_or(SavedAccess());
     std::optional<AccessTable> earlier =
-        &cluster == &clusters.front() ? restored : read_initial_access(importer, cluster, restored);
-    const auto later =
-        read_first_access(cluster.chains | std::views::reverse, /*includes_increments=*/true);
-    if (!earlier || !later) continue;
+        is_restored_cluster ? restored
+                            : read_first_access(cluster.chains, /*includes_increments=*/false);
+    if (!earlier) continue;
+    // The staff log names characters by id, and only the final state has all of them.
+    const auto read_table = [&](const history::CityState& state) {
+      const Authority& directory = state.get_shards().front().authority;
+      for (const auto& [key, access] : restored) {
+        if (saved.allowlist_removals.contains(directory.find_key_owner(key))) {
+          (*earlier)[key].set_is_allowlisted(true);
+        }
+      }
+      AccessTable table = read_access_table(state);
+      for (auto& [key, access] : table) {
+        if (is_ban_before_cut(importer, saved, directory.find_key_owner(key), access)) {
+          access.clear_ban_expiry_wall_time_us();
+        }
+      }
+      return table;
+    };
+    const auto later = read_first_access(cluster.chains | std::views::reverse,
+                                         /*includes_increments=*/true, read_table);
+    if (!later) continue;
     // A ban is no missing grant, so it counts even if it precedes the cluster's first file.
     for (auto& [key, access] : *earlier) access.clear_ban_expiry_wall_time_us();
     for (const auto& [key, restriction] : find_restrictions(*earlier, *later, now_us)) {

@@ -119,6 +119,7 @@ RestoreResult write_cluster_data(storage::FileSystem& file_system,
   extract_history(file_system, chain.front(), history_directory);
   history::CityState state;
   history::Indexer indexer(file_system, history_directory, unlimited_retention, state);
+  indexer.set_state_time(manifest.end_time_us());
   const storage::Path console_directory = console::get_console_directory(directory.get_root());
   RestoreResult result =
       replay_chain(chain, time_us, state, indexer, ConsoleImporter(file_system, console_directory));
@@ -165,7 +166,12 @@ RestoreResult restore_cluster(const RestoreOptions& options) {
   const Deployment deployment = options.make_deployment(chain.front().get_manifest().shards_size());
   RestoreResult result;
   create_cluster_directory(options.directory, deployment, [&](const ClusterDirectory& directory) {
-    result = write_cluster_data(file_system, chain, chains, options, directory, deployment);
+    // A full file that is restored whole may end after the time, which a replay would not reach.
+    const bool is_whole_file =
+        options.time_us && *options.time_us <= chain.front().get_manifest().end_time_us();
+    result =
+        write_cluster_data(file_system, is_whole_file ? chain : extend_to_history(chains, chain),
+                           chains, options, directory, deployment);
   });
   return result;
 }

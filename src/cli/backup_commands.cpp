@@ -58,13 +58,13 @@ void run_backup(const BackupArguments& arguments) {
 
 void run_verify_backup(const VerifyBackupArguments& arguments) {
   storage::PosixFileSystem file_system;
-  const auto chains = backup::list_chains(file_system, arguments.source);
-  for (const backup::BackupChain& chain : chains) {
-    for (const backup::BackupReader& file : chain.files) file.read_blocks([](const auto&) {});
-    if (!chain.error.empty() || !chain.skipped_errors.empty()) {
-      throw std::runtime_error("the backup is incomplete. It can restore:\n" +
-                               backup::describe_restorable_times(chains));
-    }
+  auto chains = backup::list_chains(file_system, arguments.source);
+  const std::vector<std::string> errors = backup::verify_chains(chains);
+  if (!errors.empty()) {
+    throw std::runtime_error(
+        fmt::format("the backup is incomplete. It can restore:\n{}\n{}",
+                    chains.empty() ? "  nothing" : backup::describe_restorable_times(chains),
+                    fmt::join(errors, "\n")));
   }
   std::cout << fmt::format("The checksums are correct. The backup can restore:\n{}\n",
                            backup::describe_restorable_times(chains));

@@ -85,7 +85,7 @@ void Indexer::consume_state(ShardId shard, const StreamElement& element) {
 
   // A state has no wall time. It is no newer than its receipt, and may follow every record that was
   // read before it, also one whose leader's clock is ahead of the local one.
-  std::int64_t end_us = to_time_us(WallTime::clock::now());
+  std::int64_t end_us = state_time_us_.value_or(to_time_us(WallTime::clock::now()));
   for (const auto& [id, other] : cursors_) end_us = std::max(end_us, other.time_us + 1);
   write_gap({shard, get_successor(cursor.log_index), element.index, cursor.time_us, end_us});
   add_world_keys(parse_shard_state(element.bytes, element.index), cursor.time_us, writer_);

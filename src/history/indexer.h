@@ -29,6 +29,8 @@ class Indexer final : public LogConsumer {
   void redirect_entries(std::function<void(const Entry&)> write_entry) {
     write_entry_ = std::move(write_entry);
   }
+  // For states from a backup: their gaps end at `time_us` instead of the present.
+  void set_state_time(std::int64_t time_us) { state_time_us_ = time_us; }
   void commit();
   // Returns whether the entries since the shard's checkpoint exceed `interval_byte_count` and that
   // checkpoint's size, or have a change of the leader or the members. A replica that has installed
@@ -71,6 +73,7 @@ class Indexer final : public LogConsumer {
   std::map<ShardId, ShardCursor> cursors_;
   std::map<ShardId, Shard> shards_;
   EntryExtractor extractor_;
+  std::optional<std::int64_t> state_time_us_;
 };
 
 }  // namespace nimbara::history

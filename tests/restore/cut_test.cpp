@@ -63,6 +63,27 @@ TEST_F(RestoredCutTest, ReadsALaggingShardPastTheNextFullFile) {
   EXPECT_THAT(verify_backup(), HasSubstr(format_time(1) + " to " + format_time(21)));
 }
 
+TEST_F(RestoredCutTest, VerificationNamesEachDamagedFileAndOmitsItsTimes) {
+  const storage::Path truncated_path = write_full_file(1);
+  write_full_file(2);
+  write_increment(3);
+  const storage::Path increment_path = write_increment(4);
+  write_increment(5);
+  const storage::Path full_path = write_full_file(6);
+  write_increment(7);
+  fs::resize_file(truncated_path, 100);
+  damage_first_block(increment_path);
+  damage_first_block(full_path);
+
+  const std::string output = verify_backup();
+
+  for (const storage::Path& path : {truncated_path, increment_path, full_path}) {
+    EXPECT_THAT(output, HasSubstr(path.string() + " is damaged"));
+  }
+  EXPECT_THAT(output, HasSubstr(format_time(2) + " to " + format_time(3)));
+  EXPECT_THAT(output, testing::Not(HasSubstr(format_time(7))));
+}
+
 TEST_F(RestoredCutTest, ContinuesPastAForwardClockStep) {
   write_full_file(1);
   add_payment(1, 3'602);
