@@ -64,6 +64,13 @@ void require_units(const Transaction& transaction, ObjectId item, std::int64_t q
           proto::RESULT_ITEM_NOT_HELD);
 }
 
+proto::ServerState make_unclaimed_state(const Object& item) {
+  proto::ServerState state = get_server_state(*item.data);
+  state.mutable_script()->clear_definition_version();
+  if (state.script().ByteSizeLong() == 0) state.clear_script();
+  return state;
+}
+
 ObjectId split_stack(Transaction& transaction, ObjectId item, std::int64_t quantity,
                      ObjectId destination) {
   const Object source = transaction.get_object(item);
@@ -75,6 +82,8 @@ ObjectId split_stack(Transaction& transaction, ObjectId item, std::int64_t quant
   data.clear_quantity();
   data.clear_balance();
   data.clear_unique_key();
+  if (!data.key_claims().empty())
+    data.set_server_state(make_unclaimed_state(source).SerializeAsString());
   data.clear_key_claims();
   const ObjectId id = transaction.create_object(std::move(stack));
   transaction.transfer_quantity(item, id, quantity);

@@ -14,6 +14,10 @@ namespace nimbara::game {
 void require_units(const Transaction& transaction, ObjectId item, std::int64_t quantity,
                    ObjectId holder);
 
+// Returns the server section of `item` without the script version of its key claims, which would
+// prevent a merge.
+[[nodiscard]] proto::ServerState make_unclaimed_state(const Object& item);
+
 // Moves `quantity` units, fewer than `item` has, to a new stack in `destination`, and returns it.
 ObjectId split_stack(Transaction& transaction, ObjectId item, std::int64_t quantity,
                      ObjectId destination);

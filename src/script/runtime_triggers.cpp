@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "game/events.h"
-#include "game/objects.h"
+#include "game/stacks.h"
 #include "script/api.h"
 #include "script/runtime.h"
 
@@ -126,13 +126,9 @@ Outcome Runtime::run_claim_outcome(game::Transaction& transaction, Host& host, O
                                    bool is_granted) {
   const std::string key = transaction.get_object(claimant).data->key_claims(0).key();
   transaction.finish_key_claim(claimant, is_granted);
-  // The version that claim_key has saved would keep the item from stacking.
   if (const Object item = transaction.get_object(claimant);
       !item.is_root() && item.data->key_claims().empty()) {
-    proto::ServerState state = game::get_server_state(*item.data);
-    state.mutable_script()->clear_definition_version();
-    if (state.script().ByteSizeLong() == 0) state.clear_script();
-    transaction.set_state(claimant, state);
+    transaction.set_state(claimant, game::make_unclaimed_state(item));
   }
   return run_call(transaction, host, make_claim_call(claimant, key, is_granted));
 }
