@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "game/coupling.h"
 #include "game/doors.h"
 #include "game/health.h"
 #include "game/objects.h"
@@ -42,7 +43,8 @@ bool push_public_property(lua_State* state, const Object& object, std::string_vi
   } else if (name == "price") {
     lua_pushinteger(state, public_state.price());
   } else if (name == "parent") {
-    push_object(state, ObjectId{public_state.parent()});
+    push_object(state,
+                game::has_stale_parent(object) ? ObjectId{} : ObjectId{public_state.parent()});
   } else if (name == "riders") {
     push_objects(state, public_state.riders());
   } else if (name == "is_open") {
