@@ -123,7 +123,6 @@ Outcome Runtime::invoke(game::Transaction& transaction, Host* host, HandlerType 
       handler_budget.instruction_count - sandbox_->get_remaining_instruction_count();
   outcome.must_rerun = invocation.must_rerun();
   outcome.parties = std::move(invocation.get_parties());
-  outcome.migrated_ids = std::move(invocation.get_migrated_ids());
   outcome.error = restore_upvalues(sandbox_->get_state());
   if (outcome.must_rerun) outcome.error.clear();
   if (!failure && outcome.error.empty()) return outcome;
@@ -137,6 +136,8 @@ Outcome Runtime::invoke(game::Transaction& transaction, Host* host, HandlerType 
     if (!refusal)
       outcome.error =
           failure->message + (failure->traceback.empty() ? "" : "\n") + failure->traceback;
+    if (sandbox_->is_aborted() || outcome.result.code() == proto::RESULT_LIMIT_EXCEEDED)
+      outcome.migrated_ids = std::move(invocation.get_migrated_ids());
   }
   if (!outcome.error.empty()) {
     outcome.error = sanitize_error(std::move(outcome.error));

@@ -25,7 +25,7 @@ struct Outcome {
   proto::ActionResult result;     // Without a sequence.
   std::string error;              // With RESULT_SCRIPT_ERROR: the message and the stack trace.
   std::int64_t instruction_count = 0;
-  std::set<ObjectId> migrated_ids;  // The objects whose migrations it has been charged for.
+  std::set<ObjectId> migrated_ids;  // If it has exceeded a limit: the objects that it migrated.
 
   // Unlike other refusals, a limit is no decision of the script.
   [[nodiscard]] bool has_failed() const {

@@ -245,6 +245,22 @@ TEST_F(FieldEditTest, HandlerDoesNotFailOverQueuedMigrations) {
   EXPECT_THAT(collect_event_names(), ElementsAre("login"));
 }
 
+TEST_F(FieldEditTest, ScriptErrorDoesNotWaitForQueuedMigrations) {
+  for (int index = 0; index < 200; ++index) mint_card(bob_);
+  east_host_.script_instruction_duration = 500ns;
+  add_migration("for _ = 1, 30000 do end");
+  files_["scripts/read.lua"] = R"(
+    nimbara.define_action('read_last_card', function(actor)
+      assert(actor.items[200].fields.color)
+      error('unrelated to the migrations')
+    end))";
+  apply_files();
+  EXPECT_EQ(run_action(bob_, make_script_action("read_last_card", {}, "")),
+            proto::RESULT_SCRIPT_ERROR);
+  const auto is_unmigrated = [&](ObjectId id) { return get_object(id).data->state_version() == 1; };
+  EXPECT_GT(std::ranges::count_if(get_store().get_held_ids(bob_), is_unmigrated), 100);
+}
+
 TEST_F(FieldEditTest, ItemOfAnEarlierDefinitionIsUpdatedWhenItArrives) {
   const ObjectId card = mint_card(bob_, "text: 'red'");
   east_host_.background_delay = {5s, 5s};
