@@ -14,12 +14,17 @@ enum class PayloadPriority : std::uint8_t { staff = 1, goods, health_change, scr
 
 inline constexpr std::size_t message_priority_count = 5;
 
-// Reads only the first tag of `payload`, a serialized MessagePayload.
+// `payload` is a serialized MessagePayload. Only a staff command is parsed past its first tag.
 [[nodiscard]] inline PayloadPriority get_payload_priority(const std::string& payload) {
   constexpr unsigned wire_type_bit_count = 3;
   switch (payload.empty() ? 0 : static_cast<std::uint8_t>(payload.front()) >> wire_type_bit_count) {
-    case proto::MessagePayload::kStaffFieldNumber:
-      return PayloadPriority::staff;
+    case proto::MessagePayload::kStaffFieldNumber: {
+      // A revive must not overtake earlier damage.
+      proto::MessagePayload parsed;
+      const bool is_revive =
+          parsed.ParseFromString(payload) && parsed.staff().command().has_revive();
+      return is_revive ? PayloadPriority::health_change : PayloadPriority::staff;
+    }
     case proto::MessagePayload::kHealthChangeFieldNumber:
       return PayloadPriority::health_change;
     case proto::MessagePayload::kScriptFieldNumber:

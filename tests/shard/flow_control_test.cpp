@@ -210,6 +210,8 @@ TEST_F(FlowControlTest, FullWindowOfWaitingMessagesDelaysNoMessageOfAHigherPrior
   EXPECT_EQ(count_deliveries("health_change { amount: -1 }", window + 50), window);
   EXPECT_EQ(count_deliveries("", window + 50), window);
   EXPECT_EQ(count_deliveries("staff { command { ban {} } }", 1), 1U);
+  // A revive must not overtake the earlier damage.
+  EXPECT_EQ(count_deliveries("staff { command { revive {} } }", 1), 0U);
 }
 
 TEST_F(FlowControlTest, EachBatchRenewsTheCreditAlthoughNoMessageIsConsumed) {
