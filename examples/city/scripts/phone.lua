@@ -33,11 +33,11 @@ end)
 nimbara.define_action("text", function(player, arguments)
   local number = check.get_integer(arguments, "to", MIN_NUMBER, MAX_NUMBER)
   local line = nimbara.find_by_key("phone:" .. number) or nimbara.refuse("no such number")
-  local entry = {from = player.fields.phone_number, text = check.get_text(arguments, "text")}
-  -- The line counts the texts in transit too, so that every confirmed text fits into the inbox.
-  if line.fields.text_count >= MAX_INBOX_SIZE then nimbara.refuse("that number's inbox is full") end
-  line.fields.text_count = line.fields.text_count + 1
-  nimbara.send_message(player, line, "forward_text", {arguments = entry})
+  local text = check.get_text(arguments, "text")
+  -- Only a message: writing a field of the line would move the line to the sender's district.
+  nimbara.send_message(player, line, "forward_text", {
+    arguments = {sender = player, from = player.fields.phone_number, to = number, text = text},
+  })
 end)
 
 nimbara.on_message("forward_text", function(line, message)
@@ -46,27 +46,41 @@ end)
 
 -- A message also reaches an offline character. An event does not, so the inbox keeps the text.
 nimbara.on_message("text", function(player, message)
-  local inbox, entry = player.fields.inbox, message.arguments
+  local inbox = player.fields.inbox
+  if #inbox >= MAX_INBOX_SIZE then nimbara.refuse("the inbox is full") end
+  local entry = {from = message.arguments.from, text = message.arguments.text}
   table.insert(inbox, entry)
   notify(player, ("Text from %d: %s"):format(entry.from, entry.text))
   if #inbox >= MAX_INBOX_SIZE then notify(player, "Your /inbox is full.") end
 end)
 
+-- A refused text returns to the line, which reports that to the text's sender.
+nimbara.on_message_return("text", function(line, message)
+  nimbara.send_message(line, message.arguments.sender, "text_refused", {arguments = message.arguments})
+end)
+
+local function report_undelivered_text(player, message)
+  if player.is_online then
+    notify(player, ("Not delivered to %d: %s"):format(message.arguments.to, message.arguments.text))
+  else
+    player.fields.undelivered_text_count = player.fields.undelivered_text_count + 1
+  end
+end
+
+nimbara.on_message("text_refused", report_undelivered_text)
+nimbara.on_message_return("forward_text", report_undelivered_text)
+
 nimbara.on_login(function(player)
   local text_count = #player.fields.inbox
   if text_count > 0 then notify(player, "Texts in your /inbox: " .. text_count) end
+  if player.fields.undelivered_text_count > 0 then
+    notify(player, "Your texts that were not delivered: " .. player.fields.undelivered_text_count)
+    player.fields.undelivered_text_count = 0
+  end
 end)
 
 nimbara.define_action("inbox", function(player)
   local inbox = player.fields.inbox
   player.fields.inbox = {}
-  if #inbox > 0 then
-    local line = nimbara.find_by_key("phone:" .. player.fields.phone_number)
-    nimbara.send_message(player, line, "texts_deleted", {arguments = #inbox})
-  end
   return inbox
-end)
-
-nimbara.on_message("texts_deleted", function(line, message)
-  line.fields.text_count = math.max(0, line.fields.text_count - message.arguments)
 end)
