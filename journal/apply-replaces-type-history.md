@@ -15,4 +15,7 @@ or changed a player's 400 to another first default.
 **Cost.** Shard 0 is updated first, so the shards differ until the files are corrected.
 
 **Limits.** The histories are not merged, and a type or an active field that only one definition has is not
-compared.
+compared. A second tester showed that a later migration or removal of the field still changes saved values
+(`advised_migration_loses_value.js` and `apply_drops_field_history.js` in `open/`); the error had even advised the
+migration. A stricter comparison would pass both scripts but fix nothing, since a shard copies shard 0's definition
+by itself once its version is higher. Left to try: inherit the other shards' type history before writing shard 0.

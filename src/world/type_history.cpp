@@ -165,8 +165,8 @@ std::string find_history_conflict(const proto::WorldDefinition& current,
     for (const FieldDefinition& field : previous.fields()) {
       if (!has_other_first_default(type->second, field)) continue;
       return fmt::format(
-          "types.{}.fields.{} has another first default, so saved values would change. Migrate "
-          "them to a field with another name",
+          "types.{}.fields.{} has another first default, so saved values would change. Apply no "
+          "further edit, and restore the city from a backup",
           name, field.name());
     }
   }

@@ -144,8 +144,11 @@ TEST_F(FailureTest, NodesAreKeptWhileAllOfThemAreReceiving) {
 }
 
 TEST_F(FailureTest, ReceivingMajorityIsTakenOverWhileOneNodeKeepsUp) {
-  report_receiving({sessions[0], sessions[1]}, 4'200ms);  // The second timeout is 4 s.
+  report_receiving({sessions[0], sessions[1]}, 2'900ms);
+  EXPECT_THAT(takeovers, IsEmpty());
+  report_receiving({sessions[0], sessions[1]}, 1'300ms);  // The second timeout is 4 s.
   EXPECT_EQ(takeovers.size(), 2U);
+  EXPECT_EQ(count_roots(sessions[2]), 3'000U);
 }
 
 TEST_F(FailureTest, NodeThatWaitsForTheLogIsKept) {
