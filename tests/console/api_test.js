@@ -37,7 +37,9 @@ async function testModeration(context, city) {
 async function testPlayers(context, city, ada, bob) {
   await context.test("players, search and object find players and objects", async () => {
     assert.deepEqual((await city.get("players")).body.players.map(({ account }) => account), ["ada", "bob"]);
-    const search = (text) => waitUntil(`${text} is found`, async () => (await city.get("search", { text })).body.objects[0]);
+    // The console's own account has random hexadecimal digits, which rank first if they start with "da".
+    const isOtherObject = ({ account }) => !account?.startsWith("console:");
+    const search = (text) => waitUntil(`${text} is found`, async () => (await city.get("search", { text })).body.objects.find(isOtherObject));
     assert.equal((await search("DA")).id, String(ada.self.id));
     assert.equal((await search("plate:")).type, "sedan");
     for (const text of ["car", "ARL"]) assert.equal((await search(text)).account, "carl", "an offline account");
