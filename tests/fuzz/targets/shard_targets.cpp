@@ -111,7 +111,10 @@ bool apply_and_check(Authority& authority, const proto::Record& record) {
       "a restored replica diverges at {}", record.ShortDebugString());
   check_groups(authority.get_store());
   if (result.verdict == proto::VERDICT_ACCEPTED) return true;
-  NIMBARA_CHECK(serialize_protected_state(before, result.closed_session) ==
+  // Like the index, the start of a leadership describes the log, whatever the record's verdict.
+  proto::ShardState expected = before;
+  if (record.is_leader_start()) *expected.mutable_leader_starts() = after.leader_starts();
+  NIMBARA_CHECK(serialize_protected_state(expected, result.closed_session) ==
                     serialize_protected_state(after, SessionId{}),
                 "the rejection '{}' changed the state", result.rejection_detail);
   return false;
