@@ -15,6 +15,16 @@ async function runCommand(...commandLine) {
   return (await promisify(execFile)(EXECUTABLE, commandLine)).stdout.trim();
 }
 
+// Returns "" if the thread or process has ended since it was listed.
+function readProcessFile(file) {
+  try {
+    return fs.readFileSync(file, "utf8");
+  } catch (error) {
+    if (error.code === "ENOENT" || error.code === "ESRCH") return "";
+    throw error;
+  }
+}
+
 export class LocalCity {
   directory = fs.mkdtempSync(path.join(os.tmpdir(), "nimbara-city-"));
   output = "";
@@ -58,8 +68,8 @@ export class LocalCity {
     const tasks = `/proc/${this.#launcher.pid}/task`;
     return fs
       .readdirSync(tasks)
-      .flatMap((task) => fs.readFileSync(`${tasks}/${task}/children`, "utf8").match(/\d+/g) ?? [])
+      .flatMap((task) => readProcessFile(`${tasks}/${task}/children`).match(/\d+/g) ?? [])
       .map(Number)
-      .find((id) => fs.readFileSync(`/proc/${id}/cmdline`, "utf8").split("\0").includes(argument));
+      .find((id) => readProcessFile(`/proc/${id}/cmdline`).split("\0").includes(argument));
   }
 }
