@@ -44,7 +44,9 @@ inline constexpr Duration respawn_delay = 30s;
 inline constexpr Duration max_report_lead = 2s;
 inline constexpr Duration trade_offer_timeout = 30s;
 inline constexpr Duration momentum_duration = 2s;
-inline constexpr Duration input_timeout = 30s;  // A character without input is logged out.
+// A character without input is logged out. A session must survive 30 s offline, which start up to
+// 5 s after its last keep-alive. A client's backoff and its browser may each delay a redial by 5 s.
+inline constexpr Duration input_timeout = 45s;
 inline constexpr std::uint32_t move_timeout_step_count = 100;
 
 }  // namespace nimbara::game

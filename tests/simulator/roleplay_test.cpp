@@ -122,7 +122,7 @@ TEST_F(StaffTest, ServiceCharacterIsInvisibleAndSpectates) {
   ScriptedCity city(1, make_world(false), {witness_, suspect_});
   const Player service = start_player(city, service_, /*is_service=*/true);
   const Client& client = service.get_process().get_client();
-  city.cluster.run_for(40s);
+  city.cluster.run_for(55s);  // Longer than the input timeout.
   EXPECT_EQ(city.players[0].get_process().get_client().find_object(service_), nullptr);
   EXPECT_EQ(client.find_object(far_door_), nullptr);
 
