@@ -12,6 +12,14 @@ Object& ObjectStore::put(Object object) {
   return put_dense(std::move(object));
 }
 
+void ObjectStore::restore_object(Object object, ObjectIndex index) {
+  if (index != absent_object_index && objects_[index].id == ObjectId{}) {
+    std::iter_swap(std::find(unused_indexes_.rbegin(), unused_indexes_.rend(), index),
+                   unused_indexes_.rbegin());
+  }
+  put(std::move(object));
+}
+
 Object& ObjectStore::put_dense(Object object) {
   NIMBARA_CHECK(object.id != ObjectId{}, "an object needs a nonzero id");
   ObjectIndex index = indexes_.find(object.id);

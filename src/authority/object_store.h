@@ -64,6 +64,8 @@ class ObjectStore {
   [[nodiscard]] ObjectIndex get_index(const Object& object) const {
     return static_cast<ObjectIndex>(&object - objects_.data());
   }
+  // Returns absent_object_index for a packed object too.
+  [[nodiscard]] ObjectIndex find_index(ObjectId id) const { return indexes_.find(id); }
   // The dense array. An unused element has id 0. In the log, the first call after a step visits
   // every moving object, so a partial scan there uses get_element.
   [[nodiscard]] std::span<const Object> get_elements() const {
@@ -87,6 +89,8 @@ class ObjectStore {
 
   // Inserts the object, or replaces the one with its id.
   Object& put(Object object);
+  // Like put. An inserted object gets `index`, if that is unused.
+  void restore_object(Object object, ObjectIndex index);
   // Erases one object, if present; not its contents.
   void erase(ObjectId id);
 
