@@ -35,6 +35,7 @@ struct ShardMetadata {
   std::set<std::string> revoked_credentials;
   std::map<std::string, LogIndex> cursors;         // By reader; see proto::LogCursor.
   std::map<LogIndex, std::int64_t> leader_starts;  // Wall times; see proto::LeaderStart.
+  proto::LogLineage lineage;
   TransferState transfers;
   std::vector<ObjectId> recovery_accounts;  // Oldest first; see proto::RecoverMessages.
   StepHistory steps;                        // From rules version 3.
