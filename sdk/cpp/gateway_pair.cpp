@@ -161,6 +161,8 @@ void GatewayPair::handle_active_message(GatewayConnection& active, std::string_v
     handle_close(message_.close());
   } else if (message_.has_advice()) {
     handle_advice(message_.advice());
+  } else if (message_.has_heartbeat() && !proof_) {
+    active.send_ping(shard_);  // A login that replaces another one waits for an acknowledgement.
   } else if (message_.has_redundancy_offer()) {
     proto::ToGateway hello = make_hello();
     hello.mutable_hello()->set_redundancy_key(message_.redundancy_offer().key());

@@ -1,4 +1,5 @@
-// Concurrent logins of one character.
+// Concurrent logins of one character, and the expiry of a login.
+#include "game/motion.h"
 #include "tests/simulator/scripted_city.h"
 
 namespace nimbara {
@@ -74,6 +75,22 @@ TEST(LoginFailuresTest, OneOfTwoConcurrentLoginsControlsAndASilentDropDelaysNoLo
     expect_control(city, character, third);
     city.expect_no_violations();
   });
+}
+
+TEST(LoginFailuresTest, SessionSurvivesThirtySecondsOfflineAndALateRedial) {
+  WorldBuilder builder = make_uniform_world();
+  const ObjectId character = builder.add_character(make_pose(100, 100), 0);
+  ScriptedCity city(1, builder.get_world(), {character});
+  // The silence is counted from the latest keep-alive.
+  city.wait_until(
+      "the end of a keep-alive interval",
+      [&] { return game::decode_motion(city.get_object(character)).silent_second_count >= 4; },
+      10s);
+  for (SimulatedHost* gateway : city.gateways) gateway->kill();
+  city.cluster.run_for(30s + 9s);
+  for (SimulatedHost* gateway : city.gateways) gateway->restart();
+  city.cluster.run_for(10s);
+  EXPECT_NE(city.get_object(character).data->input().login_nonce(), 0U);
 }
 
 }  // namespace

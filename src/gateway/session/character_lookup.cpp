@@ -4,6 +4,12 @@
 #include "protocol/districts.h"
 
 namespace nimbara::gateway {
+namespace {
+
+// A deposed leader answers with an old state too, but only until it notices the loss of its quorum.
+constexpr Duration record_loss_timeout = 5s;
+
+}  // namespace
 
 CharacterLookup::CharacterLookup(GatewayContext& context, const FeedPositions& positions,
                                  const proto::ToGateway::Activate& activation)
@@ -40,6 +46,33 @@ void CharacterLookup::check_mirror(const std::string& account) {
   }
   // With one shard the position implies the tick.
   is_mirrored_ = character->tick >= minimum_tick_;
+}
+
+bool CharacterLookup::detect_record_loss(std::uint64_t action_sequence, Instant now) {
+  const ShardFeed* feed =
+      is_mirror_behind(action_sequence) ? context_.links.find_feed(get_shard()) : nullptr;
+  if (feed == nullptr || feed->monitor.is_stalled() || !topic_.is_ready()) {
+    lag_start_time_ = Instant::max();
+    return false;
+  }
+  lag_start_time_ = std::min(lag_start_time_, now);
+  return feed->monitor.get_confirmed_time() >= lag_start_time_ + record_loss_timeout;
+}
+
+bool CharacterLookup::is_mirror_behind(std::uint64_t action_sequence) const {
+  if (id_ == ObjectId{}) return false;
+  const ObjectStore& store = context_.world.get_store();
+  const Object* character = store.find(id_);
+  // Between two shards, a character is absent or has no source.
+  if (character == nullptr) {
+    return !context_.links.has_districts() ||
+           context_.world.get_mirror().get_locator().is_nonexistent(id_);
+  }
+  const bool is_behind =
+      is_mirrored_ ? character->data->input().last_action_sequence() < action_sequence
+                   : character->tick < minimum_tick_ || !positions_.is_reached(get_shard());
+  return is_behind && context_.world.get_mirror().get_merged_store().get_source(
+                          store.get_index(*character)) == get_shard();
 }
 
 }  // namespace nimbara::gateway

@@ -26,14 +26,20 @@ class CharacterLookup {
   void set_id(ObjectId id, bool is_claimed);
   // Forgets a claimed character that is not that of `account`.
   void check_mirror(const std::string& account);
+  // Returns whether the character's shard keeps answering with an older state than the client has
+  // seen, in which the actions up to `action_sequence` were applied. Call it periodically.
+  [[nodiscard]] bool detect_record_loss(std::uint64_t action_sequence, Instant now);
 
  private:
+  [[nodiscard]] bool is_mirror_behind(std::uint64_t action_sequence) const;
+
   GatewayContext& context_;
   const FeedPositions& positions_;
   Tick minimum_tick_;
   std::optional<ShardId> likely_shard_;
   TopicSet topic_;
   ObjectId id_{};
+  Instant lag_start_time_ = Instant::max();  // Since when a live feed has been behind the client.
   bool is_claimed_ = false;
   bool is_mirrored_ = false;
 };

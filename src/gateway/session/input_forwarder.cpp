@@ -6,8 +6,7 @@ namespace {
 constexpr Duration keep_alive_interval = 5s;
 // Each input of the client causes a check too, so a client that moves at 20 Hz needs no other.
 constexpr Duration resend_check_interval = 60ms;
-// Nothing is sent to the log for a client that has been silent for longer: it may have left this
-// gateway, and a repeated login would then replace its new session.
+// Nothing is sent to the log for a client that has been silent for longer: it may have left.
 constexpr Duration liveness_timeout = 2s;
 
 }  // namespace

@@ -59,6 +59,7 @@ void InputQueue::forward_inputs(const Object& character, Instant now, const Inpu
   forward_move(character, now, writer);
   if (actions_.empty()) return;
   const std::uint64_t applied_sequence = character.data->input().last_action_sequence();
+  max_applied_sequence_ = std::max(max_applied_sequence_, applied_sequence);
   actions_.erase(actions_.begin(), actions_.upper_bound(applied_sequence));
   std::uint64_t expected_sequence = applied_sequence + 1;
   for (auto& [sequence, pending] : actions_) {

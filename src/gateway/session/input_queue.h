@@ -39,6 +39,10 @@ class InputQueue {
   // The client refuses further actions itself.
   [[nodiscard]] std::uint64_t get_max_pending_action_count() const;
   [[nodiscard]] bool has_actions() const { return !actions_.empty(); }
+  // Returns the highest action sequence that the feed or the client has reported as applied.
+  [[nodiscard]] std::uint64_t get_applied_sequence() const {
+    return std::max(max_applied_sequence_, acknowledged_sequence_);
+  }
 
   // Forgets the actions that `character` has applied, and appends the inputs that are due.
   void forward_inputs(const Object& character, Instant now, const InputWriter& writer);
@@ -68,6 +72,7 @@ class InputQueue {
   Delivery move_delivery_;
   std::map<std::uint64_t, PendingAction> actions_;  // By sequence.
   std::uint64_t acknowledged_sequence_ = 0;
+  std::uint64_t max_applied_sequence_ = 0;
 };
 
 }  // namespace nimbara::gateway

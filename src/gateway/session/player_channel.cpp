@@ -11,7 +11,10 @@ constexpr std::size_t fragment_byte_count = 8'192;
 constexpr double downlink_bytes_per_second = 200'000;
 // Holds the first frame of a large crowd, so that a gateway switch postpones no outer tier.
 constexpr double downlink_burst_byte_count = 180'000;
-// Results and heartbeats ignore congestion. A client that leaves this much more unread is closed.
+// The limiter then forgets its debt, which has no bound: a frame is sent whole.
+constexpr Duration max_throttling_duration = 1s;
+// Results and heartbeats ignore congestion. A client that leaves this much more unread, besides its
+// largest message, is closed.
 constexpr std::size_t max_excess_byte_count = std::size_t{4} << 20U;
 // The window of unacknowledged bytes holds what a slow client reads in this period. Its minimum
 // exceeds the 16 kB after which a client must acknowledge.
@@ -27,6 +30,7 @@ PlayerChannel::PlayerChannel(Environment& environment, ConnectionId connection,
       max_queued_byte_count_(max_queued_byte_count),
       send_time_(environment.get_time()),
       receive_time_(send_time_),
+      capacity_time_(send_time_),
       bandwidth_(downlink_bytes_per_second, downlink_burst_byte_count, send_time_),
       window_byte_count_(max_queued_byte_count),
       period_{send_time_} {}
@@ -37,8 +41,14 @@ void PlayerChannel::send_message(const proto::FromGateway& message, Instant now)
   std::string bytes = message.SerializeAsString();
   if (bytes.size() <= fragment_byte_count) {
     send_bytes(std::move(bytes));
-    return;
+  } else {
+    send_fragments(bytes);
   }
+  if (!message.frame().results().empty()) result_end_offset_ = sent_byte_count_;
+}
+
+void PlayerChannel::send_fragments(const std::string& bytes) {
+  largest_queued_byte_count_ = std::max(largest_queued_byte_count_, bytes.size());
   proto::FromGateway envelope;
   for (std::size_t offset = 0; offset < bytes.size(); offset += fragment_byte_count) {
     envelope.mutable_fragment()->mutable_part()->assign(bytes, offset, fragment_byte_count);
@@ -49,7 +59,11 @@ void PlayerChannel::send_message(const proto::FromGateway& message, Instant now)
 
 void PlayerChannel::check_queue_limit() {
   const std::size_t queued_byte_count = environment_.get_queued_byte_count(connection_);
-  if (queued_byte_count <= max_queued_byte_count_ + max_excess_byte_count) return;
+  largest_queued_byte_count_ = std::min(largest_queued_byte_count_, queued_byte_count);
+  if (queued_byte_count - largest_queued_byte_count_ <=
+      max_queued_byte_count_ + max_excess_byte_count) {
+    return;
+  }
   close_connection(CloseMessage::REASON_UNAVAILABLE,
                    fmt::format("the client has left {} bytes unread", queued_byte_count));
 }
@@ -98,6 +112,15 @@ bool PlayerChannel::can_afford_copies(Instant now) const {
   return reserve.has_capacity(now) && !is_congested() &&
          (!copy_connection_ ||
           environment_.get_queued_byte_count(*copy_connection_) <= max_queued_byte_count_);
+}
+
+bool PlayerChannel::has_bandwidth(Instant now) {
+  if (!bandwidth_.has_capacity(now)) {
+    if (now - capacity_time_ < max_throttling_duration) return false;
+    bandwidth_ = {downlink_bytes_per_second, downlink_burst_byte_count, now};
+  }
+  capacity_time_ = now;
+  return true;
 }
 
 void PlayerChannel::resize_window(Instant now) {

@@ -38,8 +38,15 @@ class PlayerChannel {
   [[nodiscard]] bool is_closed() const { return is_closed_; }
   // Returns whether too many bytes are queued or unread.
   [[nodiscard]] bool is_congested() const;
-  // Returns whether the mean rate is below the downlink limit.
-  [[nodiscard]] bool has_bandwidth(Instant now) { return bandwidth_.has_capacity(now); }
+  // Returns whether the mean rate is below the downlink limit. It is never false for over 1 s.
+  [[nodiscard]] bool has_bandwidth(Instant now);
+  [[nodiscard]] bool has_unread_results() const {
+    return acknowledged_byte_count_ < result_end_offset_;
+  }
+  [[nodiscard]] std::uint64_t get_sent_byte_count() const { return sent_byte_count_; }
+  [[nodiscard]] std::uint64_t get_acknowledged_byte_count() const {
+    return acknowledged_byte_count_;
+  }
   [[nodiscard]] Duration get_min_round_trip() const { return round_trips_.get_minimum(); }
   [[nodiscard]] Instant get_send_time() const { return send_time_; }
   [[nodiscard]] Instant get_receive_time() const { return receive_time_; }
@@ -52,6 +59,7 @@ class PlayerChannel {
     bool was_congested = false;
   };
 
+  void send_fragments(const std::string& bytes);
   void send_bytes(std::string bytes);
   void resize_window(Instant now);
 
@@ -61,12 +69,15 @@ class PlayerChannel {
   std::size_t max_queued_byte_count_;
   Instant send_time_;
   Instant receive_time_;
+  Instant capacity_time_;  // When has_bandwidth was last true.
   RateLimiter bandwidth_;
   RoundTripMeter round_trips_;
   std::uint64_t window_byte_count_;
   WindowPeriod period_;
   std::uint64_t sent_byte_count_ = 0;
   std::uint64_t acknowledged_byte_count_ = 0;
+  std::uint64_t result_end_offset_ = 0;  // sent_byte_count_ after the latest frame with results.
+  std::size_t largest_queued_byte_count_ = 0;  // Upper bound on the queued part of one message.
   bool is_redundant_ = false;
   bool is_closed_ = false;
 };

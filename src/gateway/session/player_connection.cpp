@@ -12,13 +12,18 @@ constexpr Duration heartbeat_interval = 100ms;
 constexpr Duration idle_timeout = 30s;
 // Inputs above their own rates only wait. Messages above this rate close the connection.
 constexpr double max_messages_per_second = 2'000;
+constexpr Duration initial_burst_duration = 2s;
 // Each activation costs subscriptions and a first frame.
 constexpr double max_deactivations_per_second = 1;
 constexpr double deactivation_burst = 4;
 constexpr std::size_t max_padding_byte_count = 8'000;
 
+// After a stall of the link or the gateway, the messages of up to idle_timeout arrive together.
 RateLimiter make_message_limiter(double factor, Instant now) {
-  return {max_messages_per_second * factor, 2 * max_messages_per_second * factor, now};
+  const double rate = max_messages_per_second * factor;
+  RateLimiter limiter(rate, rate * to_seconds(idle_timeout + initial_burst_duration), now);
+  limiter.consume_units(rate * to_seconds(idle_timeout));
+  return limiter;
 }
 
 }  // namespace
@@ -74,6 +79,7 @@ void PlayerConnection::check_limits(Instant now) {
                               fmt::format("no message for {} s", to_seconds(idle_timeout)));
   } else {
     channel_.check_queue_limit();
+    if (PlayerSession* session = find_session()) session->check_record_loss(now);
   }
 }
 

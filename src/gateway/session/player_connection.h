@@ -17,7 +17,7 @@ class PlayerConnection {
   PlayerConnection& operator=(const PlayerConnection&) = delete;
 
   void handle_message(std::string_view bytes, Instant now);
-  // Enforces the timeouts and the queue limit.
+  // Enforces the timeouts and the queue limit, and ends a session whose records are lost.
   void check_limits(Instant now);
   // Advances the session, and sends a heartbeat if one is due.
   void check_session(Instant now);

@@ -68,6 +68,14 @@ bool PlayerSession::try_complete_join(Instant now) {
   return true;
 }
 
+// The client never resends an action that had its result, so no later one could apply.
+void PlayerSession::check_record_loss(Instant now) {
+  if (!get_proof() || !lookup_.detect_record_loss(inputs_.get_queue().get_applied_sequence(), now))
+    return;
+  channel_.close_connection(CloseMessage::REASON_EXPIRED,
+                            "the log has lost records that this session has seen");
+}
+
 void PlayerSession::send_advice(Instant now) {
   const Object* character = lookup_.find_character();
   if (character == nullptr) return;
@@ -101,7 +109,10 @@ void PlayerSession::advance_login(Instant now) {
   frames_.follow_character(*character);
   if (!context_.world.has_private_state(*character) || login_.try_complete_login(*character))
     return;
-  if (!login_.check_access(*character) || !inputs_.try_send_request(now)) return;
+  if (!login_.check_access(*character) || !login_.can_request_login(*character) ||
+      !inputs_.try_send_request(now)) {
+    return;
+  }
   const std::uint64_t login_epoch = character->data->input().login_epoch();
   login_.write_request(*character,
                        *inputs_.make_input_writer(login_epoch).add_input().mutable_login());
@@ -112,8 +123,9 @@ void PlayerSession::forward_inputs(Instant now) {
   const std::optional<proto::SessionProof>& proof = get_proof();
   if (character == nullptr || !proof) return;
   inputs_.forward_inputs(*character, proof->login_epoch(), now);
-  // The logout follows the results of all actions.
+  // After the logout no gateway sends results, so the client must have read them all.
   if (login_.is_logging_out() && !inputs_.get_queue().has_actions() &&
+      !channel_.has_unread_results() &&
       !frames_.get_private_view().has_unsent_results(*character) && inputs_.try_send_request(now)) {
     inputs_.make_input_writer(proof->login_epoch()).add_input().mutable_logout();
   }

@@ -45,6 +45,8 @@ class PlayerSession {
   void advance_session(Instant now);
   // Advances the session, and returns whether the mirror has everything for its first frame.
   [[nodiscard]] bool try_complete_join(Instant now);
+  // Ends the session if a forced recovery or a restore has undone what its client has seen.
+  void check_record_loss(Instant now);
   // Tells the client of the gateways that suit its character, if they have changed.
   void send_advice(Instant now);
   // Call it after send_advice.

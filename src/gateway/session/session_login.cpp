@@ -20,6 +20,17 @@ proto::SessionProof SessionLogin::make_proof(ObjectId character, std::uint64_t l
                             login_epoch, salt_, context_.options.token_secret);
 }
 
+// The client may have abandoned this connection, and the other login may be its own. Its messages
+// can be of any age, so only the acknowledgement of a message that follows that login disproves it.
+bool SessionLogin::can_request_login(const Object& character) {
+  const proto::InputState& input = character.data->input();
+  if (input.login_nonce() == 0) return true;
+  if (std::exchange(replaced_epoch_, input.login_epoch()) != input.login_epoch()) {
+    replacement_byte_offset_ = channel_.get_sent_byte_count();
+  }
+  return channel_.get_acknowledged_byte_count() > replacement_byte_offset_;
+}
+
 void SessionLogin::write_request(const Object& character, proto::Input::Login& login) const {
   const std::uint64_t next_epoch = character.data->input().login_epoch() + 1;
   login.set_nonce(make_proof(character.id, next_epoch).login_nonce());

@@ -20,6 +20,8 @@ class SessionLogin {
   [[nodiscard]] const std::optional<proto::SessionProof>& get_proof() const { return proof_; }
   [[nodiscard]] bool is_logging_out() const { return is_logging_out_; }
 
+  // Returns whether a login request may name the current login_epoch of `character`.
+  [[nodiscard]] bool can_request_login(const Object& character);
   void write_request(const Object& character, proto::Input::Login& login) const;
   // Returns whether `character`, with its private state, shows that the login is saved.
   [[nodiscard]] bool try_complete_login(const Object& character);
@@ -40,6 +42,9 @@ class SessionLogin {
   TokenClaims claims_;
   std::optional<proto::SessionProof> proof_;
   std::uint64_t salt_;
+  // The login that this one would replace, and the bytes sent before the mirror showed it.
+  std::uint64_t replaced_epoch_ = 0;
+  std::uint64_t replacement_byte_offset_ = 0;
   // Where the character was, and its immutable data, when it last matched proof_.
   ObjectIndex verified_index_ = 0;
   std::shared_ptr<const proto::ObjectData> verified_data_;

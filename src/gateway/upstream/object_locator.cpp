@@ -43,6 +43,7 @@ void ObjectLocator::handle_locate_reply(ShardId shard, const proto::LocateReply&
   if (!links_.find_feed(shard)->subscription.is_synchronized()) return;
   const auto entry = searches_.find(id);
   if (entry == searches_.end()) return detach_if_outdated(id, reply);
+  if (shard == get_object_shard(id)) entry->second.is_nonexistent = !reply.has_shard();
   const Search search = entry->second;
   const Epoch epoch{reply.epoch()};
   const ShardId named_shard{reply.shard()};

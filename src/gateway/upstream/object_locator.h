@@ -32,6 +32,11 @@ class ObjectLocator final : public MergedStore::Listener {
   // For a root without a source. Returns whether the destination's feed is certain to report the
   // import of each stored member of its group. Until that report no newer copy exists in the feed.
   [[nodiscard]] bool is_group_import_observable(ObjectId id) const;
+  // Returns whether the shard that created a followed holder has neither it nor its tombstone.
+  [[nodiscard]] bool is_nonexistent(ObjectId holder) const {
+    const auto search = searches_.find(holder);
+    return search != searches_.end() && search->second.is_nonexistent;
+  }
   // Returns the followed holders that have appeared in another shard since the previous call.
   [[nodiscard]] std::set<ObjectId> take_arrived_holders() { return std::exchange(arrivals_, {}); }
 
@@ -44,6 +49,7 @@ class ObjectLocator final : public MergedStore::Listener {
     Instant departure_time;
     std::optional<ShardId> former_shard;  // It has the root or its tombstone until the deletion.
     bool is_repeated = false;
+    bool is_nonexistent = false;
     // Set only if the source's feed has reported the seal of the stored copy for `shard`.
     Instant earliest_seal_time = Instant::min();
   };

@@ -95,7 +95,7 @@ void SentContents::write_changed_items(const ObjectStore& store, ObjectId holder
     const ItemData& data = items_.emplace_back(id, store.get(id).data).second;
     for (; known != known_items.end() && known->first < id; ++known) write_removal();
     const bool is_known = known != known_items.end() && known->first == id;
-    const bool is_unchanged = is_known && known->second == data;
+    const bool is_unchanged = is_known && are_items_equal(*known->second, *data);
     if (is_known) ++known;
     if (is_unchanged) continue;
     if (byte_count < max_byte_count) {
@@ -105,6 +105,15 @@ void SentContents::write_changed_items(const ObjectStore& store, ObjectId holder
     }
   }
   for (; known != known_items.end(); ++known) write_removal();
+}
+
+// A returned loan, a move to another shard and a feed snapshot all upsert unchanged items.
+bool SentContents::are_items_equal(const proto::ObjectData& first,
+                                   const proto::ObjectData& second) const {
+  return &first == &second ||
+         (first.kind() == second.kind() && first.quantity() == second.quantity() &&
+          first.public_state() == second.public_state() &&
+          (!is_controlled_ || first.controller_state() == second.controller_state()));
 }
 
 std::size_t SentContents::write_item(ObjectId id, const proto::ObjectData& data,

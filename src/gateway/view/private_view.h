@@ -30,12 +30,15 @@ class SentContents {
 
   void write_changed_items(const ObjectStore& store, ObjectId holder, std::size_t max_byte_count,
                            proto::ItemChanges& changes);
+  // Compares what write_item sends.
+  [[nodiscard]] bool are_items_equal(const proto::ObjectData& first,
+                                     const proto::ObjectData& second) const;
   // Returns the size of the upsert.
   std::size_t write_item(ObjectId id, const proto::ObjectData& data, proto::ItemChanges& changes);
 
   bool is_controlled_;
   std::uint64_t holder_revision_ = 0;
-  // By ascending id. ObjectData is immutable, so an equal pointer means an unchanged item.
+  // By ascending id.
   std::vector<std::pair<ObjectId, ItemData>> items_;
   std::map<ObjectId, ItemData> unsent_items_;  // Those of items_ that the client lacks.
 };
