@@ -5,6 +5,7 @@ import { findTerms } from "./item_terms.js";
 import type { Item } from "./objects.js";
 import type { TradeOffer } from "./private_state.js";
 import { encodeValue, type ObjectId, type Value } from "./values.js";
+import type { World } from "./world.js";
 
 /** An id, or a WorldObject or an Item. */
 export type Reference = ObjectId | { readonly id: ObjectId };
@@ -27,6 +28,7 @@ export function getId(reference: Reference | undefined): ObjectId {
 export function createActions(
   sendAction: (action: ActionMessage) => Promise<ActionResult>,
   findItem: (id: ObjectId) => Item | undefined,
+  getWorld: () => World,
 ) {
   const send = (type: Type, target?: Reference) => sendAction({ target: getId(target), type });
   const selectUnits = (item: Reference, quantity = 1) => {
@@ -43,7 +45,7 @@ export function createActions(
     (target: Reference, item: Reference, quantity?: number) =>
       send({ case: name, value: selectUnits(item, quantity) }, target);
   const withTerms = (name: "buy" | "sell") => (shop: Reference, item: Reference, quantity?: number) => {
-    const expected = findTerms(item) ?? findTerms(findItem(getId(item)));
+    const expected = findTerms(typeof item === "object" ? item : {}, findItem(getId(item)), getWorld());
     return send({ case: name, value: { ...selectUnits(item, quantity), expected } }, shop);
   };
   return {

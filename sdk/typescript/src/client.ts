@@ -21,8 +21,8 @@ import {
 } from "./private_state.js";
 import * as proto from "./protocol.js";
 import { SessionEndedError, type SessionEndReason } from "./session_end.js";
-import { decodeValue, type ObjectId, type Value } from "./values.js";
-import { View } from "./view.js";
+import { configureTextDecoding, decodeValue, type ObjectId, type Value } from "./values.js";
+import { createServiceCharacter, View } from "./view.js";
 import type { WebSocketConstructor } from "./web_socket.js";
 import { areWorldsEqual, decodeWorld, type World } from "./world.js";
 
@@ -69,6 +69,7 @@ export interface ClientEvents {
 }
 
 const LOGOUT_TIMEOUT_MS = 5000;
+const FIRST_FRAME_POLL_INTERVAL_MS = 100;
 
 /** Logs in from its construction on. Inputs, `self` and `world` are valid once `ready` resolves. */
 export class Client extends Emitter<ClientEvents> {
@@ -79,6 +80,7 @@ export class Client extends Emitter<ClientEvents> {
   readonly actions: Actions = createActions(
     (action) => this.sendAction(action),
     (id) => [...(this.inspection?.contents ?? []), ...this.privateState.inventory].find((item) => item.id === id),
+    () => this.world,
   );
 
   readonly #sendRequest = (request: Request) => this.#gateways.sendRequest(request);
@@ -93,6 +95,7 @@ export class Client extends Emitter<ClientEvents> {
   #timer: ReturnType<typeof setTimeout>; // Of the login or the logout.
   #logoutState: "none" | "due" | "sent" = "none";
   #hasEnded = false;
+  #isService = false;
 
   /** Creates a client and waits for its login. */
   static async connect(options: ClientOptions): Promise<Client> {
@@ -103,6 +106,7 @@ export class Client extends Emitter<ClientEvents> {
 
   constructor(options: ClientOptions) {
     super();
+    configureTextDecoding();
     const { token, silenceTimeoutMs = 290, loginTimeoutMs = 30_000 } = options;
     const addresses = options.gateways;
     const Socket = options.WebSocket ?? DefaultWebSocket;
@@ -125,7 +129,7 @@ export class Client extends Emitter<ClientEvents> {
     this.ready.catch(() => undefined); // The caller may rely on `ended` instead.
     this.#gateways.checkConnections();
     const detail = `no gateway of ${addresses.join(", ")} completed the login in ${loginTimeoutMs} ms`;
-    this.#timer = setTimeout(() => this.#endSession("login_timeout", detail), loginTimeoutMs);
+    this.#timer = setTimeout(() => this.#expireLogin(detail), loginTimeoutMs);
   }
 
   /** True from the login to the end of the session, also during a gateway switch. */
@@ -229,6 +233,7 @@ export class Client extends Emitter<ClientEvents> {
    */
   async confirmMove(): Promise<void> {
     this.#getLogin();
+    if (this.#isService) throw new Error("a service character is in no view, so its move cannot be confirmed");
     const sequence = this.#movement.repeatMove();
     await new Promise<void>((resolve) => {
       const checkProgress = () => {
@@ -282,8 +287,17 @@ export class Client extends Emitter<ClientEvents> {
     return this.#login;
   }
 
+  // A large first frame may take longer on a slow link, and another login would start it again.
+  #expireLogin(detail: string, connection = this.#gateways.reassemblingConnection): void {
+    if (connection && connection === this.#gateways.reassemblingConnection) {
+      this.#timer = setTimeout(() => this.#expireLogin(detail, connection), FIRST_FRAME_POLL_INTERVAL_MS);
+    } else {
+      this.#endSession("login_timeout", detail);
+    }
+  }
+
   #requestLogout(): void {
-    if (this.#logoutState !== "due" || !this.#queue.hasSentAll) return;
+    if (this.#logoutState !== "due" || !this.#queue.isEmpty) return;
     this.#logoutState = "sent";
     this.#sendRequest({ case: "logout", value: {} });
   }
@@ -320,15 +334,21 @@ export class Client extends Emitter<ClientEvents> {
     this.#clockRate = frame.clockRatePermille / 1000 || 1;
     const changes = this.#view.applyFrame(frame, world, this.#clockRate, now);
     if (isWorldNew) this.#view.refreshDetails(world);
-    const character = this.objects.get(welcome?.character ?? this.self.id) ?? previous?.character;
-    if (!character) throw new Error("the first frame does not show the own character");
+    const id = welcome?.character ?? this.self.id;
+    if (!id) throw new Error("the welcome has no character");
+    const character = this.objects.get(id) ?? previous?.character ?? createServiceCharacter(id, world);
     if (!previous) {
       this.#queue.acceptLogin(Number(welcome?.lastActionSequence));
       this.#movement.acceptLogin(Number(welcome?.lastMoveSequence));
+      this.#isService = !this.objects.has(id);
       clearTimeout(this.#timer);
     }
     this.#login = { character, world };
     this.#movement.applyFrame(frame, character, world, this.#clockRate, now);
+    if (frame.ownPose && this.#isService) {
+      const { x, y, z, heading } = this.location;
+      Object.assign(character, { x, y, z, heading });
+    }
     const isPrivateStateNew = this.#privateState.applyFrame(frame, world);
     const inspection = this.#inspector.applyFrame(frame, world);
     const results = this.#queue.acceptResults(frame);

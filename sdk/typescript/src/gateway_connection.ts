@@ -81,6 +81,11 @@ export class GatewayConnection {
     return this.#receivedByteCount > 0;
   }
 
+  /** True between the first and the last fragment of a message. */
+  get isReassembling(): boolean {
+    return this.#fragments.length > 0;
+  }
+
   /** When the gateway last had an answer from the log, as far as the client knows. */
   get progressTime(): number {
     return this.receiveTime - this.logSilence;

@@ -63,6 +63,7 @@ export class GatewayPair implements SocketListener {
   readonly #policy: SwitchPolicy;
   readonly #redials = new RedialSchedule();
   readonly #resumePoint = new ResumePoint();
+  readonly #refusedAddresses = new Set<string>();
   #active?: GatewayConnection;
   #standby?: GatewayConnection;
   #candidate?: GatewayConnection; // To an advised gateway; it becomes the standby once it answers.
@@ -87,6 +88,11 @@ export class GatewayPair implements SocketListener {
 
   get standbyAddress(): string | undefined {
     return this.#standby?.isAuthenticated ? this.#standby.address : undefined;
+  }
+
+  /** The active connection, while it has received only a part of a message. */
+  get reassemblingConnection(): GatewayConnection | undefined {
+    return this.#active?.isReassembling ? this.#active : undefined;
   }
 
   /** Sends on the active connection, if there is one. */
@@ -190,6 +196,8 @@ export class GatewayPair implements SocketListener {
       this.#isRedirected =
         !this.#proof && this.#acceptsRedirect && (addresses[0] ?? senderAddress) !== senderAddress;
       this.#acceptsRedirect = false;
+    } else if (message.case === "heartbeat" && !this.#proof) {
+      active.sendPing(this.#shard); // A login that replaces another one waits for an acknowledgement.
     } else if (message.case === "redundancyOffer") {
       active.openRedundantConnection(this.#makeHello(message.value.key));
     } else if (message.case === "close") {
@@ -279,10 +287,25 @@ export class GatewayPair implements SocketListener {
 
   #dialMissingConnection(active: string, now: number): void {
     const address = this.#chooser.chooseAddress(active, this.#redials.attemptCount > 0);
-    const connection = new GatewayConnection(address, this.#options.Socket, this);
+    const connection = this.#dialGateway(address);
     if (this.#active) this.#standby = connection;
     else this.#active = connection;
     this.#redials.recordDial(now);
+  }
+
+  // The constructor of WebSocket throws for an address that the page may not use, such as ws:// on HTTPS.
+  #dialGateway(address: string): GatewayConnection | undefined {
+    try {
+      return new GatewayConnection(address, this.#options.Socket, this);
+    } catch (error) {
+      this.#chooser.avoidGateway(address, Infinity);
+      this.#refusedAddresses.add(address);
+      if (!this.#proof && this.#options.addresses.every((other) => this.#refusedAddresses.has(other))) {
+        const detail = `no gateway can be dialled; ${address}: ${String(error)}`;
+        queueMicrotask(() => this.#listener.endSession("login_timeout", detail));
+      }
+      return undefined;
+    }
   }
 
   #getDialTime(): number {
@@ -350,7 +373,7 @@ export class GatewayPair implements SocketListener {
     } else if (this.#active && this.#standby && now >= this.#policy.moveTime) {
       const address = this.#chooser.findAdvisedGateway(this.#active.advertisedAddress);
       if (!address || address === this.#standby.advertisedAddress) return;
-      this.#candidate = new GatewayConnection(address, this.#options.Socket, this);
+      this.#candidate = this.#dialGateway(address);
     }
   }
 }

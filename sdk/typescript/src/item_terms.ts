@@ -1,7 +1,8 @@
 // The price and public fields with which an Item was received. `buy` and `sell` send them back.
-import { create } from "@bufbuild/protobuf";
-import { parseState } from "./objects.js";
+import { create, equals } from "@bufbuild/protobuf";
+import { type Item, parseState } from "./objects.js";
 import * as proto from "./protocol.js";
+import { decodeValue, encodeValue, type Value } from "./values.js";
 import type { World } from "./world.js";
 
 // A decoded value does not keep its exact type, so the terms come from the received bytes.
@@ -12,16 +13,45 @@ export function rememberTerms(item: object, publicState: Uint8Array, world: Worl
 }
 
 /** Returns undefined unless `item` is from an inventory or an inspection. */
-export function findTerms(item: unknown): proto.Action_ItemTerms | undefined {
+function findReceivedTerms(item: unknown): proto.Action_ItemTerms | undefined {
   const source = item instanceof Object ? sources.get(item) : undefined;
   if (!source) return undefined;
   const { price, typeName, fields: saved } = parseState(proto.PublicStateSchema, source.publicState);
-  const type = source.world.content.types.find(({ name }) => name === typeName);
-  const fields = type?.fields
-    .filter(({ visibility }) => visibility === proto.FieldDefinition_Visibility.PUBLIC)
-    .map(({ name, defaultValue }) => ({
-      name,
-      value: saved.find((field) => field.name === name)?.value ?? defaultValue,
-    }));
+  const fields = listPublicFields(source.world, typeName).map(({ name, defaultValue }) => ({
+    name,
+    value: saved.find((field) => field.name === name)?.value ?? defaultValue,
+  }));
+  return create(proto.Action_ItemTermsSchema, { price, fields });
+}
+
+function listPublicFields(world: World, typeName: string | undefined): proto.FieldDefinition[] {
+  const fields = world.content.types.find(({ name }) => name === typeName)?.fields ?? [];
+  return fields.filter(({ visibility }) => visibility === proto.FieldDefinition_Visibility.PUBLIC);
+}
+
+// Returns `latest` if it decodes to `shown`, because only it has the exact types of nested numbers.
+function encodeShownValue(shown: Value, type: proto.FieldDefinition_Type, latest?: proto.Value): proto.Value {
+  const encoded = encodeValue(shown);
+  if (latest && equals(proto.ValueSchema, encoded, encodeValue(decodeValue(latest)))) return latest;
+  if (type !== proto.FieldDefinition_Type.NUMBER || typeof shown !== "number") return encoded;
+  return create(proto.ValueSchema, { type: { case: "number", value: shown } });
+}
+
+/**
+ * Returns the terms that `item` shows, also if it is a copy. What it lacks comes from `latestItem`,
+ * the client's current Item with its id.
+ */
+export function findTerms(item: Partial<Item>, latestItem: Item | undefined, world: World): proto.Action_ItemTerms | undefined {
+  const receivedTerms = findReceivedTerms(item);
+  if (receivedTerms) return receivedTerms;
+  const latestTerms = findReceivedTerms(latestItem);
+  const price = item.price === undefined || item.price === latestItem?.price ? latestTerms?.price : BigInt(item.price);
+  if (price === undefined) return undefined;
+  const fields = listPublicFields(world, item.typeName ?? latestItem?.typeName).flatMap(({ name, type }) => {
+    const latest = latestTerms?.fields.find((field) => field.name === name);
+    const shown = item.fields && Object.hasOwn(item.fields, name) ? item.fields[name] : undefined;
+    if (shown === undefined) return latest ? [{ name, value: latest.value }] : [];
+    return [{ name, value: encodeShownValue(shown, type, latest?.value) }];
+  });
   return create(proto.Action_ItemTermsSchema, { price, fields });
 }

@@ -119,6 +119,8 @@ export class Inspector {
   #holder = 0n;
   #request = 0n;
   #contents = new ItemList(false);
+  /** From a request until its first answer. */
+  #isResetPending = false;
 
   constructor(sendRequest: (request: Request) => void) {
     this.#sendRequest = sendRequest;
@@ -137,10 +139,16 @@ export class Inspector {
   /** Returns the inspection if it is new. */
   applyFrame(frame: proto.Frame, world: World): Inspection | undefined {
     const change = frame.inspectionChange;
-    if (frame.definition) this.#contents.refreshDetails(world);
-    if (!this.#holder || change?.request !== this.#request) return undefined;
-    const { isAccessible } = change;
-    this.#contents.applyChanges(change.contents, world);
+    const { definition } = frame; // A welcome is followed by a new answer.
+    const isAnswer = this.#holder !== 0n && change?.request === this.#request;
+    if (!isAnswer && !(definition && this.inspection?.isAccessible)) return undefined;
+    if (isAnswer && this.#isResetPending) {
+      this.#contents = new ItemList(false);
+      this.#isResetPending = false;
+    }
+    if (definition) this.#contents.refreshDetails(world);
+    if (isAnswer) this.#contents.applyChanges(change.contents, world);
+    const isAccessible = !isAnswer || change.isAccessible;
     const contents = isAccessible ? this.#contents.listItems() : [];
     const { isComplete } = this.#contents;
     this.inspection = { holder: this.#holder, isAccessible, contents, isComplete };
@@ -148,7 +156,7 @@ export class Inspector {
   }
 
   #requestContents(): void {
-    this.#contents = new ItemList(false);
+    this.#isResetPending = true;
     this.#sendRequest({
       case: "inspect",
       value: { request: ++this.#request, holder: this.#holder },

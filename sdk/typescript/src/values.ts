@@ -1,5 +1,6 @@
 // Dynamically typed values as plain JavaScript values.
 import { create } from "@bufbuild/protobuf";
+import { configureTextEncoding, getTextEncoding } from "@bufbuild/protobuf/wire";
 import * as proto from "./protocol.js";
 
 /** Ids have 64 bits. Two ids compare with `===`. */
@@ -13,6 +14,12 @@ export interface Fields {
 }
 
 const MAX_NESTING_DEPTH = 32;
+
+/** By default, Protobuf's TextDecoder drops a leading U+FEFF, so that two texts would look equal. */
+export function configureTextDecoding(): void {
+  const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
+  configureTextEncoding({ ...getTextEncoding(), decodeUtf8: (bytes) => decoder.decode(bytes) });
+}
 
 export function decodeValue(value: proto.Value | undefined): Value {
   switch (value?.type.case) {

@@ -1,5 +1,5 @@
 // The client's copy of the objects in view. docs/protocol.md has the format of a frame.
-import { fromBinary } from "@bufbuild/protobuf";
+import { create, fromBinary } from "@bufbuild/protobuf";
 import { BinaryReader } from "@bufbuild/protobuf/wire";
 import { FULL_TURN } from "./geometry.js";
 import { Track } from "./interpolation.js";
@@ -184,6 +184,11 @@ function applyDetails(entry: ViewEntry, record: proto.ObjectRecord, world: World
   const kind = id === 0n ? object.kind : decodeKind(record.kind);
   Object.assign(object, decodeDetails(kind, publicState, world), { links });
   entry.publicState = publicState.slice();
+}
+
+/** Returns the own character of a service login, which is in no view and so has no public state. */
+export function createServiceCharacter(id: ObjectId, world: World): WorldObject {
+  return createEntry(create(proto.ObjectRecordSchema, { id, kind: proto.Kind.PLAYER_CHARACTER }), world).object;
 }
 
 function createEntry(record: proto.ObjectRecord, world: World): ViewEntry {
