@@ -35,6 +35,11 @@ bool has_valid_signature(std::string_view token, const std::string& secret) {
          CRYPTO_memcmp(signature.data(), expected.data(), expected.size()) == 0;
 }
 
+// Throws if `text` is not JSON in Base64url.
+nlohmann::json decode_json(std::string_view text) {
+  return nlohmann::json::parse(jwt::base64_uri_decode(text.data(), text.size()));
+}
+
 // RFC 7519, section 4.1.3: the claim is optional, and is one audience or an array of them.
 bool has_own_audience(const nlohmann::json& claims) {
   const auto audience = claims.find("aud");
@@ -104,14 +109,12 @@ TokenVerdict verify_token(std::string_view token, const std::string& secret,
     return TokenError{"the token has no valid HS256 signature"};
   }
   try {
-    // The library's own verification is off, because it reads the system clock.
-    const jwt::jwt_object decoded =
-        jwt::decode(jwt::string_view(token.data(), token.size()),
-                    jwt::params::algorithms({"HS256"}), jwt::params::verify(false));
-    if (decoded.header().algo() != jwt::algorithm::HS256) {
+    // jwt::decode would refuse any `typ` but "JWT", such as the "at+jwt" of RFC 9068.
+    const std::size_t header_size = token.find('.');
+    if (decode_json(token.substr(0, header_size)).at("alg") != "HS256") {
       return TokenError{"the token's algorithm is not HS256"};
     }
-    return read_claims(decoded.payload().create_json_obj(), now);
+    return read_claims(decode_json(token.substr(0, token.rfind('.')).substr(header_size + 1)), now);
   } catch (const std::exception& error) {
     return TokenError{fmt::format("the token is malformed: {}", error.what())};
   }

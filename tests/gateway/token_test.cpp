@@ -38,6 +38,26 @@ TEST(TokenTest, NamesCauseOfRejection) {
   EXPECT_THAT(get_error(std::string(5'000, '.')), HasSubstr("limit"));
 }
 
+std::string encode_base64_url(const std::string& bytes) {
+  std::string text = jwt::base64_encode(bytes.data(), bytes.size());
+  text.resize(jwt::base64_uri_encode(text.data(), text.size()));
+  return text;
+}
+
+std::string get_header_error(const std::string& header) {
+  const std::string signed_part =
+      encode_base64_url(header) + "." + encode_base64_url(R"({"sub":"ada","exp":2000000})");
+  const std::string digest = jwt::HMACSign<jwt::algo::HS256>::sign(secret, signed_part).first;
+  return get_error(signed_part + "." + encode_base64_url(digest));
+}
+
+TEST(TokenTest, ChecksTheAlgorithmButNotTheTypeOfTheHeader) {
+  EXPECT_EQ(get_header_error(R"({"alg":"HS256","typ":"at+jwt"})"), "");
+  EXPECT_EQ(get_header_error(R"({"alg":"HS256"})"), "");
+  EXPECT_THAT(get_header_error(R"({"alg":"HS512"})"), HasSubstr("algorithm"));
+  EXPECT_THAT(get_header_error("{"), HasSubstr("malformed"));
+}
+
 TEST(TokenTest, RequiresExpiryTime) {
   jwt::jwt_object token{jwt::params::algorithm("HS256"), jwt::params::secret(secret)};
   token.add_claim("sub", "ada");
