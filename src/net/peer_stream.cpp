@@ -11,13 +11,12 @@ namespace {
 // Smaller messages are copied into shared chunks, and so share TLS records.
 constexpr std::size_t chunk_byte_count = std::size_t{16} << 10U;
 constexpr std::size_t write_byte_count = std::size_t{128} << 10U;
-// RFC 8446, section 5.5, limits an AES-GCM key to about 362 GiB, and OpenSSL never replaces one.
 constexpr std::size_t max_byte_count_per_key = std::size_t{1} << 30U;
 
 }  // namespace
 
 PeerStream::PeerStream(SSL_CTX& tls_context, const Address* dialled_address, int descriptor)
-    : tls_(tls_context, dialled_address), descriptor_(descriptor) {}
+    : tls_(tls_context, dialled_address, max_byte_count_per_key), descriptor_(descriptor) {}
 
 std::string PeerStream::decrypt(std::string_view records, boost::beast::flat_buffer& plaintext) {
   const std::scoped_lock lock(tls_mutex_);
@@ -88,12 +87,7 @@ void PeerStream::encrypt_chunks() {
   std::size_t byte_count = 0;
   while (byte_count < write_byte_count && (!chunk_.empty() || take_chunk())) {
     const auto part = std::string_view(chunk_).substr(chunk_offset_, write_byte_count - byte_count);
-    key_byte_count_ += part.size();
-    const bool is_key_exhausted = key_byte_count_ > max_byte_count_per_key;
-    if (is_key_exhausted) key_byte_count_ = 0;
-    if ((is_key_exhausted && !tls_.update_key()) || !tls_.encrypt(part)) {
-      shut_down_socket(SHUT_RDWR);  // Fails the pending read.
-    }
+    if (!tls_.encrypt(part)) shut_down_socket(SHUT_RDWR);  // Fails the pending read.
     byte_count += part.size();
     chunk_offset_ += part.size();
     if (chunk_offset_ < chunk_.size()) continue;

@@ -67,7 +67,6 @@ class PeerStream {
   std::string chunk_;
   std::size_t chunk_offset_ = 0;  // The bytes of chunk_ that are encrypted already.
   boost::beast::flat_buffer records_;
-  std::size_t key_byte_count_ = 0;  // Encrypted since the latest key update.
 };
 
 }  // namespace nimbara::net

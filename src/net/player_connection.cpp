@@ -16,6 +16,8 @@ namespace {
 
 // The timeout outlasts the outages of mobile networks.
 constexpr TcpLimits player_limits{.acknowledgement_timeout = 60s, .max_unsent_byte_count = 1 << 16};
+// About 4 days at the downlink limit. A client whose TLS library lacks key updates then reconnects.
+constexpr std::size_t max_byte_count_per_key = std::size_t{64} << 30U;
 
 class PlayerConnection final : public Connection, public PolledSocket, private FrameHandler {
  public:
@@ -43,7 +45,7 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
     decoder_.emplace(static_cast<FrameHandler&>(*this), /*expects_mask=*/!is_client,
                      max_client_message_byte_count);
     if (tls_context_ != nullptr)
-      tls_ = std::make_unique<TlsSession>(*tls_context_, dialled_address);
+      tls_ = std::make_unique<TlsSession>(*tls_context_, dialled_address, max_byte_count_per_key);
     start_websocket_handshake(socket_, tls_.get(), dialled_address,
                               make_handler([this, is_client](HandshakeResult result) {
                                 // A public server sees failed TLS handshakes all day.

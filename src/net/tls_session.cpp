@@ -24,8 +24,9 @@ void expect_host(SSL* session, const std::string& host) {
 
 }  // namespace
 
-TlsSession::TlsSession(SSL_CTX& context, const Address* dialled_address)
-    : session_(SSL_new(&context)) {
+TlsSession::TlsSession(SSL_CTX& context, const Address* dialled_address,
+                       std::size_t max_byte_count_per_key)
+    : session_(SSL_new(&context)), max_byte_count_per_key_(max_byte_count_per_key) {
   static const OpenSslPointer<BIO_METHOD> method = make_buffer_method();
   BIO* bio = session_ ? BIO_new(method.get()) : nullptr;
   check_openssl(bio != nullptr, "create a TLS session");
@@ -59,12 +60,13 @@ std::string TlsSession::decrypt(std::string_view records, boost::beast::flat_buf
 }
 
 bool TlsSession::encrypt(std::string_view plaintext) {
+  if (key_byte_count_ >= max_byte_count_per_key_) {
+    if (SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1) return false;
+    key_byte_count_ = 0;
+  }
+  key_byte_count_ += plaintext.size();
   return plaintext.empty() ||
          SSL_write(session_.get(), plaintext.data(), static_cast<int>(plaintext.size())) > 0;
-}
-
-bool TlsSession::update_key() {
-  return SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1;
 }
 
 const X509& TlsSession::get_peer_certificate() const {

@@ -14,7 +14,10 @@ class TlsSession {
  public:
   // `dialled_address` is null for an accepted connection. The server of a wss:// address must have
   // a certificate for its host. Throws std::runtime_error.
-  TlsSession(SSL_CTX& context, const Address* dialled_address);
+  //
+  // The sending key is replaced after `max_byte_count_per_key`: RFC 8446, section 5.5, limits an
+  // AES-GCM key to about 362 GiB, and OpenSSL never replaces one. With TLS 1.2, encrypt then fails.
+  TlsSession(SSL_CTX& context, const Address* dialled_address, std::size_t max_byte_count_per_key);
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
 
@@ -23,9 +26,6 @@ class TlsSession {
   [[nodiscard]] std::string decrypt(std::string_view records, boost::beast::flat_buffer& plaintext);
   // Appends to the output. Needs is_established, and returns false after a failure.
   [[nodiscard]] bool encrypt(std::string_view plaintext);
-
-  // Replaces the sending key at the next encrypt. Needs is_established and TLS 1.3.
-  [[nodiscard]] bool update_key();
 
   // The records to send. The caller consumes them.
   [[nodiscard]] boost::beast::flat_buffer& get_output() { return output_; }
@@ -44,6 +44,8 @@ class TlsSession {
   std::string_view input_;
   boost::beast::flat_buffer output_;
   OpenSslPointer<SSL> session_;
+  std::size_t max_byte_count_per_key_;
+  std::size_t key_byte_count_ = 0;  // Encrypted since the latest key update.
   bool is_established_ = false;
 };
 

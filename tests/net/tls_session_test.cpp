@@ -24,8 +24,8 @@ TEST(TlsSessionTest, BothDirectionsContinueAfterKeyUpdate) {
   const auto context = make_tls_context(
       load_credentials(get_role_directory(directory.get_path(), Role::replica), Role::replica));
   const Address address;
-  TlsSession client(*context, &address);
-  TlsSession server(*context, nullptr);
+  TlsSession client(*context, &address, /*max_byte_count_per_key=*/3);
+  TlsSession server(*context, nullptr, /*max_byte_count_per_key=*/3);
   for (int round = 0; round < 2; ++round) {
     transfer_records(server, client);
     transfer_records(client, server);
@@ -34,7 +34,7 @@ TEST(TlsSessionTest, BothDirectionsContinueAfterKeyUpdate) {
 
   ASSERT_TRUE(client.encrypt("old"));
   const std::size_t record_byte_count = client.get_output_byte_count();
-  ASSERT_TRUE(client.update_key() && client.encrypt("new"));
+  ASSERT_TRUE(client.encrypt("new"));
   EXPECT_GT(client.get_output_byte_count(), 2 * record_byte_count) << "no KeyUpdate record";
   EXPECT_EQ(transfer_records(client, server), "oldnew");
   ASSERT_TRUE(server.encrypt("reply"));
