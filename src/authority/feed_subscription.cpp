@@ -54,7 +54,8 @@ void FeedSubscription::remove_topic(const Topic& topic) {
 }
 
 void FeedSubscription::flush_subscriptions() {
-  if (changed_topics_.empty()) return;
+  const bool is_answer_requested = std::exchange(is_answer_requested_, false);
+  if (changed_topics_.empty() && !is_answer_requested) return;
   proto::ToReplica message;
   proto::Subscribe& subscribe = *message.mutable_subscribe();
   subscribe.set_request(last_request_ + 1);
@@ -71,10 +72,22 @@ void FeedSubscription::flush_subscriptions() {
       *subscribe.add_added() = to_proto(topic);
     }
   }
-  if (subscribe.added().empty() && subscribe.removed().empty()) return;
+  if (subscribe.added().empty() && subscribe.removed().empty() && !is_answer_requested) return;
   ++last_request_;
   // Without a leader the message is dropped, and the next resubscribe covers it.
   if (reset_request_ != 0) link_.send(message);
+}
+
+std::uint64_t FeedSubscription::request_answer() {
+  is_answer_requested_ = true;
+  return last_request_ + 1;
+}
+
+bool FeedSubscription::has_imported_group(ShardId source, std::uint64_t sequence) const {
+  return sequence == 0 || std::ranges::any_of(imported_groups_.ranges(), [&](const auto& range) {
+           return ShardId{range.source_shard()} == source && range.first_sequence() <= sequence &&
+                  sequence <= range.last_sequence();
+         });
 }
 
 bool FeedSubscription::is_topic_ready(const Topic& topic) const {
@@ -149,6 +162,7 @@ bool FeedSubscription::accept_update(const proto::FeedUpdate& update,
   world_time_us_ =
       update.has_world_time_us() ? std::optional(update.world_time_us()) : std::nullopt;
   answered_request_ = update.request();
+  if (update.has_imported_groups()) imported_groups_ = update.imported_groups();
   while (!unanswered_removals_.empty() &&
          unanswered_removals_.front().removing_request <= answered_request_) {
     unanswered_removals_.pop_front();

@@ -41,6 +41,8 @@ class FeedSubscription {
   void add_topic(const Topic& topic);
   void remove_topic(const Topic& topic);
   void flush_subscriptions();
+  // Makes the next flush send a Subscribe even without changes. Returns its request number.
+  [[nodiscard]] std::uint64_t request_answer();
   [[nodiscard]] bool has_topic(const Topic& topic) const { return topics_.contains(topic); }
   // Returns the number of topics that have a reference.
   [[nodiscard]] std::size_t get_topic_count() const { return topic_count_; }
@@ -59,6 +61,9 @@ class FeedSubscription {
   // Of the latest accepted update.
   [[nodiscard]] std::span<const PoseRow> get_poses() const { return poses_; }
   [[nodiscard]] LogIndex get_index() const { return index_; }
+  // Returns whether the shard had imported the group that `source` sealed with `sequence`, at
+  // get_index. True for 0, which stands for an unknown sequence.
+  [[nodiscard]] bool has_imported_group(ShardId source, std::uint64_t sequence) const;
 
  private:
   struct TopicState {
@@ -82,6 +87,7 @@ class FeedSubscription {
   std::set<Topic> changed_topics_;
   std::size_t topic_count_ = 0;
   std::uint64_t last_request_ = 0;
+  bool is_answer_requested_ = false;
   std::uint64_t reset_request_ = 0;
   std::uint64_t synchronizing_request_ = 0;  // The last one of the latest resubscribe.
   std::uint64_t answered_request_ = 0;
@@ -89,6 +95,7 @@ class FeedSubscription {
   LogIndex index_;
   std::optional<std::int64_t> world_time_us_;  // At `index_`. Absent if a snapshot is needed.
   std::vector<PoseRow> poses_;
+  proto::ImportedGroups imported_groups_;
 };
 
 }  // namespace nimbara

@@ -1,5 +1,7 @@
 #include "authority/merged_store.h"
 
+#include "protocol/districts.h"
+
 namespace nimbara {
 
 bool MergedStore::apply_update(ShardId shard, FeedSubscription& subscription,
@@ -22,9 +24,9 @@ bool MergedStore::apply_update(ShardId shard, FeedSubscription& subscription,
 }
 
 // The feed has not reported what the root traded before it left.
-void MergedStore::detach_root(const Object& root, ShardId destination, Epoch epoch) {
+void MergedStore::detach_root(const Object& root, const Departure& departure) {
   origins_[get_store().get_index(root)] = {};
-  retain_root(root, destination, epoch);
+  retain_root(root, departure);
 }
 
 void MergedStore::drop_object(ObjectId id) {
@@ -51,7 +53,12 @@ std::optional<ShardId> MergedStore::get_source(ObjectIndex index) const {
 
 std::uint64_t MergedStore::get_origin_key(ObjectIndex index) const {
   const std::uint16_t source = origins_[index].source;
-  return source == no_source ? no_source + departure_numbers_[index] : source;
+  if (source != no_source) return source;
+  const auto& [departure, update_number] = departures_.at(index);
+  if (departure.sequence == 0) return no_source + update_number;
+  // The members of a sealed group may arrive with the snapshots of different cells.
+  return ~((departure.sequence * max_shard_count + to_number(departure.source)) * max_shard_count +
+           to_number(departure.destination));
 }
 
 bool MergedStore::has_private_state(const Object& holder) const {
@@ -78,23 +85,37 @@ Epoch MergedStore::get_known_epoch(ObjectId id) const {
   return {};
 }
 
+// Each snapshot of its cell repeats a sealed root.
+bool MergedStore::is_outdated(const proto::Object& root) const {
+  const Epoch epoch{root.epoch()};
+  if (epoch < get_known_epoch(ObjectId{root.id()})) return true;
+  const Object* stored = get_store().find(ObjectId{root.id()});
+  if (stored == nullptr || !stored->is_root() || get_source(get_store().get_index(*stored)))
+    return false;
+  const Departure& departure = get_departure(get_store().get_index(*stored));
+  return departure.sequence != 0 && epoch < departure.epoch;
+}
+
 // A held object has no epoch. It follows its holder, or a message, whose receipt raises its tick.
 void MergedStore::merge_upserts(ShardId shard, const FeedSubscription& subscription,
                                 const proto::FeedUpdate& update) {
   std::vector<ObjectId> arrived_ids;
   std::vector<ObjectId> refilled_ids;  // The update has all their contents.
+  HashSet<ObjectId> departing_ids;
+  for (const proto::Departure& departure : update.departures()) {
+    departing_ids.insert(ObjectId{departure.object()});
+  }
   for (const proto::Object& message : update.upserts()) {
     const ObjectId id{message.id()};
-    if (message.holder() != 0 || Epoch{message.epoch()} < get_known_epoch(id)) continue;
+    if (message.holder() != 0 || is_outdated(message)) continue;
+    const bool is_departing = departing_ids.contains(id);
     const bool is_arrival = find_object(id, shard) == nullptr;
-    if (is_arrival) arrived_ids.push_back(id);
+    if (is_arrival && !is_departing) arrived_ids.push_back(id);
     if (is_arrival || update.is_reset()) taken_items_.erase(id);
     const bool is_lent = message.data().borrower() != 0;
     const Object* stored = get_store().find(id);
     if (!is_lent && stored != nullptr && (is_arrival || stored->is_lent()))
       refilled_ids.push_back(id);
-    const bool is_departing =
-        std::ranges::count(update.departures(), message.id(), &proto::Tombstone::object) > 0;
     // An arrival or a reset may skip batches that changed the contents before the lend.
     const bool has_update_gap = (is_arrival || update.is_reset()) &&
                                 (stored == nullptr || stored->tick != Tick{message.tick()});
@@ -154,9 +175,10 @@ void MergedStore::settle_taken_item(ShardId shard, ObjectId item) {
 }
 
 void MergedStore::merge_removals(ShardId shard, const proto::FeedUpdate& update) {
-  for (const proto::Tombstone& departure : update.departures()) {
+  for (const proto::Departure& departure : update.departures()) {
     if (const Object* root = find_object(ObjectId{departure.object()}, shard)) {
-      retain_root(*root, ShardId{departure.destination_shard()}, Epoch{departure.epoch()});
+      retain_root(*root, {shard, ShardId{departure.destination_shard()}, Epoch{departure.epoch()},
+                          departure.sequence()});
     }
   }
   std::vector<ObjectId> absent_ids;
@@ -164,7 +186,7 @@ void MergedStore::merge_removals(ShardId shard, const proto::FeedUpdate& update)
   // A snapshot doesn't tell whether a root was sealed since the previous update.
   for (const ObjectId id : absent_ids) {
     const Object* object = find_object(id, shard);
-    if (object != nullptr && object->is_root()) detach_root(*object, shard, Epoch{});
+    if (object != nullptr && object->is_root()) detach_root(*object, {shard, shard});
   }
   for (const std::uint64_t id : update.removals()) absent_ids.push_back(ObjectId{id});
   for (const ObjectId id : absent_ids) {
@@ -180,13 +202,12 @@ void MergedStore::put_object(const proto::Object& message, ShardId shard, bool h
 }
 
 // The stored epoch need not rise: a feed never sends a state of a stay after that stay's end.
-void MergedStore::retain_root(const Object& root, ShardId destination, Epoch epoch) {
+void MergedStore::retain_root(const Object& root, const Departure& departure) {
   const ObjectIndex index = get_store().get_index(root);
   origins_[index].source = no_source;
-  departure_numbers_.resize(origins_.size());
-  departure_numbers_[index] = update_count_;
+  departures_[index] = {departure, update_count_};
   retain_contents(root.id);
-  listener_.handle_departure(root.id, destination, epoch);
+  listener_.handle_departure(root.id, departure);
 }
 
 // Without a source they ignore the removals that follow.

@@ -16,6 +16,15 @@ namespace nimbara {
 // The const methods are thread-safe.
 class MergedStore {
  public:
+  // How a root lost its source. It has reached, or will reach, `destination` at `epoch` or above.
+  struct Departure {
+    ShardId source{};
+    ShardId destination{};
+    Epoch epoch{};
+    std::uint64_t sequence =
+        0;  // SealedGroup.sequence; 0 unless the stored copy is the sealed one.
+  };
+
   // Called for roots, after the store has changed.
   class Listener {
    public:
@@ -23,8 +32,8 @@ class MergedStore {
     // `shard` has become the source.
     virtual void handle_arrival(ObjectId id, ShardId shard) = 0;
     // The object has no source. It stays unchanged, with its contents, until an arrival or
-    // drop_object. It has reached, or will reach, `shard` at `epoch` or above.
-    virtual void handle_departure(ObjectId id, ShardId shard, Epoch epoch) = 0;
+    // drop_object.
+    virtual void handle_departure(ObjectId id, const Departure& departure) = 0;
     virtual void handle_removal(ObjectId id) = 0;
   };
 
@@ -38,7 +47,7 @@ class MergedStore {
   // Returns false if `subscription` rejects the update.
   bool apply_update(ShardId shard, FeedSubscription& subscription, const proto::FeedUpdate& update);
   // For a root that has left its source without a departure in that feed.
-  void detach_root(const Object& root, ShardId destination, Epoch epoch);
+  void detach_root(const Object& root, const Departure& departure);
   // Removes a root that has no source, and its contents.
   void drop_object(ObjectId id);
   // Removes the objects whose source is `shard`.
@@ -49,7 +58,11 @@ class MergedStore {
 
   [[nodiscard]] const ObjectStore& get_store() const { return store_.get_store(); }
   [[nodiscard]] std::optional<ShardId> get_source(ObjectIndex index) const;
-  // Equal for two roots with the same source, or that lost their source in the same update.
+  // For a root without a source.
+  [[nodiscard]] const Departure& get_departure(ObjectIndex index) const {
+    return departures_.at(index).departure;
+  }
+  // Equal for two roots with the same source, or that lost their source together.
   [[nodiscard]] std::uint64_t get_origin_key(ObjectIndex index) const;
   // Returns false while a followed holder has only the copy from a cell topic of its new shard.
   // That copy lacks the controller sections, and its contents are unspecified. Also false while
@@ -67,9 +80,14 @@ class MergedStore {
     bool has_private_state = false;
     bool is_lent_with_controller_sections = false;
   };
+  struct StoredDeparture {
+    Departure departure;
+    std::uint64_t update_number = 0;  // update_count_ at that time.
+  };
 
   [[nodiscard]] const Object* find_object(ObjectId id, ShardId source) const;
   [[nodiscard]] Epoch get_known_epoch(ObjectId id) const;
+  [[nodiscard]] bool is_outdated(const proto::Object& root) const;
   void merge_upserts(ShardId shard, const FeedSubscription& subscription,
                      const proto::FeedUpdate& update);
   [[nodiscard]] bool can_keep_private_state(const proto::Object& lent_root) const;
@@ -77,7 +95,7 @@ class MergedStore {
   void settle_taken_item(ShardId shard, ObjectId item);
   void merge_removals(ShardId shard, const proto::FeedUpdate& update);
   void put_object(const proto::Object& message, ShardId shard, bool has_private_state);
-  void retain_root(const Object& root, ShardId destination, Epoch epoch);
+  void retain_root(const Object& root, const Departure& departure);
   void retain_contents(ObjectId holder);
   void remove_object(const Object& object);
   void remove_contents(ObjectId holder, std::optional<ShardId> kept_source);
@@ -85,9 +103,8 @@ class MergedStore {
   MirrorStore store_;
   Listener& listener_;
   bool is_merging_ = false;
-  std::vector<Origin> origins_;  // By ObjectIndex.
-  // By ObjectIndex, for a root without a source: update_count_ when it lost it.
-  std::vector<std::uint64_t> departure_numbers_;
+  std::vector<Origin> origins_;                       // By ObjectIndex.
+  HashMap<ObjectIndex, StoredDeparture> departures_;  // Valid for the roots without a source.
   std::uint64_t update_count_ = 0;
   // The last epochs of removed roots, so that a late feed can't bring back an older state.
   HashMap<ObjectId, Epoch> removed_epochs_;

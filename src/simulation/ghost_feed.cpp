@@ -1,5 +1,7 @@
 #include "simulation/ghost_feed.h"
 
+#include <boost/container/small_vector.hpp>
+
 #include "authority/group_extent.h"
 #include "game/constants.h"
 #include "protocol/districts.h"
@@ -8,12 +10,14 @@ namespace nimbara::simulation {
 namespace {
 
 constexpr std::int32_t prefetch_radius = 64 * quanta_per_meter;  // One second of driving.
-constexpr Duration transit_retention = 250ms;
 constexpr ShardLinkTimeouts link_timeouts{.idle_timeout = subscription_timeout,
                                           .silence_timeout = 3s};
 // A shard sends each subscriber an update per slot. It is silent if one is this late.
 constexpr Duration max_update_delay = 450ms;
 constexpr Duration max_poll_interval = 100ms;
+constexpr Duration probe_interval = 100ms;
+// Readers wait while the copies from a neighbour may be older than this.
+constexpr Duration max_confirmation_age = 500ms;
 // Longer than a deposed leader serves its feed.
 constexpr Duration removal_retention = 30s;
 
@@ -49,7 +53,7 @@ bool GhostFeed::load_doors(const Pose& pose, Vector3 end) {
   const Rectangle area = make_line_area(pose.position, end, to_quanta(game::door_width_m));
   if (request_door_topics(pose.instance, area, /*shard_margin=*/0, now)) return true;
   request_doors(pose, now);
-  flush_subscriptions(now);
+  send_requests();
   return false;
 }
 
@@ -72,18 +76,29 @@ bool GhostFeed::request_ghosts(const Cell& fine_cell, Instant now) {
   const std::int32_t y = fine_cell.y << fine_cell_shift;
   const bool is_ready = request_topic({proto::LAYER_FINE, fine_cell},
                                       {x, y, x + max_offset, y + max_offset}, district_margin, now);
-  if (!is_ready) flush_subscriptions(now);
+  if (!is_ready) send_requests();
   return is_ready;
 }
 
 void GhostFeed::flush_subscriptions(Instant now) {
-  own_feed_.flush_subscriptions(now);
+  own_feed_.expire_topics(now);
   for (const ShardId shard : neighbours_.check_links(now)) ghosts_.drop_shard(shard);
-  for (auto& [shard, neighbour] : neighbours_.get_links()) neighbour.feed.flush_subscriptions(now);
-  drop_departed_ghosts(now);
+  for (auto& [shard, neighbour] : neighbours_.get_links()) {
+    neighbour.feed.expire_topics(now);
+    neighbour.feed.request_confirmation(now - probe_interval, now);
+  }
+  send_requests();
+  drop_departed_ghosts();
   if (now < forget_time_) return;
   forget_time_ = now + removal_retention;
   ghosts_.forget_old_removals();
+}
+
+void GhostFeed::send_requests() {
+  own_feed_.get_subscription().flush_subscriptions();
+  for (auto& [shard, neighbour] : neighbours_.get_links()) {
+    neighbour.feed.get_subscription().flush_subscriptions();
+  }
 }
 
 void GhostFeed::handle_message(ConnectionId connection, std::string_view bytes) {
@@ -103,6 +118,7 @@ Instant GhostFeed::poll() {
   const Duration interval = std::min(now - std::exchange(poll_time_, now), max_poll_interval);
   for (auto& [shard, neighbour] : neighbours_.get_links()) {
     neighbour.silence_duration += interval;
+    neighbour.feed.advance_ages(interval);
     // The link outlives its use, so that the node gets no area back until the shard answers.
     if (neighbour.silence_duration >= silence_threshold_) neighbour.use_time = now;
   }
@@ -118,27 +134,65 @@ void GhostFeed::add_silent_shards(proto::Heartbeat& heartbeat) const {
 
 bool GhostFeed::request_topic(const Topic& topic, const Rectangle& area, std::int32_t shard_margin,
                               Instant now) {
-  bool is_ready = own_feed_.request_topic(topic, now);
-  if (neighbours_.get_layout().districts().empty() ||
-      is_within_margin(area, own_area_, -shard_margin)) {
-    return is_ready;
+  Instant snapshot_time = own_feed_.request_topic(topic, now).value_or(Instant::max());
+  boost::container::small_vector<Neighbour*, 3> neighbours;
+  if (!neighbours_.get_layout().districts().empty() &&
+      !is_within_margin(area, own_area_, -shard_margin)) {
+    for (const ShardId shard :
+         find_nearby_districts(neighbours_.get_layout(), area, shard_margin)) {
+      if (shard == own_shard_) continue;
+      ShardFeed& feed = neighbours.emplace_back(&neighbours_.open_link(shard))->feed;
+      snapshot_time =
+          std::max(snapshot_time, feed.request_topic(topic, now).value_or(Instant::max()));
+    }
   }
-  for (const ShardId shard : find_nearby_districts(neighbours_.get_layout(), area, shard_margin)) {
-    if (shard != own_shard_)
-      is_ready &= neighbours_.open_link(shard).feed.request_topic(topic, now);
+  if (snapshot_time == Instant::max()) return false;
+  if (neighbours.empty()) return true;
+  const auto confirm_feed = [&](ShardFeed& feed) {
+    feed.request_confirmation(snapshot_time, now);
+    return feed.get_confirmed_time() >= snapshot_time;
+  };
+  bool is_ready = confirm_feed(own_feed_);
+  for (Neighbour* neighbour : neighbours) {
+    is_ready &= confirm_feed(neighbour->feed) &&
+                neighbour->feed.get_confirmation_age() <= max_confirmation_age;
   }
   return is_ready;
 }
 
 void GhostFeed::merge_update(ShardId shard, ShardFeed& feed, const proto::FeedUpdate& update) {
-  ghosts_.apply_update(shard, feed.get_subscription(), update);
-  if (!transit_deadlines_.empty()) drop_departed_ghosts(environment_.get_time());
+  if (!ghosts_.apply_update(shard, feed.get_subscription(), update)) return;
+  feed.record_update(update, environment_.get_time());
+  if (update.is_reset() || update.has_imported_groups() || !update.departures().empty())
+    drop_departed_ghosts();
 }
 
-void GhostFeed::drop_departed_ghosts(Instant now) {
-  std::erase_if(transit_deadlines_, [&](const auto& entry) {
-    if (now < entry.second) return false;
-    ghosts_.drop_object(entry.first);
+const FeedSubscription* GhostFeed::find_subscription(ShardId shard) {
+  if (shard == own_shard_) return &own_feed_.get_subscription();
+  const auto entry = neighbours_.get_links().find(shard);
+  return entry == neighbours_.get_links().end() ? nullptr : &entry->second.feed.get_subscription();
+}
+
+// A later subscription to the ghost's cell gets it from the source's outbox again.
+bool GhostFeed::is_import_awaited(const Object& ghost) {
+  const MergedStore::Departure& departure = ghosts_.get_departure(get_ghosts().get_index(ghost));
+  const FeedSubscription* source = find_subscription(departure.source);
+  const FeedSubscription* destination = find_subscription(departure.destination);
+  const auto has_cell = [&](proto::Layer layer, int shift) {
+    return (ghost.layers & layer) != 0 && source->has_topic({layer, get_cell(ghost.pose, shift)});
+  };
+  return source != nullptr &&
+         (destination == nullptr ||
+          !destination->has_imported_group(departure.source, departure.sequence)) &&
+         (has_cell(proto::LAYER_FINE, fine_cell_shift) ||
+          has_cell(proto::LAYER_OBSTACLE, coarse_cell_shift));
+}
+
+void GhostFeed::drop_departed_ghosts() {
+  std::erase_if(departed_ids_, [&](ObjectId id) {
+    const Object* ghost = get_ghosts().find(id);
+    if (ghost != nullptr && is_import_awaited(*ghost)) return false;
+    ghosts_.drop_object(id);
     return true;
   });
 }
@@ -156,15 +210,6 @@ void GhostFeed::handle_upsert(ObjectIndex index, const Object* before) {
 
 void GhostFeed::handle_removal(ObjectIndex index) {
   doors_.erase(get_ghosts().get_elements()[index].id);
-}
-
-// A ghost that crosses into a subscribed shard stays until that shard's feed has it. A door
-// blocks nothing until its import.
-void GhostFeed::handle_departure(ObjectId id, ShardId shard, Epoch epoch) {
-  const bool is_expected =
-      epoch != Epoch{} && (shard == own_shard_ || neighbours_.get_links().contains(shard));
-  transit_deadlines_[id] = environment_.get_time() + (is_expected ? transit_retention : Duration{});
-  doors_.erase(id);
 }
 
 }  // namespace nimbara::simulation

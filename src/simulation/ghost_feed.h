@@ -2,7 +2,7 @@
 // doors around its characters, and the cells that its scripts read.
 #pragma once
 
-#include <map>
+#include <set>
 
 #include "authority/merged_store.h"
 #include "game/obstacles.h"
@@ -11,6 +11,10 @@
 
 namespace nimbara::simulation {
 
+// A ghost in transit stays until its destination's feed has passed the import. A snapshot lacks a
+// crossing group only if the destination has imported it, so a cell is complete once each of its
+// shards has answered a probe that follows the snapshots.
+//
 // It dials a neighbouring shard only while it reads a cell near that shard's district.
 class GhostFeed final : private MirrorObserver, private MergedStore::Listener {
  public:
@@ -60,19 +64,24 @@ class GhostFeed final : private MirrorObserver, private MergedStore::Listener {
   };
 
   // Both request from this shard and from those whose district is within `shard_margin` of `area`.
-  // They return whether all of these have answered.
+  // They return whether the feeds have every object of the topics, in a recent state.
   bool request_door_topics(InstanceId instance, const Rectangle& area, std::int32_t shard_margin,
                            Instant now);
   bool request_topic(const Topic& topic, const Rectangle& area, std::int32_t shard_margin,
                      Instant now);
   void merge_update(ShardId shard, ShardFeed& feed, const proto::FeedUpdate& update);
-  void drop_departed_ghosts(Instant now);
+  void send_requests();
+  [[nodiscard]] const FeedSubscription* find_subscription(ShardId shard);
+  [[nodiscard]] bool is_import_awaited(const Object& ghost);
+  void drop_departed_ghosts();
 
   void handle_movement(std::span<const ObjectIndex> indexes) override;
   void handle_upsert(ObjectIndex index, const Object* before) override;
   void handle_removal(ObjectIndex index) override;
-  void handle_arrival(ObjectId id, ShardId /*shard*/) override { transit_deadlines_.erase(id); }
-  void handle_departure(ObjectId id, ShardId shard, Epoch epoch) override;
+  void handle_arrival(ObjectId id, ShardId /*shard*/) override { departed_ids_.erase(id); }
+  void handle_departure(ObjectId id, const MergedStore::Departure& /*departure*/) override {
+    departed_ids_.insert(id);
+  }
   void handle_removal(ObjectId /*id*/) override {}
 
   Environment& environment_;
@@ -81,7 +90,7 @@ class GhostFeed final : private MirrorObserver, private MergedStore::Listener {
   ShardFeed own_feed_;
   ShardLinkPool<Neighbour> neighbours_;
   MergedStore ghosts_{*this, *this};
-  std::map<ObjectId, Instant> transit_deadlines_;  // Of the ghosts that have no source.
+  std::set<ObjectId> departed_ids_;  // The ghosts that have no source.
   Duration silence_threshold_{};
   Instant poll_time_;
   Instant forget_time_;

@@ -1,19 +1,44 @@
 #include "simulation/shard_feed.h"
 
 namespace nimbara::simulation {
+namespace {
 
-bool ShardFeed::request_topic(const Topic& topic, Instant now) {
-  if (request_times_.insert_or_assign(topic, now).second) subscription_.add_topic(topic);
-  return subscription_.is_topic_ready(topic);
+constexpr std::size_t max_pending_probe_count = 16;
+
+}  // namespace
+
+std::optional<Instant> ShardFeed::request_topic(const Topic& topic, Instant now) {
+  const auto [entry, is_new] = topics_.try_emplace(topic);
+  if (is_new) subscription_.add_topic(topic);
+  TopicTimes& times = entry->second;
+  times.request_time = now;
+  if (!times.ready_time && subscription_.is_topic_ready(topic)) times.ready_time = now;
+  if (!times.ready_time) return std::nullopt;
+  return std::max(*times.ready_time, reset_time_);
 }
 
-void ShardFeed::flush_subscriptions(Instant now) {
-  std::erase_if(request_times_, [&](const auto& entry) {
-    if (now - entry.second < subscription_timeout) return false;
+void ShardFeed::expire_topics(Instant now) {
+  std::erase_if(topics_, [&](const auto& entry) {
+    if (now - entry.second.request_time < subscription_timeout) return false;
     subscription_.remove_topic(entry.first);
     return true;
   });
-  subscription_.flush_subscriptions();
+}
+
+void ShardFeed::request_confirmation(Instant time, Instant now) {
+  if ((pending_probes_.empty() ? answered_probe_ : pending_probes_.back()).time < time &&
+      pending_probes_.size() < max_pending_probe_count) {
+    pending_probes_.push_back({subscription_.request_answer(), now, elapsed_duration_});
+  }
+}
+
+void ShardFeed::record_update(const proto::FeedUpdate& update, Instant now) {
+  if (update.is_reset()) reset_time_ = now;
+  if (!subscription_.is_synchronized()) return;
+  while (!pending_probes_.empty() && pending_probes_.front().request <= update.request()) {
+    answered_probe_ = pending_probes_.front();
+    pending_probes_.pop_front();
+  }
 }
 
 }  // namespace nimbara::simulation

@@ -1,6 +1,7 @@
 // A node's subscription to one shard, in which each topic lasts for some seconds after its request.
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "authority/feed_subscription.h"
@@ -13,16 +14,41 @@ class ShardFeed {
  public:
   explicit ShardFeed(LogLink& link) : subscription_(link) {}
 
-  // Returns whether the shard has sent the objects of `topic`.
-  bool request_topic(const Topic& topic, Instant now);
-  // Sends the new subscriptions, and ends those that were not requested recently.
-  void flush_subscriptions(Instant now);
+  // Returns a time by which the latest snapshot of `topic` had arrived, or nothing if none has.
+  std::optional<Instant> request_topic(const Topic& topic, Instant now);
+  // Ends the subscriptions that were not requested recently.
+  void expire_topics(Instant now);
+  // Adds a probe to the next flush of the subscription, unless one was made at `time` or later.
+  void request_confirmation(Instant time, Instant now);
+  // Call it for each accepted update.
+  void record_update(const proto::FeedUpdate& update, Instant now);
+  void advance_ages(Duration duration) { elapsed_duration_ += duration; }
 
+  // The feed has reported everything that its leader had applied at this time.
+  [[nodiscard]] Instant get_confirmed_time() const { return answered_probe_.time; }
+  // Returns the sum of the arguments of advance_ages since the confirmed time.
+  [[nodiscard]] Duration get_confirmation_age() const {
+    return elapsed_duration_ - answered_probe_.elapsed_duration;
+  }
   [[nodiscard]] FeedSubscription& get_subscription() { return subscription_; }
 
  private:
+  struct TopicTimes {
+    Instant request_time;  // The latest.
+    std::optional<Instant> ready_time;
+  };
+  struct Probe {
+    std::uint64_t request = 0;
+    Instant time = Instant::min();
+    Duration elapsed_duration{};
+  };
+
   FeedSubscription subscription_;
-  std::map<Topic, Instant> request_times_;  // The latest of each subscribed topic.
+  std::map<Topic, TopicTimes> topics_;
+  std::deque<Probe> pending_probes_;
+  Probe answered_probe_;
+  Duration elapsed_duration_{};
+  Instant reset_time_ = Instant::min();
 };
 
 }  // namespace nimbara::simulation

@@ -43,9 +43,9 @@ export async function checkEvidence(evidence, findings) {
   const timeline = new Timeline();
   const listShards = (...range) => (shardCount > 1 ? timeline.listShards(...range) : [0]);
   const listBorrowers = (...range) => timeline.listBorrowers(...range);
-  const listStepShards = (id, startTime, endTime, fault) => [
+  const listStepShards = (id, startTime, endTime) => [
     ...listShards(id, startTime, endTime),
-    ...timeline.listDoorShards(id, startTime, endTime, fault, replay.definition.districts ?? []),
+    ...timeline.listDoorShards(id, startTime, endTime, replay.definition.districts ?? []),
   ];
   const observer = { report, reportTiming, count, checkDelay, listShards, listStepShards, listBorrowers };
   const handleChange = (...change) => isScripted && timeline.addVersion(replay, ...change);

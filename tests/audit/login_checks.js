@@ -23,7 +23,7 @@ export class LoginChecks {
         text: `move ${sequence}`,
         time,
         resultTime: this.moveTimes[index],
-        listNeededShards: (endTime, fault) => this.listStepShards(character, time, endTime, fault),
+        listNeededShards: (endTime) => this.listStepShards(character, time, endTime),
       })),
       ...actions.map((action) => ({
         text: `action ${action.sequence}`,
@@ -32,13 +32,13 @@ export class LoginChecks {
         listNeededShards: (endTime) =>
           this.#listParties(action)
             ?.flatMap((id) => [id, ...this.listBorrowers(id, action.time, endTime)])
-            .flatMap((id) => this.listShards(id, action.time, endTime)),
+            .flatMap((id) => this.listStepShards(id, action.time, endTime)),
       })),
     ];
     for (const { text, time, resultTime, listNeededShards } of inputs) {
       const endTime = resultTime ?? end.time;
       const describe = () => `${text} of ${this.name}`;
-      this.checkDelay("P8", describe, time, endTime, (fault) => listNeededShards?.(endTime, fault));
+      this.checkDelay("P8", describe, time, endTime, () => listNeededShards?.(endTime));
       for (const { majorityStopTime, majorityResumeTime, shard } of faults) {
         if (!(time > majorityStopTime && time < majorityResumeTime)) continue;
         const shards = this.listShards(character, time, endTime);

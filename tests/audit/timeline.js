@@ -3,9 +3,6 @@ import { IN_TRANSIT } from "./crossings.js";
 import { QUANTA_PER_METER } from "./schema.js";
 import { getOrInsert } from "./support.js";
 
-// A node has the doors around a character this long after a grant or a teleport.
-const DOOR_LOAD_TIME_MS = 1000;
-
 // Returns the number of leading `elements` for which `predicate` holds.
 export function countLeading(elements, predicate) {
   let [low, high] = [0, elements.length];
@@ -53,14 +50,8 @@ export class Timeline {
     return [...new Set(borrowers)].filter((borrower) => borrower !== "0");
   }
 
-  // Returns the shards whose doors a step in the interval needed, and its node may have lacked
-  // during `fault`.
-  listDoorShards(id, startTime, endTime, fault, districts) {
-    const lastChangeTime = this.listVersions(id, startTime, startTime)[0]?.origin.time ?? startTime;
-    const minArrivalTime = Math.max(lastChangeTime, fault.startTime) - DOOR_LOAD_TIME_MS;
-    const [first, ...others] = this.listVersions(id, minArrivalTime, endTime);
-    if (others.every(({ epoch, jumpSlot }) => epoch === first.epoch && jumpSlot === first.jumpSlot))
-      return [];
+  // Returns the shards whose doors a step or a line of sight of the object in the interval needed.
+  listDoorShards(id, startTime, endTime, districts) {
     return this.listVersions(id, startTime, endTime).flatMap(({ x, y, links }) => {
       const reach = (1 + (links.length > 0 ? 3 : 0.4)) * QUANTA_PER_METER; // 1 m and one step.
       const isNear = ({ min_x = 0, min_y = 0, max_x = 0, max_y = 0 }) =>

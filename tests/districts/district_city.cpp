@@ -133,6 +133,15 @@ void DistrictCity::stop_shard(std::uint32_t shard) {
   }
 }
 
+void DistrictCity::block_shard_dials(std::uint32_t source, std::uint32_t destination) {
+  for (const Replica& dialler : replicas) {
+    for (const Replica& listener : replicas) {
+      if (dialler.shard == source && listener.shard == destination)
+        cluster.get_network().block_dials(*dialler.host, *listener.host);
+    }
+  }
+}
+
 void DistrictCity::restart_shard(std::uint32_t shard) {
   for (const Replica& replica : replicas) {
     if (replica.shard == shard) replica.host->restart();

@@ -53,6 +53,8 @@ class DistrictCity {
   void replace_replica(std::uint32_t shard);
   void stop_shard(std::uint32_t shard);
   void restart_shard(std::uint32_t shard);
+  // Blocks the connections that the replicas of `source` dial to those of `destination`.
+  void block_shard_dials(std::uint32_t source, std::uint32_t destination);
   // Returns null while no replica leads.
   [[nodiscard]] Replica* find_leader(std::uint32_t shard);
   // The state of the running replica that has applied most; null if none runs.

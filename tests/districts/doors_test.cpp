@@ -146,6 +146,34 @@ TEST_F(BorderDoorTest, TheBatchThatCreatesADoorAcrossTheBorderSealsIt) {
   EXPECT_NEAR(get_x_m(walker_), 1001.5, 0.01);
 }
 
+TEST_F(BorderDoorTest, ANodeThatIsCutOffDoesNotTrustAnOpenDoor) {
+  const ObjectId resident = add_character(1, make_pose(1008, 500));
+  start_city();
+  ASSERT_EQ(run_action(resident, door_, "toggle_door {}"), proto::RESULT_OK);
+  teleport_object(walker_, 994, 500);
+  cluster.run_for(1s);
+  for (const Replica& replica : replicas) {
+    if (replica.shard == 1) cluster.get_network().block_dials(*nodes[0], *replica.host);
+  }
+  ASSERT_EQ(run_action(resident, door_, "toggle_door {}"), proto::RESULT_OK);
+
+  move_walker({5'000, 0, 0}, 3s);
+  EXPECT_LT(get_x_m(walker_), 1000);
+  cluster.get_network().heal();
+  cluster.run_for(5s);
+  EXPECT_NEAR(get_x_m(walker_), 1004.5, 0.01);
+}
+
+TEST_F(BorderDoorTest, ADoorBlocksBeforeItsImport) {
+  start_city();
+  teleport_object(walker_, 998, 400);
+  block_shard_dials(0, 1);
+  run_script("build", {});
+  move_walker({5'000, 0, 0}, 2s);
+  ASSERT_FALSE(are_outboxes_empty());
+  EXPECT_NEAR(get_x_m(walker_), 1001.5, 0.01);
+}
+
 TEST_F(BorderDoorTest, ADoorThatIsTeleportedAcrossTheBorderBlocksOnlyAtItsDestination) {
   const ObjectId prisoner = add_character(1, make_pose(1008, 500));
   const ObjectId car = add_root(1, proto::KIND_PLAYER_VEHICLE, make_pose(1002, 500));

@@ -149,6 +149,75 @@ TEST_F(DistrictTest, MemberWaitsWhileItsPartnerHasACopyFromALateFeed) {
   EXPECT_EQ(player.get_client().find_object(trailer), nullptr);
 }
 
+TEST_F(DistrictTest, MemberThatUncouplesAndCrossesStaysInViewWhileTheOwnFeedIsLate) {
+  const SimulatedHost& gateway = add_gateway();
+  Player& player = log_in_at("a", make_pose(-3, 0), 0);
+  const ObjectId character = player.get_client().get_character();
+  const ObjectId partner = get_log().add_object(proto::KIND_PROP, make_pose(-1, 0));
+  get_log().link_objects(character, partner);
+  player.post_command([](Client& client) { client.send_move({0, 1'000, 0}, 0); });
+  cluster_.run_for(500ms);
+  cluster_.get_network().block(log_host_, gateway);
+  cluster_.run_for(100ms);
+  for (const ObjectId id : {character, partner}) {
+    get_log().edit_object(id, [](Object&, proto::ObjectData& data) { data.clear_links(); });
+  }
+  cluster_.run_for(60ms);
+  get_shard(1).import_group(get_log().teleport_group({partner}, make_pose(18, 0), ShardId{1}));
+  cluster_.run_for(60ms);
+  cluster_.get_network().heal();
+  cluster_.run_for(500ms);
+  EXPECT_THAT(player.removal_counts, IsEmpty());
+  EXPECT_EQ(player.get_client().find_object(partner)->position, make_pose(18, 0).position);
+}
+
+// Shard 1 reports only the character, because the trailer is beyond the subscribed cells by then.
+TEST_F(DistrictTest, OwnMemberStaysInViewWhileItHasACopyFromALateFeed) {
+  const SimulatedHost& gateway = add_gateway();
+  Player& player = log_in_at("a", make_pose(-5, 0), 0);
+  const ObjectId character = player.get_client().get_character();
+  const ObjectId trailer = get_log().add_object(proto::KIND_CONTAINER, make_pose(-9, 0));
+  get_log().link_objects(character, trailer);
+  cluster_.run_for(500ms);
+  cluster_.get_network().block(log_host_, gateway);
+  FakeTransit transit =
+      get_log().teleport_group({character, trailer}, make_pose(20, 0), ShardId{1});
+  transit.objects.back().pose = make_pose(3'000, 0);
+  get_shard(1).import_group(transit);
+  cluster_.run_for(2s);
+  EXPECT_THAT(player.removal_counts, IsEmpty());
+  EXPECT_EQ(player.get_client().find_object(character)->position, make_pose(20, 0).position);
+}
+
+TEST_F(DistrictTest, InspectionWaitsForTheCellsOfATeleport) {
+  const SimulatedHost& gateway = add_gateway();
+  const ObjectId stash = get_log().add_object(proto::KIND_CONTAINER, make_pose(-1'000, 0));
+  const Player& player = log_in_at("a", make_pose(-3'000, 0), 0);
+  cluster_.get_network().block(gateway, log_host_);
+  get_log().edit_object(
+      player.get_client().get_character(),
+      [](Object& object, proto::ObjectData&) { object.pose = make_pose(-1'002, 0); });
+  cluster_.run_for(100ms);
+  player.post_command([=](Client& client) { client.inspect(stash); });
+  cluster_.run_for(100ms);
+  cluster_.get_network().heal();
+  cluster_.run_for(500ms);
+  EXPECT_TRUE(player.get_client().get_inspection().is_accessible);
+}
+
+TEST_F(DistrictTest, InspectionOfUnknownObjectIsRefusedOnceEveryNearbyShardAnswers) {
+  add_gateway();
+  const Player& player = log_in_at("a", make_pose(-5, 0), 0);
+  shard_hosts_[1]->pause();
+  player.post_command([](Client& client) { client.inspect(ObjectId{999}); });
+  cluster_.run_for(1'500ms);
+  EXPECT_EQ(player.get_client().get_inspection().index, LogIndex{});
+  shard_hosts_[1]->resume();
+  cluster_.run_for(500ms);
+  EXPECT_NE(player.get_client().get_inspection().index, LogIndex{});
+  EXPECT_FALSE(player.get_client().get_inspection().is_accessible);
+}
+
 TEST_F(DistrictTest, LateFeedDoesNotBringBackRemovedObject) {
   const SimulatedHost& gateway = add_gateway();
   Player& player = log_in_at("a", make_pose(5, 0), 1);

@@ -11,8 +11,6 @@ namespace nimbara::gateway {
 namespace {
 
 constexpr std::array view_shards{ShardId{0}, ShardId{1}};
-constexpr ShardId distant_shard{2};
-constexpr ObjectId root_id{7};
 
 class FeedPositionsTest : public testing::Test {
  protected:
@@ -43,43 +41,38 @@ class FeedPositionsTest : public testing::Test {
     feed.monitor.check_probe(environment_.now);
   }
 
-  // Only distant_shard is not current afterwards.
-  FeedPositions start_session() {
-    FeedPositions positions(links_, world_.get_mirror(), {}, environment_.now);
-    for (const ShardId shard : view_shards) confirm_shard(shard);
-    return positions;
-  }
-
   shard::RecordingEnvironment environment_;
   ShardLinks links_{environment_, {"log:1"}};
   MirroredWorld world_{links_};
 };
 
-TEST_F(FeedPositionsTest, ViewWaitsForDistantShardUntilItIsCurrent) {
-  FeedPositions positions = start_session();
-  EXPECT_FALSE(positions.can_start_view(view_shards, environment_.now));
-  confirm_shard(distant_shard);
+TEST_F(FeedPositionsTest, ViewWaitsOnlyForItsOwnShards) {
+  FeedPositions positions(links_, world_.get_mirror(), {}, environment_.now);
+  for (const ShardId shard : view_shards) {
+    EXPECT_FALSE(positions.can_start_view(view_shards, environment_.now));
+    confirm_shard(shard);
+  }
   EXPECT_TRUE(positions.can_start_view(view_shards, environment_.now));
 }
 
-TEST_F(FeedPositionsTest, ViewStartsWithoutDistantShardAfterTimeout) {
-  EXPECT_TRUE(start_session().can_start_view(view_shards, environment_.now + 100ms));
+TEST_F(FeedPositionsTest, ViewWaitsForProbesThatFollowItsSnapshots) {
+  FeedPositions positions(links_, world_.get_mirror(), {}, environment_.now);
+  for (const ShardId shard : view_shards) confirm_shard(shard);
+  environment_.now += 1ms;
+  EXPECT_FALSE(positions.can_start_view(view_shards, environment_.now));
+  for (const ShardId shard : view_shards) confirm_shard(shard);
+  EXPECT_TRUE(positions.can_start_view(view_shards, environment_.now));
 }
 
-// Otherwise a first frame that waits for its round omits the object.
-TEST_F(FeedPositionsTest, DepartureIsLaterThanConfirmationInPreviousPoll) {
-  world_.get_mirror().add_topic({.holder = root_id}, ShardId{0});
-  proto::FeedUpdate update;
-  update.add_upserts()->set_id(to_number(root_id));
-  proto::Tombstone& departure = *update.add_departures();
-  departure.set_object(to_number(root_id));
-  departure.set_destination_shard(1);
-  departure.set_epoch(1);
-  const Instant poll_time = environment_.now;
-  world_.get_mirror().poll(poll_time);
+TEST_F(FeedPositionsTest, ViewWaitsForProbesThatFollowAReset) {
+  FeedPositions positions(links_, world_.get_mirror(), {}, environment_.now);
+  EXPECT_FALSE(positions.can_start_view(view_shards, environment_.now));
+  for (const ShardId shard : view_shards) confirm_shard(shard);
   environment_.now += 1ms;
-  apply_update(ShardId{0}, update);
-  EXPECT_GT(world_.get_mirror().get_locator().get_departure_time(root_id), poll_time);
+  apply_update(ShardId{0}, parse_text<proto::FeedUpdate>("is_reset: true"));
+  EXPECT_FALSE(positions.can_start_view(view_shards, environment_.now));
+  for (const ShardId shard : view_shards) confirm_shard(shard);
+  EXPECT_TRUE(positions.can_start_view(view_shards, environment_.now));
 }
 
 }  // namespace

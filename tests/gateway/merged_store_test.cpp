@@ -61,7 +61,7 @@ class MergedStoreTest : public testing::Test, public MirrorObserver, public Merg
   void handle_upsert(ObjectIndex /*index*/, const Object* /*before*/) override {}
   void handle_removal(ObjectIndex /*index*/) override {}
   void handle_arrival(ObjectId /*id*/, ShardId /*shard*/) override {}
-  void handle_departure(ObjectId /*id*/, ShardId /*shard*/, Epoch /*epoch*/) override {}
+  void handle_departure(ObjectId /*id*/, const MergedStore::Departure& /*departure*/) override {}
   void handle_removal(ObjectId /*id*/) override {}
 
   shard::RecordingEnvironment environment_;

@@ -1,7 +1,5 @@
 // A client switches gateways while a root in its view is sealed and not yet imported.
 // Player fails a test if a tick does not rise.
-#include <gtest/gtest-spi.h>
-
 #include "tests/gateway/district_fixture.h"
 
 namespace nimbara {
@@ -108,10 +106,31 @@ TEST_F(SwitchInTransitTest, SealedCopyIsWithheldIfLateSubscriptionSkippedTheImpo
   expect_no_update_after_switch();
 }
 
-// Expected to fail: a known defect of docs/promises.md.
-TEST_F(SwitchInTransitTest, KnownDefectRootIsAbsentUntilImportInNewlySubscribedCell) {
+TEST_F(SwitchInTransitTest, RootStaysInViewDuringCrossingOfNewlySubscribedCell) {
   switch_during_crossing(80ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(player_->removal_counts[root_], 0), "removal_counts");
+  EXPECT_EQ(player_->removal_counts[root_], 0);
+}
+
+TEST_F(SwitchInTransitTest, GroupStaysInViewDuringLongCrossingOfNewlySubscribedCells) {
+  get_log().link_objects(root_, get_log().add_object(proto::KIND_CONTAINER, make_pose(-4, 0, 1)));
+  cluster_.run_for(500ms);
+  switch_during_crossing(2s);
+  EXPECT_THAT(player_->removal_counts, testing::IsEmpty());
+}
+
+TEST_F(SwitchInTransitTest, UnreleasedCopyOfImportedRootIsWithheld) {
+  import_and_delete_root();
+  expect_no_update_after_switch();
+}
+
+TEST_F(SwitchInTransitTest, ReleasedRootStaysInView) {
+  const FakeTransit transit = get_log().seal_group(root_, ShardId{1});
+  get_shard(1).import_group(transit);
+  get_log().release_group(transit);
+  get_active_gateway(*player_).kill();
+  cluster_.run_for(1s);
+  EXPECT_EQ(player_->count_events(ConnectionEvent::Type::switched), 1U);
+  EXPECT_THAT(player_->removal_counts, testing::IsEmpty());
 }
 
 }  // namespace

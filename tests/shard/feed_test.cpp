@@ -249,6 +249,47 @@ TEST_F(DistrictFeedTest, TeleportBeyondMarginIsDepartureWithNewState) {
   EXPECT_LT(update.upserts(0).epoch(), update.departures(0).epoch());
 }
 
+TEST_F(DistrictFeedTest, SealedRootIsReportedInItsNewCellUntilTheRelease) {
+  const std::string cell =
+      fmt::format("added {{ cell {{ layer: LAYER_FINE x: {} }} }}", 3'000'000 >> fine_cell_shift);
+  const std::string reset = "subscribe { request: 1 is_reset: true " + cell + "}";
+  const auto expect_sealed_root = [&](ConnectionId connection) {
+    EXPECT_THAT(take_replies(connection),
+                ElementsAre(has_fields(
+                    "feed_update { upserts { id: 1 } removals: 1 departures { object: 1 } }")));
+  };
+  const ConnectionId observer = connect_peer(Role::gateway);
+  send_text(observer, reset);
+  take_replies(observer);
+  teleport_object(3'000'000,
+                  "seals { groups { members { object: 1 epoch: 2 } destination_shard: 1 } }");
+  expect_sealed_root(observer);
+  send_text(observer, reset);
+  expect_sealed_root(observer);
+  send_text(gateway, "subscribe { request: 2 " + cell + "}");
+  expect_sealed_root(gateway);
+
+  commit_record(parse_text<proto::Record>(
+      "release_entries { destination_shard: 1 groups { object: 1 epoch: 3 } }"));
+  send_text(observer, reset);
+  EXPECT_THAT(take_update(observer).upserts(), IsEmpty());
+}
+
+TEST_F(FeedTest, LocateReplyDoesNotOvertakePausedUpdates) {
+  send_text(gateway, west_subscription);
+  environment.queued_byte_counts[gateway] = 2 * options.max_feed_queue_byte_count;
+  commit_move(1, {-5, 0, 0});
+  take_replies(gateway);
+  send_text(gateway, "locate_request { object: 1 }");
+  EXPECT_THAT(take_replies(gateway), IsEmpty());
+
+  environment.queued_byte_counts[gateway] = 0;
+  advance_time(50ms);
+  take_replies(gateway);
+  send_text(gateway, "locate_request { object: 1 }");
+  EXPECT_THAT(take_replies(gateway), ElementsAre(has_fields("locate_reply { object: 1 }")));
+}
+
 TEST_F(FeedTest, RejectedBatchReachesNoSubscriber) {
   send_text(gateway, west_subscription);
   take_replies(gateway);

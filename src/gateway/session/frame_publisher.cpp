@@ -58,8 +58,11 @@ void FramePublisher::prepare_round(const Object* character) {
   follow_character(*round_character_);
   if (const auto& time = event_view_.get_awaited_time()) request_trail(*time);
   if (auto cells = subscription_.take_view_cells()) view_.replace_cells(std::move(*cells));
-  private_view_.follow_inspection(*round_character_, context_.definition->interaction_radius_m(),
-                                  context_.terrain);
+  if (private_view_.resolve_inspected_holder(subscription_, context_.links)) {
+    private_view_.follow_inspection(*round_character_, context_.definition->interaction_radius_m(),
+                                    context_.terrain);
+  }
+  if (is_member_awaited(context_.world, context_.links, *viewpoint_)) round_character_ = nullptr;
 }
 
 void FramePublisher::publish_round(const std::optional<Round>& round, FrameWorker& worker,
@@ -118,7 +121,7 @@ void FramePublisher::send_frame(const FramePlan& plan, const Object& character, 
     *frame.mutable_definition() = *context_.definition;
   }
   worker.selector.select_objects(view_, *viewpoint_, plan);
-  positions_.withhold_objects(character.id, view_, now);
+  positions_.withhold_objects(character.id, view_);
   view_.write_frame(worker.workspace, frame);
   private_view_.write_character(character, plan.is_throttled, frame);
   if (!plan.is_throttled) private_view_.write_inspection(frame);

@@ -17,14 +17,12 @@ void CityMirror::add_topic(const Topic& topic, std::optional<ShardId> likely_sha
 
 bool CityMirror::apply_update(ShardFeed& feed, const proto::FeedUpdate& update) {
   if (links_.has_districts()) store_.enable_merging();
-  locator_.set_updated_shard(feed.shard);
-  if (update.is_reset()) locator_.record_reset(feed.shard);
+  if (update.is_reset()) feed.reset_time = links_.get_time();
   return store_.apply_update(feed.shard, feed.subscription, update);
 }
 
 void CityMirror::poll(Instant now) {
   if (now >= forget_time_) check_removal_memory(now);
-  router_.poll(now);
   locator_.poll(now);
 }
 

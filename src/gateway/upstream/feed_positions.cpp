@@ -3,12 +3,6 @@
 #include "protocol/districts.h"
 
 namespace nimbara::gateway {
-namespace {
-
-// A move between two healthy shards ends sooner.
-constexpr Duration max_arrival_wait = 100ms;
-
-}  // namespace
 
 FeedPositions::FeedPositions(ShardLinks& links, const CityMirror& mirror,
                              const proto::ToGateway::Activate& activation, Instant now)
@@ -33,33 +27,18 @@ bool FeedPositions::can_start_view(std::span<const ShardId> shards, Instant now)
   const auto is_current_or_stalled = [&](ShardId shard) {
     return is_current(shard) || links_.find_feed(shard)->monitor.is_stalled();
   };
-  if (!std::ranges::all_of(shards, is_current_or_stalled)) return false;
-  if (check_feeds(now)) {
-    return !mirror_.get_locator().has_departure(now - max_arrival_wait, confirmation_time_);
-  }
-  // Until the other linked shards are current too, every object in transit would be withheld.
-  return now >= start_time_ + max_arrival_wait ||
-         std::ranges::any_of(links_.get_feeds(),
-                             [](const auto& entry) { return entry.second.monitor.is_silent(); });
+  return barrier_.check_feeds(links_, shards, now) &&
+         std::ranges::all_of(shards, is_current_or_stalled);
 }
 
-// An object without a source may be in any shard that is not current.
-void FeedPositions::withhold_objects(ObjectId character, ClientView& view, Instant now) {
+void FeedPositions::withhold_objects(ObjectId character, ClientView& view) {
   std::erase_if(minimum_indexes_, [&](const auto& entry) { return is_reached(entry.first); });
   if (!links_.has_districts() && minimum_indexes_.empty()) return;
-  const bool are_feeds_current = check_feeds(now);
-  const auto is_latest_copy = [&](ObjectId id) {
-    const ObjectLocator& locator = mirror_.get_locator();
-    return locator.get_departure_time(id) > confirmation_time_ ||
-           locator.is_group_import_observable(id);
-  };
   for (ViewedBlock& viewed : view.get_blocks()) {
     visit_elements(viewed.selected & ~viewed.in_view, [&](std::uint32_t element) {
       const ObjectIndex index = viewed.block->indexes[element];
       const ObjectId id = mirror_.get_store().get_elements()[index].id;
-      const std::optional<ShardId> source = mirror_.get_merged_store().get_source(index);
-      const bool is_recent = source ? is_current(*source) : are_feeds_current && is_latest_copy(id);
-      if (!is_recent && id != character) viewed.selected &= ~to_mask(element);
+      if (!is_copy_recent(index) && id != character) viewed.selected &= ~to_mask(element);
     });
   }
 }
@@ -81,11 +60,14 @@ bool FeedPositions::is_current(ShardId shard) const {
                                feed->monitor.get_confirmed_time() >= start_time_);
 }
 
-bool FeedPositions::check_feeds(Instant now) {
-  const bool are_current = std::ranges::all_of(
-      links_.get_feeds(), [&](const auto& entry) { return is_current(entry.first); });
-  if (are_current) confirmation_time_ = std::min(confirmation_time_, now);
-  return are_current;
+bool FeedPositions::is_copy_recent(ObjectIndex index) const {
+  const MergedStore& store = mirror_.get_merged_store();
+  if (const std::optional<ShardId> source = store.get_source(index)) return is_current(*source);
+  const MergedStore::Departure& departure = store.get_departure(index);
+  const ShardFeed* feed = links_.find_feed(departure.destination);
+  // A link knows no imports before its first reset.
+  return feed != nullptr && feed->reset_time != Instant{} && is_current(departure.destination) &&
+         !feed->subscription.has_imported_group(departure.source, departure.sequence);
 }
 
 LogIndex FeedPositions::get_position(ShardId shard) const {

@@ -3,12 +3,13 @@
 // With districts the positions don't suffice: a login has none, and an object may have moved on
 // from a shard whose position is reached. So a copy is shown only if its feed has reported
 // everything up to the start of the session, and still had the object after that. A sealed copy is
-// also shown if the feed of its destination would have reported an import up to then.
+// shown if the feed of its destination has got that far without the import.
 #pragma once
 
 #include <map>
 #include <span>
 
+#include "gateway/upstream/snapshot_barrier.h"
 #include "gateway/view/client_view.h"
 
 namespace nimbara::gateway {
@@ -20,25 +21,24 @@ class FeedPositions {
                 const proto::ToGateway::Activate& activation, Instant now);
 
   [[nodiscard]] bool is_reached(ShardId shard) const;
-  // Returns whether each of the linked `shards` is current or stalled, and no object that would be
-  // withheld is about to arrive.
+  // Returns whether each of the linked `shards` is current or stalled, and no object is missing
+  // between their feeds. The view's topics must be ready.
   [[nodiscard]] bool can_start_view(std::span<const ShardId> shards, Instant now);
   // Keeps objects from entering the view while their copies may be outdated. The session has
   // checked the tick of `character`.
-  void withhold_objects(ObjectId character, ClientView& view, Instant now);
+  void withhold_objects(ObjectId character, ClientView& view);
   // Sets `index`, `positions` and `is_view_stalled`, for a view that depends on `shards`.
   void write_positions(std::span<const ShardId> shards, proto::Frame& frame) const;
 
  private:
   [[nodiscard]] LogIndex get_position(ShardId shard) const;
   [[nodiscard]] bool is_current(ShardId shard) const;
-  // Returns whether every linked shard is current.
-  bool check_feeds(Instant now);
+  [[nodiscard]] bool is_copy_recent(ObjectIndex index) const;
 
-  const ShardLinks& links_;
+  ShardLinks& links_;
   const CityMirror& mirror_;
   Instant start_time_;
-  Instant confirmation_time_ = Instant::max();  // When every linked shard was first current.
+  SnapshotBarrier barrier_;
   std::map<ShardId, LogIndex>
       minimum_indexes_;  // An entry is erased some time after it is reached.
 };

@@ -38,6 +38,10 @@ void LogMonitor::check_probe(Instant now) {
     has_answer_ = true;
     is_leader_new_ = false;
   }
+  send_probe_if_due(now);
+}
+
+void LogMonitor::send_probe_if_due(Instant now) {
   if (!is_probe_pending_ &&
       (now - answer_time_ >= probe_interval || confirmed_time_ < requested_time_)) {
     probe_time_ = now;

@@ -2,6 +2,7 @@
 // link, so it alternates between two empty topics and times the answers.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 
 #include "authority/feed_subscription.h"
@@ -23,7 +24,9 @@ class LogMonitor {
   void check_probe(Instant now);
   void record_update(Instant now);
   // Sends a probe as soon as possible, unless the confirmed time is `time` or later by then.
-  void request_confirmation(Instant time) { requested_time_ = time; }
+  void request_confirmation(Instant time) { requested_time_ = std::max(requested_time_, time); }
+  // The part of check_probe that sends.
+  void send_probe_if_due(Instant now);
   // The feed has reported everything that its leader had applied at this time.
   [[nodiscard]] Instant get_confirmed_time() const { return confirmed_time_; }
   // The log counts as unstable until some time after the new leader's first answer. The first

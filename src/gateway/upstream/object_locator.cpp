@@ -54,8 +54,7 @@ void ObjectLocator::handle_locate_reply(ShardId shard, const proto::LocateReply&
     return store_.drop_object(id);
   if (epoch < search.epoch || (is_guess && shard != search.shard)) return;
   if (reply.has_shard() && named_shard != search.shard) {
-    start_search(id, {named_shard, epoch, now_, search.departure_time,
-                      is_guess ? search.former_shard : shard});
+    start_search(id, {named_shard, epoch, now_, is_guess ? search.former_shard : shard});
   } else if (!reply.has_shard() ||
              (is_present && !router_.has_holder(id) && is_cell_subscribed(id, shard))) {
     store_.drop_object(id);
@@ -82,43 +81,6 @@ void ObjectLocator::poll(Instant now) {
   }
 }
 
-bool ObjectLocator::has_departure(Instant earliest_time, Instant latest_time) const {
-  return std::ranges::any_of(searches_, [&](const auto& entry) {
-    const Instant time = entry.second.departure_time;
-    return time >= earliest_time && time <= latest_time && get_store().find(entry.first) != nullptr;
-  });
-}
-
-Instant ObjectLocator::get_departure_time(ObjectId id) const {
-  const auto search = searches_.find(id);
-  return search == searches_.end() ? Instant{} : search->second.departure_time;
-}
-
-bool ObjectLocator::is_group_import_observable(ObjectId id) const {
-  std::set<ObjectId> visited_ids{id};
-  for (std::vector<ObjectId> pending_ids{id}; !pending_ids.empty();) {
-    const Object* member = get_store().find(pending_ids.back());
-    pending_ids.pop_back();
-    if (member == nullptr) continue;
-    if (!is_import_observable(*member)) return false;
-    for (const std::uint64_t link : member->data->links()) {
-      if (visited_ids.insert(ObjectId{link}).second) pending_ids.push_back(ObjectId{link});
-    }
-  }
-  return true;
-}
-
-// An import follows the seal and keeps the pose. A snapshot after the seal may have skipped it,
-// and lacks the root if that has left the cell or was deleted since.
-bool ObjectLocator::is_import_observable(const Object& root) const {
-  const auto entry = searches_.find(root.id);
-  if (entry == searches_.end()) return false;
-  const Search& search = entry->second;
-  const auto reset = reset_times_.find(search.shard);
-  return router_.get_cell_ready_time(root, search.shard) < search.earliest_seal_time &&
-         (reset == reset_times_.end() || reset->second < search.earliest_seal_time);
-}
-
 void ObjectLocator::handle_arrival(ObjectId id, ShardId shard) {
   searches_.erase(id);
   if (!router_.has_holder(id)) return;
@@ -126,16 +88,11 @@ void ObjectLocator::handle_arrival(ObjectId id, ShardId shard) {
   arrivals_.insert(id);
 }
 
-void ObjectLocator::handle_departure(ObjectId id, ShardId shard, Epoch epoch) {
-  if (!is_search_needed(id, shard)) return store_.drop_object(id);
-  const bool is_sealed = epoch != Epoch{};
-  // Not now_: the departure must compare as later than a confirmation in the latest poll.
-  const Instant now = links_.get_time();
-  Search search{shard, epoch, is_sealed ? now + locate_interval : now, now, updated_shard_};
-  if (is_sealed) {
-    search.earliest_seal_time = links_.find_feed(updated_shard_)->monitor.get_confirmed_time();
-  }
-  start_search(id, search);
+void ObjectLocator::handle_departure(ObjectId id, const MergedStore::Departure& departure) {
+  if (!is_search_needed(id, departure.destination)) return store_.drop_object(id);
+  const Duration delay = departure.epoch != Epoch{} ? locate_interval : Duration{};
+  start_search(
+      id, {departure.destination, departure.epoch, links_.get_time() + delay, departure.source});
 }
 
 void ObjectLocator::handle_removal(ObjectId id) {
@@ -210,12 +167,7 @@ void ObjectLocator::detach_if_outdated(ObjectId id, const proto::LocateReply& re
   }
   const ShardId source = router_.get_holder_shard(id);
   if (ShardId{reply.shard()} == source || !links_.find_feed(source)->monitor.is_stalled()) return;
-  updated_shard_ = source;
-  store_.detach_root(*root, ShardId{reply.shard()}, Epoch{reply.epoch()});
-  // The stalled feed has not reported the steps up to the seal.
-  if (const auto search = searches_.find(id); search != searches_.end()) {
-    search->second.earliest_seal_time = Instant::min();
-  }
+  store_.detach_root(*root, {source, ShardId{reply.shard()}, Epoch{reply.epoch()}});
 }
 
 }  // namespace nimbara::gateway

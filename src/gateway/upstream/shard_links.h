@@ -23,6 +23,7 @@ struct ShardFeed : ShardLink {
 
   FeedSubscription subscription;
   LogMonitor monitor;
+  Instant reset_time;  // Of the latest update with is_reset.
   InputSchedule input_schedule;
   proto::ToReplica input_message;   // Collects inputs until ShardLinks::poll sends it.
   std::size_t reference_count = 0;  // Of the topics that were added through ShardLinks.

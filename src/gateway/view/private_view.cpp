@@ -136,6 +136,21 @@ void PrivateView::start_inspection(const proto::ToGateway::Inspect& request) {
   }
 }
 
+bool PrivateView::resolve_inspected_holder(const ViewSubscription& view, ShardLinks& links) {
+  if (!inspection_ || inspection_->is_resolved) return true;
+  if (world_.get_store().contains(inspection_->holder)) {
+    inspection_->is_resolved = true;
+  } else if (!view.is_ready() || std::ranges::any_of(view.get_shards(), [&](ShardId shard) {
+               return links.find_feed(shard)->monitor.is_stalled();
+             })) {
+    inspection_->barrier = {};
+  } else {
+    inspection_->is_resolved =
+        inspection_->barrier.check_feeds(links, view.get_shards(), links.get_time());
+  }
+  return inspection_->is_resolved;
+}
+
 void PrivateView::follow_inspection(const Object& character, double interaction_radius_m,
                                     const game::Terrain& terrain) {
   if (!inspection_ || !inspection_->is_accessible) return;
@@ -174,7 +189,7 @@ void PrivateView::write_character(const Object& character, bool is_throttled, pr
 }
 
 void PrivateView::write_inspection(proto::Frame& frame) {
-  if (!inspection_) return;
+  if (!inspection_ || !inspection_->is_resolved) return;
   if (!inspection_->is_accessible) {
     frame.mutable_inspection_change()->set_request(inspection_->request);
     inspection_.reset();

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "gateway/mirror/mirrored_world.h"
+#include "gateway/upstream/snapshot_barrier.h"
 #include "gateway/view/subscriptions.h"
 #include "protocol/client.pb.h"
 
@@ -52,6 +53,9 @@ class PrivateView {
   [[nodiscard]] bool has_unsent_results(const Object& character) const {
     return character.data->input().last_action_sequence() > sent_action_sequence_;
   }
+  // Returns false while the mirror lacks the holder of a new inspection, and `view` may yet bring
+  // it. Otherwise call follow_inspection.
+  [[nodiscard]] bool resolve_inspected_holder(const ViewSubscription& view, ShardLinks& links);
   // Subscribes to the inspected holder, and to the doors on the way, while it is accessible. Call
   // it before write_inspection.
   void follow_inspection(const Object& character, double interaction_radius_m,
@@ -67,7 +71,9 @@ class PrivateView {
     std::uint64_t request = 0;
     ObjectId holder{};
     bool is_accessible = true;  // Once false, the next frame ends the inspection.
+    bool is_resolved = false;
     bool is_answered = false;
+    SnapshotBarrier barrier;
     SentContents contents{/*is_controlled=*/false};
   };
 

@@ -27,6 +27,14 @@ LayerPlan make_layer_plan(const ViewPolicy& policy, const Round& round, std::uin
   return plan;
 }
 
+// A group is in one shard, so one of two copies with different origins is outdated. They may still
+// be shown together if `linked_root` has left the group, and so has every common step.
+bool is_link_divided(const MergedStore& store, const Object& member, const Object& linked_root) {
+  return store.get_origin_key(store.get_store().get_index(linked_root)) !=
+             store.get_origin_key(store.get_store().get_index(member)) &&
+         (!linked_root.data->links().empty() || linked_root.tick < member.tick);
+}
+
 }  // namespace
 
 // All blocks of a layer are due together, so an object keeps its interval when it changes its cell.
@@ -39,6 +47,33 @@ FramePlan make_frame_plan(const ViewPolicy& policy, const Round& round, std::uin
   plan.has_near_set =
       !plan.fine.is_mid_due || !plan.coarse.is_mid_due || plan.fine.is_late || plan.coarse.is_late;
   return plan;
+}
+
+bool is_member_awaited(const MirroredWorld& world, const ShardLinks& links,
+                       const Object& character) {
+  const MergedStore& merged = world.get_mirror().get_merged_store();
+  if (!merged.is_merging()) return false;
+  const ObjectStore& store = world.get_store();
+  const GroupTable::GroupNumber number =
+      world.get_groups().find_group_number(store.get_index(character));
+  if (number == GroupTable::no_group ||
+      links.find_feed(world.get_mirror().get_holder_shard(character.id))->monitor.is_stalled()) {
+    return false;
+  }
+  const std::uint64_t own_origin = merged.get_origin_key(store.get_index(character));
+  for (const ObjectIndex index : world.get_groups().get_group(number).indexes) {
+    if (merged.get_origin_key(index) != own_origin) continue;
+    const Object& member = store.get_elements()[index];
+    for (const std::uint64_t link : member.data->links()) {
+      const Object* other = store.find(ObjectId{link});
+      // Two copies without a source may wait for an import for any time.
+      if (other != nullptr && is_link_divided(merged, member, *other) &&
+          (merged.get_source(index) || merged.get_source(store.get_index(*other)))) {
+        return true;
+      }
+    }
+  }
+  return false;
 }
 
 void ViewSelector::select_objects(ClientView& view, const Object& character,
@@ -208,9 +243,8 @@ ElementMask ViewSelector::find_incomplete_groups(ClientView& view,
   return 0;
 }
 
-// A group is in one shard. So if a member's copy is linked to one of another origin, one of the two
-// is outdated, and that member's part of the group waits. The client's own part can't wait, so the
-// other copy leaves the view instead.
+// A part of the group waits while it has a divided link. The client's own part gets a frame in that
+// state only if its shard can't report the other member, which then leaves the view.
 void ViewSelector::withhold_divided_group(ClientView& view, const MirroredGroup& group,
                                           const Object& character) {
   const MergedStore& merged = world_.get_mirror().get_merged_store();
@@ -228,7 +262,8 @@ void ViewSelector::withhold_divided_group(ClientView& view, const MirroredGroup&
     const std::uint64_t origin = merged.get_origin_key(member);
     for (const std::uint64_t link : store.get_elements()[member].data->links()) {
       const Object* other = store.find(ObjectId{link});
-      if (other == nullptr || merged.get_origin_key(store.get_index(*other)) == origin) continue;
+      if (other == nullptr || !is_link_divided(merged, store.get_elements()[member], *other))
+        continue;
       const auto [viewed, mask] = find_element(store.get_index(*other));
       if (viewed == nullptr || ((viewed->in_view | viewed->selected) & mask) == 0) continue;
       if (is_own_group && origin == merged.get_origin_key(own_index)) {

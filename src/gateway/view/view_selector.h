@@ -35,6 +35,11 @@ struct FramePlan {
 [[nodiscard]] FramePlan make_frame_plan(const ViewPolicy& policy, const Round& round,
                                         std::uint64_t phase);
 
+// Returns whether the members of the group of `character` have copies from different feeds, and the
+// holder topics at a running shard are about to reconcile them.
+[[nodiscard]] bool is_member_awaited(const MirroredWorld& world, const ShardLinks& links,
+                                     const Object& character);
+
 // The views on one worker use it in turn.
 class ViewSelector {
  public:

@@ -101,6 +101,7 @@ void Feed::handle_state_replaced() {
 
 void Feed::end_subscriptions() {
   router_ = {};
+  sealed_roots_ = {};
   pacer_ = {};
   subscribers_.clear();
   fine_holder_ids_.clear();
@@ -125,6 +126,12 @@ Instant Feed::poll(Instant now) {
   return slot_end_time_;
 }
 
+bool Feed::is_subscriber_behind(ConnectionId connection) const {
+  const auto entry = subscribers_.find(connection);
+  return entry != subscribers_.end() &&
+         (!entry->second.is_synchronized || !entry->second.waiting_requests.empty());
+}
+
 void Feed::answer_requests(Subscriber& subscriber) {
   std::deque<proto::Subscribe>& requests = subscriber.waiting_requests;
   while (!requests.empty() && (!subscriber.replay_index || requests.front().is_reset()) &&
@@ -141,6 +148,7 @@ void Feed::apply_request(Subscriber& subscriber, const proto::Subscribe& subscri
   // The sections of an object that only loses a cell topic stay as they are.
   std::vector<ObjectId> changed_ids;
   std::vector<ObjectId> ids_of_removed_cells;
+  TopicSet added_cells;
   for (const proto::Topic& message : subscribe.removed()) {
     const Topic topic = from_proto(message);
     if (!subscriber.topics.contains(topic)) continue;
@@ -155,11 +163,14 @@ void Feed::apply_request(Subscriber& subscriber, const proto::Subscribe& subscri
                            fmt::format("a subscriber may have {} topics", max_topic_count));
     }
     add_topic(subscriber, topic);
-    if (subscriber.is_synchronized) index_.append_members(topic, changed_ids);
+    if (!subscriber.is_synchronized) continue;
+    index_.append_members(topic, changed_ids);
+    if (!is_holder_topic(topic)) added_cells.insert(topic);
   }
   if (!subscriber.is_synchronized) return send_reset_if_due(subscriber);
   add_objects(subscriber, std::move(changed_ids), /*are_upserts_needed=*/true);
   add_objects(subscriber, std::move(ids_of_removed_cells), /*are_upserts_needed=*/false);
+  if (!added_cells.empty()) add_sealed_roots(subscriber, added_cells);
   send_update(subscriber, make_update_header(authority_.get_metadata()));
 }
 
@@ -208,6 +219,21 @@ void Feed::add_objects(Subscriber& subscriber, std::vector<ObjectId> ids, bool a
       snapshot.add_object(object, access);
     }
   }
+  add_snapshot(subscriber, std::move(snapshot));
+}
+
+void Feed::add_sealed_roots(Subscriber& subscriber, const TopicSet& topics) {
+  FeedSnapshot snapshot;
+  for (const SealedRoot* root : sealed_roots_.collect_roots(authority_, topics)) {
+    snapshot.add_object(root->object, Access::public_sections);
+    subscriber.update.add_number(Update::kRemovalsFieldNumber, to_number(root->object.id));
+    subscriber.update.add_bytes(Update::kDeparturesFieldNumber,
+                                root->departure.SerializeAsString());
+  }
+  add_snapshot(subscriber, std::move(snapshot));
+}
+
+void Feed::add_snapshot(Subscriber& subscriber, FeedSnapshot snapshot) {
   subscriber.snapshot_byte_count =
       std::max(subscriber.snapshot_byte_count, snapshot.get_byte_count());
   if (snapshot.get_byte_count() <= chunk_byte_count) {
@@ -244,6 +270,7 @@ void Feed::send_entry(Subscriber& subscriber, const FeedEntry& entry) {
     return send_update(subscriber, short_header);
   }
   if (subscriber.has_pending_update() || header.has_map() || header.has_definition() ||
+      header.has_imported_groups() ||
       (entry.is_announced && subscriber.interest &&
        subscriber.interest->has_partition(PartitionId{header.batch().partition()}))) {
     send_update(subscriber, header);
@@ -349,8 +376,10 @@ void Feed::send_reset(Subscriber& subscriber) {
   std::vector<ObjectId> ids;
   for (const Topic& topic : subscriber.topics) index_.append_members(topic, ids);
   add_objects(subscriber, std::move(ids), /*are_upserts_needed=*/true);
+  add_sealed_roots(subscriber, subscriber.topics);
   proto::FeedUpdate header = make_update_header(authority_.get_metadata());
   header.set_is_reset(true);
+  *header.mutable_imported_groups() = list_imported_groups(authority_.get_metadata().transfers);
   *header.mutable_map() = authority_.get_metadata().map;
   if (subscriber.needs_definition)
     *header.mutable_definition() = *authority_.get_metadata().definition;

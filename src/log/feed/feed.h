@@ -12,6 +12,7 @@
 #include "log/feed/feed_router.h"
 #include "log/feed/recent_events.h"
 #include "log/feed/reset_pacer.h"
+#include "log/feed/sealed_roots.h"
 #include "log/service/peer_table.h"
 
 namespace nimbara::shard {
@@ -34,6 +35,9 @@ class Feed {
   [[nodiscard]] Instant poll(Instant now);
   // Its subscriber gets no answer meanwhile.
   [[nodiscard]] bool is_sending_large_snapshot() const { return pacer_.is_busy(); }
+  // Returns whether `connection` has a subscription with updates or answers that are not queued
+  // yet.
+  [[nodiscard]] bool is_subscriber_behind(ConnectionId connection) const;
 
  private:
   struct Subscriber : FeedRecipient {
@@ -58,6 +62,8 @@ class Feed {
   void remove_topic(Subscriber& subscriber, const Topic& topic);
   void remove_all_topics(Subscriber& subscriber);
   void add_objects(Subscriber& subscriber, std::vector<ObjectId> ids, bool are_upserts_needed);
+  void add_sealed_roots(Subscriber& subscriber, const TopicSet& topics);
+  void add_snapshot(Subscriber& subscriber, FeedSnapshot snapshot);
 
   void note_holder(ObjectId id);
   void add_holder_movement(const proto::BatchHeader& batch);
@@ -80,6 +86,7 @@ class Feed {
   TopicIndex index_;
   FeedHistory history_;
   FeedRouter router_;
+  SealedRootCache sealed_roots_;
   ResetPacer pacer_;
   ObjectEncoder encoder_;
   std::map<ConnectionId, Subscriber> subscribers_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "log/feed/message_encoding.h"
+#include "log/feed/sealed_roots.h"
 #include "protocol/pose_rows.h"
 
 namespace nimbara::shard {
@@ -23,20 +24,14 @@ void add_slices(std::shared_ptr<const SliceList> slices, FeedEntry& entry) {
 }
 
 void add_departures(const ShardMetadata& metadata, const ApplyResult& result, FeedEntry& entry) {
-  for (const proto::Tombstone& tombstone : result.departures) {
-    entry.departures[ObjectId{tombstone.object()}].tombstone = tombstone.SerializeAsString();
-  }
-  if (!entry.header.has_batch()) return;
-  // A batch has moved what it seals. The new position tells a subscriber whether the destination's
-  // feed will report the root.
   for (const SealedGroupKey& key : result.sealed_groups) {
-    for (const proto::Object& object : metadata.transfers.sealed_groups.at(key)->objects()) {
-      if (object.holder() != 0) continue;
-      Object root = from_proto(object);
-      root.epoch = Epoch{object.epoch() - 1};  // The sealed epoch belongs to the destination.
-      std::string& upsert = entry.departures[root.id].upsert;
-      ObjectEncoder().encode_object(root, Access::public_sections, upsert);
-      entry.byte_count += upsert.size();
+    for (const SealedRoot& root : decode_sealed_roots(*metadata.transfers.sealed_groups.at(key))) {
+      FeedEntry::Departure& departure = entry.departures[root.object.id];
+      departure.departure = root.departure.SerializeAsString();
+      ObjectEncoder().encode_object(root.object, Access::public_sections, departure.upsert);
+      departure.may_be_changed = entry.header.has_batch();
+      departure.placement = get_placement(root.object);
+      entry.byte_count += sizeof departure + departure.upsert.size();
     }
   }
 }
@@ -47,6 +42,10 @@ void add_changes(const ObjectStore& store, const ApplyResult& result, FeedEntry&
     const Object* object = store.find(change.id);
     if (object == nullptr) {
       entry.changes.push_back({change});
+      const auto departure = entry.departures.find(change.id);
+      if (departure == entry.departures.end()) continue;
+      departure->second.before = change.before;
+      departure->second.may_be_changed |= !change.before;
     } else if (change.is_movement_only && change.before &&
                change.before->fine_cell == get_cell(object->pose, fine_cell_shift)) {
       entry.poses.add_step(*object, *change.before);
@@ -70,6 +69,24 @@ proto::FeedUpdate make_update_header(const ShardMetadata& metadata) {
   return header;
 }
 
+proto::ImportedGroups list_imported_groups(const TransferState& transfers) {
+  proto::ImportedGroups groups;
+  for (const auto& [source, sequences] : transfers.sequences) {
+    proto::ImportedGroups::Range* range = groups.add_ranges();
+    range->set_source_shard(to_number(source));
+    range->set_last_sequence(sequences.last_imported_group());
+    for (const std::uint64_t sequence : sequences.later_imported_groups()) {
+      if (sequence != range->last_sequence() + 1) {
+        range = groups.add_ranges();
+        range->set_source_shard(to_number(source));
+        range->set_first_sequence(sequence);
+      }
+      range->set_last_sequence(sequence);
+    }
+  }
+  return groups;
+}
+
 FeedEntry make_feed_entry(const Authority& authority, const proto::Record& record,
                           const ApplyResult& result) {
   const ShardMetadata& metadata = authority.get_metadata();
@@ -78,6 +95,8 @@ FeedEntry make_feed_entry(const Authority& authority, const proto::Record& recor
   if (record.session_record().has_batch()) add_batch(record.session_record().batch(), entry);
   if (result.has_map_changed) *entry.header.mutable_map() = metadata.map;
   if (result.has_definition_changed) *entry.header.mutable_definition() = *metadata.definition;
+  if (!record.import_entries().groups().empty())
+    *entry.header.mutable_imported_groups() = list_imported_groups(metadata.transfers);
   entry.byte_count += entry.header.ByteSizeLong();
   add_departures(metadata, result, entry);
   if (result.slices) add_slices(result.slices, entry);

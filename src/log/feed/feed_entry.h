@@ -35,10 +35,13 @@ struct FeedEntry {
   struct Change : ApplyResult::Change {
     std::optional<Object> object;  // Absent if it was deleted or sent.
   };
-  // Serialized elements of a FeedUpdate.
   struct Departure {
-    std::string tombstone;
-    std::string upsert;  // Empty unless the sealing record has also changed the root.
+    // Serialized elements of a FeedUpdate.
+    std::string departure;
+    std::string upsert;
+    bool may_be_changed = false;  // By the sealing record.
+    Placement placement;          // As sealed.
+    std::optional<Placement> before;
   };
 
   [[nodiscard]] LogIndex get_index() const { return LogIndex{header.index()}; }
@@ -56,6 +59,8 @@ struct FeedEntry {
 
 // Returns an update that only identifies the present state.
 [[nodiscard]] proto::FeedUpdate make_update_header(const ShardMetadata& metadata);
+
+[[nodiscard]] proto::ImportedGroups list_imported_groups(const TransferState& transfers);
 
 // Call it before `authority` applies another record.
 [[nodiscard]] FeedEntry make_feed_entry(const Authority& authority, const proto::Record& record,

@@ -14,8 +14,8 @@ Access get_topic_access(const Topic& topic) {
 void add_removal(ObjectId id, const FeedEntry::Departure* departure, MessageBuilder& update) {
   update.add_number(Update::kRemovalsFieldNumber, to_number(id));
   if (departure == nullptr) return;
-  update.add_bytes(Update::kDeparturesFieldNumber, departure->tombstone);
-  if (!departure->upsert.empty()) update.add_bytes(Update::kUpsertsFieldNumber, departure->upsert);
+  update.add_bytes(Update::kDeparturesFieldNumber, departure->departure);
+  if (departure->may_be_changed) update.add_bytes(Update::kUpsertsFieldNumber, departure->upsert);
 }
 
 }  // namespace
@@ -66,6 +66,20 @@ void FeedRouter::route_entry(const FeedEntry& entry) {
   for (const FeedEntry::Change& change : entry.changes) {
     const auto departure = entry.departures.find(change.id);
     route_change(change, departure == entry.departures.end() ? nullptr : &departure->second);
+  }
+  for (const auto& [id, departure] : entry.departures) route_sealed_root(id, departure);
+}
+
+void FeedRouter::route_sealed_root(ObjectId id, const FeedEntry::Departure& departure) {
+  ++visit_number_;
+  for (const Topic& topic :
+       departure.before ? collect_topics(id, *departure.before) : TopicList{}) {
+    visit_recipients(topic, [&](FeedRecipient& recipient) { mark_visited(recipient); });
+  }
+  for (const Topic& topic : collect_cell_topics(departure.placement)) {
+    visit_recipients(topic, [&](FeedRecipient& recipient) {
+      if (mark_visited(recipient)) add_removal(id, &departure, recipient.update);
+    });
   }
 }
 

@@ -57,6 +57,8 @@ class FeedRouter {
   void route_poses(const PoseList& poses);
   void collect_change_recipients(const FeedEntry::Change& change);
   void route_change(const FeedEntry::Change& change, const FeedEntry::Departure* departure);
+  // For the recipients that have only the cell in which the root was sealed.
+  void route_sealed_root(ObjectId id, const FeedEntry::Departure& departure);
 
   RecipientMap recipients_;
   bool is_replaying_ = false;

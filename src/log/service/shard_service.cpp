@@ -150,6 +150,8 @@ class ShardService::Implementation {
     } else if (leader_) {
       const Role role = peer->identity.role;
       if (shard::PeerAbsenceDetector::is_contact(role, message)) record_contact(role);
+      // A LocateReply must follow the feed's updates up to its state. The peer repeats the request.
+      if (message.has_locate_request() && feed_.is_subscriber_behind(connection)) return;
       leader_->handle_message(connection, role, message, bytes);
       if (message.has_subscribe()) {
         feed_.handle_subscribe(connection, role, std::move(*message.mutable_subscribe()));

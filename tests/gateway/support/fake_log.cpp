@@ -108,16 +108,18 @@ void FakeLog::link_objects(ObjectId first, ObjectId second) {
 FakeTransit FakeLog::seal_group(ObjectId root, ShardId destination, proto::FeedUpdate update) {
   std::set<ObjectId> members{root};
   for (const std::uint64_t link : objects_.at(root).data->links()) members.insert(ObjectId{link});
-  FakeTransit transit{destination};
+  FakeTransit transit{destination, {}, ShardId{definition.shard()}, ++last_sealed_group_};
   std::erase_if(objects_, [&](const auto& entry) {
     if (!members.contains(entry.first) && !members.contains(entry.second.holder)) return false;
     Object& object = transit.objects.emplace_back(entry.second);
     if (!object.is_root()) return true;
+    outbox_[object.id] = object;
     object.epoch = get_successor(object.epoch);
-    proto::Tombstone& tombstone = tombstones_[object.id];
+    proto::Departure& tombstone = tombstones_[object.id];
     tombstone.set_object(to_number(object.id));
     tombstone.set_epoch(to_number(object.epoch));
     tombstone.set_destination_shard(to_number(destination));
+    tombstone.set_sequence(transit.sequence);
     *update.add_departures() = tombstone;
     return true;
   });
@@ -129,11 +131,22 @@ FakeTransit FakeLog::seal_group(ObjectId root, ShardId destination, proto::FeedU
 void FakeLog::import_group(const FakeTransit& transit) {
   for (const Object& object : transit.objects) {
     objects_[object.id] = object;
+    outbox_.erase(object.id);
     last_id_ = std::max(last_id_, to_number(object.id));
     slot_ = std::max(slot_, to_number(object.tick));
   }
   ++extra_index_;
-  broadcast_update({});
+  proto::ImportedGroups::Range& range = *imported_groups_.add_ranges();
+  range.set_source_shard(to_number(transit.source));
+  range.set_first_sequence(transit.sequence);
+  range.set_last_sequence(transit.sequence);
+  proto::FeedUpdate update;
+  *update.mutable_imported_groups() = imported_groups_;
+  broadcast_update(update);
+}
+
+void FakeLog::release_group(const FakeTransit& transit) {
+  for (const Object& object : transit.objects) outbox_.erase(object.id);
 }
 
 FakeTransit FakeLog::teleport_group(const std::vector<ObjectId>& ids, const Pose& pose,
@@ -233,6 +246,7 @@ void FakeLog::handle_subscribe(ConnectionId connection, const proto::Subscribe& 
   if (subscribe.is_reset()) {
     subscriber = {};
     update.set_is_reset(true);
+    *update.mutable_imported_groups() = imported_groups_;
     *update.mutable_definition() = definition;
     proto::PartitionMap::Partition& partition = *update.mutable_map()->add_partitions();
     partition.set_id(1);
@@ -240,7 +254,16 @@ void FakeLog::handle_subscribe(ConnectionId connection, const proto::Subscribe& 
   }
   subscriber.request = subscribe.request();
   for (const proto::Topic& topic : subscribe.removed()) subscriber.topics.erase(from_proto(topic));
-  for (const proto::Topic& topic : subscribe.added()) subscriber.topics.insert(from_proto(topic));
+  std::set<Topic> added_topics;
+  for (const proto::Topic& topic : subscribe.added()) added_topics.insert(from_proto(topic));
+  const TopicIndex added_index(added_topics);
+  for (const auto& [id, root] : outbox_) {
+    if (!added_index.has_cell_of(root)) continue;
+    *update.add_upserts() = to_proto(root);
+    *update.add_departures() = tombstones_.at(id);
+    update.add_removals(to_number(id));
+  }
+  subscriber.topics.merge(added_topics);
   send_update(connection, std::move(update));
 }
 

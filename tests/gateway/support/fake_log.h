@@ -22,6 +22,8 @@ inline constexpr Duration fake_slot_duration = 50ms;
 struct FakeTransit {
   ShardId destination{};
   std::vector<Object> objects;
+  ShardId source{};
+  std::uint64_t sequence = 0;
 };
 
 class FakeLog final : public Process {
@@ -34,12 +36,17 @@ class FakeLog final : public Process {
   // These are saved with the next step.
   void edit_object(ObjectId id, const std::function<void(Object&, proto::ObjectData&)>& edit);
   void link_objects(ObjectId first, ObjectId second);
-  void remove_tombstone(ObjectId id) { tombstones_.erase(id); }
+  void remove_tombstone(ObjectId id) {
+    tombstones_.erase(id);
+    outbox_.erase(id);
+  }
   void delete_object(ObjectId id) { objects_.erase(id); }
   // Both are saved at once. `root` has no links but to the other roots of its group.
   [[nodiscard]] FakeTransit seal_group(ObjectId root, ShardId destination,
                                        proto::FeedUpdate update = {});
   void import_group(const FakeTransit& transit);
+  // Until then, snapshots include the sealed group.
+  void release_group(const FakeTransit& transit);
   // Moves the group `ids` and seals it, in one record.
   FakeTransit teleport_group(const std::vector<ObjectId>& ids, const Pose& pose,
                              ShardId destination);
@@ -85,7 +92,10 @@ class FakeLog final : public Process {
 
   Environment& environment_;
   std::map<ObjectId, Object> objects_;
-  std::map<ObjectId, proto::Tombstone> tombstones_;
+  std::map<ObjectId, proto::Departure> tombstones_;
+  std::map<ObjectId, Object> outbox_;  // The sealed roots, with their last epoch in this shard.
+  proto::ImportedGroups imported_groups_;
+  std::uint64_t last_sealed_group_ = 0;
   std::map<std::string, ObjectId> accounts_;
   std::map<ConnectionId, Subscriber> subscribers_;
   std::vector<proto::Input> pending_inputs_;
