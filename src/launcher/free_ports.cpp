@@ -1,10 +1,10 @@
 #include "launcher/free_ports.h"
 
 #include <fmt/core.h>
-#include <netinet/in.h>
-#include <unistd.h>
 
 #include <atomic>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
 #include <fstream>
 #include <random>
 
@@ -14,16 +14,20 @@ namespace {
 constexpr unsigned first_listen_port = 10'240;
 constexpr std::size_t min_listen_port_count = 1'024;
 
-bool is_port_free(std::uint16_t port) {
-  const int descriptor = ::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
-  if (descriptor < 0)
-    throw std::system_error(errno, std::generic_category(), "cannot create a socket");
-  const sockaddr_in address{
-      .sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  const bool is_free =
-      ::bind(descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
-  ::close(descriptor);
-  return is_free;
+// Leaves a connection of a free port in TIME_WAIT. For the next minute, only a socket with
+// SO_REUSEADDR can bind the port: a server can, and another launcher's call of this function can't.
+bool reserve_port(std::uint16_t port) {
+  using boost::asio::ip::tcp;
+  boost::asio::io_context context;
+  const tcp::endpoint endpoint(boost::asio::ip::address_v4::loopback(), port);
+  tcp::acceptor acceptor(context, tcp::v4());
+  if (boost::system::error_code error; acceptor.bind(endpoint, error)) return false;
+  acceptor.set_option(tcp::acceptor::reuse_address(true));
+  acceptor.listen();
+  tcp::socket client(context);
+  client.connect(endpoint);
+  acceptor.accept().close();
+  return true;
 }
 
 std::vector<std::uint16_t> read_listen_ports() {
@@ -51,7 +55,7 @@ std::uint16_t find_free_port() {
   static std::atomic<std::size_t> next_index = std::random_device()();
   for (std::size_t attempt = 0; attempt < ports.size(); ++attempt) {
     const std::uint16_t port = ports[next_index++ % ports.size()];
-    if (is_port_free(port)) return port;
+    if (reserve_port(port)) return port;
   }
   throw std::runtime_error(
       fmt::format("cannot bind any loopback port from {} to {}", ports.front(), ports.back()));

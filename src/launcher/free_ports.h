@@ -11,7 +11,7 @@ namespace nimbara {
                                                            unsigned last_ephemeral_port);
 
 // Returns one of those for this machine's ephemeral range that is free on loopback now, and that
-// this process has not returned before. Thread-safe.
+// this process has not returned before, nor another in the last minute. Thread-safe.
 [[nodiscard]] std::uint16_t find_free_port();
 
 }  // namespace nimbara

@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+
 namespace nimbara {
 namespace {
 
@@ -19,6 +22,15 @@ TEST(FreePortsTest, AvoidsALoweredEphemeralRange) {
 
 TEST(FreePortsTest, UsesEphemeralPortsIfThereAreNoOthers) {
   EXPECT_EQ(list_listen_ports(1'024, 65'535).size(), 55'296U);
+}
+
+TEST(FreePortsTest, OnlyAServerCanBindAFoundPort) {
+  using boost::asio::ip::tcp;
+  boost::asio::io_context context;
+  const tcp::endpoint endpoint(boost::asio::ip::address_v4::loopback(), find_free_port());
+
+  EXPECT_THROW(tcp::acceptor(context, endpoint, /*reuse_addr=*/false), boost::system::system_error);
+  EXPECT_NO_THROW(tcp::acceptor(context, endpoint, /*reuse_addr=*/true));
 }
 
 }  // namespace

@@ -31,8 +31,14 @@ CommandResult CommandRunner::wait_for_exit(pid_t pid) {
 }
 
 void CommandRunner::wait_for_output(pid_t pid, const std::string& text) const {
-  wait_until(fmt::format("process {} prints \"{}\"", pid, text),
-             [&] { return net::read_file(output_files_.at(pid)).find(text) != std::string::npos; });
+  std::string output;
+  const auto has_text = [&] {
+    output = net::read_file(output_files_.at(pid));
+    return output.find(text) != std::string::npos;
+  };
+  if (poll_condition(wait_timeout, has_text)) return;
+  throw std::runtime_error(
+      fmt::format("process {} did not print \"{}\", but:\n{}", pid, text, output));
 }
 
 pid_t CommandRunner::start_nimbara(std::vector<std::string> arguments) {
