@@ -222,8 +222,9 @@ TEST_F(IsolationTest, SilentGatewaysCauseATransferInEachTerm) {
   const auto send_probe = [&] { send_text(gateway, "subscribe {}"); };
   EXPECT_FALSE(run_until_transfer_request(3s, send_probe));
   advance_time(10s);
-  EXPECT_FALSE(answer_probe()) << "the leader itself was paused";
-  EXPECT_TRUE(run_until_transfer_request(1s, [&] { send_text(gateway, "inputs {}"); }));
+  EXPECT_FALSE(answer_probe() || run_until_transfer_request(300ms, [] {}))
+      << "the leader itself was paused";
+  EXPECT_TRUE(run_until_transfer_request(700ms, [&] { send_text(gateway, "inputs {}"); }));
 
   change_term();
   EXPECT_TRUE(run_until_transfer_request(1100ms, [] {}));

@@ -113,7 +113,11 @@ bool apply_and_check(Authority& authority, const proto::Record& record) {
   if (result.verdict == proto::VERDICT_ACCEPTED) return true;
   // Like the index, the start of a leadership describes the log, whatever the record's verdict.
   proto::ShardState expected = before;
-  if (record.is_leader_start()) *expected.mutable_leader_starts() = after.leader_starts();
+  if (record.is_leader_start()) {
+    auto& starts = *expected.mutable_leader_starts();
+    *starts.Add() = *after.leader_starts().rbegin();
+    if (std::cmp_greater(starts.size(), max_leader_start_count)) starts.erase(starts.begin());
+  }
   NIMBARA_CHECK(serialize_protected_state(expected, result.closed_session) ==
                     serialize_protected_state(after, SessionId{}),
                 "the rejection '{}' changed the state", result.rejection_detail);
