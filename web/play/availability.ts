@@ -27,9 +27,16 @@ export class Availability {
     setText("notice", this.isInOutage ? `The city is not responding. ${consequence}` : "");
   }
 
+  /** Throws during an outage, or if `waitMs`, the caller's own wait for the city, amounts to one. */
+  requireResponsiveCity(waitMs = 0): void {
+    if (this.isInOutage || !this.#client.activeGateway || waitMs > OUTAGE_THRESHOLD_MS) {
+      throw new Error("Not sent: the city is not responding");
+    }
+  }
+
   /** Rejects, and does not call `send`, during an outage or while another action has no result. */
   async sendAction(send: () => Promise<ActionResult>): Promise<ActionResult> {
-    if (this.isInOutage) throw new Error("Not sent: the city is not responding");
+    this.requireResponsiveCity();
     if (this.#hasPendingAction) throw new Error("Not sent: your last action has no result yet");
     this.#hasPendingAction = true;
     try {

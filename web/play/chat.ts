@@ -66,7 +66,10 @@ export class Chat {
     const { actions } = client;
     if (command === undefined || command === "me") return actions.chat(line);
     if (command === "join") return actions.joinChannel(rest);
-    if (command === "leave") return actions.leaveChannel(rest);
+    if (command === "leave") {
+      if (!client.privateState.channels.includes(rest)) throw new Error("You are in no such channel");
+      return actions.leaveChannel(rest);
+    }
     if (command === "to") {
       const [channel, ...words] = rest.split(" ");
       return actions.chat(words.join(" "), channel);

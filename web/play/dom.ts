@@ -15,9 +15,19 @@ export function createElement(tag: string, className: string, ...children: (Node
   return element;
 }
 
-export function createButton(label: string, run: () => void): HTMLElement {
+let firstClickTarget = "";
+
+/**
+ * `subject` identifies the button's row. Rows may move during a double click, so its later clicks
+ * count only on the button of the first.
+ */
+export function createButton(label: string, subject: string | bigint, run: () => void): HTMLElement {
   const button = createElement("button", "", label);
-  button.addEventListener("click", run);
+  const target = `${subject} ${label}`;
+  button.addEventListener("click", ({ detail: clickCount }) => {
+    if (clickCount <= 1) firstClickTarget = target;
+    if (firstClickTarget === target) run();
+  });
   return button;
 }
 

@@ -1,6 +1,7 @@
 // Shows the node that owns the character, kills it on request, and reports what that cost.
 import type { Client, PrivateState, Rectangle } from "@nimbara/client";
 import { formatCash, getTextColor } from "./appearance.js";
+import type { Availability } from "./availability.js";
 import { isShortcut } from "./controls.js";
 import { createElement, getElement, setText, type Tone } from "./dom.js";
 import { requestLauncher } from "./launcher.js";
@@ -34,9 +35,11 @@ function compareInventories(before: PrivateState, after: PrivateState): void {
 export class Failover {
   partitions: Partition[] = [];
   readonly #client: Client;
+  readonly #availability: Availability;
 
-  constructor(client: Client) {
+  constructor(client: Client, availability: Availability) {
     this.#client = client;
+    this.#availability = availability;
     const button = getElement<HTMLButtonElement>("kill");
     button.addEventListener("click", () => {
       button.disabled = true;
@@ -84,7 +87,9 @@ export class Failover {
   async #killOwner(): Promise<void> {
     const client = this.#client;
     const before = client.privateState;
-    const [, usualWait = 0] = await this.#measureWaits((count) => count === 3);
+    this.#availability.requireResponsiveCity();
+    const [, usualWait = 0, longestWait] = await this.#measureWaits((count) => count === 3);
+    this.#availability.requireResponsiveCity(longestWait);
     let endTime = Infinity;
     const kill = requestLauncher<{ node: string }>("POST", "kill", {
       character: String(client.self.id),

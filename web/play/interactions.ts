@@ -51,7 +51,7 @@ export class Interactions {
   readonly #availability: Availability;
   readonly #offers: Offers;
   #interactions: Interaction[] = [];
-  #isTrunkOpen = false;
+  #openTrunkId?: bigint;
 
   constructor(client: Client, availability: Availability, offers: Offers) {
     this.#client = client;
@@ -65,9 +65,9 @@ export class Interactions {
 
   /** The shop, container or trunk whose contents the player sees. */
   findHolder(): WorldObject | undefined {
-    const vehicle = findNearest(this.#client, "player_vehicle");
-    this.#isTrunkOpen &&= vehicle !== undefined;
-    return this.#isTrunkOpen ? vehicle : findNearest(this.#client, "shop", "container");
+    const vehicle = findNearestWhere(this.#client, ({ id }) => id === this.#openTrunkId);
+    this.#openTrunkId = vehicle?.id;
+    return vehicle ?? findNearest(this.#client, "shop", "container");
   }
 
   updateHints(): void {
@@ -100,7 +100,7 @@ export class Interactions {
         client.move({ x: 0, y: 0 }, vehicle.heading); // The vehicle takes its driver's heading.
         availability.runAction(() => actions.mount(vehicle));
       });
-      add("R", "Trunk", () => (this.#isTrunkOpen = !this.#isTrunkOpen));
+      add("R", "Trunk", () => (this.#openTrunkId = this.#openTrunkId === vehicle.id ? undefined : vehicle.id));
     }
 
     const fixture = findNearest(client, "door", "prop");

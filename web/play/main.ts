@@ -19,7 +19,8 @@ const MAX_FRAME_DURATION_S = 0.25;
 // Each tab is a player of its own, and keeps it across reloads.
 function getGuestName(): string {
   const requested = new URLSearchParams(location.search).get("name");
-  const name = requested ?? sessionStorage.getItem("guest") ?? crypto.randomUUID().slice(0, 8);
+  if (requested !== null) return requested;
+  const name = sessionStorage.getItem("guest") ?? crypto.randomUUID().slice(0, 8);
   sessionStorage.setItem("guest", name);
   return name;
 }
@@ -43,7 +44,7 @@ function runPage(client: Client, loginEvents: readonly GameEvent[]): void {
   const offers = new Offers(client, availability);
   const interactions = new Interactions(client, availability, offers);
   const panels = new Panels(client, availability);
-  const failover = new Failover(client);
+  const failover = new Failover(client, availability);
   const chat = new Chat(client, scene, availability);
   for (const event of loginEvents) chat.showEvent(event);
   client.on("world", () => showToast("The world was updated"));

@@ -6,6 +6,8 @@ import { createButton, createElement, getElement, updateChildren } from "./dom.j
 
 // A click or a key that was meant for a vanished offer must not accept the next one.
 const ACCEPTANCE_DELAY_MS = 1000;
+// A declined offer stays pending in the city until it expires.
+const DECLINED_STORAGE_KEY = "declined-offers";
 
 function getKey({ offerer, sequence }: TradeOffer): string {
   return `${offerer}:${sequence}`;
@@ -33,7 +35,7 @@ export class Offers {
   readonly #client: Client;
   readonly #availability: Availability;
   #offers: readonly TradeOffer[] = []; // As displayed.
-  #declinedKeys = new Set<string>();
+  #declinedKeys = new Set(sessionStorage.getItem(DECLINED_STORAGE_KEY)?.split(","));
   #acceptanceTime = 0;
 
   constructor(client: Client, availability: Availability) {
@@ -61,10 +63,15 @@ export class Offers {
     this.#availability.runAction(async () => {
       const result = await this.#client.actions.acceptTrade(offer);
       if (["terms_changed", "item_not_held", "unknown_target"].includes(result.code)) {
-        this.#declinedKeys.add(getKey(offer));
+        this.#declineOffer(offer);
       }
       return result;
     });
+  }
+
+  #declineOffer(offer: TradeOffer): void {
+    this.#declinedKeys.add(getKey(offer));
+    sessionStorage.setItem(DECLINED_STORAGE_KEY, [...this.#declinedKeys].join());
   }
 
   updatePanel(): void {
@@ -84,8 +91,8 @@ export class Offers {
           "li",
           "",
           createElement("span", "", this.describeOffer(offer)),
-          Object.assign(createButton("Accept", () => this.acceptOffer(offer)), { disabled }),
-          createButton("Decline", () => this.#declinedKeys.add(getKey(offer))),
+          Object.assign(createButton("Accept", getKey(offer), () => this.acceptOffer(offer)), { disabled }),
+          createButton("Decline", getKey(offer), () => this.#declineOffer(offer)),
         ),
       ),
     );

@@ -2,6 +2,7 @@
 import type { ActionResult, Client, Item, PrivateState, WorldObject } from "@nimbara/client";
 import { describeFields, formatCash, formatValue, getName, getTextColor } from "./appearance.js";
 import type { Availability } from "./availability.js";
+import { assignSlots, type Slot } from "./content_slots.js";
 import { isShortcut } from "./controls.js";
 import { createButton, createElement, getElement, setText, showToast, updateChildren } from "./dom.js";
 import { findNearest, findNearestWhere, offerItem, toggleLock } from "./interactions.js";
@@ -10,24 +11,24 @@ const MAX_ROW_COUNT = 200;
 const INSPECTION_RETRY_MS = 500;
 
 function createRows(
-  items: readonly Item[],
+  slots: readonly Slot[],
   createControls: (item: Item, index: number) => HTMLElement[],
 ) {
-  if (items.length === 0) return [createElement("li", "muted", "Empty")];
-  const rows = items.slice(0, MAX_ROW_COUNT).map((item, index) => {
+  if (slots.length === 0) return [createElement("li", "muted", "Empty")];
+  const rows = slots.slice(0, MAX_ROW_COUNT).map(({ item, removalTime }, index) => {
     const name = getName(item);
     const icon = createElement("span", "icon", [...name][0] ?? "");
     icon.style.background = getTextColor(name);
     const quantity = createElement("span", "muted", item.quantity > 1 ? ` ×${item.quantity}` : "");
     return createElement(
       "li",
-      "",
+      removalTime === undefined ? "" : "muted",
       icon,
-      createElement("span", "name", name, quantity, createElement("small", "muted", describeFields(item))),
-      ...createControls(item, index),
+      createElement("span", "name", name, createElement("small", "muted", describeFields(item))),
+      ...(removalTime === undefined ? [quantity, ...createControls(item, index)] : ["Gone"]),
     );
   });
-  const hiddenCount = items.length - rows.length;
+  const hiddenCount = slots.length - rows.length;
   return hiddenCount > 0
     ? [...rows, createElement("li", "muted", `and ${hiddenCount} more`)]
     : rows;
@@ -71,7 +72,7 @@ export class Panels {
   readonly #client: Client;
   readonly #availability: Availability;
   #holder?: WorldObject;
-  #contents: readonly Item[] = []; // As displayed.
+  #contents: readonly Slot[] = []; // As displayed.
   #inspectionTime = 0;
 
   constructor(client: Client, availability: Availability) {
@@ -84,8 +85,10 @@ export class Panels {
     });
     addEventListener("keydown", (event) => {
       const index = Number(/^Digit([1-9])$/.exec(event.code)?.[1]) - 1;
-      const item = this.#contents[index];
-      if (item && isShortcut(event) && !event.repeat) this.#acquireItem(item);
+      const slot = this.#contents[index];
+      if (!slot || !isShortcut(event) || event.repeat) return;
+      if (slot.removalTime === undefined) this.#acquireItem(slot.item);
+      else showToast(`${getName(slot.item)} is gone`, "failure");
     });
   }
 
@@ -98,17 +101,19 @@ export class Panels {
       client.inspect(holder);
       this.#inspectionTime = now;
     }
+    if (holder !== this.#holder) this.#contents = [];
     this.#holder = holder;
     const openHolder = client.inspection?.isAccessible ? holder : undefined;
     this.#updateInventory(openHolder);
     getElement("holder").hidden = !openHolder;
-    const contents = (this.#contents = listContents(client));
+    const contents = (this.#contents = openHolder ? assignSlots(this.#contents, listContents(client), now) : []);
     if (!openHolder) return;
     setText("holder-name", getName(openHolder));
-    updateChildren("contents", `${openHolder.id} ${summarizeItems(contents)}`, () =>
+    const signature = contents.map(({ item, removalTime }) => removalTime ?? summarizeItems([item])).join();
+    updateChildren("contents", `${openHolder.id} ${signature}`, () =>
       createRows(contents, (item, index) => [
         ...(index < 9 ? [createElement("kbd", "", String(index + 1))] : []),
-        createButton(openHolder.kind === "shop" ? `Buy ${formatCash(item.price)}` : "Take", () =>
+        createButton(openHolder.kind === "shop" ? `Buy ${formatCash(item.price)}` : "Take", item.id, () =>
           this.#acquireItem(item),
         ),
       ]),
@@ -131,12 +136,12 @@ export class Panels {
     const client = this.#client;
     const { actions, privateState, self } = client;
     const hasPartner = findNearest(client, "player_character") !== undefined;
-    const createActionButton = (label: string, send: () => Promise<ActionResult>) =>
-      createButton(label, () => this.#availability.runAction(send));
+    const createActionButton = (label: string, item: Item, send: () => Promise<ActionResult>) =>
+      createButton(label, item.id, () => this.#availability.runAction(send));
     const createTransferButton = (item: Item) => {
-      if (holder?.kind === "shop") return [createActionButton("Sell", () => actions.sell(holder, item))];
-      if (holder) return [createActionButton("Store", () => actions.store(holder, item))];
-      return hasPartner ? [createButton("Offer", () => offerItem(client, this.#availability, item))] : [];
+      if (holder?.kind === "shop") return [createActionButton("Sell", item, () => actions.sell(holder, item))];
+      if (holder) return [createActionButton("Store", item, () => actions.store(holder, item))];
+      return hasPartner ? [createButton("Offer", item.id, () => offerItem(client, this.#availability, item))] : [];
     };
     setText("balance", formatCash(privateState.balance));
     Object.assign(getElement("health"), { max: self.maxHealth, value: self.health });
@@ -144,11 +149,11 @@ export class Panels {
       "items",
       `${holder?.id ?? hasPartner} ${summarizeItems(privateState.inventory)}`,
       () =>
-        createRows(privateState.inventory, (item) => [
+        createRows(privateState.inventory.map((item) => ({ item })), (item) => [
           ...createTransferButton(item),
           item.lockName
-            ? createButton("Use", () => this.#useKey(item))
-            : createActionButton("Use up", () => actions.consume(item)),
+            ? createButton("Use", item.id, () => this.#useKey(item))
+            : createActionButton("Use up", item, () => actions.consume(item)),
         ]),
     );
     const fields = { ...self.fields, ...privateState.fields };

@@ -1,0 +1,7 @@
+# A named guest replaced the unnamed guest of a tab
+
+- **Found by** a model tester in a browser.
+- **Cause.** `?name=` overwrote the stored name.
+- **Fix.** Only a generated name is stored.
+- **Tests.** `tests/reproductions/fixed/named_guest_replaces_unnamed_guest.js`.
+- **Cost.** None.
