@@ -1,5 +1,7 @@
 #include "authority/departure_recorder.h"
 
+#include <algorithm>
+
 #include "authority/key_registrar.h"
 #include "authority/outbox_writer.h"
 #include "protocol/districts.h"
@@ -17,6 +19,8 @@ void DepartureRecorder::seal_group(std::span<const ObjectId> members, ShardId de
     sequences.set_last_sealed_group(sequences.last_sealed_group() + 1);
     group->set_sequence(sequences.last_sealed_group());
   }
+  group->set_is_recovery_account(metadata_.rules_version >= 4 &&
+                                 std::ranges::count(metadata_.recovery_accounts, members[0]) > 0);
   for (const ObjectId id : members) {
     Object root = store_.get(id);
     root.epoch = get_successor(root.epoch);

@@ -54,9 +54,13 @@ void ImportApplier::import_group(const proto::SealedGroup& group) {
     state_.insert_object(from_proto(object));
     result_.changes.push_back({.id = ObjectId{object.id()}});
   }
+  const ObjectId root{group.objects(0).id()};
+  std::vector<ObjectId>& accounts = metadata_.recovery_accounts;
+  if (group.is_recovery_account() && std::ranges::count(accounts, root) == 0) {
+    accounts.insert(accounts.begin(), root);  // The last one takes this shard's goods.
+  }
   GrantAssigner(state_, result_)
-      .assign_imported_group(ObjectId{group.objects(0).id()},
-                             PartitionId{group.destination_partition()});
+      .assign_imported_group(root, PartitionId{group.destination_partition()});
 }
 
 void ImportApplier::import_message(ShardId source, const proto::ForwardedMessage& forwarded) {

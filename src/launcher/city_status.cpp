@@ -28,7 +28,9 @@ void convert_to_city(proto::Status& status, std::uint32_t shard) {
     partition.set_session(convert_id(partition.session()));
     cut_to_district(*partition.mutable_area(), status.definition(), shard);
   }
+  for (auto& replica : *status.mutable_replicas()) replica.set_shard(shard);
   for (auto& event : *status.mutable_events()) {
+    event.set_shard(shard);
     if (event.has_area()) cut_to_district(*event.mutable_area(), status.definition(), shard);
   }
   for (auto& id : *status.mutable_objects()->mutable_sessions()) id = convert_id(id);
@@ -88,11 +90,30 @@ std::optional<ShardAddresses> discover_shards(const std::vector<std::string>& re
   return shards;
 }
 
+std::set<std::string> list_failed_nodes(const CityStatus& statuses) {
+  std::set<std::string> names;
+  for (const auto& status : statuses) {
+    if (status)
+      names.insert(status->failed_node_names().begin(), status->failed_node_names().end());
+  }
+  for (const auto& status : statuses) {
+    if (!status) continue;
+    for (const proto::Status::Node& node : status->nodes()) {
+      if (!node.is_closed()) names.erase(node.node_name());
+    }
+  }
+  return names;
+}
+
 std::optional<proto::Status> merge_statuses(CityStatus statuses) {
   if (statuses.size() == 1) return std::move(statuses.front());
   std::optional<proto::Status> city;
+  google::protobuf::RepeatedPtrField<proto::Status::MergedShard> merged_shards;
   for (std::uint32_t shard = 0; shard < statuses.size(); ++shard) {
+    proto::Status::MergedShard& merged = *merged_shards.Add();
     if (!statuses[shard]) continue;
+    merged.set_term(statuses[shard]->term());
+    merged.set_applied_index(statuses[shard]->applied_index());
     convert_to_city(*statuses[shard], shard);
     if (city) {
       add_status(*city, *statuses[shard]);
@@ -101,6 +122,7 @@ std::optional<proto::Status> merge_statuses(CityStatus statuses) {
     }
   }
   if (city) {
+    city->mutable_merged_shards()->Swap(&merged_shards);
     std::stable_sort(city->mutable_events()->begin(), city->mutable_events()->end(),
                      [](const auto& left, const auto& right) {
                        return left.wall_time_us() < right.wall_time_us();

@@ -38,20 +38,23 @@ export function openOperationDialog(endpoint, title, fixed = {}, initial = {}, {
     .map((parameter) => [parameter, createInput(parameter, initial[parameter.name])]);
   const message = createElement("p.failure", { role: "alert" });
   const submitButton = createElement(dangerousEndpoints.has(endpoint) ? "button.danger" : "button.primary", "Confirm");
+  const cancelButton = createButton("Cancel", () => dialog.close());
   // A retry after a lost answer repeats the key, so it takes effect once.
   let key = generateKey();
 
   async function submitForm(event) {
     event.preventDefault();
-    submitButton.disabled = true;
+    submitButton.disabled = cancelButton.disabled = true; // A sent operation can't be cancelled.
     try {
       const values = Object.fromEntries(fields.map(([parameter, input]) => [parameter.name, readInput(parameter, input)]));
       showOperation(await post(endpoint, { ...fixed, ...values }, key));
     } catch (error) {
       const isUnanswered = !(error instanceof ApiError || error instanceof SyntaxError);
-      message.textContent = isUnanswered ? `No answer (${error.message}). It is safe to confirm again.` : error.message;
+      const isUncertain = isUnanswered || (error.status >= 500 && error.status !== 503);
+      message.textContent = isUncertain ? `No answer (${error.message}), so it may still apply. It is safe to confirm again.` : error.message;
+      if (isUncertain) cancelButton.textContent = "Close";
     }
-    submitButton.disabled = false;
+    submitButton.disabled = cancelButton.disabled = false;
   }
 
   function showOperation({ result, detail, token }) {
@@ -64,6 +67,9 @@ export function openOperationDialog(endpoint, title, fixed = {}, initial = {}, {
       showToast(`${title}: ${result === "OK" ? `done${detailText}` : "pending; the staff log will show its result"}`,
         result === "OK" ? "good" : "warning");
       dialog.close();
+    } else if (result === "UNKNOWN") {
+      message.textContent = `Not known whether it was applied${detailText}`;
+      cancelButton.textContent = "Close";
     } else {
       message.textContent = `Refused${result === "REFUSED" ? "" : ` with ${result}`}${detailText}`;
     }
@@ -78,8 +84,9 @@ export function openOperationDialog(endpoint, title, fixed = {}, initial = {}, {
       .filter(({ kind }) => kind !== "player" && (kind === "item") === (endpoint === "mint"))
       .map(({ name }) => createElement("option", { value: name }))),
     message,
-    createElement("div.buttons", createButton("Cancel", () => dialog.close()), submitButton));
-  const dialog = createElement("dialog", { onclose: () => dialog.remove() }, form);
+    createElement("div.buttons", cancelButton, submitButton));
+  // A browser closes a dialog at the second Escape, even if its `cancel` event is prevented.
+  const dialog = createElement("dialog", { onclose: () => (cancelButton.disabled ? dialog.showModal() : dialog.remove()) }, form);
   document.body.append(dialog);
   dialog.showModal();
 }

@@ -2,7 +2,7 @@
 
 import { Camera } from "./camera.js";
 import { Renderer } from "./renderer.js";
-import { decodeSnapshot, trackObjects } from "./snapshot.js";
+import { decodeSnapshot, listShards, trackObjects } from "./snapshot.js";
 
 export const pollIntervalMs = 250;
 const rateSampleCount = 8;
@@ -13,6 +13,7 @@ export class LiveView {
   camera;
   #renderer;
   #worldVersion;
+  #appliedIndexes = []; // By shard, as of its last answer.
 
   constructor(canvas) {
     this.camera = new Camera(canvas);
@@ -38,10 +39,13 @@ export class LiveView {
     const previous = this.snapshots.at(-1);
     snapshot.tracks = trackObjects(snapshot, previous);
     for (const event of snapshot.status.events) {
-      if (Number(event.index) > Number(previous?.status.applied_index)) {
+      if (Number(event.index) > this.#appliedIndexes[event.shard]) {
         this.#renderer.highlightEvent(event, snapshot.time);
       }
     }
+    listShards(snapshot.status).forEach(({ applied_index }, shard) => {
+      if (Number(applied_index) > 0) this.#appliedIndexes[shard] = Number(applied_index);
+    });
     if (this.snapshots.push(snapshot) > rateSampleCount) this.snapshots.shift();
   }
 

@@ -2,6 +2,7 @@
 
 import { LiveView, pollIntervalMs } from "./live_view.js";
 import { updatePanel } from "./panel.js";
+import { requireEveryShard } from "./snapshot.js";
 
 const notice = document.getElementById("notice");
 const view = new LiveView(document.getElementById("map"));
@@ -16,6 +17,7 @@ async function updateSnapshot() {
   view.addSnapshot(await (await fetchResource("snapshot")).arrayBuffer());
   await view.updateWorld(async () => (await fetchResource("world")).json());
   updatePanel(view.snapshots.at(-1), view.snapshots[0]);
+  requireEveryShard(view.snapshots.at(-1));
 }
 
 async function pollServer() {

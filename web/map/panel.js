@@ -1,7 +1,7 @@
 // The side panel. Text from the cluster enters the page only as text nodes.
 
 import { getSessionColor } from "./colors.js";
-import { formatClockRate, getClockRate, isDilated, isFailure } from "./snapshot.js";
+import { formatClockRate, getClockRate, isDilated, isFailure, listShards } from "./snapshot.js";
 
 const maxEventCount = 30;
 const numberFormat = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
@@ -17,9 +17,10 @@ function countPlayers(partitions) {
   return partitions.reduce((sum, partition) => sum + partition.player_count, 0);
 }
 
-// Counters belong to one replica, so a rate needs two snapshots of the same term.
+// Counters belong to one replica, so a rate needs two snapshots of the same terms.
 function formatRate(counterName, snapshot, baseline) {
-  if (baseline === snapshot || baseline.status.term !== snapshot.status.term) return "–";
+  const formatTerms = ({ status }) => listShards(status).map(({ term }) => term).join();
+  if (baseline === snapshot || formatTerms(baseline) !== formatTerms(snapshot)) return "–";
   const increase = snapshot.status[counterName] - baseline.status[counterName];
   return numberFormat.format((increase * 1000) / (snapshot.time - baseline.time));
 }
@@ -35,10 +36,11 @@ function createTotals(snapshot, baseline) {
 }
 
 function describeReplica(replica, status) {
-  if (replica.is_leader) return ["good", `leader, term ${status.term}`];
+  const shard = listShards(status)[replica.shard];
+  if (replica.is_leader) return ["good", `leader, term ${shard.term}`];
   if (!replica.is_voter) return ["warning", "non-voter"];
   if (!replica.is_verified) return ["warning", "unverified"];
-  const lag = status.applied_index - replica.match_index;
+  const lag = shard.applied_index - replica.match_index;
   return lag > 200 ? ["warning", `${numberFormat.format(lag)} behind`] : ["muted", "follower"];
 }
 

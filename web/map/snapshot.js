@@ -51,6 +51,17 @@ export function trackObjects(snapshot, previous) {
   return tracks;
 }
 
+// Returns the `term` and the `applied_index` of each shard. Both are 0 if its leader did not answer.
+export function listShards(status) {
+  return status.merged_shards.length > 0 ? status.merged_shards : [status];
+}
+
+// Throws if the snapshot lacks a shard.
+export function requireEveryShard({ status }) {
+  const missingShards = status.merged_shards.flatMap(({ term }, shard) => (Number(term) === 0 ? [`shard ${shard}`] : []));
+  if (missingShards.length > 0) throw new Error(`no leader answers for ${missingShards.join(", ")}`);
+}
+
 // Returns the clock rate from 0 to 1, or null before the owner's first report.
 export function getClockRate(partition) {
   return partition.load?.clock_rate_permille ? partition.load.clock_rate_permille / 1000 : null;

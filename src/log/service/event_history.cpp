@@ -16,7 +16,14 @@ using Event = proto::Status::Event;
 using Partition = proto::PartitionMap::Partition;
 
 constexpr std::size_t max_event_count = 256;
+// A machine that has vanished never returns, so its failure is not reported for good.
+constexpr Duration node_failure_lifetime = 10min;
 constexpr Duration slow_machine_check_interval = 250ms;
+
+bool is_failure(const proto::Takeover& takeover) {
+  return takeover.reason() == proto::Takeover::REASON_DISCONNECTED ||
+         takeover.reason() == proto::Takeover::REASON_TIMEOUT;
+}
 
 Event make_event(const std::string& type, const std::string& description) {
   Event event;
@@ -104,6 +111,7 @@ Event make_takeover_event(const proto::Takeover& takeover, const proto::Partitio
 
 void EventHistory::handle_applied(LogIndex index, const proto::Record& record,
                                   const ApplyResult& result, bool is_logged) {
+  track_failed_nodes(record, result);
   state_change_count_ += result.state_change_count;
   if (record.session_record().has_handoff() || record.has_import_entries()) {
     handoff_count_ += result.granted_roots.size();
@@ -123,10 +131,7 @@ void EventHistory::handle_applied(LogIndex index, const proto::Record& record,
         "session", fmt::format("node '{}' opened session {}", record.open_session().node_name(),
                                to_number(result.opened_session))));
   } else if (record.has_takeover()) {
-    const proto::Takeover::Reason reason = record.takeover().reason();
-    if (is_counted && (reason == proto::Takeover::REASON_DISCONNECTED ||
-                       reason == proto::Takeover::REASON_TIMEOUT))
-      ++failover_count_;
+    if (is_counted && is_failure(record.takeover())) ++failover_count_;
     events.push_back(
         make_takeover_event(record.takeover(), previous_map_, result.granted_roots.size()));
   }
@@ -141,6 +146,35 @@ void EventHistory::handle_applied(LogIndex index, const proto::Record& record,
     event.set_wall_time_us(record.wall_time_us());
     events_.push_back(std::move(event));
     if (events_.size() > max_event_count) events_.pop_front();
+  }
+}
+
+void EventHistory::handle_state_replaced() {
+  previous_map_ = authority_.get_metadata().map;
+  copy_node_names();
+}
+
+void EventHistory::copy_node_names() {
+  node_names_.clear();
+  for (const auto& [id, session] : authority_.get_metadata().sessions) {
+    node_names_[id] = session.node_name();
+  }
+}
+
+void EventHistory::track_failed_nodes(const proto::Record& record, const ApplyResult& result) {
+  std::erase_if(failure_times_us_, [&](const auto& failure) {
+    return failure.second < record.wall_time_us() - to_microseconds(node_failure_lifetime);
+  });
+  if (result.verdict != proto::VERDICT_ACCEPTED) return;
+  if (!record.has_takeover() && !record.has_open_session()) return;
+  const auto name = node_names_.find(SessionId{record.takeover().session()});
+  if (name != node_names_.end() && is_failure(record.takeover())) {
+    failure_times_us_[name->second] = record.wall_time_us();
+  }
+  copy_node_names();
+  // A restarted node may open its session before or after the takeover of its former one.
+  for (const auto& [id, session] : authority_.get_metadata().sessions) {
+    if (!session.is_closed()) failure_times_us_.erase(session.node_name());
   }
 }
 
@@ -172,6 +206,7 @@ void EventHistory::describe_events(LogIndex after_index, proto::Status& status) 
   status.set_handoff_count(handoff_count_);
   status.set_failover_count(failover_count_);
   status.set_rejected_batch_count(rejected_batch_count_);
+  for (const auto& [name, time_us] : failure_times_us_) status.add_failed_node_names(name);
   for (const Event& event : events_) {
     if (LogIndex{event.index()} > after_index) *status.add_events() = event;
   }
