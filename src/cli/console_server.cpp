@@ -44,9 +44,9 @@ console::ServerOptions make_server_options(const AdministratorAccess& cluster,
   console::ServerOptions options{console::get_console_directory(directory.get_root()),
                                  arguments.listen_address,
                                  find_certificate(cluster, arguments),
-                                 get_first_shard_addresses(cluster),
                                  arguments.gateway_addresses,
-                                 load_credentials(cluster)};
+                                 load_credentials(cluster),
+                                 [cluster] { return load_credentials(cluster).token_secret; }};
   if (options.listen_address.empty()) options.listen_address = deployment.console_address;
   if (options.listen_address.empty()) options.listen_address = "127.0.0.1:0";
   if (options.certificate.chain_file.empty() && !arguments.allows_plaintext &&

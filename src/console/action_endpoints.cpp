@@ -14,8 +14,6 @@ namespace {
 using nlohmann::json;
 using ActionBuilder = proto::Action (*)(Backend&, const ApiRequest&);
 
-constexpr Duration send_timeout = 10s;
-constexpr Duration result_timeout = 10s;
 constexpr std::int64_t permanent_ban_expiry_us = 7'258'118'400'000'000;  // The year 2200.
 
 std::int64_t submit_action(Backend& backend, const ApiRequest& request,
@@ -33,7 +31,7 @@ std::int64_t submit_action(Backend& backend, const ApiRequest& request,
     throw std::invalid_argument(
         fmt::format("the action has {} bytes; the limit is {}", size, game::max_action_byte_count));
   }
-  return backend.sender.submit_operation(operation, Instant::clock::now() + send_timeout);
+  return backend.sender.submit_operation(operation, request.deadline);
 }
 
 HttpResponse await_result(Backend& backend, const ApiRequest& request, std::int64_t id) {
@@ -42,8 +40,7 @@ HttpResponse await_result(Backend& backend, const ApiRequest& request, std::int6
     throw ApiError(ErrorStatus::reused_key,
                    fmt::format("operation {} has this Idempotency-Key, with other arguments", id));
   }
-  return make_operation_response(
-      backend.operations.wait_for_result(id, Instant::clock::now() + result_timeout));
+  return make_operation_response(backend.operations.wait_for_result(id, request.deadline));
 }
 
 proto::Pose read_pose(const json& arguments) {
@@ -153,7 +150,7 @@ proto::Action build_teleport(Backend& backend, const ApiRequest& request) {
 }
 
 HttpResponse run_return(Backend& backend, const ApiRequest& request) {
-  std::unique_lock lock(backend.return_mutex, send_timeout);
+  std::unique_lock lock(backend.return_mutex, request.deadline);
   if (!lock)
     throw ApiError(ErrorStatus::unavailable, "earlier returns are waiting; nothing was sent");
   const std::int64_t id = submit_action(backend, request, [&](Operation& operation) {

@@ -28,10 +28,10 @@ struct Submission {
 
 class ActionSender::Implementation final : public Process, private ClientObserver {
  public:
-  Implementation(std::vector<std::string> gateway_addresses, std::string token_secret,
-                 OperationLog& log)
+  Implementation(std::vector<std::string> gateway_addresses,
+                 std::function<std::string()> read_token_secret, OperationLog& log)
       : gateway_addresses_(std::move(gateway_addresses)),
-        token_secret_(std::move(token_secret)),
+        read_token_secret_(std::move(read_token_secret)),
         log_(log),
         host_(loop_.add_host()) {
     for (Operation& operation : log_.list_pending()) {
@@ -87,7 +87,13 @@ class ActionSender::Implementation final : public Process, private ClientObserve
     const TokenClaims claims{.account = log_.get_service_account(),
                              .expiry_time = host_.get_wall_time() + token_lifetime,
                              .is_service = true};
-    ClientOptions options{gateway_addresses_, sign_token(claims, token_secret_)};
+    ClientOptions options{gateway_addresses_};
+    try {
+      options.token = sign_token(claims, read_token_secret_());
+    } catch (const std::runtime_error& error) {  // The file may be half written.
+      session_error_ = error.what();
+      return;
+    }
     options.backlog = make_backlog();
     client_.emplace(host_, std::move(options), static_cast<ClientObserver&>(*this));
   }
@@ -194,22 +200,22 @@ class ActionSender::Implementation final : public Process, private ClientObserve
   }
 
   std::vector<std::string> gateway_addresses_;
-  std::string token_secret_;
+  std::function<std::string()> read_token_secret_;
   OperationLog& log_;
   net::EventLoop loop_;
   net::Host& host_;
   std::optional<Client> client_;
   Instant next_login_time_;
   std::string session_error_;
-  std::deque<Submission> submissions_;
+  std::deque<Submission> submissions_;     // By deadline.
   std::deque<Operation> sent_operations_;  // Without an action result; ascending sequences.
   std::shared_future<void> result_;
 };
 
-ActionSender::ActionSender(std::vector<std::string> gateway_addresses, std::string token_secret,
-                           OperationLog& log)
+ActionSender::ActionSender(std::vector<std::string> gateway_addresses,
+                           std::function<std::string()> read_token_secret, OperationLog& log)
     : implementation_(std::make_unique<Implementation>(std::move(gateway_addresses),
-                                                       std::move(token_secret), log)) {}
+                                                       std::move(read_token_secret), log)) {}
 
 ActionSender::~ActionSender() = default;
 
@@ -217,7 +223,10 @@ std::int64_t ActionSender::submit_operation(Operation operation, Instant deadlin
   const auto submission = std::make_shared<Submission>(Submission{std::move(operation), deadline});
   std::future<std::int64_t> id = submission->id.get_future();
   implementation_->loop_.post([sender = implementation_.get(), submission] {
-    sender->submissions_.push_back(std::move(*submission));
+    std::deque<Submission>& queue = sender->submissions_;
+    const auto next =
+        std::ranges::upper_bound(queue, submission->deadline, {}, &Submission::deadline);
+    queue.insert(next, std::move(*submission));
     sender->host_.request_poll();
   });
   while (id.wait_for(100ms) != std::future_status::ready) check_running();

@@ -4,6 +4,7 @@
 // result are the client's backlog, and the character's owner drops a sequence that it has applied.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "console/operation_log.h"
@@ -13,8 +14,8 @@ namespace nimbara::console {
 // Runs on a thread of its own, and logs in when the first action needs it. Thread-safe.
 class ActionSender {
  public:
-  ActionSender(std::vector<std::string> gateway_addresses, std::string token_secret,
-               OperationLog& log);
+  ActionSender(std::vector<std::string> gateway_addresses,
+               std::function<std::string()> read_token_secret, OperationLog& log);
   ~ActionSender();
 
   // Saves and sends `operation`, and returns its id; or returns the id of the operation that has

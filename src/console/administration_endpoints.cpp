@@ -114,8 +114,9 @@ json describe_history(const history::HistoryService& service, json& problems) {
     description["shards"].push_back({{"shard", index}, {"recorded_until", time}});
     // An idle shard has no new records, and is not behind.
     if (index < status.shards.size() &&
-        to_number(status.shards[index].replica_index) >
-            to_number(shard.log_index) + max_replica_lag_entry_count &&
+        (status.is_stalled || !status.shards[index].is_reachable ||
+         to_number(status.shards[index].replica_index) >
+             to_number(shard.log_index) + max_replica_lag_entry_count) &&
         shard.time_us < history::to_time_us(WallTime::clock::now() - max_history_age)) {
       problems.push_back(fmt::format("the history of shard {} ends at {}", index, time));
     }
@@ -132,11 +133,15 @@ json describe_history(const history::HistoryService& service, json& problems) {
 
 HttpResponse report_status(Backend& backend, const ApiRequest& /*request*/) {
   auto probe = std::async(std::launch::async, probe_gateways, backend.gateway_addresses,
-                          backend.token_secret);
+                          backend.read_token_secret());
   json problems = json::array();
   json shards = json::array();
-  for (const std::optional<proto::Status>& status : backend.administrator.fetch_statuses()) {
+  const CityStatus statuses = backend.administrator.fetch_statuses();
+  for (const std::optional<proto::Status>& status : statuses) {
     shards.push_back(describe_shard(shards.size(), status, problems));
+  }
+  for (const std::string& name : list_failed_nodes(statuses)) {
+    problems.push_back(fmt::format("node {} has failed, and has not returned", name));
   }
   const json history = describe_history(backend.history, problems);
   const json gateways = describe_gateways(probe.get(), problems);
@@ -169,7 +174,7 @@ HttpResponse issue_token(Backend& backend, const ApiRequest& request) {
   const std::chrono::seconds lifetime{arguments["lifetime_s"].get<std::int64_t>()};
   const std::string token =
       sign_token({arguments["account"], WallTime::clock::now() + lifetime, arguments["privileged"]},
-                 backend.token_secret);
+                 backend.read_token_secret());
   Operation operation = request.make_operation();
   operation.result = success_result;
   json body =

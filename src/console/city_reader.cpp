@@ -17,8 +17,21 @@ namespace nimbara::console {
 namespace {
 
 using nlohmann::json;
+using ShardStatus = history::ServiceStatus::Shard;
 
 constexpr std::uint64_t max_lag_entry_count = 1'000;
+
+void require_reachable_shard(const history::ServiceStatus& status, std::size_t shard) {
+  if (status.shards[shard].is_reachable) return;
+  throw ApiError(ErrorStatus::unavailable, fmt::format("shard {} has no reachable leader", shard));
+}
+
+void require_caught_up(const ShardStatus& shard, LogIndex index) {
+  if (shard.is_before_start(index) ||
+      to_number(shard.replica_index) > to_number(index) + max_lag_entry_count) {
+    throw ApiError(ErrorStatus::unavailable, "the console has not caught up with the log");
+  }
+}
 
 json convert_pose(const proto::Pose& pose) {
   const auto round_meters = [](std::int32_t quanta) {
@@ -58,21 +71,34 @@ json describe_character(const proto::Object& character) {
 
 ObjectId CityReader::find_key_owner(const std::string& key) const {
   ObjectId owner{};
-  service_->read_state([&](const history::CityState& state) {
+  service_->read_present_state([&](const history::CityState& state) {
     if (!state.get_shards().empty()) owner = state.get_shards()[0].authority.find_key_owner(key);
   });
   return owner;
 }
 
 void CityReader::require_current_state() const {
-  const std::vector<history::ServiceStatus::Shard> shards = service_->get_status().shards;
-  const auto is_behind = [](const history::ServiceStatus::Shard& shard) {
-    return shard.is_starting() ||
-           to_number(shard.replica_index) > to_number(shard.applied_index) + max_lag_entry_count;
-  };
-  if (shards.empty() || std::ranges::any_of(shards, is_behind)) {
-    throw ApiError(ErrorStatus::unavailable, "the console has not caught up with the log");
+  const history::ServiceStatus status = service_->get_status();
+  require_reachable_city();
+  for (const ShardStatus& shard : status.shards) require_caught_up(shard, shard.applied_index);
+  if (status.is_stalled) {
+    throw ApiError(ErrorStatus::unavailable, "the history waits for a shard that does not answer");
   }
+}
+
+void CityReader::require_reachable_city() const {
+  const history::ServiceStatus status = service_->get_status();
+  if (std::ranges::none_of(status.shards, &ShardStatus::is_reachable)) {
+    require_reachable_shard(status, 0);
+  }
+}
+
+void CityReader::require_current_shard(ShardId shard) const {
+  history::ServiceStatus status = service_->get_status();
+  const std::size_t index = to_number(shard);
+  if (index >= status.shards.size()) status.shards.resize(index + 1);  // It has no link yet.
+  require_reachable_shard(status, index);
+  require_caught_up(status.shards[index], status.shards[index].present_index);
 }
 
 ObjectId CityReader::find_account(const std::string& account) const {
@@ -81,7 +107,7 @@ ObjectId CityReader::find_account(const std::string& account) const {
 
 ObjectId CityReader::resolve_account(const std::string& account) const {
   if (const ObjectId id = find_account(account); id != ObjectId{}) return id;
-  require_current_state();
+  require_current_shard({});
   // The state may have caught up since the first lookup.
   if (const ObjectId id = find_account(account); id != ObjectId{}) return id;
   throw ApiError(ErrorStatus::not_found, fmt::format("no account is named \"{}\"", account));
@@ -98,23 +124,33 @@ ObjectId CityReader::resolve_object(const std::string& text) const {
     return service_->get_reader().resolve_object(text);
   };
   if (const auto id = find_id()) return *id;
-  require_current_state();
+  require_current_shard({});
   if (const auto id = find_id()) return *id;
   throw ApiError(ErrorStatus::not_found,
                  fmt::format("\"{}\" is not an account, a unique key or an id", text));
 }
 
 history::ObjectState CityReader::get_object(const std::string& text) const {
-  require_current_state();
+  // The object is read after the check of its shard, which may have caught up just then.
+  if (const auto located = service_->find_object(resolve_object(text))) {
+    require_current_shard(located->shard);
+    auto state = service_->find_object(resolve_object(text));
+    if (state && state->shard == located->shard && state->object.data().borrower() == 0) {
+      return std::move(*state);
+    }
+  }
+  const std::size_t shard_count = service_->get_status().shards.size();
+  for (std::uint32_t shard = 0; shard < shard_count; ++shard) require_current_shard(ShardId{shard});
   const ObjectId id = resolve_object(text);
   if (auto state = service_->find_object(id)) return std::move(*state);
+  require_current_state();  // A PresentState may lack an object that crosses a border.
   throw ApiError(ErrorStatus::not_found,
                  fmt::format("object {} does not exist, or is in a message", to_number(id)));
 }
 
 proto::WorldDefinition CityReader::get_definition() const {
   proto::WorldDefinition definition;
-  service_->read_state([&](const history::CityState& state) {
+  service_->read_present_state([&](const history::CityState& state) {
     if (const auto* current = state.find_definition()) definition = *current;
   });
   if (!definition.has_bounds()) {
@@ -123,16 +159,30 @@ proto::WorldDefinition CityReader::get_definition() const {
   return definition;
 }
 
+std::vector<std::vector<std::string>> CityReader::list_replica_addresses() const {
+  const std::size_t shard_count = std::max(get_definition().districts_size(), 1);
+  std::vector<std::vector<std::string>> addresses;
+  for (ShardStatus& shard : service_->get_status().shards) {
+    addresses.push_back(std::move(shard.replica_addresses));
+  }
+  if (addresses.size() < shard_count) {
+    throw ApiError(ErrorStatus::unavailable, "the console is starting");
+  }
+  return addresses;
+}
+
 std::vector<Object> CityReader::select_objects(
     const std::function<bool(const Object&)>& is_selected) const {
-  require_current_state();
+  for (const ShardStatus& shard : service_->get_status().shards) {
+    if (shard.is_reachable) require_caught_up(shard, shard.present_index);
+  }
   std::vector<Object> objects;
   const auto consider_object = [&](const Object& object) {
     if (object.layers != 0 && object.id != ObjectId{} && is_selected(object)) {
       objects.push_back(object);
     }
   };
-  service_->read_state([&](const history::CityState& state) {
+  service_->read_present_state([&](const history::CityState& state) {
     for (const history::CityState::Shard& shard : state.get_shards()) {
       std::ranges::for_each(shard.authority.get_store().get_elements(), consider_object);
     }
@@ -140,6 +190,11 @@ std::vector<Object> CityReader::select_objects(
       for (const proto::Object& object : group->objects()) consider_object(from_proto(object));
     }
   });
+  // In a PresentState, an unreachable shard may still have a root that has left it.
+  std::ranges::sort(objects, [](const Object& left, const Object& right) {
+    return std::pair(left.id, right.epoch) < std::pair(right.id, left.epoch);
+  });
+  objects.erase(std::ranges::unique(objects, {}, &Object::id).begin(), objects.end());
   return objects;
 }
 

@@ -20,13 +20,20 @@ class CityReader {
   [[nodiscard]] ObjectId resolve_object(const std::string& text) const;
   [[nodiscard]] history::ObjectState get_object(const std::string& text) const;
   [[nodiscard]] proto::WorldDefinition get_definition() const;
+  // By shard, with former members.
+  [[nodiscard]] std::vector<std::vector<std::string>> list_replica_addresses() const;
+  // Of an unreachable shard, it lists the last known ones.
   [[nodiscard]] std::vector<Object> list_online_players() const;
   // Returns the visible roots within `radius_m` of `center`.
   [[nodiscard]] std::vector<Object> list_nearby_objects(const Pose& center, double radius_m) const;
-  // While the copy is behind, its objects are outdated, and an absent one may exist.
+  // Requires that the history has caught up in every shard.
   void require_current_state() const;
+  // Requires that the leader of some shard answers.
+  void require_reachable_city() const;
 
  private:
+  // While the copy of a shard is behind, its objects are outdated, and an absent one may exist.
+  void require_current_shard(ShardId shard) const;
   [[nodiscard]] ObjectId find_key_owner(const std::string& key) const;
   [[nodiscard]] std::vector<Object> select_objects(
       const std::function<bool(const Object&)>& is_selected) const;

@@ -15,7 +15,7 @@ struct Backend {
   LogAdministrator& administrator;
   OperationLog& operations;
   ActionSender& sender;
-  std::string token_secret;
+  std::function<std::string()> read_token_secret;
   std::vector<std::string> gateway_addresses;
   std::timed_mutex return_mutex;  // Held from the plan of a return until its operation is saved.
 };
@@ -28,6 +28,7 @@ struct ApiRequest {
   std::string command;
   nlohmann::json arguments;  // Checked, with the defaults.
   std::optional<std::string> idempotency_key;
+  Instant deadline;  // Of all waits of an action together.
 };
 
 struct Endpoint {

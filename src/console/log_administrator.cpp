@@ -14,29 +14,14 @@ constexpr Duration request_timeout = 5s;
 
 }  // namespace
 
-LogAdministrator::LogAdministrator(std::vector<std::string> first_shard_addresses,
-                                   net::Credentials credentials, const CityReader& city)
-    : first_shard_addresses_(std::move(first_shard_addresses)),
-      credentials_(std::move(credentials)),
-      city_(&city),
-      map_site_([this] {
+LogAdministrator::LogAdministrator(net::Credentials credentials, const CityReader& city)
+    : credentials_(std::move(credentials)), city_(&city), map_site_([this] {
         return merge_statuses(send_status_request(map_connection_, /*includes_objects=*/true));
       }) {}
 
-ShardAddresses LogAdministrator::list_shard_addresses() const {
-  ShardAddresses shards;
-  const proto::WorldDefinition definition = city_->get_definition();
-  for (const proto::District& district : definition.districts()) {
-    shards.emplace_back(district.replica_addresses().begin(), district.replica_addresses().end());
-  }
-  if (shards.empty()) shards.emplace_back();
-  shards.front() = first_shard_addresses_;
-  return shards;
-}
-
 CityStatus LogAdministrator::send_status_request(Connection& connection,
                                                  bool includes_objects) const {
-  ShardAddresses addresses = list_shard_addresses();
+  ShardAddresses addresses = city_->list_replica_addresses();
   if (!connection.client || addresses != connection.addresses) {
     connection.addresses = std::move(addresses);
     connection.client.emplace(connection.addresses, credentials_);
@@ -68,7 +53,7 @@ HttpResponse LogAdministrator::fetch_map_snapshot() {
 
 std::optional<proto::DrainNode> LogAdministrator::drain_node(const std::string& node_name) const {
   bool has_every_answer = true;
-  for (std::uint32_t shard = 0; const auto& addresses : list_shard_addresses()) {
+  for (std::uint32_t shard = 0; const auto& addresses : city_->list_replica_addresses()) {
     auto reply = StatusClient(addresses, credentials_, ShardId{shard++})
                      .drain_node(node_name, request_timeout);
     if (reply && !reply->node_name().empty()) return reply;
@@ -83,7 +68,7 @@ void LogAdministrator::register_account(const std::string& account) const {
   if (city_->find_account(account) == ObjectId{}) {
     proto::Record record;
     record.mutable_claim_key()->set_key(make_account_key(account));
-    std::ignore = StatusClient(first_shard_addresses_, credentials_, ShardId{})
+    std::ignore = StatusClient(city_->list_replica_addresses().front(), credentials_, ShardId{})
                       .propose(record, request_timeout);
   }
   while (city_->find_account(account) == ObjectId{}) {

@@ -12,8 +12,7 @@ namespace nimbara::console {
 // Thread-safe. Answers are shared among requests for a short time.
 class LogAdministrator {
  public:
-  LogAdministrator(std::vector<std::string> first_shard_addresses, net::Credentials credentials,
-                   const CityReader& city);
+  LogAdministrator(net::Credentials credentials, const CityReader& city);
 
   [[nodiscard]] CityStatus fetch_statuses();
   [[nodiscard]] HttpResponse fetch_map_snapshot();
@@ -31,10 +30,8 @@ class LogAdministrator {
     std::optional<CityStatusClient> client;
   };
 
-  [[nodiscard]] ShardAddresses list_shard_addresses() const;
   [[nodiscard]] CityStatus send_status_request(Connection& connection, bool includes_objects) const;
 
-  std::vector<std::string> first_shard_addresses_;
   net::Credentials credentials_;
   const CityReader* city_;
   Connection status_connection_;  // Its mutex also guards the next two.

@@ -57,6 +57,7 @@ bool OutcomeReader::has_recorded_end_indexes() const {
 
 // The operations are listed again after the entries are read, so each outcome finds its operation.
 void OutcomeReader::read_outcomes() {
+  const std::vector<history::Entry> unrecorded_outcomes = service_->take_unrecorded_outcomes();
   const std::vector<Operation> pending = log_->list_pending();
   const auto is_command = [](const Operation& operation) { return operation.action.has_staff(); };
   const auto first_command = std::ranges::find_if(pending, is_command);
@@ -66,6 +67,21 @@ void OutcomeReader::read_outcomes() {
   const nlohmann::json actor_json{{"object", std::to_string(to_number(actor))}};
 
   std::map<std::uint64_t, std::int64_t> codes;  // By action sequence.
+  // Returns whether `entry` is older than every pending command's outcome.
+  const auto read_entry = [&](const history::Entry& entry) {
+    if (entry.name != "staff_outcome" && entry.name != "staff_action") return false;
+    // A script can emit an event of the same name, with any payload.
+    nlohmann::json payload = nlohmann::json::parse(entry.payload, nullptr, false);
+    if (!payload.is_object() || payload["actor"] != actor_json ||
+        !payload["action_sequence"].is_number() || !payload["result"].is_number()) {
+      return false;
+    }
+    const std::uint64_t sequence = payload["action_sequence"];
+    if (entry.name == "staff_action") return sequence <= first_command->action_sequence;
+    codes[sequence] = payload["result"];
+    return false;
+  };
+  std::ranges::for_each(unrecorded_outcomes, read_entry);
   std::uint64_t newest_sequence = read_sequence_;
   history::ObjectQuery query{.object = actor};
   for (bool has_more = true; has_more;) {
@@ -74,19 +90,7 @@ void OutcomeReader::read_outcomes() {
     for (const history::Entry& entry : entries) {
       newest_sequence = std::max(newest_sequence, entry.sequence);
       query.before_sequence = std::min(query.before_sequence, entry.sequence);
-      if (entry.name != "staff_outcome" && entry.name != "staff_action") continue;
-      // A script can emit an event of the same name, with any payload.
-      nlohmann::json payload = nlohmann::json::parse(entry.payload, nullptr, false);
-      if (!payload.is_object() || payload["actor"] != actor_json ||
-          !payload["action_sequence"].is_number() || !payload["result"].is_number()) {
-        continue;
-      }
-      const std::uint64_t sequence = payload["action_sequence"];
-      if (entry.name == "staff_outcome") {
-        codes[sequence] = payload["result"];
-      } else if (sequence <= first_command->action_sequence) {
-        has_more = false;
-      }
+      if (read_entry(entry)) has_more = false;
     }
   }
   read_sequence_ = newest_sequence;

@@ -18,6 +18,7 @@ using nlohmann::json;
 
 constexpr std::string_view api_prefix = "/api/";
 constexpr std::size_t worker_count = 4 * max_concurrent_request_count;
+constexpr Duration request_timeout = 10s;
 constexpr std::size_t max_idempotency_key_byte_count = 256;
 
 const Endpoint& find_endpoint(const HttpRequest& request, const Member& member) {
@@ -75,15 +76,15 @@ class Server::Implementation {
         members_(directory_),
         operations_(directory_),
         city_(history),
-        administrator_(options.replica_addresses, options.credentials, city_),
-        sender_(options.gateway_addresses, options.credentials.token_secret, operations_),
+        administrator_(options.credentials, city_),
+        sender_(options.gateway_addresses, options.read_token_secret, operations_),
         outcomes_(history, operations_),
         backend_{history,
                  city_,
                  administrator_,
                  operations_,
                  sender_,
-                 options.credentials.token_secret,
+                 options.read_token_secret,
                  options.gateway_addresses},
         server_(options.listen_address,
                 [this](const HttpRequest& request) { return route_request(request); },
@@ -114,12 +115,13 @@ class Server::Implementation {
 
   [[nodiscard]] HttpResponse serve_api(const HttpRequest& request) {
     try {
+      const Instant deadline = Instant::clock::now() + request_timeout;
       const Member member = authenticate_request(request);
       const auto admission = limiter_.admit_request(member.name, Instant::clock::now());
       const Endpoint& endpoint = find_endpoint(request, member);
       return endpoint.handle_request(backend_,
                                      {member, endpoint.name, read_arguments(request, endpoint),
-                                      read_idempotency_key(request, endpoint)});
+                                      read_idempotency_key(request, endpoint), deadline});
     } catch (const ApiError& error) {
       return make_error_response(error.get_status_code(), error);
     } catch (const std::invalid_argument& error) {

@@ -11,12 +11,13 @@
 namespace nimbara::console {
 
 struct ServerOptions {
-  std::filesystem::path directory;             // See console/database.h.
-  std::string listen_address;                  // "HOST:PORT"
-  net::ServerCertificate certificate;          // Empty for plain HTTP.
-  std::vector<std::string> replica_addresses;  // Of shard 0.
+  std::filesystem::path directory;     // See console/database.h.
+  std::string listen_address;          // "HOST:PORT"
+  net::ServerCertificate certificate;  // Empty for plain HTTP.
   std::vector<std::string> gateway_addresses;
   net::Credentials credentials;  // An administrator's.
+  // Called for each token, since a rotation replaces the secret of `credentials`.
+  std::function<std::string()> read_token_secret;
 };
 
 class Server {

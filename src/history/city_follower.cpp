@@ -11,6 +11,7 @@ namespace {
 constexpr Duration proposal_retry_interval = 2s;
 constexpr std::size_t max_poll_byte_count = std::size_t{256} << 10U;
 constexpr Duration leader_request_interval = 1s;
+constexpr int stall_request_count = 2;
 
 using LeaderStart = std::pair<LogIndex, std::int64_t>;
 
@@ -29,6 +30,13 @@ CityFollower::CityFollower(Environment& environment,
                            LogConsumer& consumer, StreamStart start)
     : environment_(environment), state_(state), consumer_(consumer), start_(start) {
   add_link(replica_addresses);
+}
+
+void CityFollower::close_connections() {
+  for (ShardLink& link : links_) {
+    link.stream.close_connection();
+    link.leader.close();
+  }
 }
 
 void CityFollower::handle_connect(ConnectionId connection, const PeerIdentity& peer) {
@@ -53,7 +61,7 @@ void CityFollower::handle_message(ConnectionId connection, std::string_view byte
     }
     if (proto::StreamReply reply;
         message && message->has_stream_reply() && reply.ParseFromString(message->stream_reply())) {
-      link.stream.handle_leader_index(LogIndex{reply.applied_index()});
+      handle_leader_reply(link, reply);
     }
     return;
   }
@@ -94,6 +102,21 @@ LogIndex CityFollower::get_replica_index(ShardId shard) const {
 
 LogIndex CityFollower::get_initial_replica_index(ShardId shard) const {
   return links_.at(to_number(shard)).stream.get_initial_replica_index();
+}
+
+const std::vector<std::string>& CityFollower::get_replica_addresses(ShardId shard) const {
+  return links_.at(to_number(shard)).stream.get_addresses();
+}
+
+Duration CityFollower::get_leader_silence(ShardId shard) const {
+  return std::max(links_.at(to_number(shard)).unanswered_request_count - 1, 0) *
+         leader_request_interval;
+}
+
+bool CityFollower::is_stalled() const {
+  const auto is_long = [](int request_count) { return request_count >= stall_request_count; };
+  return std::ranges::any_of(links_, is_long, &ShardLink::blocked_request_count) &&
+         std::ranges::any_of(links_, is_long, &ShardLink::unanswered_request_count);
 }
 
 void CityFollower::move_cursor(ShardId shard, const std::string& reader, LogIndex index) {
@@ -143,7 +166,26 @@ void CityFollower::request_leader_indexes() {
   request.set_first_index(std::numeric_limits<std::uint64_t>::max());
   proto::ToReplica message;
   message.set_stream_request(request.SerializeAsString());
-  for (ShardLink& link : links_) link.leader.send(message);
+  for (ShardId shard{}; ShardLink & link : links_) {
+    link.leader.send(message);
+    ++link.unanswered_request_count;
+    if (link.next_record && !state_.has_dependencies_applied(shard, *link.next_record)) {
+      ++link.blocked_request_count;
+    }
+    shard = get_successor(shard);
+  }
+}
+
+// The state's own definition may be so old that every replica of a shard has moved since.
+void CityFollower::handle_leader_reply(ShardLink& link, const proto::StreamReply& reply) {
+  link.unanswered_request_count = 0;
+  link.stream.handle_leader_index(LogIndex{reply.applied_index()});
+  for (int shard = 0; shard < reply.shard_addresses_size() && shard < std::ssize(links_); ++shard) {
+    for (const std::string& address : reply.shard_addresses(shard).replica_addresses()) {
+      links_[shard].stream.add_address(address);
+      if (!links_[shard].leader.has_leader()) links_[shard].leader.add_address(address);
+    }
+  }
 }
 
 void CityFollower::check_leader_starts() {
@@ -169,7 +211,7 @@ std::optional<ShardId> CityFollower::select_next_shard() {
     if (element->is_state) return shard;
     if (!link.next_record) parse_record(element->bytes, link.next_record.emplace());
     if ((!next_shard || link.next_record->wall_time_us() < earliest_time_us) &&
-        state_.has_dependencies_applied(shard, *link.next_record)) {
+        (!is_order_causal_ || state_.has_dependencies_applied(shard, *link.next_record))) {
       next_shard = shard;
       earliest_time_us = link.next_record->wall_time_us();
     }
@@ -191,6 +233,7 @@ bool CityFollower::consume_elements() {
     }
     byte_count += sizeof element + element.bytes.size();
     link.next_record.reset();
+    link.blocked_request_count = 0;
     link.stream.drop_next_element();
   }
   return true;

@@ -29,6 +29,11 @@ class CityFollower {
   CityFollower(Environment& environment, const std::vector<std::string>& replica_addresses,
                CityState& state, LogConsumer& consumer, StreamStart start);
 
+  // Passes each shard's elements on without waiting for those of other shards.
+  void ignore_causal_order() { is_order_causal_ = false; }
+  // Call it before the follower is discarded in a process that continues.
+  void close_connections();
+
   void handle_connect(ConnectionId connection, const PeerIdentity& peer);
   void handle_message(ConnectionId connection, std::string_view bytes);
   void handle_disconnect(ConnectionId connection);
@@ -38,6 +43,12 @@ class CityFollower {
   [[nodiscard]] std::size_t get_shard_count() const { return links_.size(); }
   [[nodiscard]] LogIndex get_replica_index(ShardId shard) const;
   [[nodiscard]] LogIndex get_initial_replica_index(ShardId shard) const;
+  // Includes the present members, if any shard's leader has answered.
+  [[nodiscard]] const std::vector<std::string>& get_replica_addresses(ShardId shard) const;
+  // For how long the shard's leader has not answered. A pause of this process does not count.
+  [[nodiscard]] Duration get_leader_silence(ShardId shard) const;
+  // Returns whether a record has awaited another shard's for a while, and some leader is silent.
+  [[nodiscard]] bool is_stalled() const;
   // Proposes a LogCursor until it is saved, in place of an earlier one that is not saved yet.
   void move_cursor(ShardId shard, const std::string& reader, LogIndex index);
   // Returns the index of the record of the latest move_cursor, once it is saved. It follows every
@@ -52,11 +63,14 @@ class CityFollower {
     proto::ToReplica cursor_proposal;
     std::optional<LogIndex> cursor_record_index;
     Instant proposal_time = Instant::max();
+    int unanswered_request_count = 0;  // Of request_leader_indexes.
+    int blocked_request_count = 0;     // Its calls during which next_record lacked a dependency.
   };
 
   void add_link(const std::vector<std::string>& replica_addresses);
   void handle_proposal_reply(ShardLink& link, const proto::ProposalReply& reply);
   void request_leader_indexes();
+  void handle_leader_reply(ShardLink& link, const proto::StreamReply& reply);
   // Throws if a replica has another log than the one from which the state was computed.
   void check_leader_starts();
   [[nodiscard]] std::optional<ShardId> select_next_shard();
@@ -67,6 +81,7 @@ class CityFollower {
   CityState& state_;
   LogConsumer& consumer_;
   StreamStart start_;
+  bool is_order_causal_ = true;
   std::deque<ShardLink> links_;
   Instant next_leader_request_time_;
 };

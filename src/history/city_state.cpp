@@ -31,6 +31,19 @@ const proto::WorldDefinition* CityState::find_definition() const {
   return definition;
 }
 
+std::optional<ShardId> CityState::locate_object(ObjectId id) const {
+  std::optional<ShardId> location;
+  Epoch latest_epoch{};
+  for (std::uint32_t shard = 0; shard < shards_.size(); ++shard) {
+    const ObjectStore& store = shards_[shard].authority.get_store();
+    const Object* object = store.find(id);
+    if (object == nullptr || (location && store.get_root(*object).epoch <= latest_epoch)) continue;
+    location = ShardId{shard};
+    latest_epoch = store.get_root(*object).epoch;
+  }
+  return location;
+}
+
 std::vector<const proto::SealedGroup*> CityState::list_groups_in_transit() const {
   std::vector<const proto::SealedGroup*> groups;
   for (std::uint32_t shard = 0; shard < shards_.size(); ++shard) {

@@ -29,6 +29,9 @@ class CityState {
   // Returns shard 0's definition, or null before its first element.
   [[nodiscard]] const proto::WorldDefinition* find_definition() const;
 
+  // Returns the shard whose store has the object. If the state is no consistent cut, and several
+  // have it, that is the one where its root has the highest epoch.
+  [[nodiscard]] std::optional<ShardId> locate_object(ObjectId id) const;
   // Returns the groups that are sealed and not yet imported, so that no store has their objects.
   [[nodiscard]] std::vector<const proto::SealedGroup*> list_groups_in_transit() const;
   // Visits each message that awaits its target once, also between two shards.

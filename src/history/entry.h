@@ -64,7 +64,8 @@ struct Entry {
   std::vector<ObjectId>
       related_ids;          // Objects other than the parties whose history lists this entry.
   bool is_deposit = false;  // The item goes from a player to a stash or trunk.
-  bool is_caused_by_player = false;  // The actor is a character, and no service.
+  // The player whose action began the chain of messages, or else an actor that is one; or 0.
+  ObjectId causing_player{};
 };
 
 // The transfer that a staff return undoes.

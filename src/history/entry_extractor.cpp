@@ -15,6 +15,8 @@ using Operation = proto::Operation;
 // never dropped, so they get less.
 constexpr std::size_t max_transfer_argument_byte_count = 256;
 constexpr std::size_t max_event_argument_byte_count = 1'024;
+// No transaction consumes an undeliverable message without goods.
+constexpr std::size_t max_tracked_message_count = std::size_t{1} << 20U;
 
 Location make_location(InstanceId instance, Vector3 position) {
   return {instance, to_meters(position.x), to_meters(position.y), to_meters(position.z)};
@@ -270,13 +272,12 @@ std::vector<Entry> EntryExtractor::take_entries(const proto::Batch& batch,
       entry.ordinal = event_count++;
       locate_entry(store, ObjectId{transaction.actor()}, entry);
     }
-    if (entries.size() == first_index) continue;
-    const bool is_caused_by_player = is_player(store, ObjectId{transaction.actor()});
+    const ObjectId causing_player = track_causing_player(transaction, store);
     std::array<std::optional<std::string>, 2> arguments;  // Of the events, and of the transfers.
     for (Entry& entry : std::span(entries).subspan(first_index)) {
       entry.actor.id = ObjectId{transaction.actor()};
       entry.action = transaction.action();
-      entry.is_caused_by_player = is_caused_by_player;
+      entry.causing_player = causing_player;
       std::optional<std::string>& text = arguments.at(entry.is_transfer ? 1 : 0);
       if (!text) {
         text = convert_action(transaction.arguments(), entry.is_transfer
@@ -288,6 +289,26 @@ std::vector<Entry> EntryExtractor::take_entries(const proto::Batch& batch,
   }
   drop_entries();
   return entries;
+}
+
+ObjectId EntryExtractor::track_causing_player(const proto::Transaction& transaction,
+                                              const ObjectStore& store) {
+  if (causing_players_.size() > max_tracked_message_count) causing_players_.clear();
+  const ObjectId actor{transaction.actor()};
+  ObjectId player = is_player(store, actor) ? actor : ObjectId{};
+  for (const Operation& operation : transaction.operations()) {
+    if (!operation.has_consume_message()) continue;
+    const auto cause = causing_players_.find(MessageId{operation.consume_message().id()});
+    if (cause == causing_players_.end()) continue;
+    player = cause->second;
+    if (!operation.consume_message().is_refused()) causing_players_.erase(cause);
+  }
+  for (const Operation& operation : transaction.operations()) {
+    if (player != ObjectId{} && operation.has_send_message()) {
+      causing_players_[MessageId{operation.send_message().id()}] = player;
+    }
+  }
+  return player;
 }
 
 void EntryExtractor::drop_entries() {

@@ -46,8 +46,7 @@ void EventBudget::mark_event_dropped(const Entry& event) {
 }
 
 std::int64_t EventBudget::charge_source(const Entry& entry, std::size_t byte_count) {
-  charge_source_.bind(entry.is_caused_by_player ? entry.actor.id : ObjectId{}, entry.name,
-                      byte_count);
+  charge_source_.bind(entry.causing_player, entry.name, byte_count);
   std::int64_t source = 0;
   while (charge_source_.step()) source = charge_source_.get_integer(0);
   total_byte_count_ += static_cast<std::int64_t>(byte_count);

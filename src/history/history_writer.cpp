@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "core/containers.h"
+#include "history/container_search.h"
 #include "history/entry_rows.h"
 #include "history/schema.h"
 
@@ -82,6 +83,10 @@ void HistoryWriter::add_entry(const Entry& entry) {
   }
   for (const Deposit& deposit : deposits) add_participant(deposit.depositor.id);
   if (entry.is_transfer) ids.clear();  // Its parties list it for good.
+  if (entry.is_transfer && entry.related_ids.size() > max_listed_content_count) {
+    insert_participant_.run(unlisted_contents_marker, sequence, entry.time_us);
+    return;
+  }
   std::ranges::for_each(entry.related_ids, add_participant);
   budget_.charge_entry(entry, sequence, ids);
 }

@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 #include <span>
 
+#include "history/container_search.h"
 #include "history/entry_rows.h"
 #include "history/schema.h"
 
@@ -96,9 +97,10 @@ std::vector<Entry> HistoryReader::read_object_history(const ObjectQuery& query) 
       "SELECT sequence FROM participants WHERE object = ? AND sequence < ? AND time_us >= ? "
       "ORDER BY sequence DESC LIMIT ?");
   rows.bind(query.object, query.before_sequence, query.since_us, query.limit);
-  std::vector<std::uint64_t> sequences;
-  while (rows.step()) sequences.push_back(rows.get_integer<std::uint64_t>(0));
-  std::ranges::reverse(sequences);
+  std::set<std::uint64_t> page;
+  while (rows.step()) page.insert(rows.get_integer<std::uint64_t>(0));
+  add_container_transfers(database, query, page);
+  const std::vector<std::uint64_t> sequences(page.begin(), page.end());
 
   const std::size_t part_size =
       std::max(min_part_entry_count, sequences.size() / max_part_count + 1);

@@ -1,9 +1,12 @@
 #include "history/service.h"
 
+#include <spdlog/spdlog.h>
+
 #include <future>
 
 #include "history/follower_process.h"
 #include "history/indexer.h"
+#include "history/present_state.h"
 #include "history/time_text.h"
 #include "monitoring/metrics_server.h"
 #include "storage/posix_file_system.h"
@@ -14,6 +17,8 @@ namespace {
 constexpr Duration commit_interval = 250ms;
 constexpr Duration idle_commit_interval = 1s;  // When only the cursors have moved.
 constexpr Duration shutdown_delay = 300ms;     // Reads the last records of a city that is stopping.
+constexpr Duration max_leader_silence = 10s;
+constexpr std::uint64_t caught_up_entry_count = 256;  // The two followers poll at other times.
 
 CityState& load_state(Indexer& indexer, CityState& state) {
   indexer.load_checkpoints();
@@ -87,14 +92,24 @@ class HistoryService::Implementation final : public FollowerProcess {
     result_.wait();
   }
 
+  // A follower ignores the connections of the other.
+  void handle_connect(ConnectionId connection, const PeerIdentity& peer) override {
+    FollowerProcess::handle_connect(connection, peer);
+    if (present_) present_->get_follower().handle_connect(connection, peer);
+  }
   void handle_message(ConnectionId connection, std::string_view bytes) override {
     const std::lock_guard lock(mutex_);
     FollowerProcess::handle_message(connection, bytes);
+    if (present_) present_->get_follower().handle_message(connection, bytes);
+  }
+  void handle_disconnect(ConnectionId connection) override {
+    FollowerProcess::handle_disconnect(connection);
+    if (present_) present_->get_follower().handle_disconnect(connection);
   }
 
   Instant poll() override {
     std::unique_lock lock(mutex_);
-    const Instant deadline = follower_.poll();
+    const Instant deadline = std::min({follower_.poll(), poll_present_state()});
     // Serializing the state only reads it, but a reader may unpack a dormant object.
     for (ShardId shard{}; to_number(shard) < follower_.get_shard_count();
          shard = get_successor(shard)) {
@@ -116,6 +131,33 @@ class HistoryService::Implementation final : public FollowerProcess {
   friend class HistoryService;
 
   CityFollower& get_follower() override { return follower_; }
+
+  [[nodiscard]] CityState& get_present_state() { return present_ ? present_->get_state() : state_; }
+
+  [[nodiscard]] bool has_reached_present_state() {
+    for (ShardId id{}; const CityState::Shard& shard : get_present_state().get_shards()) {
+      if (to_number(state_.get_shard(id).get_index()) + caught_up_entry_count <
+          to_number(shard.get_index())) {
+        return false;
+      }
+      id = get_successor(id);
+    }
+    return true;
+  }
+
+  [[nodiscard]] Instant poll_present_state() {
+    if (!present_ && follower_.is_stalled()) {
+      spdlog::warn("the history waits for a record of a shard that does not answer");
+      present_.emplace(host_, follower_, state_);
+    } else if (present_ && !follower_.is_stalled() && has_reached_present_state()) {
+      present_->get_follower().close_connections();
+      present_.reset();
+    }
+    if (!present_) return Instant::max();
+    const Instant deadline = present_->get_follower().poll();
+    std::ranges::move(present_->take_staff_outcomes(), std::back_inserter(unrecorded_outcomes_));
+    return deadline;
+  }
 
   // Index 0 would remove the cursor. A cursor at 1 keeps the first entry too.
   void advance_checkpoint(ShardId shard) {
@@ -158,7 +200,15 @@ class HistoryService::Implementation final : public FollowerProcess {
           replica_index - std::min(replica_index, to_number(state_.get_shard(shard).get_index()));
       report.add_metric("history_lag_entries", "Committed entries that are not indexed yet", lag)
           .labels = {{"shard", std::to_string(to_number(shard))}};
-      if (replica_index == 0 || lag > max_ready_lag_entry_count) {
+      const Duration silence = follower_.get_leader_silence(shard);
+      report
+          .add_metric("history_log_silence_seconds",
+                      "Time without an answer from the shard's leader", to_seconds(silence))
+          .labels = {{"shard", std::to_string(to_number(shard))}};
+      if (silence >= max_leader_silence) {
+        report.unready_reason = fmt::format("shard {} has no reachable leader", to_number(shard));
+      } else if (report.unready_reason.empty() &&
+                 (replica_index == 0 || lag > max_ready_lag_entry_count)) {
         report.unready_reason = fmt::format("shard {} is not caught up", to_number(shard));
       }
     }
@@ -190,7 +240,9 @@ class HistoryService::Implementation final : public FollowerProcess {
   net::EventLoop loop_;
   net::Host& host_;
   CityFollower follower_;
-  std::map<ShardId, LogIndex> initial_database_indexes_;  // Guarded by mutex_.
+  std::map<ShardId, LogIndex> initial_database_indexes_;  // Guarded by mutex_, as the next two.
+  std::optional<PresentState> present_;
+  std::vector<Entry> unrecorded_outcomes_;
   std::set<ShardId> registered_shards_;
   std::deque<WebhookSender> webhooks_;
   std::map<std::string, std::uint64_t> saved_sequences_;  // By webhook.
@@ -210,41 +262,47 @@ const HistoryReader& HistoryService::get_reader() const { return implementation_
 
 std::optional<ObjectState> HistoryService::find_object(ObjectId id) const {
   const std::lock_guard lock(implementation_->mutex_);
-  ShardId shard_id{};
-  for (const CityState::Shard& shard : implementation_->state_.get_shards()) {
-    const ObjectStore& store = shard.authority.get_store();
-    if (const Object* object = store.find(id)) {
-      ObjectState state{shard_id, to_proto(*object)};
-      // A lent root has its present pose here, and its present data and contents in the loan.
-      if (auto lent = object->data->borrower() == 0
-                          ? std::nullopt
-                          : find_lent_object(implementation_->state_, id)) {
-        *state.object.mutable_data() = lent->object.data();
-        state.contents = std::move(lent->contents);
-      }
-      for (ObjectId holder = object->holder; holder != ObjectId{};
-           holder = ObjectId{state.holders.back().holder()}) {
-        state.holders.push_back(to_proto(store.get(holder)));
-      }
-      for (const ObjectId content : store.collect_contents(id)) {
-        state.contents.push_back(to_proto(store.get(content)));
-      }
-      return state;
+  const CityState& city = implementation_->get_present_state();
+  if (const std::optional<ShardId> shard = city.locate_object(id)) {
+    const ObjectStore& store = city.get_shards()[to_number(*shard)].authority.get_store();
+    const Object* object = store.find(id);
+    ObjectState state{*shard, to_proto(*object)};
+    // A lent root has its present pose here, and its present data and contents in the loan.
+    if (auto lent = object->data->borrower() == 0 ? std::nullopt : find_lent_object(city, id)) {
+      *state.object.mutable_data() = lent->object.data();
+      state.contents = std::move(lent->contents);
     }
-    shard_id = get_successor(shard_id);
+    for (ObjectId holder = object->holder; holder != ObjectId{};
+         holder = ObjectId{state.holders.back().holder()}) {
+      state.holders.push_back(to_proto(store.get(holder)));
+    }
+    for (const ObjectId content : store.collect_contents(id)) {
+      state.contents.push_back(to_proto(store.get(content)));
+    }
+    return state;
   }
-  for (const proto::SealedGroup* group : implementation_->state_.list_groups_in_transit()) {
+  for (const proto::SealedGroup* group : city.list_groups_in_transit()) {
     if (auto state =
             find_listed_object(group->objects(), ShardId{group->destination_shard()}, id)) {
       return state;
     }
   }
-  return find_lent_object(implementation_->state_, id);
+  return find_lent_object(city, id);
 }
 
 void HistoryService::read_state(const std::function<void(const CityState&)>& read) const {
   const std::lock_guard lock(implementation_->mutex_);
   read(implementation_->state_);
+}
+
+void HistoryService::read_present_state(const std::function<void(const CityState&)>& read) const {
+  const std::lock_guard lock(implementation_->mutex_);
+  read(implementation_->get_present_state());
+}
+
+std::vector<Entry> HistoryService::take_unrecorded_outcomes() const {
+  const std::lock_guard lock(implementation_->mutex_);
+  return std::exchange(implementation_->unrecorded_outcomes_, {});
 }
 
 ServiceStatus HistoryService::get_status() const {
@@ -259,8 +317,12 @@ ServiceStatus HistoryService::get_status() const {
     status.shards.push_back({service.state_.get_shard(shard).get_index(),
                              service.follower_.get_replica_index(shard),
                              service.follower_.get_initial_replica_index(shard),
-                             service.initial_database_indexes_[shard]});
+                             service.initial_database_indexes_[shard],
+                             service.get_present_state().get_shard(shard).get_index(),
+                             service.follower_.get_leader_silence(shard) < max_leader_silence,
+                             service.follower_.get_replica_addresses(shard)});
   }
+  status.is_stalled = service.present_.has_value();
   return status;
 }
 

@@ -30,18 +30,24 @@ struct ObjectState {
 struct ServiceStatus {
   struct Shard {
     LogIndex applied_index{};
-    LogIndex replica_index{};           // The highest that a replica has reported.
-    LogIndex initial_replica_index{};   // The first since the service started.
-    LogIndex initial_database_index{};  // Higher than that if the replica is behind.
+    LogIndex replica_index{};                    // The highest that a replica has reported.
+    LogIndex initial_replica_index{};            // The first since the service started.
+    LogIndex initial_database_index{};           // Higher than that if the replica is behind.
+    LogIndex present_index{};                    // As applied_index, for read_present_state.
+    bool is_reachable = true;                    // Its leader has answered lately.
+    std::vector<std::string> replica_addresses;  // Former members too.
 
     // After a restart, a state below either initial index may lack what was already answered. The
     // shards' checkpoints are no consistent cut, but the database's indexes are one.
-    [[nodiscard]] bool is_starting() const {
+    [[nodiscard]] bool is_before_start(LogIndex index) const {
       return replica_index == LogIndex{} ||
-             applied_index < std::max(initial_replica_index, initial_database_index);
+             index < std::max(initial_replica_index, initial_database_index);
     }
+    [[nodiscard]] bool is_starting() const { return is_before_start(applied_index); }
   };
   std::vector<Shard> shards;
+  // The database awaits a record of an unreachable shard, or has not caught up since.
+  bool is_stalled = false;
   std::vector<WebhookStatus> webhooks;
 };
 
@@ -53,11 +59,15 @@ class HistoryService {
   ~HistoryService();
 
   [[nodiscard]] const HistoryReader& get_reader() const;
-  // Returns the saved state; no value for an object that is deleted or in a message. One between
+  // Returns the present state; no value for an object that is deleted or in a message. One between
   // two shards has its destination as `shard`.
   [[nodiscard]] std::optional<ObjectState> find_object(ObjectId id) const;
-  // Calls `read` with the saved state. The service waits meanwhile.
+  // Calls `read` with a consistent cut of the saved state. The service waits meanwhile.
   void read_state(const std::function<void(const CityState&)>& read) const;
+  // The same, but with a PresentState while the database is stalled.
+  void read_present_state(const std::function<void(const CityState&)>& read) const;
+  // Returns the `staff_outcome` events that a PresentState has read since the last call.
+  [[nodiscard]] std::vector<Entry> take_unrecorded_outcomes() const;
   [[nodiscard]] ServiceStatus get_status() const;
   // Rethrows the error that has stopped the service, if any. The host should then exit.
   void check_running() const;

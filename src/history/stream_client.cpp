@@ -115,6 +115,14 @@ Instant StreamClient::poll() {
   return next_action_time_;
 }
 
+void StreamClient::add_address(const std::string& address) {
+  if (std::ranges::find(addresses_, address) == addresses_.end()) addresses_.push_back(address);
+}
+
+void StreamClient::close_connection() {
+  if (connection_ != ConnectionId{}) environment_.close(std::exchange(connection_, {}));
+}
+
 const StreamElement* StreamClient::find_next_element() const {
   return elements_.empty() ? nullptr : &elements_.front();
 }
@@ -139,9 +147,7 @@ void StreamClient::handle_leader_status(const proto::LeaderStatus& status) {
   }
   is_on_leader_ = status.is_leader();
   member_addresses_.assign(status.replica_addresses().begin(), status.replica_addresses().end());
-  for (const std::string& address : member_addresses_) {
-    if (std::ranges::find(addresses_, address) == addresses_.end()) addresses_.push_back(address);
-  }
+  for (const std::string& address : member_addresses_) add_address(address);
 }
 
 void StreamClient::handle_reply(const proto::StreamReply& reply) {
@@ -252,7 +258,7 @@ void StreamClient::send_request() {
 }
 
 void StreamClient::switch_replica(Duration delay) {
-  if (connection_ != ConnectionId{}) environment_.close(std::exchange(connection_, {}));
+  close_connection();
   address_index_ = (address_index_ + 1) % addresses_.size();
   is_awaiting_reply_ = false;
   connection_index_.reset();

@@ -56,6 +56,9 @@ class StreamClient {
   // `index` is the applied index that the leader has just reported.
   void handle_leader_index(LogIndex index);
   [[nodiscard]] Instant poll();
+  void add_address(const std::string& address);
+  // Call it before the client is discarded in a process that continues.
+  void close_connection();
 
   // Returns null if nothing is buffered.
   [[nodiscard]] const StreamElement* find_next_element() const;
@@ -63,6 +66,7 @@ class StreamClient {
   // Returns those of the latest reply, once.
   [[nodiscard]] std::optional<LeaderStarts> take_leader_starts();
   [[nodiscard]] std::uint64_t get_log_id() const { return log_id_; }
+  [[nodiscard]] const std::vector<std::string>& get_addresses() const { return addresses_; }
   [[nodiscard]] LogIndex get_replica_index() const { return replica_index_; }
   [[nodiscard]] LogIndex get_initial_replica_index() const { return initial_replica_index_; }
 

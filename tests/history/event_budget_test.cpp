@@ -28,7 +28,7 @@ class EventBudgetTest : public testing::Test {
                       .name = name,
                       .actor = {actor},
                       .payload = format_json(std::string(500, 'a')),
-                      .is_caused_by_player = actor < ObjectId{100}});
+                      .causing_player = actor < ObjectId{100} ? actor : ObjectId{}});
   }
   // Returns the file's size after `count` calls.
   std::int64_t repeat_and_commit(int count, const std::function<void(int)>& add_entries) {
@@ -81,7 +81,7 @@ TEST_F(EventBudgetTest, KeepsEveryTransferOfABagButNotEveryRowOfItsContents) {
              .actor = {flooder},
              .item = {bag},
              .related_ids = {ObjectId{51}, ObjectId{52}},
-             .is_caused_by_player = true};
+             .causing_player = flooder};
   repeat_and_commit(2'000, [&](int) { writer.add_entry(move); });
 
   for (const ObjectId party : {bag, flooder}) {

@@ -19,3 +19,14 @@ tests:
       - eval_time: 7h30m
         alertname: NimbaraHistoryGap
         exp_alerts: []
+  - interval: 10m
+    input_series:
+      - series: nimbara_history_log_silence_seconds{shard="0"}
+        values: 0+600x3
+      - series: nimbara_history_log_silence_seconds{shard="1"}
+        values: 0x3
+    alert_rule_test:
+      - eval_time: 30m
+        alertname: NimbaraHistoryBehind
+        exp_alerts:
+          - exp_labels: { shard: "0" }

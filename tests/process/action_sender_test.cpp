@@ -22,8 +22,9 @@ TEST(ActionSenderTest, KeepsTheSequencesAroundAFinishedCommandAfterARestart) {
         {.actor = world.spare_character, .action_sequence = sequence, .action = action});
   };
   const auto send_until_result = [&](std::int64_t id) {
-    const ActionSender sender(city.directory.load_deployment().gateway_addresses,
-                              city.directory.load_credentials(Role::gateway).token_secret, log);
+    const ActionSender sender(
+        city.directory.load_deployment().gateway_addresses,
+        [&] { return city.directory.load_credentials(Role::gateway).token_secret; }, log);
     return log.wait_for_result(id, Instant::clock::now() + wait_timeout).result;
   };
   const proto::Action deletion = game::make_action(ObjectId{999'999}, "delete_object {}");

@@ -149,6 +149,12 @@ void LogStreamServer::send_entries(ConnectionId connection, const std::deque<raf
     block.add_records(entry.type == raft::EntryType::command ? *entry.payload : std::string());
     byte_count += raft::get_byte_count(entry);
   }
+  const ShardMetadata& metadata = authority_.get_metadata();
+  if (first_index > get_successor(metadata.index) && metadata.definition) {
+    for (const proto::District& district : metadata.definition->districts()) {
+      *reply.add_shard_addresses()->mutable_replica_addresses() = district.replica_addresses();
+    }
+  }
   send_reply(connection, reply);
 }
 

@@ -1,6 +1,6 @@
-// If shard 1 stops before the console has read its payment to district 0, the history and the staff tools
-// of district 0 stop too. In --control the console has read the payment.
-import { Cluster, IS_CONTROL, expectEqual, requireOk, sleep, teleportPlayer, waitUntil } from "../harness/index.js";
+// If shard 1 stops before the console has read its payment to district 0, the history of district 0 stops too.
+// In --control the console has read the payment.
+import { Cluster, IS_CONTROL, expectEqual, pollCondition, requireCommand, requireOk, sleep, teleportPlayer, waitUntil } from "../harness/index.js";
 
 const cluster = await Cluster.start({ shardCount: 2, hasConsole: true });
 const [ada, payer] = await cluster.connectClients("ada", "payer");
@@ -12,4 +12,6 @@ await waitUntil("the payment arrives", () => ada.privateState.balance === 501);
 if (IS_CONTROL) await cluster.waitForHistory(ada);
 await cluster.stopProcesses(cluster.listReplicaNames(1));
 cluster.sendSignal("console", "SIGCONT");
-expectEqual("the status of a staff command in district 0", (await cluster.callApi("revive", { account: "ada" })).status, 200);
+await requireOk(ada.actions.chat("during the outage"));
+const hasChat = async () => (await requireCommand("history", "ada", cluster.directory)).includes("during the outage");
+expectEqual("whether the history has the chat of district 0", await pollCondition(hasChat, 8000), true);

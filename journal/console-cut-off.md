@@ -1,0 +1,10 @@
+# A console without a route to the replicas stayed ready
+
+- **Found by** an independent model tester of the operator's tools.
+- **Symptom.** `/readyz` was 200, the lag was 0, and `object` returned an old balance.
+- **Cause.** The lag was measured against the last index that a replica had sent.
+- **Fix.** The follower counts its unanswered requests to each leader. After 10 s the console is not ready, an alert's
+  metric rises, and answers that need that shard get 503.
+- **Rejected.** Measuring the time since the last answer: a long checkpoint of the console itself would count.
+- **Tests.** `tests/reproductions/fixed/console_ready_while_cut_off.js`.
+- **Cost.** `object` gets 503 for a stopped district, which the console can't tell from a cut route.

@@ -1,0 +1,14 @@
+# One stopped district stopped the staff tools of the others
+
+- **Found by** an independent model tester of the operator's tools.
+- **Symptom.** Commands in a healthy district stayed `PENDING`, and `object` got 503.
+- **Cause.** The console's state and its outcomes came from the causally ordered stream, which stops at an import whose
+  source record it can't read.
+- **Fix.** While that stream is stalled, a copy of the state continues without the order (`history/present_state.h`).
+  Objects and outcomes come from the copy, and each answer needs only its own shard.
+- **Rejected.** Recording entries out of order: a return would trace the wrong units. Starting the copy from a captured
+  state: it misses the outcomes before the capture.
+- **Still open.** The history, webhooks and returns by transfer still wait for the stopped shard, since their order
+  needs its last records.
+- **Tests.** `tests/reproductions/fixed/console_stalls_with_one_district.js`.
+- **Cost.** Twice the state's memory during such an outage.
