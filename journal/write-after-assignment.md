@@ -7,10 +7,15 @@
 - **Second attempt, undone.** Binding only empty tables, on the wrong guess that their copy preserves nothing. An
   independent model tester showed scripts of 0.3.0 that then lost a paid order, shared writes between fields that were
   initialized from one table, or saved a write of a failed `pcall`.
-- **Still open.** A script that loses the write has never worked, while both attempts broke working ones, so the old
-  behaviour is the lesser fault. Binding a table to the last field that got it fails for a loop that reuses one table:
-  `mint_item` and `pcall` save the bound tables before the next assignment.
-- **Left to try.** Keep the copy, and remember a table that was assigned exactly once and is in no field. If it has changed
-  when the field is next read or the handler ends, save it; if a `pcall` has failed since, raise a script error instead.
-- **Tests.** `tests/reproductions/open/write_after_assignment_is_lost.js`. Any fix must also pass `TableFieldTest`, and
-  `cleared_table_erases_saved_field`, `empty_nested_table_aliases_fields` and `shared_empty_table_leaks_writes` in `fixed/`.
+- **Third idea, not built as written.** Save a table that was assigned exactly once, when the field is next read or the
+  handler ends. A cart that is assigned once and then emptied would lose the paid order again. Saving at a read breaks a
+  script that inserts into both the table and the field, and saving at a `pcall` one whose table has gaps until it is complete.
+- **Fix.** The field keeps its copy. A table that was empty at its assignment, and has no other relation to a field, is saved
+  when the handler returns, or before its item is moved. So the result differs from 0.3.0 only where that saved an empty
+  table. If the field got other contents too, or a `pcall` has failed since, the handler ends with an error that names the field.
+- **Still open.** Writes to a table that had contents at its assignment, or that was assigned twice. The same statements are a
+  lost write in one script and a cleared cart in another, so no rule serves both.
+- **Tests.** `TableThatIsFilledAfterItsAssignmentIsSaved`, `FilledTableIsSavedBeforeItsItemIsMergedOrSent` and
+  `AmbiguousWriteAfterAnAssignmentIsAnError` in `TableFieldTest` failed before. `FilledTableOverwritesNoOtherValue` passes
+  before and after. `tests/reproductions/open/write_after_assignment_is_lost.js` shows the rest.
+- **Cost.** A read or an assignment of a table field visits its nested tables once more. Not measured.

@@ -40,6 +40,7 @@ int send_message(lua_State* state, Invocation& invocation) {
   const std::vector<ObjectId> items =
       read_sent_items(state, contents + 2, transaction.get_store(), sender.id);
   invocation.save_bound_tables();
+  for (const ObjectId item : items) invocation.save_item_tables(item);
   transaction.send_message(sender.id, target, amount, items, payload);
   return 0;
 }
@@ -89,7 +90,9 @@ std::int64_t read_microseconds(lua_State* state, int index, const char* name) {
 }
 
 std::string read_timer_key(lua_State* state, int index) {
-  return lua_isnoneornil(state, index) ? "" : read_name(state, index);
+  return lua_isnoneornil(state, index) || get_string(state, index).empty()
+             ? ""
+             : read_name(state, index);
 }
 
 int set_timer(lua_State* state, Invocation& invocation) {

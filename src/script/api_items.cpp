@@ -26,6 +26,7 @@ Object read_held_item(lua_State* state, Invocation& invocation, int index, Objec
   const ObjectId id = item->id;
   static_cast<void>(invocation.migrate_object(id));
   invocation.save_bound_tables();
+  invocation.save_item_tables(id);
   return invocation.get_object(id);
 }
 

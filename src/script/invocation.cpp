@@ -66,6 +66,7 @@ void Invocation::call_handlers(std::span<const Handler> handlers, int argument_c
     for (int index = 0; index < argument_count; ++index)
       lua_pushvalue(state_, first_argument + index);
     lua_call(state_, argument_count, 0);
+    if (assigned_tables_.get_size() > 0) finish_handler();
   }
   lua_pop(state_, argument_count);
 }
@@ -137,7 +138,9 @@ void Invocation::attempt_call(const std::function<bool()>& call) {
   save_bound_tables();
   const game::Transaction::Savepoint savepoint = transaction_.get_savepoint();
   const BoundTables::Savepoint table_savepoint = bound_tables_.create_savepoint();
+  const std::size_t assignment_count = assigned_tables_.get_size();
   if (!call()) {
+    assigned_tables_.roll_back(assignment_count);
     roll_back(savepoint);
     bound_tables_.roll_back(table_savepoint);
   }

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "script/assigned_tables.h"
 #include "script/bound_tables.h"
 #include "script/handler_table.h"
 #include "script/host.h"
@@ -60,6 +61,10 @@ class Invocation {
   [[nodiscard]] bool is_migrating() const { return is_migrating_; }
   // Call it before a rule reads or copies whole objects.
   void save_bound_tables();
+  // Call it next, if that object is an item. Saves the AssignedTables of it and of its contents.
+  void save_item_tables(ObjectId item);
+  // Saves every table. Call it when a handler has returned.
+  void finish_handler();
   // Undoes the changes of `call`, also those to bound tables, if it returns false.
   void attempt_call(const std::function<bool()>& call);
 
@@ -67,6 +72,9 @@ class Invocation {
   void add_party(ObjectId id);
   [[nodiscard]] const proto::FieldDefinition& get_field_definition(ObjectId id,
                                                                    const std::string& name);
+  // Returns the fields that it has changed.
+  std::vector<BoundTables::FieldKey> save_assigned_tables(
+      const std::function<bool(ObjectId)>& is_selected);
   void roll_back(game::Transaction::Savepoint savepoint);
 
   Sandbox& sandbox_;
@@ -81,6 +89,7 @@ class Invocation {
   std::vector<ObjectId> parties_;
   std::set<ObjectId> migrated_ids_;
   BoundTables bound_tables_{state_};
+  AssignedTables assigned_tables_{state_};
   int charged_operation_count_ = 0;
 };
 

@@ -111,7 +111,7 @@ Outcome Runtime::invoke(game::Transaction& transaction, Host* host, HandlerType 
     }
     invocation.call_guarded([&] {
       body(state, invocation, outcome.result);
-      invocation.save_bound_tables();
+      invocation.finish_handler();
       if (transaction.get_record().ByteSizeLong() > max_change_byte_count) {
         sandbox_->abort(fmt::format("the handler's changes exceed the limit of {} bytes",
                                     max_change_byte_count));
@@ -171,7 +171,7 @@ Outcome Runtime::run_hooked_action(game::Transaction& transaction, Host& host,
                     push_object(state, transaction.get_actor_id());
                     push_action(state, parsed.action, ObjectId{result.object()});
                     invocation.call_handlers(hooks, 2);
-                    invocation.save_bound_tables();
+                    invocation.finish_handler();
                   };
                   if (parsed.reach != game::Reach::remote) {
                     std::ranges::copy(parsed.parties, std::back_inserter(invocation.get_parties()));

@@ -15,7 +15,7 @@ constexpr int hook_instruction_count = 100;
 constexpr Duration cpu_time_read_interval = 5ms;
 constexpr std::size_t string_overhead_byte_count = 25;  // Lua's header and the terminator.
 
-std::array<char, 5> run_table_keys{};  // By RunTable. Their addresses are keys in the registry.
+std::array<char, 6> run_table_keys{};  // By RunTable. Their addresses are keys in the registry.
 
 // Unlike real time, it doesn't advance while the process is paused or preempted.
 Duration get_thread_cpu_time() {

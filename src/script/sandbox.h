@@ -80,7 +80,8 @@ enum class RunTable : std::uint8_t {
   sorted_keys,
   bound_tables,
   savepoint_snapshots,
-  first_read_snapshots
+  first_read_snapshots,
+  assignment_sources
 };
 // Pushes the table and returns true, or pushes nil if the run has none yet.
 bool find_run_table(lua_State* state, RunTable table);

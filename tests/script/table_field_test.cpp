@@ -43,6 +43,55 @@ TEST_F(TableFieldTest, AssignmentCopiesTheTable) {
   EXPECT_EQ(format_history(), "{1=paid}");
 }
 
+TEST_F(TableFieldTest, TableThatIsFilledAfterItsAssignmentIsSaved) {
+  for (const std::string statements :
+       {"list[1] = 10", "assert(#alice.fields.history == 0) list[1] = 10",
+        "assert(pcall(table.insert, list, 10))",
+        "table.insert(list, 10) table.insert(alice.fields.history, 10)"}) {
+    evaluate_text("pcall(error) local list = {} alice.fields.history = list " + statements);
+    EXPECT_EQ(format_history(), "{1=10}") << statements;
+  }
+}
+
+TEST_F(TableFieldTest, FilledTableIsSavedBeforeItsItemIsMergedOrSent) {
+  const std::string prefix = R"(
+    local item, notes = nimbara.mint_item(alice, 'water'), {}
+    item.fields.notes = notes notes[1] = 'poisoned' )";
+  evaluate_text(prefix + "nimbara.mint_item(bob, 'water') nimbara.transfer_item(item, alice, bob)");
+  EXPECT_EQ(evaluate_text("return format_value(bob.items[#bob.items - 1].fields.notes)"),
+            "{1=poisoned}");
+  evaluate_text(prefix + "nimbara.send_message(alice, bob, 'gift', {items = {item}})");
+  EXPECT_THAT(record_.SerializeAsString(), HasSubstr("poisoned"));
+}
+
+TEST_F(TableFieldTest, FilledTableOverwritesNoOtherValue) {
+  const std::pair<std::string, std::string> cases[] = {
+      {"alice.fields.history = {1} list[1] = 2", "{1=1}"},
+      {"alice.fields.history = nil list[1] = 2", "{}"},
+      {"list[1] = 2 bob.fields.history = list", "{}"},
+      {"list[1] = 2 bob.fields.history = {list}", "{}"},
+      {"list[1] = 2 bob.fields.history[1] = list", "{}"},
+      {"list[1] = 1 table.insert(alice.fields.history, 1) list[1] = nil", "{1=1}"},
+      {"pcall(function() list[1] = 1 error() end) alice.fields.history = list", "{1=1}"},
+      {"list[2] = 2 pcall(type, 1) list[1] = 1 alice.fields.history = list", "{1=1,2=2}"},
+      {"list = {} pcall(function() alice.fields.history = list error() end) list[1] = 1", "{}"},
+      {"bob.fields.history = {{}} list = bob.fields.history[1] bob.fields.history = nil "
+       "alice.fields.history = list list[1] = 1",
+       "{}"}};
+  for (const auto& [statements, expected] : cases) {
+    evaluate_text("local list = {} alice.fields.history = list " + statements);
+    EXPECT_EQ(format_history(), expected) << statements;
+  }
+}
+
+TEST_F(TableFieldTest, AmbiguousWriteAfterAnAssignmentIsAnError) {
+  for (const std::string statements :
+       {"list[1] = 1 alice.fields.history[1] = 2", "pcall(function() list[1] = 1 error() end)"}) {
+    EXPECT_THAT(describe_run("local list = {} alice.fields.history = list " + statements),
+                HasSubstr("assigned to field 'history'"));
+  }
+}
+
 TEST_F(TableFieldTest, TableStaysBoundWhenAssignedToItsOwnField) {
   evaluate_text(R"(
     local list = alice.fields.history
