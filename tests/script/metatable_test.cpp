@@ -100,6 +100,10 @@ INSTANTIATE_TEST_SUITE_P(
         "string.char(repeat_value((' '):rep(65000) .. 1, 60000))",
         "utf8.char(repeat_value((' '):rep(65000) .. 1, 60000))",
         "string.format(('%d'):rep(32000), repeat_value((' '):rep(65000) .. 1, 32000))",
+        "local value = setmetatable({}, {__close = type}) local function nest(depth) "
+        "local _ <close> = value if depth > 0 then nest(depth - 1) end setmetatable(value, nil) "
+        "end "
+        "for _ = 1, 500000 do end nest(40000)",
         "math.min(repeat_value(string.char(0):rep(65000), 50000))",
         "local slow = make_slow_iterator() while true do string.gsub(('a'):rep(60000), '.', slow) "
         "end"));
