@@ -2,6 +2,7 @@
 #include "authority/store_editor.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "core/limits.h"
 #include "core/planted_bugs.h"
@@ -10,8 +11,9 @@
 namespace nimbara {
 namespace {
 
-// Above the sum of the limits of its parts: fields, trade offers, channels and access.
-constexpr std::size_t max_controller_section_byte_count = 32'768;
+// Each has room for its built-in state, and for the custom fields of all three sections.
+constexpr std::size_t max_public_section_byte_count = 32'768;
+constexpr std::size_t max_controller_section_byte_count = 49'152;
 
 constexpr std::uint32_t all_layers =
     proto::LAYER_FINE | proto::LAYER_COARSE | proto::LAYER_OBSTACLE;
@@ -43,7 +45,8 @@ void check_section_sizes(ObjectId id, const proto::ObjectData& data, std::uint32
                     "a state section of object {} has {} bytes; the limit is {}", to_number(id),
                     section.size(), max_byte_count);
   };
-  check_size(data.public_state(), max_state_section_byte_count);
+  check_size(data.public_state(),
+             rules_version >= 4 ? max_public_section_byte_count : max_state_section_byte_count);
   check_size(data.controller_state(),
              rules_version >= 4 ? max_controller_section_byte_count : max_state_section_byte_count);
   check_size(data.server_state(),
@@ -80,11 +83,16 @@ std::optional<Rejection> StoreEditor::close_loans() {
 
 void StoreEditor::roll_back() {
   remove_borrowed_roots();
-  for (TouchedObject& touched : objects_) {
-    if (touched.before) store_.put(std::move(*touched.before));
-  }
   for (const TouchedObject& touched : objects_) {
     if (!touched.before) store_.erase(touched.id);
+  }
+  // A node keeps state by the index of a root, so roots are restored before items take any index.
+  for (TouchedObject& touched : objects_) {
+    if (touched.before && touched.before->is_root())
+      store_.restore_object(*std::exchange(touched.before, {}), touched.index);
+  }
+  for (TouchedObject& touched : objects_) {
+    if (touched.before) store_.put(std::move(*touched.before));
   }
   for (TouchedMessage& touched : messages_) {
     if (touched.before) {
@@ -255,6 +263,7 @@ void StoreEditor::remember_object(ObjectId id) {
   objects_.push_back({.id = id});
   if (const Object* object = store_.find(id)) {
     objects_.back().before = *object;
+    objects_.back().index = store_.find_index(id);
     highest_tick_ = std::max(highest_tick_, object->tick);
   }
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <numeric>
 
 #include "game/objects.h"
 
@@ -18,6 +19,9 @@ constexpr std::array visibilities{FieldDefinition::VISIBILITY_SERVER,
                                   FieldDefinition::VISIBILITY_CONTROLLER,
                                   FieldDefinition::VISIBILITY_PUBLIC};
 
+// Edits of their visibility can bring all fields of an object into one section.
+constexpr std::size_t max_total_byte_count = visibilities.size() * max_field_byte_count;
+
 struct Sections {
   explicit Sections(const proto::ObjectData& data)
       : server_state(get_server_state(data)),
@@ -29,6 +33,11 @@ struct Sections {
     if (visibility == FieldDefinition::VISIBILITY_CONTROLLER)
       return *controller_state.mutable_fields();
     return *server_state.mutable_fields();
+  }
+
+  [[nodiscard]] std::size_t count_field_bytes() const {
+    return count_bytes(server_state.fields()) + count_bytes(controller_state.fields()) +
+           count_bytes(public_state.fields());
   }
 
   void save(Transaction& transaction, ObjectId id, Visibility visibility) const {
@@ -100,7 +109,7 @@ proto::Field make_field(const std::string& name, const proto::Value& value) {
 }
 
 bool has_room(const Fields& fields, const proto::Field& field) {
-  return count_bytes(fields) + field.ByteSizeLong() <= max_field_byte_count;
+  return count_bytes(fields) + field.ByteSizeLong() <= max_total_byte_count;
 }
 
 // Returns no value if the object needs no change.
@@ -190,6 +199,7 @@ void set_field(Transaction& transaction, ObjectId id, const FieldDefinition& fie
                const proto::Value& value) {
   const proto::Value* resolved = find_value_to_save(field, value);
   Sections sections(*transaction.get_object(id).data);
+  const std::size_t total_byte_limit = std::max(max_total_byte_count, sections.count_field_bytes());
   for (const Visibility visibility : visibilities) {
     Fields& fields = sections.get_fields(visibility);
     const bool is_saved = visibility == field.visibility() && resolved != nullptr;
@@ -201,7 +211,9 @@ void set_field(Transaction& transaction, ObjectId id, const FieldDefinition& fie
       continue;
     if (is_saved) {
       insert_value(fields, field.name(), *resolved);
-      require(count_bytes(fields) <= max_byte_count, proto::RESULT_LIMIT_EXCEEDED);
+      require(
+          count_bytes(fields) <= max_byte_count && sections.count_field_bytes() <= total_byte_limit,
+          proto::RESULT_LIMIT_EXCEEDED);
     }
     sections.save(transaction, id, visibility);
   }
@@ -231,6 +243,13 @@ bool fits_section_limits(const proto::ObjectData& data,
   }
   for (const auto& [name, value] : previous_values)
     previous_fields[FieldDefinition::VISIBILITY_SERVER].Add(make_field(name, value));
+  const auto count_total_bytes = [](const auto& sections) {
+    return std::transform_reduce(sections.begin(), sections.end(), std::size_t{0}, std::plus{},
+                                 count_bytes<proto::Field>);
+  };
+  if (count_total_bytes(assigned_fields) >
+      std::max(max_total_byte_count, count_total_bytes(previous_fields)))
+    return false;
   return std::ranges::all_of(visibilities, [&](Visibility visibility) {
     return count_bytes(assigned_fields[visibility]) <=
            std::max(max_field_byte_count, count_bytes(previous_fields[visibility]));

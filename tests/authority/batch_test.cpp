@@ -138,7 +138,7 @@ INSTANTIATE_TEST_SUITE_P(
                          proto::VERDICT_LIMIT_EXCEEDED},
         InvalidOperation{"oversized_state",
                          fmt::format("update {{ object: 1 public_state: '{}' }}",
-                                     std::string(max_state_section_byte_count + 1, 'x')),
+                                     std::string(32'768 + 1, 'x')),
                          proto::VERDICT_LIMIT_EXCEEDED}));
 
 TEST(SectionSizeTest, LargerServerSectionNeedsRulesVersion3) {

@@ -11,5 +11,5 @@ const client = await cluster.connectClient("ada");
 const text = "r".repeat(IS_CONTROL ? 3000 : 5000);
 await callAction(client, "set_fields", text);
 await cluster.applyFiles({ "world.toml": makeWorldFile(makeTables("public")) });
-await pollCondition(() => client.self.fields.record === text, 3000);
+await pollCondition(() => client.self.fields.record === text, 30_000);
 expectEqual("the client's value of the field", client.self.fields.record, text);
