@@ -210,6 +210,7 @@ void run_nearby_rule(Transaction& transaction, const Action& action, const Objec
 void run_privileged_rule(Transaction& transaction, const Action& action, const Object& target) {
   switch (action.type_case()) {
     case Action::kTeleport:
+      require_instance(transaction, InstanceId{action.teleport().instance()}, target.id);
       return teleport(transaction, target, from_proto(action.teleport()));
     case Action::kSetRoute:
       return set_route(transaction, target, action.set_route());

@@ -96,7 +96,7 @@ void attack_character(Transaction& transaction, ObjectId target, ObjectId weapon
 
 void treat_character(Transaction& transaction, const Object& target, ObjectId item) {
   const ObjectId actor = transaction.get_actor_id();
-  require_units(transaction, item, 1, actor);
+  require_empty_units(transaction, item, 1, actor);
   const std::uint32_t healing = get_public_state(*transaction.get_object(item).data).healing();
   require(healing > 0, proto::RESULT_WRONG_KIND);
   burn_units(transaction, item, 1, actor);

@@ -25,7 +25,7 @@ void consume_item(Transaction& transaction, const ItemUnits& units) {
   const ObjectId actor = transaction.get_actor_id();
   const ObjectId item{units.item()};
   const std::int64_t quantity = get_quantity(units.quantity());
-  require_units(transaction, item, quantity, actor);
+  require_empty_units(transaction, item, quantity, actor);
   const std::int64_t healing = get_public_state(*transaction.get_object(item).data).healing();
   burn_units(transaction, item, quantity, actor);
   if (healing == 0) return;
@@ -50,6 +50,9 @@ void sell_item(Transaction& transaction, const ItemUnits& units, ObjectId seller
   const ObjectId item{units.item()};
   const std::int64_t quantity = get_quantity(units.quantity());
   require_units(transaction, item, quantity, seller);
+  // The price covers no contents. A shop's stock may have them by design.
+  if (seller == transaction.get_actor_id())
+    require_empty_units(transaction, item, quantity, seller);
   if (units.has_expected())
     require_terms(transaction, transaction.get_object(item), units.expected());
   const std::int64_t price = get_public_state(*transaction.get_object(item).data).price();

@@ -1,5 +1,7 @@
 #include "game/privileged_actions.h"
 
+#include <algorithm>
+
 #include "game/coupling.h"
 #include "game/custom_fields.h"
 #include "game/motion.h"
@@ -43,6 +45,8 @@ proto::PublicState make_public_state(const Transaction& transaction, const Creat
   require_valid_amount(state.price());
   if (state.has_destination()) {
     require_in_bounds(transaction, from_proto(state.destination().position()));
+    require_instance(transaction, InstanceId{state.destination().instance()},
+                     transaction.get_actor_id());
   }
   if (type.kind() == proto::KIND_PLAYER_VEHICLE && state.seat_count() == 0) {
     state.set_seat_count(default_seat_count);
@@ -70,6 +74,7 @@ proto::Object make_new_root(const Transaction& transaction, const CreateObject& 
   Pose pose = from_proto(request.pose());
   pose.velocity = {};
   require_in_bounds(transaction, pose.position);
+  require_instance(transaction, pose.instance, transaction.get_actor_id());
   if (!request.has_route()) return make_root(kind, ObjectId{}, pose);
   return make_npc(kind, ObjectId{}, pose, validate_route(transaction, kind, request.route()));
 }
@@ -79,6 +84,14 @@ proto::Object make_new_root(const Transaction& transaction, const CreateObject& 
 void require_in_bounds(const Transaction& transaction, Vector3 position) {
   const Rectangle bounds = from_proto(transaction.get_definition().bounds());
   require(clamp_position(bounds, position) == position, proto::RESULT_OUT_OF_RANGE);
+}
+
+void require_instance(const Transaction& transaction, InstanceId instance, ObjectId occupant) {
+  const Object* object = transaction.get_store().find(occupant);
+  require(instance == InstanceId{} || (object != nullptr && object->pose.instance == instance) ||
+              std::ranges::count(transaction.get_content().get_message().instances(),
+                                 to_number(instance), &proto::Content::Instance::id) > 0,
+          proto::RESULT_OUT_OF_RANGE);
 }
 
 void require_valid_amount(std::int64_t amount) {

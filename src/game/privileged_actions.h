@@ -6,6 +6,8 @@
 namespace nimbara::game {
 
 void require_in_bounds(const Transaction& transaction, Vector3 position);
+// Requires that the world defines `instance`, or that `occupant` is already in it.
+void require_instance(const Transaction& transaction, InstanceId instance, ObjectId occupant);
 // For a price or for cash that is created.
 void require_valid_amount(std::int64_t amount);
 

@@ -64,6 +64,15 @@ void require_units(const Transaction& transaction, ObjectId item, std::int64_t q
           proto::RESULT_ITEM_NOT_HELD);
 }
 
+void require_empty_units(const Transaction& transaction, ObjectId item, std::int64_t quantity,
+                         ObjectId holder) {
+  require_units(transaction, item, quantity, holder);
+  const Object object = transaction.get_object(item);
+  require(quantity < get_unit_count(object) ||
+              (object.data->balance() == 0 && transaction.get_store().get_held_ids(item).empty()),
+          proto::RESULT_WRONG_KIND);
+}
+
 proto::ServerState make_unclaimed_state(const Object& item) {
   proto::ServerState state = get_server_state(*item.data);
   state.mutable_script()->clear_definition_version();

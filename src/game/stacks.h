@@ -13,6 +13,9 @@ namespace nimbara::game {
 // Requires that `holder` directly holds `item`, with at least `quantity` units.
 void require_units(const Transaction& transaction, ObjectId item, std::int64_t quantity,
                    ObjectId holder);
+// Like require_units, and that no items or cash would go with the units.
+void require_empty_units(const Transaction& transaction, ObjectId item, std::int64_t quantity,
+                         ObjectId holder);
 
 // Returns the server section of `item` without the script version of its key claims, which would
 // prevent a merge.

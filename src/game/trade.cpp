@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "core/limits.h"
 #include "game/goods.h"
+#include "game/health.h"
 #include "game/item_actions.h"
 #include "game/objects.h"
 #include "game/stacks.h"
@@ -44,28 +46,38 @@ void save_offers(Transaction& transaction, ObjectId id, std::vector<Offer> offer
   transaction.set_state(id, server_state);
 }
 
-// Considers only the offers of `offerer`, or all of them for 0.
-bool are_within_limit(const std::vector<Offer>& offers, std::uint64_t offerer, OfferLimit limit) {
-  OfferLimit total;
+// Returns the fraction of `limit` that the offers of `offerer` use, or all of them for 0.
+double measure_share(const std::vector<Offer>& offers, std::uint64_t offerer, OfferLimit limit) {
+  double offer_count = 0;
+  double byte_count = 0;
   for (const Offer& offer : offers) {
     if (offerer != 0 && offer.shown.offerer() != offerer) continue;
-    ++total.offer_count;
-    total.byte_count += offer.shown.ByteSizeLong();
+    ++offer_count;
+    byte_count += static_cast<double>(offer.shown.ByteSizeLong());
   }
-  return total.offer_count <= limit.offer_count && total.byte_count <= limit.byte_count;
+  return std::max(offer_count / static_cast<double>(limit.offer_count),
+                  byte_count / static_cast<double>(limit.byte_count));
 }
 
-// An offer displaces only older offers of its own sender.
+// An offer displaces only older offers of its own sender, or of a sender with a larger share.
 void add_offer(std::vector<Offer>& offers, Offer offer) {
   const std::uint64_t offerer = offer.shown.offerer();
   require(offer.shown.ByteSizeLong() <= sender_offer_limit.byte_count,
           proto::RESULT_LIMIT_EXCEEDED);
   offers.push_back(std::move(offer));
-  while (!are_within_limit(offers, offerer, sender_offer_limit)) {
+  while (measure_share(offers, offerer, sender_offer_limit) > 1) {
     offers.erase(std::ranges::find_if(
         offers, [&](const Offer& other) { return other.shown.offerer() == offerer; }));
   }
-  require(are_within_limit(offers, 0, recipient_offer_limit), proto::RESULT_LIMIT_EXCEEDED);
+  const auto get_sender_share = [&](const Offer& other) {
+    return measure_share(offers, other.shown.offerer(), recipient_offer_limit);
+  };
+  while (measure_share(offers, 0, recipient_offer_limit) > 1) {
+    const auto largest = std::ranges::max_element(offers, {}, get_sender_share);
+    require(get_sender_share(*largest) > get_sender_share(offers.back()),
+            proto::RESULT_LIMIT_EXCEEDED);
+    offers.erase(largest);
+  }
 }
 
 Goods get_offered_goods(const proto::TradeTerms& terms) {
@@ -106,8 +118,12 @@ void exchange_goods(Transaction& transaction, const Offer& offer) {
   require_goods(transaction, get_requested_goods(terms), partner);
   require(digest_terms(transaction.get_store(), terms, offerer, partner) == offer.digest,
           proto::RESULT_TERMS_CHANGED);
-  transfer_goods(transaction, get_offered_goods(terms), offerer, partner);
+  // A full side gives first.
+  const bool is_partner_full =
+      transaction.get_store().get_held_ids(partner).size() >= max_held_object_count;
+  if (!is_partner_full) transfer_goods(transaction, get_offered_goods(terms), offerer, partner);
   transfer_goods(transaction, get_requested_goods(terms), partner, offerer);
+  if (is_partner_full) transfer_goods(transaction, get_offered_goods(terms), offerer, partner);
   require_cash(transaction, offerer, terms.offered_cash());
   require_cash(transaction, partner, terms.requested_cash());
   transaction.transfer_cash(offerer, partner, terms.offered_cash());
@@ -151,6 +167,9 @@ void accept_trade(Transaction& transaction, ObjectId offerer, std::uint64_t offe
            candidate.shown.offer_sequence() == offer_sequence;
   });
   require(offer != offers.end(), proto::RESULT_NO_SUCH_OFFER);
+  const proto::ResultCode restraint =
+      find_restraint(get_public_state(*transaction.get_object(offerer).data));
+  require(restraint == proto::RESULT_OK, restraint);
   exchange_goods(transaction, *offer);
   offers.erase(offer);
   save_offers(transaction, transaction.get_actor_id(), std::move(offers));

@@ -48,6 +48,7 @@ int teleport(lua_State* state, Invocation& invocation) {
   const Pose destination = read_pose(state, 2);
   const Object object = invocation.read_root(1);
   game::require(object.has_pose, proto::RESULT_WRONG_KIND);
+  game::require_instance(invocation.get_transaction(), destination.instance, object.id);
   game::teleport(invocation.get_transaction(), object, destination);
   return 0;
 }

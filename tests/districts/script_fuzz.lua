@@ -3,7 +3,7 @@ local center_m = require("settings").center_m
 local types = {"crate", "walker", "car", "gate", "vault"}
 local function pick(list) return #list > 0 and list[math.random(#list)] or nil end
 local function draw_position()
-  if math.random(12) == 1 then return {x = math.random(0, 1999), y = math.random(0, 1999), instance = math.random(0, 1)} end
+  if math.random(12) == 1 then return {x = math.random(0, 1999), y = math.random(0, 1999), instance = 7 * math.random(0, 1)} end
   return {x = center_m + math.random(-100, 100), y = center_m + math.random(-100, 100)}
 end
 local function run_operations(self, extra)

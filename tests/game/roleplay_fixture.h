@@ -20,6 +20,7 @@ class RoleplayFixture : public RulesFixture {
               public_state { weapon_damage: 60 weapon_range_mm: 30000 } }
       types { name: "bank" kind: KIND_ACCOUNT }
       types { name: "character" kind: KIND_PLAYER_CHARACTER }
+      instances { id: 2 name: "jail" }
       channels { name: "radio" is_open: true }
       channels { name: "police" })";
     NIMBARA_CHECK(google::protobuf::TextFormat::ParseFromString(text, &content), "bad content");

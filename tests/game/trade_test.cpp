@@ -1,5 +1,6 @@
 #include "game/trade.h"
 
+#include "core/limits.h"
 #include "tests/game/roleplay_fixture.h"
 
 namespace nimbara::game {
@@ -136,6 +137,58 @@ TEST_F(TradeTest, FullRecipientRefusesAnOfferAndKeepsTheOthers) {
   }
   EXPECT_EQ(run_as(alice, bob, "offer_trade { offered_cash: 1 }"), proto::RESULT_LIMIT_EXCEEDED);
   EXPECT_EQ(get_bob_state().trade_offers(0).offerer(), 100U);
+}
+
+TEST_F(TradeTest, OfferToAFullRecipientDisplacesOneOfTheLargestSender) {
+  const proto::Action earlier_acceptance = offer_to_bob(carol, "offered_cash: 1");
+  for (std::uint64_t index = 1; index < recipient_offer_limit.offer_count; ++index) {
+    proto::Object sender = make_character(ObjectId{100 + index / sender_offer_limit.offer_count},
+                                          make_pose(100, 100), 1);
+    sender.set_layers(online_character_layers);
+    add_object(sender);
+    offer_to_bob(ObjectId{sender.id()}, "offered_cash: 1");
+  }
+  const proto::Action acceptance = offer_to_bob(alice, "offered_cash: 1");
+  EXPECT_EQ(run_as(ObjectId{101}, bob, "offer_trade { offered_cash: 1 }"),
+            proto::RESULT_LIMIT_EXCEEDED);
+  EXPECT_EQ(run_as(bob, acceptance), proto::RESULT_OK);
+  EXPECT_EQ(run_as(bob, earlier_acceptance), proto::RESULT_OK);
+}
+
+TEST_F(TradeTest, OfferOfARestrainedCharacterCannotBeAccepted) {
+  const proto::Action acceptance = offer_to_bob(alice, "offered_cash: 1");
+  merge_public_state(alice, "is_frozen: true");
+  EXPECT_EQ(run_as(bob, acceptance), proto::RESULT_FROZEN);
+  merge_public_state(alice, "is_frozen: false damage: 100");
+  EXPECT_EQ(run_as(bob, acceptance), proto::RESULT_INCAPACITATED);
+  merge_public_state(alice, "damage: 0");
+  EXPECT_EQ(run_as(bob, acceptance), proto::RESULT_OK);
+}
+
+TEST_F(TradeTest, EitherSideOfASwapMayBeFull) {
+  for (std::uint64_t index = 1; index < max_held_object_count; ++index)
+    add_object(make_item(ObjectId{1000 + index}, bob, 1));
+  EXPECT_EQ(run_as(bob, offer_to_bob(alice, "offered_item: 10 requested_item: 11")),
+            proto::RESULT_OK);
+  ASSERT_EQ(run_as(bob, alice, "offer_trade { offered_item: 10 requested_item: 11 }"),
+            proto::RESULT_OK);
+  EXPECT_EQ(
+      run_as(alice, bob, fmt::format("accept_trade {{ offer_sequence: {} }}", last_sequence_)),
+      proto::RESULT_OK);
+}
+
+TEST_F(TradeTest, ItemWithContentsIsNeitherSoldNorConsumed) {
+  move_item(purse, alice);
+  move_item(ring, alice_item);
+  for (const ObjectId item : {alice_item, purse}) {
+    merge_public_state(item, "healing: 1 price: 1");
+    EXPECT_EQ(run_with_units(alice, shop, "sell", item, 1), proto::RESULT_WRONG_KIND);
+    EXPECT_EQ(run_with_units(alice, {}, "consume", item, 1), proto::RESULT_WRONG_KIND);
+    EXPECT_EQ(run_with_units(alice, bob, "treat", item, 1), proto::RESULT_WRONG_KIND);
+  }
+  run_rule(alice, [](Transaction& transaction) { transaction.mint(purse, 0, 1); });
+  EXPECT_EQ(run_with_units(alice, {}, "consume", purse, 1), proto::RESULT_OK);
+  EXPECT_EQ(get_balance(purse), 40);
 }
 
 TEST_F(TradeTest, LargeOffersOfOneSenderLeaveRoomAndAnOversizedOneIsRefused) {

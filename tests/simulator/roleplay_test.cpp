@@ -105,6 +105,7 @@ class StaffTest : public testing::Test {
   [[nodiscard]] proto::CreateWorld make_world(bool is_allowlist_required) const {
     proto::CreateWorld world = builder_.get_world();
     proto::Content content;
+    content.add_instances()->set_id(3);
     content.set_is_allowlist_required(is_allowlist_required);
     world.mutable_definition()->set_content(content.SerializeAsString());
     return world;
