@@ -136,6 +136,11 @@ const cases = {
     assert.ok((await officers[1].client.actions.enter(await officers[1].findObject("Bank"))).isOk);
     await officers[1].teleport({ x: 110, y: 180, instance: 1 });
     const atms = await Promise.all(officers.map((officer) => officer.findObject("ATM")));
+    await officers[0].callAction("deposit", { amount: 70 }, atms[0]);
+    await officers[0].callAction("withdraw", { amount: 70 }, atms[0]);
+    assert.match(await officers[0].getRefusal("withdraw", { amount: 1 }, atms[0]), /only a manager/);
+    await waitUntil("the deposit arrives", async () => (await officers[0].callAction("balance", {}, atms[0])) === 50_000);
+    for (const officer of officers) await officer.callAction("set_manager", { is_manager: true });
 
     const results = await Promise.all(
       officers.flatMap(({ client }, index) =>

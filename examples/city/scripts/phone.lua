@@ -59,11 +59,11 @@ nimbara.on_message_return("text", function(line, message)
   nimbara.send_message(line, message.arguments.sender, "text_refused", {arguments = message.arguments})
 end)
 
+-- An online player's connection may be down, so the next login reports the text in any case.
 local function report_undelivered_text(player, message)
+  player.fields.undelivered_text_count = player.fields.undelivered_text_count + 1
   if player.is_online then
     notify(player, ("Not delivered to %d: %s"):format(message.arguments.to, message.arguments.text))
-  else
-    player.fields.undelivered_text_count = player.fields.undelivered_text_count + 1
   end
 end
 
