@@ -57,7 +57,7 @@ one displacement with it.
 Saving each timer's remaining steps would write every timer at every step, and saving each delay
 would add writes exactly when a partition is overloaded. A timer saves a world time, and the
 partition postpones it in memory by the slots that it skips. A handoff saves the postponement. A
-crash loses it, so the timer fires earlier in game time, but never before its saved world time.
+crash lost it, until it was [also saved periodically](game-timer-fires-early.md).
 
 ### When the world clock goes back
 

@@ -61,7 +61,8 @@ void Partition::handle_scripts() {
   }
 }
 
-void Partition::adopt_objects(std::vector<Object> objects, Slot covered_slot, MoveTable& moves) {
+void Partition::adopt_objects(std::vector<Object> objects, Slot covered_slot, MoveTable& moves,
+                              bool has_early_step) {
   if (store_.get_object_count() == 0) {
     scheduler_.prepare_first_step(context_.environment.get_time(), covered_slot);
   }
@@ -69,6 +70,7 @@ void Partition::adopt_objects(std::vector<Object> objects, Slot covered_slot, Mo
   const Slot latest_slot{to_number(context_.get_current_slot()) + max_clock_skew_slot_count};
   const Slot skipped_slot =
       covered_slot > scheduler_.get_covered_slot() ? std::min(covered_slot, latest_slot) : Slot{};
+  const Slot early_slot = std::min(get_successor(covered_slot), latest_slot);
   std::vector<ObjectId> root_ids;
   for (Object& object : objects) {
     if (object.is_root()) root_ids.push_back(object.id);
@@ -77,7 +79,9 @@ void Partition::adopt_objects(std::vector<Object> objects, Slot covered_slot, Mo
   for (const ObjectId id : root_ids) {
     const Object& root = store_.get(id);
     if (game::get_kind(root) == proto::KIND_PLAYER_CHARACTER) inputs_.adopt_character(root);
-    movement_.adopt_root(root, skipped_slot);
+    const bool has_stepped_early =
+        has_early_step && game::is_npc(game::get_kind(root)) && root.data->links().empty();
+    movement_.adopt_root(root, has_stepped_early ? early_slot : skipped_slot);
     planner_.adopt_root(root);
     refresh_scripts(root);
     scripts_.adopt_root(id);
@@ -239,13 +243,22 @@ void Partition::catch_up(std::span<const ObjectId> root_ids, Slot covered_slot) 
       to_number(covered_slot) + max_catch_up_slot_count < to_number(last_slot)) {
     return;
   }
+  std::set<ObjectId> members;
+  for (const ObjectId id : root_ids) {
+    if (!members.contains(id))
+      std::ranges::copy(store_.collect_group(store_.get(id)),
+                        std::inserter(members, members.end()));
+  }
+  const std::vector<ObjectId> member_ids(members.begin(), members.end());
   for (Slot slot = covered_slot; slot < last_slot;) {
     slot = get_successor(slot);
+    scripts_.record_zone_changes(member_ids);
     movement_.step_roots(root_ids, slot);
     const proto::Batch& batch = writer_.get_batch();
     if (batch.slices().empty() && batch.motion_states().empty()) continue;
     writer_.send_batch(proto::BATCH_CATCH_UP, slot);
   }
+  scripts_.record_zone_changes(member_ids);
 }
 
 bool Partition::can_start_step() {
@@ -280,12 +293,15 @@ void Partition::finish_step() {
   refresh_changed_roots();
 
   const Slot slot = scheduler_.get_covered_slot();
-  movement_.step_all(previous_slot, slot);
-  writer_.set_clock_rate(scheduler_.get_clock_rate_permille());
-  unsaved_steps_.push_back(writer_.send_batch(proto::BATCH_STEP, slot));
   const auto skipped_slot_count =
       static_cast<std::int64_t>(to_number(slot) - to_number(previous_slot) - 1);
   const Duration handler_cost = scripts_.finish_step(context_.step_duration * skipped_slot_count);
+  scripts_.record_zone_changes();
+  refresh_changed_roots();
+  movement_.step_all(previous_slot, slot);
+  writer_.set_clock_rate(scheduler_.get_clock_rate_permille());
+  unsaved_steps_.push_back(writer_.send_batch(proto::BATCH_STEP, slot));
+  scripts_.record_zone_changes();
   scheduler_.record_step_cost(context_.environment.get_time() - start_time + handler_cost +
                               std::exchange(early_step_cost_, {}));
   refresh_changed_roots();

@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration max_slice_duration = 2ms;
 constexpr int max_slice_handler_count = 256;
+constexpr Duration max_unsaved_postponement = 250ms;
+constexpr std::size_t max_step_timer_byte_count = std::size_t{128} << 10U;
 
 MessageKey get_key(const proto::Message& message) {
   return {MessageId{message.id()}, message.is_returned()};
@@ -36,6 +38,7 @@ void ScriptSystem::refresh_root(const Object& root) {
   if (runtime == nullptr) {
     timers_.remove_root(root.id);
     zone_watches_.erase(root.id);
+    unsaved_poses_.erase(root.id);
     return;
   }
   timers_.refresh_root(root.id, state, context_.get_world_time());
@@ -47,6 +50,7 @@ void ScriptSystem::refresh_root(const Object& root) {
 }
 
 void ScriptSystem::adopt_root(ObjectId id) {
+  if (unsaved_poses_.contains(id)) save_presence(id);
   fields_.queue_with_contents(id);
   if (timers_.has_timers(id)) due_ids_.insert(id);
 }
@@ -61,6 +65,7 @@ void ScriptSystem::release_root(ObjectId id) {
   costs_.remove_root(id);
   timers_.remove_root(id);
   zone_watches_.erase(id);
+  unsaved_poses_.erase(id);
   // The log delivers them to the next owner.
   if (const auto entry = messages_.find(id); entry != messages_.end()) {
     for (const proto::Message& message : entry->second) message_keys_.erase(get_key(message));
@@ -72,7 +77,25 @@ void ScriptSystem::save_timers(ObjectId id) {
   if (!timers_.has_timers(id)) return;
   proto::ScriptState state = script::get_script_state(writer_.get_store().get(id));
   timers_.refresh_root(id, state, context_.get_world_time());
-  if (timers_.apply_postponement(id, state)) save_state(id, "script_timer_delay", state);
+  if (timers_.apply_postponement(id, state) && save_state(id, "script_timer_delay", state))
+    timers_.mark_saved(id);
+}
+
+// Roots take turns, so that a step of an overloaded partition has bounded work.
+void ScriptSystem::save_postponed_timers(Duration skipped_time) {
+  unsaved_skipped_time_ += skipped_time;
+  if (postponed_ids_.empty() && unsaved_skipped_time_ >= max_unsaved_postponement) {
+    postponed_ids_ = timers_.collect_game_timer_roots();
+    unsaved_skipped_time_ = {};
+  }
+  for (std::size_t byte_count = 0;
+       !postponed_ids_.empty() && byte_count < max_step_timer_byte_count;
+       postponed_ids_.pop_back()) {
+    const Object* root = writer_.get_store().find(postponed_ids_.back());
+    if (root == nullptr || writer_.is_locked(*root)) continue;
+    byte_count += root->data->server_state().size();
+    save_timers(root->id);
+  }
 }
 
 bool ScriptSystem::queue_message(const proto::Message& message) {
@@ -100,16 +123,11 @@ void ScriptSystem::start_step(Slot slot) {
   const Duration world_time = context_.step_duration * static_cast<std::int64_t>(to_number(slot));
   for (const ObjectId id : timers_.advance(world_time, context_.environment.get_wall_time()))
     due_ids_.insert(id);
-  for (const auto& [id, watch] : zone_watches_) {
-    const Vector3 offset = writer_.get_store().get(id).pose.position - watch.pose.position;
-    if (std::max(std::abs(std::int64_t{offset.x}), std::abs(std::int64_t{offset.y})) >
-        watch.clearance)
-      due_ids_.insert(id);
-  }
 }
 
 Duration ScriptSystem::finish_step(Duration skipped_time) {
   timers_.postpone_game_timers(skipped_time);
+  save_postponed_timers(skipped_time);
   costs_.finish_step();
   handler_id_count_ = 0;
   for (const auto& [actor, id_count] : std::exchange(action_id_counts_, {})) {
@@ -151,10 +169,7 @@ bool ScriptSystem::run_next_handler(ObjectId id) {
   if (root != nullptr && runtime != nullptr) {
     proto::ScriptState state = script::get_script_state(*root);
     timers_.refresh_root(id, state, context_.get_world_time());
-    if (update_presence(*root, state)) return save_state(id, "script_presence", state);
-    if (state.triggers_size() >= script::max_trigger_count &&
-        writer_.run_transaction(id, "script_presence", script::defer_oldest_trigger))
-      return true;
+    if (save_presence(id)) return true;
     if (is_waiting) return false;
     const std::uint64_t version = context_.scripts.get_definition_version();
     const bool is_up_to_date = state.definition_version() <= version;
@@ -231,17 +246,6 @@ bool ScriptSystem::save_state(ObjectId id, const char* name, const proto::Script
   return writer_.run_transaction(id, name, [&](game::Transaction& transaction) {
     script::set_script_state(transaction, id, state);
   });
-}
-
-bool ScriptSystem::update_presence(const Object& root, proto::ScriptState& state) {
-  if (game::get_kind(root) != proto::KIND_PLAYER_CHARACTER) return false;
-  const script::PresenceRules& rules = context_.scripts.get_runtime()->get_presence_rules();
-  if (rules.has_zones() && root.layers != 0) {
-    zone_watches_[root.id] = {root.pose, rules.get_clearance(root.pose)};
-  } else {
-    zone_watches_.erase(root.id);
-  }
-  return rules.update_state(root, state);
 }
 
 }  // namespace nimbara::simulation

@@ -50,7 +50,7 @@ class ScriptSystem {
   // Repeats requests, and makes answered handlers due. Returns the actors whose action can rerun.
   [[nodiscard]] std::vector<ObjectId> poll_jobs();
   [[nodiscard]] Instant get_poll_time() const;
-  // Without an order, returns whether any waiting handler needs a member.
+  // Without an order, returns whether a waiting handler or an unsaved zone change needs a member.
   [[nodiscard]] bool is_pinned(std::span<const ObjectId> members,
                                const proto::HandoffOrder* order = nullptr) const;
   void append_pins(std::vector<PartyPin*>& pins);
@@ -66,7 +66,11 @@ class ScriptSystem {
   void follow_clock(Duration slot_regression) {
     timers_.follow_clock(context_.get_world_time(), slot_regression);
   }
-  // Finds the timers that are due in `slot`, and the characters that may have changed zones.
+  // Both save the triggers of the characters that have changed zones, however late their handlers
+  // run. Call one before and after each movement.
+  void record_zone_changes();
+  void record_zone_changes(std::span<const ObjectId> root_ids);
+  // Finds the timers that are due in `slot`.
   void start_step(Slot slot);
   // Returns the time spent in handlers since the last call.
   [[nodiscard]] Duration finish_step(Duration skipped_time);
@@ -91,12 +95,14 @@ class ScriptSystem {
   // The character can't change its zones within `clearance` of `pose`.
   struct ZoneWatch {
     Pose pose;
-    std::int64_t clearance = 0;
+    std::int64_t clearance = 0;  // Negative while a change is unsaved.
+
+    [[nodiscard]] bool is_exceeded(const Pose& current_pose) const;
   };
 
   [[nodiscard]] bool can_run_due_handler() const;
-  // If later scripts have yet to initialize `actor`, its first action waits for their on_create and
-  // on_login.
+  // The actions of `actor` wait for its first on_create. If later scripts have yet to run that, its
+  // first action also waits for their on_login.
   void defer_first_action(ObjectId actor);
   // Returns false if the handler waits, or if `commit` fails. The last two parameters are for an
   // action.
@@ -107,6 +113,10 @@ class ScriptSystem {
   // Counts the time since `start_time` as spent in handlers, and returns it.
   Duration record_spent_time(Instant start_time);
   bool save_state(ObjectId id, const char* name, const proto::ScriptState& state);
+  // Saves the triggers for the unsaved_poses_ of a character, and then for its present state.
+  // Returns whether it has saved any.
+  bool save_presence(ObjectId id);
+  void save_postponed_timers(Duration skipped_time);
   // Returns whether `state` has changed.
   bool update_presence(const Object& root, proto::ScriptState& state);
 
@@ -124,7 +134,11 @@ class ScriptSystem {
   std::set<ObjectId> new_ids_;
   std::set<ObjectId> reload_waiting_ids_;  // They have work for later scripts, so they stay live.
   TimerQueue timers_;
+  Duration unsaved_skipped_time_{};      // Since postponed_ids_ was last filled.
+  std::vector<ObjectId> postponed_ids_;  // The roots whose timers are to be saved next.
   HashMap<ObjectId, ZoneWatch> zone_watches_;
+  // Where a character may have changed zones while it was locked, oldest first.
+  std::map<ObjectId, std::vector<Pose>> unsaved_poses_;
   HashMap<ObjectId, std::deque<proto::Message>> messages_;  // By target.
   std::set<MessageKey> message_keys_;
   Duration spent_time_{};

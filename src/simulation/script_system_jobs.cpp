@@ -25,22 +25,30 @@ void ScriptSystem::prepare_login(ObjectId character) {
 
 void ScriptSystem::defer_first_action(ObjectId actor) {
   const Object& character = writer_.get_store().get(actor);
-  if (character.data->input().last_action_sequence() != 0 || action_jobs_.contains(actor)) return;
-  if (const proto::ScriptState state = script::get_script_state(character);
-      state.is_initialized() ||
-      state.definition_version() <= context_.scripts.get_definition_version())
+  const bool is_first = character.data->input().last_action_sequence() == 0;
+  if (action_jobs_.contains(actor) || !(is_first || other_jobs_.contains(actor) ||
+                                        new_ids_.contains(actor) || due_ids_.contains(actor)))
+    return;
+  const proto::ScriptState initial_state = script::get_script_state(character);
+  const script::Runtime* loaded_runtime = context_.scripts.get_runtime();
+  const bool awaits_scripts =
+      is_first && initial_state.definition_version() > context_.scripts.get_definition_version();
+  if (initial_state.is_initialized() ||
+      !(awaits_scripts || (loaded_runtime != nullptr &&
+                           loaded_runtime->needs_initialization(character, initial_state))))
     return;
   ScriptJob& job =
       action_jobs_.try_emplace(actor, context_, writer_, actor, Duration{}).first->second;
-  job.request_condition([this, actor] {
+  job.request_condition([this, actor, awaits_scripts] {
     const Object* root = writer_.get_store().find(actor);
     if (root == nullptr) return true;
     proto::ScriptState state = script::get_script_state(*root);
     if (state.definition_version() > context_.scripts.get_definition_version()) return false;
     const script::Runtime* runtime = context_.scripts.get_runtime();
-    return runtime == nullptr ||
-           (!runtime->needs_initialization(*root, state) && state.triggers().empty() &&
-            !runtime->get_presence_rules().update_state(*root, state));
+    if (runtime == nullptr) return true;
+    if (runtime->needs_initialization(*root, state)) return false;
+    return !awaits_scripts ||
+           (state.triggers().empty() && !runtime->get_presence_rules().update_state(*root, state));
   });
   job.start_waiting({actor});
 }
@@ -132,7 +140,9 @@ bool ScriptSystem::is_pinned(std::span<const ObjectId> members,
     return entry.second.get_pin().is_pinning(writer_, members, order,
                                              context_.environment.get_time());
   };
-  return std::ranges::any_of(action_jobs_, is_pinning) ||
+  const auto has_unsaved_poses = [&](ObjectId id) { return unsaved_poses_.contains(id); };
+  return (order == nullptr && std::ranges::any_of(members, has_unsaved_poses)) ||
+         std::ranges::any_of(action_jobs_, is_pinning) ||
          std::ranges::any_of(other_jobs_, is_pinning);
 }
 

@@ -155,7 +155,7 @@ void Session::handle_grant(const proto::Grant& grant) {
   ghost_feed_.flush_subscriptions(now);
   for (auto& [id, objects] : objects_by_partition) {
     ensure_partition(id).adopt_objects(std::move(objects), Slot{grant.covered_slot()},
-                                       arriving_moves_);
+                                       arriving_moves_, grant.has_early_step());
   }
   if (grants_.is_incomplete()) return;
   for (auto& [id, move] : std::exchange(arriving_moves_, {})) handle_input(move);

@@ -109,4 +109,17 @@ bool TimerQueue::apply_postponement(ObjectId id, proto::ScriptState& state) cons
   return has_changed;
 }
 
+void TimerQueue::mark_saved(ObjectId id) {
+  for (Entry& entry : entries_.at(id)) entry.saved_time_us = get_due_time_us(entry);
+}
+
+std::vector<ObjectId> TimerQueue::collect_game_timer_roots() const {
+  std::vector<ObjectId> ids;
+  for (const auto& [id, entries] : entries_) {
+    if (!std::ranges::all_of(entries, &Entry::is_wall_time)) ids.push_back(id);
+  }
+  std::ranges::sort(ids);
+  return ids;
+}
+
 }  // namespace nimbara::simulation

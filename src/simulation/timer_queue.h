@@ -1,7 +1,7 @@
 // An index of the timers that are saved in a partition's roots.
 //
 // A game timer is saved with a world time. The slots that the partition skips postpone it, which is
-// saved only with a handoff: an overloaded partition has no time to rewrite every timer.
+// saved later: an overloaded partition has no time to rewrite every timer in every step.
 #pragma once
 
 #include <set>
@@ -38,6 +38,9 @@ class TimerQueue {
                                                        const proto::ScriptState& state) const;
   // Returns whether `state` has changed.
   bool apply_postponement(ObjectId id, proto::ScriptState& state) const;
+  // The root has saved the result of apply_postponement.
+  void mark_saved(ObjectId id);
+  [[nodiscard]] std::vector<ObjectId> collect_game_timer_roots() const;
 
  private:
   // Parallel to ScriptState.timers.

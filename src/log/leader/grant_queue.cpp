@@ -4,10 +4,10 @@
 
 namespace nimbara::shard {
 
-void GrantQueue::add_roots(std::vector<ObjectId> roots, LogIndex index,
-                           std::uint64_t covered_slot) {
+void GrantQueue::add_roots(std::vector<ObjectId> roots, LogIndex index, std::uint64_t covered_slot,
+                           bool has_early_step) {
   std::ranges::sort(roots, std::greater{});
-  grants_.push_back({index, covered_slot, std::move(roots)});
+  grants_.push_back({index, covered_slot, std::move(roots), has_early_step});
 }
 
 void GrantQueue::add_missing_roots(const proto::Attach& attach, const RecentGrants& recent_grants,
@@ -50,9 +50,11 @@ std::string GrantQueue::take_chunk() {
   } else if (has_objects()) {
     header = group_position_;
     header.set_covered_slot(grant.covered_slot);
+    header.set_has_early_step(grant.has_early_step);
   } else {
     header.set_index(to_number(grant.index));
     header.set_covered_slot(grant.covered_slot);
+    header.set_has_early_step(grant.has_early_step);
     grants_.pop_front();
     started_roots_ = {};
   }

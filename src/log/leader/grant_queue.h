@@ -15,7 +15,8 @@ class GrantQueue {
   explicit GrantQueue(const ObjectStore& store) : store_(store) {}
 
   // `roots` are the whole groups that the record at `index` has granted.
-  void add_roots(std::vector<ObjectId> roots, LogIndex index, std::uint64_t covered_slot);
+  void add_roots(std::vector<ObjectId> roots, LogIndex index, std::uint64_t covered_slot,
+                 bool has_early_step);
   // Adds the session's roots that `attach` does not report as adopted. `index` is the applied one.
   void add_missing_roots(const proto::Attach& attach, const RecentGrants& recent_grants,
                          LogIndex index);
@@ -29,6 +30,7 @@ class GrantQueue {
     LogIndex index{};
     std::uint64_t covered_slot = 0;
     std::vector<ObjectId> roots;  // In reverse order of sending.
+    bool has_early_step = false;
   };
 
   void start_group(PendingGrant& grant);

@@ -52,9 +52,12 @@ void SessionTable::handle_applied(const proto::Record& record, const ApplyResult
     }
   }
   const proto::BatchHeader& header = record.session_record().batch().header();
-  if (result.verdict == proto::VERDICT_ACCEPTED && record.session_record().has_batch() &&
-      header.type() != proto::BATCH_EARLY_STEP) {
-    raise_covered_slot(writer, header.slot());
+  if (result.verdict == proto::VERDICT_ACCEPTED && record.session_record().has_batch()) {
+    if (header.type() == proto::BATCH_EARLY_STEP) {
+      early_slots_[writer] = header.slot();
+    } else {
+      raise_covered_slot(writer, header.slot());
+    }
   }
   if (auto entry = connections_.extract(result.closed_session)) {
     grant_queues_.erase(entry.key());
@@ -267,12 +270,15 @@ void SessionTable::queue_grants(const proto::Record& record, const ApplyResult& 
   const auto current_slot =
       static_cast<std::uint64_t>(std::chrono::microseconds{record.world_time_us()} /
                                  coordinator::get_step_duration(authority_.get_metadata()));
+  const auto early_slot = early_slots_.extract(SessionId{record.takeover().session()});
+  const bool has_early_step = early_slot && early_slot.mapped() > covered_slots_[early_slot.key()];
   const std::uint64_t covered_slot = take_covered_slot(record, current_slot);
   for (auto& [session, roots] : roots_by_session) {
     if (session != SessionId{}) raise_covered_slot(session, std::max(covered_slot, current_slot));
     if (!is_attached(session)) continue;
     const auto [queue, is_first_grant] = grant_queues_.try_emplace(session, store);
-    queue->second.add_roots(std::move(roots), authority_.get_metadata().index, covered_slot);
+    queue->second.add_roots(std::move(roots), authority_.get_metadata().index, covered_slot,
+                            has_early_step);
     if (is_first_grant) send_grants(session);
   }
 }

@@ -79,6 +79,7 @@ class SessionTable {
   std::map<SessionId, GrantQueue> grant_queues_;       // Of attached sessions; never empty.
   HashMap<SessionId, Sequence> unreported_sequences_;  // Of attached sessions.
   std::map<SessionId, std::uint64_t> covered_slots_;   // Upper bounds for the sessions' characters.
+  std::map<SessionId, std::uint64_t> early_slots_;     // Of their latest BATCH_EARLY_STEP.
   HashMap<ConnectionId, std::size_t> partial_byte_counts_;  // Of attached connections.
   std::vector<SessionId> new_attachments_;
   proto::GrowthRestrictions restrictions_;

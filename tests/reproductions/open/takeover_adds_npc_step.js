@@ -1,4 +1,4 @@
-// After a takeover, an NPC has taken one step more than a player of its partition. --control ends each node with
+// After a takeover, an NPC has taken one step more than a player of its node. --control ends each node with
 // SIGTERM, so that a handoff replaces the takeover.
 import { Cluster, IS_CONTROL, expectAtMost, findObject, sleep, waitUntil } from "../harness/index.js";
 
