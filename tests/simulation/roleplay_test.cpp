@@ -101,7 +101,7 @@ TEST_F(RoleplayTest, ServiceCharacterStaysHiddenAndOwnedUntilItsInputTimeout) {
   input.mutable_login()->set_nonce(5);
   input.mutable_login()->set_is_service(true);
   send_input(input);
-  cluster_.run_for(20s);
+  cluster_.run_for(game::input_timeout - 10s);
   EXPECT_EQ(get_object(character).layers, 0);
   EXPECT_NE(get_object(character).session, SessionId{});
   cluster_.run_for(20s);
