@@ -235,7 +235,7 @@ class Gateway::Server {
       publish_round(context_.scheduler.start_round(now), now);
     }
     if (!context_.world.apply_update(feed, update)) return;
-    context_.events.apply_update(feed.shard, update, now);
+    context_.events.apply_update(feed.shard, update, now, feed.monitor.get_confirmed_time());
     context_.scheduler.record_update(feed.shard, update, now);
     if (update.has_map()) expire_requests(feed.shard);
     can_joining_advance_ = true;

@@ -11,15 +11,17 @@ std::uint32_t to_age_ms(Duration age) {
 
 }  // namespace
 
-void EventWindow::merge_batch(const proto::EventBatch& batch, Duration time,
-                              LogIndex complete_index) {
+void EventWindow::merge_batch(
+    const proto::EventBatch& batch, Duration time, LogIndex complete_index,
+    const std::function<Duration(const proto::FeedEvent&)>& get_max_transit) {
   const LogIndex known_index = last_index_;
   for (const proto::FeedEvent& event : batch.events()) {
     const LogIndex index{event.index()};
     if (index <= known_index || index < last_index_) continue;
     last_index_ = index;
-    entries_.push_back(
-        {event, time - std::chrono::milliseconds{event.age_ms()}, event.ByteSizeLong()});
+    const Duration save_time = time - std::chrono::milliseconds{event.age_ms()};
+    entries_.push_back({event, save_time, event.ByteSizeLong(),
+                        get_max_transit ? save_time - get_max_transit(event) : save_time});
     byte_count_ += entries_.back().byte_count;
   }
   const LogIndex dropped_index{batch.dropped_index()};

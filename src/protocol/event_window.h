@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <ranges>
 #include <string_view>
@@ -38,14 +39,16 @@ class EventWindow {
  public:
   struct Entry {
     proto::FeedEvent event;
-    Duration time{};  // When it was saved.
+    Duration time{};  // When it was saved, if it spent no time in transit.
     std::size_t byte_count = 0;
+    Duration earliest_time{};  // With the longest possible transit.
   };
   using Entries = std::ranges::subrange<std::deque<Entry>::const_iterator>;
 
   // Appends the events above get_last_index, so a repeated batch changes nothing. The stream is
   // known to have no further event up to `complete_index`, so the sender's gaps below it are none.
-  void merge_batch(const proto::EventBatch& batch, Duration time, LogIndex complete_index = {});
+  void merge_batch(const proto::EventBatch& batch, Duration time, LogIndex complete_index = {},
+                   const std::function<Duration(const proto::FeedEvent&)>& get_max_transit = {});
   // Returns the events above `index`, up to `last_index`.
   [[nodiscard]] proto::EventBatch make_batch(EventStream stream, LogIndex index, Duration time,
                                              LogIndex last_index = LogIndex{UINT64_MAX}) const;

@@ -1,4 +1,6 @@
 // Events and staff commands between districts, through a real gateway and client.
+#include <gtest/gtest-spi.h>
+
 #include "auth/token.h"
 #include "client.h"
 #include "gateway/gateway.h"
@@ -40,6 +42,21 @@ class EventsTest : public testing::Test, protected DistrictCity, private ClientO
   }
   static std::string make_teleport(double x_m, double y_m) {
     return fmt::format("teleport {{ position {{ x: {} y: {} }} }}", to_quanta(x_m), to_quanta(y_m));
+  }
+  // The speaker chats at y = 990 m in shard 1, 15 m or less from the listener.
+  void chat_and_teleport_during_outage(double listener_y_m, const std::string& teleport) {
+    start_client(/*is_service=*/false);
+    ASSERT_EQ(run_action(speaker_, {}, make_teleport(1900, 990)), proto::RESULT_OK);
+    const ObjectId listener = get_client().get_character();
+    run_command(listener, make_teleport(1900, listener_y_m));
+    cluster.run_for(1s);
+    gateway_host_->kill();
+    ASSERT_EQ(run_action(speaker_, {}, "chat { text: 'hello' }"), proto::RESULT_OK);
+    cluster.run_for(500ms);
+    run_command(listener, teleport);
+    cluster.run_for(500ms);
+    gateway_host_->restart();
+    cluster.run_for(5s);
   }
   [[nodiscard]] Client& get_client() const { return *client_host_->get_process<Client>(); }
 
@@ -121,6 +138,22 @@ TEST_F(EventsTest, ResumedSessionGetsExactlyTheChatThatWasNearItInEachDistrict) 
 
   EXPECT_THAT(texts_, testing::UnorderedElementsAre("before the departure", "after the arrival"));
   EXPECT_EQ(gap_count_, 0);
+}
+
+TEST_F(EventsTest, ResumedSessionGetsTheChatOfTheDistrictThatItHasLeft) {
+  chat_and_teleport_during_outage(980, make_teleport(50, 1950));
+  EXPECT_THAT(texts_, testing::ElementsAre("hello"));
+}
+
+TEST_F(EventsTest, ResumedSessionGetsTheChatOfItsFormerDistrictsNeighbour) {
+  chat_and_teleport_during_outage(1005, make_teleport(50, 50));
+  EXPECT_THAT(texts_, testing::ElementsAre("hello"));
+}
+
+// Expected to fail: the gateway doesn't learn that the listener was near shard 1.
+TEST_F(EventsTest, KnownDefectTeleportWithinADistrictDuringAnOutageLosesANeighboursChat) {
+  chat_and_teleport_during_outage(1005, make_teleport(1900, 1990));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(texts_.size(), 1U), "texts_");
 }
 
 TEST_F(EventsTest, TrailOfManyCrossingsDelaysEventsOnlyByItsRoundTrips) {

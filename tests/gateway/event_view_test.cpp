@@ -283,6 +283,7 @@ TEST_F(EventViewTest, StalledAndRewindingClientsGetOnlyWhatWasSaidNearThemAtTheT
   add_events({{1, nearby}, {2, distant}});
   now_ += 300ms;
   move_character(0);
+  now_ += 1ms;
   add_events({{3, nearby}, {4, distant}});
   EventView rewinding(store_, trails_, now_);
   rewinding.resume_after({});
@@ -299,6 +300,64 @@ TEST_F(EventViewTest, ReportsAGapInsteadOfGuessingAnUnknownPosition) {
   add_events({{2, nearby}});
   EXPECT_THAT(read_frame(view_), ElementsAre(2));
   EXPECT_TRUE(frame_.has_event_gap());
+}
+
+TEST_F(EventViewTest, SendsAnEventFromJustBeforeATeleport) {
+  std::uint64_t index = 0;
+  for (const Duration delay : {0ms, 10ms}) {
+    move_character(0);
+    now_ += 50ms;
+    read_frame(view_);
+    now_ += 10ms;
+    add_events({{++index, nearby}});
+    now_ += delay;
+    move_character(to_quanta(500));
+    now_ += 10ms;
+    EXPECT_THAT(read_frame(view_), ElementsAre(index));
+  }
+}
+
+TEST_F(EventViewTest, JudgesAnEventFromABacklogByThePositionAtItsSave) {
+  move_character(409'600);
+  read_frame(view_);
+  const Instant confirmed_time = now_;
+  now_ += 50ms;
+  const proto::FeedUpdate update =
+      make_update({{1, nearby}, {2, "area { radius: 4096 center { x: 409600 } }"}});
+  now_ += 400ms;
+  move_character(0);
+  read_frame(view_);
+  now_ += 400ms;
+  store_.apply_update(ShardId{}, update, now_, confirmed_time);
+  EXPECT_THAT(read_frame(view_), ElementsAre(2));
+}
+
+TEST_F(EventViewTest, StationaryListenerNeedsNoTrailForADelayedEvent) {
+  read_frame(view_);
+  now_ += 900ms;
+  add_events({{1, nearby}}, /*age=*/800ms);
+  write_events(view_);
+  EXPECT_EQ(frame_.events_size(), 1);
+}
+
+TEST_F(EventViewTest, EventWaitsForTheLateFeedOfTheListener) {
+  read_frame(view_);
+  view_.set_pose_source(ShardId{1}, now_);
+  now_ += 500ms;
+  add_events({{1, nearby}});
+  EXPECT_THAT(read_frame(view_), IsEmpty());
+  view_.set_pose_source(ShardId{1}, now_);
+  EXPECT_THAT(read_frame(view_), ElementsAre(1));
+}
+
+TEST_F(EventViewTest, RewindingClientGetsNothingFromJustBeforeItJoined) {
+  add_events({{1, "channel: 'mafia'"}});
+  now_ += 5ms;
+  join_channel("mafia");
+  EventView resumed(store_, trails_, now_);
+  resumed.resume_after({});
+  EXPECT_THAT(read_frame(resumed), IsEmpty());
+  EXPECT_THAT(read_frame(view_), IsEmpty());
 }
 
 TEST_F(EventViewTest, BoundsTheWindowAndEachFrame) {

@@ -2,13 +2,25 @@
 
 namespace nimbara::gateway {
 
-void EventStore::apply_update(ShardId shard, const proto::FeedUpdate& update, Instant now) {
+void EventStore::apply_update(ShardId shard, const proto::FeedUpdate& update, Instant now,
+                              Instant confirmed_time) {
+  // The age of a relayed event omits its transit between the shards, which the world times show.
+  const std::function get_max_transit = [&](const proto::FeedEvent& event) -> Duration {
+    const std::int64_t world_age_us =
+        std::clamp<std::int64_t>(std::max<std::int64_t>(update.world_time_us(), 0) -
+                                     std::max<std::int64_t>(event.world_time_us(), 0),
+                                 0, to_microseconds(event_retention));
+    const Duration relay_delay =
+        std::chrono::microseconds{world_age_us} - std::chrono::milliseconds{event.age_ms()};
+    return now - std::min(now, confirmed_time) + std::max(relay_delay, Duration{});
+  };
   const Duration time = now.time_since_epoch();
   const LogIndex complete_index = std::exchange(feed_indexes_[shard], LogIndex{update.index()});
   for (const proto::EventBatch& batch : update.events()) {
     const EventStream stream{batch.stream()};
     const bool is_own = stream == get_area_stream(shard) || stream == get_city_stream(shard);
-    windows_[stream].merge_batch(batch, time, is_own ? complete_index : LogIndex{});
+    windows_[stream].merge_batch(batch, time, is_own ? complete_index : LogIndex{},
+                                 get_max_transit);
   }
   for (auto& [stream, window] : windows_) window.expire_events(time);
 }

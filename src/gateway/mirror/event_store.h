@@ -9,8 +9,9 @@ namespace nimbara::gateway {
 
 class EventStore {
  public:
-  // Call it for every update of the feed of `shard`.
-  void apply_update(ShardId shard, const proto::FeedUpdate& update, Instant now);
+  // Call it for every update of the feed of `shard`. The leader sent it after `confirmed_time`.
+  void apply_update(ShardId shard, const proto::FeedUpdate& update, Instant now,
+                    Instant confirmed_time = Instant::max());
   // Their clock is the time since the epoch of Instant.
   [[nodiscard]] const EventWindows& get_windows() const { return windows_; }
 

@@ -24,7 +24,15 @@ std::vector<const TrailStore::Sample*> TrailStore::find_samples(ObjectId charact
                                                                 SaveTime time) const {
   const Trail& trail = trails_.at(character);
   std::vector<const Sample*> candidates;
-  for (const auto& [reply_time, samples] : trail.stays) {
+  // If the event's shard saved a move at that time or later, every later stay follows the event.
+  auto first_stay = trail.stays.begin();
+  for (auto stay = first_stay; stay != trail.stays.end(); ++stay) {
+    if (stay->reply_time.shard == time.shard && !stay->samples.empty() &&
+        stay->samples.front().world_time_us() >= time.world_time_us) {
+      first_stay = stay;
+    }
+  }
+  for (const auto& [reply_time, samples] : std::ranges::subrange(first_stay, trail.stays.end())) {
     std::int64_t time_us = time.world_time_us;
     if (reply_time.shard != time.shard) {
       // The stay's world clock was read between the request and the reply.

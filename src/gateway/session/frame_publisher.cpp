@@ -56,7 +56,7 @@ void FramePublisher::prepare_round(const Object* character) {
   round_character_ = character;
   if (round_character_ == nullptr || !context_.definition) return;
   follow_character(*round_character_);
-  if (const auto& time = event_view_.get_awaited_time()) request_trail(*time);
+  prepare_events();
   if (auto cells = subscription_.take_view_cells()) view_.replace_cells(std::move(*cells));
   if (private_view_.resolve_inspected_holder(subscription_, context_.links)) {
     private_view_.follow_inspection(*round_character_, context_.definition->interaction_radius_m(),
@@ -88,6 +88,16 @@ void FramePublisher::publish_round(const std::optional<Round>& round, FrameWorke
 bool FramePublisher::can_send_welcome(const Object& character) const {
   return is_resumed_ ? context_.world.has_controller_sections(character)
                      : context_.world.has_private_state(character);
+}
+
+// The other shards' events don't wait for a stalled shard. If it still runs, the client switches.
+void FramePublisher::prepare_events() {
+  const ShardId shard = context_.world.get_mirror().get_holder_shard(viewpoint_->id);
+  const LogMonitor& monitor = context_.links.find_feed(shard)->monitor;
+  event_view_.set_pose_source(shard,
+                              monitor.is_stalled() ? Instant::max() : monitor.get_confirmed_time());
+  event_shards_.update_shards(subscription_.get_shards());
+  if (const auto& time = event_view_.get_awaited_time()) request_trail(*time);
 }
 
 void FramePublisher::request_trail(SaveTime time) {
@@ -126,7 +136,7 @@ void FramePublisher::send_frame(const FramePlan& plan, const Object& character, 
   private_view_.write_character(character, plan.is_throttled, frame);
   if (!plan.is_throttled) private_view_.write_inspection(frame);
   if (context_.world.has_controller_sections(character)) {
-    event_view_.write_events(character, *viewpoint_, subscription_.get_shards(), frame);
+    event_view_.write_events(character, *viewpoint_, event_shards_.get_shards(), frame);
   }
   const ShardId shard = lookup_.get_shard();
   const std::uint32_t rate =

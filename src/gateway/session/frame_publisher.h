@@ -5,7 +5,7 @@
 
 #include "gateway/session/character_lookup.h"
 #include "gateway/session/player_channel.h"
-#include "gateway/view/event_view.h"
+#include "gateway/view/event_shards.h"
 #include "gateway/view/private_view.h"
 #include "gateway/view/spectator.h"
 
@@ -26,6 +26,7 @@ class FramePublisher {
   void resume_session(const proto::ToGateway::Activate& activation) {
     is_resumed_ = true;
     event_view_.resume_after(activation);
+    event_shards_.resume_after(activation);
   }
   // Subscribes to the view of `character`, or closes the channel if that is refused.
   void follow_character(const Object& character);
@@ -40,6 +41,7 @@ class FramePublisher {
 
  private:
   [[nodiscard]] bool can_send_welcome(const Object& character) const;
+  void prepare_events();
   void request_trail(SaveTime time);
   [[nodiscard]] std::optional<FramePlan> plan_frame(const Round& round, const Object& character,
                                                     Instant now);
@@ -62,6 +64,7 @@ class FramePublisher {
   ClientView view_;
   PrivateView private_view_;
   EventView event_view_;
+  EventShards event_shards_{context_.links, event_view_};
   Spectator spectator_;
   proto::Frame::Welcome welcome_;
 };

@@ -11,7 +11,7 @@ namespace {
 // Of each stream in one frame, beyond which only the rest of a record's events follow.
 constexpr std::size_t max_frame_byte_count = 16'384;
 constexpr Duration position_report_delay = 1s;
-// An area event that is older than this at a round is judged by the trail from the next round on.
+// How far a moving viewpoint's pose may be from the time of an area event that it decides.
 constexpr Duration max_recent_age = 200ms;
 constexpr Duration max_round_interval = 500ms;  // At the lowest clock rate.
 // From a character's arrival near a district until a round sees it, across a failover.
@@ -56,6 +56,14 @@ void EventView::start_round(Instant now) {
       std::clamp(std::exchange(round_time_, now), now - max_round_interval, now) - max_recent_age;
 }
 
+bool EventView::has_read_stream(EventStream stream, LogIndex index) const {
+  const auto window = store_.get_windows().find(stream);
+  const auto cursor = cursors_.find(stream);
+  return window == store_.get_windows().end() ||
+         (cursor != cursors_.end() &&
+          cursor->second.index >= std::min(index, window->second.get_last_index()));
+}
+
 void EventView::write_events(const Object& character, const Object& viewpoint,
                              std::span<const ShardId> shards, proto::Frame& frame) {
   const Instant arrival_time = round_time_ - max_arrival_delay;
@@ -64,6 +72,8 @@ void EventView::write_events(const Object& character, const Object& viewpoint,
   for (const ShardId shard : shards) cursors_.try_emplace(get_area_stream(shard), new_cursor);
   awaited_time_.reset();
   update_memberships(character);
+  path_.add_pose(viewpoint.pose, round_time_);
+  if (std::exchange(is_gap_pending_, false)) frame.set_has_event_gap(true);
   // A shard's city stream follows its area stream, and waits with it to keep the log's order.
   std::optional<LogIndex> waiting_index;
   EventStream waiting_stream{};
@@ -147,17 +157,40 @@ EventView::Decision EventView::judge_area_event(const EventWindow::Entry& entry,
   const proto::Event::Area& area = entry.event.event().area();
   const SaveTime time{Instant{entry.time}, entry.event.world_time_us(),
                       ShardId{entry.event.shard()}};
-  if (time.time >= recent_time_ || viewpoint.layers == 0) {
+  using enum ViewpointPath::Relation;
+  const bool is_hidden = viewpoint.layers == 0;
+  if (!is_hidden && time.shard != pose_shard_ && time.time - max_recent_age > pose_confirmed_time_)
+    return Decision::wait;
+  const Instant earliest_time{entry.earliest_time};
+  const ViewpointPath::Relation relation = path_.get_relation(area, earliest_time);
+  if (relation == inside) return Decision::send;
+  if (relation == outside) return Decision::skip;
+  if (is_hidden || (relation == at_edge && earliest_time >= recent_time_)) {
     return is_in_area(viewpoint.pose.instance, viewpoint.pose.position, area) ? Decision::send
                                                                               : Decision::skip;
   }
-  if (!trails_.has_trail(viewpoint.id, time)) {
-    awaited_time_ = std::min(awaited_time_.value_or(time), time, [](SaveTime left, SaveTime right) {
-      return left.world_time_us < right.world_time_us;
-    });
+  return judge_by_trail(area, time, viewpoint.id);
+}
+
+EventView::Decision EventView::judge_by_trail(const proto::Event::Area& area, SaveTime time,
+                                              ObjectId character) {
+  // The margin includes a stay in the event's shard that another shard's clock puts too early.
+  const SaveTime start_time{time.time, time.world_time_us - max_clock_offset_us, time.shard};
+  if (!trails_.has_trail(character, start_time)) {
+    if (!awaited_time_ || start_time.world_time_us < awaited_time_->world_time_us)
+      awaited_time_ = start_time;
     return Decision::wait;
   }
-  const auto samples = trails_.find_samples(viewpoint.id, time);
+  // A trail doesn't order the moves of a record against its events, so both positions count.
+  const SaveTime previous_time{time.time, time.world_time_us - 1, time.shard};
+  return judge_samples(area, previous_time, character) == Decision::send
+             ? Decision::send
+             : judge_samples(area, time, character);
+}
+
+EventView::Decision EventView::judge_samples(const proto::Event::Area& area, SaveTime time,
+                                             ObjectId character) const {
+  const auto samples = trails_.find_samples(character, time);
   const auto is_inside = [&](const TrailStore::Sample* sample) {
     return sample->has_position() &&
            is_in_area(InstanceId{sample->instance()}, from_proto(sample->position()), area);
@@ -175,7 +208,10 @@ EventView::Decision EventView::judge_channel_event(const EventWindow::Entry& ent
   if (membership == memberships_.end()) return Decision::skip;
   // An outage of the log can delay the save by seconds, or set its clock back.
   const std::int64_t save_time_us = std::max(event.world_time_us(), entry.event.world_time_us());
-  if (save_time_us >= membership->second.join_world_time_us - max_clock_offset_us)
+  const std::int64_t join_time_us = membership->second.join_world_time_us;
+  // The offset between two clocks excuses only an event that provably follows the join.
+  const bool is_after_join = Instant{entry.earliest_time} > membership->second.presence_time;
+  if (save_time_us >= join_time_us - (is_after_join ? max_clock_offset_us : 0))
     return Decision::send;
   // After an outage of a whole shard, both times are too early until it hears of another shard.
   return Instant{entry.time} >= membership->second.absence_time ? Decision::report_gap
@@ -197,7 +233,7 @@ void EventView::update_memberships(const Object& character) {
     const bool is_unchanged =
         earlier != earlier_memberships.end() && earlier->second.join_world_time_us == join_time_us;
     memberships_[state.channels(index)] =
-        is_unchanged ? earlier->second : Membership{join_time_us, absence_time};
+        is_unchanged ? earlier->second : Membership{join_time_us, absence_time, round_time_};
   }
 }
 

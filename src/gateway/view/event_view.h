@@ -8,6 +8,7 @@
 #include "authority/object.h"
 #include "gateway/mirror/event_store.h"
 #include "gateway/mirror/trail_store.h"
+#include "gateway/view/viewpoint_path.h"
 #include "protocol/client.pb.h"
 
 namespace nimbara::gateway {
@@ -24,7 +25,15 @@ class EventView {
   void resume_after(const proto::ToGateway::Activate& activate);
   // Call it in every round, also if the client gets no frame.
   void start_round(Instant now);
-  // `viewpoint` is the character, or the one that it spectates. `shards` are those near it.
+  // The viewpoint's pose is from `shard`, and lacks no change from before `confirmed_time`.
+  void set_pose_source(ShardId shard, Instant confirmed_time) {
+    pose_shard_ = shard;
+    pose_confirmed_time_ = confirmed_time;
+  }
+  void report_gap() { is_gap_pending_ = true; }
+  // Returns whether no stored event of `stream` up to `index` is left to send or skip.
+  [[nodiscard]] bool has_read_stream(EventStream stream, LogIndex index) const;
+  // `viewpoint` is the character, or the one that it spectates. `shards` are from EventShards.
   void write_events(const Object& character, const Object& viewpoint,
                     std::span<const ShardId> shards, proto::Frame& frame);
   // Returns the time of an event that waits for the trail of the viewpoint.
@@ -43,7 +52,8 @@ class EventView {
 
   struct Membership {
     std::int64_t join_world_time_us = 0;
-    Instant absence_time;  // The latest at which this view lacked the membership.
+    Instant absence_time;   // The latest at which this view lacked the membership.
+    Instant presence_time;  // The earliest at which it had it.
   };
 
   enum class Decision : std::uint8_t { send, skip, wait, report_gap };
@@ -55,6 +65,10 @@ class EventView {
   [[nodiscard]] Decision judge_event(const EventWindow::Entry& entry, const Object& character,
                                      const Object& viewpoint);
   [[nodiscard]] Decision judge_area_event(const EventWindow::Entry& entry, const Object& viewpoint);
+  [[nodiscard]] Decision judge_by_trail(const proto::Event::Area& area, SaveTime time,
+                                        ObjectId character);
+  [[nodiscard]] Decision judge_samples(const proto::Event::Area& area, SaveTime time,
+                                       ObjectId character) const;
   [[nodiscard]] Decision judge_channel_event(const EventWindow::Entry& entry) const;
   void update_memberships(const Object& character);
 
@@ -62,7 +76,11 @@ class EventView {
   const TrailStore& trails_;
   Instant start_time_;
   Instant round_time_ = Instant::max();
-  Instant recent_time_;  // Area events from this time on are judged by the present position.
+  Instant recent_time_;  // At an area's edge, later events are judged by the present position.
+  ViewpointPath path_;
+  ShardId pose_shard_{};
+  Instant pose_confirmed_time_ = Instant::max();
+  bool is_gap_pending_ = false;
   bool has_written_ = false;
   Instant membership_check_time_ = Instant::min();
   std::optional<SaveTime> awaited_time_;

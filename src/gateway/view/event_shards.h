@@ -1,0 +1,39 @@
+// The shards whose area events a session reads: those near its viewpoint, and those that it has
+// left before it had all their events up to then.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "gateway/upstream/shard_links.h"
+#include "gateway/view/event_view.h"
+
+namespace nimbara::gateway {
+
+class EventShards {
+ public:
+  EventShards(ShardLinks& links, EventView& view) : links_(links), view_(view) {}
+
+  // The character may have been teleported since the client's last frame.
+  void resume_after(const proto::ToGateway::Activate& activate);
+  // Call it before each round. It keeps the links to the former shards open.
+  void update_shards(std::span<const ShardId> nearby_shards);
+  [[nodiscard]] std::span<const ShardId> get_shards() const { return shards_; }
+
+ private:
+  struct FormerShard {
+    Instant departure_time;
+    std::optional<LogIndex> end_index;  // Of its feed, once that has passed departure_time.
+  };
+
+  [[nodiscard]] bool check_completion(ShardId shard, FormerShard& former);
+
+  ShardLinks& links_;
+  EventView& view_;
+  std::optional<ShardId> resumed_shard_;  // Until the first update_shards.
+  std::vector<ShardId> nearby_shards_;
+  std::map<ShardId, FormerShard> former_shards_;
+  std::vector<ShardId> shards_;
+};
+
+}  // namespace nimbara::gateway

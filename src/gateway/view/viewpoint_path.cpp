@@ -1,0 +1,51 @@
+#include "gateway/view/viewpoint_path.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "protocol/conversions.h"
+
+namespace nimbara::gateway {
+namespace {
+
+constexpr double max_sample_radius = quanta_per_meter;
+constexpr double min_jump_distance = 4 * quanta_per_meter;
+// Twice the interval of the frames at the lowest clock rate.
+constexpr Duration max_pose_interval = 1s;
+
+}  // namespace
+
+void ViewpointPath::add_pose(const Pose& pose, Instant now) {
+  if (now - std::exchange(pose_time_, now) > max_pose_interval) samples_.clear();
+  const double distance = samples_.empty() || samples_.back().instance != pose.instance
+                              ? std::numeric_limits<double>::infinity()
+                              : get_distance(samples_.back().position, pose.position);
+  if (distance <= max_sample_radius) {
+    samples_.back().radius = std::max(samples_.back().radius, distance);
+    return;
+  }
+  samples_.push_back({now, pose.instance, pose.position, 0, distance >= min_jump_distance});
+  while (samples_.size() > 1 && samples_[1].time <= now - event_retention) samples_.pop_front();
+}
+
+ViewpointPath::Relation ViewpointPath::get_relation(const proto::Event::Area& area,
+                                                    Instant start_time) const {
+  const Vector3 center = from_proto(area.center());
+  bool may_be_inside = false;
+  bool may_be_outside = false;
+  bool has_jump = false;
+  for (const Sample& sample : std::views::reverse(samples_)) {
+    const bool is_same_instance = sample.instance == InstanceId{area.instance()};
+    const double distance = get_distance(sample.position, center);
+    may_be_inside |= is_same_instance && distance - sample.radius <= area.radius();
+    may_be_outside |= !is_same_instance || distance + sample.radius > area.radius();
+    if (sample.time <= start_time) {
+      if (may_be_inside && may_be_outside) return has_jump ? Relation::unknown : Relation::at_edge;
+      return may_be_inside ? Relation::inside : Relation::outside;
+    }
+    has_jump |= sample.is_jump;
+  }
+  return Relation::unknown;
+}
+
+}  // namespace nimbara::gateway
