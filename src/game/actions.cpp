@@ -114,11 +114,12 @@ void require_target_kind(const Action& action, proto::Kind kind) {
 }
 
 // A service character is hidden. A restrained character can still talk.
-void require_able_actor(const Transaction& transaction, const Action& action) {
+void require_able_actor(const Transaction& transaction, const ParsedAction& parsed) {
+  const Action& action = parsed.action;
   const Object actor = transaction.get_actor();
-  require(actor.layers != 0, proto::RESULT_NOT_PERMITTED);
+  require(actor.layers != 0 || action.has_script(), proto::RESULT_NOT_PERMITTED);
   if (action.has_chat() || action.has_join_channel() || action.has_leave_channel() ||
-      action.has_respawn()) {
+      action.has_respawn() || parsed.allows_restrained_actor) {
     return;
   }
   const proto::ResultCode restraint = find_restraint(get_public_state(*actor.data));
@@ -231,9 +232,13 @@ void run_privileged_rule(Transaction& transaction, const Action& action, const O
 
 // Returns the created object, if any.
 ObjectId run_rule(Transaction& transaction, const ParsedAction& parsed) {
-  require(parsed.refusal == proto::RESULT_OK, parsed.refusal);
+  // The log gives these two for another owner's target. As for a local one, the actor comes first.
+  const bool is_target_refused = parsed.refusal == proto::RESULT_OUT_OF_RANGE ||
+                                 parsed.refusal == proto::RESULT_UNKNOWN_TARGET;
+  require(parsed.refusal == proto::RESULT_OK || is_target_refused, parsed.refusal);
   const Action& action = parsed.action;
-  if (!needs_privilege(parsed)) require_able_actor(transaction, action);
+  if (!needs_privilege(parsed) || action.has_script()) require_able_actor(transaction, parsed);
+  require(!is_target_refused, parsed.refusal);
   if (action.has_split_stack()) return split_own_stack(transaction, action.split_stack());
   if (parsed.reach == Reach::remote) {
     run_remote_rule(transaction, parsed);

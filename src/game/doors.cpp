@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "game/coupling.h"
+#include "game/motion.h"
 #include "game/objects.h"
 #include "game/privileged_actions.h"
 #include "protocol/conversions.h"
@@ -46,6 +47,18 @@ void enter_portal(Transaction& transaction, const Object& portal) {
   const Object actor = transaction.get_actor();
   require(find_steering(transaction.get_store(), actor).driver == actor.id,
           proto::RESULT_ALREADY_COUPLED);
+  const std::vector<ObjectId> member_ids = transaction.get_store().collect_group(actor);
+  bool has_displaced_player = false;
+  for (const ObjectId id : member_ids) {
+    const Object member = transaction.get_object(id);
+    require(!get_public_state(*member.data).is_frozen(), proto::RESULT_FROZEN);
+    has_displaced_player |= get_kind(member) == proto::KIND_PLAYER_CHARACTER &&
+                            member.pose.position != actor.pose.position;
+  }
+  // An offset could lead through a wall or a door, and the destination's doors are not loaded.
+  if (has_displaced_player) {
+    for (const ObjectId id : member_ids) reposition_root(transaction, id, actor.pose);
+  }
   teleport(transaction, actor, from_proto(state.destination()));
 }
 

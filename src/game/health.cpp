@@ -4,6 +4,7 @@
 
 #include "game/coupling.h"
 #include "game/events.h"
+#include "game/motion.h"
 #include "game/objects.h"
 #include "game/privileged_actions.h"
 #include "game/rate_limit.h"
@@ -112,6 +113,11 @@ void respawn_character(Transaction& transaction) {
   require(get_remaining_delay(transaction, respawn_time_us, respawn_delay) == Duration{},
           proto::RESULT_RATE_LIMITED);
   remove_couplings(transaction, actor.id);
+  Pose pose = actor.pose;  // It keeps neither its vehicle's momentum nor its last move.
+  pose.velocity = {};
+  transaction.set_pose(
+      actor.id, pose,
+      encode_motion({.silent_second_count = decode_motion(actor).silent_second_count}, pose));
   restore_health(transaction, actor.id);
   const auto& spawn_points = transaction.get_definition().spawn_points();
   if (spawn_points.empty()) return;

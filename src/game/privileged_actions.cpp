@@ -106,6 +106,7 @@ void teleport(Transaction& transaction, const Object& target, const Pose& destin
     Pose pose = transaction.get_object(id).pose;
     pose.instance = destination.instance;
     pose.position = pose.position + offset;
+    pose.position.z = std::max(pose.position.z, 0);
     pose.heading = destination.heading;
     require_in_bounds(transaction, pose.position);
     reposition_root(transaction, id, pose);

@@ -17,6 +17,8 @@ constexpr double max_rounding_error = 0.9;
 constexpr double negligible_miss_distance = 0.03 * quanta_per_meter;
 constexpr std::uint32_t base_leg_step_count = 128;
 constexpr double max_leg_length = 128.0 * quanta_per_meter;  // Bounds the building query.
+// The offset of a more distant waypoint may overflow.
+constexpr double max_aim_distance = 500'000.0 * quanta_per_meter;
 constexpr double detour_length = 64.0 * quanta_per_meter;
 constexpr double full_turn = 2 * std::numbers::pi;
 constexpr double heading_units_per_radian = 65'536 / full_turn;
@@ -69,6 +71,29 @@ std::optional<Vector3> get_waypoint(const Rectangle& bounds, ObjectId id,
   if (!route.waypoints().empty()) return clamp_position(bounds, from_proto(route.waypoints(0)));
   if (has_wander_area(route)) return clamp_position(bounds, draw_waypoint(bounds, id, route));
   return std::nullopt;
+}
+
+// Returns the point at `length` from `origin` toward `target`, or `target` if that is nearer.
+Vector3 advance_toward(Vector3 origin, Vector3 target, double length) {
+  const double distance = get_distance(origin, target);
+  if (distance <= length) return target;
+  const auto interpolate_axis = [&](std::int32_t Vector3::*axis) {
+    return static_cast<std::int32_t>(std::lerp(origin.*axis, target.*axis, length / distance));
+  };
+  return {interpolate_axis(&Vector3::x), interpolate_axis(&Vector3::y),
+          interpolate_axis(&Vector3::z)};
+}
+
+// Returns whether the straight path to the route's second waypoint, if any, is clear.
+bool can_cut_corner(const Terrain& terrain, Pose pose, const proto::Route& route) {
+  if (route.waypoints_size() < 2) return true;
+  const Vector3 target = clamp_position(terrain.get_bounds(), from_proto(route.waypoints(1)));
+  while (pose.position != target) {
+    const Vector3 next = advance_toward(pose.position, target, max_leg_length);
+    if (!terrain.is_path_clear(pose, next - pose.position)) return false;
+    pose.position = next;
+  }
+  return true;
 }
 
 std::uint16_t get_heading(Vector3 direction) {
@@ -146,10 +171,14 @@ Leg plan_leg(const Terrain& terrain, std::uint32_t tick_hz, const Object& npc,
   for (int attempt = 0; attempt < max_waypoint_attempt_count; ++attempt) {
     const std::optional<Vector3> waypoint = get_waypoint(terrain.get_bounds(), npc.id, route);
     if (!waypoint) return {.heading = npc.pose.heading, .has_route_changed = attempt > 0};
-    // Only the end of a route is reached by a shorter step, so the speed is constant elsewhere.
+    // Only the end of a route, or a corner beside a building, is reached by a shorter step, so the
+    // speed is constant elsewhere.
     const bool is_last = route.waypoints_size() == 1 && !has_wander_area(route);
-    if (get_distance(npc.pose.position, *waypoint) >= (is_last ? 1 : step_length)) {
-      const Course course{*waypoint, route.weave_degrees(), step_length, route.wander_seed()};
+    const double distance = get_distance(npc.pose.position, *waypoint);
+    if (distance >= step_length ||
+        (distance >= 1 && (is_last || !can_cut_corner(terrain, npc.pose, route)))) {
+      const Course course{advance_toward(npc.pose.position, *waypoint, max_aim_distance),
+                          route.weave_degrees(), step_length, route.wander_seed()};
       Leg leg = steer_along(terrain, npc, course);
       leg.course = course;
       leg.has_route_changed = attempt > 0;

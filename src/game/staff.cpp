@@ -147,11 +147,12 @@ void send_goods(Transaction& transaction, Staff staff) {
 void mint_goods(Transaction& transaction, const Command::Mint& mint) {
   if (mint.amount() > 0) transaction.mint(transaction.get_actor_id(), mint.amount(), 0);
   if (mint.type_name().empty()) return;
+  const proto::TypeDefinition* type = transaction.get_content().find_type(mint.type_name());
+  require(type == nullptr || type->kind() == proto::KIND_ITEM, proto::RESULT_WRONG_KIND);
   proto::Action::CreateObject request;
   request.set_type_name(mint.type_name());
   request.set_quantity(mint.quantity());
-  const ObjectId id = create_object(transaction, transaction.get_actor(), request);
-  require(!transaction.get_object(id).is_root(), proto::RESULT_WRONG_KIND);
+  create_object(transaction, transaction.get_actor(), request);
 }
 
 void apply_to_character(Transaction& transaction, const Command& command) {

@@ -65,6 +65,7 @@ void Runtime::prepare_action(ObjectId actor, bool is_privileged, game::ParsedAct
   } else if (target != ObjectId{} && target != actor && !handlers[0].options.allows_remote_target) {
     parsed.parties = {target};
     parsed.reach = game::Reach::nearby;
+    parsed.allows_restrained_actor = handlers[0].options.allows_restrained_actor;
   }
 }
 

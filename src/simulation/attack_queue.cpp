@@ -1,12 +1,21 @@
 #include "simulation/attack_queue.h"
 
+#include <algorithm>
+
+#include "authority/message_priority.h"
 #include "game/health.h"
 #include "protocol/conversions.h"
 
 namespace nimbara::simulation {
 
 bool AttackQueue::defer_message(const proto::Message& message) {
-  messages_.erase(MessageId{message.id()});  // The log may repeat a message.
+  if (get_payload_priority(message.payload()) != PayloadPriority::health_change) return false;
+  // The log may repeat a message.
+  if (std::ranges::count(messages_, message.id(), &proto::Message::id) > 0) return true;
+  if (std::ranges::count(messages_, message.target(), &proto::Message::target) > 0) {
+    messages_.push_back(message);
+    return true;
+  }
   proto::MessagePayload payload;
   if (!payload.ParseFromString(message.payload())) return false;
   const proto::MessagePayload::HealthChange& change = payload.health_change();
@@ -15,7 +24,7 @@ bool AttackQueue::defer_message(const proto::Message& message) {
       ghost_feed_.load_doors(target.pose, from_proto(change.origin().position()))) {
     return false;
   }
-  messages_.emplace(MessageId{message.id()}, message);
+  messages_.push_back(message);
   return true;
 }
 

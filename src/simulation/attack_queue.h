@@ -1,7 +1,7 @@
 // The attacks that wait until the node has loaded the doors in their line of fire.
 #pragma once
 
-#include <map>
+#include <vector>
 
 #include "simulation/ghost_feed.h"
 
@@ -12,16 +12,15 @@ class AttackQueue {
   AttackQueue(GhostFeed& ghost_feed, const ObjectStore& store)
       : ghost_feed_(ghost_feed), store_(store) {}
 
-  // Returns true, and keeps the message, if it is such an attack. Its target is in the store.
+  // Returns true, and keeps the message, if it is such an attack or a later health change of its
+  // target. The target is in the store.
   bool defer_message(const proto::Message& message);
-  [[nodiscard]] std::map<MessageId, proto::Message> take_messages() {
-    return std::exchange(messages_, {});
-  }
+  [[nodiscard]] std::vector<proto::Message> take_messages() { return std::exchange(messages_, {}); }
 
  private:
   GhostFeed& ghost_feed_;
   const ObjectStore& store_;
-  std::map<MessageId, proto::Message> messages_;
+  std::vector<proto::Message> messages_;  // In the order of their delivery.
 };
 
 }  // namespace nimbara::simulation

@@ -309,7 +309,10 @@ std::optional<MovementSystem::Motion> MovementSystem::steer_by_command(
   }
   Motion motion{.driver_command = command};
   if (controller.unapplied_move) motion.heading = controller.unapplied_move->move().heading();
-  const Vector3 vector = context_.terrain.clip_climb(driver.pose.position, command.vector);
+  Vector3 vector = command.vector;
+  for (const ObjectId id : members_) {
+    vector = context_.terrain.clip_climb(store_.get(id).pose.position, vector);
+  }
   if (command.is_report && !is_report_plausible(get_distance({}, vector), max_speed)) return motion;
   const Vector3 displacement =
       game::limit_length(vector, game::get_step_length(max_speed, context_.definition.tick_hz()));

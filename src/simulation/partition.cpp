@@ -141,7 +141,7 @@ Instant Partition::poll() {
   scripts_.start_poll();
   inputs_.start_poll();
   if (now >= inputs_.get_retry_time()) retry_handlers();
-  for (const auto& [id, message] : attacks_.take_messages()) {
+  for (const proto::Message& message : attacks_.take_messages()) {
     if (has_object(ObjectId{message.target()})) handle_message(message);
   }
   const Slot current_slot = context_.get_current_slot();

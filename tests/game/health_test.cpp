@@ -80,5 +80,19 @@ TEST_F(HealthTest, RespawnWaitsForItsDelay) {
   EXPECT_EQ(store_.get(car).pose, make_pose(103, 100));
 }
 
+TEST_F(HealthTest, RespawnEndsTheMotion) {
+  run_rule(alice, [](Transaction& transaction) {
+    Pose pose = transaction.get_object(bob).pose;
+    pose.velocity = {6'000, 0, 0};
+    reposition_root(transaction, bob, pose);
+    start_momentum(transaction, bob, 30'000);
+    change_health(transaction, bob, -100, alice);
+  });
+  world_time_ += respawn_delay;
+  ASSERT_EQ(run_as(bob, {}, "respawn {}"), proto::RESULT_OK);
+  EXPECT_EQ(decode_motion(store_.get(bob)).vector, Vector3{});
+  EXPECT_EQ(decode_motion(store_.get(bob)).momentum_step_count, 0U);
+}
+
 }  // namespace
 }  // namespace nimbara::game

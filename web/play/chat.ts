@@ -48,6 +48,7 @@ export class Chat {
       this.#submitLine(line).catch((error: Error) => addMessage("failure", `${line}: ${error.message}`));
     });
     client.on("event", (event) => this.showEvent(event));
+    client.on("eventGap", () => addMessage("muted", "Some messages may be missing."));
     addMessage("muted", "Buy something, then press K and see that you still have it.");
   }
 

@@ -10,6 +10,7 @@ const BRAKING = 30;
 const DRAG = 7;
 const TURN_RATE = 2.3; // In rad/s, from FULL_STEERING_SPEED on.
 const FULL_STEERING_SPEED = 6;
+const TELEPORT_MARGIN_M = 5; // A teleport sets the heading too.
 
 export function findOwnVehicle({ self, objects }: Client): WorldObject | undefined {
   const parent = objects.get(self.parent ?? 0n);
@@ -69,6 +70,8 @@ export class Controls {
     const position = this.#client.getPose(vehicle);
     const isBlocked =
       getDistance(position, this.#lastPosition) < 0.2 * Math.abs(this.speed) * elapsed;
+    const maxDistance = MAX_FORWARD_SPEED * elapsed + TELEPORT_MARGIN_M;
+    if (getDistance(position, this.#lastPosition) > maxDistance) this.#heading = undefined;
     this.#lastPosition = position;
     const limit = throttle > 0 ? MAX_FORWARD_SPEED : MAX_REVERSE_SPEED;
     const difference = throttle * (isBlocked ? FULL_STEERING_SPEED : limit) - this.speed;

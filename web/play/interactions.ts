@@ -65,7 +65,7 @@ export class Interactions {
 
   /** The shop, container or trunk whose contents the player sees. */
   findHolder(): WorldObject | undefined {
-    const vehicle = findNearestWhere(this.#client, ({ id }) => id === this.#openTrunkId);
+    const vehicle = findNearestWhere(this.#client, ({ id }) => id === this.#openTrunkId && !this.#client.self.parent);
     this.#openTrunkId = vehicle?.id;
     return vehicle ?? findNearest(this.#client, "shop", "container");
   }

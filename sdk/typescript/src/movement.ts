@@ -42,6 +42,8 @@ export class Movement {
   #repeatTimer?: ReturnType<typeof setTimeout>;
   #repeatMove = () => this.setVelocity({ x: 0, y: 0 }, undefined);
   #isStopped = false;
+  #parent?: ObjectId;
+  #isMoveReplaced = false; // A dismount replaces the saved move with the vehicle's velocity.
 
   constructor(view: View, sendRequest: (request: Request) => void) {
     this.#view = view;
@@ -56,11 +58,12 @@ export class Movement {
     const { x, y, z = 0 } = velocity;
     const velocityMmPerS = encodeVector(velocity, MILLIMETERS_PER_METER);
     const ownHeading = () => this.#predictor.getPose(performance.now()).heading;
-    const heading = requestedHeading ?? (x === 0 && y === 0 ? ownHeading() : Math.atan2(y, x));
-    const message = { velocityMmPerS, heading: encodeHeading(heading) };
-    if (JSON.stringify(message) === JSON.stringify(this.#message)) return;
+    const getHeading = () => requestedHeading ?? (x === 0 && y === 0 ? ownHeading() : Math.atan2(y, x));
+    const message = { velocityMmPerS, heading: encodeHeading(getHeading()) };
+    if (!this.#isMoveReplaced && JSON.stringify(message) === JSON.stringify(this.#message)) return;
     const sendMove = () => {
-      this.#sendMove(message);
+      const heading = getHeading();
+      this.#sendMove({ velocityMmPerS, heading: encodeHeading(heading) });
       const sendTime = performance.now();
       this.#predictor.addMove({
         sequence: this.#sequence,
@@ -115,6 +118,8 @@ export class Movement {
     now: number,
   ) {
     this.#character = character;
+    this.#isMoveReplaced ||= character.parent !== this.#parent;
+    this.#parent = character.parent;
     this.#stepDuration = world.stepDurationMs;
     if (frame.ownPose) this.location = decodeLocation(frame.ownPose);
     const group = this.#collectGroup(character);
@@ -147,6 +152,7 @@ export class Movement {
   #sendMove(message: MoveMessage): void {
     clearTimeout(this.#repeatTimer);
     this.#message = message;
+    this.#isMoveReplaced = false;
     ++this.#sequence;
     this.resendMove();
   }

@@ -90,11 +90,12 @@ export class Predictor {
   getPose(now: number): Pose {
     this.#advanceTo(now);
     const weight = Math.exp(Math.min(0, this.#errorTime - now) / CORRECTION_TIME_CONSTANT);
+    const move = this.#moves.at(-1);
     return {
       x: this.#position.x + this.#error.x * weight,
       y: this.#position.y + this.#error.y * weight,
       z: this.#position.z + this.#error.z * weight,
-      heading: this.#moves.at(-1)?.heading ?? this.#heading,
+      heading: move && move.sequence > this.#savedSequence ? move.heading : this.#heading,
     };
   }
 

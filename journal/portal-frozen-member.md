@@ -1,0 +1,7 @@
+# A portal moved a frozen vehicle
+
+- **Found by** an independent model tester of the game rules.
+- **Cause.** Only the actor's flag was checked.
+- **Fix.** Every member's is.
+- **Tests.** `tests/reproductions/fixed/portal_moves_frozen_group.js`.
+- **Cost.** None.

@@ -1,0 +1,8 @@
+# A portal moved a carried player through a wall
+
+- **Found by** an independent model tester of the game rules.
+- **Cause.** `enter` kept the offsets of the group.
+- **Fix.** A group with a player at an offset arrives at the destination itself. Testing the offsets against buildings
+  was rejected: the destination's doors are not loaded.
+- **Tests.** `tests/reproductions/fixed/portal_moves_carried_player_through_wall.js`.
+- **Cost.** Such a group loses its offsets.

@@ -1,0 +1,7 @@
+# A revive overtook an attack that waited for doors
+
+- **Found by** an independent model tester of the game rules.
+- **Cause.** The node deferred only the attack, and retried attacks by id.
+- **Fix.** The target's later health changes wait behind it, in their order.
+- **Tests.** `tests/reproductions/fixed/revive_overtakes_deferred_attack.js`.
+- **Cost.** A revive waits for those doors too.

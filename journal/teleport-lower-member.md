@@ -1,0 +1,7 @@
+# A lower member blocked a teleport to the ground
+
+- **Found by** an independent model tester of the game rules.
+- **Cause.** Its offset led below the ground.
+- **Fix.** It is put on the ground.
+- **Tests.** `tests/reproductions/fixed/lower_member_blocks_teleport.js`.
+- **Cost.** None.
