@@ -5,7 +5,7 @@
 #include <iostream>
 
 #include "protocol/districts.h"
-#include "world/type_history.h"
+#include "protocol/type_lineage.h"
 
 namespace nimbara::cli {
 namespace {
@@ -30,39 +30,51 @@ void print_change(const world::PlannedChange& plan) {
 }  // namespace
 
 void WorldUpdater::update_world(const world::World& world, Duration timeout) {
-  proto::ChangeDefinition change;
-  proto::WorldDefinition& definition = *change.mutable_definition();
-  definition = update_first_shard(world, timeout);
-  // A restore by a release up to 0.3.0 could leave a shard with a version that shard 0 never had,
-  // which only a higher version replaces. If a concurrent update is the cause, the proposal is
-  // stale.
-  while (!update_other_shards(definition, timeout)) {
-    definition.set_version(definition.version() + 1);
-    if (!propose_change(change, timeout)) return;
-    std::cout << fmt::format("A shard has a different definition; raised the version to {}.\n",
-                             definition.version())
-              << std::flush;
+  proto::WorldDefinition definition = update_first_shard(world, /*merges_history=*/false, timeout);
+  // Each repetition follows a saved change of shard 0.
+  while (true) {
+    const CopyResult result = update_other_shards(definition, timeout);
+    if (result == CopyResult::equal) return;
+    const std::uint64_t version = definition.version();
+    definition = fetch_definition(ShardId{}, timeout);
+    if (definition.version() != version) continue;  // A concurrent change may be the cause.
+    if (result == CopyResult::missing_history) {
+      definition = update_first_shard(world, /*merges_history=*/true, timeout);
+      if (definition.version() != version) continue;
+      throw LogUnavailable("a shard's type history has changed during the update");
+    }
+    // Only a higher version replaces one that shard 0 has lost.
+    proto::ChangeDefinition change;
+    *change.mutable_definition() = definition;
+    change.mutable_definition()->set_version(version + 1);
+    if (propose_change(change, timeout)) {
+      std::cout << fmt::format("A shard has a different definition; raised the version to {}.\n",
+                               version + 1)
+                << std::flush;
+    }
+    definition = fetch_definition(ShardId{}, timeout);
   }
 }
 
-bool WorldUpdater::update_other_shards(const proto::WorldDefinition& definition, Duration timeout) {
-  bool is_consistent = true;
+WorldUpdater::CopyResult WorldUpdater::update_other_shards(const proto::WorldDefinition& definition,
+                                                           Duration timeout) {
+  CopyResult result = CopyResult::equal;
   std::vector<std::string> errors;
   for (std::uint32_t shard = 1; shard < shard_count_; ++shard) {
     try {
-      is_consistent &= copy_definition(definition, ShardId{shard}, timeout);
+      result = std::max(result, copy_definition(definition, ShardId{shard}, timeout));
     } catch (const LogUnavailable& error) {
       errors.emplace_back(error.what());
     }
   }
-  if (errors.empty()) return is_consistent;
+  if (errors.empty()) return result;
   throw LogUnavailable(fmt::format("not every shard has version {} yet: {}", definition.version(),
                                    fmt::join(errors, "; ")));
 }
 
 // Each repetition follows a saved change, of this update or of a concurrent one.
 proto::WorldDefinition WorldUpdater::update_first_shard(const world::World& world,
-                                                        Duration timeout) {
+                                                        bool merges_history, Duration timeout) {
   while (true) {
     proto::WorldDefinition current = fetch_definition(ShardId{}, timeout);
     if (current.shard() != 0 || get_shard_count(current) != shard_count_) {
@@ -70,7 +82,13 @@ proto::WorldDefinition WorldUpdater::update_first_shard(const world::World& worl
           fmt::format("the first replicas serve shard {} of {}; expected shard 0 of {}",
                       current.shard(), get_shard_count(current), shard_count_));
     }
-    const std::optional<world::PlannedChange> plan = world::plan_change(world, current);
+    std::optional<world::PlannedChange> plan = world::plan_change(world, current);
+    // An extension of a history that shard 0 has partly lost could never be merged.
+    if (shard_count_ > 1 &&
+        (merges_history ||
+         (plan && !find_missing_history(plan->change.definition(), current).empty()))) {
+      plan = world::plan_change(world, current, fetch_other_definitions(timeout));
+    }
     if (!plan) {
       std::cout << fmt::format("The world is up to date at version {}.\n", current.version())
                 << std::flush;
@@ -82,26 +100,31 @@ proto::WorldDefinition WorldUpdater::update_first_shard(const world::World& worl
   }
 }
 
-bool WorldUpdater::copy_definition(proto::WorldDefinition definition, ShardId shard,
-                                   Duration timeout) {
-  const proto::WorldDefinition current = fetch_definition(shard, timeout);
-  if (const std::string conflict = world::find_history_conflict(current, definition);
-      !conflict.empty()) {
-    // A concurrent update may have given the shard a descendant of `definition`.
-    if (fetch_definition(ShardId{}, timeout).version() != definition.version()) return true;
-    throw std::runtime_error(fmt::format("shard {} keeps a definition that shard 0 has lost: {}",
-                                         to_number(shard), conflict));
-  }
-  if (current.version() >= definition.version()) {
-    definition.set_shard(current.shard());
-    definition.set_version(current.version());
-    return definition.SerializeAsString() == current.SerializeAsString();
-  }
+WorldUpdater::CopyResult WorldUpdater::copy_definition(proto::WorldDefinition definition,
+                                                       ShardId shard, Duration timeout) {
   definition.set_shard(to_number(shard));
   proto::ChangeDefinition change;
-  *change.mutable_definition() = std::move(definition);
-  std::ignore = propose_change(change, timeout);
-  return true;
+  const proto::WorldDefinition& copy = *change.mutable_definition() = std::move(definition);
+  while (true) {
+    const proto::WorldDefinition current = fetch_definition(shard, timeout);
+    if (!find_missing_history(current, copy).empty()) return CopyResult::missing_history;
+    if (current.version() >= copy.version()) {
+      return copy.SerializeAsString() == current.SerializeAsString() ? CopyResult::equal
+                                                                     : CopyResult::different;
+    }
+    if (propose_change(change, timeout)) return CopyResult::equal;
+  }
+}
+
+std::vector<proto::WorldDefinition> WorldUpdater::fetch_other_definitions(Duration timeout) {
+  std::vector<proto::WorldDefinition> definitions;
+  try {
+    for (std::uint32_t shard = 1; shard < shard_count_; ++shard)
+      definitions.push_back(fetch_definition(ShardId{shard}, timeout));
+  } catch (const LogUnavailable& error) {
+    throw LogUnavailable(fmt::format("an edit of the types needs every shard: {}", error.what()));
+  }
+  return definitions;
 }
 
 proto::WorldDefinition WorldUpdater::fetch_definition(ShardId shard, Duration timeout) {

@@ -24,13 +24,21 @@ class WorldUpdater {
   void update_world(const world::World& world, Duration timeout);
 
  private:
+  // In ascending severity.
+  enum class CopyResult : std::uint8_t {
+    equal,
+    different,        // The shard has another definition with an equal or higher version.
+    missing_history,  // The definition lacks a part of the shard's type history.
+  };
+
+  // Without `merges_history`, it reads the other shards only if the edit extends a type's history.
   [[nodiscard]] proto::WorldDefinition update_first_shard(const world::World& world,
-                                                          Duration timeout);
-  // Both return false if a shard has another definition with an equal or higher version.
-  [[nodiscard]] bool update_other_shards(const proto::WorldDefinition& definition,
-                                         Duration timeout);
-  [[nodiscard]] bool copy_definition(proto::WorldDefinition definition, ShardId shard,
-                                     Duration timeout);
+                                                          bool merges_history, Duration timeout);
+  [[nodiscard]] CopyResult update_other_shards(const proto::WorldDefinition& definition,
+                                               Duration timeout);
+  [[nodiscard]] CopyResult copy_definition(proto::WorldDefinition definition, ShardId shard,
+                                           Duration timeout);
+  [[nodiscard]] std::vector<proto::WorldDefinition> fetch_other_definitions(Duration timeout);
   [[nodiscard]] proto::WorldDefinition fetch_definition(ShardId shard, Duration timeout);
   // Returns false if the shard's version has moved on.
   [[nodiscard]] bool propose_change(const proto::ChangeDefinition& change, Duration timeout);

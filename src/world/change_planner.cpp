@@ -127,10 +127,12 @@ void require_edited_scripts(const proto::WorldDefinition& current,
 
 }  // namespace
 
-std::optional<PlannedChange> plan_change(const World& world,
-                                         const proto::WorldDefinition& current) {
+std::optional<PlannedChange> plan_change(
+    const World& world, const proto::WorldDefinition& current,
+    std::span<const proto::WorldDefinition> other_definitions) {
   proto::Content current_content = parse_content(current);
   derive_migration_versions(current_content);
+  for (const auto& other : other_definitions) merge_type_history(other, current_content);
   check_instances(world.content, current_content);
   PlannedChange plan;
   // The keys of removed placements stay, so that restoring one to the files creates nothing.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 
 #include "protocol/record.pb.h"
 #include "world/world.h"
@@ -18,7 +19,9 @@ struct PlannedChange {
 // Returns the next change for shard 0, whose definition is `current`, or no value if it is up to
 // date. Many new placements take several changes. A change creates its objects and records their
 // keys atomically, so each placement is created once however often a change is planned or proposed.
-[[nodiscard]] std::optional<PlannedChange> plan_change(const World& world,
-                                                       const proto::WorldDefinition& current);
+// It also keeps the type history of `other_definitions`, those of the other shards.
+[[nodiscard]] std::optional<PlannedChange> plan_change(
+    const World& world, const proto::WorldDefinition& current,
+    std::span<const proto::WorldDefinition> other_definitions = {});
 
 }  // namespace nimbara::world

@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "game/custom_fields.h"
 #include "game/objects.h"
+#include "protocol/type_lineage.h"
 
 namespace nimbara::world {
 namespace {
@@ -125,52 +127,36 @@ void inherit_history(const TypeDefinition& previous, TypeDefinition& type) {
   type.set_revision(previous.revision() + (is_new_revision ? 1 : 0));
 }
 
-// Includes the retired types.
-std::map<std::string, TypeDefinition> read_types(const proto::WorldDefinition& definition) {
-  proto::Content content;
-  std::map<std::string, TypeDefinition> types_by_name;
-  if (!content.ParseFromString(definition.content())) return types_by_name;
-  for (const auto* types : {&content.types(), &content.retired_types()}) {
-    for (const TypeDefinition& type : *types) types_by_name[type.name()] = type;
+// One of the two descends from the other, unless a release up to 0.3.0 has edited a type whose
+// history shard 0 had lost. The fields of only the older one are then retired.
+TypeDefinition merge_type(TypeDefinition newer, TypeDefinition older) {
+  if (find_missing_history(older, newer).empty()) return newer;
+  if (find_missing_history(newer, older).empty()) return older;
+  if (newer.version() < older.version()) newer.Swap(&older);
+  std::set<std::string> names;
+  for (const auto& entry : list_all_fields(newer)) names.insert(entry.field().name());
+  for (const auto& entry : list_all_fields(older)) {
+    if (!names.contains(entry.field().name())) *newer.add_retired_fields() = entry;
   }
-  return types_by_name;
-}
-
-bool has_other_first_default(const TypeDefinition& type, const FieldDefinition& previous) {
-  // A field that was retired with a change of its type has started a new history.
-  const auto has_name = [&](const auto& retired) {
-    return retired.field().name() == previous.name();
-  };
-  return std::ranges::none_of(type.retired_fields(), has_name) &&
-         std::ranges::any_of(type.fields(), [&](const FieldDefinition& field) {
-           return field.name() == previous.name() &&
-                  !game::are_equal(field.default_value(), previous.default_value());
-         });
+  newer.set_revision(std::max(newer.revision(), older.revision()) + 1);
+  const std::string description = find_missing_history(older, newer);
+  if (description.empty()) return newer;
+  throw std::runtime_error(fmt::format(
+      "the shards disagree on {}, so saved values would change. Restore the city from a backup",
+      description));
 }
 
 }  // namespace
 
-std::string find_history_conflict(const proto::WorldDefinition& current,
-                                  const proto::WorldDefinition& replacement) {
-  const std::map<std::string, TypeDefinition> types = read_types(replacement);
-  for (const auto& [name, previous] : read_types(current)) {
-    const auto type = types.find(name);
-    if (type == types.end()) continue;
-    if (type->second.version() < previous.version()) {
-      return fmt::format(
-          "types.{}.version is {}, but objects are saved with version {}. Restore that version and "
-          "its migrations",
-          name, type->second.version(), previous.version());
-    }
-    for (const FieldDefinition& field : previous.fields()) {
-      if (!has_other_first_default(type->second, field)) continue;
-      return fmt::format(
-          "types.{}.fields.{} has another first default, so saved values would change. Apply no "
-          "further edit, and restore the city from a backup",
-          name, field.name());
+void merge_type_history(const proto::WorldDefinition& other, proto::Content& current) {
+  TypesByName other_types = read_all_types(other);
+  for (auto* types : {current.mutable_types(), current.mutable_retired_types()}) {
+    for (TypeDefinition& type : *types) {
+      if (const auto entry = other_types.extract(type.name()))
+        type = merge_type(type, entry.mapped());
     }
   }
-  return {};
+  for (const auto& [name, type] : other_types) *current.add_retired_types() = type;
 }
 
 void inherit_type_history(const proto::Content& current, proto::Content& edited,

@@ -13,9 +13,8 @@ namespace nimbara::world {
 void inherit_type_history(const proto::Content& current, proto::Content& edited,
                           proto::ChangeDefinition& change);
 
-// Returns the cause and the remedy if `replacement` lowers a type's version or changes a field's
-// first default in `current`, which no descendant of `current` does. Otherwise returns "".
-[[nodiscard]] std::string find_history_conflict(const proto::WorldDefinition& current,
-                                                const proto::WorldDefinition& replacement);
+// Adds the history that only `other`, the definition of another shard, has to the types of
+// `current`. Throws std::runtime_error if the two contradict each other.
+void merge_type_history(const proto::WorldDefinition& other, proto::Content& current);
 
 }  // namespace nimbara::world

@@ -1,8 +1,11 @@
 #include "log/districts/definition_sync.h"
 
+#include <spdlog/spdlog.h>
+
 #include <set>
 
 #include "protocol/districts.h"
+#include "protocol/type_lineage.h"
 
 namespace nimbara::shard {
 namespace {
@@ -29,6 +32,13 @@ void DefinitionSync::handle_report(ConnectionId connection, ShardId shard,
 void DefinitionSync::copy_definition(proto::WorldDefinition definition) {
   const proto::WorldDefinition& current = *authority_.get_metadata().definition;
   if (is_change_pending_ || definition.version() <= current.version()) return;
+  if (const std::string description = find_missing_history(current, definition);
+      !description.empty()) {
+    if (std::exchange(refused_version_, definition.version()) == definition.version()) return;
+    spdlog::error("version {} of shard 0's definition lacks {}; run `nimbara apply`",
+                  definition.version(), description);
+    return;
+  }
   definition.set_shard(current.shard());
   propose_definition(std::move(definition));
 }

@@ -7,7 +7,8 @@
 namespace nimbara::shard {
 
 // Each leader reports its members and its definition's version to shard 0, which saves changed
-// addresses as a new version, and sends its definition to a shard that has an older one.
+// addresses as a new version, and sends its definition to a shard that has an older one. That
+// shard refuses a definition that lacks a part of its own type history.
 class DefinitionSync {
  public:
   DefinitionSync(const Authority& authority, const RecordLog& log, ShardLinks& links,
@@ -28,6 +29,7 @@ class DefinitionSync {
   ShardLinks& links_;
   RecordProposer& proposer_;
   bool is_change_pending_ = false;
+  std::uint64_t refused_version_ = 0;  // Of the latest logged refusal.
   Instant next_report_time_;
 };
 
