@@ -48,6 +48,8 @@ std::string_view apply_frames(std::string_view bytes, const FrameCodec& codec, c
                               LogContents& contents) {
   while (const auto frame = codec.decode_frame(bytes, contents.last_segment_byte_count)) {
     apply_frame(*frame, path, contents);
+    if (frame->type == FrameType::sync_marker)
+      contents.last_sync_marker_offset = contents.last_segment_byte_count;
     const std::size_t frame_byte_count = frame_header_byte_count + frame->payload.size();
     contents.last_segment_byte_count += frame_byte_count;
     bytes.remove_prefix(frame_byte_count);
@@ -185,7 +187,7 @@ void SegmentReader::scan_segment(const Segment& segment,
   const FrameCodec codec(replica_id_, segment.header.number);
   contents.last_segment_number = segment.header.number;
   std::uint64_t& offset = contents.last_segment_byte_count;
-  offset = segment_header_byte_count;
+  offset = contents.last_sync_marker_offset = segment_header_byte_count;
   // A running replica may append during the read, so damage counts only if a second read has it.
   for (std::uint64_t suspect_offset = 0; suspect_offset != offset;) {
     suspect_offset = offset;

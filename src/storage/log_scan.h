@@ -33,6 +33,8 @@ struct LogContents {
   std::string hard_state;
   std::uint64_t last_segment_number = 0;
   std::uint64_t last_segment_byte_count = 0;  // Without a torn tail.
+  std::uint64_t last_sync_marker_offset =
+      0;  // In the last segment. The bytes before it are durable.
 
   // Drops the entries that are not known to be committed, and continues after `position`.
   void reset_to(LogPosition position);

@@ -27,9 +27,28 @@ LogWriter::LogWriter(FileSystem& file_system, Path directory, std::uint64_t repl
     // After SIGKILL, the scan may have read frames and names that are only in the page cache.
     file_ = file_system_.open_file(
         make_numbered_path(directory_, segment_number_, segment_extension), OpenMode::overwrite);
+    // A failed sync may have left them there as clean pages, which no later sync would write.
+    const std::uint64_t tail_offset = contents.last_sync_marker_offset;
+    file_->write_at(tail_offset, read_valid_frames(tail_offset));
     file_system_.sync_directory(directory_);
   }
   start_segment();
+}
+
+// The kernel may have evicted such pages since the scan.
+std::string LogWriter::read_valid_frames(std::uint64_t start_offset) const {
+  std::string bytes = file_->read_at(start_offset, offset_ - start_offset);
+  const FrameCodec codec(replica_id_, segment_number_);
+  for (std::uint64_t offset = start_offset; offset < offset_;) {
+    const auto frame =
+        codec.decode_frame(std::string_view(bytes).substr(offset - start_offset), offset);
+    if (!frame) {
+      throw IoError(fmt::format("segment {} in {} has changed at offset {} during the recovery",
+                                segment_number_, directory_.string(), offset));
+    }
+    offset += frame_header_byte_count + frame->payload.size();
+  }
+  return bytes;
 }
 
 void LogWriter::add_hard_state(std::string_view hard_state) {

@@ -21,6 +21,8 @@ class LogWriter {
   void sync(LogIndex commit_index);
 
  private:
+  // Returns the bytes from start_offset to offset_. Throws IoError unless they are valid frames.
+  [[nodiscard]] std::string read_valid_frames(std::uint64_t start_offset) const;
   void add_frame(const Frame& frame);
   void grow_file();
   void start_segment();
