@@ -7,7 +7,7 @@ namespace nimbara::raft {
 Context::Context(Options node_options, StoredState stored_state)
     : options(std::move(node_options)),
       random(options.seed),
-      incarnation(random() | 1U),
+      first_incarnation(random() | 1U),
       term(stored_state.term),
       log(stored_state.base),
       writes(LogIndex{to_number(stored_state.base.index) + stored_state.entries.size()}) {
@@ -44,6 +44,28 @@ void Context::mark_verified() {
   is_verified = true;
   spdlog::info("raft {}: verified in term {} at index {}", options.address, to_number(term),
                to_number(writes.get_synced_index()));
+}
+
+bool Context::renew_superseded_incarnation() {
+  const Member* self = find_member(log.get_membership(), options.address);
+  if (!is_verified || self == nullptr || !is_superseded(*self, get_claim())) return false;
+  spdlog::warn("raft {}: another process has answered at this address; stop one of them",
+               options.address);
+  is_verified = false;
+  incarnation = random() | 1U;
+  return true;
+}
+
+std::vector<std::string> Context::list_required_seeds() const {
+  const Membership& membership = log.get_membership();
+  if (is_verified || std::ranges::count_if(membership, &Member::is_voter) != 1 ||
+      std::ranges::find_if(membership, &Member::is_voter)->address != options.address) {
+    return {};
+  }
+  std::vector<std::string> addresses = options.seed_addresses;
+  std::erase(addresses, options.address);
+  for (const std::string& address : membership.removed_addresses) std::erase(addresses, address);
+  return addresses;
 }
 
 }  // namespace nimbara::raft

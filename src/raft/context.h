@@ -20,13 +20,18 @@ struct Context {
   // Brings Effects::deadline forward to `time`.
   void request_poll(Duration time) { poll_time = std::min(poll_time, time); }
   void mark_verified();
+  // A verified replica that is superseded continues like a restarted one. Returns whether it was.
+  [[nodiscard]] bool renew_superseded_incarnation();
+  // Returns the seeds whose pre-votes an unverified sole voter needs; none for any other replica.
+  [[nodiscard]] std::vector<std::string> list_required_seeds() const;
   [[nodiscard]] Claim get_claim() const {
     return {options.id, is_verified, is_recovery_forced, incarnation};
   }
 
   const Options options;
   std::mt19937_64 random;
-  const std::uint64_t incarnation;  // Distinguishes this run of the process from all others.
+  const std::uint64_t first_incarnation;  // Distinguishes this run of the process from all others.
+  std::uint64_t incarnation = first_incarnation;
   Term term;
   bool is_verified = false;
   bool is_recovery_forced = false;

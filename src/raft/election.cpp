@@ -1,6 +1,10 @@
 #include "raft/election.h"
 
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
 #include "core/planted_bugs.h"
+#include "core/recovery_term.h"
 #include "raft/quorum.h"
 
 namespace nimbara::raft {
@@ -13,9 +17,7 @@ constexpr std::uint64_t max_jitter_permille = 400;
 constexpr double non_voter_timer_factor = 4;
 // Of two candidates in one term, the preferred one retries early, in case the vote is split.
 constexpr double split_vote_timer_factor = 0.2;
-// The lost disks of a forced recovery may have had later terms. Running nodes and gateways remember
-// those, and ignore a leader of an earlier one.
-constexpr std::uint64_t forced_recovery_term_increment = 1'000'000;
+constexpr Duration seed_warning_interval = 5s;
 
 Trust classify_grant(const std::map<std::string, Claim>& grants, const Member& member) {
   const auto grant = grants.find(member.address);
@@ -149,7 +151,8 @@ void Election::handle_vote_grant(const wire::Envelope& envelope) {
   const std::string& address = envelope.sender_address();
   if (grant.candidate_incarnation() != context_.incarnation ||
       phase_ != (grant.is_pre_vote() ? Phase::pre_vote : Phase::vote) ||
-      !find_member(context_.log.get_membership(), address)) {
+      (!find_member(context_.log.get_membership(), address) &&
+       std::ranges::count(list_awaited_seeds(), address) == 0)) {
     return;
   }
   if (!confirmations_) {
@@ -191,8 +194,16 @@ void Election::start_candidacy() {
   start_phase(Phase::vote);
 }
 
+std::vector<std::string> Election::list_awaited_seeds() const {
+  if (phase_ != Phase::pre_vote) return {};
+  std::vector<std::string> addresses = context_.list_required_seeds();
+  std::erase_if(addresses, [&](const std::string& address) { return grants_.contains(address); });
+  return addresses;
+}
+
 bool Election::has_won_phase() const {
-  return has_quorum(context_.log.get_membership(),
+  return list_awaited_seeds().empty() &&
+         has_quorum(context_.log.get_membership(),
                     std::bind_front(classify_grant, std::cref(grants_)));
 }
 
@@ -243,6 +254,15 @@ void Election::send_requests() {
     const auto& answers = confirmations_ ? *confirmations_ : grants_;
     for (const Member& member : context_.log.get_membership()) {
       if (member.is_voter && !answers.contains(member.address)) send_request(member.address);
+    }
+    const std::vector<std::string> seed_addresses = list_awaited_seeds();
+    for (const std::string& address : seed_addresses) send_request(address);
+    if (!seed_addresses.empty() && context_.now - seed_warning_time_ >= seed_warning_interval) {
+      seed_warning_time_ = context_.now;
+      spdlog::warn(
+          "raft {}: this disk has no other voter, but {} may have a newer log; start each, or "
+          "remove it from --replicas if it is not a member",
+          context_.options.address, fmt::join(seed_addresses, ", "));
     }
   }
   context_.request_poll(request_time_);

@@ -48,6 +48,7 @@ class Election {
 
   void restart_timer();
   void start_phase(Phase phase);
+  [[nodiscard]] std::vector<std::string> list_awaited_seeds() const;
   [[nodiscard]] bool has_won_phase() const;
   [[nodiscard]] bool is_forced_recovery() const;
   // Returns whether a won vote is confirmed or needs no confirmation. Otherwise requests that.
@@ -73,6 +74,7 @@ class Election {
   Phase phase_ = Phase::idle;
   int attempt_count_ = 0;  // Pre-votes started or conceded in this term since a leader was heard.
   Duration request_time_{};
+  Duration seed_warning_time_{};  // Of the latest warning about awaited seeds.
   std::map<std::string, Claim> grants_;
   // Present while grants_, which then no longer changes, awaits its confirmation.
   std::optional<std::map<std::string, Claim>> confirmations_;

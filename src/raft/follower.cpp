@@ -10,8 +10,10 @@ namespace nimbara::raft {
 
 std::string Follower::handle_message(Message& message, const wire::LeaderHeader& header) {
   latest_sequence_ = std::max(latest_sequence_, header.sequence());
-  if (header.follower_incarnation() == context_.incarnation && header.barrier_index() != 0) {
-    barrier_index_ = LogIndex{header.barrier_index()};
+  // A barrier is void once the leader has turned to another incarnation at this address.
+  if (header.sequence() == latest_sequence_) {
+    const bool is_addressee = header.follower_incarnation() == context_.incarnation;
+    barrier_index_ = LogIndex{is_addressee ? header.barrier_index() : 0};
   }
   const bool is_append = message.envelope.has_append();
   wire::FollowerReply reply;

@@ -16,6 +16,18 @@ void record_removed_id(Membership& membership, ReplicaId id) {
   ids.push_back(id);
 }
 
+void record_removed_address(Membership& membership, const std::string& address) {
+  std::vector<std::string>& addresses = membership.removed_addresses;
+  std::erase(addresses, address);
+  if (addresses.size() == max_member_count) addresses.erase(addresses.begin());
+  addresses.push_back(address);
+}
+
+void record_incarnation(Membership& membership, const std::string& address,
+                        std::uint64_t incarnation) {
+  std::ranges::find(membership, address, &Member::address)->incarnation = incarnation;
+}
+
 }  // namespace
 
 // The first entry of a term repeats the membership, so that an empty replica learns it at index 1.
@@ -23,7 +35,9 @@ Leader::Leader(Context& context, Duration initial_timeout)
     : context_(context),
       first_index_(get_successor(context.log.get_last_index())),
       quorum_check_time_(context.now + initial_timeout) {
-  append_membership(Membership(context.log.get_membership()));
+  Membership membership = context.log.get_membership();
+  record_incarnation(membership, context.options.address, context.incarnation);
+  append_membership(membership);
 }
 
 Replicator* Leader::find_replicator(const std::string& address) {
@@ -149,12 +163,14 @@ void Leader::advance_commit_index() {
 // A replica is verified by an entry that was created after it started, once that entry is committed
 // and on its disk. docs/consensus.md explains why this voids what it has forgotten.
 void Leader::append_barrier() {
-  std::optional<LogIndex> index;
+  std::optional<Membership> membership;
   for (auto& [address, replicator] : replicators_) {
     if (!replicator.needs_barrier()) continue;
-    if (!index) index = append_entry(EntryType::no_op, std::make_shared<const std::string>());
-    replicator.set_barrier_index(*index);
+    if (!membership) membership = context_.log.get_membership();
+    record_incarnation(*membership, address, replicator.get_incarnation());
+    replicator.set_barrier_index(get_successor(context_.log.get_last_index()));
   }
+  if (membership) append_membership(*membership);
 }
 
 ChangeResult Leader::check_change_allowed() const {
@@ -185,6 +201,7 @@ ChangeResult Leader::remove_member(const std::string& address) {
   Member& removed = *std::ranges::find(membership, address, &Member::address);
   record_removed_id(membership, removed.id);
   record_removed_id(membership, replicators_.at(address).get_id());
+  record_removed_address(membership, address);
   Membership remaining = membership;
   std::erase(remaining, removed);
   removed.transition = Transition::leaving;

@@ -14,11 +14,16 @@ const Member* find_member(const Membership& membership, std::string_view address
   return member == membership.end() ? nullptr : &*member;
 }
 
+bool is_superseded(const Member& member, const Claim& claim) {
+  return member.incarnation != 0 && member.incarnation != claim.incarnation &&
+         !claim.is_recovery_forced;
+}
+
 Trust classify_replica(const Member& member, const Claim& claim) {
   if (member.id != claim.id && member.id != ReplicaId{}) {
     return claim.is_recovery_forced ? Trust::forced_replacement : Trust::replacement;
   }
-  return claim.is_verified ? Trust::verified : Trust::unverified;
+  return claim.is_verified && !is_superseded(member, claim) ? Trust::verified : Trust::unverified;
 }
 
 bool has_quorum(const Membership& membership,

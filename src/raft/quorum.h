@@ -28,6 +28,9 @@ struct Claim {
 // Returns null if no member has `address`.
 [[nodiscard]] const Member* find_member(const Membership& membership, std::string_view address);
 
+// Returns whether the latest barrier of `member` is for another process, such as one on a copy of
+// the disk. Forced verification needs no barrier.
+[[nodiscard]] bool is_superseded(const Member& member, const Claim& claim);
 // Classifies the replica that answers at the address of `member`.
 [[nodiscard]] Trust classify_replica(const Member& member, const Claim& claim);
 

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <map>
 #include <utility>
 
 #include "core/check.h"
@@ -11,11 +10,11 @@
 #include "raft/follower.h"
 #include "raft/leader.h"
 #include "raft/silence_timeout.h"
+#include "raft/slow_link_detector.h"
 
 namespace nimbara::raft {
 namespace {
 
-constexpr Duration partial_contact_duration = 10min;
 constexpr Duration recovery_warning_interval = 5s;
 
 }  // namespace
@@ -48,8 +47,6 @@ struct Node::Roles {
   std::string route_message(Message& message) {
     const wire::Envelope& envelope = message.envelope;
     const Term term{envelope.term()};
-    update_partial_contact(envelope.sender_address());
-    partial_message_terms.erase(envelope.sender_address());
     if (envelope.has_vote_request()) election.record_candidate(envelope);
     if (term > context.term) adopt_term(term);
     if (envelope.has_join_request()) {
@@ -131,15 +128,8 @@ struct Node::Roles {
     return follower->handle_message(message, header);
   }
 
-  // A leader whose message takes longer than the election timeout is replaced. Its successors'
-  // links may be as slow, so their partial messages then count as contact. Called for input from
-  // `address`, because only input after the term change distinguishes a slow leader from a crashed
-  // one.
-  void update_partial_contact(const std::string& address) {
-    const auto entry = partial_message_terms.find(address);
-    if (entry == partial_message_terms.end() || entry->second == context.term) return;
-    partial_message_terms.erase(entry);
-    partial_contact_end_time = context.now + partial_contact_duration;
+  [[nodiscard]] bool is_following(const std::string& address) const {
+    return follower && follower->get_leader_address() == address;
   }
 
   void record_leader_contact(const std::string& address) {
@@ -161,6 +151,7 @@ struct Node::Roles {
       election.handle_resignation();
     }
     if (follower) follower->poll();
+    if (context.renew_superseded_incarnation()) follower.reset();
     if (!leader) poll_election();
     if (leader) leader->poll();
     if (is_joining() && context.now >= join_time) send_join_requests();
@@ -209,7 +200,8 @@ struct Node::Roles {
   }
 
   [[nodiscard]] std::vector<std::string> get_peer_addresses() const {
-    std::vector<std::string> addresses{election.get_leader_address()};
+    std::vector<std::string> addresses = context.list_required_seeds();
+    addresses.push_back(election.get_leader_address());
     for (const Member& member : context.log.get_membership()) addresses.push_back(member.address);
     if (has_started_empty && !context.is_verified) {
       std::ranges::copy(context.options.seed_addresses, std::back_inserter(addresses));
@@ -232,14 +224,13 @@ struct Node::Roles {
   Context context;
   Election election;
   SilenceTimeout silence_timeout{context};
+  SlowLinkDetector slow_links{context};
   std::unique_ptr<Follower> follower;  // From the first message of the current term's leader.
   std::unique_ptr<Leader> leader;
   Instant driver_time;
   bool has_started_empty;
   bool has_reported_removal = false;
-  Duration leader_timeout{};                          // From the latest LeaderHeader.
-  std::map<std::string, Term> partial_message_terms;  // By the address of the sending leader.
-  Duration partial_contact_end_time{};
+  Duration leader_timeout{};                     // From the latest LeaderHeader.
   std::vector<std::string> unreached_addresses;  // Of force_verification's peer_addresses.
   Duration recovery_warning_time = recovery_warning_interval;
   Duration join_time{};
@@ -262,16 +253,17 @@ ReceiveResult Node::receive_message(std::string_view bytes, Instant now) {
   if (sender_address == roles_->context.options.address) {
     return {"", fmt::format("another replica uses this replica's address {}", sender_address)};
   }
+  roles_->slow_links.handle_message(sender_address, bytes.size(),
+                                    roles_->is_following(sender_address));
   return {std::move(sender_address), roles_->route_message(decoded.message)};
 }
 
-void Node::handle_partial_message(const std::string& address, Instant now) {
+void Node::handle_partial_message(const std::string& address, std::size_t byte_count, Instant now) {
   roles_->advance_time(now);
-  roles_->update_partial_contact(address);
-  if (!roles_->follower || roles_->follower->get_leader_address() != address) return;
-  roles_->partial_message_terms[address] = roles_->context.term;
-  if (roles_->context.now < roles_->partial_contact_end_time)
-    roles_->record_leader_contact(address);
+  const bool is_from_leader = roles_->is_following(address);
+  roles_->slow_links.handle_partial_message(address, byte_count, is_from_leader);
+  if (!is_from_leader) return;
+  if (roles_->slow_links.is_partial_message_contact()) roles_->record_leader_contact(address);
   roles_->follower->report_progress();
 }
 
@@ -293,7 +285,7 @@ void Node::handle_connection_established(const std::string& address) {
 void Node::handle_connection_lost(const std::string& address, Instant now) {
   roles_->advance_time(now);
   if (auto* replicator = roles_->find_replicator(address)) replicator->handle_connection_lost();
-  roles_->partial_message_terms.erase(address);
+  roles_->slow_links.handle_connection_lost(address);
   if (!roles_->leader && !address.empty() && address == get_leader_address()) {
     roles_->election.handle_leader_loss();
   }
@@ -380,7 +372,7 @@ const Membership& Node::get_committed_membership() const {
   return roles_->context.log.get_committed_membership();
 }
 
-std::uint64_t Node::get_incarnation() const { return roles_->context.incarnation; }
+std::uint64_t Node::get_incarnation() const { return roles_->context.first_incarnation; }
 
 std::vector<MemberStatus> Node::describe_members() const {
   const Context& context = roles_->context;

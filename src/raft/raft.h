@@ -44,7 +44,7 @@ class Node {
   // `bytes` is an OutgoingMessage::bytes of another replica.
   [[nodiscard]] ReceiveResult receive_message(std::string_view bytes, Instant now);
   // More bytes of an incomplete message from `address` have arrived. Call it about every 100 ms.
-  void handle_partial_message(const std::string& address, Instant now);
+  void handle_partial_message(const std::string& address, std::size_t byte_count, Instant now);
   // The replica at `address` is in a long call, such as the application of a large entry. That
   // postpones an election or a resignation, and affects no commit.
   void handle_busy_notice(const std::string& address, Instant now);

@@ -31,6 +31,7 @@ class Replicator {
   [[nodiscard]] bool is_connected() const { return is_responsive() && !is_connection_lost_; }
   [[nodiscard]] bool is_verified() const { return claim_.is_verified; }
   [[nodiscard]] ReplicaId get_id() const { return claim_.id; }  // 0 before the first reply.
+  [[nodiscard]] std::uint64_t get_incarnation() const { return claim_.incarnation; }
   [[nodiscard]] Trust get_trust(const Member& member) const;
   [[nodiscard]] LogIndex get_match_index() const { return match_index_; }
   // The match index at the latest request_confirmation, or 0 after a restart of the follower.

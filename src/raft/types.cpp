@@ -15,8 +15,11 @@ std::string encode_membership(const Membership& membership) {
     encoded.set_address(member.address);
     encoded.set_is_voter(member.is_voter);
     encoded.set_transition(to_number(member.transition));
+    encoded.set_incarnation(member.incarnation);
   }
   for (const ReplicaId id : membership.removed_ids) message.add_removed_ids(to_number(id));
+  for (const std::string& address : membership.removed_addresses)
+    message.add_removed_addresses(address);
   return message.SerializeAsString();
 }
 
@@ -24,7 +27,9 @@ std::optional<Membership> decode_membership(std::string_view bytes) {
   proto::raft::Membership message;
   if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
       message.members_size() > static_cast<int>(max_member_count) ||
-      message.removed_ids_size() > static_cast<int>(max_removed_id_count)) {
+      message.removed_ids_size() > static_cast<int>(max_removed_id_count) ||
+      message.removed_addresses_size() > static_cast<int>(max_member_count) ||
+      !std::ranges::all_of(message.removed_addresses(), is_valid_address)) {
     return std::nullopt;
   }
   Membership membership;
@@ -34,7 +39,7 @@ std::optional<Membership> decode_membership(std::string_view bytes) {
       return std::nullopt;
     }
     membership.push_back({ReplicaId{member.id()}, member.address(), member.is_voter(),
-                          static_cast<Transition>(member.transition())});
+                          static_cast<Transition>(member.transition()), member.incarnation()});
   }
   const auto is_remaining_voter = [](const Member& member) {
     return member.is_voter && member.transition != Transition::leaving;
@@ -42,6 +47,8 @@ std::optional<Membership> decode_membership(std::string_view bytes) {
   if (std::ranges::none_of(membership, is_remaining_voter)) return std::nullopt;
   for (const std::uint64_t id : message.removed_ids())
     membership.removed_ids.push_back(ReplicaId{id});
+  membership.removed_addresses.assign(message.removed_addresses().begin(),
+                                      message.removed_addresses().end());
   return membership;
 }
 

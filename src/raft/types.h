@@ -35,6 +35,7 @@ struct Member {
   std::string address;
   bool is_voter = false;
   Transition transition = Transition::none;
+  std::uint64_t incarnation = 0;  // Of its latest barrier. No other one counts as verified.
   bool operator==(const Member&) const = default;
 };
 
@@ -43,6 +44,7 @@ struct Membership : std::vector<Member> {
   bool operator==(const Membership&) const = default;
 
   std::vector<ReplicaId> removed_ids;  // The latest ones, oldest first. They may not join again.
+  std::vector<std::string> removed_addresses;  // The latest max_member_count, oldest first.
 };
 
 [[nodiscard]] std::string encode_membership(const Membership& membership);
@@ -75,7 +77,8 @@ struct Snapshot {
 struct Options {
   ReplicaId id{};
   std::string address;  // Spelled exactly as in the membership.
-  // Where a replica that starts without a membership asks to join. May include `address`.
+  // Where a replica that starts without a membership asks to join. May include `address`. A sole
+  // voter needs their pre-votes after its start, since its disk may precede their promotion.
   std::vector<std::string> seed_addresses;
   std::uint64_t seed = 0;  // Must differ at each start: the incarnation is drawn from it.
 

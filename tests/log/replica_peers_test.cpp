@@ -1,4 +1,5 @@
 // The choice of a peer's connection, and its silence timeout.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/log/replica_cluster.h"
@@ -90,6 +91,34 @@ TEST(ReplicaPeersTest, LeaderWithSlowLinksIsReplacedOnce) {
   EXPECT_GT(second_leader.get_process().get_raft_status().commit_index, previous.last_index);
 }
 
+// In between the two slow records, the second leader sends fast_byte_count bytes over fast links.
+bool is_second_throttled_leader_replaced(std::size_t fast_byte_count) {
+  ReplicaCluster cluster(3);
+  EXPECT_TRUE(cluster.wait_for_agreement());
+  propose_over_slow_links(cluster, *cluster.wait_for_leader());
+  cluster.simulation.run_for(12s);
+  for (Replica& replica : cluster.replicas) replica.host->downlink_bytes_per_second = 0;
+  Replica& leader = *cluster.wait_for_leader();
+  proto::Record record;
+  record.mutable_claim_key()->set_key(std::string(fast_byte_count, 'x'));
+  leader.host->post([&] { leader.get_process().propose(record.SerializeAsString()); });
+  cluster.simulation.run_for(10s);
+
+  propose_over_slow_links(cluster, leader);
+  cluster.simulation.run_for(2s);
+  return cluster.wait_for_leader() != &leader;
+}
+
+TEST(ReplicaPeersTest, SecondThrottledLeaderIsReplacedIfItWasFastBefore) {
+  EXPECT_TRUE(is_second_throttled_leader_replaced(70'000));
+}
+
+// Its followers have the same input as in LeaderWithSlowLinksIsReplacedOnce.
+TEST(ReplicaPeersTest, KnownDefectSecondThrottledLeaderStaysIfItWasIdleBefore) {
+  const bool is_replaced = is_second_throttled_leader_replaced(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_replaced), "is_replaced");
+}
+
 TEST(ReplicaPeersTest, LeaderWithSlowLinksIsReplacedAfterACrashDuringAMessage) {
   for (const bool is_power_loss : {false, true}) {
     SCOPED_TRACE(is_power_loss ? "cut_power" : "kill");
@@ -122,6 +151,36 @@ TEST(ReplicaPeersTest, EmptyReplicaJoinsOnlyTheClusterOfItsSeeds) {
   cluster.start_replica(replica);
   cluster.simulation.run_for(3s);
   EXPECT_EQ(replica.get_process().get_raft_status().last_index, LogIndex{});
+}
+
+TEST(ReplicaPeersTest, NewReplicaJoinsOnlyAClusterThatKnowsMostOfItsSeeds) {
+  ReplicaCluster cluster(5);
+  ASSERT_TRUE(cluster.wait_for_agreement());
+  Replica& replica = cluster.add_replica();
+  replica.options.join_addresses = {"replica-1:1", "other-shard:1"};
+  cluster.start_replica(replica);
+  cluster.simulation.run_for(20s);
+  ASSERT_EQ(replica.get_process().get_identity().cluster_id, 0);
+
+  replica.host->kill();
+  replica.options.join_addresses.emplace_back("replica-2:1");
+  cluster.start_replica(replica);
+  cluster.simulation.run_for(3s);
+  EXPECT_TRUE(replica.get_process().get_raft_status().is_verified);
+}
+
+TEST(ReplicaPeersTest, NewReplicasMayBeSeedsOfEachOther) {
+  ReplicaCluster cluster(6);
+  ASSERT_TRUE(cluster.wait_for_agreement());
+  const std::array replicas{&cluster.add_replica(), &cluster.add_replica()};
+  for (Replica* replica : replicas) {
+    replica->options.join_addresses = {"replica-1:1", replicas[0]->options.address,
+                                       replicas[1]->options.address};
+    cluster.start_replica(*replica);
+  }
+  cluster.simulation.run_for(6s);
+  for (Replica* replica : replicas)
+    EXPECT_TRUE(replica->get_process().get_raft_status().is_verified);
 }
 
 }  // namespace

@@ -194,6 +194,12 @@ void Cluster::start_replica(int replica_index) {
   options.id = replica.disk.id;
   options.address = replica.address;
   options.seed = random_();
+  // An operator adds an address to a member's seeds once a replica has run there.
+  if (!replica.disk.stored.base.membership.empty() || !replica.disk.stored.entries.empty()) {
+    for (const Replica& spare : std::span(replicas_).first(get_replica_count())) {
+      if (spare.process_number == 0) std::erase(options.seed_addresses, spare.address);
+    }
+  }
   replica.node = std::make_unique<Node>(options, replica.disk.stored, now_);
   replica.process_number = ++process_count_;
   replica.written = replica.disk;

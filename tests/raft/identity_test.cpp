@@ -103,8 +103,7 @@ TEST(RaftIdentityTest, OnlyTheElectionOfAForcedRecoverySkipsTheLostTerms) {
   }
 }
 
-// Expected to fail: a limit of docs/consensus.md.
-TEST(RaftIdentityTest, KnownDefectOldDiskOfASoleVoterElectsItself) {
+TEST(RaftIdentityTest, OldDiskOfASoleVoterAwaitsItsSeeds) {
   Scenario scenario({.voter_count = 1, .spare_count = 2});
   const Disk old_disk = scenario.get_replica(0).disk;
   for (const int index : {1, 2}) scenario.start_replica(index);
@@ -117,11 +116,12 @@ TEST(RaftIdentityTest, KnownDefectOldDiskOfASoleVoterElectsItself) {
     scenario.run_for(3s);
   });
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "leader completeness");
+  ASSERT_EQ(violation, "");
+  scenario.unblock_links();
+  scenario.wait_for_convergence();
 }
 
-// Expected to fail: a limit of docs/consensus.md.
-TEST(RaftIdentityTest, KnownDefectCopiesOfOneDiskBothCompleteQuorums) {
+TEST(RaftIdentityTest, OnlyOneCopyOfADiskCountsAsVerified) {
   Scenario scenario;
   const Disk copied_disk = scenario.get_replica(2).disk;
   scenario.replace_running_replica(2);
@@ -132,6 +132,75 @@ TEST(RaftIdentityTest, KnownDefectCopiesOfOneDiskBothCompleteQuorums) {
 
   const std::string violation = catch_violation([&] {
     scenario.propose_command("during the partition");
+    scenario.run_for(3s);
+  });
+
+  ASSERT_EQ(violation, "");
+  scenario.route_to_replaced_process({});
+  scenario.crash_replica(scenario.get_replaced_index());
+  scenario.unblock_links();
+  scenario.wait_for_convergence();
+}
+
+TEST(RaftIdentityTest, SupersededProcessIsVerifiedAgain) {
+  Scenario scenario;
+  const Disk copied_disk = scenario.get_replica(2).disk;
+  scenario.replace_running_replica(2);
+  scenario.restart_replica(2, copied_disk);
+  scenario.wait_until("the verification", [&] { return scenario.get_status(2).is_verified; });
+
+  scenario.crash_replica(2);
+  scenario.route_to_replaced_process({0, 1});
+  scenario.run_for(3s);
+  scenario.crash_replica(1);
+
+  scenario.commit_command("with the original process");
+}
+
+TEST(RaftIdentityTest, SoleVoterRestartsWithoutItsRemovedSeeds) {
+  Scenario scenario;
+  for (const int index : {1, 2}) {
+    ASSERT_EQ(scenario.change_membership(0, &Node::remove_member, std::to_string(index)),
+              ChangeResult::accepted);
+    scenario.run_for(1s);
+    scenario.crash_replica(index);
+  }
+
+  scenario.restart_replica(0);
+
+  scenario.commit_command("after the restart");
+}
+
+// Expected to fail: a limit of docs/consensus.md. The disk, the seeds and the input equal those of
+// the previous test.
+TEST(RaftIdentityTest, KnownDefectOldDiskOfASoleVoterIgnoresAnAddressThatWasAddedAgain) {
+  Scenario scenario({.voter_count = 2});
+  ASSERT_EQ(scenario.change_membership(0, &Node::remove_member, "1"), ChangeResult::accepted);
+  scenario.run_for(1s);
+  const Disk old_disk = scenario.get_replica(0).disk;
+  scenario.restart_replica(1, scenario.make_empty_disk());
+  scenario.wait_until("the promotion", [&] { return count_voters(scenario, 0) == 2; });
+  scenario.commit_command("saved");
+
+  const std::string violation = catch_violation([&] {
+    scenario.restart_replica(0, old_disk);
+    scenario.run_for(3s);
+  });
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "leader completeness");
+}
+
+// Expected to fail: a limit of docs/consensus.md. No disk has the entry any more.
+TEST(RaftIdentityTest, KnownDefectOldDiskAndEmptyDiskLoseAnEntryWithoutAnError) {
+  Scenario scenario;
+  const Disk old_disk = scenario.get_replica(0).disk;
+  scenario.crash_replica(2);
+  scenario.commit_command("saved");
+
+  const std::string violation = catch_violation([&] {
+    scenario.restart_replica(0, old_disk);
+    scenario.restart_replica(1, scenario.make_empty_disk());
+    scenario.start_replica(2);
     scenario.run_for(3s);
   });
 

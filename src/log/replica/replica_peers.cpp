@@ -1,5 +1,6 @@
 #include "log/replica/replica_peers.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include "authority/authority.h"
@@ -76,6 +77,10 @@ void ReplicaPeers::send_hello(ConnectionId connection, bool is_dialler_replaced)
   hello.set_incarnation(node_.get_incarnation());
   hello.set_is_address_check(type == LinkType::address_check);
   hello.set_is_dialler_replaced(is_dialler_replaced);
+  const raft::Membership& membership = node_.get_membership();
+  for (const raft::Member& member : membership) hello.add_member_addresses(member.address);
+  for (const std::string& address : membership.removed_addresses)
+    hello.add_removed_addresses(address);
   environment_.send(connection, hello.SerializeAsString());
 }
 
@@ -180,21 +185,34 @@ std::string ReplicaPeers::find_hello_error(const proto::ReplicaHello& hello,
   if (!connection.link.address.empty() && connection.link.address != hello.address()) {
     return fmt::format("it advertises the address {}; use that spelling", hello.address());
   }
-  // A former member of another shard may still dial this address.
-  if (cluster_id_ == 0) {
-    const std::vector<std::string> seed_addresses = node_.get_peer_addresses();
-    if (!seed_addresses.empty() && std::ranges::count(seed_addresses, hello.address()) == 0) {
-      return fmt::format("this replica has yet to join a cluster, and its --replicas lacks {}",
-                         hello.address());
-    }
-  }
   if (hello.is_dialler_replaced()) {
     return fmt::format(
         "it reaches another process at this replica's address {}; if this replica was replaced, "
         "stop it",
         address_);
   }
-  return {};
+  return cluster_id_ == 0 ? find_adoption_error(hello) : "";
+}
+
+// A former member of another shard may still dial this address, and a seed's address may have
+// passed to another shard.
+std::string ReplicaPeers::find_adoption_error(const proto::ReplicaHello& hello) const {
+  std::vector<std::string> addresses = node_.get_peer_addresses();
+  if (!addresses.empty() && std::ranges::count(addresses, hello.address()) == 0) {
+    return fmt::format("this replica has yet to join a cluster, and its --replicas lacks {}",
+                       hello.address());
+  }
+  if (std::ranges::count(hello.member_addresses(), address_) != 0) return {};
+  std::erase(addresses, hello.address());
+  for (const std::string& address : empty_seed_addresses_) std::erase(addresses, address);
+  const std::size_t seed_count = addresses.size() + 1;
+  for (const std::string& address : hello.member_addresses()) std::erase(addresses, address);
+  for (const std::string& address : hello.removed_addresses()) std::erase(addresses, address);
+  if (2 * addresses.size() < seed_count) return {};
+  return fmt::format(
+      "this replica has yet to join a cluster, and the shard of {} has no member {}; start each, "
+      "or remove the outdated addresses from --replicas",
+      hello.address(), fmt::join(addresses, " or "));
 }
 
 void ReplicaPeers::handle_hello(ConnectionId connection, std::string_view bytes) {
@@ -206,6 +224,10 @@ void ReplicaPeers::handle_hello(ConnectionId connection, std::string_view bytes)
                                 ? find_hello_error(hello, state)
                                 : "its first message is not a ReplicaHello";
   if (!error.empty()) {
+    if (hello.cluster_id() == 0 &&
+        std::ranges::count(node_.get_peer_addresses(), hello.address()) != 0) {
+      empty_seed_addresses_.insert(hello.address());
+    }
     if (state.accepted_peer) send_hello(connection);  // The dialler then logs the cause too.
     refuse_connection(connection, error);
     return;
@@ -305,7 +327,7 @@ void ReplicaPeers::check_partial_messages(Instant now) {
     if (std::exchange(state.partial_byte_count, byte_count) == byte_count || byte_count == 0)
       continue;
     peers_.at(state.link).silence_deadline.reset();
-    node_.handle_partial_message(state.link.address, now);
+    node_.handle_partial_message(state.link.address, byte_count, now);
   }
 }
 

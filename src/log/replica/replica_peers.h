@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "core/busy_reporter.h"
 #include "core/process.h"
@@ -66,6 +67,8 @@ class ReplicaPeers {
 
   [[nodiscard]] std::string find_hello_error(const proto::ReplicaHello& hello,
                                              const Connection& connection) const;
+  // Returns why this empty replica may not take the cluster of `hello`, or "".
+  [[nodiscard]] std::string find_adoption_error(const proto::ReplicaHello& hello) const;
   void send_hello(ConnectionId connection, bool is_dialler_replaced = false);
   void handle_hello(ConnectionId connection, std::string_view bytes);
   void answer_hello(ConnectionId connection, const proto::ReplicaHello& hello);
@@ -93,6 +96,7 @@ class ReplicaPeers {
   HandleProbe handle_probe_;
   std::map<ConnectionId, Connection> connections_;
   std::map<Link, Peer> peers_;
+  std::set<std::string> empty_seed_addresses_;  // They have answered without a cluster.
   Instant next_poll_time_;
   BusyReporter* busy_reporter_ = dynamic_cast<BusyReporter*>(&environment_);
   Instant busy_schedule_time_;  // Of the latest schedule_busy_report.
