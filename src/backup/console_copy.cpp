@@ -20,15 +20,23 @@ namespace {
 // An operation without a known result may have been applied.
 void read_withdrawals(Database& database, std::int64_t previous_restore_id, SavedAccess& access) {
   history::Statement rows = database.prepare(R"(
-    SELECT command, arguments ->> 'name', action FROM operations
-    WHERE command IN ('revoke', 'scope', 'allowlist')
-      AND coalesce(result, 'UNKNOWN') IN ('OK', 'UNKNOWN')
-      AND id > (SELECT coalesce(min(id), ?1) FROM operations WHERE command = 'restore' AND id > ?1))");
+    SELECT command, arguments ->> 'name', action,
+      id > (SELECT coalesce(min(id), ?1) FROM operations WHERE command = 'restore' AND id > ?1),
+      coalesce(arguments -> 'actions', '[]'), coalesce(arguments -> 'events', '[]'), id
+    FROM operations
+    WHERE command IN ('add', 'revoke', 'scope', 'allowlist')
+      AND coalesce(result, 'UNKNOWN') IN ('OK', 'UNKNOWN'))");
   rows.bind(previous_restore_id);
   for (proto::Action action; rows.step();) {
-    if (rows.get_bytes(0) != "allowlist") {
-      access.restricted_member_names.insert(rows.get_bytes(1));
-    } else if (action.ParseFromString(rows.get_bytes(2)) &&
+    const std::string command = rows.get_bytes(0);
+    const bool is_later = rows.get_integer<bool>(3);
+    if (command == "add" || command == "scope") {
+      access.scope_operations[rows.get_bytes(1)][rows.get_integer(6)] = {
+          {nlohmann::json::parse(rows.get_bytes(4)), nlohmann::json::parse(rows.get_bytes(5))},
+          is_later && command == "scope"};
+    } else if (is_later && command == "revoke") {
+      access.revoked_member_names.insert(rows.get_bytes(1));
+    } else if (is_later && action.ParseFromString(rows.get_bytes(2)) &&
                !action.staff().allowlist().is_enabled()) {
       access.allowlist_removals.insert(ObjectId{action.target()});
     }

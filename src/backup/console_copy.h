@@ -54,13 +54,21 @@ struct BanOperation {
   auto operator<=>(const BanOperation&) const = default;
 };
 
+struct ScopeOperation {
+  console::Scope scope;
+  bool is_later_change =
+      false;  // It replaced a scope after the log diverged from the restored one.
+};
+using ScopeOperations = std::map<std::int64_t, ScopeOperation>;  // By id.
+
 struct SavedAccess {
   std::vector<console::Member> members;
   // The targets of the staff log's withdrawals since it diverged from the restored log. Some may
   // have access again.
-  std::set<std::string> restricted_member_names;
+  std::set<std::string> revoked_member_names;
   std::set<ObjectId> allowlist_removals;
   std::map<ObjectId, std::set<BanOperation>> ban_operations;  // By target; also inherited ones.
+  std::map<std::string, ScopeOperations> scope_operations;    // Likewise.
 };
 
 // Creates the database, unless the backup has none.

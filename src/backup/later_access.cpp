@@ -11,6 +11,7 @@ namespace nimbara::backup {
 namespace {
 
 using console::Member;
+using console::Scope;
 using Members = std::vector<Member>;
 
 // Both lists are oldest first.
@@ -86,7 +87,9 @@ std::optional<SavedAccess> read_staff_log(ConsoleImporter& importer, const Clust
   for (const BackupReader* file : cluster.files | std::views::drop(1) | std::views::reverse) {
     std::optional<SavedAccess> later = read_first_console(importer, std::views::single(file));
     if (!later) continue;
-    saved->restricted_member_names.merge(later->restricted_member_names);
+    saved->revoked_member_names.merge(later->revoked_member_names);
+    for (auto& [name, operations] : later->scope_operations)
+      saved->scope_operations[name].merge(operations);
     saved->allowlist_removals.merge(later->allowlist_removals);
     for (auto& [target, operations] : later->ban_operations) {
       saved->ban_operations[target].merge(operations);
@@ -107,14 +110,35 @@ bool is_ban_before_cut(const ConsoleImporter& importer, const SavedAccess& saved
          importer.has_operation(last_operation);
 }
 
+constexpr std::array scope_lists{&Scope::actions, &Scope::events};
+
+// Returns the union of the scopes that the cluster has replaced, if it has replaced any.
+std::optional<Scope> unite_replaced_scopes(const ScopeOperations& operations) {
+  std::optional<Scope> result;
+  Scope previous{{"*"}, {"*"}};  // It is unknown before the first operation.
+  for (const auto& [id, operation] : operations) {
+    if (operation.is_later_change) {
+      if (!result) result.emplace();
+      for (const auto list : scope_lists)
+        std::ranges::copy(previous.*list, std::back_inserter(*result.*list));
+    }
+    previous = operation.scope;
+  }
+  return result;
+}
+
 // Returns the members in the cluster's first file, plus those of `restored` that its staff log
-// shows to have been restricted.
+// shows to have been changed, with every scope that they had before.
 std::optional<Members> read_initial_members(ConsoleImporter& importer, const ClusterFiles& cluster,
                                             const Members& restored) {
   std::optional<SavedAccess> saved = read_staff_log(importer, cluster);
   if (!saved) return std::nullopt;
-  for (const Member& member : restored) {
-    if (!saved->restricted_member_names.contains(member.name)) continue;
+  for (Member member : restored) {
+    if (!saved->revoked_member_names.contains(member.name)) {
+      const auto scope = unite_replaced_scopes(saved->scope_operations[member.name]);
+      if (!scope) continue;
+      member.scope = *scope;
+    }
     std::erase_if(saved->members, [&](const Member& other) { return other.name == member.name; });
     saved->members.push_back(member);
   }
@@ -126,6 +150,19 @@ const Member* find_member(const Members& members, const Member& expected) {
   return member != members.end() && member->role == expected.role ? &*member : nullptr;
 }
 
+// Returns `after`, plus the names of `restored` that overlap none that was withdrawn from `before`.
+Scope make_scope_limit(const Scope& restored, Scope before, Scope after) {
+  for (const auto list : scope_lists) {
+    std::vector<std::string>& withdrawn_names = before.*list;
+    std::erase_if(withdrawn_names,
+                  [&](const auto& name) { return console::is_name_covered(after.*list, name); });
+    for (const std::string& name : restored.*list) {
+      if (console::intersect_names({name}, withdrawn_names).empty()) (after.*list).push_back(name);
+    }
+  }
+  return after;
+}
+
 void apply_withdrawals(const Members& earlier, const Members& later, console::MemberTable& table,
                        MemberChanges& changes) {
   for (const Member& member : table.list_members()) {
@@ -135,7 +172,8 @@ void apply_withdrawals(const Members& earlier, const Members& later, console::Me
     if (after == nullptr) {
       table.remove_member(member.name);
       changes.revoked_names.push_back(member.name);
-    } else if (after->scope != before->scope && table.narrow_scope(member, after->scope)) {
+    } else if (table.narrow_scope(member,
+                                  make_scope_limit(member.scope, before->scope, after->scope))) {
       changes.narrowed_names.push_back(member.name);
     }
   }
@@ -146,10 +184,15 @@ void apply_withdrawals(const Members& earlier, const Members& later, console::Me
 AccessRestrictions find_later_restrictions(ConsoleImporter importer,
                                            const std::vector<BackupChain>& chains,
                                            const proto::BackupManifest& cut,
-                                           const history::CityState& restored_state) {
+                                           const history::CityState& restored_state,
+                                           std::int64_t cut_time_us) {
   const std::int64_t now_us = history::to_time_us(WallTime::clock::now());
   const AccessTable restored = read_access_table(restored_state);
   AccessTable restricted = restored;
+  // The restored state has such an inherited restriction already, unless it was lifted.
+  const auto precedes_cut = [&](std::int64_t time_us) {
+    return time_us != 0 && time_us <= cut_time_us;
+  };
   const std::vector<ClusterFiles> clusters = list_clusters(chains, cut);
   for (const ClusterFiles& cluster : clusters) {
     const bool is_restored_cluster = &cluster == &clusters.front();
@@ -170,8 +213,12 @@ AccessRestrictions find_later_restrictions(ConsoleImporter importer,
       }
       AccessTable table = read_access_table(state);
       for (auto& [key, access] : table) {
-        if (is_ban_before_cut(importer, saved, directory.find_key_owner(key), access)) {
+        if (precedes_cut(access.ban_cut_time_us()) ||
+            is_ban_before_cut(importer, saved, directory.find_key_owner(key), access)) {
           access.clear_ban_expiry_wall_time_us();
+        }
+        if (access.is_removed_from_allowlist() && !precedes_cut(access.removal_cut_time_us())) {
+          (*earlier)[key].set_is_allowlisted(true);
         }
       }
       return table;

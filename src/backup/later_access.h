@@ -2,7 +2,7 @@
 //
 // A directory may go on with the files of a restored cluster. That cluster lacks what was granted
 // after its own cut, so a missing grant is a withdrawal only between two files of one cluster,
-// or if its staff log has the withdrawal.
+// or if the account or the staff log has the withdrawal.
 #pragma once
 
 #include "backup/backup_set.h"
@@ -22,7 +22,8 @@ struct MemberChanges {
 [[nodiscard]] AccessRestrictions find_later_restrictions(ConsoleImporter importer,
                                                          const std::vector<BackupChain>& chains,
                                                          const proto::BackupManifest& cut,
-                                                         const history::CityState& restored_state);
+                                                         const history::CityState& restored_state,
+                                                         std::int64_t cut_time_us);
 [[nodiscard]] MemberChanges restrict_members(storage::FileSystem& file_system,
                                              const std::vector<BackupChain>& chains,
                                              const proto::BackupManifest& cut,

@@ -62,10 +62,14 @@ proto::Access get_access(const AccessTable& table, const std::string& key) {
 }  // namespace
 
 void AccessRestriction::restrict_access(proto::Access& access) const {
-  if (revokes_allowlisting) access.set_is_allowlisted(false);
+  if (revokes_allowlisting) {
+    access.set_is_allowlisted(false);
+    access.set_is_removed_from_allowlist(true);
+  }
   if (ban_expiry_us <= access.ban_expiry_wall_time_us()) return;
   access.set_ban_expiry_wall_time_us(ban_expiry_us);
   access.set_ban_reason(ban_reason);
+  access.clear_ban_cut_time_us();
 }
 
 AccessTable read_access_table(const history::CityState& state) {
@@ -73,7 +77,9 @@ AccessTable read_access_table(const history::CityState& state) {
   for (const history::CityState::Shard& shard : state.get_shards()) {
     proto::ShardState copy = shard.authority.take_snapshot().to_packed_proto();
     edit_characters(copy, [&](const std::string& key, const proto::Access& access) {
-      if (access.ban_expiry_wall_time_us() != 0 || access.is_allowlisted()) table[key] = access;
+      if (access.ban_expiry_wall_time_us() != 0 || access.is_allowlisted() ||
+          access.is_removed_from_allowlist())
+        table[key] = access;
       return false;
     });
   }
@@ -97,11 +103,17 @@ AccessRestrictions find_restrictions(const AccessTable& restored, const AccessTa
   return restrictions;
 }
 
-void apply_restrictions(const AccessRestrictions& restrictions, proto::ShardState& state) {
-  if (restrictions.empty()) return;
+void apply_restrictions(const AccessRestrictions& restrictions, std::int64_t cut_time_us,
+                        proto::ShardState& state) {
   edit_characters(state, [&](const std::string& key, proto::Access& access) {
+    const bool has_new_ban = access.ban_expiry_wall_time_us() != 0 && access.ban_cut_time_us() == 0;
+    const bool has_new_removal =
+        access.is_removed_from_allowlist() && access.removal_cut_time_us() == 0;
+    if (has_new_ban) access.set_ban_cut_time_us(cut_time_us);
+    if (has_new_removal) access.set_removal_cut_time_us(cut_time_us);
+    // These follow the cut, so they count as the new cluster's own.
     const auto entry = restrictions.find(key);
-    if (entry == restrictions.end()) return false;
+    if (entry == restrictions.end()) return has_new_ban || has_new_removal;
     entry->second.restrict_access(access);
     return true;
   });

@@ -21,11 +21,13 @@ struct AccessRestriction {
 using AccessTable = std::map<std::string, proto::Access>;
 using AccessRestrictions = std::map<std::string, AccessRestriction>;
 
-// Returns the accounts that have a ban, expired or not, or are allowlisted.
+// Returns the accounts that have a ban, expired or not, or are or were allowlisted.
 [[nodiscard]] AccessTable read_access_table(const history::CityState& state);
 // Returns what `later` forbids at `now_us`, and `restored` permits.
 [[nodiscard]] AccessRestrictions find_restrictions(const AccessTable& restored,
                                                    const AccessTable& later, std::int64_t now_us);
-void apply_restrictions(const AccessRestrictions& restrictions, proto::ShardState& state);
+// Also marks every ban and removal as inherited at cut_time_us, unless an earlier restore has.
+void apply_restrictions(const AccessRestrictions& restrictions, std::int64_t cut_time_us,
+                        proto::ShardState& state);
 
 }  // namespace nimbara::backup

@@ -68,9 +68,9 @@ void register_accounts(const AccessRestrictions& restrictions, history::CityStat
 // The coordinator takes over closed sessions as soon as a simulation node attaches.
 std::string make_restored_state(const history::CityState::Shard& shard,
                                 const ShardAddresses& addresses,
-                                const AccessRestrictions& restrictions) {
+                                const AccessRestrictions& restrictions, std::int64_t cut_time_us) {
   proto::ShardState state = shard.authority.take_snapshot().to_packed_proto();
-  apply_restrictions(restrictions, state);
+  apply_restrictions(restrictions, cut_time_us, state);
   for (proto::Session& session : *state.mutable_sessions()) session.set_is_closed(true);
   for (proto::District& district : *state.mutable_definition()->mutable_districts()) {
     const std::vector<std::string>& replicas = addresses.at(district.shard());
@@ -134,8 +134,9 @@ RestoreResult write_cluster_data(storage::FileSystem& file_system,
     result.members = members.list_members();
   }
   if (time_us) {
-    result.later_restrictions = find_later_restrictions(
-        ConsoleImporter(file_system, console_directory), chains, manifest, state);
+    result.later_restrictions =
+        find_later_restrictions(ConsoleImporter(file_system, console_directory), chains, manifest,
+                                state, result.latest_time_us);
   }
   const AccessRestrictions restrictions =
       options.lifts_later_restrictions ? AccessRestrictions() : result.later_restrictions;
@@ -145,7 +146,8 @@ RestoreResult write_cluster_data(storage::FileSystem& file_system,
   for (ShardId shard{}; to_number(shard) < addresses.size(); shard = get_successor(shard)) {
     if (options.check_interruption) options.check_interruption();
     const LogIndex index = result.indexes.emplace_back(state.get_shard(shard).get_index());
-    const std::string bytes = make_restored_state(state.get_shard(shard), addresses, restrictions);
+    const std::string bytes =
+        make_restored_state(state.get_shard(shard), addresses, restrictions, result.latest_time_us);
     const std::uint64_t log_id = bootstrap_restored_shard(
         list_initial_replicas(file_system, directory, deployment, shard), index, bytes,
         [&] { return std::uniform_int_distribution<std::uint64_t>()(device); });

@@ -45,6 +45,8 @@ void check_scope(StaffRole role, const Scope& scope) {
   }
 }
 
+}  // namespace
+
 bool is_name_covered(const std::vector<std::string>& granted_names, const std::string& requested) {
   return std::ranges::any_of(granted_names, [&](std::string_view granted) {
     return granted.ends_with('*') ? requested.starts_with(granted.substr(0, granted.size() - 1))
@@ -67,8 +69,6 @@ std::vector<std::string> intersect_names(const std::vector<std::string>& names,
   }
   return intersection;
 }
-
-}  // namespace
 
 void Member::require_scope(std::vector<std::string> Scope::*list,
                            const std::string& requested) const {

@@ -27,6 +27,12 @@ struct Scope {
   bool operator==(const Scope&) const = default;
 };
 
+// Both take the names or prefixes of one list of a Scope.
+[[nodiscard]] bool is_name_covered(const std::vector<std::string>& granted_names,
+                                   const std::string& requested);
+[[nodiscard]] std::vector<std::string> intersect_names(const std::vector<std::string>& names,
+                                                       const std::vector<std::string>& limit);
+
 struct Member {
   // Throws ApiError for an integration whose `list` does not cover the name or prefix `requested`.
   void require_scope(std::vector<std::string> Scope::*list, const std::string& requested) const;

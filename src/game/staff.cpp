@@ -96,15 +96,19 @@ void change_access(Transaction& transaction, const Command& command) {
     ends_login = true;
   } else if (command.has_allowlist()) {
     access.set_is_allowlisted(command.allowlist().is_enabled());
+    access.set_is_removed_from_allowlist(!access.is_allowlisted());
+    access.clear_removal_cut_time_us();
   } else if (command.has_ban()) {
     if (command.ban().expiry_wall_time_us() >= access.ban_expiry_wall_time_us()) {
       access.set_ban_expiry_wall_time_us(command.ban().expiry_wall_time_us());
       access.set_ban_reason(command.reason());
     }
+    access.clear_ban_cut_time_us();
     ends_login = true;
   } else {
     access.clear_ban_expiry_wall_time_us();
     access.clear_ban_reason();
+    access.clear_ban_cut_time_us();
   }
   transaction.set_state(character.id, state);
   if (!ends_login) return;

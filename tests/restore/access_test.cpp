@@ -1,6 +1,7 @@
 // A restore revives no withdrawn access, and invents no withdrawal.
-#include <gtest/gtest-spi.h>
+#include <nlohmann/json.hpp>
 
+#include "backup/later_restrictions.h"
 #include "console/operation_log.h"
 #include "protocol/game.pb.h"
 #include "tests/restore/restore_fixture.h"
@@ -204,15 +205,58 @@ TEST_F(RestoredAccessTest, IgnoresLoggedWithdrawalsThatALaterClusterHasInherited
 }
 
 // The staff log lacks a command that a client with a privileged token has sent.
-TEST_F(RestoredAccessTest, KnownDefectLosesAnUnloggedRemovalBeforeTheFirstFileOfALaterCluster) {
+TEST_F(RestoredAccessTest, KeepsAnUnloggedRemovalBeforeTheFirstFileOfALaterCluster) {
   switch_to_restored_cluster();
-  set_access("");
+  set_access("is_removed_from_allowlist: true");
+  write_full_file(10);
+
+  EXPECT_THAT(restore_backup(format_time(2)), HasSubstr("Kept the later removal of account:ada"));
+}
+
+TEST_F(RestoredAccessTest, IgnoresUnloggedRestrictionsThatALaterClusterHasInherited) {
+  switch_to_restored_cluster();
+  set_access("is_removed_from_allowlist: true ban_expiry_wall_time_us: 7000000000000000");
+  apply_restrictions({}, /*cut_time_us=*/1, initial_state);
+  write_full_file(10);
+
+  EXPECT_THAT(restore_backup(format_time(2)), Not(HasSubstr("Kept the later")));
+}
+
+TEST_F(RestoredAccessTest, KeepsUnloggedRestrictionsThatWereInheritedFromALaterCut) {
+  switch_to_restored_cluster();
+  set_access("is_removed_from_allowlist: true ban_expiry_wall_time_us: 7000000000000000");
+  apply_restrictions({}, /*cut_time_us=*/6'000'000'000'000'000, initial_state);
   write_full_file(10);
 
   const std::string output = restore_backup(format_time(2));
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(output, HasSubstr("Kept the later removal of account:ada")),
-                          "output");
+  EXPECT_THAT(output, HasSubstr("Kept the later ban of account:ada"));
+  EXPECT_THAT(output, HasSubstr("Kept the later removal of account:ada"));
+}
+
+TEST_F(RestoredAccessTest, LaterClusterWithdrawsOnlyTheNamesThatItHad) {
+  const auto set_scope = [&](const std::vector<std::string>& actions) {
+    members.set_scope("shop", {actions, {}});
+    console::OperationLog(get_path("console"))
+        .insert_operation(
+            {.staff_name = "local:root",
+             .command = "scope",
+             .arguments = nlohmann::json{{"name", "shop"}, {"actions", actions}}.dump(),
+             .result = console::success_result});
+  };
+  std::ignore = members.add_member("shop", StaffRole::integration, {{"ping"}, {}});
+  set_scope({"deliver", "ping"});
+  members.set_scope("shop",
+                    {{"deliver", "mint", "ping", "refund"}, {}});  // The later log lacks it.
+  switch_to_restored_cluster();
+  set_scope({"deliver", "ping", "re*"});
+  set_scope({"ping", "travel"});
+  write_full_file(10);
+
+  restore_backup(format_time(2));
+
+  EXPECT_THAT(open_restored_members().list_members().at(0).scope.actions,
+              ElementsAre("mint", "ping"));
 }
 
 }  // namespace
