@@ -6,6 +6,7 @@
 #include "authority/grant_assigner.h"
 #include "authority/import_applier.h"
 #include "authority/key_registrar.h"
+#include "authority/log_lineage.h"
 #include "authority/message_router.h"
 #include "authority/outbox_writer.h"
 #include "authority/world_installer.h"
@@ -44,6 +45,7 @@ ApplyResult Authority::apply(LogIndex index, const proto::Record& record) {
   state_.metadata.index = index;
   state_.metadata.world_time_us =
       std::clamp(record.world_time_us(), state_.metadata.world_time_us, max_world_time_us);
+  extend_lineage(index, record, state_.metadata.lineage);
   if (record.is_leader_start()) {
     auto& starts = state_.metadata.leader_starts;
     starts[index] = record.wall_time_us();

@@ -75,6 +75,7 @@ proto::ShardState AuthoritySnapshot::to_packed_proto() const {
     start.set_index(to_number(index));
     start.set_wall_time_us(wall_time_us);
   }
+  if (metadata.lineage.leader_term() != 0) *state.mutable_lineage() = metadata.lineage;
   store_transfer_state(metadata.transfers, state);
 
   std::vector<const Object*> sorted_objects;
@@ -107,6 +108,7 @@ AuthorityState load_authority_state(const proto::ShardState& state) {
   for (const proto::LeaderStart& start : state.leader_starts()) {
     metadata.leader_starts[LogIndex{start.index()}] = start.wall_time_us();
   }
+  metadata.lineage = state.lineage();
   if (state.world_time_us() < -max_world_time_us || state.world_time_us() > max_world_time_us) {
     throw std::runtime_error(
         fmt::format("the shard state has world_time_us {}; expected a magnitude of at most {}",

@@ -133,6 +133,20 @@ bool CityState::has_dependencies_applied(ShardId shard, const proto::Record& rec
              release.message_sequence();
 }
 
+std::vector<ShardId> CityState::list_shards_ahead_of(ShardId source) const {
+  std::vector<ShardId> shards;
+  for (ShardId shard{}; to_number(shard) < shards_.size(); shard = get_successor(shard)) {
+    const proto::ShardSequences sent = get_sequences(to_number(source), shard);
+    const proto::ShardSequences received = get_sequences(to_number(shard), source);
+    std::uint64_t last_group = received.last_imported_group();
+    for (const std::uint64_t group : received.later_imported_groups())
+      last_group = std::max(last_group, group);
+    if (received.last_imported() > sent.last_forwarded() || last_group > sent.last_sealed_group())
+      shards.push_back(shard);
+  }
+  return shards;
+}
+
 bool CityState::is_group_imported(ShardId source, const SealedGroupKey& key,
                                   std::uint64_t sequence) const {
   const std::uint32_t destination = to_number(key.destination);

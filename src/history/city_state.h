@@ -45,6 +45,8 @@ class CityState {
   // an Import, the imports of a Release, or shard 0's original of a copied definition. Applying
   // only such records keeps a cut consistent.
   [[nodiscard]] bool has_dependencies_applied(ShardId shard, const proto::Record& record) const;
+  // Returns the shards that have imported a group or message that `source` has yet to send.
+  [[nodiscard]] std::vector<ShardId> list_shards_ahead_of(ShardId source) const;
 
  private:
   // `sequence` is that of the SealedGroup.

@@ -107,6 +107,15 @@ void HistoryWriter::add_gap(const Gap& gap) {
       .run(gap.shard, gap.first_index, gap.last_index, gap.start_us, gap.end_us);
 }
 
+void HistoryWriter::extend_last_gap(ShardId shard, std::int64_t min_end_us) {
+  begin_transaction();
+  database_
+      .prepare(
+          "UPDATE gaps SET end_us = max(end_us, ?) WHERE rowid = (SELECT max(rowid) FROM gaps "
+          "WHERE shard = ?)")
+      .run(min_end_us, shard);
+}
+
 void HistoryWriter::add_movement(const Cell& cell, std::int64_t start_us, std::string_view tracks) {
   begin_transaction();
   insert_movement_.run(start_us, cell.instance, cell.x, cell.y, Blob{tracks});

@@ -30,6 +30,7 @@ class HistoryWriter {
   // Ignores an object whose key is known. Raises `time_us` above that of the key's earlier owners.
   void add_key(ObjectId object, const std::string& key, std::int64_t time_us);
   void add_gap(const Gap& gap);
+  void extend_last_gap(ShardId shard, std::int64_t min_end_us);
   // `tracks` is a serialized proto::MovementWindow.
   void add_movement(const Cell& cell, std::int64_t start_us, std::string_view tracks);
   // Both drop the oldest rows that are beyond `retention`.

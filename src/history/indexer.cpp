@@ -37,6 +37,28 @@ void add_world_keys(const World& world, std::int64_t time_us, HistoryWriter& wri
   }
 }
 
+// Returns whether the log of `lineage`, which has reached the cursor, lacks the cursor's record.
+// `known` is the lineage of a state that the reader had at or before the cursor.
+bool is_cursor_replaced(const ShardCursor& cursor, const proto::LogLineage& known,
+                        const proto::LogLineage& lineage) {
+  const std::uint64_t index = to_number(cursor.log_index);
+  // For a record that no other one follows up to the cursor.
+  const auto is_other_record = [&](const proto::LogLineage::Position& record) {
+    return record.index() <= index && record.wall_time_us() != cursor.time_us;
+  };
+  const auto replaces_cursor = [&](const proto::LogLineage::Recovery& recovery) {
+    if (recovery.first_record().index() > index) return is_other_record(recovery.previous_record());
+    const std::int64_t time_us = recovery.first_record().wall_time_us();
+    const bool is_known = std::ranges::any_of(known.recoveries(), [&](const auto& other) {
+      return other.first_record().wall_time_us() == time_us;
+    });
+    return !is_known && (time_us > cursor.time_us ||
+                         recovery.first_record().index() <= known.last_record().index());
+  };
+  return (lineage.has_last_record() && is_other_record(lineage.last_record())) ||
+         std::ranges::any_of(lineage.recoveries(), replaces_cursor);
+}
+
 }  // namespace
 
 Indexer::Indexer(storage::FileSystem& file_system, std::filesystem::path directory,
@@ -74,10 +96,14 @@ void Indexer::load_checkpoints() {
 void Indexer::consume_state(ShardId shard, const StreamElement& element) {
   ShardCursor& cursor = cursors_[shard];
   const LogIndex previous_index = state_.get_shard(shard).get_index();
+  const Authority& authority = state_.get_shard(shard).authority;
+  const proto::LogLineage previous_lineage = authority.get_metadata().lineage;
   write_movement(shard, previous_index);
   install_state(shard, element.index, element.bytes);
   if (previous_index != LogIndex{} && element.index >= cursor.log_index) {
     check_skipped_records(shard);
+    if (is_cursor_replaced(cursor, previous_lineage, authority.get_metadata().lineage))
+      throw_lost_entry(cursor.log_index);
   }
   shards_[shard].applied_byte_count = std::numeric_limits<std::int64_t>::max();
   cursor.movement_index = std::max(cursor.movement_index, element.index);
@@ -85,12 +111,14 @@ void Indexer::consume_state(ShardId shard, const StreamElement& element) {
 
   // A state has no wall time. It is no newer than its receipt, and may follow every record that was
   // read before it, also one whose leader's clock is ahead of the local one.
-  std::int64_t end_us = state_time_us_.value_or(to_time_us(WallTime::clock::now()));
-  for (const auto& [id, other] : cursors_) end_us = std::max(end_us, other.time_us + 1);
+  const std::int64_t end_us = std::max(state_time_us_.value_or(to_time_us(WallTime::clock::now())),
+                                       get_latest_time_us() + 1);
   write_gap({shard, get_successor(cursor.log_index), element.index, cursor.time_us, end_us});
   add_world_keys(parse_shard_state(element.bytes, element.index), cursor.time_us, writer_);
   cursor.log_id = state_.get_shard(shard).log_id;
   cursor.log_index = element.index;
+  const proto::LogLineage& lineage = authority.get_metadata().lineage;
+  if (lineage.has_last_record()) cursor.time_us = lineage.last_record().wall_time_us();
 }
 
 void Indexer::consume_entry(ShardId shard, const StreamElement& element,
@@ -104,6 +132,9 @@ void Indexer::consume_entry(ShardId shard, const StreamElement& element,
       is_new ? std::bind_front(&EntryExtractor::observe_operation, &extractor_)
              : OperationObserver());
   const LogIndex previous_index = state.get_index();
+  // Only a gap lets a shard pass a record that it depends on. That gap then follows this record,
+  // and all that was read before it, whatever their clocks say.
+  const std::vector<ShardId> dependent_shards = state_.list_shards_ahead_of(shard);
   const ApplyResult result = state.authority.apply(element.index, record);
   shards_[shard].applied_byte_count += element.bytes.size();
   shards_[shard].has_raft_entry |= record.type_case() == proto::Record::TYPE_NOT_SET;
@@ -114,6 +145,8 @@ void Indexer::consume_entry(ShardId shard, const StreamElement& element,
     if (record.wall_time_us() != 0) cursor.time_us = record.wall_time_us();
     if (result.verdict == proto::VERDICT_ACCEPTED) write_entries(shard, record);
     extractor_.drop_entries();
+    for (const ShardId other : dependent_shards)
+      writer_.extend_last_gap(other, get_latest_time_us() + 1);
   }
   if (element.index > cursor.movement_index && record.wall_time_us() != 0) {
     if (movement.is_window_complete(record.wall_time_us())) write_movement(shard, previous_index);
@@ -121,12 +154,14 @@ void Indexer::consume_entry(ShardId shard, const StreamElement& element,
   }
 }
 
+std::int64_t Indexer::get_latest_time_us() const {
+  std::int64_t time_us = 0;
+  for (const auto& [shard, cursor] : cursors_) time_us = std::max(time_us, cursor.time_us);
+  return time_us;
+}
+
 void Indexer::commit() {
-  std::int64_t latest_time_us = 0;
-  for (const auto& [shard, cursor] : cursors_) {
-    latest_time_us = std::max(latest_time_us, cursor.time_us);
-  }
-  writer_.prune_movement(retention_, limit_to_present(latest_time_us));
+  writer_.prune_movement(retention_, limit_to_present(get_latest_time_us()));
   writer_.prune_events(retention_);
   writer_.commit(cursors_);
 }

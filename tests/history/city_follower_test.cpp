@@ -1,8 +1,7 @@
 // Which replica a reader follows, and when it refuses a log or skips entries.
 #include "history/city_follower.h"
 
-#include <gtest/gtest-spi.h>
-
+#include "core/recovery_term.h"
 #include "history/indexer.h"
 #include "protocol/log_stream.pb.h"
 #include "storage/posix_file_system.h"
@@ -25,7 +24,7 @@ class CityFollowerTest : public testing::Test, public Environment {
  protected:
   CityFollowerTest() {
     append_record("create_world { definition { tick_hz: 20 spawn_points {} } }");
-    append_record("is_leader_start: true move_cursor {}");
+    start_leadership(1);
     restart_reader();
   }
 
@@ -33,10 +32,14 @@ class CityFollowerTest : public testing::Test, public Environment {
     log.push_back(parse_text<proto::Record>(text));
     log.back().set_wall_time_us(++time_us_);
   }
+  void start_leadership(std::uint64_t term_increment) {
+    append_record("is_leader_start: true move_cursor {}");
+    log.back().set_leader_term(term_ += term_increment);
+  }
   // As a forced recovery on a disk that has `record_count` records, and the trimming after it.
   void replace_log_after(std::size_t record_count, std::uint64_t first_index) {
     log.resize(record_count);
-    append_record("is_leader_start: true move_cursor {}");
+    start_leadership(forced_recovery_term_increment);
     while (log.size() < 20) append_record();
     for (auto& [address, replica] : replicas) replica.first_index = first_index;
   }
@@ -151,6 +154,7 @@ class CityFollowerTest : public testing::Test, public Environment {
   std::optional<CityFollower> follower_;
   Instant now_{1h};
   std::int64_t time_us_ = 0;
+  std::uint64_t term_ = 0;
   ConnectionId last_connection_{};
   std::map<ConnectionId, std::string> addresses_;
   std::vector<std::function<void()>> events_;
@@ -212,22 +216,33 @@ TEST_F(CityFollowerTest, RefusesALogThatLostRecordsBeforeTheCheckpoint) {
   EXPECT_THAT([&] { run_reader(5s); }, throws_error_containing("a recovery has lost records"));
 }
 
-TEST_F(CityFollowerTest, KnownDefectAcceptsATrimmedLogWhoseRaftEntryReplacedTheLastReadRecord) {
+TEST_F(CityFollowerTest, RefusesATrimmedLogWhoseRaftEntryReplacedTheLastReadRecord) {
   read_past_checkpoint();
   log.back().Clear();  // The new leader's Raft entry has no record.
   replace_log_after(5, /*first_index=*/10);
-  const std::string error = get_restart_error();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(error, testing::HasSubstr("has lost records")), "error");
+  EXPECT_THAT(get_restart_error(), testing::HasSubstr("has lost records"));
 }
 
-TEST_F(CityFollowerTest, KnownDefectAcceptsATrimmedLossWhoseLeaderStartIsEvicted) {
+TEST_F(CityFollowerTest, AcceptsRecoveriesThatReplacedOnlyRaftEntries) {
+  read_past_checkpoint();
+  for (int round = 0; round < 2; ++round) {
+    log.emplace_back();
+    run_reader(1s);
+    start_leadership(forced_recovery_term_increment);
+    for (std::size_t count = 0; count < max_leader_start_count; ++count) start_leadership(1);
+    for (auto& [address, replica] : replicas) replica.first_index = log.size();
+    EXPECT_EQ(get_restart_error(), "");
+  }
+  EXPECT_EQ(count_gaps(), 2);
+}
+
+TEST_F(CityFollowerTest, RefusesATrimmedLossWhoseLeaderStartIsEvicted) {
   read_past_checkpoint();
   replace_log_after(3, /*first_index=*/10);
   for (std::size_t count = 0; count < max_leader_start_count; ++count) {
-    append_record("is_leader_start: true move_cursor {}");
+    start_leadership(1);
   }
-  const std::string error = get_restart_error();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(error, testing::HasSubstr("has lost records")), "error");
+  EXPECT_THAT(get_restart_error(), testing::HasSubstr("has lost records"));
 }
 
 }  // namespace

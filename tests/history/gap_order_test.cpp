@@ -1,5 +1,4 @@
 // Whether a gap in shard 1 follows a transfer in shard 0, whose leader has another wall clock.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "history/indexer.h"
@@ -14,9 +13,12 @@ namespace {
 
 class GapOrderTest : public AuthorityTest {
  protected:
-  void read_gap(ShardId shard) {
-    indexer_.consume_state(shard, {.index = LogIndex{initial_state_.index()},
-                                   .bytes = initial_state_.SerializeAsString()});
+  // `imports` has the shard's ShardSequences for shard 0.
+  void read_gap(ShardId shard, const std::string& imports = {}) {
+    proto::ShardState state = initial_state_;
+    if (!imports.empty()) *state.add_shard_sequences() = parse_text<proto::ShardSequences>(imports);
+    indexer_.consume_state(shard,
+                           {.index = LogIndex{state.index()}, .bytes = state.SerializeAsString()});
   }
   void read_transfer(std::chrono::hours clock_offset) {
     read_gap(ShardId{0});
@@ -45,18 +47,30 @@ TEST_F(GapOrderTest, GapFollowsAnIndexedTransferWhoseClockIsAhead) {
   EXPECT_TRUE(has_gap_after_transfer());
 }
 
-// In these two, the transfer precedes the state of shard 1, but the reader lags in shard 0.
+// In these, the transfer precedes the state of shard 1, but the reader lags in shard 0.
 TEST_F(GapOrderTest, GapFollowsAnUnreadTransferWithAnEarlierTime) {
   read_gap(ShardId{1});
   read_transfer(/*clock_offset=*/-1h);
   EXPECT_TRUE(has_gap_after_transfer());
 }
 
-TEST_F(GapOrderTest, KnownDefectGapPrecedesAnUnreadTransferWhoseClockIsAhead) {
+TEST_F(GapOrderTest, GapWithALaterGroupFollowsAnUnreadTransferWhoseClockIsAhead) {
+  read_gap(ShardId{1}, "last_imported_group: 1");
+  read_transfer(/*clock_offset=*/1h);
+  EXPECT_TRUE(has_gap_after_transfer());
+}
+
+TEST_F(GapOrderTest, GapWithALaterMessageFollowsAnUnreadTransferWhoseClockIsAhead) {
+  read_gap(ShardId{1}, "last_imported: 1");
+  read_transfer(/*clock_offset=*/1h);
+  EXPECT_TRUE(has_gap_after_transfer());
+}
+
+// The goods can't have reached shard 1 within the gap.
+TEST_F(GapOrderTest, GapWithoutALaterImportPrecedesAnUnreadTransferWithALaterTime) {
   read_gap(ShardId{1});
   read_transfer(/*clock_offset=*/1h);
-  const bool has_gap = has_gap_after_transfer();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_gap), "has_gap");
+  EXPECT_FALSE(has_gap_after_transfer());
 }
 
 }  // namespace

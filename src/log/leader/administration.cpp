@@ -14,6 +14,7 @@ std::string serialize_without_times(proto::Record record) {
   record.clear_wall_time_us();
   record.clear_world_time_us();
   record.clear_is_leader_start();
+  record.clear_leader_term();
   return record.SerializeAsString();
 }
 

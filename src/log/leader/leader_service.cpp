@@ -6,12 +6,13 @@ namespace nimbara::shard {
 
 LeaderService::LeaderService(Environment& environment, const Authority& authority, RecordLog& log,
                              PeerTable& peers, LeaderClock& clock, RecentEvents& events,
-                             const RecentGrants& grants, const ShardServiceOptions& options)
+                             const RecentGrants& grants, const ShardServiceOptions& options,
+                             Term term)
     : environment_(environment),
       authority_(authority),
       peers_(peers),
       max_unapplied_byte_count_(options.max_unapplied_byte_count),
-      proposer_(environment, log, clock),
+      proposer_(environment, log, clock, term),
       sessions_(authority, grants, peers, proposer_),
       administration_(authority, peers, proposer_, sessions_),
       waker_(authority, proposer_),

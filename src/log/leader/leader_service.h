@@ -18,7 +18,7 @@ class LeaderService {
  public:
   LeaderService(Environment& environment, const Authority& authority, RecordLog& log,
                 PeerTable& peers, LeaderClock& clock, RecentEvents& events,
-                const RecentGrants& grants, const ShardServiceOptions& options);
+                const RecentGrants& grants, const ShardServiceOptions& options, Term term);
 
   // `role` may send `message`, whose contents this call may move from. `bytes` is its encoding.
   void handle_message(ConnectionId connection, Role role, proto::ToReplica& message,

@@ -12,8 +12,8 @@ namespace nimbara::shard {
 
 class RecordProposer {
  public:
-  RecordProposer(Environment& environment, RecordLog& log, const LeaderClock& clock)
-      : environment_(environment), log_(log), clock_(clock) {}
+  RecordProposer(Environment& environment, RecordLog& log, const LeaderClock& clock, Term term)
+      : environment_(environment), log_(log), clock_(clock), term_(term) {}
 
   void propose(proto::Record record);
   // `message` is the serialized ToReplica that `session_record` was parsed from. The batches of one
@@ -56,6 +56,7 @@ class RecordProposer {
   Environment& environment_;
   RecordLog& log_;
   const LeaderClock& clock_;
+  Term term_;
   std::deque<UnappliedRecord> unapplied_records_;
   std::size_t unapplied_byte_count_ = 0;
   std::vector<std::string> waiting_records_;

@@ -294,7 +294,7 @@ class ShardService::Implementation {
     trails_.observe_clocks(to_microseconds(environment_.get_wall_time().time_since_epoch()),
                            clock_.get_world_time_us(environment_.get_time()));
     leader_.emplace(environment_, authority_, log_, peers_, clock_, recent_events_, recent_grants_,
-                    options_);
+                    options_, leadership_.term);
     broadcast_leader_status();
   }
 

@@ -118,6 +118,7 @@ bool apply_and_check(Authority& authority, const proto::Record& record) {
     *starts.Add() = *after.leader_starts().rbegin();
     if (std::cmp_greater(starts.size(), max_leader_start_count)) starts.erase(starts.begin());
   }
+  if (after.has_lineage()) extend_lineage(index, record, *expected.mutable_lineage());
   NIMBARA_CHECK(serialize_protected_state(expected, result.closed_session) ==
                     serialize_protected_state(after, SessionId{}),
                 "the rejection '{}' changed the state", result.rejection_detail);
