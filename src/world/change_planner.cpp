@@ -14,9 +14,9 @@
 namespace nimbara::world {
 namespace {
 
-// A change stops taking placements without a unique key at this size, which bounds the pause of the
-// log.
+// A change stops taking placements at this size, which bounds the pause of the log.
 constexpr std::size_t new_object_byte_budget = 512U << 10U;
+constexpr std::size_t max_change_byte_count = max_session_record_byte_count - 1'024;
 
 proto::Content parse_content(const proto::WorldDefinition& definition) {
   proto::Content content;
@@ -83,23 +83,25 @@ bool has_unique_key(const Placement& placement) {
   });
 }
 
-std::size_t count_new_keyed_bytes(const World& world, const PlacementDigests& digests) {
+// Returns the keys of the new placements of each change. Those with a unique key come first.
+std::vector<std::vector<std::string>> divide_placements(const World& world,
+                                                        const PlacementDigests& digests,
+                                                        bool joins_unique_keys) {
+  std::vector<std::vector<std::string>> batches(1);
   std::size_t byte_count = 0;
-  for (const auto& [key, placement] : world.placements) {
-    if (!digests.contains(key) && has_unique_key(placement))
+  for (const bool is_keyed : {true, false}) {
+    for (const auto& [key, placement] : world.placements) {
+      if (digests.contains(key) || has_unique_key(placement) != is_keyed) continue;
+      if (byte_count >= new_object_byte_budget && !(is_keyed && joins_unique_keys)) {
+        batches.emplace_back();
+        byte_count = 0;
+      }
       byte_count += get_byte_count(placement);
+      batches.back().push_back(key);
+    }
   }
-  return byte_count;
-}
-
-void check_change_size(const proto::ChangeDefinition& change) {
-  constexpr std::size_t max_byte_count = max_session_record_byte_count - 1'024;
-  const std::size_t byte_count = change.ByteSizeLong();
-  if (byte_count <= max_byte_count) return;
-  throw std::runtime_error(fmt::format(
-      "the definition and the new placements with a unique_key take {} bytes; the limit "
-      "is {}. Add those placements in several edits",
-      byte_count, max_byte_count));
+  std::ranges::sort(batches.front());
+  return batches;
 }
 
 // Earlier scripts then don't run the object's on_create.
@@ -112,11 +114,11 @@ void require_definition_version(proto::ObjectData& data, std::uint64_t version) 
 
 // A node gets the new objects before it has loaded their scripts. New characters wait only for the
 // last edit of new_character.
-void require_edited_scripts(const proto::WorldDefinition& current,
+void require_edited_scripts(const proto::WorldDefinition& current, std::uint64_t final_version,
                             proto::ChangeDefinition& change) {
   for (proto::Object& object : *change.mutable_new_objects()) {
     if (object.holder() == 0 && !game::get_public_state(object.data()).type_name().empty())
-      require_definition_version(*object.mutable_data(), current.version() + 1);
+      require_definition_version(*object.mutable_data(), final_version);
   }
   proto::ObjectData& character = *change.mutable_definition()->mutable_new_character();
   require_definition_version(
@@ -125,11 +127,9 @@ void require_edited_scripts(const proto::WorldDefinition& current,
     require_definition_version(character, current.version() + 1);
 }
 
-}  // namespace
-
-std::optional<PlannedChange> plan_change(
-    const World& world, const proto::WorldDefinition& current,
-    std::span<const proto::WorldDefinition> other_definitions) {
+std::optional<PlannedChange> make_change(const World& world, const proto::WorldDefinition& current,
+                                         std::span<const proto::WorldDefinition> other_definitions,
+                                         bool joins_unique_keys) {
   proto::Content current_content = parse_content(current);
   derive_migration_versions(current_content);
   for (const auto& other : other_definitions) merge_type_history(other, current_content);
@@ -138,25 +138,26 @@ std::optional<PlannedChange> plan_change(
   // The keys of removed placements stay, so that restoring one to the files creates nothing.
   PlacementDigests digests = read_digests(current_content);
   retire_keys(world, digests);
-  // The first change has every unique key. So a taken key refuses the whole edit, and each
-  // on_create handler finds the keys of its own files.
-  std::size_t byte_count = count_new_keyed_bytes(world, digests);
   for (const auto& [key, placement] : world.placements) {
-    if (const auto created = digests.find(key); created != digests.end()) {
-      if (created->second != placement.digest) plan.edited_keys.push_back(key);
-      created->second = placement.digest;
-    } else if (const bool is_keyed = has_unique_key(placement);
-               is_keyed || byte_count < new_object_byte_budget) {
-      if (!is_keyed) byte_count += get_byte_count(placement);
-      add_objects(placement, plan.change);
-      plan.created_keys.push_back(key);
-      digests[key] = placement.digest;
-    } else {
-      plan.has_remaining_placements = true;
-    }
+    const auto created = digests.find(key);
+    if (created == digests.end()) continue;
+    if (created->second != placement.digest) plan.edited_keys.push_back(key);
+    created->second = placement.digest;
   }
+  const bool is_continuation = current_content.final_version() > current.version();
+  const auto batches = divide_placements(world, digests, joins_unique_keys && !is_continuation);
+  plan.created_keys = batches.front();
+  for (const std::string& key : plan.created_keys) {
+    add_objects(world.placements.at(key), plan.change);
+    digests[key] = world.placements.at(key).digest;
+  }
+  // Objects may await the final version of an interrupted apply, so even other files must reach it.
+  const std::uint64_t final_version =
+      std::max(current_content.final_version(), current.version() + batches.size());
+  plan.has_remaining_placements = final_version > current.version() + 1;
   if (!plan.created_keys.empty()) check_new_placement(plan.created_keys.front(), world, digests);
   proto::Content content = world.content;
+  if (plan.has_remaining_placements) content.set_final_version(final_version);
   for (const auto& [key, digest] : digests) {
     content.add_placement_keys(key);
     content.add_placement_digests(digest);
@@ -164,15 +165,30 @@ std::optional<PlannedChange> plan_change(
   proto::WorldDefinition& definition = *plan.change.mutable_definition() = world.definition;
   script::inherit_create_generations(current_content, content);
   inherit_type_history(current_content, content, plan.change);
-  if (!content.scripts().empty()) require_edited_scripts(current, plan.change);
+  if (!content.scripts().empty()) require_edited_scripts(current, final_version, plan.change);
   definition.set_content(content.SerializeAsString());
   definition.set_shard(current.shard());
   *definition.mutable_districts() = current.districts();
   definition.set_version(current.version());
   if (definition.SerializeAsString() == current.SerializeAsString()) return std::nullopt;
   definition.set_version(current.version() + 1);
-  check_change_size(plan.change);
   return plan;
+}
+
+}  // namespace
+
+// If the first change can have every unique key, a taken key refuses the whole edit.
+std::optional<PlannedChange> plan_change(
+    const World& world, const proto::WorldDefinition& current,
+    std::span<const proto::WorldDefinition> other_definitions) {
+  for (const bool joins_unique_keys : {true, false}) {
+    auto plan = make_change(world, current, other_definitions, joins_unique_keys);
+    if (!plan || plan->change.ByteSizeLong() <= max_change_byte_count) return plan;
+  }
+  throw std::runtime_error(
+      fmt::format("the definition and one batch of new placements, with their fields' defaults, "
+                  "exceed {} bytes",
+                  max_change_byte_count));
 }
 
 }  // namespace nimbara::world

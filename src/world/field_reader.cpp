@@ -2,7 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "core/limits.h"
+#include "game/custom_fields.h"
 
 namespace nimbara::world {
 namespace {
@@ -98,6 +101,10 @@ void read_field_definitions(Section& section, proto::TypeDefinition& type) {
     if (!type_index) return definition.accept_unknown_keys();
     field.set_type(static_cast<Field::Type>(*type_index));
     *field.mutable_default_value() = read_value(definition, "default", field.type());
+    if (field.default_value().ByteSizeLong() > game::max_field_byte_count) {
+      definition.report("default",
+                        fmt::format("the value exceeds {} bytes", game::max_field_byte_count));
+    }
   });
 }
 
@@ -112,6 +119,13 @@ void read_field_values(Section& section, const proto::TypeDefinition& type, Stat
       *field.mutable_value() = value;
     }
   });
+  const std::size_t byte_count = std::max({game::count_bytes(state.public_state.fields()),
+                                           game::count_bytes(state.controller_state.fields()),
+                                           game::count_bytes(state.server_state.fields())});
+  if (byte_count <= game::max_field_byte_count) return;
+  section.report("fields",
+                 fmt::format("the fields of one visibility take {} bytes; the limit is {}",
+                             byte_count, game::max_field_byte_count));
 }
 
 }  // namespace nimbara::world

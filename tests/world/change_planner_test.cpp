@@ -174,10 +174,35 @@ TEST_F(ChangePlannerTest, TakenUniqueKeyRefusesTheFirstChange) {
   EXPECT_EQ(apply_change(plan_next_change().value_or(PlannedChange{})), proto::VERDICT_KEY_TAKEN);
 }
 
-TEST_F(ChangePlannerTest, RefusesMorePlacementsWithUniqueKeysThanFitOneChange) {
+TEST_F(ChangePlannerTest, DividesPlacementsWithUniqueKeysThatExceedOneChange) {
   files["world/placements.toml"] = make_large_placements(60, true);
+  const World world = parse_world(files);
 
-  EXPECT_THAT([&] { plan_next_change(); }, throws_error_containing("in several edits"));
+  while (const auto plan = plan_change(world, *authority.get_metadata().definition)) {
+    ASSERT_LT(plan->change.ByteSizeLong(), 1U << 20U);
+    ASSERT_EQ(apply_change(*plan), proto::VERDICT_ACCEPTED);
+  }
+
+  for (int index = 0; index < 60; ++index)
+    EXPECT_NE(authority.find_key_owner(fmt::format("bank:{}", index)), ObjectId{});
+}
+
+TEST_F(ChangePlannerTest, NewObjectsAwaitTheFinalVersionWhichOtherFilesReachToo) {
+  const std::string vault =
+      "[types.vault]\nkind = 'account'\n[placements.vault]\ntype = 'vault'\nunique_key = "
+      "'bank:vault'\n";
+  files["world/placements.toml"] = vault + make_large_placements(9, false);
+  ASSERT_THAT(apply_files().created_keys, ElementsAre("p0", "p1", "vault"));
+  const std::uint64_t final_version = authority.get_metadata().definition->version() + 4;
+  const Object& object = authority.get_store().get(authority.find_key_owner("bank:vault"));
+  EXPECT_EQ(game::get_server_state(*object.data).script().definition_version(), final_version);
+
+  files["world/placements.toml"] = vault + make_large_placements(2, false);
+  while (apply_files().has_remaining_placements) {
+  }
+
+  EXPECT_EQ(authority.get_metadata().definition->version(), final_version);
+  EXPECT_FALSE(plan_next_change());
 }
 
 // Release 0.2.0 saved definitions without migration_versions.
