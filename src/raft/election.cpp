@@ -23,7 +23,10 @@ Trust classify_grant(const std::map<std::string, Claim>& grants, const Member& m
   const auto grant = grants.find(member.address);
   if (grant == grants.end()) return Trust::absent;
   Claim claim = grant->second;
-  if (is_bug_planted("vote_while_unverified")) claim.is_verified = true;
+  if (is_bug_planted("vote_while_unverified")) {
+    claim.is_verified = true;
+    claim.incarnation = member.incarnation;
+  }
   return classify_replica(member, claim);
 }
 

@@ -11,7 +11,9 @@ TEST(RaftMembershipTest, EmptyReplicaJoinsAsNonVoterAndIsPromoted) {
   scenario.wait_until("the addition", [&] { return scenario.get_membership().size() == 4; });
   EXPECT_FALSE(scenario.get_membership().back().is_voter);
   scenario.wait_for_convergence();
-  EXPECT_EQ(scenario.get_membership().back(), (Member{scenario.get_replica(3).disk.id, "3", true}));
+  EXPECT_EQ(scenario.get_membership().back(),
+            (Member{scenario.get_replica(3).disk.id, "3", true, Transition::none,
+                    scenario.get_replica(3).node->get_incarnation()}));
 }
 
 TEST(RaftMembershipTest, EmptyReplicaReplacesTheMemberAtItsAddress) {
@@ -20,6 +22,7 @@ TEST(RaftMembershipTest, EmptyReplicaReplacesTheMemberAtItsAddress) {
   const Disk disk = scenario.make_empty_disk();
   expected_membership[1].id = disk.id;
   scenario.restart_replica(1, disk);
+  expected_membership[1].incarnation = scenario.get_replica(1).node->get_incarnation();
   const Node& leader = *scenario.get_replica(0).node;
   scenario.wait_until("the new id",
                       [&] { return leader.describe_members()[1].member.id == disk.id; });
@@ -30,11 +33,12 @@ TEST(RaftMembershipTest, EmptyReplicaReplacesTheMemberAtItsAddress) {
 
 TEST(RaftMembershipTest, LeaderRecordsIdsThatBootstrapOmitted) {
   Cluster cluster({});
-  const Membership expected_membership = cluster.get_checker().get_membership();
+  Membership expected_membership = cluster.get_checker().get_membership();
   for (int index = 0; index < 3; ++index) {
     Disk disk = cluster.get_replica(index).disk;
     for (Member& member : disk.stored.base.membership) member.id = {};
     cluster.restart_replica(index, disk);
+    expected_membership[index].incarnation = cluster.get_replica(index).node->get_incarnation();
   }
   cluster.run_for(2s);
   EXPECT_EQ(cluster.get_replica(1).node->get_membership(), expected_membership);

@@ -65,7 +65,8 @@ class RandomSimulation {
       const std::size_t count = faults_.size();
       faults_.insert(faults_.end(), count, &RandomSimulation::forget_vote_for_leader);
       faults_.insert(faults_.end(), count, &RandomSimulation::forget_vote_for_candidate);
-    } else if (mix == FaultMix::replaced_processes) {
+    } else if (mix == FaultMix::replaced_processes || mix == FaultMix::copied_disks) {
+      copies_disks_ = mix == FaultMix::copied_disks;
       const std::size_t count = faults_.size() / 2 + 1;
       faults_.insert(faults_.end(), count, &RandomSimulation::replace_running_replica);
       faults_.insert(faults_.end(), count, &RandomSimulation::split_at_replaced_process);
@@ -286,6 +287,9 @@ class RandomSimulation {
     stale_indexes_ = {replica_index};
     cluster_.route_to_replaced_process(draw_replica_subset());
     cluster_.replace_running_replica(replica_index);
+    if (!copies_disks_) return;
+    cluster_.restart_replica(replica_index,
+                             cluster_.get_replica(cluster_.get_replaced_index()).disk);
   }
 
   // The replaced process and its successor are on different sides of a partition.
@@ -563,6 +567,7 @@ class RandomSimulation {
   int min_remaining_voter_count_ = min_voter_count;
   int command_count_ = 0;
   int partition_count_ = 0;
+  bool copies_disks_ = false;
   bool has_replaced_process_ = false;
   bool is_healed_ = false;
 };

@@ -24,6 +24,7 @@ enum class FaultMix : std::uint8_t {
   // Adds sequences in which a replica forgets a vote, which independent faults rarely form.
   forgotten_votes,
   replaced_processes,  // Adds replacements whose former process keeps running.
+  copied_disks,        // The same, but the new process starts on a copy of the disk.
   forced_recoveries,   // Adds losses of a majority of the disks.
   // Has 2 to 7 voters, and adds sequences in which a replica forgets a membership change.
   forgotten_changes,

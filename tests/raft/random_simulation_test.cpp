@@ -37,6 +37,10 @@ TEST(RaftSimulationTest, StaysSafeAndProgressesWithReplacedProcesses) {
   EXPECT_GT(run_seed_range(FaultMix::replaced_processes).replaced_process_count, 0U);
 }
 
+TEST(RaftSimulationTest, StaysSafeAndProgressesWithCopiedDisks) {
+  EXPECT_GT(run_seed_range(FaultMix::copied_disks).replaced_process_count, 0U);
+}
+
 TEST(RaftSimulationTest, StaysSafeAndProgressesUnderForcedRecoveries) {
   EXPECT_GT(run_seed_range(FaultMix::forced_recoveries).forced_recovery_count, 0U);
 }
