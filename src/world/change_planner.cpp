@@ -170,7 +170,9 @@ std::optional<PlannedChange> make_change(const World& world, const proto::WorldD
   definition.set_shard(current.shard());
   *definition.mutable_districts() = current.districts();
   definition.set_version(current.version());
-  if (definition.SerializeAsString() == current.SerializeAsString()) return std::nullopt;
+  if (!plan.has_remaining_placements &&
+      definition.SerializeAsString() == current.SerializeAsString())
+    return std::nullopt;
   definition.set_version(current.version() + 1);
   return plan;
 }

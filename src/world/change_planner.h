@@ -12,8 +12,9 @@ namespace nimbara::world {
 struct PlannedChange {
   proto::ChangeDefinition change;
   std::vector<std::string> created_keys;
-  std::vector<std::string> edited_keys;   // Created earlier; their objects don't change.
-  bool has_remaining_placements = false;  // They need another change.
+  std::vector<std::string> edited_keys;  // Created earlier; their objects don't change.
+  bool has_remaining_placements =
+      false;  // They, or the objects of an interrupted apply, need another change.
 };
 
 // Returns the next change for shard 0, whose definition is `current`, or no value if it is up to

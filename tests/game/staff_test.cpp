@@ -88,6 +88,13 @@ TEST_F(StaffTest, BanOfAnOfflineCharacterFencesAConcurrentLogin) {
   EXPECT_EQ(get_access(bob).ShortDebugString(), "is_allowlisted: true");
 }
 
+TEST_F(StaffTest, AccountRecordsItsRemovalFromTheAllowlist) {
+  EXPECT_EQ(run_command(bob, "allowlist {}"), proto::RESULT_OK);
+  EXPECT_TRUE(get_access(bob).is_removed_from_allowlist());
+  EXPECT_EQ(run_command(bob, "allowlist { is_enabled: true }"), proto::RESULT_OK);
+  EXPECT_FALSE(get_access(bob).is_removed_from_allowlist());
+}
+
 TEST_F(StaffTest, OnlyUnbanShortensABan) {
   for (const auto& [command, expected_expiry_us] :
        {std::pair{"ban { expiry_wall_time_us: 99 }", 99},

@@ -16,7 +16,12 @@ class GapOrderTest : public AuthorityTest {
   // `imports` has the shard's ShardSequences for shard 0.
   void read_gap(ShardId shard, const std::string& imports = {}) {
     proto::ShardState state = initial_state_;
-    if (!imports.empty()) *state.add_shard_sequences() = parse_text<proto::ShardSequences>(imports);
+    if (!imports.empty()) {
+      state.MergeFrom(
+          parse_text<proto::ShardState>("definition { shard: 1 districts { shard: 0 } districts { "
+                                        "shard: 1 } } shard_sequences {" +
+                                        imports + "}"));
+    }
     indexer_.consume_state(shard,
                            {.index = LogIndex{state.index()}, .bytes = state.SerializeAsString()});
   }

@@ -48,6 +48,7 @@ ReplicaCluster::ReplicaCluster(std::uint64_t seed, std::size_t voter_count) : si
     voters.push_back(
         {replica.disk.get(), replica.options.storage.data_directory, replica.options.address});
   }
+  if (voter_count == 1) replicas.front().options.join_addresses.resize(1);  // Only the members.
   bootstrap_shard(voters, make_world(), WallTime{},
                   [&] { return simulation.get_scheduler().draw_number(); });
   for (Replica& replica : replicas) start_replica(replica);

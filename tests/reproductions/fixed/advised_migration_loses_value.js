@@ -1,8 +1,8 @@
-// A forced recovery of shard 0 loses a field's first default, so `apply` refuses. A migration to another
+// A forced recovery of shard 0 loses a field's first default. A later migration to another
 // field then reads 0 instead of a player's confirmed 400 in shard 1. In --control shard 0 loses no edit.
 import assert from "node:assert/strict";
 import fs from "node:fs";
-import { Cluster, IS_CONTROL, callAction, expectEqual, makeWorldFile, runCommand, teleportPlayer, waitUntil } from "../harness/index.js";
+import { Cluster, IS_CONTROL, callAction, expectEqual, makeWorldFile, requireCommand, teleportPlayer, waitUntil } from "../harness/index.js";
 
 const makeScript = (editIndex) => `
 nimbara.define_action("get_edit_index", function() return ${editIndex} end)
@@ -41,11 +41,12 @@ cluster.startProcesses(processNames);
 client = await cluster.connectClient("ada");
 await waitForEdit(2);
 assert.equal(await callAction(client, "get_credit"), 400);
-await runCommand("apply", cluster.directory); // It fails, after updating shard 0.
+await requireCommand("apply", cluster.directory);
 cluster.writeFiles({
   "world.toml": makeWorldFile('[types.character]\nversion = 2\nfields.new_credit.type = "integer"'),
   "scripts/main.lua": `${makeScript(3).replaceAll("fields.credit", "fields.new_credit")}
 nimbara.define_migration("character", 2, function(fields) fields.new_credit, fields.credit = fields.credit, nil end)`,
 });
-if ((await runCommand("apply", cluster.directory)).exitCode === 0) await waitForEdit(3); // A refusal loses no value.
+await requireCommand("apply", cluster.directory);
+await waitForEdit(3);
 expectEqual("the credit", await callAction(client, "get_credit"), 400);

@@ -2,7 +2,7 @@
 // field's history in shard 1, so `apply` of the newest files turns a player's 400 into 0. --control omits the first apply.
 import assert from "node:assert/strict";
 import fs from "node:fs";
-import { Cluster, IS_CONTROL, callAction, expectEqual, makeWorldFile, runCommand, teleportPlayer, waitUntil } from "../harness/index.js";
+import { Cluster, IS_CONTROL, callAction, expectEqual, makeWorldFile, teleportPlayer, waitUntil } from "../harness/index.js";
 
 const makeScript = (editIndex) => `
 nimbara.define_action("get_edit_index", function() return ${editIndex} end)
@@ -41,10 +41,7 @@ cluster.startProcesses(processNames);
 client = await cluster.connectClient("ada");
 await waitForEdit(2);
 assert.equal(await callAction(client, "get_credit"), 400);
-if (!IS_CONTROL) {
-  cluster.writeFiles({ "world.toml": makeWorldFile(), "scripts/main.lua": makeScript(0) });
-  await runCommand("apply", cluster.directory); // A refusal is correct.
-}
-cluster.writeFiles(makeFiles(0, 3));
-if ((await runCommand("apply", cluster.directory)).exitCode === 0) await waitForEdit(3);
+if (!IS_CONTROL) await cluster.applyFiles({ "world.toml": makeWorldFile(), "scripts/main.lua": makeScript(0) });
+await cluster.applyFiles(makeFiles(0, 3));
+await waitForEdit(3);
 expectEqual("the credit", await callAction(client, "get_credit"), 400);
