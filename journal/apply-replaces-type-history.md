@@ -7,15 +7,21 @@ or changed a player's 400 to another first default.
 
 **Cause.** The copied definition was checked only against shard 0's.
 
-**Fix.** `find_history_conflict` refuses both before each copy.
+**First fix, insufficient.** `apply` refused both before each copy, but after it had updated shard 0. A second
+tester showed that a later migration or removal of the field still changed saved values; the error had even advised
+the migration. A stricter comparison alone would have fixed nothing, since a shard copies shard 0's definition by
+itself once its version is higher.
 
-**Test.** `apply_lowers_migrated_type_version.js` and `apply_replaces_first_default.js` in
-`tests/reproductions/fixed/`.
+**Fix.** `find_missing_history` defines when one definition has all the history of another. Neither `apply` nor
+`DefinitionSync` copies one that does not. `apply` instead merges the shard's history into shard 0's and plans again.
+It also reads every shard before it saves an edit that extends a history, so histories stay linear and always merge.
 
-**Cost.** Shard 0 is updated first, so the shards differ until the files are corrected.
+**Tests.** `LostTypeHistoryTest` (random edits), `DefinitionCopyTest`, and in `tests/reproductions/fixed/`:
+`advised_migration_loses_value.js`, `apply_drops_field_history.js`, `apply_lowers_migrated_type_version.js` and
+`apply_replaces_first_default.js`.
 
-**Limits.** The histories are not merged, and a type or an active field that only one definition has is not
-compared. A second tester showed that a later migration or removal of the field still changes saved values
-(`advised_migration_loses_value.js` and `apply_drops_field_history.js` in `open/`); the error had even advised the
-migration. A stricter comparison would pass both scripts but fix nothing, since a shard copies shard 0's definition
-by itself once its version is higher. Left to try: inherit the other shards' type history before writing shard 0.
+**Rejected.** Saving an edit of the types while a shard is down: after a disaster, `up` would do that while another
+shard awaits its own recovery, and two first defaults of one field can't be merged.
+
+**Cost.** Such an edit waits for every shard; other edits don't. Files that lower a version which only another shard
+has are refused after shard 0 has saved their scripts. Histories that 0.3.0 made contradictory are refused.

@@ -16,8 +16,10 @@ before the gap is compared with its own shard's clock.
 **Cost.** A gap is longer by the skew of the fastest clock, and returns of transfers in that interval must
 name the item or the amount.
 
-**Still open.** A transfer that precedes the gap's end but is read after it
-(`KnownDefectGapPrecedesAnUnreadTransferWhoseClockIsAhead`), or whose shard's clock has stepped back since.
-The skew must exceed the time from the transfer to the gap's receipt. An exact order needs each gap to save
-an index of every other shard, read from its leader after the gap: a schema change, and a state for gaps
-that await a shard. Refusing after any gap in another shard would disable traced returns for good.
+**Second fix.** A transfer could precede the gap's end but be read after it. That seemed to need an index of every
+other shard in each gap, but only the causal order matters: goods reach the gap's shard by an import. While a
+shard's state has imports that their source has yet to send, each record of that source extends the shard's last
+gap past every cursor's time. The tests are `GapOrderTest.GapWithALater...`.
+
+A gap also ends after the latest indexed entry, in case that entry's clock has stepped back since
+(`GapFollowsATransferWhoseClockHasSteppedBack`).

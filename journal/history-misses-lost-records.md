@@ -26,12 +26,9 @@ the new leader's own Raft entries, usually one, is not detected.
 with its pending copy by its bytes, and the mark made them differ.
 `AdministrationTest.AnswersProposalThatIsTheFirstRecordOfALeadership` covers it.
 
-**Still open.** Two `CityFollowerTest.KnownDefect...` tests show the undetected losses. Neither was run on
-the real programs. In both the history records a gap after the lost records, but keeps them.
-
-- A Raft entry replaces the last record that was read. The mark is on the leader's first record, which
-  follows its Raft entries, so a loss that ends among those looks like an intact log. An exact check needs
-  the index of the last record before each mark in the state, which is a format change. Checking only the
-  index right before a mark would miss a leadership that starts with several Raft entries.
-- The mark is evicted. The state then has no evidence either way. A refusal would make operators discard
-  an intact history after a long outage of the console, and unlimited marks would grow every stream reply.
+**Second fix.** Two losses stayed undetected in unit tests: one that ends among the new leader's Raft entries, and
+one whose mark is evicted. The first record of a leadership now has its term, whose jump reveals a forced recovery.
+`LogLineage` keeps the records before and after each of the last 256 recoveries, so ordinary elections evict nothing.
+It costs about 25 bytes of state, and 35 per recovery; logs without that term replay as before. The tests are
+`CityFollowerTest.RefusesATrimmedLogWhoseRaftEntryReplacedTheLastReadRecord` and
+`RefusesATrimmedLossWhoseLeaderStartIsEvicted`.

@@ -18,3 +18,7 @@ would not hold the 1,000,000 objects that the files may have.
 don't. A large record pauses shard 0. On an overloaded machine, the slowest action took 0.24 s during an apply of
 500 such shops (0.15 s in 0.3.0). With 4,800 it took 2.6 to 3.7 s in three runs, and the term rose by 2 or 3 (0.49
 s and no election for 5,000 in 0.3.0). Placements without keys cost what they did.
+
+**Regression.** A later tester showed that such a refused world passes `validate`, and that 0.3.0 applied it. Keyed
+placements that exceed one record are now divided into records of 512 KiB, ahead of the others. Only then can a taken
+key stop an apply midway. The test is `DividesPlacementsWithUniqueKeysThatExceedOneChange`.

@@ -15,3 +15,9 @@ after an interrupted apply, that version may never come.
 **Tests.** `FirstChangeCreatesEveryUniqueKey` in `world/change_planner`.
 
 **Cost.** That of the larger first record.
+
+**Second fix.** That version does come if the definition names it: `Content.final_version` makes any later apply
+reach it, with empty changes if need be. New objects now await it, so `find_nearby` finds every placement. The cost
+is that they exist without their `on_create` until the apply ends, or after an interruption until the next one. The
+tests are `on_create_misses_placement.js` and `NewObjectsAwaitTheFinalVersionWhichOtherFilesReachToo`, which caught
+that an empty change counted as "up to date".

@@ -10,6 +10,3 @@ were considered, but not implemented.
 | Registration grows a [full shard](full-shard-checkpoint.md) | `KnownDefectRegistrationGrowsAShardAboveTwiceTheLimit` | `AccountReply` can only say that a name is invalid. A temporary refusal needs a new field. |
 | Small changes grow it | `KnownDefectSmallChangesGrowAShardAboveTwiceTheLimit` | Logins and bans need that allowance, and `GrowthGuard` does not know a change's purpose. The limits of the state sections bound the growth per root. |
 | A login with a large inventory times out there | `KnownDefectLoginWithALargeInventoryHasNoAnswer` | The leader needs a peer message with which to refuse a login. |
-| `find_nearby` in `on_create` [misses a placement](on-create-precedes-placement.md) | `reproductions/open/on_create_misses_placement.js` | Nodes must know that an apply is incomplete, and when it is abandoned. That needs a new field of the definition. |
-| Copies of one disk share an id | `KnownDefectCopiesOfOneDiskBothCompleteQuorums` | To its peers the copy is a restart. Fencing the original needs each incarnation in the committed membership, so that every restart would be a replacement, and a shard could not restart as a whole. |
-| The old disk of a sole voter elects itself | `KnownDefectOldDiskOfASoleVoterElectsItself` | While it is cut off, its disk and messages equal those of a real sole voter, which must elect itself. Only knowledge from outside the disk, such as a configured minimum of voters, could tell them apart. |

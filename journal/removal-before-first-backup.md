@@ -16,7 +16,8 @@ baseline, so the cluster's last file decides. This covers narrowed scopes too.
 
 **Cost.** One more read of each later cluster's first file.
 
-**Still open.** The staff log lacks the commands of a client with a privileged token, and a backup from
-another machine has no staff log (`KnownDefectLosesAnUnloggedRemovalBeforeTheFirstFileOfALaterCluster`).
-A complete fix must record the removal in `Access`, which is a format change. The history's `staff_action`
-events are no substitute: they are optional in a backup, and limited in size.
+**Second fix.** The staff log lacks the commands of a client with a privileged token, and a backup from another
+machine has no staff log. For the same reason, a lifted ban came back if a later cluster had inherited it. `Access`
+now records a removal, and a restore marks each ban and removal that it inherits with its time. Those that are
+marked at or before the restored time don't count. The tests are `RestoredAccessTest.*Unlogged*`. Every restore now
+visits all characters once. Rejected: a time from the command itself, since the rules have no wall clock.

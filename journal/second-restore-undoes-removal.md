@@ -14,7 +14,8 @@ withdrawn before another restore.
 
 **Cost.** The restore reads the console's copy in each file of a later cluster's last chain.
 
-**Limits.** Every `scope` entry counts as a withdrawal
-(`tests/reproductions/open/second_restore_narrows_widened_scope.js`).
+**Regression.** Every `scope` entry counted as a withdrawal of all that the new scope lacks, as a later tester
+showed. Now only the names that the cluster's earlier scopes had are withdrawn. The tests are
+`second_restore_narrows_widened_scope.js` and `RestoredAccessTest.LaterClusterWithdrawsOnlyTheNamesThatItHad`.
 
 **Mistake.** Characters were first looked up in the first file's state, which lacks newer accounts.

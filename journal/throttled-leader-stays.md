@@ -9,5 +9,16 @@
   follower can't win a pre-vote. After a leader was replaced during a partial message, they count for 10
   minutes; otherwise an entry that is slow on every link would depose each leader in turn.
 - **Test.** `ReplicaPeersTest.LeaderWithSlowLinksIsReplacedOnce`, which failed before.
-- **Cost.** One election if all links are slow. A second throttled leader within those 10 minutes stays
-  until they end.
+- **Cost.** One election if all links are slow.
+
+## A second throttled leader stayed for 10 minutes
+
+- **Found by** a later independent model tester, as a regression of that fix.
+- **Fix.** `SlowLinkDetector` keeps the size of the slow message, and the most bytes that the present leader has
+  delivered within 255 ms. A leader that has once matched that size gets no tolerance.
+- **Rejected.** Ending the tolerance after a few seconds would depose a leader at each repetition of a large entry.
+  A tolerance per address would cost one election per voter where all links are slow.
+- **Test.** `ReplicaPeersTest.SecondThrottledLeaderIsReplacedIfItWasFastBefore`. On the real programs, 20 throttled
+  leaders in a row were replaced.
+- **Still open.** A successor that has sent little (`KnownDefectSecondThrottledLeaderStaysIfItWasIdleBefore`). Only
+  probe traffic could tell its links from ones that were always slow.

@@ -101,6 +101,10 @@ void HistoryWriter::add_key(ObjectId object, const std::string& key, std::int64_
   insert_key_.run(object, key, time_us);
 }
 
+std::int64_t HistoryWriter::read_latest_entry_time_us() {
+  return database_.query_integer("SELECT max(time_us) FROM entries");
+}
+
 void HistoryWriter::add_gap(const Gap& gap) {
   begin_transaction();
   database_.prepare("INSERT INTO gaps VALUES (?,?,?,?,?)")

@@ -24,6 +24,7 @@ class HistoryWriter {
   explicit HistoryWriter(const std::filesystem::path& database_file);
 
   [[nodiscard]] std::map<ShardId, ShardCursor> read_cursors();
+  [[nodiscard]] std::int64_t read_latest_entry_time_us();
   void add_entry(const Entry& entry);
   // Notes that the history lacks `event`, as if prune_events had dropped it.
   void add_dropped_event(const Entry& event);

@@ -111,8 +111,8 @@ void Indexer::consume_state(ShardId shard, const StreamElement& element) {
 
   // A state has no wall time. It is no newer than its receipt, and may follow every record that was
   // read before it, also one whose leader's clock is ahead of the local one.
-  const std::int64_t end_us = std::max(state_time_us_.value_or(to_time_us(WallTime::clock::now())),
-                                       get_latest_time_us() + 1);
+  const std::int64_t end_us =
+      std::max(state_time_us_.value_or(to_time_us(WallTime::clock::now())), read_min_gap_end_us());
   write_gap({shard, get_successor(cursor.log_index), element.index, cursor.time_us, end_us});
   add_world_keys(parse_shard_state(element.bytes, element.index), cursor.time_us, writer_);
   cursor.log_id = state_.get_shard(shard).log_id;
@@ -146,7 +146,7 @@ void Indexer::consume_entry(ShardId shard, const StreamElement& element,
     if (result.verdict == proto::VERDICT_ACCEPTED) write_entries(shard, record);
     extractor_.drop_entries();
     for (const ShardId other : dependent_shards)
-      writer_.extend_last_gap(other, get_latest_time_us() + 1);
+      writer_.extend_last_gap(other, read_min_gap_end_us());
   }
   if (element.index > cursor.movement_index && record.wall_time_us() != 0) {
     if (movement.is_window_complete(record.wall_time_us())) write_movement(shard, previous_index);
@@ -158,6 +158,11 @@ std::int64_t Indexer::get_latest_time_us() const {
   std::int64_t time_us = 0;
   for (const auto& [shard, cursor] : cursors_) time_us = std::max(time_us, cursor.time_us);
   return time_us;
+}
+
+// A cursor's clock may have stepped back since an entry.
+std::int64_t Indexer::read_min_gap_end_us() {
+  return std::max(get_latest_time_us(), writer_.read_latest_entry_time_us()) + 1;
 }
 
 void Indexer::commit() {

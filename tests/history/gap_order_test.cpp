@@ -31,6 +31,11 @@ class GapOrderTest : public AuthorityTest {
     record.set_wall_time_us(to_time_us(WallTime::clock::now() + clock_offset));
     indexer_.consume_entry(ShardId{0}, {LogIndex{initial_state_.index() + 1}}, record);
   }
+  void read_record_with_present_time() {
+    auto record = parse_text<proto::Record>("move_cursor {}");
+    record.set_wall_time_us(to_time_us(WallTime::clock::now()));
+    indexer_.consume_entry(ShardId{0}, {LogIndex{initial_state_.index() + 2}}, record);
+  }
   bool has_gap_after_transfer() {
     indexer_.commit();
     UnitTracer tracer(get_database_file(directory_.get_path()));
@@ -48,6 +53,13 @@ class GapOrderTest : public AuthorityTest {
 TEST_F(GapOrderTest, GapFollowsAnIndexedTransferWhoseClockIsAhead) {
   read_transfer(/*clock_offset=*/1h);
   ASSERT_FALSE(has_gap_after_transfer());
+  read_gap(ShardId{1});
+  EXPECT_TRUE(has_gap_after_transfer());
+}
+
+TEST_F(GapOrderTest, GapFollowsATransferWhoseClockHasSteppedBack) {
+  read_transfer(/*clock_offset=*/1h);
+  read_record_with_present_time();
   read_gap(ShardId{1});
   EXPECT_TRUE(has_gap_after_transfer());
 }

@@ -1,4 +1,5 @@
 // Log records, movement slices, and both directions of the peer protocol.
+#include "authority/log_lineage.h"
 #include "history/entry_extractor.h"
 #include "log/replica/replica_storage.h"
 #include "log/service/shard_service.h"
