@@ -51,6 +51,7 @@ proto::ShardState clear_ownership(proto::ShardState state) {
   state.clear_map();
   state.clear_latest_steps();
   state.clear_leader_starts();
+  state.clear_lineage();
   return state;
 }
 
