@@ -124,6 +124,9 @@ void ShardProber::handle_message(ConnectionId connection, std::string_view bytes
   } else if (message.has_probe_reply() && !target.shard_index &&
              message.probe_reply().reachabilities_size() == round_->request.shards_size()) {
     round_->follower_replies[target.address] = message.probe_reply();
+    if (has_more_roles(message.probe_reply(), round_->own_reply)) {
+      round_->min_end_time = environment_.get_time() + (leader_timeout - follower_timeout);
+    }
   }
   close_connection(connection);
 }
@@ -171,7 +174,8 @@ Instant ShardProber::get_deadline() const {
       std::ranges::none_of(round_->follower_replies, [&](const auto& entry) {
         return has_more_roles(entry.second, own_reply);
       });
-  return round_->start_time + (needs_follower ? extended_leader_timeout : leader_timeout);
+  return std::max(round_->min_end_time,
+                  round_->start_time + (needs_follower ? extended_leader_timeout : leader_timeout));
 }
 
 void ShardProber::close_connection(ConnectionId connection) {

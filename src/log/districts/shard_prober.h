@@ -70,6 +70,7 @@ class ShardProber {
     Instant start_time;
     std::optional<ConnectionId> requester;  // Absent on the leader.
     bool is_extended = false;
+    Instant min_end_time;  // The leader's margin after a follower's late reply.
   };
   struct StoredPing {
     std::string bytes;
