@@ -40,6 +40,8 @@ const STANDBY_PING_INTERVAL = 2000;
 const COMPARISON_INTERVAL = 300; // Of a standby's pings beside a slow gateway.
 const CONNECT_TIMEOUT = 2000;
 const ABANDON_TIMEOUT = 15_000;
+// After it the player waits for the missing standby, so that is dialled like an active connection.
+const STALL_TIMEOUT = 1000;
 const FAILURE_AVOIDANCE = 10_000;
 
 // In a hidden tab, Chromium runs a chain of timers only once per minute, and any other timer once
@@ -309,7 +311,9 @@ export class GatewayPair implements SocketListener {
   }
 
   #getDialTime(): number {
-    return this.#redials.getDialTime(this.#active?.isAuthenticated ?? false);
+    const active = this.#active;
+    const isServed = active?.isAuthenticated && performance.now() - active.progressTime < STALL_TIMEOUT;
+    return this.#redials.getDialTime(isServed ?? false);
   }
 
   #getConnectTimeout(connection: GatewayConnection): number {
