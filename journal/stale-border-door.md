@@ -14,6 +14,9 @@ reading a recent saved state. A round trip for each step would be exact, but wou
 
 Waiting only at known doors would keep more players moving, but misses a door that was built during the cut.
 
+The first version sent the probes that follow a snapshot only when a step needed it, which skips that step. One run of
+`borders.toml` on four shards violated P24 with it, on a busy machine; one run with immediate probes passed.
+
 **Tests.** `BorderDoorTest.ANodeThatIsCutOffDoesNotTrustAnOpenDoor` and `ADoorBlocksBeforeItsImport`.
 
 **Cost.** Steps and lines of sight within 1 m of a silent district now always wait; before, only those of a

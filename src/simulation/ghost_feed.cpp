@@ -162,7 +162,14 @@ bool GhostFeed::request_topic(const Topic& topic, const Rectangle& area, std::in
 
 void GhostFeed::merge_update(ShardId shard, ShardFeed& feed, const proto::FeedUpdate& update) {
   if (!ghosts_.apply_update(shard, feed.get_subscription(), update)) return;
-  feed.record_update(update, environment_.get_time());
+  const Instant now = environment_.get_time();
+  if (feed.record_update(update, now) && !neighbours_.get_links().empty()) {
+    // Otherwise the step that first needs the snapshot would start these probes, and be skipped.
+    own_feed_.request_confirmation(now, now);
+    for (auto& [id, neighbour] : neighbours_.get_links())
+      neighbour.feed.request_confirmation(now, now);
+    send_requests();
+  }
   if (update.is_reset() || update.has_imported_groups() || !update.departures().empty())
     drop_departed_ghosts();
 }

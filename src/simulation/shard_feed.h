@@ -20,8 +20,8 @@ class ShardFeed {
   void expire_topics(Instant now);
   // Adds a probe to the next flush of the subscription, unless one was made at `time` or later.
   void request_confirmation(Instant time, Instant now);
-  // Call it for each accepted update.
-  void record_update(const proto::FeedUpdate& update, Instant now);
+  // Call it for each accepted update. Returns whether that has a snapshot.
+  bool record_update(const proto::FeedUpdate& update, Instant now);
   void advance_ages(Duration duration) { elapsed_duration_ += duration; }
 
   // The feed has reported everything that its leader had applied at this time.
@@ -45,6 +45,7 @@ class ShardFeed {
 
   FeedSubscription subscription_;
   std::map<Topic, TopicTimes> topics_;
+  std::vector<Topic> pending_topics_;  // Without a ready time.
   std::deque<Probe> pending_probes_;
   Probe answered_probe_;
   Duration elapsed_duration_{};
