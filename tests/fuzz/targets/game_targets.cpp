@@ -95,7 +95,7 @@ std::vector<Input> make_action_seeds() {
            "create_object { kind: KIND_ITEM public_state { lock_name: 'a' weapon_damage: 100 } }"),
        make_action(0,
                    "create_object { kind: KIND_PROP pose { position { x: 409600 y: 409600 } } "
-                   "public_state { lock_name: 'a' destination { instance: 1 } } }"),
+                   "public_state { lock_name: 'a' destination { instance: 0 } } }"),
        make_action(0, fmt::format("target: 2 attack {{ item: {} }}", first_id)),
        make_action(2, fmt::format("target: {} enter {{}}", first_id + 1)),
        make_action(0, fmt::format("target: {} lock {{}}", first_id + 1))},
