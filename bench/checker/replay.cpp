@@ -131,6 +131,9 @@ void Replay::apply_record(const proto::DumpEntry& entry) {
     case proto::Record::kRecoverMessages:
       recover_messages(record.recover_messages());
       break;
+    case proto::Record::kDecideKeyClaims:
+      decide_key_claims(record.decide_key_claims());
+      break;
     case proto::Record::kClaimKey:
       claim_key(record.claim_key());
       break;

@@ -127,6 +127,7 @@ class Replay {
     std::map<ObjectId, proto::Tombstone> tombstones;
     std::map<ObjectId, std::string> remote_keys;
     std::set<std::uint64_t> open_key_claims;
+    std::vector<proto::KeyClaimNotice> contested_key_claims;
     std::vector<std::uint64_t> recovery_accounts;
     // The ids and targets of the messages that only a RecoverMessages record may route.
     std::set<std::pair<std::uint64_t, std::uint64_t>> deferred_messages;
@@ -211,6 +212,9 @@ class Replay {
   void import_message(const ReplayedShard& source, const proto::ForwardedMessage& forwarded);
   void apply_release(const proto::Release& release);
   void route_messages();
+  // Without `may_forward`, a message for another shard waits for a RecoverMessages record.
+  void route_message(proto::Message& message, bool may_forward,
+                     std::optional<ShardId> target_shard = std::nullopt);
   [[nodiscard]] std::optional<ShardId> find_forwarding_shard(const proto::Message& message) const;
   void append_to_outbox(ShardId destination, proto::ForwardedMessage forwarded);
   void record_remote_key(ObjectId id, const std::string& key);
@@ -228,7 +232,12 @@ class Replay {
   void send_claim_notice(std::uint64_t claim, std::uint64_t claimant, const std::string& key,
                          bool releases_key = false);
   void receive_claim_notice(const proto::KeyClaimNotice& notice);
-  [[nodiscard]] bool is_claim_refused(const proto::KeyClaimNotice& notice) const;
+  void decide_key_claims(const proto::DecideKeyClaims& record);
+  struct KeyConflicts {
+    ObjectId owner{};  // Of the claimed key.
+    bool has_claimant_key = false;
+  };
+  [[nodiscard]] KeyConflicts find_key_conflicts(const proto::KeyClaimNotice& notice) const;
 
   // replay_loans.cpp
   void lend_group(const Operation::Lend& lend);

@@ -52,6 +52,7 @@ proto::ShardState select_metadata(const proto::ShardState& checkpoint) {
   *state.mutable_remote_keys() = checkpoint.remote_keys();
   *state.mutable_recovery_accounts() = checkpoint.recovery_accounts();
   *state.mutable_open_key_claims() = checkpoint.open_key_claims();
+  *state.mutable_contested_key_claims() = checkpoint.contested_key_claims();
   return state;
 }
 
@@ -145,6 +146,7 @@ proto::ShardState Replay::describe_metadata() const {
     *state.add_shard_sequences() = sequences;
   }
   for (const std::uint64_t claim : shard_->open_key_claims) state.add_open_key_claims(claim);
+  for (const auto& claim : shard_->contested_key_claims) *state.add_contested_key_claims() = claim;
   for (const auto& [id, key] : shard_->remote_keys) {
     proto::ClaimKey& claim = *state.add_remote_keys();
     claim.set_key(key);

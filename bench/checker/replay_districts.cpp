@@ -242,7 +242,7 @@ void Replay::import_message(const ReplayedShard& source, const proto::ForwardedM
       transit != timeline_.message_transits.end() && transit->second.stays.size() > 1) {
     transit->second.stays.end()[-2].period.end = time_;
   }
-  route_messages();
+  route_message(shard_->messages.at(forwarded.message().id()), /*may_forward=*/true);
 }
 
 void Replay::apply_release(const proto::Release& release) {
@@ -270,6 +270,8 @@ std::optional<ShardId> Replay::find_forwarding_shard(const proto::Message& messa
   if (message.loan().has_next_shard() && is_other_shard(message.loan().next_shard())) {
     return ShardId{message.loan().next_shard()};
   }
+  if (message.has_loan() && !message.is_returned() && shard_->rules_version >= 4)
+    return std::nullopt;
   const ObjectId target{message.target()};
   const auto tombstone = shard_->tombstones.find(target);
   if (tombstone != shard_->tombstones.end()) {
@@ -284,36 +286,39 @@ std::optional<ShardId> Replay::find_forwarding_shard(const proto::Message& messa
 void Replay::route_messages() {
   defer_long_queues();
   for (auto entry = shard_->messages.begin(); entry != shard_->messages.end();) {
-    proto::Message& message = entry->second;
-    if (shard_->deferred_messages.contains({message.id(), message.target()})) {
-      ++entry;
-      continue;
-    }
-    const ObjectNumber target = find_present_object(message.target());
-    const bool is_deliverable =
-        target != no_object && objects_[target].details->holder == ObjectId{};
-    const std::optional<ShardId> destination =
-        target == no_object ? find_forwarding_shard(message) : std::nullopt;
-    if (const auto transit = timeline_.message_transits.find(message.id());
-        transit != timeline_.message_transits.end()) {
-      transit->second.is_returned = message.is_returned();
-      if (destination) transit->second.stays.push_back({*destination, {time_, Instant::max()}});
-    }
-    if (destination) {
-      for (const proto::Object& item : message.items()) {
-        record_remote_key(ObjectId{item.id()}, item.data().unique_key());
-      }
-      if (message.has_loan()) message.mutable_loan()->clear_next_shard();
-      proto::ForwardedMessage forwarded;
-      *forwarded.mutable_message() = std::move(message);
-      append_to_outbox(*destination, std::move(forwarded));
-      entry = shard_->messages.erase(entry);
-    } else if (is_deliverable || message.is_returned()) {
-      ++entry;
-    } else {
-      return_message(message);
-    }
+    proto::Message& message = (entry++)->second;
+    if (shard_->deferred_messages.contains({message.id(), message.target()})) continue;
+    route_message(message, std::ranges::count(sealed_roots_, ObjectId{message.target()}) > 0);
   }
+}
+
+void Replay::route_message(proto::Message& message, bool may_forward,
+                           std::optional<ShardId> target_shard) {
+  const ObjectNumber target = find_present_object(message.target());
+  const bool is_deliverable = target != no_object && objects_[target].details->holder == ObjectId{};
+  std::optional<ShardId> destination =
+      target == no_object ? find_forwarding_shard(message) : std::nullopt;
+  const auto transit = timeline_.message_transits.find(message.id());
+  const bool has_transit = transit != timeline_.message_transits.end();
+  if (has_transit) transit->second.is_returned = message.is_returned();
+  if (!destination) {
+    if (is_deliverable || message.is_returned()) return;
+    return_message(message);
+    return route_message(message, /*may_forward=*/false);
+  }
+  if (!may_forward && !message.has_loan() && shard_->rules_version >= 4) {
+    shard_->deferred_messages.emplace(message.id(), message.target());
+    return;
+  }
+  if (target_shard) destination = target_shard;
+  if (has_transit) transit->second.stays.push_back({*destination, {time_, Instant::max()}});
+  for (const proto::Object& item : message.items()) {
+    record_remote_key(ObjectId{item.id()}, item.data().unique_key());
+  }
+  if (message.has_loan()) message.mutable_loan()->clear_next_shard();
+  proto::ForwardedMessage forwarded;
+  *forwarded.mutable_message() = std::move(shard_->messages.extract(message.id()).mapped());
+  append_to_outbox(*destination, std::move(forwarded));
 }
 
 void Replay::append_to_outbox(ShardId destination, proto::ForwardedMessage forwarded) {

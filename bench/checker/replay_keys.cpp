@@ -45,30 +45,68 @@ void Replay::send_claim_notice(std::uint64_t claim, std::uint64_t claimant, cons
 void Replay::receive_claim_notice(const proto::KeyClaimNotice& notice) {
   if (notice.releases_key()) shard_->remote_keys.erase(ObjectId{notice.object()});
   const auto [entry, is_first] = shard_->open_key_claims.insert(notice.claim());
+  auto& contested = shard_->contested_key_claims;
   if (!is_first) {
     shard_->open_key_claims.erase(entry);
-  } else if (!notice.key().empty() && !is_claim_refused(notice)) {
+    std::erase_if(contested, [&](const auto& other) { return other.claim() == notice.claim(); });
+  }
+  if (!is_first || notice.key().empty()) return;
+  const auto [owner, has_claimant_key] = find_key_conflicts(notice);
+  if (has_claimant_key) return;
+  const bool has_predecessor = std::ranges::any_of(contested, [&](const auto& other) {
+    return other.key() == notice.key() || other.object() == notice.object();
+  });
+  if (owner == ObjectId{} && !has_predecessor) {
     record_remote_key(ObjectId{notice.object()}, notice.key());
+  } else if (shard_->rules_version >= 4) {
+    contested.push_back(notice);
+  }
+}
+
+void Replay::decide_key_claims(const proto::DecideKeyClaims& record) {
+  auto& contested = shard_->contested_key_claims;
+  for (const proto::DecideKeyClaims::Decision& decision : record.decisions()) {
+    const auto claim =
+        std::ranges::find(contested, decision.claim(), &proto::KeyClaimNotice::claim);
+    if (claim == contested.end() ||
+        std::ranges::find(contested, claim->object(), &proto::KeyClaimNotice::object) != claim) {
+      continue;
+    }
+    const auto [owner, has_claimant_key] = find_key_conflicts(*claim);
+    if (owner != ObjectId{} && owner != ObjectId{decision.owner()} && !has_claimant_key) continue;
+    const bool frees_key = owner == ObjectId{decision.owner()} && decision.is_owner_absent();
+    if (frees_key) {
+      // The loan of a lent root may hold its deletion.
+      const ObjectNumber number = timeline_.find_object(owner);
+      if (number != no_object && objects_[number].details->is_present &&
+          objects_[number].details->data.borrower() == 0) {
+        report({Promise::no_duplicate}, "existing object {} loses key '{}'", owner, claim->key());
+      }
+      shard_->remote_keys.erase(owner);
+    }
+    if ((owner == ObjectId{} || frees_key) && !has_claimant_key)
+      record_remote_key(ObjectId{claim->object()}, claim->key());
+    contested.erase(claim);
   }
 }
 
 // A deletion frees its key only at the end of the batch, until which remote_keys has it.
-bool Replay::is_claim_refused(const proto::KeyClaimNotice& notice) const {
-  const auto conflicts = [&](ObjectId id, const std::string& key) {
-    return key == notice.key() || (id == ObjectId{notice.object()} && !key.empty());
+Replay::KeyConflicts Replay::find_key_conflicts(const proto::KeyClaimNotice& notice) const {
+  KeyConflicts conflicts;
+  const auto check_key = [&](ObjectId id, const std::string& key) {
+    if (key == notice.key()) conflicts.owner = id;
+    if (id == ObjectId{notice.object()} && !key.empty()) conflicts.has_claimant_key = true;
   };
   for (ObjectNumber number = 0; number < objects_.size(); ++number) {
     const ReplayedObject& object = objects_[number];
-    if (is_in_shard(object) && conflicts(get_id(number), object.details->data.unique_key()))
-      return true;
+    if (is_in_shard(object)) check_key(get_id(number), object.details->data.unique_key());
   }
   for (const auto& [id, message] : shard_->messages) {
-    for (const proto::Object& item : message.items()) {
-      if (conflicts(ObjectId{item.id()}, item.data().unique_key())) return true;
-    }
+    for (const proto::Object& item : message.items())
+      check_key(ObjectId{item.id()}, item.data().unique_key());
   }
-  return std::ranges::any_of(
-      shard_->remote_keys, [&](const auto& entry) { return conflicts(entry.first, entry.second); });
+  for (const auto& [id, key] : shard_->remote_keys) check_key(id, key);
+  return conflicts;
 }
 
 }  // namespace nimbara::bench

@@ -303,7 +303,10 @@ void Replay::consume_message(const Operation::ConsumeMessage& consume) {
 }
 
 void Replay::record_result(const Operation::RecordResult& record) {
-  proto::InputState& input = *edit_object(record.character()).data.mutable_input();
+  SavedDetails& character = record.result().code() == proto::RESULT_UNAVAILABLE
+                                ? touch_object(record.character())
+                                : edit_object(record.character());
+  proto::InputState& input = *character.data.mutable_input();
   const std::uint64_t sequence = record.result().sequence();
   if (sequence != input.last_action_sequence() + 1) {
     report({sequence <= input.last_action_sequence() ? no_duplicate : exact_replay},

@@ -51,22 +51,26 @@ void Replay::recover_messages(const proto::RecoverMessages& recovery) {
   }
   for (const std::uint64_t id : recovery.messages()) {
     const auto entry = shard_->messages.find(id);
-    if (entry == shard_->messages.end() ||
-        find_present_object(entry->second.target()) != no_object) {
-      continue;
-    }
+    if (entry == shard_->messages.end()) continue;
     proto::Message& message = entry->second;
+    const ObjectNumber target = find_present_object(message.target());
+    if (target != no_object && objects_[target].details->holder == ObjectId{}) continue;
     shard_->deferred_messages.erase({id, message.target()});
-    if (!message.is_returned() || find_forwarding_shard(message)) continue;
-    if (message.amount() == 0 && message.items().empty()) {
+    if (!message.is_returned() || find_forwarding_shard(message)) {
+      const auto route = std::ranges::find(recovery.routes(), message.target(),
+                                           &proto::RecoverMessages::Route::target);
+      const bool has_route = route != recovery.routes().end() && is_other_shard(route->shard());
+      route_message(message, /*may_forward=*/true,
+                    has_route ? std::optional{ShardId{route->shard()}} : std::nullopt);
+    } else if (message.amount() == 0 && message.items().empty()) {
       timeline_.message_transits[id].period.end = time_;
       shard_->messages.erase(entry);
     } else {
       message.set_target(accounts.empty() ? 0 : accounts.back());
       message.set_is_recovered(true);
+      route_message(message, /*may_forward=*/true);
     }
   }
-  route_messages();
 }
 
 }  // namespace nimbara::bench

@@ -113,6 +113,8 @@ void Authority::dispatch(const proto::Record& record, ApplyResult& result) {
       return GrantAssigner(state_, result).wake_group(ObjectId{record.wake().object()});
     case proto::Record::kClaimKey:
       return KeyRegistrar(state_, result).claim_key(record.claim_key());
+    case proto::Record::kDecideKeyClaims:
+      return KeyRegistrar(state_, result).decide_claims(record.decide_key_claims());
     case proto::Record::kChangeDefinition:
       return WorldInstaller(state_, result).change_definition(record.change_definition());
     case proto::Record::kMoveCursor:

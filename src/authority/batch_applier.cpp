@@ -91,7 +91,9 @@ HashSet<ObjectId> stamp_items_in_transit(ObjectStore& store, const StoreEditor& 
   HashSet<ObjectId> ids;
   for (const StoreEditor::TouchedMessage& touched : editor.get_touched_messages()) {
     const auto entry = store.get_messages().find(touched.id);
-    if (entry == store.get_messages().end() || entry->second->items().empty()) continue;
+    if (entry == store.get_messages().end()) continue;
+    // put_message moves a message to the end of its queue, so the later ones must follow.
+    if (entry->second->items().empty() && ids.empty()) continue;
     auto message = std::make_shared<proto::Message>(*entry->second);
     for (proto::Object& item : *message->mutable_items()) {
       ids.insert(ObjectId{item.id()});

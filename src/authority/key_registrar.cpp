@@ -1,5 +1,7 @@
 #include "authority/key_registrar.h"
 
+#include <algorithm>
+
 #include "authority/initial_world.h"
 #include "authority/outbox_writer.h"
 #include "core/limits.h"
@@ -53,9 +55,48 @@ void KeyRegistrar::apply_claim_notice(const proto::KeyClaimNotice& notice) {
   std::set<std::uint64_t>& open_claims = metadata_.transfers.open_key_claims;
   const ObjectId id{notice.object()};
   if (notice.releases_key()) release_key(id);
-  if (open_claims.erase(notice.claim()) > 0) return;
+  std::vector<proto::KeyClaimNotice>& contested = metadata_.transfers.contested_key_claims;
+  if (open_claims.erase(notice.claim()) > 0) {
+    std::erase_if(contested, [&](const auto& other) { return other.claim() == notice.claim(); });
+    return;
+  }
   open_claims.insert(notice.claim());
-  if (notice.key().empty() || keys_.is_taken(notice.key()) || keys_.has_key(id)) return;
+  if (notice.key().empty() || keys_.has_key(id)) return;
+  const auto must_precede = [&](const proto::KeyClaimNotice& earlier) {
+    return earlier.key() == notice.key() || earlier.object() == notice.object();
+  };
+  if (metadata_.rules_version >= 4 &&
+      (keys_.is_taken(notice.key()) || std::ranges::any_of(contested, must_precede))) {
+    return contested.push_back(notice);
+  }
+  grant_if_free(notice);
+}
+
+void KeyRegistrar::decide_claims(const proto::DecideKeyClaims& record) {
+  HashMap<std::uint64_t, const proto::DecideKeyClaims::Decision*> decisions;
+  for (const auto& decision : record.decisions()) decisions[decision.claim()] = &decision;
+  std::vector<proto::KeyClaimNotice>& contested = metadata_.transfers.contested_key_claims;
+  HashSet<ObjectId> waiting_claimants;
+  for (proto::KeyClaimNotice& claim : std::exchange(contested, {})) {
+    const ObjectId claimant{claim.object()};
+    const ObjectId owner = keys_.find_owner(claim.key());
+    const auto* decision =
+        waiting_claimants.contains(claimant) ? nullptr : decisions[claim.claim()];
+    const bool is_owner_checked = decision != nullptr && owner == ObjectId{decision->owner()};
+    if (is_owner_checked && decision->is_owner_absent()) release_key(owner);
+    if (is_owner_checked ||
+        (decision != nullptr && (owner == ObjectId{} || keys_.has_key(claimant)))) {
+      grant_if_free(claim);
+    } else {
+      waiting_claimants.insert(claimant);
+      contested.push_back(std::move(claim));
+    }
+  }
+}
+
+void KeyRegistrar::grant_if_free(const proto::KeyClaimNotice& notice) {
+  const ObjectId id{notice.object()};
+  if (keys_.is_taken(notice.key()) || keys_.has_key(id)) return;
   keys_.put_key(notice.key(), id);
   metadata_.transfers.remote_keys.put(id, notice.key());
 }

@@ -13,10 +13,12 @@ class KeyRegistrar : RecordApplier {
   void claim_key(const proto::ClaimKey& claim);
   void commit_key_claims(const StoreEditor& editor);
   void apply_claim_notice(const proto::KeyClaimNotice& notice);
+  void decide_claims(const proto::DecideKeyClaims& record);
   void release_key(ObjectId id);
   void export_key(ObjectId id);
 
  private:
+  void grant_if_free(const proto::KeyClaimNotice& notice);
   Object& register_character();
   void claim_remote_key(const proto::ClaimKey& claim);
   [[nodiscard]] bool has_key_directory() const;

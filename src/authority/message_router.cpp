@@ -41,15 +41,19 @@ void select_messages_of_removed_roots(const AuthorityState& state, std::set<Obje
   }
 }
 
-// A loan locks its lender, so it avoids the detour through the shards that the target was once in.
+bool is_other_shard(const proto::WorldDefinition& definition, std::uint32_t shard) {
+  return shard != definition.shard() && shard < get_shard_count(definition);
+}
+
+// A loan locks its lender, so it takes the direct route, and does not follow a borrower that has
+// left or is deleted.
 std::optional<ShardId> find_next_shard(const AuthorityState& state, const proto::Message& message) {
   if (state.store.contains(ObjectId{message.target()})) return std::nullopt;
-  const proto::WorldDefinition& definition = *state.metadata.definition;
   const proto::Loan& loan = message.loan();
-  if (loan.has_next_shard() && loan.next_shard() != definition.shard() &&
-      loan.next_shard() < get_shard_count(definition)) {
+  if (loan.has_next_shard() && is_other_shard(*state.metadata.definition, loan.next_shard()))
     return ShardId{loan.next_shard()};
-  }
+  if (message.has_loan() && !message.is_returned() && state.metadata.rules_version >= 4)
+    return std::nullopt;
   return state.locate_object(ObjectId{message.target()}).shard;
 }
 
@@ -72,7 +76,13 @@ void MessageRouter::commit_messages(const StoreEditor& editor) {
     }
   }
   select_messages_of_removed_roots(state_, std::move(deleted_roots), ids, result_);
-  for (const MessageId id : ids) route_message(id);
+  HashSet<std::uint64_t> sealed_roots;
+  for (const proto::Tombstone& departure : result_.departures)
+    sealed_roots.insert(departure.object());
+  for (const MessageId id : ids) {
+    const bool follows_target = sealed_roots.contains(store_.get_messages().at(id)->target());
+    follows_target ? route_message(id) : route_new_message(id);
+  }
 }
 
 void MessageRouter::forward_messages_of_departures() {
@@ -81,7 +91,16 @@ void MessageRouter::forward_messages_of_departures() {
   for (const MessageId id : ids) route_message(id);
 }
 
-void MessageRouter::route_message(MessageId id) {
+// An outbox entry can't be taken back, and the tombstones may lead through a shard that is down. So
+// the message stays pending until the leader has located its target.
+void MessageRouter::route_new_message(MessageId id) {
+  const proto::Message& message = *store_.get_messages().at(id);
+  if (metadata_.rules_version < 4 || message.has_loan() || !find_next_shard(state_, message))
+    return route_message(id);
+  result_.undeliverable_messages.push_back(id);
+}
+
+void MessageRouter::route_message(MessageId id, std::optional<ShardId> target_shard) {
   const std::shared_ptr<const proto::Message> message = store_.get_messages().at(id);
   const ObjectId target{message->target()};
   if (store_.has_root(target)) {
@@ -93,18 +112,24 @@ void MessageRouter::route_message(MessageId id) {
     for (const proto::Object& item : message->items())
       KeyRegistrar(state_, result_).export_key(ObjectId{item.id()});
     store_.erase_message(id);
-    OutboxWriter(state_, result_).append_to_outbox(*shard, std::move(forwarded));
+    OutboxWriter(state_, result_)
+        .append_to_outbox(target_shard.value_or(*shard), std::move(forwarded));
   } else if (message->is_returned()) {
     result_.undeliverable_messages.push_back(id);
   } else {
     store_.put_message(make_returned_message(*message));
-    route_message(id);
+    route_new_message(id);
   }
 }
 
 void MessageRouter::recover_messages(const proto::RecoverMessages& recovery) {
   if (recovery.has_new_account()) open_recovery_account(recovery.new_account());
   const std::vector<ObjectId>& accounts = metadata_.recovery_accounts;
+  HashMap<std::uint64_t, std::optional<ShardId>> target_shards;
+  for (const proto::RecoverMessages::Route& route : recovery.routes()) {
+    if (is_other_shard(*metadata_.definition, route.shard()))
+      target_shards[route.target()] = ShardId{route.shard()};
+  }
   for (const std::uint64_t number : recovery.messages()) {
     const MessageId id{number};
     const auto entry = store_.get_messages().find(id);
@@ -113,7 +138,7 @@ void MessageRouter::recover_messages(const proto::RecoverMessages& recovery) {
       continue;
     }
     if (!is_undeliverable(state_, *entry->second)) {
-      route_message(id);
+      route_message(id, target_shards[entry->second->target()]);
       continue;
     }
     if (!has_goods(*entry->second)) {

@@ -12,11 +12,13 @@ class MessageRouter : RecordApplier {
 
   void commit_messages(const StoreEditor& editor);
   void forward_messages_of_departures();
-  // Announces, forwards or returns a message of the store.
-  void route_message(MessageId id);
+  // Announces, forwards or returns a message of the store. `target_shard` replaces the next hop.
+  void route_message(MessageId id, std::optional<ShardId> target_shard = std::nullopt);
   void recover_messages(const proto::RecoverMessages& recovery);
 
  private:
+  // For a message that this record has sent or returned.
+  void route_new_message(MessageId id);
   void open_recovery_account(const proto::ObjectData& data);
 };
 

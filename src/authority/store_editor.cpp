@@ -208,8 +208,14 @@ void StoreEditor::change_login(const Operation::ChangeLogin& change) {
   input.set_login_nonce(change.nonce());
 }
 
+// A loan does not contain the input state, so a lent character can still get a refusal.
 void StoreEditor::record_result(const Operation::RecordResult& record) {
-  proto::InputState& input = *edit_data(ObjectId{record.character()}).mutable_input();
+  const ObjectId id{record.character()};
+  Object& character =
+      writer_.rules_version >= 4 ? touch_possibly_lent_object(id) : touch_object(id);
+  const auto data = std::make_shared<proto::ObjectData>(*character.data);
+  character.data = data;
+  proto::InputState& input = *data->mutable_input();
   if (record.result().sequence() != input.last_action_sequence() + 1 &&
       !is_bug_planted("no_input_deduplication")) {
     throw_rejection(proto::VERDICT_INVALID_OPERATION,

@@ -173,6 +173,8 @@ TransferState load_transfer_state(const proto::ShardState& state) {
     transfers.tombstones.put(ObjectId{message.object()}, std::move(tombstone));
   }
   transfers.open_key_claims = {state.open_key_claims().begin(), state.open_key_claims().end()};
+  transfers.contested_key_claims.assign(state.contested_key_claims().begin(),
+                                        state.contested_key_claims().end());
   for (const proto::ClaimKey& claim : state.remote_keys()) {
     transfers.remote_keys.put(ObjectId{claim.object()}, claim.key());
   }
@@ -192,6 +194,8 @@ void store_transfer_state(const TransferState& transfers, proto::ShardState& sta
     for (const ShardId shard : tombstone.source_shards) message.add_source_shards(to_number(shard));
   }
   for (const std::uint64_t claim : transfers.open_key_claims) state.add_open_key_claims(claim);
+  for (const proto::KeyClaimNotice& claim : transfers.contested_key_claims)
+    *state.add_contested_key_claims() = claim;
   for (const auto& [shard, sequences] : transfers.sequences) {
     *state.add_shard_sequences() = sequences;
   }

@@ -46,6 +46,7 @@ std::map<Slot, proto::Handoff> HandoffWriter::prepare_handoffs(
   for (const PlannedHandoff& planned : handoffs) {
     for (const ObjectId id : planned.members) {
       scripts_.save_timers(id);
+      inputs_.save_wait(id);
       loans_.return_loans(id);
     }
     const Slot slot = get_covered_slot(planned);

@@ -8,10 +8,12 @@ namespace nimbara::simulation {
 
 class HandoffWriter {
  public:
-  HandoffWriter(Outbox& outbox, PartitionWriter& writer, ScriptSystem& scripts, LoanSystem& loans,
-                MovementSystem& movement, const StepScheduler& scheduler)
+  HandoffWriter(Outbox& outbox, PartitionWriter& writer, InputProcessor& inputs,
+                ScriptSystem& scripts, LoanSystem& loans, MovementSystem& movement,
+                const StepScheduler& scheduler)
       : outbox_(outbox),
         writer_(writer),
+        inputs_(inputs),
         scripts_(scripts),
         loans_(loans),
         movement_(movement),
@@ -32,6 +34,7 @@ class HandoffWriter {
 
   Outbox& outbox_;
   PartitionWriter& writer_;
+  InputProcessor& inputs_;
   ObjectStore& store_ = writer_.get_store();
   ScriptSystem& scripts_;
   LoanSystem& loans_;

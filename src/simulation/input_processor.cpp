@@ -53,7 +53,7 @@ void InputProcessor::release_character(ObjectId id) {
   if (controller.deferred_login)
     context_.outbox.return_input(std::move(*controller.deferred_login));
   for (auto& [sequence, input] : controller.actions) context_.outbox.return_input(std::move(input));
-  waits_.erase(id);
+  erase_waits(id);
   controllers_.erase(entry);
 }
 
@@ -121,6 +121,7 @@ void InputProcessor::change_login(ObjectId id, Controller& controller, std::uint
                                   bool is_service) {
   writer_.run_transaction(id, nonce == 0 ? "logout" : "login", [&](game::Transaction& transaction) {
     nonce == 0 ? game::log_out(transaction) : game::log_in(transaction, nonce, is_service);
+    clear_saved_wait(transaction);
   });
   discard_inputs(id, controller);
   controller.last_input_time = context_.environment.get_time();
@@ -130,7 +131,13 @@ void InputProcessor::discard_inputs(ObjectId id, Controller& controller) {
   controller.unapplied_move.reset();
   controller.actions.clear();
   scripts_.finish_action(id);
+  erase_waits(id);
+}
+
+void InputProcessor::erase_waits(ObjectId id) {
   waits_.erase(id);
+  wait_tracker_.erase_waits(id);
+  prefetcher_.release_actor(id);
 }
 
 void InputProcessor::accept_move(const Object& character, Controller& controller,

@@ -5,8 +5,9 @@
 
 #include "game/actions.h"
 #include "simulation/action_scheduler.h"
-#include "simulation/controller.h"
+#include "simulation/action_wait_tracker.h"
 #include "simulation/script_system.h"
+#include "simulation/target_prefetcher.h"
 
 namespace nimbara::simulation {
 
@@ -19,6 +20,8 @@ class InputProcessor {
   void adopt_character(const Object& character);
   // Call it after a transaction has changed a root.
   void refresh_character(const Object& character, bool is_repositioned);
+  // Call it before the handoff of a root.
+  void save_wait(ObjectId id) { wait_tracker_.save_wait(id); }
   // Returns the unapplied inputs of a root that was handed off.
   void release_character(ObjectId id);
 
@@ -57,10 +60,9 @@ class InputProcessor {
     ObjectId requester{};  // TargetRequest.actor.
     ObjectId target{};
     std::uint64_t request_number = 0;  // Of the requests for `target`; 0 before the first.
-    Instant start_time;
     Instant next_request_time;
     Pose actor_pose;
-    double actor_path_length = 0;    // In quanta, since start_time.
+    double actor_path_length = 0;    // In quanta, since the start of the wait.
     bool needs_exact_range = false;  // A reply could not tell whether the target is in range.
   };
 
@@ -71,6 +73,9 @@ class InputProcessor {
   void accept_action(const Object& character, Controller& controller, proto::Input& input);
   void run_actions(ObjectId id, Controller& controller, const proto::TargetReply* reply,
                    bool is_admitted = false);
+  // Returns whether the first action of a locked character has timed out.
+  bool await_unlock(ObjectId id, const Controller& controller);
+  void erase_waits(ObjectId id);
   // Returns false if the action must wait for a party.
   bool resolve_parties(ObjectId id, const Controller& controller, game::ParsedAction& parsed,
                        const proto::TargetReply* reply);
@@ -99,6 +104,8 @@ class InputProcessor {
   ControllerTable controllers_;
   ActionScheduler scheduler_;
   std::map<ObjectId, TargetWait> waits_;  // By character.
+  ActionWaitTracker wait_tracker_{context_, writer_};
+  TargetPrefetcher prefetcher_{context_, writer_, controllers_};
 };
 
 }  // namespace nimbara::simulation

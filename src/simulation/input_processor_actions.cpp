@@ -12,8 +12,6 @@ namespace nimbara::simulation {
 namespace {
 
 constexpr Duration request_interval = 10ms;
-// With districts, the shard that has the target may be down.
-constexpr Duration party_timeout = 20s;
 
 // The leader adds slack for the age of saved positions; the rule decides on the current ones.
 std::uint32_t get_max_request_distance(const proto::WorldDefinition& definition) {
@@ -44,14 +42,11 @@ std::optional<Pose> find_party_pose(PartitionWriter& writer, ObjectId id) {
   return object != nullptr ? std::optional(object->pose) : std::nullopt;
 }
 
-// Sets parsed.refusal and returns true if a wait for another shard has lasted for party_timeout.
-bool refuse_if_overdue(const SessionContext& context, Instant start_time,
-                       game::ParsedAction& parsed) {
-  if (context.definition.districts().empty() ||
-      context.environment.get_time() - start_time < party_timeout) {
-    return false;
-  }
+// Sets parsed.refusal and returns true if the actor's next action has waited for party_timeout.
+bool refuse_if_overdue(ActionWaitTracker& tracker, ObjectId actor, game::ParsedAction& parsed) {
+  if (!tracker.has_timed_out(actor)) return false;
   parsed.refusal = proto::RESULT_UNAVAILABLE;
+  parsed.parties.clear();
   return true;
 }
 
@@ -59,6 +54,10 @@ bool refuse_if_overdue(const SessionContext& context, Instant start_time,
 
 bool InputProcessor::handle_target_reply(const proto::TargetReply& reply) {
   const ObjectId id{reply.actor()};
+  if (prefetcher_.handle_target_reply(reply)) {
+    run_actions(id, controllers_.at(id), nullptr);
+    return true;
+  }
   const auto wait = waits_.find(id);
   // The request of a pending link has number 0.
   if (wait == waits_.end() || reply.request_number() == 0 ||
@@ -76,6 +75,9 @@ void InputProcessor::retry_waiting_actions() {
   }
   for (const ObjectId id : scripts_.poll_jobs())
     run_actions(id, controllers_.at(id), nullptr, /*is_admitted=*/true);
+  for (const ObjectId id : wait_tracker_.poll())
+    run_actions(id, controllers_.at(id), nullptr, /*is_admitted=*/true);
+  prefetcher_.poll();
   while (const std::optional<ObjectId> id = scheduler_.take_deferred_actor()) {
     if (const auto entry = controllers_.find(*id); entry != controllers_.end())
       run_actions(*id, entry->second, nullptr, /*is_admitted=*/true);
@@ -84,7 +86,8 @@ void InputProcessor::retry_waiting_actions() {
 
 Instant InputProcessor::get_retry_time() const {
   if (scheduler_.has_deferred_actors()) return {};
-  Instant time = scripts_.get_poll_time();
+  Instant time = std::min(
+      {scripts_.get_poll_time(), wait_tracker_.get_poll_time(), prefetcher_.get_poll_time()});
   for (const auto& [id, wait] : waits_) time = std::min(time, wait.next_request_time);
   return time;
 }
@@ -110,11 +113,13 @@ bool InputProcessor::is_pinned(std::span<const ObjectId> members,
 
 void InputProcessor::append_pins(std::vector<PartyPin*>& pins) {
   for (auto& [id, wait] : waits_) pins.push_back(&wait.pin);
+  prefetcher_.append_pins(pins);
 }
 
 std::optional<proto::Input> InputProcessor::resume_character(ObjectId id) {
   const auto entry = controllers_.find(id);
   if (entry == controllers_.end()) return std::nullopt;
+  wait_tracker_.erase_later_waits(id);
   run_actions(id, entry->second, nullptr, /*is_admitted=*/true);
   return std::exchange(entry->second.deferred_login, {});
 }
@@ -153,7 +158,8 @@ void InputProcessor::run_actions(ObjectId id, Controller& controller,
     const proto::Input::Action& action = controller.actions.begin()->second.action();
     const Object& character = writer_.get_store().get(id);
     if (action.sequence() != character.data->input().last_action_sequence() + 1) return;
-    if (writer_.is_locked(character)) return suspend_wait(id);
+    const bool is_locked = writer_.is_locked(character);
+    if (is_locked && !await_unlock(id, controller)) return suspend_wait(id);
     const bool has_started = waits_.contains(id) || scripts_.has_waiting_action(id);
     if (!is_admitted && !has_started && !scheduler_.admit_actor(id)) return;
     game::ParsedAction parsed =
@@ -161,6 +167,7 @@ void InputProcessor::run_actions(ObjectId id, Controller& controller,
             ? game::ParsedAction{.name = "rate_limited", .refusal = proto::RESULT_RATE_LIMITED}
             : game::parse_action(id, action.action(), action.is_privileged());
     const bool is_scripted = scripts_.prepare_action(id, action.is_privileged(), parsed);
+    if (is_locked || scripts_.has_waiting_action(id)) refuse_if_overdue(wait_tracker_, id, parsed);
     if (!resolve_parties(id, controller, parsed, reply) || !load_doors(id, parsed)) return;
     // Many actions may have waited for the same party.
     if (!is_admitted && waits_.contains(id) && scheduler_.is_budget_spent())
@@ -173,14 +180,30 @@ void InputProcessor::run_actions(ObjectId id, Controller& controller,
     const Instant start_time = context_.environment.get_time();
     const bool is_executed = execute_action(id, action, parsed, is_scripted);
     scheduler_.record_spent_time(context_.environment.get_time() - start_time);
-    if (!is_executed) return;
+    if (!is_executed) {
+      if (!scripts_.has_waiting_action(id)) return;
+      if (parsed.parties.empty() &&
+          scripts_.is_awaiting_party(id, ObjectId{parsed.action.target()}))
+        prefetcher_.start_prefetch(id, parsed);
+      wait_tracker_.start_wait(id, action.sequence());
+      if (wait_tracker_.has_timed_out(id)) continue;  // Under its former owners.
+      return;
+    }
     if (is_overdue) writer_.mark_overdue();
     // The next action may run before refresh_character.
     if (writer_.get_store().get(id).pose != previous_pose) controller.mark_repositioned();
     scripts_.finish_action(id);
     controller.has_applied_action = true;
+    wait_tracker_.finish_wait(id, action.sequence());
     controller.actions.erase(controller.actions.begin());
+    prefetcher_.finish_action(id, parsed);
   }
+}
+
+// Every queued action needs the character, so their timeouts run concurrently.
+bool InputProcessor::await_unlock(ObjectId id, const Controller& controller) {
+  for (const auto& [sequence, input] : controller.actions) wait_tracker_.start_wait(id, sequence);
+  return wait_tracker_.has_timed_out(id);
 }
 
 bool InputProcessor::resolve_parties(ObjectId id, const Controller& controller,
@@ -188,15 +211,20 @@ bool InputProcessor::resolve_parties(ObjectId id, const Controller& controller,
   const auto party = std::ranges::find_if(
       parsed.parties, [&](ObjectId other) { return is_party_missing(id, parsed, other); });
   if (parsed.refusal != proto::RESULT_OK || party == parsed.parties.end()) return true;
+  if (parsed.reach == game::Reach::remote && prefetcher_.is_known_character(id, *party)) {
+    parsed.remote_kind = proto::KIND_PLAYER_CHARACTER;
+    return true;
+  }
   TargetWait& wait = update_wait(id, parsed);
   if (reply != nullptr && apply_reply(*reply, wait, parsed)) return true;
-  if (refuse_if_overdue(context_, wait.start_time, parsed)) return true;
+  if (refuse_if_overdue(wait_tracker_, id, parsed)) return true;
   // While one party is unreachable, the other is not borrowed again.
   if (wait.target == ObjectId{} || !is_party_missing(id, parsed, wait.target)) {
     wait.target = *party;
     wait.request_number = ++context_.target_request_count;
   }
   request_party(id, controller, parsed, wait);
+  if (parsed.reach != game::Reach::nearby) prefetcher_.start_prefetch(id, parsed);
   return false;
 }
 
@@ -212,7 +240,8 @@ bool InputProcessor::load_doors(ObjectId id, game::ParsedAction& parsed) {
       context_.ghost_feed.load_doors(pose, target->position)) {
     return true;
   }
-  if (refuse_if_overdue(context_, update_wait(id, parsed).start_time, parsed)) return true;
+  update_wait(id, parsed);
+  if (refuse_if_overdue(wait_tracker_, id, parsed)) return true;
   suspend_wait(id);
   return false;
 }
@@ -256,12 +285,12 @@ InputProcessor::TargetWait& InputProcessor::update_wait(ObjectId id,
     const Instant now = context_.environment.get_time();
     wait = {.pin = {id, to_microseconds(context_.get_world_time() - get_priority_advance(id)),
                     parsed.parties},
-            .start_time = now,
             .next_request_time = now,
             .actor_pose = pose};
     wait.pin.parties.push_back(id);
     if (parsed.reach == game::Reach::remote) wait.pin.parties.clear();
     wait.pin.record_progress(now);
+    wait_tracker_.start_wait(id, controllers_.at(id).actions.begin()->first);
   }
   wait.actor_path_length += measure_distance(std::exchange(wait.actor_pose, pose), pose);
   return wait;

@@ -72,7 +72,8 @@ class Partition {
   MovementSystem movement_{context_, writer_, inputs_.get_controllers(), planner_};
   AttackQueue attacks_{context_.ghost_feed, store_};
   StepScheduler scheduler_;
-  HandoffWriter handoffs_{context_.outbox, writer_, scripts_, loans_, movement_, scheduler_};
+  HandoffWriter handoffs_{context_.outbox, writer_,   inputs_,   scripts_,
+                          loans_,          movement_, scheduler_};
   DormancyPlanner dormancy_{context_.environment, store_, scripts_};
   ScriptCostTable script_costs_{store_, scripts_.get_costs()};
   std::deque<Sequence> unsaved_steps_;

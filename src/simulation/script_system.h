@@ -38,6 +38,11 @@ class ScriptSystem {
                   const game::ParsedAction& parsed, Duration priority_advance,
                   const ResultRecorder& record_result);
   [[nodiscard]] bool has_waiting_action(ObjectId id) const { return action_jobs_.contains(id); }
+  // Returns whether the actor's waiting action was undone for reading `party`.
+  [[nodiscard]] bool is_awaiting_party(ObjectId actor, ObjectId party) const {
+    const std::vector<ObjectId>& parties = action_jobs_.at(actor).get_pin().parties;
+    return !parties.empty() && parties.back() == party;
+  }
   // Call it when the actor's first action has its result, or is discarded.
   void finish_action(ObjectId actor) {
     action_jobs_.erase(actor);

@@ -1,7 +1,7 @@
 // The objects and messages of the whole city, and the operations of a transaction on them.
 import { Loans } from "./loans.js";
 import { compareIds, flattenObject, formatMotionState, formatResult, getAssetName } from "./object_state.js";
-import { decodeMessage } from "./schema.js";
+import { ResultCode, decodeMessage } from "./schema.js";
 import { getOrInsert } from "./support.js";
 
 export class ObjectTable {
@@ -203,7 +203,10 @@ export class ObjectTable {
         change(fields.character).login_nonce = fields.nonce ?? "0";
         break;
       case "record_result":
-        this.#recordResult(change(fields.character), fields);
+        this.#recordResult(
+          fields.result.code === ResultCode.RESULT_UNAVAILABLE ? this.touchObject(batch, fields.character) : change(fields.character),
+          fields,
+        );
         break;
       default:
         this.observer.report("P13", `no action of the workload permits the operation ${type}`);

@@ -61,8 +61,7 @@ export class Replay extends ObjectTable {
     if (record.open_session) this.#sessions.set(++this.#shardState.lastSession, 0);
     if (record.claim_key && !record.claim_key.object) this.#registerCharacter(record.claim_key.key);
     if (record.change_definition) this.#changeDefinition(record.change_definition);
-    if (record.recover_messages)
-      this.observer.report("P13", "a message is undeliverable, but the workload deletes no sender");
+    if (record.recover_messages) this.#checkRoutes(record.recover_messages);
     const changedRoots = [...grants, ...departures];
     if (record.session_record) this.#applySessionRecord(record.session_record, changedRoots);
     if (record.takeover) this.#applyTakeover(record.takeover, grants);
@@ -106,6 +105,12 @@ export class Replay extends ObjectTable {
     this.crossings.finish();
     for (const object of this.objects.values()) this.#checkMovementGap(object);
     for (const message of this.messages.values()) this.checkTransitTime(message);
+  }
+
+  #checkRoutes({ messages = [], new_account }) {
+    const isUndeliverable = (message) => message?.isReturned && !this.objects.has(message.target);
+    if (new_account || !this.isDistricted || messages.some((id) => isUndeliverable(this.messages.get(id))))
+      this.observer.report("P13", "a message is undeliverable, but the workload deletes no sender");
   }
 
   #createWorld({ definition, objects = [] }) {

@@ -3,6 +3,7 @@
 
 #include <array>
 
+#include "authority/message_router.h"
 #include "protocol/districts.h"
 #include "tests/authority/authority_fixture.h"
 #include "tests/support/empty_authority.h"
@@ -28,6 +29,7 @@ class TestShard {
   ApplyResult apply_record(const proto::Record& record) {
     ApplyResult result = authority.apply(get_successor(authority.get_metadata().index), record);
     expect_exact_tally(authority);
+    forward_messages(result.undeliverable_messages);
     return result;
   }
   ApplyResult apply_text(const std::string& text) {
@@ -111,6 +113,16 @@ class TestShard {
 
  private:
   static constexpr const char* all_y = "min_y: -2147483648 max_y: 2147483647";
+
+  // As the leader does, but without a route.
+  void forward_messages(std::span<const MessageId> ids) {
+    proto::Record record;
+    for (const MessageId id : ids) {
+      if (!is_undeliverable(authority.get_state(), *get_store().get_messages().at(id)))
+        record.mutable_recover_messages()->add_messages(to_number(id));
+    }
+    if (record.has_recover_messages()) apply_record(record);
+  }
 
   static void set_fence(const Object& object, proto::Fence& fence) {
     fence.set_object(to_number(object.id));

@@ -133,6 +133,21 @@ TEST_F(BorderTest, APayeeIsFoundWhileTheShardInItsIdIsDown) {
   EXPECT_EQ(run_action(payer, payee, "remote_pay { amount: 10 }"), proto::RESULT_OK);
 
   EXPECT_LT(get_time() - start_time, 700ms);
+  cluster.run_for(500ms);
+  EXPECT_EQ(find_object(payee)->data->balance(), 110);
+}
+
+TEST_F(BorderTest, APaymentThatWaitsForThePayeesShardIsReported) {
+  const ObjectId payer = add_character(1, make_pose(1500, 500));
+  const ObjectId payee = add_character(0, make_pose(500, 500));
+  start_city();
+  bool is_stopped = false;
+  observe_record = [&](const Authority& authority, const auto&, const auto&) {
+    if (!authority.get_store().get_messages().empty() && !std::exchange(is_stopped, true))
+      stop_shard(0);
+  };
+  ASSERT_EQ(run_action(payer, payee, "remote_pay { amount: 10 }"), proto::RESULT_OK);
+
   cluster.run_for(2s);
   EXPECT_EQ(get_leader_metric(1, "log_outbox_entries"), 1);
   EXPECT_GE(get_leader_metric(1, "log_outbox_wait_seconds"), 2);

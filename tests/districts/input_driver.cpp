@@ -76,7 +76,7 @@ Instant InputDriver::poll() {
   return next_send_time_;
 }
 
-void InputDriver::add_inputs(const Object& character, Player& player, proto::Inputs& inputs) {
+void InputDriver::add_inputs(const Object& character, Player& player, proto::Inputs& inputs) const {
   const proto::InputState& state = character.data->input();
   const auto add_input = [&]() -> proto::Input& {
     proto::Input& input = *inputs.add_inputs();
@@ -87,16 +87,18 @@ void InputDriver::add_inputs(const Object& character, Player& player, proto::Inp
   player.is_online = state.login_nonce() != 0;
   if (!player.is_online) return add_input().mutable_login()->set_nonce(1);
   append_packed_move(character.id, state.login_epoch(), player.move, *inputs.mutable_moves());
-  if (state.last_action_sequence() > player.results.size()) {
-    player.results.push_back(state.results().rbegin()->code());
+  for (const proto::ActionResult& result : state.results()) {
+    if (result.sequence() <= player.results.size()) continue;
+    player.results.push_back(result.code());
     player.actions.pop_front();
   }
-  if (player.actions.empty()) return;
-  proto::Input::Action& action = *add_input().mutable_action();
-  action.set_sequence(player.results.size() + 1);
-  action.set_acknowledged_sequence(player.results.size());
-  action.set_action(player.actions.front().SerializeAsString());
-  action.set_is_privileged(true);
+  for (std::size_t index = 0; index < std::min(action_window, player.actions.size()); ++index) {
+    proto::Input::Action& action = *add_input().mutable_action();
+    action.set_sequence(player.results.size() + index + 1);
+    action.set_acknowledged_sequence(player.results.size());
+    action.set_action(player.actions[index].SerializeAsString());
+    action.set_is_privileged(true);
+  }
 }
 
 }  // namespace nimbara

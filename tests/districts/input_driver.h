@@ -42,6 +42,7 @@ class InputDriver final : public Process {
   [[nodiscard]] bool is_finished() const override { return false; }
 
   std::vector<proto::FromReplica> replies;
+  std::size_t action_window = 1;  // The actions of one character that are sent without a result.
 
  private:
   struct Player {
@@ -51,7 +52,7 @@ class InputDriver final : public Process {
     std::vector<std::uint32_t> results;
   };
 
-  static void add_inputs(const Object& character, Player& player, proto::Inputs& inputs);
+  void add_inputs(const Object& character, Player& player, proto::Inputs& inputs) const;
 
   Environment& environment_;
   std::function<Sighting(ObjectId)> find_character_;

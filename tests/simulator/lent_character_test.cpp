@@ -32,6 +32,25 @@ class LentCharacterTest : public testing::TestWithParam<std::uint64_t> {
     return hosts;
   }
 
+  // Lends the character, pauses the borrower's shard, and restarts the gateways.
+  void start_outage(const Player& player) {
+    const Player& borrower = city_.add_player(borrower_);
+    ASSERT_TRUE(city_.cluster.run_until(
+        [&] { return player.get_process().is_active() && borrower.get_process().is_active(); },
+        10s));
+    city_.cluster.run_for(3s);
+    borrower.host->post([&] {
+      borrower.get_process().send_action(make_teleport_action(character_, make_pose(22, 22)));
+    });
+    ASSERT_TRUE(city_.cluster.run_until([&] { return get_saved_character().is_lent(); }, 5s));
+    for (SimulatedHost* host : list_borrower_hosts()) host->pause();
+
+    for (SimulatedHost* gateway : city_.gateways) {
+      gateway->kill();
+      gateway->restart();
+    }
+  }
+
   WorldBuilder builder_{1'024};
   const ObjectId character_ = builder_.add_character(make_pose(20, 20), 0);
   const ObjectId item_ = builder_.add_item(character_, 0);
@@ -42,21 +61,9 @@ class LentCharacterTest : public testing::TestWithParam<std::uint64_t> {
 
 TEST_P(LentCharacterTest, KeepsMovementAndInventoryAcrossAGatewaySwitch) {
   const Player& player = city_.add_player(character_);
-  const Player& borrower = city_.add_player(borrower_);
-  ASSERT_TRUE(city_.cluster.run_until(
-      [&] { return player.get_process().is_active() && borrower.get_process().is_active(); }, 10s));
-  city_.cluster.run_for(3s);
-  borrower.host->post([&] {
-    borrower.get_process().send_action(make_teleport_action(character_, make_pose(22, 22)));
-  });
-  ASSERT_TRUE(city_.cluster.run_until([&] { return get_saved_character().is_lent(); }, 5s));
-  for (SimulatedHost* host : list_borrower_hosts()) host->pause();
+  ASSERT_NO_FATAL_FAILURE(start_outage(player));
 
   const Client& client = player.get_process().get_client();
-  for (SimulatedHost* gateway : city_.gateways) {
-    gateway->kill();
-    gateway->restart();
-  }
   player.host->post([&] {
     player.get_process().send_move({1'000, 0, 0});
     player.get_process().send_action(make_teleport_action({}, make_pose(30, 30)));
@@ -73,6 +80,30 @@ TEST_P(LentCharacterTest, KeepsMovementAndInventoryAcrossAGatewaySwitch) {
   EXPECT_THAT(city_.drain_and_check(), testing::IsEmpty());
   EXPECT_EQ(player.get_process().find_result(1), proto::RESULT_OK);
   EXPECT_THAT(state.inventory, has_only_item);
+}
+
+TEST_P(LentCharacterTest, ReceivesATimeoutAfterAGatewaySwitch) {
+  const Player& player = city_.add_player(character_);
+  ASSERT_NO_FATAL_FAILURE(start_outage(player));
+
+  player.host->post(
+      [&] { player.get_process().send_action(make_teleport_action({}, make_pose(30, 30))); });
+  city_.cluster.run_for(24s);
+
+  EXPECT_EQ(player.get_process().find_result(1), proto::RESULT_UNAVAILABLE);
+  for (SimulatedHost* host : list_borrower_hosts()) host->resume();
+  EXPECT_THAT(city_.drain_and_check(), testing::IsEmpty());
+}
+
+// A login needs the inventory, which is in the loan.
+TEST_P(LentCharacterTest, KnownDefectLoginWaitsForTheBorrowersShard) {
+  ASSERT_NO_FATAL_FAILURE(start_outage(city_.add_player(character_)));
+
+  const Player& successor = city_.add_player(character_);
+
+  EXPECT_FALSE(city_.cluster.run_until([&] { return successor.get_process().is_active(); }, 8s));
+  for (SimulatedHost* host : list_borrower_hosts()) host->resume();
+  EXPECT_TRUE(city_.cluster.run_until([&] { return successor.get_process().is_active(); }, 20s));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LentCharacterTest, testing::Values(1, 2, 3));

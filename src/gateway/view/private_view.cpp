@@ -169,7 +169,16 @@ void PrivateView::write_character(const Object& character, bool is_throttled, pr
   if (std::exchange(sent_tick_, character.tick) != character.tick) {
     *frame.mutable_own_pose() = to_proto(character.pose);
   }
-  if (!world_.has_private_state(character)) return;
+  if (!world_.has_private_state(character)) {
+    // A lent character's actions time out. That changes nothing, so it needs no inventory.
+    for (const proto::ActionResult& result : character.data->input().results()) {
+      if (result.sequence() <= sent_action_sequence_) continue;
+      if (result.code() != proto::RESULT_UNAVAILABLE) break;
+      *frame.add_results() = result;
+      sent_action_sequence_ = result.sequence();
+    }
+    return;
+  }
   std::optional<proto::ItemChanges> changes =
       inventory_.take_changes(world_, character, is_throttled);
   if (!changes) return;

@@ -16,8 +16,10 @@ DistrictService::DistrictService(Environment& environment, const Authority& auth
       links_(environment, authority, peers, clock),
       definitions_(authority, log, links_, proposer),
       outbox_(authority, links_, proposer),
-      targets_(authority, sessions, waker, router, links_, proposer),
+      searcher_(environment, authority, links_, proposer),
+      targets_(authority, sessions, waker, router, links_, proposer, searcher_),
       keys_(authority, peers, links_),
+      claims_(authority, searcher_, proposer),
       pool_(environment, authority, peers, links_, sessions, coordinator),
       relay_(authority, events, links_),
       imports_(authority, peers, links_, proposer) {}
@@ -55,6 +57,10 @@ void DistrictService::handle_link_message(ConnectionId connection, std::string_v
     definitions_.copy_definition(answer->definition());
   } else if (answer->has_key_answer()) {
     keys_.handle_answer(answer->key_answer());
+  } else if (answer->has_location_answer()) {
+    locator_.handle_answer(ShardId{answer->source_shard()}, answer->location_answer());
+  } else if (answer->has_existence_answer()) {
+    searcher_.handle_answer(ShardId{answer->source_shard()}, answer->existence_answer());
   } else if (answer->has_placement() || answer->has_node_moves()) {
     pool_.handle_answer(*answer);
   }
@@ -66,14 +72,19 @@ void DistrictService::handle_applied(const proto::Record& record, const ApplyRes
   definitions_.handle_applied(record);
   outbox_.handle_applied(result);
   pool_.handle_applied(record, result);
+  searcher_.handle_applied(record, result);
+  claims_.handle_applied(record);
+  targets_.handle_applied();
 }
 
 Instant DistrictService::poll() {
-  if (get_shard_count(*authority_.get_metadata().definition) == 1) return Instant::max();
-  relay_.poll();
   const Instant now = environment_.get_time();
+  searcher_.erase_abandoned_searches(now);
+  const Instant claim_deadline = claims_.poll(now);
+  if (get_shard_count(*authority_.get_metadata().definition) == 1) return claim_deadline;
+  relay_.poll();
   const Instant deadline = std::min({outbox_.poll(now), pool_.poll(), definitions_.poll(now)});
-  return std::min(deadline, links_.poll());
+  return std::min({claim_deadline, deadline, links_.poll()});
 }
 
 void DistrictService::handle_shard_request(ConnectionId connection, proto::ShardMessage request) {
@@ -91,6 +102,10 @@ void DistrictService::handle_shard_request(ConnectionId connection, proto::Shard
     targets_.deliver_resolution(request.target_resolution());
   } else if (request.has_key_request()) {
     keys_.handle_request({connection, source}, request.key_request());
+  } else if (request.has_location_query()) {
+    locator_.handle_query(connection, source, request.location_query());
+  } else if (request.has_existence_query()) {
+    searcher_.handle_query(connection, source, request.existence_query());
   } else if (request.has_definition_report()) {
     definitions_.handle_report(connection, source, request.definition_report());
   } else if (request.has_district_report() || request.has_placement_request()) {
@@ -99,12 +114,8 @@ void DistrictService::handle_shard_request(ConnectionId connection, proto::Shard
 }
 
 void DistrictService::send_location(ConnectionId connection, ObjectId id) {
-  const ObjectLocation location = authority_.locate_object(id);
   proto::FromReplica message;
-  proto::LocateReply& reply = *message.mutable_locate_reply();
-  reply.set_object(to_number(id));
-  if (location.shard) reply.set_shard(to_number(*location.shard));
-  reply.set_epoch(to_number(location.epoch));
+  *message.mutable_locate_reply() = locator_.describe_location(id);
   peers_.send(connection, message);
 }
 

@@ -7,6 +7,8 @@
 #include "log/districts/import_receiver.h"
 #include "log/districts/outbox_sender.h"
 #include "log/districts/restriction_relay.h"
+#include "log/districts/target_locator.h"
+#include "log/leader/key_claim_decider.h"
 #include "log/leader/key_directory.h"
 #include "log/leader/target_resolver.h"
 
@@ -30,6 +32,8 @@ class DistrictService {
   [[nodiscard]] ShardLinks& get_links() { return links_; }
   [[nodiscard]] const OutboxSender& get_outbox() const { return outbox_; }
   [[nodiscard]] RestrictionRelay& get_restriction_relay() { return restrictions_; }
+  [[nodiscard]] TargetLocator& get_locator() { return locator_; }
+  [[nodiscard]] const TargetLocator& get_locator() const { return locator_; }
 
  private:
   void handle_shard_request(ConnectionId connection, proto::ShardMessage request);
@@ -42,8 +46,11 @@ class DistrictService {
   ShardLinks links_;
   DefinitionSync definitions_;
   OutboxSender outbox_;
+  TargetLocator locator_{environment_, authority_, links_};
+  ObjectSearcher searcher_;
   TargetResolver targets_;
   KeyDirectory keys_;
+  KeyClaimDecider claims_;
   PoolAgent pool_;
   EventRelay relay_;
   RestrictionRelay restrictions_{authority_, links_};

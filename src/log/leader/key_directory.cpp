@@ -23,11 +23,25 @@ void KeyDirectory::handle_request(const Requester& requester, const proto::KeyRe
     *message.mutable_key_request() = request;
     return links_.send(directory_shard, std::move(message));
   }
-  // Before the claim has arrived, the key's owner says nothing about its outcome.
+  // Before the claim is decided, the key's owner says nothing about its outcome.
+  const TransferState& transfers = authority_.get_metadata().transfers;
   if (request.claim() == 0 ||
-      authority_.get_metadata().transfers.open_key_claims.contains(request.claim())) {
+      (transfers.open_key_claims.contains(request.claim()) && !is_contested(request.claim()))) {
     send_answer(requester, request_key, authority_.find_key_owner(request.key()));
   }
+}
+
+// Nodes repeat their requests in every step, and many claims may wait for a shard that is down.
+bool KeyDirectory::is_contested(std::uint64_t claim) {
+  const auto& claims = authority_.get_metadata().transfers.contested_key_claims;
+  // Claims are appended once, so every change alters the count or the last claim.
+  const std::uint64_t last_claim = claims.empty() ? 0 : claims.back().claim();
+  if (std::exchange(last_contested_claim_, last_claim) != last_claim ||
+      contested_claims_.size() != claims.size()) {
+    contested_claims_.clear();
+    for (const proto::KeyClaimNotice& notice : claims) contested_claims_.insert(notice.claim());
+  }
+  return contested_claims_.contains(claim);
 }
 
 void KeyDirectory::handle_answer(const proto::KeyAnswer& answer) {

@@ -26,12 +26,15 @@ class KeyDirectory {
  private:
   using RequestKey = std::pair<std::string, std::uint64_t>;  // KeyRequest.key and claim.
 
+  [[nodiscard]] bool is_contested(std::uint64_t claim);
   void send_answer(const Requester& requester, const RequestKey& request, ObjectId owner);
 
   const Authority& authority_;
   PeerTable& peers_;
   ShardLinks& links_;
   std::map<RequestKey, std::set<Requester>> requesters_;
+  HashSet<std::uint64_t> contested_claims_;  // An index of TransferState::contested_key_claims.
+  std::uint64_t last_contested_claim_ = 0;
 };
 
 }  // namespace nimbara::shard

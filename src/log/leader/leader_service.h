@@ -32,6 +32,7 @@ class LeaderService {
   [[nodiscard]] const coordinator::Coordinator& get_coordinator() const { return coordinator_; }
   [[nodiscard]] DistrictService& get_districts() { return districts_; }
   [[nodiscard]] const OutboxSender& get_outbox() const { return districts_.get_outbox(); }
+  [[nodiscard]] const TargetLocator& get_locator() const { return districts_.get_locator(); }
   [[nodiscard]] const GatewayRegistry& get_gateways() const { return gateways_; }
   [[nodiscard]] const GrowthMonitor& get_growth_monitor() const { return growth_; }
   [[nodiscard]] const proto::Quarantine& get_quarantine() const {
@@ -55,11 +56,11 @@ class LeaderService {
   SessionTable sessions_;
   Administration administration_;
   DormantWaker waker_;
-  MessageDispatcher dispatcher_{authority_, sessions_, waker_, proposer_};
   InputRouter router_;
   AccountRegistry accounts_;
   coordinator::Coordinator coordinator_;
   DistrictService districts_;
+  MessageDispatcher dispatcher_{authority_, sessions_, waker_, proposer_, districts_.get_locator()};
   GrowthMonitor growth_;
   GatewayRegistry gateways_{authority_, peers_, environment_.get_time()};
   StageTimers stage_timers_;

@@ -36,8 +36,8 @@ Instant MessageDispatcher::poll(Instant now) {
       send_messages(session, channel, channel.ready_targets.pop_target());
     }
   }
-  recovery_.propose_recovery();
-  return std::min(waker_.poll(now), next_scanned_id_ ? now + chunk_interval : Instant::max());
+  return std::min({recovery_.poll(), waker_.poll(now),
+                   next_scanned_id_ ? now + chunk_interval : Instant::max()});
 }
 
 void MessageDispatcher::handle_session_record(Channel& channel, const ApplyResult& result) {

@@ -22,11 +22,11 @@ class MessageDispatcher {
   static constexpr std::size_t batch_credit_byte_count = std::size_t{1} << 20U;
 
   MessageDispatcher(const Authority& authority, SessionTable& sessions, DormantWaker& waker,
-                    RecordProposer& proposer)
+                    RecordProposer& proposer, TargetLocator& locator)
       : store_(authority.get_store()),
         sessions_(sessions),
         waker_(waker),
-        recovery_(authority, proposer) {}
+        recovery_(authority, proposer, locator) {}
 
   void handle_applied(const proto::Record& record, const ApplyResult& result);
   [[nodiscard]] Instant poll(Instant now);

@@ -13,33 +13,45 @@ constexpr int max_listed_account_count = 8;
 
 void MessageRecovery::handle_applied(const proto::Record& record, const ApplyResult& result) {
   if (record.has_recover_messages()) {
+    is_record_pending_ = false;
     // Only the exhaustion of the log's ids rejects the record, so a repetition would not help.
-    is_record_pending_ = result.verdict != proto::VERDICT_ACCEPTED;
+    if (result.verdict != proto::VERDICT_ACCEPTED) can_open_account_ = false;
   }
   for (const MessageId id : result.undeliverable_messages) {
     queue_target(ObjectId{store_.get_messages().at(id)->target()});
   }
 }
 
+Instant MessageRecovery::poll() {
+  const Instant query_time = locator_.poll();
+  if (!is_record_pending_ && !locator_.get_routes().empty()) propose_recovery();
+  return query_time;
+}
+
 void MessageRecovery::propose_recovery() {
-  if (is_record_pending_ || missing_targets_.empty()) return;
+  TargetLocator::Routes& routes = locator_.get_routes();
   proto::Record record;
   proto::RecoverMessages& recovery = *record.mutable_recover_messages();
-  for (std::size_t free_count = max_record_message_count;
-       free_count > 0 && !missing_targets_.empty();) {
-    const ObjectId target = *missing_targets_.begin();
-    if (store_.has_root(target)) {  // It was sealed, and has returned.
-      missing_targets_.erase(target);
-      continue;
-    }
+  for (std::size_t free_count = max_record_message_count; free_count > 0 && !routes.empty();) {
+    const auto next = routes.upper_bound(last_target_);
+    const auto [target, shard] = next == routes.end() ? *routes.begin() : *next;
+    routes.erase(target);
+    last_target_ = target;
+    if (store_.has_root(target) || !store_.get_message_table().has_target(target)) continue;
     for (const auto& queued : store_.get_message_table().collect_queue(target, free_count)) {
-      --free_count;
-      recovery.add_messages(to_number(queued.id));
       if (needs_new_account(*store_.get_messages().at(queued.id))) {
+        if (!can_open_account_) continue;
         recovery.mutable_new_account()->set_kind(proto::KIND_ACCOUNT);
       }
+      --free_count;
+      recovery.add_messages(to_number(queued.id));
     }
-    if (free_count > 0) missing_targets_.erase(target);
+    if (to_number(shard) != authority_.get_metadata().definition->shard()) {
+      proto::RecoverMessages::Route& route = *recovery.add_routes();
+      route.set_target(to_number(target));
+      route.set_shard(to_number(shard));
+    }
+    if (free_count == 0) queue_target(target);
   }
   is_record_pending_ = !recovery.messages().empty();
   if (is_record_pending_) proposer_.propose(std::move(record));

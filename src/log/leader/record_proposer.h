@@ -29,6 +29,7 @@ class RecordProposer {
     return clock_.get_world_time_us(environment_.get_time());
   }
   [[nodiscard]] std::size_t get_unapplied_byte_count() const { return unapplied_byte_count_; }
+  [[nodiscard]] std::size_t get_unapplied_record_count() const { return unapplied_records_.size(); }
   // Returns for how long the oldest unapplied record has waited.
   [[nodiscard]] Duration get_commit_delay(Instant now) const {
     return unapplied_records_.empty() ? Duration{} : now - unapplied_records_.front().proposal_time;

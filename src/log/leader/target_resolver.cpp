@@ -19,6 +19,7 @@ constexpr Duration probe_duration = 25ms;
 // last city_probe_duration of each city_probe_interval of its wait.
 constexpr Duration city_probe_interval = 250ms;
 constexpr Duration city_probe_duration = 25ms;
+constexpr std::size_t max_deferred_query_count = 4'096;  // Requesters repeat the dropped ones.
 
 bool is_in_range(const proto::TargetParty& actor, const Object& target,
                  std::uint32_t max_distance) {
@@ -110,7 +111,33 @@ void TargetResolver::handle_request(SessionId requester, const proto::TargetRequ
   handle_query(std::move(query));
 }
 
+// A node sends the batch that creates and seals an object before its request for that object.
 void TargetResolver::handle_query(proto::TargetQuery query) {
+  if (!may_be_created(ObjectId{query.request().target()})) return route_query(std::move(query));
+  if (deferred_queries_.size() == max_deferred_query_count) return;
+  deferred_queries_.push_back(
+      {applied_record_count_ + proposer_.get_unapplied_record_count(), std::move(query)});
+}
+
+void TargetResolver::handle_applied() {
+  ++applied_record_count_;
+  for (; !deferred_queries_.empty() &&
+         deferred_queries_.front().due_record_count <= applied_record_count_;
+       deferred_queries_.pop_front()) {
+    route_query(std::move(deferred_queries_.front().query));
+  }
+}
+
+bool TargetResolver::may_be_created(ObjectId id) const {
+  const SessionId creator{static_cast<std::uint32_t>(to_number(id) >> object_counter_bit_count) &
+                          max_session_number};
+  const proto::Session* session = authority_.find_open_session(creator);
+  return proposer_.get_unapplied_record_count() > 0 && session != nullptr &&
+         get_object_shard(id) == ShardId{authority_.get_metadata().definition->shard()} &&
+         get_object_counter(id) > session->last_counter();
+}
+
+void TargetResolver::route_query(proto::TargetQuery query) {
   const ObjectId id{query.request().target()};
   if (const Object* target = authority_.get_store().find(id)) return resolve_query(query, *target);
   if (query.is_probe()) return;
@@ -121,7 +148,15 @@ void TargetResolver::handle_query(proto::TargetQuery query) {
       !is_deleted) {
     return;
   }
-  if (!location.shard) return send_reply(query, proto::TargetReply::STATUS_MISSING, nullptr);
+  if (!location.shard) {
+    const bool may_be_item =
+        query.request().pulls_target() && !query.request().is_prefetch() && !is_deleted &&
+        get_object_shard(id) == ShardId{authority_.get_metadata().definition->shard()};
+    return send_reply(
+        query,
+        may_be_item ? proto::TargetReply::STATUS_NO_ROOT : proto::TargetReply::STATUS_MISSING,
+        nullptr);
+  }
   query.set_tombstone_epoch(to_number(location.epoch));
   send_query(*location.shard, query);
 }
@@ -129,6 +164,8 @@ void TargetResolver::handle_query(proto::TargetQuery query) {
 void TargetResolver::deliver_resolution(const proto::TargetResolution& resolution) {
   const proto::WorldDefinition& definition = *authority_.get_metadata().definition;
   if (resolution.shard() == definition.shard()) {
+    if (resolution.message().target_reply().status() == proto::TargetReply::STATUS_NO_ROOT)
+      return search_item(SessionId{resolution.session()}, resolution.message());
     const proto::HandoffOrder& order = resolution.message().handoff_order();
     const bool is_seal = order.has_destination_shard() && order.borrower() == 0;
     if (is_seal && router_.is_awaiting_inputs(ObjectId{order.object()})) return;
@@ -138,6 +175,17 @@ void TargetResolver::deliver_resolution(const proto::TargetResolution& resolutio
     *message.mutable_target_resolution() = resolution;
     links_.send(ShardId{resolution.shard()}, std::move(message));
   }
+}
+
+void TargetResolver::search_item(SessionId session, proto::FromReplica message) {
+  proto::TargetReply& reply = *message.mutable_target_reply();
+  const auto result =
+      searcher_.poll_search({session, reply.request_number()}, ObjectId{reply.object()});
+  if (!result) return;
+  reply.set_status(result->is_found ? proto::TargetReply::STATUS_HELD
+                                    : proto::TargetReply::STATUS_MISSING);
+  reply.set_object(to_number(result->root));
+  sessions_.send(session, message);
 }
 
 proto::TargetParty TargetResolver::describe_party(const Object& root) const {
@@ -188,6 +236,11 @@ void TargetResolver::send_probes(proto::TargetQuery query, std::span<const Shard
 void TargetResolver::resolve_query(const proto::TargetQuery& query, const Object& target) {
   if (query.recalled_root() != 0) return order_return(query, target);
   const proto::TargetRequest& request = query.request();
+  if (request.is_prefetch() &&
+      query.actor().shard() == authority_.get_metadata().definition->shard())
+    return;
+  if (!target.is_root() && request.pulls_target())
+    return send_reply(query, proto::TargetReply::STATUS_HELD, &target);
   const bool is_hidden =
       request.needs_colocation() && target.layers == 0 && !request.pulls_target();
   if (!target.is_root() || is_hidden) {
@@ -242,7 +295,10 @@ void TargetResolver::send_reply(const proto::TargetQuery& query, proto::TargetRe
   reply.set_actor(request.borrower() != 0 ? request.borrower() : request.actor());
   reply.set_request_number(request.request_number());
   reply.set_status(status);
+  if (status == proto::TargetReply::STATUS_NO_ROOT) reply.set_object(request.target());
   if (target != nullptr) {
+    if (!target->is_root())
+      reply.set_object(to_number(authority_.get_store().get_root(*target).id));
     reply.set_kind(target->data->kind());
     reply.set_is_lent(target->is_lent());
     if (status == proto::TargetReply::STATUS_OUT_OF_RANGE &&

@@ -1,7 +1,9 @@
 // Answers a node whose action names a target in another partition, of this shard or another.
 #pragma once
 
-#include "log/districts/shard_links.h"
+#include <deque>
+
+#include "log/districts/object_searcher.h"
 #include "log/leader/dormant_waker.h"
 #include "log/leader/input_router.h"
 #include "log/leader/session_table.h"
@@ -14,20 +16,34 @@ namespace nimbara::shard {
 class TargetResolver {
  public:
   TargetResolver(const Authority& authority, SessionTable& sessions, DormantWaker& waker,
-                 const InputRouter& router, ShardLinks& links, const RecordProposer& proposer)
+                 const InputRouter& router, ShardLinks& links, const RecordProposer& proposer,
+                 ObjectSearcher& searcher)
       : authority_(authority),
         sessions_(sessions),
         waker_(waker),
         router_(router),
         links_(links),
-        proposer_(proposer) {}
+        proposer_(proposer),
+        searcher_(searcher) {}
 
   void handle_request(SessionId requester, const proto::TargetRequest& request);
   void handle_query(proto::TargetQuery query);
+  // Call it for every applied record.
+  void handle_applied();
   // Sends it to its node, or to the leader of that node's shard.
   void deliver_resolution(const proto::TargetResolution& resolution);
 
  private:
+  struct DeferredQuery {
+    std::uint64_t due_record_count = 0;  // It waits until applied_record_count_ has this value.
+    proto::TargetQuery query;
+  };
+
+  // Returns whether a proposed batch may create the object.
+  [[nodiscard]] bool may_be_created(ObjectId id) const;
+  void route_query(proto::TargetQuery query);
+  // Replaces STATUS_NO_ROOT by the result of a search, once that is known.
+  void search_item(SessionId session, proto::FromReplica message);
   [[nodiscard]] proto::TargetParty describe_party(const Object& root) const;
   // Returns the other shards that may have an object near `actor`.
   [[nodiscard]] std::vector<ShardId> find_neighbours(const Object& actor) const;
@@ -46,6 +62,9 @@ class TargetResolver {
   const InputRouter& router_;
   ShardLinks& links_;
   const RecordProposer& proposer_;
+  ObjectSearcher& searcher_;
+  std::deque<DeferredQuery> deferred_queries_;
+  std::uint64_t applied_record_count_ = 0;
 };
 
 }  // namespace nimbara::shard

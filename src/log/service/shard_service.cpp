@@ -365,6 +365,7 @@ class ShardService::Implementation {
       *status.mutable_quarantined_handlers() = leader_->get_quarantine().entries();
       status.set_outbox_wait_ms(leader_->get_outbox().get_longest_wait(environment_.get_time()) /
                                 1ms);
+      leader_->get_locator().add_waits(status);
     }
     events_.describe_events(LogIndex{request.after_event_index()}, status);
     return status;

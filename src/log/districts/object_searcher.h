@@ -1,0 +1,61 @@
+// Finds out whether an object exists in any shard. Unlike a lookup by tombstones, it finds items.
+// docs/districts.md has the protocol.
+#pragma once
+
+#include "log/districts/existence_reporter.h"
+#include "log/districts/shard_links.h"
+
+namespace nimbara::shard {
+
+class ObjectSearcher {
+ public:
+  // A node's session and its TargetRequest.request_number, or session 0 and a KeyClaim.id.
+  using SearchKey = std::pair<SessionId, std::uint64_t>;
+  struct SearchResult {
+    bool is_found = false;
+    ObjectId root{};  // 0 for an item in a message.
+  };
+
+  ObjectSearcher(Environment& environment, const Authority& authority, ShardLinks& links,
+                 const RecordProposer& proposer)
+      : environment_(environment),
+        authority_(authority),
+        links_(links),
+        reporter_(authority, proposer) {}
+
+  // Repeat the call until it has a result, which was true at some time since the first call.
+  [[nodiscard]] std::optional<SearchResult> poll_search(const SearchKey& key, ObjectId id);
+
+  void handle_query(ConnectionId connection, ShardId source, const proto::ExistenceQuery& query);
+  void handle_answer(ShardId source, const proto::ExistenceAnswer& answer);
+  void handle_applied(const proto::Record& record, const ApplyResult& result) {
+    reporter_.handle_applied(record, result);
+  }
+  void erase_abandoned_searches(Instant now);
+
+ private:
+  using Absences = std::map<ShardId, std::int64_t>;  // ExistenceAnswer.absent_since_us.
+  struct Search {
+    proto::ExistenceQuery query;
+    Instant start_time;
+    Instant query_time;
+    Absences absences;  // Of the current round.
+    Absences previous_absences;
+    std::optional<SearchResult> result;
+    bool is_used = true;
+  };
+
+  void send_queries(Search& search);
+  // Returns true if it has started the next round.
+  bool record_answer(Search& search, ShardId source, const proto::ExistenceAnswer& answer);
+
+  Environment& environment_;
+  const Authority& authority_;
+  ShardLinks& links_;
+  ExistenceReporter reporter_;
+  std::map<SearchKey, Search> searches_;
+  std::uint64_t last_round_ = 0;
+  Instant next_expiry_time_;
+};
+
+}  // namespace nimbara::shard

@@ -1,0 +1,120 @@
+#include "log/districts/target_locator.h"
+
+#include "log/districts/query_interval.h"
+#include "protocol/districts.h"
+#include "protocol/partition_map.h"
+
+namespace nimbara::shard {
+namespace {
+
+// The tombstones may lead through a shard that is down.
+constexpr Duration city_query_delay = 250ms;
+constexpr int max_target_count_per_poll = 1'024;
+
+}  // namespace
+
+void TargetLocator::start_lookup(ObjectId target) {
+  const ObjectLocation location = find_next_location(target);
+  const Instant now = environment_.get_time();
+  if (!location.shard) {
+    routes_[target] = own_shard_;
+  } else if (!routes_.contains(target) &&
+             lookups_.try_emplace(target, Lookup{location, now, now}).second) {
+    schedule_query(target, now);
+  }
+}
+
+proto::LocateReply TargetLocator::describe_location(ObjectId id) const {
+  const ObjectLocation location = authority_.locate_object(id);
+  proto::LocateReply reply;
+  reply.set_object(to_number(id));
+  if (location.shard) reply.set_shard(to_number(*location.shard));
+  reply.set_epoch(to_number(location.epoch));
+  return reply;
+}
+
+void TargetLocator::handle_query(ConnectionId connection, ShardId source,
+                                 const proto::LocationQuery& query) {
+  proto::ShardMessage message;
+  for (const std::uint64_t id : query.objects()) {
+    *message.mutable_location_answer()->add_locations() = describe_location(ObjectId{id});
+  }
+  links_.send_answer(connection, source, std::move(message));
+}
+
+void TargetLocator::handle_answer(ShardId source, const proto::LocationAnswer& answer) {
+  for (const proto::LocateReply& reply : answer.locations()) {
+    const ObjectId target{reply.object()};
+    const auto lookup = lookups_.find(target);
+    if (lookup == lookups_.end()) continue;
+    const ShardId shard{reply.shard()};
+    if (!reply.has_shard() || shard == source) {
+      routes_[target] = source;
+      erase_lookup(target);
+    } else if (Epoch{reply.epoch()} > lookup->second.latest.epoch &&
+               reply.shard() < get_shard_count(*authority_.get_metadata().definition)) {
+      lookup->second.latest = {shard, Epoch{reply.epoch()}};
+      schedule_query(target, environment_.get_time());
+    }
+  }
+}
+
+Instant TargetLocator::poll() {
+  const Instant now = environment_.get_time();
+  const auto get_query_time = [&] {
+    return query_times_.empty() ? Instant::max() : query_times_.begin()->first;
+  };
+  Queries queries;
+  for (int count = 0; count < max_target_count_per_poll && get_query_time() <= now; ++count) {
+    add_queries(query_times_.begin()->second, now, queries);
+  }
+  queries.erase(own_shard_);
+  for (auto& [shard, message] : queries) links_.send(shard, std::move(message));
+  return get_query_time();
+}
+
+void TargetLocator::add_waits(proto::Status& status) const {
+  const Instant now = environment_.get_time();
+  Instant start_time = now;
+  for (const auto& [target, lookup] : lookups_)
+    start_time = std::min(start_time, lookup.start_time);
+  status.set_outbox_entry_count(status.outbox_entry_count() + lookups_.size());
+  status.set_outbox_wait_ms(
+      std::max<std::uint64_t>(status.outbox_wait_ms(), (now - start_time) / 1ms));
+}
+
+ObjectLocation TargetLocator::find_next_location(ObjectId target) const {
+  return authority_.get_store().contains(target) ? ObjectLocation{}
+                                                 : authority_.locate_object(target);
+}
+
+void TargetLocator::add_queries(ObjectId target, Instant now, Queries& queries) {
+  if (!authority_.get_store().get_message_table().has_target(target)) return erase_lookup(target);
+  const ObjectLocation location = find_next_location(target);
+  if (!location.shard) {
+    routes_[target] = own_shard_;
+    return erase_lookup(target);
+  }
+  Lookup& lookup = lookups_.at(target);
+  if (location.epoch > lookup.latest.epoch) lookup.latest = location;
+  const Duration age = now - lookup.start_time;
+  const std::vector<ShardId> shards =
+      age < city_query_delay
+          ? std::vector{lookup.latest.shard.value_or(own_shard_)}
+          : find_nearby_districts(*authority_.get_metadata().definition, whole_area, 0);
+  for (const ShardId shard : shards)
+    queries[shard].mutable_location_query()->add_objects(to_number(target));
+  schedule_query(target, now + get_query_interval(age, lookups_.size()));
+}
+
+void TargetLocator::schedule_query(ObjectId target, Instant time) {
+  query_times_.erase({std::exchange(lookups_.at(target).query_time, time), target});
+  query_times_.emplace(time, target);
+}
+
+void TargetLocator::erase_lookup(ObjectId target) {
+  query_times_.erase({lookups_.at(target).query_time, target});
+  lookups_.erase(target);
+}
+
+}  // namespace nimbara::shard
