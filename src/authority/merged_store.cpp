@@ -19,7 +19,7 @@ bool MergedStore::apply_update(ShardId shard, FeedSubscription& subscription,
   }
   ++update_count_;
   merge_upserts(shard, subscription, update);
-  merge_removals(shard, update);
+  merge_removals(shard, subscription, update);
   return true;
 }
 
@@ -174,7 +174,8 @@ void MergedStore::settle_taken_item(ShardId shard, ObjectId item) {
   });
 }
 
-void MergedStore::merge_removals(ShardId shard, const proto::FeedUpdate& update) {
+void MergedStore::merge_removals(ShardId shard, const FeedSubscription& subscription,
+                                 const proto::FeedUpdate& update) {
   for (const proto::Departure& departure : update.departures()) {
     if (const Object* root = find_object(ObjectId{departure.object()}, shard)) {
       retain_root(*root, {shard, ShardId{departure.destination_shard()}, Epoch{departure.epoch()},
@@ -191,7 +192,12 @@ void MergedStore::merge_removals(ShardId shard, const proto::FeedUpdate& update)
   for (const std::uint64_t id : update.removals()) absent_ids.push_back(ObjectId{id});
   for (const ObjectId id : absent_ids) {
     settle_taken_item(shard, id);
-    if (const Object* object = find_object(id, shard)) remove_object(*object);
+    const Object* object = find_object(id, shard);
+    if (object == nullptr) continue;
+    // Until its holder topic is in effect, a followed root may only have left the cell topics.
+    const bool is_awaited = object->is_root() && subscription.has_topic({.holder = id}) &&
+                            !subscription.is_topic_ready({.holder = id});
+    is_awaited ? detach_root(*object, {shard, shard}) : remove_object(*object);
   }
 }
 

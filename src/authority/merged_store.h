@@ -93,7 +93,8 @@ class MergedStore {
   [[nodiscard]] bool can_keep_private_state(const proto::Object& lent_root) const;
   void merge_item(ShardId shard, const proto::Object& message);
   void settle_taken_item(ShardId shard, ObjectId item);
-  void merge_removals(ShardId shard, const proto::FeedUpdate& update);
+  void merge_removals(ShardId shard, const FeedSubscription& subscription,
+                      const proto::FeedUpdate& update);
   void put_object(const proto::Object& message, ShardId shard, bool has_private_state);
   void retain_root(const Object& root, const Departure& departure);
   void retain_contents(ObjectId holder);

@@ -189,6 +189,34 @@ TEST_F(DistrictTest, OwnMemberStaysInViewWhileItHasACopyFromALateFeed) {
   EXPECT_EQ(player.get_client().find_object(character)->position, make_pose(20, 0).position);
 }
 
+TEST_F(DistrictTest, CharacterStaysInViewIfItLeavesTheCellsBeforeItsHolderTopicIsReady) {
+  const SimulatedHost& gateway = add_gateway();
+  const Player& player = log_in_at("a", make_pose(-1, 0), 0);
+  const ObjectId character = player.get_client().get_character();
+  cluster_.get_network().block(gateway, *shard_hosts_[1]);
+  place_object(character, 1);
+  get_shard(1).edit_object(
+      character, [](Object& object, proto::ObjectData&) { object.pose = make_pose(3'000, 0); });
+  cluster_.run_for(150ms);
+  cluster_.get_network().heal();
+  cluster_.run_for(500ms);
+  EXPECT_THAT(player.removal_counts, IsEmpty());
+  EXPECT_EQ(player.get_client().find_object(character)->position, make_pose(3'000, 0).position);
+}
+
+TEST_F(DistrictTest, LinkToADistantRootArrivesWithThatRoot) {
+  add_gateway();
+  const ObjectId vehicle = get_log().add_object(proto::KIND_PLAYER_VEHICLE, make_pose(-1'000, 0));
+  const Client& client = log_in_at("a", make_pose(-3'000, 0), 0).get_client();
+  const ObjectId character = client.get_character();
+  get_log().edit_object(
+      character, [](Object& object, proto::ObjectData&) { object.pose = make_pose(-1'000, 0); });
+  get_log().link_objects(character, vehicle);
+  ASSERT_TRUE(cluster_.run_until(
+      [&] { return client.find_object(character)->position.x == to_quanta(-1'000); }, 500ms));
+  EXPECT_NE(client.find_object(vehicle), nullptr);
+}
+
 TEST_F(DistrictTest, InspectionWaitsForTheCellsOfATeleport) {
   const SimulatedHost& gateway = add_gateway();
   const ObjectId stash = get_log().add_object(proto::KIND_CONTAINER, make_pose(-1'000, 0));

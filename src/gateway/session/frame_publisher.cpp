@@ -62,7 +62,8 @@ void FramePublisher::prepare_round(const Object* character) {
     private_view_.follow_inspection(*round_character_, context_.definition->interaction_radius_m(),
                                     context_.terrain);
   }
-  if (is_member_awaited(context_.world, context_.links, *viewpoint_)) round_character_ = nullptr;
+  if (!subscription_.is_refused() && is_member_awaited(context_.world, context_.links, *viewpoint_))
+    round_character_ = nullptr;
 }
 
 void FramePublisher::publish_round(const std::optional<Round>& round, FrameWorker& worker,

@@ -52,7 +52,6 @@ FramePlan make_frame_plan(const ViewPolicy& policy, const Round& round, std::uin
 bool is_member_awaited(const MirroredWorld& world, const ShardLinks& links,
                        const Object& character) {
   const MergedStore& merged = world.get_mirror().get_merged_store();
-  if (!merged.is_merging()) return false;
   const ObjectStore& store = world.get_store();
   const GroupTable::GroupNumber number =
       world.get_groups().find_group_number(store.get_index(character));
@@ -60,14 +59,18 @@ bool is_member_awaited(const MirroredWorld& world, const ShardLinks& links,
       links.find_feed(world.get_mirror().get_holder_shard(character.id))->monitor.is_stalled()) {
     return false;
   }
-  const std::uint64_t own_origin = merged.get_origin_key(store.get_index(character));
   for (const ObjectIndex index : world.get_groups().get_group(number).indexes) {
-    if (merged.get_origin_key(index) != own_origin) continue;
+    if (merged.is_merging() &&
+        merged.get_origin_key(index) != merged.get_origin_key(store.get_index(character)))
+      continue;
     const Object& member = store.get_elements()[index];
     for (const std::uint64_t link : member.data->links()) {
       const Object* other = store.find(ObjectId{link});
+      if (other == nullptr && !world.get_mirror().is_topic_ready({.holder = ObjectId{link}}) &&
+          merged.get_source(index))
+        return true;
       // Two copies without a source may wait for an import for any time.
-      if (other != nullptr && is_link_divided(merged, member, *other) &&
+      if (other != nullptr && merged.is_merging() && is_link_divided(merged, member, *other) &&
           (merged.get_source(index) || merged.get_source(store.get_index(*other)))) {
         return true;
       }

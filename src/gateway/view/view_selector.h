@@ -35,8 +35,8 @@ struct FramePlan {
 [[nodiscard]] FramePlan make_frame_plan(const ViewPolicy& policy, const Round& round,
                                         std::uint64_t phase);
 
-// Returns whether the members of the group of `character` have copies from different feeds, and the
-// holder topics at a running shard are about to reconcile them.
+// Returns whether a member of the group of `character` is missing or has a copy from another feed,
+// and its holder topic at a running shard is about to bring it. Each member must have that topic.
 [[nodiscard]] bool is_member_awaited(const MirroredWorld& world, const ShardLinks& links,
                                      const Object& character);
 
