@@ -91,8 +91,11 @@ ObjectId split_stack(Transaction& transaction, ObjectId item, std::int64_t quant
   data.clear_quantity();
   data.clear_balance();
   data.clear_unique_key();
-  if (!data.key_claims().empty())
-    data.set_server_state(make_unclaimed_state(source).SerializeAsString());
+  // The script state belongs to the key claims and kept calls, which stay with the source.
+  if (proto::ServerState state = get_server_state(data); state.has_script()) {
+    state.clear_script();
+    data.set_server_state(state.SerializeAsString());
+  }
   data.clear_key_claims();
   const ObjectId id = transaction.create_object(std::move(stack));
   transaction.transfer_quantity(item, id, quantity);

@@ -64,6 +64,8 @@ int transfer_item(lua_State* state, Invocation& invocation) {
   const ObjectId destination = invocation.read_object(3).id;
   const std::int64_t quantity = read_quantity(state, 4, game::get_unit_count(item));
   game::require(source != destination, proto::RESULT_MALFORMED);
+  const proto::Kind kind = game::get_kind(transaction.get_object(destination));
+  game::require(!game::is_npc(kind) && kind != proto::KIND_DOOR, proto::RESULT_WRONG_KIND);
   charge_for_contents(state, transaction.get_store(), destination);
   push_object(state, game::transfer_units(transaction, item.id, quantity, source, destination));
   return 1;

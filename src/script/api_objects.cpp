@@ -31,7 +31,14 @@ int find_by_key(lua_State* state, Invocation& invocation) {
   const std::optional<ObjectId> owner =
       invocation.get_host().request_key_owner(read_name(state, 1));
   if (!owner) invocation.wait_for_rerun();
-  push_object(state, *owner);
+  const game::Transaction& transaction = invocation.get_transaction();
+  const auto& operations = transaction.get_record().operations();
+  const auto is_deletion = [&](const proto::Operation& operation) {
+    return ObjectId{operation.delete_object().object()} == *owner;
+  };
+  const bool is_deleted =
+      !transaction.get_store().contains(*owner) && std::ranges::any_of(operations, is_deletion);
+  push_object(state, is_deleted ? ObjectId{} : *owner);
   return 1;
 }
 

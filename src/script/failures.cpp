@@ -57,23 +57,23 @@ Call make_call(HandlerType type, const std::string& name,
   return call;
 }
 
-void keep_failed_call(game::Transaction& transaction, Call call, std::uint64_t definition_version) {
-  proto::ScriptState state = get_script_state(transaction.get_actor());
+void keep_failed_call(game::Transaction& transaction, ObjectId id, Call call,
+                      std::uint64_t definition_version) {
+  proto::ScriptState state = get_script_state(transaction.get_object(id));
   call.set_definition_version(definition_version);
   *state.add_failed_calls() = std::move(call);
   move_excess_calls(transaction, state);
-  set_script_state(transaction, transaction.get_actor_id(), std::move(state));
+  set_script_state(transaction, id, std::move(state));
 }
 
 bool is_overflow_account(const proto::ScriptState& state) {
   return !state.failed_calls().empty() && state.failed_calls(0).root() != 0;
 }
 
-void record_retry(game::Transaction& transaction, int index,
+void record_retry(game::Transaction& transaction, ObjectId id, int index,
                   std::optional<std::uint64_t> failed_definition_version) {
-  const ObjectId actor = transaction.get_actor_id();
-  if (!transaction.get_store().contains(actor)) return;
-  proto::ScriptState state = get_script_state(transaction.get_actor());
+  if (!transaction.get_store().contains(id)) return;
+  proto::ScriptState state = get_script_state(transaction.get_object(id));
   Call& call = *state.mutable_failed_calls(index);
   if (failed_definition_version) {
     call.set_definition_version(*failed_definition_version);
@@ -83,11 +83,11 @@ void record_retry(game::Transaction& transaction, int index,
     call.set_handler_type(static_cast<std::uint32_t>(*opposite_type));
     call.set_successor_count(call.successor_count() - 1);
   } else if (is_overflow_account(state) && state.failed_calls_size() == 1) {
-    return transaction.delete_with_contents(actor);
+    return transaction.delete_with_contents(id);
   } else {
     state.mutable_failed_calls()->DeleteSubrange(index, 1);
   }
-  set_script_state(transaction, actor, std::move(state));
+  set_script_state(transaction, id, std::move(state));
 }
 
 bool queue_behind_failed_call(proto::ScriptState& state, HandlerType type, const std::string& name,

@@ -12,12 +12,13 @@ using Call = proto::ScriptState::FailedCall;
 [[nodiscard]] Call make_call(HandlerType type, const std::string& name,
                              std::initializer_list<proto::Value> arguments);
 
-// Saves `call` in the actor. Calls that no longer fit move to a new overflow account, which stays
-// live until they have completed.
-void keep_failed_call(game::Transaction& transaction, Call call, std::uint64_t definition_version);
+// Saves `call` in `id`, the actor or one of its contents. Calls that no longer fit move to a new
+// overflow account, which stays live until they have completed.
+void keep_failed_call(game::Transaction& transaction, ObjectId id, Call call,
+                      std::uint64_t definition_version);
 [[nodiscard]] bool is_overflow_account(const proto::ScriptState& state);
-// Updates the actor's kept call at `index` after another run of it.
-void record_retry(game::Transaction& transaction, int index,
+// Updates the kept call of `id` at `index` after another run of it.
+void record_retry(game::Transaction& transaction, ObjectId id, int index,
                   std::optional<std::uint64_t> failed_definition_version);
 // A login or logout waits for a kept one, as does a change of the same zone, so that they still
 // alternate. Makes that call due, or returns false if there is none.

@@ -74,8 +74,8 @@ class Runtime {
   [[nodiscard]] Outcome run_message(game::Transaction& transaction, Host& host,
                                     const proto::Message& message,
                                     const proto::MessagePayload::Script& payload);
-  // Runs the actor's find_call_to_retry.
-  [[nodiscard]] Outcome retry_call(game::Transaction& transaction, Host& host);
+  // Runs the find_call_to_retry of `id`, which is the actor or one of its contents.
+  [[nodiscard]] Outcome retry_call(game::Transaction& transaction, Host& host, ObjectId id);
   // Runs the migrations of one edit. `id` is the actor or among its contents, and
   // game::needs_migration holds for it.
   [[nodiscard]] Outcome run_migration(game::Transaction& transaction, ObjectId id);

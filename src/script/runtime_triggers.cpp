@@ -81,7 +81,8 @@ void defer_oldest_trigger(game::Transaction& transaction) {
   if (is_queued) return;
   Call call = make_trigger_call(root, trigger);
   call.set_is_due(true);
-  keep_failed_call(transaction, std::move(call), trigger.definition_version());
+  keep_failed_call(transaction, transaction.get_actor_id(), std::move(call),
+                   trigger.definition_version());
 }
 
 bool Runtime::needs_initialization(const Object& root, const proto::ScriptState& state) const {
@@ -149,7 +150,12 @@ Outcome Runtime::run_claim_outcome(game::Transaction& transaction, Host& host, O
       !item.is_root() && item.data->key_claims().empty()) {
     transaction.set_state(claimant, game::make_unclaimed_state(item));
   }
-  return run_call(transaction, host, make_claim_call(claimant, key, is_granted));
+  Call call = make_claim_call(claimant, key, is_granted);
+  Outcome outcome = invoke_call(transaction, host, call);
+  // An item takes the call to its next holder.
+  if (outcome.has_failed())
+    keep_failed_call(transaction, claimant, std::move(call), definition_version_);
+  return outcome;
 }
 
 Outcome Runtime::run_timer(game::Transaction& transaction, Host& host, const Timer& timer,
@@ -201,11 +207,11 @@ Outcome Runtime::run_message(game::Transaction& transaction, Host& host,
   return outcome;
 }
 
-Outcome Runtime::retry_call(game::Transaction& transaction, Host& host) {
-  const proto::ScriptState script_state = get_script_state(transaction.get_actor());
+Outcome Runtime::retry_call(game::Transaction& transaction, Host& host, ObjectId id) {
+  const proto::ScriptState script_state = get_script_state(transaction.get_object(id));
   const int index = find_call_to_retry(script_state, definition_version_).value();
   Outcome outcome = invoke_call(transaction, host, script_state.failed_calls(index));
-  record_retry(transaction, index,
+  record_retry(transaction, id, index,
                outcome.has_failed() ? std::optional(definition_version_) : std::nullopt);
   return outcome;
 }
@@ -239,7 +245,8 @@ Outcome Runtime::invoke_call(game::Transaction& transaction, Host& host, const C
 
 Outcome Runtime::run_call(game::Transaction& transaction, Host& host, Call call) {
   Outcome outcome = invoke_call(transaction, host, call);
-  if (outcome.has_failed()) keep_failed_call(transaction, std::move(call), definition_version_);
+  if (outcome.has_failed())
+    keep_failed_call(transaction, transaction.get_actor_id(), std::move(call), definition_version_);
   return outcome;
 }
 

@@ -117,6 +117,8 @@ bool ScriptSystem::has_work(ObjectId id) const {
 
 void ScriptSystem::start_step(Slot slot) {
   fields_.start_step();
+  retry_item_ids_ = fields_.collect_items_to_retry();
+  for (const auto& [root, item] : retry_item_ids_) due_ids_.insert(root);
   due_ids_.merge(std::exchange(new_ids_, {}));
   for (const ObjectId id : writer_.get_key_claims().poll_claims(context_.outbox))
     due_ids_.insert(id);
@@ -178,9 +180,19 @@ bool ScriptSystem::run_next_handler(ObjectId id) {
              run_transaction(id, "script_create",
                              std::bind_front(&script::Runtime::run_initialization, runtime));
     }
-    if (script::find_call_to_retry(state, version)) {
+    const auto retry_call = [&](ObjectId subject) {
       return run_transaction(id, "script_retry",
-                             std::bind_front(&script::Runtime::retry_call, runtime));
+                             [&](game::Transaction& transaction, script::Host& host) {
+                               return runtime->retry_call(transaction, host, subject);
+                             });
+    };
+    if (script::find_call_to_retry(state, version)) return retry_call(id);
+    const ObjectStore& store = writer_.get_store();
+    for (auto [entry, end] = retry_item_ids_.equal_range(id); entry != end;
+         entry = retry_item_ids_.erase(entry)) {
+      const ObjectId item = entry->second;
+      if (fields_.needs_retry(item) && store.get_root(store.get(item)).id == id)
+        return retry_call(item);
     }
     if (!state.triggers().empty() && state.triggers(0).definition_version() <= version) {
       return run_transaction(id, "script_trigger",

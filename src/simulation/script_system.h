@@ -138,6 +138,7 @@ class ScriptSystem {
   // They become due in the next step, so a handler that creates its own type can't hold up a step.
   std::set<ObjectId> new_ids_;
   std::set<ObjectId> reload_waiting_ids_;  // They have work for later scripts, so they stay live.
+  std::multimap<ObjectId, ObjectId> retry_item_ids_;  // By root, as of start_step.
   TimerQueue timers_;
   Duration unsaved_skipped_time_{};      // Since postponed_ids_ was last filled.
   std::vector<ObjectId> postponed_ids_;  // The roots whose timers are to be saved next.
