@@ -354,18 +354,30 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
     }
   }
 
+  // The loss of the console's database must not end a continuous backup of the world.
+  void export_console(OpenFile& file) {
+    ConsoleExport result = console_.export_database(file.writer, file.manifest.is_full());
+    has_console_copy_ = result.has_copy;
+    expects_console_copy_ = expects_console_copy_ || result.has_copy;
+    if (result.has_copy || (result.error.empty() && !expects_console_copy_)) return;
+    if (result.error.empty())
+      result.error = options_.console_database.string() + " is missing or empty";
+    if (!options_.continuous) throw std::runtime_error(result.error);
+    spdlog::error("{}; the next file has no members, staff log or idempotency keys", result.error);
+  }
+
   void commit_file(OpenFile& file) {
     const bool is_full = file.manifest.is_full();
     const bool is_order_continued =
         (is_full ? full_order_ : increment_order_)->export_order(file.writer);
     needs_new_history_ = !is_order_continued || (needs_new_history_ && !is_full);
-    console_.export_database(file.writer, is_full);
+    export_console(file);
     file.writer.commit(file.manifest, options_.continuous ? make_next_path() : output_);
     saved_time_us_ = file.complete_time_us;
     if (!is_full || !options_.continuous) return;
     spdlog::info("wrote a full backup up to {}", history::format_time(file.complete_time_us));
     prune_backups(file_system_, output_, file.manifest.end_time_us(),
-                  options_.continuous->retention);
+                  options_.continuous->retention, has_console_copy_);
   }
 
   [[nodiscard]] storage::Path make_next_path() {
@@ -385,6 +397,8 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
   history::CityState state_;
   history::CityFollower follower_;
   ConsoleExporter console_;
+  bool has_console_copy_ = false;       // In the latest file.
+  bool expects_console_copy_ = false;   // An earlier file had one.
   std::int64_t last_operation_id_ = 0;  // Of the console, when full_ got its states.
   Phase phase_{};
   Instant phase_time_;

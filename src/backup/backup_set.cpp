@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "backup/record_times.h"
 #include "history/time_text.h"
@@ -47,6 +48,10 @@ bool has_history(const BackupReader& file) {
   return file.get_manifest().is_full() && file.has_block(&proto::BackupBlock::has_history);
 }
 
+bool has_console(const BackupReader& file) {
+  return file.get_manifest().is_full() && file.has_block(&proto::BackupBlock::has_console);
+}
+
 // Returns the duration of the shortest file that passes `time_us`, or 0 if none does.
 std::int64_t measure_step_us(const std::vector<BackupReader>& files, std::int64_t time_us) {
   std::optional<std::int64_t> step_us;
@@ -69,13 +74,14 @@ std::vector<storage::Path> list_files(storage::FileSystem& file_system,
   return paths;
 }
 
-// Returns the newest chain of `paths` that has a readable copy of the history, or an empty span.
-std::span<const storage::Path> find_history_chain(storage::FileSystem& file_system,
-                                                  std::span<const storage::Path> paths) {
+// Returns the newest chain of `paths` whose full file satisfies `has_copy`, or an empty span.
+std::span<const storage::Path> find_newest_chain(storage::FileSystem& file_system,
+                                                 std::span<const storage::Path> paths,
+                                                 bool (*has_copy)(const BackupReader&)) {
   for (std::size_t index = paths.size(); index-- > 0;) {
     try {
       const BackupReader file(file_system, paths[index]);
-      if (has_history(file)) return paths.subspan(index);
+      if (has_copy(file)) return paths.subspan(index);
       if (file.get_manifest().is_full()) paths = paths.first(index);
     } catch (const storage::DamageError& error) {
       spdlog::error("{}", error.what());
@@ -214,7 +220,7 @@ std::vector<std::string> verify_chains(std::vector<BackupChain>& chains) {
 }
 
 void prune_backups(storage::FileSystem& file_system, const storage::Path& directory,
-                   std::int64_t end_time_us, Duration retention) {
+                   std::int64_t end_time_us, Duration retention, bool has_console_copy) {
   const std::int64_t time_us = history::limit_to_present(end_time_us) - to_microseconds(retention);
   const std::vector<storage::Path> paths = list_files(file_system, directory);
   const std::int64_t now_us = history::to_time_us(WallTime::clock::now());
@@ -230,14 +236,20 @@ void prune_backups(storage::FileSystem& file_system, const storage::Path& direct
     }
   }
   const auto obsolete_paths = std::span(paths).first(obsolete_count);
-  auto kept_paths = find_history_chain(file_system, obsolete_paths);
-  if (!kept_paths.empty() &&
-      !find_history_chain(file_system, std::span(paths).subspan(obsolete_count)).empty()) {
-    kept_paths = {};
-  }
+  std::set<storage::Path> kept_paths;
+  const auto keep_last_copy = [&](bool (*has_copy)(const BackupReader&)) {
+    const auto chain = find_newest_chain(file_system, obsolete_paths, has_copy);
+    if (!chain.empty() &&
+        find_newest_chain(file_system, std::span(paths).subspan(obsolete_count), has_copy)
+            .empty()) {
+      kept_paths.insert(chain.begin(), chain.end());
+    }
+  };
+  keep_last_copy(has_history);
+  if (!has_console_copy) keep_last_copy(has_console);
   // Newest first, so that an interruption leaves chains that start with their full file.
   for (const storage::Path& path : obsolete_paths | std::views::reverse) {
-    if (!std::ranges::binary_search(kept_paths, path)) file_system.remove_file(path);
+    if (!kept_paths.contains(path)) file_system.remove_file(path);
   }
 }
 

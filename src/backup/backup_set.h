@@ -44,8 +44,9 @@ struct BackupChain {
 
 // Removes the files of a continuous backup that no restore needs within `retention` before
 // `end_time_us`, or before the present if that is earlier. Keeps the newest chain that has a copy
-// of the history.
+// of the history, and the newest whose full file has the console's database. `has_console_copy`
+// states that the newest file has that database, which saves reading it.
 void prune_backups(storage::FileSystem& file_system, const storage::Path& directory,
-                   std::int64_t end_time_us, Duration retention);
+                   std::int64_t end_time_us, Duration retention, bool has_console_copy = false);
 
 }  // namespace nimbara::backup

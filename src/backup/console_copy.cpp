@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "console/database.h"
 #include "history/time_text.h"
@@ -77,17 +78,41 @@ std::int64_t ConsoleExporter::read_last_operation_id() const {
 }
 
 std::int64_t ConsoleExporter::query_integer(const std::string& statement) const {
-  if (!fs::exists(database_file_)) return 0;
-  Database database(database_file_, Database::Access::read);
-  return database.query_integer("PRAGMA user_version") == 0 ? 0 : database.query_integer(statement);
+  try {
+    return Database(database_file_, Database::Access::read).query_integer(statement);
+  } catch (const std::runtime_error&) {
+    return 0;
+  }
 }
 
-void ConsoleExporter::export_database(BackupWriter& writer, bool is_full) {
+ConsoleExport ConsoleExporter::export_database(BackupWriter& writer, bool is_full) {
   const std::optional<FinalOperation> previous = std::exchange(final_operation_, std::nullopt);
-  if (query_integer("PRAGMA user_version") == 0) return;
+  const bool is_first_file = std::exchange(is_first_file_, false);
+  try {
+    final_operation_ = copy_database(is_full ? std::nullopt : previous);
+  } catch (const std::runtime_error& error) {
+    std::error_code ignored_error;
+    fs::remove(temporary_path_, ignored_error);
+    return {.error = fmt::format("cannot copy {}: {}", database_file_.string(), error.what())};
+  }
+  if (!final_operation_) return {};
+  // The next increment must also continue the previous one, since a restore may skip a full file.
+  if (is_full && !is_first_file) final_operation_ = previous;
+  const auto copy = file_system_.open_file(temporary_path_, storage::OpenMode::read);
+  for (std::uint64_t offset = 0; offset < copy->get_size(); offset += block_byte_count) {
+    writer.add_console(copy->read_at(offset, block_byte_count));
+  }
+  file_system_.remove_file(temporary_path_);
+  return {.has_copy = true};
+}
+
+std::optional<ConsoleExporter::FinalOperation> ConsoleExporter::copy_database(
+    std::optional<FinalOperation> base) {
+  if (!fs::exists(database_file_)) return std::nullopt;
   Database database(database_file_, Database::Access::read);
   database.execute("BEGIN");
-  final_operation_ = read_operation(
+  if (database.query_integer("PRAGMA user_version") == 0) return std::nullopt;
+  const FinalOperation final_operation = read_operation(
       database,
       database.query_integer("SELECT coalesce((SELECT min(+id) - 1 FROM operations WHERE result IS "
                              "NULL), (SELECT max(id) FROM operations))"));
@@ -95,18 +120,17 @@ void ConsoleExporter::export_database(BackupWriter& writer, bool is_full) {
   const auto file = file_system_.open_file(temporary_path_, storage::OpenMode::create);
   fs::permissions(temporary_path_, fs::perms::owner_read | fs::perms::owner_write);
   // The row differs if the database was replaced or migrated since the previous file.
-  if (!is_full && previous && read_operation(database, previous->id) == *previous) {
-    copy_changes(previous->id);
-  } else {
-    database.copy_to(temporary_path_);
+  if (base && read_operation(database, base->id) == *base) {
+    copy_changes(base->id);
+    return final_operation;
   }
-  // The next increment must also continue the previous one, since a restore may skip a full file.
-  if (is_full && previous) final_operation_ = previous;
-  const auto copy = file_system_.open_file(temporary_path_, storage::OpenMode::read);
-  for (std::uint64_t offset = 0; offset < copy->get_size(); offset += block_byte_count) {
-    writer.add_console(copy->read_at(offset, block_byte_count));
+  // copy_to does not parse the pages, and a restore would fail on a damaged one.
+  if (database.query_integer("SELECT count(*) FROM pragma_quick_check WHERE quick_check != 'ok'") !=
+      0) {
+    throw std::runtime_error("the database fails PRAGMA quick_check");
   }
-  file_system_.remove_file(temporary_path_);
+  database.copy_to(temporary_path_);
+  return final_operation;
 }
 
 ConsoleExporter::FinalOperation ConsoleExporter::read_operation(Database& database,
@@ -167,6 +191,34 @@ void ConsoleImporter::merge_copy() {
   file_system_.remove_file(copy_path_);
 }
 
+void ConsoleImporter::import_earlier_copy(const std::vector<BackupChain>& chains,
+                                          const BackupReader& full_file) {
+  std::optional<std::int64_t> copy_time_us;
+  for (const BackupChain& chain : chains | std::views::reverse) {
+    if (fs::exists(database_file_)) break;
+    const BackupReader& first_file = chain.files.front();
+    if (first_file.get_path() >= full_file.get_path() ||
+        first_file.get_manifest().shards(0).log_id() !=
+            full_file.get_manifest().shards(0).log_id()) {
+      continue;
+    }
+    try {
+      for (const BackupReader& file : chain.files) {
+        add_blocks(file);
+        if (copy_) copy_time_us = file.get_manifest().end_time_us();
+        merge_copy();
+      }
+    } catch (const storage::DamageError& error) {
+      spdlog::warn("{}", error.what());
+    }
+  }
+  if (!copy_time_us) return;
+  spdlog::warn(
+      "the last copy of the console's database is of {}; later members, operations and "
+      "idempotency keys are missing",
+      history::format_time(*copy_time_us));
+}
+
 void ConsoleImporter::roll_back_operations(const history::CityState& state) {
   if (!fs::exists(database_file_)) return;
   Database database(database_file_, Database::Access::create);
@@ -202,13 +254,17 @@ void ConsoleImporter::skip_operation_ids() {
       .run(history::to_time_us(WallTime::clock::now()));
 }
 
-std::optional<SavedAccess> ConsoleImporter::read_access(const BackupReader& file) {
+void ConsoleImporter::add_blocks(const BackupReader& file) {
   try {
     file.read_blocks([&](const proto::BackupBlock& block) { add_block(block); });
   } catch (const storage::DamageError&) {
     if (std::exchange(copy_, nullptr)) file_system_.remove_file(copy_path_);
     throw;
   }
+}
+
+std::optional<SavedAccess> ConsoleImporter::read_access(const BackupReader& file) {
+  add_blocks(file);
   if (!std::exchange(copy_, nullptr)) return std::nullopt;
   SavedAccess access;
   {

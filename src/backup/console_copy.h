@@ -7,12 +7,17 @@
 #include <map>
 #include <set>
 
-#include "backup/backup_file.h"
+#include "backup/backup_set.h"
 #include "console/members.h"
 #include "history/city_state.h"
 #include "history/sqlite.h"
 
 namespace nimbara::backup {
+
+struct ConsoleExport {
+  bool has_copy = false;
+  std::string error;  // Why an existing database has no copy.
+};
 
 // A full file gets the whole database. Any other gets the members and the changed operations.
 class ConsoleExporter {
@@ -21,11 +26,12 @@ class ConsoleExporter {
                   storage::Path temporary_path);
   ~ConsoleExporter();
 
+  // These two treat an unreadable database as empty; export_database reports it.
   [[nodiscard]] std::int64_t read_last_operation_id() const;
   // Returns whether an operation up to `last_id` has no result.
   [[nodiscard]] bool has_pending_operation(std::int64_t last_id) const;
-  // Adds nothing if the database does not exist.
-  void export_database(BackupWriter& writer, bool is_full);
+  // Adds nothing if the database does not exist or can't be copied. Throws the errors of `writer`.
+  ConsoleExport export_database(BackupWriter& writer, bool is_full);
 
  private:
   // An exported row that is final, as is every row with a lower id.
@@ -37,14 +43,18 @@ class ConsoleExporter {
   };
 
   [[nodiscard]] static FinalOperation read_operation(history::Database& database, std::int64_t id);
-  // Returns 0 if the database does not exist.
+  // Returns 0 if the database does not exist or is unreadable.
   [[nodiscard]] std::int64_t query_integer(const std::string& statement) const;
+  // Writes temporary_path_: the changes after `base` if possible, or else the whole database.
+  // Returns no value if the database does not exist.
+  [[nodiscard]] std::optional<FinalOperation> copy_database(std::optional<FinalOperation> base);
   void copy_changes(std::int64_t final_id) const;
 
   storage::FileSystem& file_system_;
   storage::Path database_file_;
   storage::Path temporary_path_;
   std::optional<FinalOperation> final_operation_;
+  bool is_first_file_ = true;
 };
 
 struct BanOperation {
@@ -79,6 +89,8 @@ class ConsoleImporter {
   // Call these two for each file of a chain, in order.
   void add_block(const proto::BackupBlock& block);
   void merge_copy();
+  // Unless the database exists, imports the last copy that `chains` have before `full_file`.
+  void import_earlier_copy(const std::vector<BackupChain>& chains, const BackupReader& full_file);
 
   // Gives each operation whose action is not in `state` the result ROLLED_BACK, and frees its key.
   // A command that `state` has yet to execute becomes pending, since its outcome may now differ.
@@ -91,6 +103,8 @@ class ConsoleImporter {
   [[nodiscard]] bool has_operation(const BanOperation& operation) const;
 
  private:
+  // Adds no block if it throws storage::DamageError.
+  void add_blocks(const BackupReader& file);
   // Returns the database, with the blocks that were added attached as the schema `copy`.
   [[nodiscard]] history::Database attach_copy();
   // Returns the id of the restore that created the restored cluster, or 0. Call it after

@@ -87,6 +87,7 @@ std::string make_restored_state(const history::CityState::Shard& shard,
 }
 
 RestoreResult replay_chain(const std::vector<BackupReader>& chain,
+                           const std::vector<BackupChain>& chains,
                            std::optional<std::int64_t> time_us, history::CityState& state,
                            history::Indexer& indexer, ConsoleImporter console) {
   OrderImporter order(chain, indexer.get_writer());
@@ -97,6 +98,7 @@ RestoreResult replay_chain(const std::vector<BackupReader>& chain,
   replay.replay_files(chain);
   indexer.redirect_entries({});
   order.skip_original_sequences();
+  console.import_earlier_copy(chains, chain.front());
   console.roll_back_operations(state);
   console.skip_operation_ids();
 
@@ -121,8 +123,8 @@ RestoreResult write_cluster_data(storage::FileSystem& file_system,
   history::Indexer indexer(file_system, history_directory, unlimited_retention, state);
   indexer.set_state_time(manifest.end_time_us());
   const storage::Path console_directory = console::get_console_directory(directory.get_root());
-  RestoreResult result =
-      replay_chain(chain, time_us, state, indexer, ConsoleImporter(file_system, console_directory));
+  RestoreResult result = replay_chain(chain, chains, time_us, state, indexer,
+                                      ConsoleImporter(file_system, console_directory));
   if (std::filesystem::exists(console::get_database_file(console_directory))) {
     if (time_us) {
       result.later_member_changes =
