@@ -64,6 +64,8 @@ void run_process(Role role, const LogAccess& access, const std::filesystem::path
   if (!access.timing_file.empty()) {
     host_options.observer = &timing_recorder.emplace(access.timing_file, role);
   }
+  // A replica's files are consistent at every instant, so a hung disk need not block its exit.
+  if (role == Role::replica) host_options.background_stop_timeout = 10s;
   net::EventLoop loop(loop_options);
   loop.handle_termination_signals();
   net::Host& host = loop.add_host(host_options);

@@ -22,7 +22,7 @@ struct PeerIdentity {
 };
 
 // Each queue has one thread and runs its jobs in submission order.
-enum class WorkQueue : std::uint8_t { log_writes, checkpoints, script_loads };
+enum class WorkQueue : std::uint8_t { log_writes, checkpoints, script_loads, snapshots };
 
 using ParallelTask = std::function<void(std::size_t task_index, std::size_t worker_index)>;
 

@@ -33,6 +33,8 @@ struct HostOptions {
   // Dialling a key connects to its value instead, which puts a proxy or a tunnel into that link.
   std::map<std::string, std::string> dial_overrides;
   HostObserver* observer = nullptr;
+  // If a background job still runs this long after the host has stopped, the program exits with 1.
+  std::optional<Duration> background_stop_timeout;
 };
 
 struct LoopOptions {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/post.hpp>
+#include <future>
 
 namespace nimbara::net {
 namespace {
@@ -65,7 +66,17 @@ void SocketHost::stop() {
   }
   timer_.cancel();
   // The destructor waits for the running job and discards the others.
-  for (auto& work_queue : work_queues_) work_queue.reset();
+  const auto stop_queues = [this] {
+    for (auto& work_queue : work_queues_) work_queue.reset();
+  };
+  if (!options_.background_stop_timeout) return stop_queues();
+  const std::future<void> completion = std::async(std::launch::async, stop_queues);
+  if (completion.wait_for(*options_.background_stop_timeout) == std::future_status::ready) return;
+  // The job may use any object, so no destructor may run.
+  spdlog::error(
+      "exiting without a background job that has not finished within {} s; check the disks",
+      to_seconds(*options_.background_stop_timeout));
+  std::_Exit(EXIT_FAILURE);
 }
 
 void SocketHost::request_poll() {

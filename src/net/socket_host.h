@@ -124,7 +124,7 @@ class SocketHost final : public Host,
   Timer timer_;
   std::mt19937_64 random_generator_;
   std::optional<BusyReportThread> busy_report_thread_;             // From its first use.
-  std::array<std::unique_ptr<asio::thread_pool>, 3> work_queues_;  // By WorkQueue.
+  std::array<std::unique_ptr<asio::thread_pool>, 4> work_queues_;  // By WorkQueue.
 };
 
 }  // namespace nimbara::net

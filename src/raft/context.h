@@ -5,6 +5,7 @@
 
 #include "raft/codec.h"
 #include "raft/log.h"
+#include "raft/sync_lag.h"
 #include "raft/write_tracker.h"
 
 namespace nimbara::raft {
@@ -37,6 +38,7 @@ struct Context {
   bool is_recovery_forced = false;
   Log log;
   WriteTracker writes;
+  SyncLag sync_lag;
 
   // Time during which this process was running; a pause adds little. Never zero.
   Duration now = 1s;

@@ -9,6 +9,9 @@
 namespace nimbara::raft {
 namespace {
 
+// A voter with a greater SyncLag does not count for the quorum that a removal needs.
+constexpr Duration max_removal_sync_lag = 2s;
+
 void record_removed_id(Membership& membership, ReplicaId id) {
   std::vector<ReplicaId>& ids = membership.removed_ids;
   if (id == ReplicaId{} || std::ranges::count(ids, id) != 0) return;
@@ -80,6 +83,18 @@ bool Leader::has_present_quorum(const Membership& membership,
     }
     const Replicator& replicator = replicators_.at(member.address);
     return is_present(replicator) ? replicator.get_trust(member) : Trust::absent;
+  });
+}
+
+bool Leader::has_syncing_quorum(const Membership& membership) const {
+  return has_quorum(membership, [&](const Member& member) {
+    const auto replicator = replicators_.find(member.address);
+    const bool is_syncing = replicator == replicators_.end()
+                                ? context_.sync_lag.get_lag(context_.now) <= max_removal_sync_lag
+                                : replicator->second.is_connected() &&
+                                      replicator->second.get_sync_lag() <= max_removal_sync_lag;
+    // A new leader has measured no lag yet.
+    return is_syncing ? classify_acknowledgement(first_index_, member) : Trust::absent;
   });
 }
 
@@ -205,8 +220,7 @@ ChangeResult Leader::remove_member(const std::string& address) {
   Membership remaining = membership;
   std::erase(remaining, removed);
   removed.transition = Transition::leaving;
-  if (!has_present_quorum(membership, &Replicator::is_connected) ||
-      !has_present_quorum(remaining, &Replicator::is_connected)) {
+  if (!has_syncing_quorum(membership) || !has_syncing_quorum(remaining)) {
     return ChangeResult::quorum_unavailable;
   }
   spdlog::info("raft {}: removing {}", context_.options.address, address);

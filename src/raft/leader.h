@@ -38,6 +38,8 @@ class Leader {
 
   [[nodiscard]] bool has_present_quorum(
       const Membership& membership, const std::function<bool(const Replicator&)>& is_present) const;
+  // Returns whether the voters that respond and keep syncing this term's entries are a quorum.
+  [[nodiscard]] bool has_syncing_quorum(const Membership& membership) const;
   // Returns how far `member` is trusted to have synced `index`.
   [[nodiscard]] Trust classify_acknowledgement(LogIndex index, const Member& member) const;
   [[nodiscard]] bool is_replicated(LogIndex index,

@@ -333,6 +333,8 @@ Effects Node::take_effects(Instant now) {
   context.poll_time = context.now + context.options.heartbeat_interval;
   roles_->trim_log();
   roles_->poll_roles();
+  context.sync_lag.record_progress(context.now, context.writes.get_synced_index(),
+                                   context.log.get_last_index());
 
   Effects effects;
   effects.messages = std::exchange(context.messages, {});
@@ -359,7 +361,8 @@ Status Node::get_status() const {
           .is_verified = context.is_verified,
           .last_index = context.log.get_last_index(),
           .synced_index = context.writes.get_synced_index(),
-          .commit_index = context.log.get_commit_index()};
+          .commit_index = context.log.get_commit_index(),
+          .sync_lag = context.sync_lag.get_lag(context.now)};
 }
 
 const std::string& Node::get_leader_address() const {
@@ -384,10 +387,12 @@ std::vector<MemberStatus> Node::describe_members() const {
       status.member.id = context.options.id;
       status.is_verified = context.is_verified;
       status.match_index = context.writes.get_synced_index();
+      status.sync_lag = context.sync_lag.get_lag(context.now);
     } else if (replicator) {
       if (replicator->is_responsive()) status.member.id = replicator->get_id();
       status.is_verified = replicator->is_responsive() && replicator->is_verified();
       status.match_index = replicator->get_match_index();
+      status.sync_lag = replicator->get_sync_lag();
     }
     const Member* committed = find_member(get_committed_membership(), member.address);
     status.member.is_voter = committed && committed->is_voter &&

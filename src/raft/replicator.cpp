@@ -185,6 +185,7 @@ bool Replicator::can_send_data() const {
 
 void Replicator::send_messages() {
   const Log& log = context_.log;
+  sync_lag_.record_progress(context_.now, match_index_, log.get_last_index());
   if ((mode_ == Mode::streaming && sent_index_ < log.get_base_index()) ||
       (mode_ == Mode::sending_snapshot && snapshot_.metadata.index < log.get_base_index())) {
     enter_mode(Mode::probing);

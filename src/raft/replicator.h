@@ -3,6 +3,7 @@
 
 #include "raft/context.h"
 #include "raft/quorum.h"
+#include "raft/sync_lag.h"
 
 namespace nimbara::raft {
 
@@ -34,6 +35,7 @@ class Replicator {
   [[nodiscard]] std::uint64_t get_incarnation() const { return claim_.incarnation; }
   [[nodiscard]] Trust get_trust(const Member& member) const;
   [[nodiscard]] LogIndex get_match_index() const { return match_index_; }
+  [[nodiscard]] Duration get_sync_lag() const { return sync_lag_.get_lag(context_.now); }
   // The match index at the latest request_confirmation, or 0 after a restart of the follower.
   [[nodiscard]] LogIndex get_confirmation_index() const { return confirmation_index_; }
   [[nodiscard]] bool has_confirmed() const { return !confirmation_sequence_; }
@@ -74,6 +76,7 @@ class Replicator {
   std::uint64_t mode_sequence_ = 0;  // Later messages were sent in the current mode.
   LogIndex sent_index_{};
   LogIndex match_index_{};
+  SyncLag sync_lag_;
   LogIndex confirmation_index_{};
   std::optional<std::uint64_t> confirmation_sequence_;  // Until a later message is answered.
   LogIndex pinned_index_{};

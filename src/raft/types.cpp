@@ -67,7 +67,7 @@ std::string_view describe_change_result(ChangeResult result) {
     case ChangeResult::target_is_leader:
       return "the leader can't be removed: transfer leadership first";
     case ChangeResult::quorum_unavailable:
-      return "the remaining voters that respond would not form a quorum";
+      return "the remaining voters that respond and sync would not form a quorum";
   }
   return "unknown result";
 }

@@ -142,6 +142,7 @@ struct MemberStatus {
   // Known for this replica, and on the leader for every member that responds.
   bool is_verified = false;
   LogIndex match_index{};
+  Duration sync_lag{};  // As SyncLag::get_lag.
 };
 
 struct Status {
@@ -154,6 +155,7 @@ struct Status {
   LogIndex last_index{};
   LogIndex synced_index{};
   LogIndex commit_index{};
+  Duration sync_lag{};  // As SyncLag::get_lag.
 };
 
 // The choice of a leadership transfer's target.
@@ -169,7 +171,7 @@ enum class ChangeResult : std::uint8_t {
   invalid_address,
   too_many_members,
   target_is_leader,    // Call transfer_leadership, then repeat the request on the new leader.
-  quorum_unavailable,  // The remaining voters that respond would not form a quorum.
+  quorum_unavailable,  // The remaining voters that respond and sync would not form a quorum.
 };
 
 [[nodiscard]] std::string_view describe_change_result(ChangeResult result);

@@ -109,6 +109,30 @@ TEST(RaftMembershipTest, RefusesChangesWithTheirCause) {
             ChangeResult::change_in_progress);
 }
 
+TEST(RaftMembershipTest, RefusesARemovalThatNeedsAStalledDisk) {
+  for (const int stalled_index : {0, 2}) {
+    Scenario scenario;
+    scenario.get_replica(stalled_index).sync_latency = 1h;
+    scenario.commit_command("first");
+    scenario.run_for(3s);
+    EXPECT_GT(scenario.get_status(stalled_index).sync_lag, 2s);
+    EXPECT_EQ(scenario.get_status(1).sync_lag, 0s);
+    EXPECT_EQ(scenario.change_membership(0, &Node::remove_member, "1"),
+              ChangeResult::quorum_unavailable);
+  }
+}
+
+TEST(RaftMembershipTest, NewLeaderRemovesOnlyTheVoterWithAStalledDisk) {
+  Scenario scenario;
+  scenario.get_replica(2).sync_latency = 1h;
+  scenario.commit_command("first");
+  scenario.call_node(0, [](Node& node) { ASSERT_TRUE(node.transfer_leadership()); });
+  scenario.run_for(200ms);
+  EXPECT_EQ(scenario.change_membership(1, &Node::remove_member, "0"),
+            ChangeResult::quorum_unavailable);
+  EXPECT_EQ(scenario.change_membership(1, &Node::remove_member, "2"), ChangeResult::accepted);
+}
+
 TEST(RaftMembershipTest, RefusesMoreThanMaxMemberCount) {
   Scenario scenario({.voter_count = max_member_count, .spare_count = 1});
   EXPECT_EQ(scenario.change_membership(0, &Node::add_member, std::to_string(max_member_count)),

@@ -127,7 +127,7 @@ void LogStreamServer::start_state_capture(ConnectionId connection) {
   reader->is_busy = true;
   reader->state_index = authority_.get_metadata().index;
   environment_.run_in_background(
-      WorkQueue::checkpoints,
+      WorkQueue::snapshots,
       [reader, state = std::make_shared<AuthoritySnapshot>(authority_.take_snapshot())] {
         reader->state = serialize_state(std::move(*state));
       },

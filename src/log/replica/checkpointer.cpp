@@ -86,7 +86,7 @@ void Checkpointer::start_snapshot() {
   const auto captured = capture_state({});
   const auto bytes = std::make_shared<std::string>();
   environment_.run_in_background(
-      WorkQueue::checkpoints,
+      WorkQueue::snapshots,
       [captured, bytes] { *bytes = serialize_state(std::move(captured->state)); },
       [this, captured, bytes] {
         node_.provide_snapshot({captured->metadata, bytes});

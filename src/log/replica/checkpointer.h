@@ -12,8 +12,8 @@ namespace nimbara {
 // Takes `state` by value, so that the background thread pays for its destruction.
 [[nodiscard]] std::string serialize_state(AuthoritySnapshot state);
 
-// Writes checkpoints, trims the log, prepares spare segments and serializes snapshots, all on
-// WorkQueue::checkpoints.
+// Writes checkpoints, trims the log and prepares spare segments on WorkQueue::checkpoints.
+// Serializes snapshots on WorkQueue::snapshots, which never waits for a disk.
 class Checkpointer {
  public:
   struct Schedule {

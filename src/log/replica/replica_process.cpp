@@ -16,6 +16,9 @@
 namespace nimbara {
 namespace {
 
+// A replica with a greater raft::SyncLag is reported as not caught up.
+constexpr Duration max_reported_sync_lag = 10s;
+
 constexpr Duration shutdown_timeout = 1s;
 
 raft::Options make_raft_options(Environment& environment, const ReplicaOptions& options,
@@ -107,7 +110,7 @@ class ReplicaProcess::Implementation final : public RecordLog {
       replica.set_id(to_number(member.member.id));
       replica.set_address(member.member.address);
       replica.set_is_voter(member.member.is_voter);
-      replica.set_is_verified(member.is_verified);
+      replica.set_is_verified(member.is_verified && member.sync_lag <= max_reported_sync_lag);
       replica.set_is_leader(member.is_leader);
       replica.set_match_index(to_number(member.match_index));
     }
@@ -312,6 +315,9 @@ HealthReport ReplicaProcess::report_health() const {
   HealthReport report = implementation_->service_.report_health();
   if (!get_raft_status().is_verified) {
     report.unready_reason = "the replica has not caught up since its start";
+  } else if (const Duration lag = get_raft_status().sync_lag; lag > max_reported_sync_lag) {
+    report.unready_reason =
+        fmt::format("a log entry has been unsynced for {:.0f} s", to_seconds(lag));
   } else if (implementation_->node_.get_leader_address().empty()) {
     report.unready_reason = "the shard has no leader";
   }
