@@ -69,7 +69,7 @@ Architecture: $architecture
 Maintainer: Nimbara maintainers
 Section: games
 Priority: optional
-Depends: libc6 (>= $(getconf GNU_LIBC_VERSION | cut -d ' ' -f 2)), ca-certificates, systemd | systemd-sysusers
+Depends: libc6 (>= $(getconf GNU_LIBC_VERSION | cut -d ' ' -f 2)), ca-certificates, procps, systemd | systemd-sysusers
 Recommends: curl, jq
 Description: crash-safe backbone of a roleplay city
  Log replicas, simulation nodes, gateways and the operator's console in one binary.

@@ -19,13 +19,21 @@ namespace {
 // which would hide a mistyped address.
 ShardId find_member_shard(const RemoveReplicaArguments& arguments, const ShardAddresses& shards,
                           CityStatusClient& city) {
-  const CityStatus statuses = city.fetch_statuses({}, from_seconds(arguments.timeout_s));
+  const Duration timeout = from_seconds(arguments.timeout_s);
+  // After it, a shard without a leader no longer delays the removal of another shard's member.
+  const Duration first_timeout = std::min<Duration>(1s, timeout / 2);
+  CityStatus statuses;
   std::vector<std::string> members;
-  for (std::size_t shard = 0; shard < shards.size(); ++shard) {
-    if (!statuses[shard]) continue;
-    for (const auto& replica : statuses[shard]->replicas()) {
-      if (replica.address() == arguments.address) return ShardId{static_cast<std::uint32_t>(shard)};
-      members.push_back(replica.address());
+  for (const Duration attempt_timeout : {first_timeout, timeout - first_timeout}) {
+    statuses = city.fetch_statuses({}, attempt_timeout);
+    members.clear();
+    for (std::size_t shard = 0; shard < shards.size(); ++shard) {
+      if (!statuses[shard]) continue;
+      for (const auto& replica : statuses[shard]->replicas()) {
+        if (replica.address() == arguments.address)
+          return ShardId{static_cast<std::uint32_t>(shard)};
+        members.push_back(replica.address());
+      }
     }
   }
   for (std::size_t shard = 0; shard < shards.size(); ++shard) {

@@ -42,7 +42,7 @@ int main(int argument_count, char** arguments) {
     nimbara::configure_logging();
     return nimbara::cli::run_command_line(argument_count, arguments);
   } catch (const std::exception& error) {
-    std::fprintf(stderr, "nimbara: %s\n", error.what());
+    nimbara::log_fatal_error(error.what());
     return nimbara::cli::failure_exit_code;
   }
 }

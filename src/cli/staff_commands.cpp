@@ -6,6 +6,7 @@
 
 #include <boost/algorithm/string.hpp>
 #include <iostream>
+#include <regex>
 
 #include "cli/options.h"
 #include "cli/text_table.h"
@@ -81,7 +82,11 @@ void print_token(const fs::path& directory, const std::string& token) {
   const auto access = console::load_local_access(directory);
   const auto member = console::MemberTable(directory).find_member(token);
   if (access && member && member->role != console::StaffRole::integration) {
-    std::cerr << fmt::format("Login link: {}#token={}\n", access->url, token);
+    // No browser can open a wildcard address, and the console does not know its public name.
+    const std::regex wildcard_host(R"(//(0\.0\.0\.0|\[::\]):)");
+    std::cerr << fmt::format("Login link: {}#token={}\n",
+                             std::regex_replace(access->url, wildcard_host, "//CONSOLE_HOST:"),
+                             token);
   }
 }
 

@@ -155,7 +155,8 @@ HttpResponse drain_node(Backend& backend, const ApiRequest& request) {
   const std::int64_t id = backend.operations.insert_operation(request.make_operation());
   const auto reply = backend.administrator.drain_node(request.arguments["node"]);
   if (!reply) {
-    backend.operations.finish_operation(id, unknown_result, R"("a log leader did not answer")");
+    backend.operations.finish_operation(id, unknown_result,
+                                        R"("a log leader or the node did not answer")");
   } else if (!reply->refusal().empty()) {
     backend.operations.finish_operation(id, get_result_name(proto::RESULT_REFUSED),
                                         history::format_json(reply->refusal()));

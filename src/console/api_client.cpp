@@ -53,10 +53,15 @@ CurlPointer<curl_slist> make_headers(const ApiAccess& access, const ApiCall& cal
 
 void save_local_access(const fs::path& directory, const ApiAccess& access) {
   const fs::path staged_file = directory / "local.json.new";
-  const fs::path& certificate = access.pinned_certificate_file;
-  const json contents{{"url", access.url},
-                      {"token", access.token},
-                      {"certificate", certificate.empty() ? "" : fs::absolute(certificate)}};
+  // The console serves this certificate until it restarts, also after a renewal of the file.
+  fs::path certificate;
+  if (!access.pinned_certificate_file.empty()) {
+    certificate = fs::absolute(directory / "local_certificate.pem");
+    const std::string chain = net::read_file(access.pinned_certificate_file);
+    fs::remove(certificate);
+    net::write_new_file(certificate, chain, 0600);
+  }
+  const json contents{{"url", access.url}, {"token", access.token}, {"certificate", certificate}};
   fs::remove(staged_file);
   net::write_new_file(staged_file, contents.dump(), 0600);
   fs::rename(staged_file, get_local_access_file(directory));

@@ -54,9 +54,13 @@ HttpResponse LogAdministrator::fetch_map_snapshot() {
 std::optional<proto::DrainNode> LogAdministrator::drain_node(const std::string& node_name) const {
   bool has_every_answer = true;
   for (std::uint32_t shard = 0; const auto& addresses : city_->list_replica_addresses()) {
-    auto reply = StatusClient(addresses, credentials_, ShardId{shard++})
-                     .drain_node(node_name, request_timeout);
-    if (reply && !reply->node_name().empty()) return reply;
+    StatusClient client(addresses, credentials_, ShardId{shard++});
+    auto reply = client.drain_node(node_name, request_timeout);
+    if (reply && !reply->node_name().empty()) {
+      const bool is_final =
+          !reply->refusal().empty() || client.wait_for_drain_start(node_name, request_timeout);
+      return is_final ? reply : std::nullopt;
+    }
     has_every_answer = has_every_answer && reply.has_value();
   }
   return has_every_answer ? std::optional(proto::DrainNode()) : std::nullopt;

@@ -75,6 +75,11 @@ void CityFollower::handle_disconnect(ConnectionId connection) {
 }
 
 Instant CityFollower::poll() {
+  if (const StreamClient& stream = links_.front().stream;
+      stream.get_log_id() == 0 && stream.has_only_other_shards()) {
+    throw std::runtime_error(
+        "the replica addresses are those of another shard; expected shard 0's");
+  }
   check_leader_starts();
   Instant deadline = consume_elements() ? environment_.get_time() : Instant::max();
   const proto::WorldDefinition* definition = state_.find_definition();
@@ -140,11 +145,9 @@ void CityFollower::add_link(const std::vector<std::string>& replica_addresses) {
   const CityState::Shard& shard = state_.get_shard(shard_id);
   std::optional<LogIndex> last_index = shard.get_index();
   if (last_index == LogIndex{} && start_ == StreamStart::current_state) last_index.reset();
-  // A new reader reads the configured addresses' log, so that it can report a shard other than 0.
-  const bool is_new_reader = links_.empty() && shard.log_id == 0;
-  links_.push_back({StreamClient(environment_, replica_addresses, last_index, shard.log_id,
-                                 is_new_reader ? std::nullopt : std::optional(shard_id)),
-                    LogLink(environment_, replica_addresses, shard_id)});
+  links_.push_back(
+      {StreamClient(environment_, replica_addresses, last_index, shard.log_id, shard_id),
+       LogLink(environment_, replica_addresses, shard_id)});
 }
 
 void CityFollower::handle_proposal_reply(ShardLink& link, const proto::ProposalReply& reply) {

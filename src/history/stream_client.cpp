@@ -16,7 +16,7 @@ constexpr Duration request_interval = 100ms;  // While the reader is caught up.
 constexpr Duration redial_delay = 100ms;
 constexpr Duration refused_redial_delay = 2s;
 constexpr Duration connect_timeout = 5s;
-// A disk read or a state capture may queue behind a checkpoint.
+// A disk read may queue behind a checkpoint, and a state capture behind other captures.
 constexpr Duration entries_timeout = 15s;
 constexpr Duration state_timeout = 120s;
 // A replica that is cut off from the leader still answers, with no new entries.
@@ -138,6 +138,7 @@ std::optional<LeaderStarts> StreamClient::take_leader_starts() {
 
 void StreamClient::handle_leader_status(const proto::LeaderStatus& status) {
   if (!shard_filter_.accept_status(addresses_[address_index_], status)) {
+    other_shard_addresses_.insert(addresses_[address_index_]);
     return switch_replica(redial_delay);
   }
   if (status.replica_addresses().empty()) return switch_replica(redial_delay);  // It is joining.

@@ -67,6 +67,10 @@ class StreamClient {
   [[nodiscard]] std::optional<LeaderStarts> take_leader_starts();
   [[nodiscard]] std::uint64_t get_log_id() const { return log_id_; }
   [[nodiscard]] const std::vector<std::string>& get_addresses() const { return addresses_; }
+  // Returns whether every address has answered as a replica of another than the expected shard.
+  [[nodiscard]] bool has_only_other_shards() const {
+    return other_shard_addresses_.size() == addresses_.size();
+  }
   [[nodiscard]] LogIndex get_replica_index() const { return replica_index_; }
   [[nodiscard]] LogIndex get_initial_replica_index() const { return initial_replica_index_; }
 
@@ -85,6 +89,7 @@ class StreamClient {
   ShardFilter shard_filter_;
   std::vector<std::string> addresses_;
   std::vector<std::string> member_addresses_;  // As the latest replica has reported them.
+  std::set<std::string> other_shard_addresses_;
   std::size_t address_index_ = 0;
   ConnectionId connection_{};
   bool is_awaiting_reply_ = false;

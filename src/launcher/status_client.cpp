@@ -132,6 +132,22 @@ std::optional<proto::DrainNode> StatusClient::drain_node(const std::string& node
   return answer->drain_node();
 }
 
+bool StatusClient::wait_for_drain_start(const std::string& node_name, Duration timeout) {
+  constexpr Duration poll_interval = 20ms;
+  const auto is_undrained = [&](const proto::Status::Node& node) {
+    return node.node_name() == node_name && !node.is_draining();
+  };
+  const Instant deadline = Instant::clock::now() + timeout;
+  for (; Instant::clock::now() < deadline; std::this_thread::sleep_for(poll_interval)) {
+    const auto status = fetch_status({}, deadline - Instant::clock::now());
+    if (status && std::ranges::none_of(status->nodes(), is_undrained) &&
+        std::ranges::count(status->failed_node_names(), node_name) == 0) {
+      return true;
+    }
+  }
+  return false;
+}
+
 std::optional<proto::Status> fetch_status(const std::vector<std::string>& replica_addresses,
                                           const net::Credentials& credentials,
                                           const proto::StatusRequest& request, Duration timeout) {

@@ -30,6 +30,9 @@ class StatusClient {
   [[nodiscard]] std::optional<proto::ProposalReply> propose(proto::Record record, Duration timeout);
   [[nodiscard]] std::optional<proto::DrainNode> drain_node(const std::string& node_name,
                                                            Duration timeout);
+  // Call it after an accepted drain_node, which only forwards the request. Returns whether the node
+  // has reported its drain, or completed it, within `timeout`.
+  [[nodiscard]] bool wait_for_drain_start(const std::string& node_name, Duration timeout);
   // For any request that has exactly one reply.
   [[nodiscard]] std::optional<proto::FromReplica> send_request(proto::ToReplica request,
                                                                Duration timeout);

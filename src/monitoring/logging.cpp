@@ -25,12 +25,14 @@ class QuotedMessage final : public spdlog::custom_flag_formatter {
   }
 };
 
+std::string get_log_format() { return spdlog::details::os::getenv("NIMBARA_LOG_FORMAT"); }
+
 }  // namespace
 
 void configure_logging() {
   spdlog::default_logger()->sinks() = {std::make_shared<spdlog::sinks::stderr_color_sink_mt>()};
   spdlog::cfg::load_env_levels();
-  const std::string format = spdlog::details::os::getenv("NIMBARA_LOG_FORMAT");
+  const std::string format = get_log_format();
   if (format.empty() || format == "text") return;
   if (format != "json") {
     throw std::runtime_error(
@@ -40,6 +42,15 @@ void configure_logging() {
   formatter->add_flag<QuotedMessage>('*').set_pattern(
       R"({"time":"%Y-%m-%dT%H:%M:%S.%fZ","level":"%l","pid":%P,"message":%*})");
   spdlog::set_formatter(std::move(formatter));
+}
+
+void log_fatal_error(const char* message) {
+  if (get_log_format() == "json") {
+    spdlog::set_level(spdlog::level::critical);
+    spdlog::critical("{}", message);
+  } else {
+    std::fprintf(stderr, "nimbara: %s\n", message);
+  }
 }
 
 }  // namespace nimbara

@@ -7,4 +7,7 @@ namespace nimbara {
 // NIMBARA_LOG_FORMAT: "text", the default, or "json". Throws std::runtime_error for another format.
 void configure_logging();
 
+// Writes the cause of the program's exit to stderr in the configured format, at any SPDLOG_LEVEL.
+void log_fatal_error(const char* message);
+
 }  // namespace nimbara
