@@ -118,7 +118,7 @@ class Client::Session final : private sdk::GatewayPair::Listener {
   }
 
   void request_logout() {
-    if (!logout_deadline_ || is_logout_sent_ || !actions_.empty()) return;
+    if (!logout_deadline_ || is_logout_sent_ || actions_.size() > max_action_window) return;
     proto::ToGateway message;
     message.mutable_logout();
     gateways_.send_message(std::move(message));

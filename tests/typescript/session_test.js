@@ -96,14 +96,11 @@ test("a heartbeat before the welcome is acknowledged at once", (context) => {
   assert.equal(requests.at(-1).case, "ping");
 });
 
-test("the logout follows the last result", (context) => {
+test("a pending action does not delay the logout request", (context) => {
   const { client, requests, deliverMessage } = startInspection(context);
   const hasLogout = () => requests.some((request) => request.case === "logout");
   client.actions.respawn();
   client.logout();
-  assert.equal(hasLogout(), false);
-
-  deliverMessage("frame", { results: [{ sequence: 1n }] });
   assert.equal(hasLogout(), true);
 });
 

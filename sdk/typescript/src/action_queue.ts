@@ -66,8 +66,8 @@ export class ActionQueue {
     this.#firstSequence = backlog?.firstSequence ?? 0;
   }
 
-  get isEmpty(): boolean {
-    return this.#actions.length === 0;
+  get hasSentAll(): boolean {
+    return this.#actions.length <= WINDOW_SIZE;
   }
 
   /** Throws if the backlog does not continue the character's sequence. */

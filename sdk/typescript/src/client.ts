@@ -297,7 +297,7 @@ export class Client extends Emitter<ClientEvents> {
   }
 
   #requestLogout(): void {
-    if (this.#logoutState !== "due" || !this.#queue.isEmpty) return;
+    if (this.#logoutState !== "due" || !this.#queue.hasSentAll) return;
     this.#logoutState = "sent";
     this.#sendRequest({ case: "logout", value: {} });
   }

@@ -3,6 +3,13 @@
 #include "protocol/districts.h"
 
 namespace nimbara::gateway {
+namespace {
+
+// A client whose downlink is stalled has switched gateways by then, if it can. It gives up after 5
+// s.
+constexpr Duration logout_result_timeout = 4s;
+
+}  // namespace
 
 PlayerSession::PlayerSession(GatewayContext& context, PlayerChannel& channel, TokenClaims claims,
                              std::optional<proto::SessionProof> proof,
@@ -33,8 +40,11 @@ void PlayerSession::set_character(ObjectId character) {
 void PlayerSession::handle_request(const proto::ToGateway& request, Instant now) {
   if (request.has_move()) inputs_.get_queue().add_move(request.move());
   if (request.has_inspect()) frames_.get_private_view().start_inspection(request.inspect());
-  if (request.has_logout()) login_.start_logout();
-  if (request.has_action()) {
+  if (request.has_logout() && !login_.is_logging_out()) {
+    login_.start_logout();
+    result_deadline_ = now + logout_result_timeout;
+  }
+  if (request.has_action() && !login_.is_logging_out()) {
     if (const auto error = inputs_.get_queue().add_action(request.action())) {
       channel_.close_connection(CloseMessage::REASON_PROTOCOL_ERROR, *error);
       return;
@@ -125,7 +135,7 @@ void PlayerSession::forward_inputs(Instant now) {
   inputs_.forward_inputs(*character, proof->login_epoch(), now);
   // After the logout no gateway sends results, so the client must have read them all.
   if (login_.is_logging_out() && !inputs_.get_queue().has_actions() &&
-      !channel_.has_unread_results() &&
+      (!channel_.has_unread_results() || now >= result_deadline_) &&
       !frames_.get_private_view().has_unsent_results(*character) && inputs_.try_send_request(now)) {
     inputs_.make_input_writer(proof->login_epoch()).add_input().mutable_logout();
   }

@@ -73,6 +73,7 @@ class PlayerSession {
   SessionLogin login_;
   InputForwarder inputs_;
   FramePublisher frames_;
+  Instant result_deadline_;  // Until then, a logout waits for the client to read its results.
   AdviceMode advice_mode_;
   AdviceState advice_;
 };
