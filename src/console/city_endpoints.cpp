@@ -56,9 +56,8 @@ HttpResponse list_players(Backend& backend, const ApiRequest& /*request*/) {
 HttpResponse search_objects(Backend& backend, const ApiRequest& request) {
   const std::string text = request.arguments["text"];
   const std::size_t limit = request.arguments["limit"];
-  std::vector<ObjectId> ids;
   const history::HistoryReader& reader = backend.history.get_reader();
-  if (const auto id = reader.resolve_object(text)) ids.push_back(*id);
+  std::vector<ObjectId> ids = reader.list_named_objects(text);
   std::ranges::copy(reader.search_keys(text), std::back_inserter(ids));
   const history::TextMatcher matcher(text);
   for (const Object& character : backend.city.list_online_players()) {

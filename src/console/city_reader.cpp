@@ -115,13 +115,9 @@ ObjectId CityReader::resolve_account(const std::string& account) const {
 
 // The database has a new key only after its next commit.
 ObjectId CityReader::resolve_object(const std::string& text) const {
-  const auto find_id = [&]() -> std::optional<ObjectId> {
-    if (!text.starts_with("id:")) {
-      for (const std::string& key : {make_account_key(text), text}) {
-        if (const ObjectId id = find_key_owner(key); id != ObjectId{}) return id;
-      }
-    }
-    return service_->get_reader().resolve_object(text);
+  const auto find_id = [&] {
+    return service_->get_reader().resolve_object(
+        text, [&](const std::string& key) { return find_key_owner(key); });
   };
   if (const auto id = find_id()) return *id;
   require_current_shard({});

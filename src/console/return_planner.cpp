@@ -90,12 +90,39 @@ std::vector<ReturnSource> locate_cash(const Backend& backend, const Entry& trans
 std::vector<ReturnSource> locate_items(const Backend& backend, history::UnitTracer& tracer,
                                        const Entry& transfer, ObjectId owner) {
   std::vector<ReturnSource> sources;
+  std::int64_t located_count = 0;
   for (const auto& [stack, count] : tracer.locate_units(transfer, owner)) {
     const auto item = backend.history.find_object(stack);
     if (!item) continue;
     ReturnSource source = make_item_source(*item);
+    if (ObjectId{source.root.id()} == owner) continue;
     source.count = std::min(source.count, count);
-    if (ObjectId{source.root.id()} != owner) sources.push_back(std::move(source));
+    located_count += source.count;
+    sources.push_back(std::move(source));
+  }
+  // The receiver's equal units precede the traced units of other holders.
+  const auto stack = backend.history.find_object(history::get_receiving_stack(transfer));
+  const auto is_receiver = [&](const ReturnSource& source) {
+    return ObjectId{source.root.id()} == transfer.destination_root.id;
+  };
+  if (stack && !stack->holders.empty() && is_receiver(make_item_source(*stack))) {
+    std::erase_if(sources, [&](const ReturnSource& source) {
+      return source.item->id() == stack->object.id();
+    });
+    sources.push_back(make_item_source(*stack));
+  }
+  std::ranges::stable_partition(sources, is_receiver);
+  // The tracer exchanges substitutes for the units of the lowest stack ids, so those come last.
+  std::reverse(std::ranges::find_if_not(sources, is_receiver), sources.end());
+  for (ReturnSource& source : sources) {
+    source.count = std::min(source.count, located_count);
+    located_count -= source.count;
+    if (source.count < count_units(*source.item)) continue;  // A split leaves the contents.
+    std::set<ObjectId> contents;
+    for (const proto::Object& content : source.contents) contents.insert(ObjectId{content.id()});
+    source.has_later_contents =
+        (!contents.empty() || source.item->data().balance() > 0) &&
+        tracer.has_later_contents(transfer, ObjectId{source.item->id()}, contents);
   }
   return sources;
 }
@@ -127,6 +154,10 @@ ReturnSource select_traced_source(const Backend& backend, const TransferTrace& t
   if (trace.returned_count >= trace.lost_count) {
     refuse_return("the goods of entry {} have been returned already", sequence);
   }
+  if (trace.returned_count + trace.repaid_count >= trace.lost_count) {
+    refuse_return("the receiver of entry {} has since passed {} of {} back to this account",
+                  sequence, trace.repaid_count, trace.lost_count);
+  }
   if (trace.sources.empty()) {
     refuse_return(
         "no other holder has the goods of entry {}: they are used up, in a message, or were "
@@ -134,6 +165,12 @@ ReturnSource select_traced_source(const Backend& backend, const TransferTrace& t
         sequence);
   }
   ReturnSource source = select_source(backend, trace.sources, arguments);
+  if (source.has_later_contents) {
+    refuse_return(
+        "{} holds goods that were added after entry {}; return it by `item` without "
+        "`transfer`, and then return those goods to their holder",
+        describe_source(source), sequence);
+  }
   const char* parameter = source.item ? "quantity" : "amount";
   const std::int64_t count = arguments.value(parameter, source.count);
   if (count > source.count || arguments.contains(source.item ? "amount" : "quantity")) {
@@ -192,6 +229,8 @@ TransferTrace trace_transfer(const Backend& backend, std::uint64_t sequence, Obj
                       tracer.count_returned_goods(*transfer, owner)};
   std::int64_t remaining_count = trace.lost_count - trace.returned_count;
   if (remaining_count <= 0) return trace;
+  trace.repaid_count = std::min(remaining_count, tracer.count_repaid_goods(*transfer, owner));
+  remaining_count -= trace.repaid_count;
   for (ReturnSource& source : is_cash ? locate_cash(backend, *transfer)
                                       : locate_items(backend, tracer, *transfer, owner)) {
     source.count = std::min(source.count, remaining_count);
@@ -223,12 +262,13 @@ void plan_return(Backend& backend, const json& arguments, Operation& operation) 
   // In this order, a return that ends meanwhile is in the list or in the trace.
   const std::vector<Operation> pending = backend.operations.list_pending();
   const TransferTrace trace = trace_transfer(backend, arguments["transfer"], recipient);
-  std::string detail = set_source(select_traced_source(backend, trace, arguments));
   restore.set_transfer_id(history::get_entry_id(trace.transfer));
   restore.set_transfer_sequence(trace.transfer.sequence);
+  check_pending_returns(pending, restore);  // Goods in a pending return's message have no source.
+  std::string detail = set_source(select_traced_source(backend, trace, arguments));
   check_pending_returns(pending, restore);
-  const std::int64_t remaining_count =
-      trace.lost_count - trace.returned_count - restore.quantity() - restore.amount();
+  const std::int64_t remaining_count = trace.lost_count - trace.returned_count -
+                                       trace.repaid_count - restore.quantity() - restore.amount();
   if (remaining_count > 0) {
     detail += fmt::format("; {} of {} not returned", remaining_count, trace.lost_count);
   }
@@ -246,6 +286,7 @@ void to_json(json& json, const TransferTrace& trace) {
   json = {{"transfer", trace.transfer},
           {"lost_count", trace.lost_count},
           {"returned_count", trace.returned_count},
+          {"repaid_count", trace.repaid_count},
           {"sources", trace.sources}};
 }
 

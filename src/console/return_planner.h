@@ -12,6 +12,7 @@ struct ReturnSource {
   std::optional<proto::Object> item;    // Absent for cash.
   std::vector<proto::Object> contents;  // Of the item, which moves with its contents.
   std::int64_t count = 0;               // Units or cash.
+  bool has_later_contents = false;      // The item holds goods that the transfer did not move.
 };
 
 // The counts are units or cash.
@@ -19,7 +20,8 @@ struct TransferTrace {
   history::Entry transfer;
   std::int64_t lost_count = 0;
   std::int64_t returned_count = 0;
-  std::vector<ReturnSource> sources;  // Together at most lost_count - returned_count.
+  std::int64_t repaid_count = 0;      // Passed back by the receiver.
+  std::vector<ReturnSource> sources;  // Together at most the rest of lost_count.
 };
 
 // Finds the goods that `owner` has lost in the history entry `sequence`.

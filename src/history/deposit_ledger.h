@@ -2,6 +2,8 @@
 // relates a theft to its victim.
 #pragma once
 
+#include <map>
+
 #include "history/entry.h"
 #include "history/sqlite.h"
 
@@ -16,10 +18,12 @@ class DepositLedger {
   [[nodiscard]] std::vector<Deposit> apply_entry(const Entry& entry);
 
  private:
-  // Takes the units of `taker` first, and then the oldest deposits.
-  [[nodiscard]] std::vector<Deposit> withdraw_units(ObjectId stack, std::int64_t quantity,
-                                                    ObjectId taker);
+  // Takes the traced units for a staff return; otherwise the taker's, and then the oldest deposits.
+  [[nodiscard]] std::vector<Deposit> withdraw_units(const Entry& entry, std::int64_t quantity);
+  // Returns the quantity of each depositor, if `entry` is a staff return that can be traced.
+  [[nodiscard]] std::optional<std::map<ObjectId, std::int64_t>> trace_return(const Entry& entry);
 
+  Database* database_;
   Statement select_;
   Statement add_;
   Statement delete_empty_;

@@ -76,18 +76,40 @@ HistoryReader::HistoryReader(std::filesystem::path database_file)
   std::ignore = open_for_reading(database_file_);
 }
 
-std::optional<ObjectId> HistoryReader::resolve_object(const std::string& text) const {
+std::optional<ObjectId> HistoryReader::resolve_object(const std::string& text,
+                                                      const KeyOwnerFinder& find_key_owner) const {
+  const std::vector<ObjectId> ids = list_named_objects(text, find_key_owner);
+  if (ids.size() > 1) {
+    throw std::invalid_argument(fmt::format(
+        "\"{}\" is ambiguous: use id:{} for the account or key of that name, or id:{} for the "
+        "other object",
+        text, to_number(ids[0]), to_number(ids[1])));
+  }
+  return ids.empty() ? std::nullopt : std::optional(ids.front());
+}
+
+std::vector<ObjectId> HistoryReader::list_named_objects(
+    const std::string& text, const KeyOwnerFinder& find_key_owner) const {
   constexpr std::string_view id_prefix = "id:";
   if (text.starts_with(id_prefix)) {
-    if (const auto id = parse_object_id(text.substr(id_prefix.size()))) return id;
+    if (const auto id = parse_object_id(text.substr(id_prefix.size()))) return {*id};
   }
   Database database = open_for_reading(database_file_);
   Statement row =
       database.prepare("SELECT object FROM keys WHERE key = ? ORDER BY time_us DESC LIMIT 1");
-  for (const std::string& key : {"account:" + text, text}) {
-    if (row.bind(key).step()) return row.get_integer<ObjectId>(0);
+  std::vector<ObjectId> ids;
+  for (const std::string& key : {text, "account:" + text}) {
+    ObjectId owner = find_key_owner ? find_key_owner(key) : ObjectId{};
+    if (owner == ObjectId{} && row.bind(key).step()) owner = row.get_integer<ObjectId>(0);
+    if (owner == ObjectId{}) continue;
+    if (text.starts_with("account:")) return {owner};
+    ids.insert(ids.begin(), owner);
   }
-  return parse_object_id(text);
+  // A gap may hide an object's existence, so every number counts as an id.
+  if (const auto id = parse_object_id(text); id && std::ranges::count(ids, *id) == 0) {
+    ids.push_back(*id);
+  }
+  return ids;
 }
 
 std::vector<Entry> HistoryReader::read_object_history(const ObjectQuery& query) const {

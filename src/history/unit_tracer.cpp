@@ -6,6 +6,7 @@
 #include <set>
 #include <utility>
 
+#include "history/container_search.h"
 #include "history/entry_rows.h"
 #include "history/schema.h"
 
@@ -22,7 +23,8 @@ std::int64_t count_units(const Ranges& ranges) {
   return count;
 }
 
-Ranges get_complement(const Ranges& ranges) {
+Ranges get_complement(Ranges ranges) {
+  std::ranges::sort(ranges, {}, &UnitRange::begin);
   Ranges complement{{0, max_index}};
   for (const UnitRange& range : ranges) {
     complement.back().end = range.begin;
@@ -57,7 +59,23 @@ Ranges renumber_units(const Ranges& traced, const Ranges& selected, std::int64_t
 }
 
 bool removes_units(const Entry& entry) {
-  return entry.name == "transfer.units" || (entry.name == "transfer.mint" && entry.quantity < 0);
+  const bool is_return = entry.name == "transfer.send" && !entry.payload.empty();
+  return entry.name == "transfer.units" || is_return ||
+         (entry.name == "transfer.mint" && entry.quantity < 0);
+}
+
+void append_units(Ranges& ranges, const Ranges& added) {
+  ranges.insert(ranges.end(), added.begin(), added.end());
+}
+
+bool is_deposit(const Entry& entry) {
+  return !entry.depositors.empty() && entry.depositors[0].depositor.id == entry.source_root.id;
+}
+
+bool is_withdrawal(const Entry& entry) { return !entry.depositors.empty() && !is_deposit(entry); }
+
+bool is_stack_transfer(const Entry& entry) {
+  return entry.name == "transfer.units" || entry.quantity > 1;
 }
 
 }  // namespace
@@ -73,11 +91,7 @@ UnitRange get_lost_units(const Entry& transfer, ObjectId owner) {
 }
 
 UnitTracer::UnitTracer(const std::filesystem::path& database_file)
-    : database_(open_for_reading(database_file)),
-      select_entry_(database_.prepare("SELECT * FROM entries WHERE sequence = ?")),
-      select_next_sequence_(database_.prepare(
-          "SELECT sequence FROM participants JOIN entries USING (sequence) "
-          "WHERE object = ?1 AND sequence > ?2 AND item = ?1 ORDER BY sequence LIMIT 1")) {}
+    : owned_database_(open_for_reading(database_file)), database_(*owned_database_) {}
 
 std::optional<Entry> UnitTracer::find_entry(std::uint64_t sequence) {
   std::vector<Entry> entries = read_entries(database_, select_entry_.bind(sequence));
@@ -112,41 +126,170 @@ std::map<ObjectId, std::int64_t> UnitTracer::locate_units(const Entry& transfer,
   return counts;
 }
 
+std::int64_t UnitTracer::count_repaid_goods(const Entry& transfer, ObjectId owner) {
+  const bool is_cash = transfer.item.id == ObjectId{};
+  Statement rows = database_.prepare(
+      "SELECT sequence FROM participants JOIN entries USING (sequence) WHERE object = ?1 AND "
+      "sequence > ?3 AND (source_root = ?1 AND destination_root = ?2 OR source_root = ?2 AND "
+      "destination_root = ?1) AND (item IS NULL) = ?4 AND name IN ('transfer.move', "
+      "'transfer.units', 'transfer.cash', 'transfer.deliver') ORDER BY sequence");
+  std::int64_t repaid_count = 0;
+  std::int64_t later_debt = 0;
+  for (rows.bind(owner, transfer.destination_root.id, transfer.sequence, is_cash); rows.step();) {
+    const Entry entry = read_traced_entry(rows.get_integer<std::uint64_t>(0), 0);
+    const bool has_equal_units = entry.item_name == transfer.item_name &&
+                                 (is_stack_transfer(entry) || is_stack_transfer(transfer));
+    if (!is_cash && !has_equal_units) continue;
+    const std::int64_t count = is_cash ? entry.balance : get_unit_count(entry);
+    const std::optional<ReturnMark> mark = resolve_return_mark(entry);
+    if (mark && mark->sequence <= transfer.sequence) continue;
+    if (entry.source_root.id == owner) {
+      const std::int64_t undone_count = mark ? std::min(count, repaid_count) : 0;
+      repaid_count -= undone_count;
+      later_debt += std::min(count - undone_count, max_index - later_debt);
+    } else {
+      const std::int64_t settled_count = std::min(count, later_debt);
+      later_debt -= settled_count;
+      if (!mark) repaid_count += std::min(count - settled_count, max_index - repaid_count);
+    }
+  }
+  return repaid_count;
+}
+
+bool UnitTracer::has_later_contents(const Entry& transfer, ObjectId bag,
+                                    std::set<ObjectId> contents) {
+  contents.insert(bag);
+  Statement rows = database_.prepare(
+      "SELECT sequence FROM participants JOIN entries USING (sequence) "
+      "WHERE object = ?1 AND sequence > ?2 AND destination = ?1");
+  for (const ObjectId holder : contents) {
+    for (rows.bind(holder, transfer.sequence); rows.step();) {
+      const Entry entry = read_traced_entry(rows.get_integer<std::uint64_t>(0), 0);
+      const bool adds_goods = entry.name == "transfer.move" || entry.name == "transfer.create"
+                                  ? contents.contains(entry.item.id)
+                                  : entry.balance > 0 || (entry.quantity > 0 && holder != bag);
+      if (adds_goods && !contents.contains(entry.source.id)) return true;
+    }
+  }
+  return false;
+}
+
+std::vector<Deposit> UnitTracer::find_returned_deposits(Entry entry) {
+  entry.sequence = max_index;
+  const Stacks units_by_depositor = replay_deposits(entry.item.id, entry.sequence, 0);
+  const Ranges removed = select_removed_units(entry, 0).units;
+  std::vector<Deposit> deposits;
+  for (const auto& [depositor, units] : units_by_depositor) {
+    const std::int64_t count = count_units(renumber_units(units, removed, 0));
+    if (count > 0) deposits.push_back({{depositor}, count});
+  }
+  return deposits;
+}
+
+Entry UnitTracer::read_traced_entry(std::uint64_t sequence, int depth) {
+  if (++read_entry_count_ > max_traced_entry_count || depth > max_trace_depth) {
+    throw std::invalid_argument(
+        fmt::format("the trace exceeds {} entries or {} nested returns; return the goods by item",
+                    max_traced_entry_count, max_trace_depth));
+  }
+  return *find_entry(sequence);
+}
+
+std::uint64_t UnitTracer::find_next_sequence(ObjectId stack, std::uint64_t sequence) {
+  const auto [transfers, is_new] = container_transfers_.try_emplace(stack);
+  if (is_new) {
+    add_container_transfers(database_, {.object = stack, .limit = max_traced_entry_count},
+                            transfers->second);
+  }
+  const auto unlisted = transfers->second.upper_bound(sequence);
+  const bool has_unlisted = unlisted != transfers->second.end();
+  if (!select_next_sequence_.bind(stack, sequence).step()) return has_unlisted ? *unlisted : 0;
+  const auto listed = select_next_sequence_.get_integer<std::uint64_t>(0);
+  return has_unlisted ? std::min(listed, *unlisted) : listed;
+}
+
 UnitTracer::Stacks UnitTracer::trace_units(const Entry& transfer, ObjectId owner,
                                            std::uint64_t end_sequence, int depth) {
   Stacks stacks;
-  std::set<std::uint64_t> next_sequences;  // Of each stack's next entry.
+  std::set<std::pair<std::uint64_t, ObjectId>> next_entries;  // Each stack's next sequence.
   const auto add_units = [&](ObjectId stack, const Ranges& ranges, std::uint64_t sequence) {
-    if (ranges.empty()) return;
-    std::ranges::copy(ranges, std::back_inserter(stacks[stack]));
-    if (select_next_sequence_.bind(stack, sequence).step()) {
-      next_sequences.insert(select_next_sequence_.get_integer<std::uint64_t>(0));
+    // A return may take substitutes from the receiving stack after the traced units have left it.
+    if (ranges.empty() && stack != get_receiving_stack(transfer)) return;
+    Ranges& units = stacks[stack];
+    for (const UnitRange& untraced : get_complement(units)) {
+      append_units(units, renumber_units(ranges, {untraced}, untraced.begin));
+    }
+    std::ranges::sort(units, {}, &UnitRange::begin);
+    if (const std::uint64_t next = find_next_sequence(stack, sequence); next != 0) {
+      next_entries.emplace(next, stack);
     }
   };
   add_units(get_receiving_stack(transfer),
             renumber_units({get_lost_units(transfer, owner)}, {{0, get_unit_count(transfer)}},
                            transfer.stack_offset),
             transfer.sequence);
-  while (!next_sequences.empty() && *next_sequences.begin() < end_sequence) {
-    if (++read_entry_count_ > max_traced_entry_count || depth > max_trace_depth) {
-      throw std::invalid_argument(
-          fmt::format("the trace exceeds {} entries or {} nested returns; return the goods by item",
-                      max_traced_entry_count, max_trace_depth));
+  while (!next_entries.empty() && next_entries.begin()->first < end_sequence) {
+    const auto [sequence, stack] = next_entries.extract(next_entries.begin()).value();
+    const Entry entry = read_traced_entry(sequence, depth);
+    Ranges traced = std::exchange(stacks[stack], {});
+    if (entry.item.id != stack) {  // The entry moves a bag that contains `stack`.
+      add_units(stack, ends_loss(entry, transfer, owner) ? Ranges() : traced, sequence);
+      continue;
     }
-    const Entry entry = *find_entry(next_sequences.extract(next_sequences.begin()).value());
-    Ranges traced = std::exchange(stacks[entry.item.id], {});
-    if (removes_units(entry)) {
-      const Ranges removed = select_removed_units(entry, depth);
-      add_units(entry.item.id, renumber_units(traced, get_complement(removed), 0), entry.sequence);
-      traced = renumber_units(traced, removed, entry.stack_offset);
+    if (removes_units(entry) || is_withdrawal(entry)) {
+      const Removal removal = select_removed_units(entry, depth);
+      add_units(stack, renumber_units(traced, get_complement(removal.units), 0), sequence);
+      // Each counterpart assumes the identity of its substitute.
+      const Ranges exchanged = renumber_units(traced, removal.substitutes, 0);
+      std::int64_t offset = 0;
+      for (const auto& [other_stack, counterparts] : removal.counterparts) {
+        Ranges units;
+        for (const UnitRange& kept : get_complement(counterparts)) {
+          append_units(units, renumber_units(stacks[other_stack], {kept}, kept.begin));
+        }
+        for (const UnitRange& range : counterparts) {
+          const std::int64_t begin = std::exchange(offset, offset + range.end - range.begin);
+          append_units(units, renumber_units(exchanged, {{begin, offset}}, range.begin));
+        }
+        stacks[other_stack].clear();
+        add_units(other_stack, units, sequence);
+      }
+      traced = renumber_units(traced,
+                              get_first_units(removal.units, count_units(removal.units) - offset),
+                              entry.stack_offset);
     }
     const bool is_destroyed =
         (entry.name == "transfer.mint" && entry.quantity < 0) || entry.name == "transfer.delete";
     if (!is_destroyed && !ends_loss(entry, transfer, owner)) {
-      add_units(get_receiving_stack(entry), traced, entry.sequence);
+      add_units(get_receiving_stack(entry), traced, sequence);
     }
   }
   return stacks;
+}
+
+UnitTracer::Stacks UnitTracer::replay_deposits(ObjectId stack, std::uint64_t end_sequence,
+                                               int depth) {
+  StackDeposits& state = deposits_[stack];
+  Statement row = database_.prepare(
+      "SELECT sequence FROM participants JOIN entries USING (sequence) WHERE object = ?1 AND "
+      "sequence > ?2 AND sequence < ?3 AND (item = ?1 OR destination = ?1 AND "
+      "name = 'transfer.units') ORDER BY sequence LIMIT 1");
+  while (row.bind(stack, state.sequence, end_sequence).step()) {
+    const Entry entry = read_traced_entry(row.get_integer<std::uint64_t>(0), depth);
+    if (entry.item.id == stack && (removes_units(entry) || is_withdrawal(entry))) {
+      const Ranges kept = get_complement(select_removed_units(entry, depth + 1).units);
+      if (state.sequence >= entry.sequence) continue;  // A nested call has applied it.
+      for (auto& [depositor, units] : state.units_by_depositor) {
+        units = renumber_units(units, kept, 0);
+      }
+    }
+    if (is_deposit(entry) && get_receiving_stack(entry) == stack) {
+      state.units_by_depositor[entry.source_root.id].push_back(
+          {entry.stack_offset, entry.stack_offset + get_unit_count(entry)});
+    }
+    state.sequence = entry.sequence;
+  }
+  return state.units_by_depositor;
 }
 
 bool UnitTracer::ends_loss(const Entry& entry, const Entry& transfer, ObjectId owner) {
@@ -173,21 +316,41 @@ std::optional<ReturnMark> UnitTracer::resolve_return_mark(const Entry& entry) {
   return mark;
 }
 
-// A return's units may have left the stack after it was planned. It then took the first others.
-UnitTracer::Ranges UnitTracer::select_removed_units(const Entry& entry, int depth) {
-  const std::int64_t quantity = std::abs(entry.quantity);
-  const std::optional<ReturnMark> mark = resolve_return_mark(entry);
-  const std::optional<Entry> transfer = mark ? find_entry(mark->sequence) : std::nullopt;
-  if (!transfer || get_entry_id(*transfer) != mark->id) return {{0, quantity}};
-  if (const auto known = returned_units_.find(entry.sequence); known != returned_units_.end()) {
+// Where the stack lacks the units of the return or of the depositors, `entry` takes the first
+// others.
+UnitTracer::Removal UnitTracer::select_removed_units(const Entry& entry, int depth) {
+  if (const auto known = removals_.find(entry.sequence); known != removals_.end()) {
     return known->second;
   }
-  Ranges removed = get_first_units(
-      trace_units(*transfer, mark->recipient, entry.sequence, depth + 1)[entry.item.id], quantity);
-  std::ranges::copy(get_first_units(get_complement(removed), quantity - count_units(removed)),
-                    std::back_inserter(removed));
-  std::ranges::sort(removed, {}, &UnitRange::begin);
-  return returned_units_[entry.sequence] = removed;
+  const std::int64_t quantity = std::max<std::int64_t>(std::abs(entry.quantity), 1);
+  const std::optional<ReturnMark> mark = resolve_return_mark(entry);
+  const std::optional<Entry> transfer = mark ? find_entry(mark->sequence) : std::nullopt;
+  Removal removal;
+  Stacks other_stacks;
+  if (transfer && get_entry_id(*transfer) == mark->id) {
+    other_stacks = trace_units(*transfer, mark->recipient, entry.sequence, depth + 1);
+    removal.units = get_first_units(std::exchange(other_stacks[entry.item.id], {}), quantity);
+    if (entry.item.id != get_receiving_stack(*transfer)) other_stacks.clear();
+  } else if (is_withdrawal(entry)) {
+    Stacks deposits = replay_deposits(entry.item.id, entry.sequence, depth);
+    for (const Deposit& deposit : entry.depositors) {
+      append_units(removal.units,
+                   get_first_units(deposits[deposit.depositor.id], deposit.quantity));
+    }
+  } else {
+    return {.units = {{0, quantity}}};
+  }
+  const Ranges others =
+      get_first_units(get_complement(removal.units), quantity - count_units(removal.units));
+  append_units(removal.units, others);
+  std::int64_t exchanged_count = 0;
+  for (const auto& [stack, units] : other_stacks) {
+    Ranges counterparts = get_first_units(units, count_units(others) - exchanged_count);
+    exchanged_count += count_units(counterparts);
+    if (!counterparts.empty()) removal.counterparts[stack] = std::move(counterparts);
+  }
+  removal.substitutes = get_first_units(others, exchanged_count);
+  return removals_[entry.sequence] = removal;
 }
 
 }  // namespace nimbara::history

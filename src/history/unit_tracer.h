@@ -1,11 +1,12 @@
 // Follows the units of a transfer through later moves, splits and merges.
 //
 // Units have no ids, so each stack counts as a queue: units join at its back, and leave from its
-// front. Only a staff return takes others, namely those of its transfer. Every trace uses that one
-// order, so two transfers lead to the same unit only if both have moved it.
+// front. A withdrawal from a stash takes those of the entry's depositors, and a staff return those
+// of its transfer. Every trace uses that one order.
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "history/entry.h"
 #include "history/sqlite.h"
@@ -29,6 +30,8 @@ struct UnitRange {
 class UnitTracer {
  public:
   explicit UnitTracer(const std::filesystem::path& database_file);
+  // Reads in the caller's transaction.
+  explicit UnitTracer(Database& database) : database_(database) {}
 
   [[nodiscard]] std::optional<Entry> find_entry(std::uint64_t sequence);
   // Returns whether a gap may hide a move of the goods of `transfer`, or their return.
@@ -39,10 +42,28 @@ class UnitTracer {
   // reached `owner` again, or that staff have returned to an earlier owner.
   [[nodiscard]] std::map<ObjectId, std::int64_t> locate_units(const Entry& transfer,
                                                               ObjectId owner);
+  // Returns the cash or equal units that the receiver of `transfer` has since passed to `owner`,
+  // other than by a return. A repayment settles the latest transfers from `owner` first.
+  [[nodiscard]] std::int64_t count_repaid_goods(const Entry& transfer, ObjectId owner);
+  // Returns whether `bag` or its present `contents` have received goods since `transfer`.
+  [[nodiscard]] bool has_later_contents(const Entry& transfer, ObjectId bag,
+                                        std::set<ObjectId> contents);
+  // Returns whose deposits `entry` takes. It is the next entry, and has a ReturnMark.
+  [[nodiscard]] std::vector<Deposit> find_returned_deposits(Entry entry);
 
  private:
   using Ranges = std::vector<UnitRange>;  // Disjoint and ascending.
   using Stacks = std::map<ObjectId, Ranges>;
+  struct StackDeposits {
+    std::uint64_t sequence = 0;  // Of the last entry that is applied.
+    std::map<ObjectId, Ranges> units_by_depositor;
+  };
+  struct Removal {
+    Ranges units;  // In the order in which they arrive, which may not ascend.
+    // Units that a return took in exchange for the `counterparts`, which are its transfer's.
+    Ranges substitutes;
+    Stacks counterparts;
+  };
 
   // Returns where the units are before the entry `end_sequence`.
   [[nodiscard]] Stacks trace_units(const Entry& transfer, ObjectId owner,
@@ -52,13 +73,25 @@ class UnitTracer {
   // Returns the entry's mark with the present sequence of its transfer, which a restore may raise.
   [[nodiscard]] std::optional<ReturnMark> resolve_return_mark(const Entry& entry);
   // Returns the units that `entry` takes from its stack.
-  [[nodiscard]] Ranges select_removed_units(const Entry& entry, int depth);
+  [[nodiscard]] Removal select_removed_units(const Entry& entry, int depth);
+  // Returns the units of each depositor in `stack` before the entry `end_sequence`, which must not
+  // decrease between calls for one stack.
+  [[nodiscard]] Stacks replay_deposits(ObjectId stack, std::uint64_t end_sequence, int depth);
+  // Returns the next entry after `sequence` that changes or carries `stack`, or 0.
+  [[nodiscard]] std::uint64_t find_next_sequence(ObjectId stack, std::uint64_t sequence);
+  [[nodiscard]] Entry read_traced_entry(std::uint64_t sequence, int depth);
 
-  Database database_;
-  Statement select_entry_;
-  Statement select_next_sequence_;
-  std::map<std::uint64_t, Ranges> returned_units_;  // Results of select_removed_units by sequence.
-  std::map<std::string, std::uint64_t> marked_sequences_;  // By entry id.
+  std::optional<Database> owned_database_;
+  Database& database_;
+  Statement select_entry_ = database_.prepare("SELECT * FROM entries WHERE sequence = ?");
+  Statement select_next_sequence_ = database_.prepare(
+      "SELECT sequence FROM participants JOIN entries USING (sequence) "
+      "WHERE object = ?1 AND sequence > ?2 AND (item = ?1 OR item IS NOT NULL AND "
+      "?1 NOT IN (source, destination)) ORDER BY sequence LIMIT 1");
+  std::map<std::uint64_t, Removal> removals_;  // By sequence.
+  std::map<ObjectId, StackDeposits> deposits_;
+  std::map<ObjectId, std::set<std::uint64_t>> container_transfers_;  // By content.
+  std::map<std::string, std::uint64_t> marked_sequences_;            // By entry id.
   std::size_t read_entry_count_ = 0;
 };
 

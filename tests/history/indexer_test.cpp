@@ -233,7 +233,8 @@ TEST_F(IndexerTest, SelectsEventsByNameAndKeepsTheirTextAsText) {
 TEST_F(IndexerTest, ResolvesAccountsKeysAndIds) {
   save_record(parse_text<proto::Record>("claim_key { key: 'account:2' }"));
   const HistoryReader reader = commit_and_read();
-  EXPECT_EQ(reader.resolve_object("2"), authority.find_key_owner("account:2"));
+  EXPECT_THROW(std::ignore = reader.resolve_object("2"), std::invalid_argument);
+  EXPECT_EQ(reader.resolve_object("account:2"), authority.find_key_owner("account:2"));
   EXPECT_EQ(reader.resolve_object("id:2"), ObjectId{2});
   EXPECT_EQ(reader.resolve_object("plate:2"), ObjectId{2});
   EXPECT_EQ(reader.resolve_object("11"), ObjectId{11});

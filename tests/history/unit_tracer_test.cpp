@@ -171,5 +171,64 @@ TEST_F(UnitTracerTest, AgreesWithUnitIdsUnderRandomTransfersAndReturns) {
   EXPECT_GT(return_count, 50);
 }
 
+TEST_F(UnitTracerTest, ASubstituteExchangesItsIdentityWithTheReturnedUnit) {
+  mint_units(ada, 1);
+  mint_units(bob, 1);
+  const std::uint64_t first_theft = give_units(ada, thief, 1);
+  const std::uint64_t second_theft = give_units(bob, thief, 1);
+  give_units(thief, buyer, 1);
+  move_units(thief, ada, get_first_units(thief, 1),
+             format_return_mark({get_entry_id(read_entry(first_theft)), first_theft, ada}));
+
+  EXPECT_THAT(locate_units(first_theft, ada), IsEmpty());
+  EXPECT_THAT(locate_units(second_theft, bob), ElementsAre(Pair(get_stack(buyer), 1)));
+}
+
+TEST_F(UnitTracerTest, AgreesWithUnitIdsUnderRandomUseOfASharedStash) {
+  std::mt19937 random(2);
+  std::map<int, ObjectId> depositors;  // By unit.
+  std::vector<std::pair<std::uint64_t, Units>> thefts;
+  int stash_return_count = 0;
+  for (int step = 0; step < 500; ++step) {
+    const ObjectId player{2 + random() % 3};
+    const int count = 1 + static_cast<int>(random() % 3);
+    if (step % 5 == 0) {
+      mint_units(ada, count);
+      const Units units = get_first_units(ada, count);
+      thefts.emplace_back(move_units(ada, player, units), units);
+    } else if (step % 5 < 3) {
+      if (std::ssize(stacks[player]) < count) mint_units(player, count);
+      for (const int unit : get_first_units(player, count)) depositors[unit] = player;
+      give_units(player, stash, count);
+    } else if (step % 5 == 3) {
+      Units units = stacks[stash];
+      std::erase_if(units, [&](int unit) { return depositors[unit] != player; });
+      units.resize(std::min<std::size_t>(units.size(), count));
+      if (units.empty()) continue;
+      const Entry entry = read_entry(move_units(stash, player, units));
+      ASSERT_EQ(entry.depositors.size(), 1U) << "step " << step;
+      ASSERT_EQ(entry.depositors[0].depositor.id, player) << "step " << step;
+    } else {
+      auto& [sequence, lost_units] = thefts.at(random() % thefts.size());
+      std::map<ObjectId, std::int64_t> expected_counts;
+      Units stored_units;
+      for (const auto& [holder, units] : stacks) {
+        for (const int unit : units) {
+          if (std::ranges::count(lost_units, unit) == 0) continue;
+          ++expected_counts[get_stack(holder)];
+          if (holder == stash) stored_units.push_back(unit);
+        }
+      }
+      ASSERT_EQ(locate_units(sequence, ada), expected_counts) << "step " << step;
+      if (stored_units.empty()) continue;
+      ++stash_return_count;
+      move_units(stash, ada, stored_units,
+                 format_return_mark({get_entry_id(read_entry(sequence)), sequence, ada}));
+      for (const int unit : stored_units) std::erase(lost_units, unit);
+    }
+  }
+  EXPECT_GT(stash_return_count, 20);
+}
+
 }  // namespace
 }  // namespace nimbara::history

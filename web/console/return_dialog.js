@@ -1,7 +1,7 @@
 // Undoes a transfer of the history. The dialog names each holder before anything is taken.
 
-import { fetchJson, postOperation, session } from "./api.js";
-import { createButton, createElement, showToast } from "./dom.js";
+import { ApiError, fetchJson, postOperation, session } from "./api.js";
+import { createButton, createElement, setChildren, showToast } from "./dom.js";
 import { getAccountName } from "./format.js";
 import { openOperationDialog } from "./operations.js";
 
@@ -14,40 +14,59 @@ function listVictims({ name, source_root, destination_root, depositors, payload 
   return owners.filter(({ id }) => id !== destination_root.id).map(getAccountName).filter(Boolean);
 }
 
-function describeTrace({ lost_count, returned_count, sources }) {
-  const missingCount = sources.reduce((count, source) => count - (source.quantity ?? source.amount), lost_count - returned_count);
+function showSource({ row, description }, label) {
+  setChildren(row, label, createElement("b", createElement("bdi", description)));
+}
+
+function describeTrace({ lost_count, returned_count, repaid_count, sources }) {
+  const missingCount = sources.reduce((count, source) => count - (source.quantity ?? source.amount), lost_count - returned_count - repaid_count);
   return createElement("div",
-    sources.map(({ description }) => createElement("p", "Takes ", createElement("b", createElement("bdi", description)))),
+    sources.map(({ row }) => row),
     returned_count > 0 && createElement("p.muted", `Returned earlier: ${returned_count} of ${lost_count}`),
+    repaid_count > 0 && createElement("p.warning", `Passed back by the receiver since: ${repaid_count} of ${lost_count}`),
     missingCount > 0 && createElement("p.warning", `Used up, in a message or given back: ${missingCount} of ${lost_count}`));
 }
 
 // Each request names what the dialog has shown, so it fails if the goods have moved on since. A
 // source that is done leaves `sources`, so that a second attempt continues with the others.
-async function postReturns(sources, values, key) {
-  const operations = [];
+async function postReturns(sources, operations, values, key) {
+  const describeGoods = ({ detail }) => detail.replace(/; \d+ of \d+ not returned$/, "");
+  const describeProgress = () => operations.map((operation) => `${operation.result === "OK" ? "Returned" : "Pending"}: ${describeGoods(operation)}`).join(". ");
   for (; sources.length > 0; sources.shift()) {
-    const { from, item, quantity, amount } = sources[0];
+    const { from, item, quantity, amount, description } = sources[0];
     const selection = { from: `id:${from.id}`, item: item && `id:${item.id}`, quantity, amount };
-    const operation = await postOperation("return", { ...values, ...selection }, `${key}-${sources.length}`);
-    if (operation.result !== "OK" && operation.result !== "PENDING") return operation;
+    const operation = await postOperation("return", { ...values, ...selection }, `${key}-${sources.length}`).catch((error) => {
+      if (operations.length === 0) throw error;
+      const message = `${description}: ${error.message}. ${describeProgress()}`;
+      throw error instanceof ApiError ? new ApiError(error.status, message) : new Error(message);
+    });
+    if (operation.result !== "OK" && operation.result !== "PENDING") {
+      return operations.length === 0 ? operation : { ...operation, detail: `${description}. ${describeProgress()}` };
+    }
+    showSource(sources[0], operation.result === "OK" ? "Returned " : "Pending: ");
     operations.push(operation);
   }
   const isPending = operations.some(({ result }) => result === "PENDING");
-  return { result: isPending ? "PENDING" : "OK", detail: operations.map(({ detail }) => detail.replace(/; \d+ of \d+ not returned$/, "")).join(", ") };
+  return { result: isPending ? "PENDING" : "OK", detail: operations.map(describeGoods).join(", ") };
 }
 
 async function openReturnDialog(account, transfer) {
   const trace = await fetchJson("trace", { account, transfer });
   if (trace.sources.length === 0) {
+    if (trace.repaid_count > 0) throw new Error(`Nothing to take: the receiver has since passed back ${trace.repaid_count} of ${trace.lost_count}.`);
     throw new Error(trace.returned_count >= trace.lost_count
       ? "These goods have been returned already."
       : "No other holder has these goods: they are used up, in a message, or were given back.");
   }
+  for (const source of trace.sources) {
+    source.row = createElement("p");
+    showSource(source, "Takes ");
+  }
+  const operations = [];
   const fixed = { account, transfer, from: null, item: null, quantity: null, amount: null };
   openOperationDialog("return", `Return to ${account}`, fixed, {}, {
     description: describeTrace(trace),
-    post: (_endpoint, values, key) => postReturns(trace.sources, values, key),
+    post: (_endpoint, values, key) => postReturns(trace.sources, operations, values, key),
   });
 }
 

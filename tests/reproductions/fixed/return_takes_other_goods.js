@@ -27,5 +27,6 @@ const countOtherGoods = () => (isStack ? callAction(bystander, "count_units", "p
 const expectedCount = await countOtherGoods();
 await cluster.waitForHistory(thief);
 const theft = await cluster.waitForEntry("victim", ({ action }) => action === "give");
-await cluster.requireApi("return", { account: "victim", transfer: theft.sequence, reason: "theft" });
+const { status } = await cluster.callApi("return", { account: "victim", transfer: theft.sequence, reason: "theft" });
+expectEqual("whether the return is refused", status >= 400, !isStack && !IS_CONTROL);
 expectEqual(`the number of ${isStack ? "the bystander's pizzas" : "the thief's own rings"}`, await countOtherGoods(), expectedCount);

@@ -21,5 +21,5 @@ const theft = await cluster.waitForEntry("victim", ({ action }) => action === "g
 await cluster.requireApi("return", { account: "victim", transfer: theft.sequence, reason: "theft" });
 await (hasWithdrawal ? callAction(roommate, "ping") : takeOwnUnits());
 expectEqual("the list of the roommate's quantities", roommate.privateState.inventory.map(({ quantity }) => quantity), [2]);
-const { depositors } = await cluster.waitForEntry("roommate", ({ action }) => action === "take");
+const { depositors } = await cluster.waitForEntry("roommate", ({ action, name }) => action === "take" && name !== "transfer.create");
 expectEqual("the list of depositors of the roommate's units", depositors.map(({ key }) => key), ["account:roommate"]);
