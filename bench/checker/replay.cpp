@@ -134,6 +134,9 @@ void Replay::apply_record(const proto::DumpEntry& entry) {
     case proto::Record::kDecideKeyClaims:
       decide_key_claims(record.decide_key_claims());
       break;
+    case proto::Record::kFenceLostRecords:
+      fence_lost_records(record.wall_time_us());
+      break;
     case proto::Record::kClaimKey:
       claim_key(record.claim_key());
       break;
@@ -278,6 +281,21 @@ void Replay::open_session(const proto::OpenSession& open) {
 
 void Replay::close_session(SessionId id) {
   if (shard_->open_sessions.erase(id) > 0) timeline_.sessions[id].period.end = time_;
+}
+
+// A checked run loses no record, so it has no other record of a forced recovery.
+void Replay::fence_lost_records(std::int64_t wall_time_us) {
+  while (!shard_->open_sessions.empty()) close_session(shard_->open_sessions.begin()->first);
+  shard_->last_session += (max_session_number - shard_->last_session) / 64;
+  shard_->last_counter += (max_object_counter - shard_->last_counter) / 64;
+  for (const ReplayedShard& other : shards_) {
+    if (other.id == shard_->id) continue;
+    for (std::uint64_t* sequence : {&shard_->last_forwarded_sequences[to_number(other.id)],
+                                    &shard_->group_sequences[other.id].last_sealed}) {
+      *sequence =
+          std::max(*sequence + (std::uint64_t{1} << 32U), static_cast<std::uint64_t>(wall_time_us));
+    }
+  }
 }
 
 void Replay::claim_key(const proto::ClaimKey& claim) {

@@ -209,6 +209,7 @@ class Replay {
   void apply_import(const proto::DumpEntry& entry);
   std::optional<ExpectedGrant> import_group(ReplayedShard& source, const proto::SealedGroup& group,
                                             const proto::DumpEntry& entry);
+  void skip_unissued_sequences(const ReplayedShard& source, const proto::Import& import);
   void import_message(const ReplayedShard& source, const proto::ForwardedMessage& forwarded);
   void apply_release(const proto::Release& release);
   void route_messages();
@@ -232,6 +233,7 @@ class Replay {
   void send_claim_notice(std::uint64_t claim, std::uint64_t claimant, const std::string& key,
                          bool releases_key = false);
   void receive_claim_notice(const proto::KeyClaimNotice& notice);
+  void fence_lost_records(std::int64_t wall_time_us);
   void decide_key_claims(const proto::DecideKeyClaims& record);
   struct KeyConflicts {
     ObjectId owner{};  // Of the claimed key.

@@ -149,9 +149,23 @@ void Replay::apply_import(const proto::DumpEntry& entry) {
     if (auto grant = import_group(source, group, entry)) expected.push_back(std::move(*grant));
   }
   apply_grants(entry, expected);
+  if (import.has_outbox_position()) skip_unissued_sequences(source, import);
   for (const proto::ForwardedMessage& forwarded : import.messages()) {
     import_message(source, forwarded);
   }
+}
+
+// apply_release reports an issued sequence that left the outbox without an import.
+void Replay::skip_unissued_sequences(const ReplayedShard& source, const proto::Import& import) {
+  const proto::Import::OutboxPosition& position = import.outbox_position();
+  std::uint64_t& last_message = shard_->last_imported_sequences[to_number(source.id)];
+  if (!import.messages().empty() && position.preceding_message_sequence() <= last_message)
+    last_message = std::max(last_message, import.messages(0).sequence() - 1);
+  GroupSequences& groups = shard_->group_sequences[source.id];
+  groups.last_imported = std::max(groups.last_imported, position.released_group_sequence());
+  std::set<std::uint64_t>& later = groups.later_imported;
+  later.erase(later.begin(), later.upper_bound(groups.last_imported));
+  while (later.erase(groups.last_imported + 1) > 0) ++groups.last_imported;
 }
 
 std::optional<Replay::ExpectedGrant> Replay::import_group(ReplayedShard& source,

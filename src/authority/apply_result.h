@@ -47,6 +47,7 @@ struct ApplyResult {
   std::vector<ForwardedMessageKey> forwarded_messages;
   SessionId opened_session{};  // Also for a duplicate OpenSession.
   SessionId closed_session{};
+  bool has_closed_sessions = false;  // Any number of them, after a forced recovery.
   bool has_map_changed = false;
   bool has_definition_changed = false;
   std::size_t state_change_count = 0;

@@ -9,6 +9,7 @@
 #include "authority/log_lineage.h"
 #include "authority/message_router.h"
 #include "authority/outbox_writer.h"
+#include "authority/recovery_applier.h"
 #include "authority/world_installer.h"
 #include "core/limits.h"
 #include "core/planted_bugs.h"
@@ -125,6 +126,12 @@ void Authority::dispatch(const proto::Record& record, ApplyResult& result) {
       return OutboxWriter(state_, result).apply_release(record.release_entries());
     case proto::Record::kRecoverMessages:
       return MessageRouter(state_, result).recover_messages(record.recover_messages());
+    case proto::Record::kFenceLostRecords:
+      return RecoveryApplier(state_, result).fence_lost_records(record.wall_time_us());
+    case proto::Record::kRetireLostRoot:
+      return RecoveryApplier(state_, result).retire_lost_root(record.retire_lost_root());
+    case proto::Record::kDiscardDuplicates:
+      return RecoveryApplier(state_, result).discard_duplicates(record.discard_duplicates());
     case proto::Record::kRevokeCredential:
       state_.metadata.revoked_credentials.insert(record.revoke_credential().name());
       return;

@@ -12,8 +12,7 @@ class DepartureRecorder : RecordApplier {
   void seal_group(std::span<const ObjectId> members, ShardId destination, PartitionId partition,
                   std::uint64_t covered_slot);
   void record_deletion(ObjectId id, const std::optional<Object>& before, bool is_claiming_key);
-
- private:
+  // Writes the tombstone of `root`, whose epoch is that at `destination`.
   void record_departure(const Object& root, ShardId destination);
 };
 

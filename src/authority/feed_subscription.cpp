@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "core/check.h"
+#include "core/recovery_term.h"
 
 namespace nimbara {
 
@@ -97,6 +98,12 @@ bool FeedSubscription::is_topic_ready(const Topic& topic) const {
 
 // A replay is for the topics that the subscriber had at `index_`. The unanswered changes follow it.
 void FeedSubscription::resubscribe() {
+  const Term previous_term = std::exchange(term_, link_.get_leader_term());
+  if (index_ != LogIndex{} && has_recovery_between(to_number(previous_term), to_number(term_))) {
+    index_ = {};
+    world_time_us_.reset();
+    has_record_loss_ = true;
+  }
   for (const Topic& topic : std::exchange(changed_topics_, {})) {
     const TopicState state = topics_.at(topic);
     if (state.reference_count != 0) continue;

@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <utility>
 #include <vector>
 
 #include "protocol/log_link.h"
@@ -33,9 +34,9 @@ struct Topic {
 
 class FeedSubscription {
  public:
-  // No update precedes `minimum_index`.
-  explicit FeedSubscription(LogLink& link, LogIndex minimum_index = {})
-      : link_(link), index_(minimum_index) {}
+  // No update precedes `minimum_index`, unless a forced recovery has followed `term`.
+  explicit FeedSubscription(LogLink& link, LogIndex minimum_index = {}, Term term = {})
+      : link_(link), index_(minimum_index), term_(term) {}
 
   // Topics are reference-counted. flush_subscriptions sends the net changes.
   void add_topic(const Topic& topic);
@@ -50,8 +51,10 @@ class FeedSubscription {
   [[nodiscard]] bool is_topic_ready(const Topic& topic) const;
 
   // Call it on each leader change. The feed continues after the latest accepted update, or with a
-  // new snapshot, never at a lower index.
+  // new snapshot, whose index is lower only after a forced recovery.
   void resubscribe();
+  // Returns true once after a forced recovery, which may have undone the earlier updates.
+  [[nodiscard]] bool take_record_loss() { return std::exchange(has_record_loss_, false); }
   // Returns whether the feed has reached the state that the leader had at the latest resubscribe.
   [[nodiscard]] bool is_synchronized() const {
     return reset_request_ != 0 && answered_request_ >= synchronizing_request_;
@@ -61,6 +64,8 @@ class FeedSubscription {
   // Of the latest accepted update.
   [[nodiscard]] std::span<const PoseRow> get_poses() const { return poses_; }
   [[nodiscard]] LogIndex get_index() const { return index_; }
+  // Of the leader at the latest resubscribe.
+  [[nodiscard]] Term get_term() const { return term_; }
   // Returns whether the shard had imported the group that `source` sealed with `sequence`, at
   // get_index. True for 0, which stands for an unknown sequence.
   [[nodiscard]] bool has_imported_group(ShardId source, std::uint64_t sequence) const;
@@ -93,6 +98,8 @@ class FeedSubscription {
   std::uint64_t answered_request_ = 0;
   std::deque<Removal> unanswered_removals_;
   LogIndex index_;
+  Term term_;
+  bool has_record_loss_ = false;
   std::optional<std::int64_t> world_time_us_;  // At `index_`. Absent if a snapshot is needed.
   std::vector<PoseRow> poses_;
   proto::ImportedGroups imported_groups_;

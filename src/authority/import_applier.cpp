@@ -15,11 +15,20 @@ void ImportApplier::apply_import(const proto::Import& import) {
     check_forwarded_message(forwarded);
   }
   for (const proto::SealedGroup* group : select_new_groups(import)) {
-    metadata_.transfers.record_import(ShardId{import.source_shard()}, *group);
     import_group(*group);
+    metadata_.transfers.record_import(ShardId{import.source_shard()}, *group);
   }
+  const ShardId source{import.source_shard()};
+  const proto::Import::OutboxPosition& position = import.outbox_position();
+  metadata_.transfers.skip_groups(source, position.released_group_sequence());
   for (const proto::ForwardedMessage& forwarded : import.messages()) {
-    import_message(ShardId{import.source_shard()}, forwarded);
+    const std::uint64_t preceding_sequence =
+        import.has_outbox_position() && &forwarded == &import.messages(0)
+            ? position.preceding_message_sequence()
+            : forwarded.sequence() - 1;
+    const std::uint64_t last_sequence = metadata_.transfers.get_last_imported_sequence(source);
+    if (preceding_sequence <= last_sequence && last_sequence < forwarded.sequence())
+      import_message(source, forwarded);
   }
 }
 
@@ -36,7 +45,10 @@ std::vector<const proto::SealedGroup*> ImportApplier::select_new_groups(
     const bool is_repeated =
         group.sequence() != 0 &&
         metadata_.transfers.has_imported_group(ShardId{import.source_shard()}, group.sequence());
-    if (is_repeated || !std::ranges::all_of(group.objects(), is_new)) continue;
+    // A forced recovery may have set a root's epoch below that of this shard's tombstone.
+    const bool is_sequence_sufficient = group.sequence() != 0 && import.has_outbox_position();
+    if (is_repeated || (!is_sequence_sufficient && !std::ranges::all_of(group.objects(), is_new)))
+      continue;
     for (const proto::Object& object : group.objects()) {
       const ObjectId id{object.id()};
       if (get_store().find(id) != nullptr || !new_ids.insert(id).second) {
@@ -51,7 +63,12 @@ std::vector<const proto::SealedGroup*> ImportApplier::select_new_groups(
 
 void ImportApplier::import_group(const proto::SealedGroup& group) {
   for (const proto::Object& object : group.objects()) {
-    state_.insert_object(from_proto(object));
+    Object imported = from_proto(object);
+    if (imported.is_root()) {
+      imported.epoch =
+          std::max(imported.epoch, get_successor(state_.locate_object(imported.id).epoch));
+    }
+    state_.insert_object(std::move(imported));
     result_.changes.push_back({.id = ObjectId{object.id()}});
   }
   const ObjectId root{group.objects(0).id()};
@@ -64,7 +81,6 @@ void ImportApplier::import_group(const proto::SealedGroup& group) {
 }
 
 void ImportApplier::import_message(ShardId source, const proto::ForwardedMessage& forwarded) {
-  if (forwarded.sequence() != metadata_.transfers.get_last_imported_sequence(source) + 1) return;
   metadata_.transfers.edit_sequences(source).set_last_imported(forwarded.sequence());
   if (forwarded.key_claim().object() != 0)
     return KeyRegistrar(state_, result_).apply_claim_notice(forwarded.key_claim());

@@ -11,6 +11,7 @@ bool MergedStore::apply_update(ShardId shard, FeedSubscription& subscription,
     store_.apply_update(update, rows_, subscription.get_poses());
     return true;
   }
+  if (subscription.take_record_loss()) forget_lost_state(shard);
   const Tick tick{update.batch().tick()};
   store_.apply_rows(update, rows_,
                     [&](ObjectIndex index) { return origins_[index].source == to_number(shard); });
@@ -94,6 +95,20 @@ bool MergedStore::is_outdated(const proto::Object& root) const {
     return false;
   const Departure& departure = get_departure(get_store().get_index(*stored));
   return departure.sequence != 0 && epoch < departure.epoch;
+}
+
+// The epochs and ticks of lost records would make the recovered copies appear outdated.
+void MergedStore::forget_lost_state(ShardId shard) {
+  drop_shard(shard);
+  for (const Object& object : get_store().get_elements()) {
+    if (object.id == ObjectId{} || !object.is_root()) continue;
+    const ObjectIndex index = get_store().get_index(object);
+    if (get_source(index)) continue;
+    const Departure& departure = get_departure(index);
+    if (departure.source == shard || departure.destination == shard) remove_object(object);
+  }
+  removed_epochs_.clear();
+  old_removed_epochs_.clear();
 }
 
 // A held object has no epoch. It follows its holder, or a message, whose receipt raises its tick.

@@ -88,6 +88,7 @@ class MergedStore {
   [[nodiscard]] const Object* find_object(ObjectId id, ShardId source) const;
   [[nodiscard]] Epoch get_known_epoch(ObjectId id) const;
   [[nodiscard]] bool is_outdated(const proto::Object& root) const;
+  void forget_lost_state(ShardId shard);
   void merge_upserts(ShardId shard, const FeedSubscription& subscription,
                      const proto::FeedUpdate& update);
   [[nodiscard]] bool can_keep_private_state(const proto::Object& lent_root) const;

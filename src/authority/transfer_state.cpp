@@ -45,6 +45,16 @@ void load_outbox(const proto::ShardState& state, TransferState& transfers) {
   }
 }
 
+// Sets last_imported_group to `sequence`, or to the last later group that follows without a gap.
+void advance_imported_groups(std::uint64_t sequence, proto::ShardSequences& entry) {
+  auto& later_sequences = *entry.mutable_later_imported_groups();
+  auto gap = later_sequences.begin();
+  while (gap != later_sequences.end() && *gap <= sequence + 1)
+    sequence = std::max(sequence, *gap++);
+  later_sequences.erase(later_sequences.begin(), gap);
+  entry.set_last_imported_group(sequence);
+}
+
 }  // namespace
 
 std::uint64_t TransferState::get_last_imported_sequence(ShardId source) const {
@@ -71,11 +81,7 @@ void TransferState::record_import(ShardId source, const proto::SealedGroup& grou
   auto& later_sequences = *entry.mutable_later_imported_groups();
   later_sequences.Add(group.sequence());
   std::inplace_merge(later_sequences.begin(), later_sequences.end() - 1, later_sequences.end());
-  auto gap = later_sequences.begin();
-  while (gap != later_sequences.end() && *gap <= entry.last_imported_group() + 1) {
-    entry.set_last_imported_group(*gap++);
-  }
-  later_sequences.erase(later_sequences.begin(), gap);
+  advance_imported_groups(entry.last_imported_group(), entry);
 
   for (const proto::Object& object : group.objects()) {
     if (object.holder() != 0) continue;
@@ -89,6 +95,12 @@ void TransferState::record_import(ShardId source, const proto::SealedGroup& grou
     shards.insert(std::ranges::lower_bound(shards, source), source);
     tombstones.put(id, std::move(tombstone));
   }
+}
+
+void TransferState::skip_groups(ShardId source, std::uint64_t sequence) {
+  if (sequence == 0) return;
+  proto::ShardSequences& entry = edit_sequences(source);
+  advance_imported_groups(std::max(sequence, entry.last_imported_group()), entry);
 }
 
 std::set<ShardId> TransferState::retire_tombstone(ObjectId id) {

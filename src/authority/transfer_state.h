@@ -56,6 +56,8 @@ struct TransferState {
   [[nodiscard]] bool has_imported_group(ShardId source, std::uint64_t sequence) const;
   // Records the sequence of a new group, and `source` in the tombstones of its roots.
   void record_import(ShardId source, const proto::SealedGroup& group);
+  // Counts every group up to `sequence` as imported.
+  void skip_groups(ShardId source, std::uint64_t sequence);
   // Removes the tombstone of a deleted object, or clears its destination if it is not removable.
   // Returns the shards that must do the same, which may include this one.
   [[nodiscard]] std::set<ShardId> retire_tombstone(ObjectId id);

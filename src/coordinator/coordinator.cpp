@@ -84,7 +84,7 @@ void Coordinator::handle_applied(const proto::Record& record, const ApplyResult&
     last_join_time_ = now;
   }
   if (result.opened_session != SessionId{} || result.closed_session != SessionId{} ||
-      record.has_takeover()) {
+      result.has_closed_sessions || record.has_takeover()) {
     detector_.update_sessions(authority_.get_metadata());
     next_poll_time_ = {};
   }

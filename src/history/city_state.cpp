@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/recovery_term.h"
 #include "log/replica/checkpointer.h"
 #include "log/replica/replica_storage.h"
 #include "protocol/game.pb.h"
@@ -119,6 +120,13 @@ bool CityState::has_dependencies_applied(ShardId shard, const proto::Record& rec
   }
   if (!record.has_release_entries()) return true;
   const proto::Release& release = record.release_entries();
+  // An import that does not precede the destination's next forced recovery is lost.
+  if (release.destination_term() != 0 && release.destination_shard() < shards_.size() &&
+      has_recovery_between(
+          release.destination_term(),
+          shards_[release.destination_shard()].authority.get_metadata().lineage.leader_term())) {
+    return true;
+  }
   const auto is_imported = [&](const proto::Fence& group) {
     if (to_number(shard) >= shards_.size()) return false;
     const auto& outbox = shards_[to_number(shard)].authority.get_metadata().transfers.sealed_groups;

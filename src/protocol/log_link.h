@@ -36,6 +36,8 @@ class LogLink {
   [[nodiscard]] Instant poll();
 
   [[nodiscard]] bool has_leader() const;
+  // Of the latest leader; 0 before the first.
+  [[nodiscard]] Term get_leader_term() const { return leader_term_; }
   // Returns true once for each new leader or new connection to it. Whatever was sent before may be
   // lost, so the caller attaches, subscribes and resends. Call it after each handle_message.
   [[nodiscard]] bool take_leader_change();

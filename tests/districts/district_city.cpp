@@ -148,6 +148,29 @@ void DistrictCity::restart_shard(std::uint32_t shard) {
   }
 }
 
+void DistrictCity::lose_records(std::uint32_t shard, const std::function<void()>& run_workload) {
+  cluster.run_for(1s);
+  const Replica* leader = find_leader(shard);
+  const Replica& survivor = *std::ranges::find_if(replicas, [&](const Replica& replica) {
+    return replica.shard == shard && &replica != leader;
+  });
+  survivor.host->kill();
+  run_workload();
+  cluster.run_for(1s);
+  stop_shard(shard);
+  for (Replica& replica : replicas) {
+    if (replica.shard != shard || &replica == &survivor) continue;
+    replica.disk = std::make_unique<storage::MemoryFileSystem>();
+    replica.options.is_recovery_forced = true;
+    for (const Replica& member : replicas) {
+      if (member.shard == shard) replica.options.join_addresses.push_back(member.options.address);
+    }
+  }
+  restart_shard(shard);
+  wait_until([&] { return find_leader(shard) != nullptr; });
+  cluster.run_for(3s);
+}
+
 DistrictCity::Replica* DistrictCity::find_leader(std::uint32_t shard) {
   for (Replica& replica : replicas) {
     const auto* process = replica.host->get_process<ReplicaProcess>();

@@ -98,6 +98,39 @@ TEST_F(EventsTest, FarDistrictReachesEverybodyOnceWhileLeadersOnThePathFail) {
   }
 }
 
+// The lost records have the login, and higher epochs than the recovered character gets.
+TEST_F(EventsTest, GatewayDropsTheStateThatAForcedRecoveryLost) {
+  start_client(/*is_service=*/false);
+  const auto restart_client = [&] {
+    client_host_->kill();
+    client_host_->restart();
+    wait_until([&] { return get_client().is_logged_in(); }, 5s);
+  };
+  lose_records(3, [&] {
+    for (int index = 0; index < 3; ++index) {
+      nodes[3]->kill();
+      nodes[3]->restart();
+      cluster.run_for(10s);
+    }
+    restart_client();
+  });
+  EXPECT_EQ(end_reason_, SessionEndReason::expired);
+  restart_client();
+}
+
+// Expected to fail: a known issue of README.md.
+TEST_F(EventsTest, KnownDefectEventBelowTheIndexOfALostEventIsNotDelivered) {
+  start_client(/*is_service=*/false);
+  lose_records(1, [&] {
+    cluster.run_for(10s);
+    run_command({}, "announce { text: 'lost' }");
+  });
+  get_driver().forget_results(speaker_);
+  run_command({}, "announce { text: 'later' }");
+  cluster.run_for(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(texts_, testing::Contains("later")), "texts_");
+}
+
 TEST_F(EventsTest, FarGatewayReportsAnEventThatExpiredWhileShard0WasDown) {
   start_client(/*is_service=*/false);
   run_command(get_client().get_character(), make_teleport(1900, 1900));

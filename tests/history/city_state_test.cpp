@@ -54,6 +54,16 @@ TEST_F(CityStateTest, ReleaseWaitsForItsImport) {
   EXPECT_TRUE(is_ready(0, message));
 }
 
+TEST_F(CityStateTest, ReleaseOfALostImportWaitsOnlyForTheRecovery) {
+  const std::string release =
+      "release_entries { destination_shard: 1 message_sequence: 3 destination_term: 4 }";
+  set_state(0, "");
+  set_state(1, "lineage { leader_term: 3 }");
+  EXPECT_FALSE(is_ready(0, release));
+  set_state(1, "lineage { leader_term: 1000003 }");
+  EXPECT_TRUE(is_ready(0, release));
+}
+
 TEST_F(CityStateTest, OrdersAGroupByItsSequenceAfterItsTombstonesAreRemoved) {
   const std::string group = "{ destination_shard: 1 sequence: 3 objects { id: 7 epoch: 5 } }";
   const std::string import = "import_entries { groups " + group + " }";

@@ -80,7 +80,9 @@ const Object* SessionLogin::find_controlled_character() {
 }
 
 void SessionLogin::end_session(const proto::InputState& input) {
-  if (!proof_ || input.login_epoch() <= proof_->login_epoch()) {
+  if (verified_data_ != nullptr && input.login_epoch() <= verified_data_->input().login_epoch()) {
+    channel_.close_connection(CloseMessage::REASON_EXPIRED, "a forced recovery has lost the login");
+  } else if (!proof_ || input.login_epoch() <= proof_->login_epoch()) {
     channel_.close_connection(CloseMessage::REASON_TOKEN_REJECTED,
                               "the session proof matches no login of the account");
   } else if (input.login_nonce() != 0) {

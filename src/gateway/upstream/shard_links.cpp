@@ -64,7 +64,7 @@ bool ShardLinks::has_shard(ShardId shard) const {
 ShardFeed& ShardLinks::open_feed(ShardId shard) {
   NIMBARA_CHECK(has_shard(shard), "open_feed for a shard that the city doesn't have");
   if (find_feed(shard) == nullptr) spdlog::info("linking to shard {}", to_number(shard));
-  return pool_.open_link(shard, get_index(shard));
+  return pool_.open_link(shard, get_index(shard), checked_terms_[shard]);
 }
 
 void ShardLinks::add_topic(ShardId shard, const Topic& topic) {
@@ -94,6 +94,7 @@ std::vector<ShardId> ShardLinks::check_links(Instant now) {
   for (auto& [shard, feed] : get_feeds()) {
     if (feed.reference_count > 0) feed.use_time = now;
     checked_indexes_[shard] = feed.subscription.get_index();
+    checked_terms_[shard] = feed.subscription.get_term();
   }
   std::vector<ShardId> idle_shards = pool_.check_links(now);
   for (const ShardId shard : idle_shards) {

@@ -14,9 +14,9 @@ void send_feed_receipt(Environment& environment, LogLink& link);
 
 struct ShardFeed : ShardLink {
   ShardFeed(Environment& environment, ShardId shard_id, const std::vector<std::string>& addresses,
-            LogIndex minimum_index)
+            LogIndex minimum_index, Term term = {})
       : ShardLink(environment, shard_id, addresses),
-        subscription(link, minimum_index),
+        subscription(link, minimum_index, term),
         monitor(
             subscription, [this, &environment] { send_feed_receipt(environment, link); },
             environment.get_time()) {}
@@ -67,7 +67,9 @@ class ShardLinks {
   Environment& environment_;
   ShardLinkPool<ShardFeed> pool_;
   bool has_definition_ = false;
-  std::map<ShardId, LogIndex> checked_indexes_;  // Of each link at its latest check_links.
+  // Of each link at its latest check_links.
+  std::map<ShardId, LogIndex> checked_indexes_;
+  std::map<ShardId, Term> checked_terms_;
 };
 
 }  // namespace nimbara::gateway

@@ -3,8 +3,10 @@
 
 #include "log/directory/pool_agent.h"
 #include "log/districts/definition_sync.h"
+#include "log/districts/duplicate_detector.h"
 #include "log/districts/event_relay.h"
 #include "log/districts/import_receiver.h"
+#include "log/districts/lost_root_detector.h"
 #include "log/districts/outbox_sender.h"
 #include "log/districts/restriction_relay.h"
 #include "log/districts/target_locator.h"
@@ -51,6 +53,8 @@ class DistrictService {
   TargetResolver targets_;
   KeyDirectory keys_;
   KeyClaimDecider claims_;
+  LostRootDetector lost_roots_;
+  DuplicateDetector duplicates_;
   PoolAgent pool_;
   EventRelay relay_;
   RestrictionRelay restrictions_{authority_, links_};

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/recovery_term.h"
 #include "protocol/game.pb.h"
 
 namespace nimbara::shard {
@@ -33,6 +34,10 @@ std::optional<proto::ExistenceAnswer> ExistenceReporter::answer_query(
   const Object* object = store.find(id);
   proto::ExistenceAnswer answer;
   *answer.mutable_query() = query;
+  const proto::LogLineage& lineage = authority_.get_metadata().lineage;
+  // A restore lowers the term, and a log of release 0.3.0 lists no recoveries.
+  answer.set_has_forced_recovery(!lineage.recoveries().empty() ||
+                                 has_recovery_between(0, lineage.leader_term()));
   if (object != nullptr &&
       (!object->is_lent() || object->data->kind() == proto::KIND_PLAYER_CHARACTER)) {
     answer.set_root(to_number(store.get_root(*object).id));

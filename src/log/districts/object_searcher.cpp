@@ -78,11 +78,12 @@ bool ObjectSearcher::record_answer(Search& search, ShardId source,
     search.result = {answer.has_root(), ObjectId{answer.root()}};
     return false;
   }
+  search.has_forced_recovery |= answer.has_forced_recovery();
   search.absences[source] = answer.absent_since_us();
   const std::size_t shard_count = get_shard_count(*authority_.get_metadata().definition);
   if (search.absences.size() < shard_count) return false;
   if (shard_count == 1 || search.absences == search.previous_absences) {
-    search.result = SearchResult{};
+    search.result = SearchResult{.has_forced_recovery = search.has_forced_recovery};
     return false;
   }
   search.previous_absences = std::exchange(search.absences, {});

@@ -7,13 +7,19 @@
 
 namespace nimbara::shard {
 
+// A deposed leader, whose state may lack an existing object, has stepped down by then.
+inline constexpr Duration absence_confirmation_delay = 3s;
+
 class ObjectSearcher {
  public:
-  // A node's session and its TargetRequest.request_number, or session 0 and a KeyClaim.id.
+  // A node's session and its TargetRequest.request_number, or session 0 and a KeyClaim.id or an
+  // object id.
   using SearchKey = std::pair<SessionId, std::uint64_t>;
   struct SearchResult {
     bool is_found = false;
     ObjectId root{};  // 0 for an item in a message.
+    bool has_forced_recovery =
+        false;  // No shard has the object, and one has had a forced recovery.
   };
 
   ObjectSearcher(Environment& environment, const Authority& authority, ShardLinks& links,
@@ -42,6 +48,7 @@ class ObjectSearcher {
     Absences absences;  // Of the current round.
     Absences previous_absences;
     std::optional<SearchResult> result;
+    bool has_forced_recovery = false;
     bool is_used = true;
   };
 

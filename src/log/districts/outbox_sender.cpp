@@ -14,6 +14,8 @@ constexpr std::size_t max_unacknowledged_import_count = 16;
 constexpr std::size_t max_unacknowledged_byte_count = std::size_t{4} << 20U;
 // Nothing waits for a release, so many acknowledgments share one record.
 constexpr Duration release_interval = 100ms;
+// released_group_sequence takes a scan of the outbox, and only bounds the destination's memory.
+constexpr Duration group_scan_interval = 1s;
 constexpr Duration planted_unseal_timeout = 500ms;
 
 }  // namespace
@@ -84,6 +86,7 @@ void OutboxSender::handle_acknowledgment(ShardId shard, const proto::Release& im
       destination.release ? *destination.release : destination.release.emplace();
   release.mutable_groups()->MergeFrom(imported.groups());
   release.set_message_sequence(std::max(release.message_sequence(), imported.message_sequence()));
+  release.set_destination_term(std::max(release.destination_term(), imported.destination_term()));
 }
 
 Instant OutboxSender::poll(Instant now) {
@@ -118,8 +121,9 @@ void OutboxSender::send_imports(ShardId shard, Destination& destination, Instant
   if (!links_.request_link(shard)) return;
   while (!destination.unsent_entries.empty() && destination.has_window()) {
     proto::ShardMessage message;
-    const proto::Import& import = *message.mutable_import_entries() = take_import(destination);
+    proto::Import& import = *message.mutable_import_entries() = take_import(destination);
     if (import.groups().empty() && import.messages().empty()) return;
+    write_outbox_position(shard, now, import);
     if (is_bug_planted("outbox_dropped_before_import"))
       propose_release(shard, make_release(import));
     destination.unacknowledged_byte_counts.push_back(import.ByteSizeLong());
@@ -148,11 +152,35 @@ proto::Import OutboxSender::take_import(Destination& destination) const {
       const auto entry =
           transfers_.forwarded_messages.find(std::get<ForwardedMessageKey>(keys.front()));
       if (entry == transfers_.forwarded_messages.end()) continue;
+      // Only the first message of an import may follow a gap.
+      if (!import.messages().empty() &&
+          import.messages().rbegin()->sequence() + 1 != entry->first.sequence)
+        break;
       *import.add_messages() = *entry->second;
       byte_count += entry->second->ByteSizeLong();
     }
   }
   return import;
+}
+
+void OutboxSender::write_outbox_position(ShardId shard, Instant now, proto::Import& import) {
+  proto::Import::OutboxPosition& position = *import.mutable_outbox_position();
+  if (!import.messages().empty()) {
+    const auto& messages = transfers_.forwarded_messages;
+    const auto first = messages.find({shard, import.messages(0).sequence()});
+    if (first != messages.lower_bound({shard}))
+      position.set_preceding_message_sequence(std::prev(first)->first.sequence);
+  }
+  Instant& scan_time = destinations_.at(shard).next_group_scan_time;
+  if (import.groups().empty() || now < scan_time) return;
+  scan_time = now + group_scan_interval;
+  std::uint64_t lowest_sequence = import.groups(0).sequence();
+  const auto& groups = transfers_.sealed_groups;
+  for (auto entry = groups.lower_bound({shard});
+       entry != groups.end() && entry->first.destination == shard; ++entry) {
+    lowest_sequence = std::min(lowest_sequence, entry->second->sequence());
+  }
+  if (lowest_sequence != 0) position.set_released_group_sequence(lowest_sequence - 1);
 }
 
 void OutboxSender::propose_release(ShardId shard, proto::Release release) {

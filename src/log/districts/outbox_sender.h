@@ -30,6 +30,7 @@ class OutboxSender {
     std::deque<std::size_t> unacknowledged_byte_counts;  // Of each import in flight.
     std::optional<proto::Release> release;               // Acknowledged, and not proposed yet.
     Instant next_release_time;
+    Instant next_group_scan_time;
     Instant wait_start_time = Instant::max();
     Instant planted_unseal_time = Instant::max();  // See core/planted_bugs.h.
 
@@ -41,6 +42,7 @@ class OutboxSender {
 
   void send_imports(ShardId shard, Destination& destination, Instant now);
   [[nodiscard]] proto::Import take_import(Destination& destination) const;
+  void write_outbox_position(ShardId shard, Instant now, proto::Import& import);
   void propose_release(ShardId shard, proto::Release release);
   void unseal_groups(ShardId shard);
 

@@ -6,8 +6,6 @@ namespace nimbara::shard {
 namespace {
 
 constexpr int max_record_decision_count = 1'024;
-// A deposed leader, whose state may lack an existing owner, has stepped down by then.
-constexpr Duration absence_confirmation_delay = 3s;
 // Bounds the share of the leader's time while many claims wait for a shard that is down.
 constexpr Duration poll_interval_per_claim = 20us;
 

@@ -13,6 +13,7 @@ constexpr std::size_t max_node_name_byte_count = 256;
 constexpr std::int64_t max_unreported_slot_count = 2;
 
 std::string describe_closure(const proto::Record& record, const ApplyResult& result) {
+  if (result.has_closed_sessions) return "a forced recovery has outdated its objects";
   if (record.has_takeover()) return proto::Takeover::Reason_Name(record.takeover().reason());
   return fmt::format("{}: {}", proto::Verdict_Name(result.verdict), result.rejection_detail);
 }
@@ -59,7 +60,14 @@ void SessionTable::handle_applied(const proto::Record& record, const ApplyResult
       raise_covered_slot(writer, header.slot());
     }
   }
-  if (auto entry = connections_.extract(result.closed_session)) {
+  std::vector<SessionId> closed_sessions;
+  if (result.closed_session != SessionId{} || result.has_closed_sessions) {
+    for (const auto& [session, connection] : connections_) {
+      if (authority_.find_open_session(session) == nullptr) closed_sessions.push_back(session);
+    }
+  }
+  for (const SessionId session : closed_sessions) {
+    const auto entry = connections_.extract(session);
     grant_queues_.erase(entry.key());
     unreported_sequences_.erase(entry.key());
     send_session_closed(

@@ -1,0 +1,119 @@
+#include "authority/recovery_applier.h"
+
+#include <algorithm>
+
+#include "authority/departure_recorder.h"
+#include "authority/key_registrar.h"
+#include "authority/message_router.h"
+#include "authority/outbox_writer.h"
+#include "protocol/districts.h"
+
+namespace nimbara {
+namespace {
+
+std::uint32_t skip_ids(std::uint32_t last_number, std::uint32_t max_number) {
+  constexpr std::uint32_t unused_range_divisor = 64;
+  return last_number + (max_number - std::min(last_number, max_number)) / unused_range_divisor;
+}
+
+// A route issues less than one sequence per microsecond, so `wall_time_us` also exceeds the
+// sequences that followed an earlier recovery that this log has lost.
+std::uint64_t skip_sequences(std::uint64_t last_sequence, std::int64_t wall_time_us) {
+  constexpr std::uint64_t min_skipped_count = std::uint64_t{1} << 32U;
+  return std::max(last_sequence + min_skipped_count,
+                  static_cast<std::uint64_t>(std::max<std::int64_t>(wall_time_us, 0)));
+}
+
+}  // namespace
+
+void RecoveryApplier::fence_lost_records(std::int64_t wall_time_us) {
+  for (auto& [id, session] : metadata_.sessions) session.set_is_closed(true);
+  result_.has_closed_sessions = true;
+  metadata_.last_session =
+      SessionId{skip_ids(to_number(metadata_.last_session), max_session_number)};
+  metadata_.last_counter = skip_ids(metadata_.last_counter, max_object_counter);
+  for (std::uint32_t shard = 0; shard < get_shard_count(*metadata_.definition); ++shard) {
+    if (shard == metadata_.definition->shard()) continue;
+    proto::ShardSequences& sequences = metadata_.transfers.edit_sequences(ShardId{shard});
+    sequences.set_last_forwarded(skip_sequences(sequences.last_forwarded(), wall_time_us));
+    sequences.set_last_sealed_group(skip_sequences(sequences.last_sealed_group(), wall_time_us));
+  }
+}
+
+void RecoveryApplier::retire_lost_root(const proto::RetireLostRoot& record) {
+  const ObjectId id{record.object()};
+  const Tombstone* tombstone = metadata_.transfers.tombstones.find(id);
+  if (get_store().contains(id) || tombstone == nullptr || !tombstone->destination ||
+      tombstone->epoch != Epoch{record.epoch()}) {
+    result_.verdict = proto::VERDICT_DUPLICATE;
+    return;
+  }
+  const ShardId destination = *tombstone->destination;
+  std::set<ShardId> shards = metadata_.transfers.retire_tombstone(id);
+  shards.insert({destination, directory_shard});
+  OutboxWriter(state_, result_).send_deletion_notices(id, shards);
+  KeyRegistrar(state_, result_).release_key(id);
+}
+
+void RecoveryApplier::discard_duplicates(const proto::DiscardDuplicates& record) {
+  check_other_shard(*metadata_.definition, record.other_shard());
+  const ShardId other_shard{record.other_shard()};
+  if (record.group_sequence() != 0 &&
+      metadata_.transfers.has_imported_group(other_shard, record.group_sequence())) {
+    return;
+  }
+  for (const proto::Fence& fence : record.objects()) {
+    const ObjectId id{fence.object()};
+    if (!get_store().contains(id)) continue;
+    Object object = get_store().get(id);
+    if (object.is_root() && object.epoch > Epoch{fence.epoch()}) continue;
+    const SessionId session = get_store().get_root(object).session;
+    if (state_.find_open_session(session) != nullptr) {
+      metadata_.sessions.at(session).set_is_closed(true);
+      result_.has_closed_sessions = true;
+    }
+    object.epoch = Epoch{fence.epoch()};
+    object.is_root() ? discard_root(object, other_shard) : discard_item(id);
+  }
+  MessageRouter(state_, result_).forward_messages_of_departures();
+}
+
+void RecoveryApplier::discard_root(const Object& root, ShardId other_shard) {
+  for (const std::uint64_t link : root.data->links()) {
+    record_change(ObjectId{link});
+    Object member = store_.get(ObjectId{link});
+    auto data = std::make_shared<proto::ObjectData>(*member.data);
+    data->mutable_links()->erase(std::ranges::find(data->links(), to_number(root.id)));
+    member.data = std::move(data);
+    store_.put(std::move(member));
+  }
+  const std::vector<ObjectId> contents = store_.collect_contents(root.id);
+  for (auto id = contents.rbegin(); id != contents.rend(); ++id) erase_object(*id);
+  erase_object(root.id);
+  DepartureRecorder(state_, result_).record_departure(root, other_shard);
+}
+
+void RecoveryApplier::discard_item(ObjectId id) {
+  const ObjectId holder = store_.get(id).holder;
+  const std::span<const ObjectId> held_ids = store_.get_held_ids(id);
+  for (const ObjectId held_id : std::vector(held_ids.begin(), held_ids.end())) {
+    record_change(held_id);
+    Object content = store_.get(held_id);
+    content.holder = holder;
+    store_.put(std::move(content));
+  }
+  erase_object(id);
+}
+
+void RecoveryApplier::record_change(ObjectId id) {
+  if (changed_ids_.insert(id).second)
+    result_.changes.push_back({id, get_placement(store_.get(id))});
+}
+
+void RecoveryApplier::erase_object(ObjectId id) {
+  record_change(id);
+  KeyRegistrar(state_, result_).export_key(id);
+  store_.erase(id);
+}
+
+}  // namespace nimbara

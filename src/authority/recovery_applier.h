@@ -1,0 +1,26 @@
+// Applies the records that follow a forced recovery.
+#pragma once
+
+#include "authority/record_applier.h"
+
+namespace nimbara {
+
+class RecoveryApplier : RecordApplier {
+ public:
+  using RecordApplier::RecordApplier;
+
+  void fence_lost_records(std::int64_t wall_time_us);
+  void retire_lost_root(const proto::RetireLostRoot& record);
+  void discard_duplicates(const proto::DiscardDuplicates& record);
+
+ private:
+  void discard_root(const Object& root, ShardId other_shard);
+  void discard_item(ObjectId id);
+  // Call it before the object changes.
+  void record_change(ObjectId id);
+  void erase_object(ObjectId id);
+
+  HashSet<ObjectId> changed_ids_;
+};
+
+}  // namespace nimbara
