@@ -21,3 +21,6 @@ reach it, with empty changes if need be. New objects now await it, so `find_near
 is that they exist without their `on_create` until the apply ends, or after an interruption until the next one. The
 tests are `on_create_misses_placement.js` and `NewObjectsAwaitTheFinalVersionWhichOtherFilesReachToo`, which caught
 that an empty change counted as "up to date".
+
+**Reverted.** The second fix [lost confirmed writes](late-on-create-overwrites-action.md), so `find_nearby` again
+misses a placement of a later record.

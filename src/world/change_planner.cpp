@@ -112,13 +112,14 @@ void require_definition_version(proto::ObjectData& data, std::uint64_t version) 
   data.set_server_state(state.SerializeAsString());
 }
 
-// A node gets the new objects before it has loaded their scripts. New characters wait only for the
-// last edit of new_character.
-void require_edited_scripts(const proto::WorldDefinition& current, std::uint64_t final_version,
+// A node gets the new objects before it has loaded their scripts. They await no later change,
+// because actions can write to them at once. New characters wait only for the last edit of
+// new_character.
+void require_edited_scripts(const proto::WorldDefinition& current,
                             proto::ChangeDefinition& change) {
   for (proto::Object& object : *change.mutable_new_objects()) {
     if (object.holder() == 0 && !game::get_public_state(object.data()).type_name().empty())
-      require_definition_version(*object.mutable_data(), final_version);
+      require_definition_version(*object.mutable_data(), current.version() + 1);
   }
   proto::ObjectData& character = *change.mutable_definition()->mutable_new_character();
   require_definition_version(
@@ -151,13 +152,10 @@ std::optional<PlannedChange> make_change(const World& world, const proto::WorldD
     add_objects(world.placements.at(key), plan.change);
     digests[key] = world.placements.at(key).digest;
   }
-  // Objects may await the final version of an interrupted apply, so even other files must reach it.
-  const std::uint64_t final_version =
-      std::max(current_content.final_version(), current.version() + batches.size());
-  plan.has_remaining_placements = final_version > current.version() + 1;
+  plan.has_remaining_placements = batches.size() > 1;
   if (!plan.created_keys.empty()) check_new_placement(plan.created_keys.front(), world, digests);
   proto::Content content = world.content;
-  if (plan.has_remaining_placements) content.set_final_version(final_version);
+  if (plan.has_remaining_placements) content.set_final_version(current.version() + batches.size());
   for (const auto& [key, digest] : digests) {
     content.add_placement_keys(key);
     content.add_placement_digests(digest);
@@ -165,7 +163,7 @@ std::optional<PlannedChange> make_change(const World& world, const proto::WorldD
   proto::WorldDefinition& definition = *plan.change.mutable_definition() = world.definition;
   script::inherit_create_generations(current_content, content);
   inherit_type_history(current_content, content, plan.change);
-  if (!content.scripts().empty()) require_edited_scripts(current, final_version, plan.change);
+  if (!content.scripts().empty()) require_edited_scripts(current, plan.change);
   definition.set_content(content.SerializeAsString());
   definition.set_shard(current.shard());
   *definition.mutable_districts() = current.districts();

@@ -187,22 +187,17 @@ TEST_F(ChangePlannerTest, DividesPlacementsWithUniqueKeysThatExceedOneChange) {
     EXPECT_NE(authority.find_key_owner(fmt::format("bank:{}", index)), ObjectId{});
 }
 
-TEST_F(ChangePlannerTest, NewObjectsAwaitTheFinalVersionWhichOtherFilesReachToo) {
-  const std::string vault =
-      "[types.vault]\nkind = 'account'\n[placements.vault]\ntype = 'vault'\nunique_key = "
-      "'bank:vault'\n";
-  files["world/placements.toml"] = vault + make_large_placements(9, false);
-  ASSERT_THAT(apply_files().created_keys, ElementsAre("p0", "p1", "vault"));
-  const std::uint64_t final_version = authority.get_metadata().definition->version() + 4;
+TEST_F(ChangePlannerTest, NewObjectsAwaitNoLaterChange) {
+  files["world/placements.toml"] =
+      "[types.vault]\nkind = 'account'\n[placements.vault]\ntype = 'vault'\n"
+      "unique_key = 'bank:vault'\n" +
+      make_large_placements(9, false);
+
+  ASSERT_TRUE(apply_files().has_remaining_placements);
+
   const Object& object = authority.get_store().get(authority.find_key_owner("bank:vault"));
-  EXPECT_EQ(game::get_server_state(*object.data).script().definition_version(), final_version);
-
-  files["world/placements.toml"] = vault + make_large_placements(2, false);
-  while (apply_files().has_remaining_placements) {
-  }
-
-  EXPECT_EQ(authority.get_metadata().definition->version(), final_version);
-  EXPECT_FALSE(plan_next_change());
+  EXPECT_EQ(game::get_server_state(*object.data).script().definition_version(),
+            authority.get_metadata().definition->version());
 }
 
 // Release 0.2.0 saved definitions without migration_versions.
