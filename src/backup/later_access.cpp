@@ -46,10 +46,16 @@ std::vector<ClusterFiles> list_clusters(const std::vector<BackupChain>& chains,
 
 using AccessReader = std::function<AccessTable(const history::CityState&)>;
 
+struct AccessSnapshot {
+  AccessTable table;
+  std::int64_t time_us = 0;  // Of the chain's latest record.
+};
+
 // Returns the accounts' access at the end of the first readable chain, or at its full file.
 template <typename Chains>
-std::optional<AccessTable> read_first_access(const Chains& chains, bool includes_increments,
-                                             const AccessReader& read_table = read_access_table) {
+std::optional<AccessSnapshot> read_first_access(
+    const Chains& chains, bool includes_increments,
+    const AccessReader& read_table = read_access_table) {
   for (const BackupChain* chain : chains) {
     history::CityState state;
     ChainReplay replay(state, nullptr, {});
@@ -62,7 +68,8 @@ std::optional<AccessTable> read_first_access(const Chains& chains, bool includes
     if (!error.empty()) {
       spdlog::warn("{}; the bans from there on are unknown, so repeat them", error);
     }
-    if (replay.has_full_file()) return read_table(state);
+    if (replay.has_full_file())
+      return AccessSnapshot{read_table(state), chain->files.back().get_manifest().end_time_us()};
   }
   return std::nullopt;
 }
@@ -199,8 +206,8 @@ AccessRestrictions find_later_restrictions(ConsoleImporter importer,
     const SavedAccess saved = is_restored_cluster
                                   ? SavedAccess()
                                   : read_staff_log(importer, cluster).value_or(SavedAccess());
-    std::optional<AccessTable> earlier =
-        is_restored_cluster ? restored
+    std::optional<AccessSnapshot> earlier =
+        is_restored_cluster ? AccessSnapshot{restored, cut_time_us}
                             : read_first_access(cluster.chains, /*includes_increments=*/false);
     if (!earlier) continue;
     // The staff log names characters by id, and only the final state has all of them.
@@ -208,7 +215,7 @@ AccessRestrictions find_later_restrictions(ConsoleImporter importer,
       const Authority& directory = state.get_shards().front().authority;
       for (const auto& [key, access] : restored) {
         if (saved.allowlist_removals.contains(directory.find_key_owner(key))) {
-          (*earlier)[key].set_is_allowlisted(true);
+          earlier->table[key].set_is_allowlisted(true);
         }
       }
       AccessTable table = read_access_table(state);
@@ -218,7 +225,7 @@ AccessRestrictions find_later_restrictions(ConsoleImporter importer,
           access.clear_ban_expiry_wall_time_us();
         }
         if (access.is_removed_from_allowlist() && !precedes_cut(access.removal_cut_time_us())) {
-          (*earlier)[key].set_is_allowlisted(true);
+          earlier->table[key].set_is_allowlisted(true);
         }
       }
       return table;
@@ -227,8 +234,10 @@ AccessRestrictions find_later_restrictions(ConsoleImporter importer,
                                          /*includes_increments=*/true, read_table);
     if (!later) continue;
     // A ban is no missing grant, so it counts even if it precedes the cluster's first file.
-    for (auto& [key, access] : *earlier) access.clear_ban_expiry_wall_time_us();
-    for (const auto& [key, restriction] : find_restrictions(*earlier, *later, now_us)) {
+    for (auto& [key, access] : earlier->table) access.clear_ban_expiry_wall_time_us();
+    for (auto& [key, restriction] : find_restrictions(earlier->table, later->table, now_us)) {
+      if (restriction.ban_time_us == 0) restriction.ban_time_us = later->time_us;
+      if (restriction.removal_time_us == 0) restriction.removal_time_us = later->time_us;
       restriction.restrict_access(restricted[key]);
     }
   }

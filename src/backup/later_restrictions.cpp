@@ -65,11 +65,13 @@ void AccessRestriction::restrict_access(proto::Access& access) const {
   if (revokes_allowlisting) {
     access.set_is_allowlisted(false);
     access.set_is_removed_from_allowlist(true);
+    access.set_removal_cut_time_us(std::max(access.removal_cut_time_us(), removal_time_us));
   }
-  if (ban_expiry_us <= access.ban_expiry_wall_time_us()) return;
+  if (ban_expiry_us == 0 || ban_expiry_us < access.ban_expiry_wall_time_us()) return;
+  access.set_ban_cut_time_us(std::max(access.ban_cut_time_us(), ban_time_us));
+  if (ban_expiry_us == access.ban_expiry_wall_time_us()) return;
   access.set_ban_expiry_wall_time_us(ban_expiry_us);
   access.set_ban_reason(ban_reason);
-  access.clear_ban_cut_time_us();
 }
 
 AccessTable read_access_table(const history::CityState& state) {
@@ -92,12 +94,15 @@ AccessRestrictions find_restrictions(const AccessTable& restored, const AccessTa
   for (const auto& [key, access] : later) {
     if (access.ban_expiry_wall_time_us() >
         std::max(now_us, get_access(restored, key).ban_expiry_wall_time_us())) {
-      restrictions[key] = {access.ban_expiry_wall_time_us(), access.ban_reason()};
+      restrictions[key] = {.ban_expiry_us = access.ban_expiry_wall_time_us(),
+                           .ban_reason = access.ban_reason(),
+                           .ban_time_us = access.ban_cut_time_us()};
     }
   }
   for (const auto& [key, access] : restored) {
     if (access.is_allowlisted() && !get_access(later, key).is_allowlisted()) {
       restrictions[key].revokes_allowlisting = true;
+      restrictions[key].removal_time_us = get_access(later, key).removal_cut_time_us();
     }
   }
   return restrictions;
@@ -111,7 +116,6 @@ void apply_restrictions(const AccessRestrictions& restrictions, std::int64_t cut
         access.is_removed_from_allowlist() && access.removal_cut_time_us() == 0;
     if (has_new_ban) access.set_ban_cut_time_us(cut_time_us);
     if (has_new_removal) access.set_removal_cut_time_us(cut_time_us);
-    // These follow the cut, so they count as the new cluster's own.
     const auto entry = restrictions.find(key);
     if (entry == restrictions.end()) return has_new_ban || has_new_removal;
     entry->second.restrict_access(access);

@@ -15,6 +15,9 @@ struct AccessRestriction {
   std::int64_t ban_expiry_us = 0;  // 0 if the account has no later ban.
   std::string ban_reason;
   bool revokes_allowlisting = false;
+  // Upper bounds of the times of the ban and of the removal; 0 if unknown.
+  std::int64_t ban_time_us = 0;
+  std::int64_t removal_time_us = 0;
 };
 
 // Both are by unique key.

@@ -1,4 +1,6 @@
 // A restore revives no withdrawn access, and invents no withdrawal.
+#include <gtest/gtest-spi.h>
+
 #include <nlohmann/json.hpp>
 
 #include "backup/later_restrictions.h"
@@ -211,6 +213,18 @@ TEST_F(RestoredAccessTest, KeepsAnUnloggedRemovalBeforeTheFirstFileOfALaterClust
   write_full_file(10);
 
   EXPECT_THAT(restore_backup(format_time(2)), HasSubstr("Kept the later removal of account:ada"));
+}
+
+// Expected to fail: an account of release 0.3.0 lacks is_removed_from_allowlist.
+TEST_F(RestoredAccessTest, KnownDefectLosesAnUnloggedRemovalOfAnEarlierRelease) {
+  switch_to_restored_cluster();
+  set_access("");
+  write_full_file(10);
+
+  const std::string output = restore_backup(format_time(2));
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(output, HasSubstr("Kept the later removal of account:ada")),
+                          "output");
 }
 
 TEST_F(RestoredAccessTest, IgnoresUnloggedRestrictionsThatALaterClusterHasInherited) {
