@@ -46,6 +46,13 @@ void Context::mark_verified() {
                to_number(writes.get_synced_index()));
 }
 
+void Context::finish_forced_recovery() {
+  if (!is_recovery_forced || !is_verified) return;
+  const Member* self = find_member(log.get_committed_membership(), options.address);
+  if (self != nullptr && self->id == options.id && self->incarnation == incarnation)
+    is_recovery_forced = false;
+}
+
 bool Context::renew_superseded_incarnation() {
   const Member* self = find_member(log.get_membership(), options.address);
   if (!is_verified || self == nullptr || !is_superseded(*self, get_claim())) return false;

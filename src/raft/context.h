@@ -21,6 +21,8 @@ struct Context {
   // Brings Effects::deadline forward to `time`.
   void request_poll(Duration time) { poll_time = std::min(poll_time, time); }
   void mark_verified();
+  // Clears is_recovery_forced once the committed membership has this id and incarnation.
+  void finish_forced_recovery();
   // A verified replica that is superseded continues like a restarted one. Returns whether it was.
   [[nodiscard]] bool renew_superseded_incarnation();
   // Returns the seeds whose pre-votes an unverified sole voter needs; none for any other replica.

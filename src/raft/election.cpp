@@ -18,6 +18,8 @@ constexpr double non_voter_timer_factor = 4;
 // Of two candidates in one term, the preferred one retries early, in case the vote is split.
 constexpr double split_vote_timer_factor = 0.2;
 constexpr Duration seed_warning_interval = 5s;
+// Counts from the start. A seed that never connects may be a former or a future member.
+constexpr Duration seed_connection_timeout = 5s;
 
 Trust classify_grant(const std::map<std::string, Claim>& grants, const Member& member) {
   const auto grant = grants.find(member.address);
@@ -92,6 +94,12 @@ void Election::handle_resignation() {
   restart_timer();
 }
 
+void Election::handle_connection_established(const std::string& address) {
+  request_time_ = context_.now;
+  if (std::ranges::count(context_.list_required_seeds(), address) != 0)
+    pending_seed_addresses_.insert(address);
+}
+
 std::strong_ordering Election::compare_with_own_log(const wire::VoteRequest& request) const {
   const LogIndex last_index = context_.log.get_last_index();
   return std::pair(Term{request.last_term()}, LogIndex{request.last_index()}) <=>
@@ -158,6 +166,7 @@ void Election::handle_vote_grant(const wire::Envelope& envelope) {
        std::ranges::count(list_awaited_seeds(), address) == 0)) {
     return;
   }
+  pending_seed_addresses_.erase(address);
   if (!confirmations_) {
     grants_[address] = read_sender_claim(envelope);
   } else if (const auto vote = grants_.find(address);
@@ -176,8 +185,9 @@ void Election::start_phase(Phase phase) {
   restart_timer();
 }
 
-// A replica claims is_recovery_forced for its whole run. The recovery is over once the membership
-// has that replica's id, and this replica has had a leader, which sets silence_timeout_.
+// A replica claims is_recovery_forced until it has seen its barrier commit. The recovery is over
+// once the membership has that replica's id, and this replica has had a leader, which sets
+// silence_timeout_.
 bool Election::is_forced_recovery() const {
   return phase_ == Phase::pre_vote &&
          std::ranges::any_of(context_.log.get_membership(), [&](const Member& member) {
@@ -200,7 +210,10 @@ void Election::start_candidacy() {
 std::vector<std::string> Election::list_awaited_seeds() const {
   if (phase_ != Phase::pre_vote) return {};
   std::vector<std::string> addresses = context_.list_required_seeds();
-  std::erase_if(addresses, [&](const std::string& address) { return grants_.contains(address); });
+  std::erase_if(addresses, [&](const std::string& address) {
+    return grants_.contains(address) ||
+           (context_.now >= seed_connection_timeout && !pending_seed_addresses_.contains(address));
+  });
   return addresses;
 }
 

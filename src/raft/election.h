@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "raft/context.h"
 #include "raft/recovery_vote_filter.h"
@@ -22,7 +23,7 @@ class Election {
   void handle_leader_loss();
   // This replica stopped leading; the others get the first attempt.
   void handle_resignation();
-  void handle_connection_established() { request_time_ = context_.now; }
+  void handle_connection_established(const std::string& address);
   void handle_vote_request(const wire::Envelope& envelope);
   // Records the log position of a vote request of any term, for a forced recovery.
   void record_candidate(const wire::Envelope& envelope) {
@@ -75,6 +76,8 @@ class Election {
   int attempt_count_ = 0;  // Pre-votes started or conceded in this term since a leader was heard.
   Duration request_time_{};
   Duration seed_warning_time_{};  // Of the latest warning about awaited seeds.
+  // The required seeds that have connected, and have granted no pre-vote since.
+  std::set<std::string> pending_seed_addresses_;
   std::map<std::string, Claim> grants_;
   // Present while grants_, which then no longer changes, awaits its confirmation.
   std::optional<std::map<std::string, Claim>> confirmations_;

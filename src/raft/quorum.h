@@ -29,7 +29,7 @@ struct Claim {
 [[nodiscard]] const Member* find_member(const Membership& membership, std::string_view address);
 
 // Returns whether the latest barrier of `member` is for another process, such as one on a copy of
-// the disk. Forced verification needs no barrier.
+// the disk. A forced replica is exempt until its own barrier is committed.
 [[nodiscard]] bool is_superseded(const Member& member, const Claim& claim);
 // Classifies the replica that answers at the address of `member`.
 [[nodiscard]] Trust classify_replica(const Member& member, const Claim& claim);

@@ -151,6 +151,7 @@ struct Node::Roles {
       election.handle_resignation();
     }
     if (follower) follower->poll();
+    context.finish_forced_recovery();
     if (context.renew_superseded_incarnation()) follower.reset();
     if (!leader) poll_election();
     if (leader) leader->poll();
@@ -277,7 +278,7 @@ void Node::handle_connection_established(const std::string& address) {
   if (auto* replicator = roles_->find_replicator(address)) {
     replicator->handle_connection_established();
   }
-  roles_->election.handle_connection_established();
+  roles_->election.handle_connection_established(address);
   roles_->join_time = {};
   std::erase(roles_->unreached_addresses, address);
 }

@@ -24,7 +24,8 @@ bool Replicator::has_replied_within(Duration duration) const {
 bool Replicator::is_responsive() const { return has_replied_within(get_election_timeout()); }
 
 bool Replicator::needs_barrier() const {
-  return claim_.incarnation != 0 && !claim_.is_verified && barrier_index_ == LogIndex{};
+  return claim_.incarnation != 0 && (!claim_.is_verified || claim_.is_recovery_forced) &&
+         barrier_index_ == LogIndex{};
 }
 
 bool Replicator::needs_snapshot() const {

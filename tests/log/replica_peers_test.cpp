@@ -169,6 +169,29 @@ TEST(ReplicaPeersTest, NewReplicaJoinsOnlyAClusterThatKnowsMostOfItsSeeds) {
   EXPECT_TRUE(replica.get_process().get_raft_status().is_verified);
 }
 
+TEST(ReplicaPeersTest, SoleVoterRestartsWithASeedThatIsNotRunning) {
+  ReplicaCluster cluster(7, /*voter_count=*/1);
+  ASSERT_TRUE(cluster.wait_for_agreement());
+  Replica& replica = cluster.replicas.front();
+  replica.host->kill();
+  replica.options.join_addresses = {"absent:1"};
+  cluster.start_replica(replica);
+  EXPECT_EQ(cluster.wait_for_leader(), &replica);
+}
+
+TEST(ReplicaPeersTest, ShardGrowsOneReplicaAtATimeWithTheFinalSeeds) {
+  ReplicaCluster cluster(8, /*voter_count=*/1);
+  ASSERT_TRUE(cluster.wait_for_agreement());
+  const std::array replicas{&cluster.add_replica(), &cluster.add_replica()};
+  for (Replica* replica : replicas) {
+    replica->options.join_addresses = {cluster.replicas.front().options.address,
+                                       replicas[0]->options.address, replicas[1]->options.address};
+    cluster.start_replica(*replica);
+    cluster.simulation.run_for(3s);
+    EXPECT_TRUE(replica->get_process().get_raft_status().is_verified);
+  }
+}
+
 TEST(ReplicaPeersTest, NewReplicasMayBeSeedsOfEachOther) {
   ReplicaCluster cluster(6);
   ASSERT_TRUE(cluster.wait_for_agreement());

@@ -121,8 +121,34 @@ TEST(RaftIdentityTest, OldDiskOfASoleVoterAwaitsItsSeeds) {
   scenario.wait_for_convergence();
 }
 
-TEST(RaftIdentityTest, OnlyOneCopyOfADiskCountsAsVerified) {
-  Scenario scenario;
+// Returns the safety violation within 20 s of a restart on the disk from before the growth.
+std::string restart_former_sole_voter(bool is_seed_running) {
+  Scenario scenario({.voter_count = 1, .spare_count = 2});
+  const Disk old_disk = scenario.get_replica(0).disk;
+  for (const int index : {1, 2}) scenario.start_replica(index);
+  scenario.wait_until("the promotions", [&] { return count_voters(scenario, 0) == 3; });
+  scenario.commit_command("saved");
+  for (const int index : {1, 2}) scenario.crash_replica(index);
+  return catch_violation([&] {
+    scenario.restart_replica(0, old_disk);
+    if (is_seed_running) scenario.start_replica(1);
+    scenario.run_for(20s);
+  });
+}
+
+TEST(RaftIdentityTest, OldDiskOfASoleVoterAwaitsAConnectedSeedWithoutATimeout) {
+  EXPECT_EQ(restart_former_sole_voter(/*is_seed_running=*/true), "");
+}
+
+// Expected to fail: a limit of docs/consensus.md. The disk, the seeds and the input equal those of
+// a restart before the growth.
+TEST(RaftIdentityTest, KnownDefectOldDiskOfASoleVoterElectsItselfWithoutAReachableSeed) {
+  const std::string violation = restart_former_sole_voter(/*is_seed_running=*/false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "leader completeness");
+}
+
+// Replica 0 must be the leader.
+void check_partition_between_copies(Scenario& scenario) {
   const Disk copied_disk = scenario.get_replica(2).disk;
   scenario.replace_running_replica(2);
   scenario.restart_replica(2, copied_disk);
@@ -140,6 +166,20 @@ TEST(RaftIdentityTest, OnlyOneCopyOfADiskCountsAsVerified) {
   scenario.crash_replica(scenario.get_replaced_index());
   scenario.unblock_links();
   scenario.wait_for_convergence();
+}
+
+TEST(RaftIdentityTest, OnlyOneCopyOfADiskCountsAsVerified) {
+  Scenario scenario;
+  check_partition_between_copies(scenario);
+}
+
+TEST(RaftIdentityTest, CopyOfADiskSupersedesAProcessAfterItsForcedRecovery) {
+  Scenario scenario;
+  scenario.get_replica(2).is_recovery_forced = true;
+  scenario.restart_replica(2);
+  scenario.run_for(1s);
+  ASSERT_EQ(scenario.find_leader(), 0);
+  check_partition_between_copies(scenario);
 }
 
 TEST(RaftIdentityTest, SupersededProcessIsVerifiedAgain) {

@@ -203,6 +203,12 @@ std::string ReplicaPeers::find_adoption_error(const proto::ReplicaHello& hello) 
                        hello.address());
   }
   if (std::ranges::count(hello.member_addresses(), address_) != 0) return {};
+  // If every member is a seed, the other seeds are former or future members.
+  const auto is_seed = [&](const std::string& address) {
+    return std::ranges::count(addresses, address) != 0;
+  };
+  if (!hello.member_addresses().empty() && std::ranges::all_of(hello.member_addresses(), is_seed))
+    return {};
   std::erase(addresses, hello.address());
   for (const std::string& address : empty_seed_addresses_) std::erase(addresses, address);
   const std::size_t seed_count = addresses.size() + 1;
