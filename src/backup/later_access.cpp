@@ -106,15 +106,20 @@ std::optional<SavedAccess> read_staff_log(ConsoleImporter& importer, const Clust
   return saved;
 }
 
-// Returns whether the ban in `access` precedes the cut. The restored state then has it already,
-// unless it was lifted.
-bool is_ban_before_cut(const ConsoleImporter& importer, const SavedAccess& saved,
-                       ObjectId character, const proto::Access& access) {
+// Returns expiry_us, unless the staff log shows that this ban precedes the cut: the restored state
+// has it already, or has lifted it. Then returns the longest of the bans that follow the cut, or 0.
+std::int64_t find_later_ban_expiry(const ConsoleImporter& importer, const SavedAccess& saved,
+                                   ObjectId character, std::int64_t expiry_us) {
   const auto operations = saved.ban_operations.find(character);
-  if (operations == saved.ban_operations.end()) return false;
-  const BanOperation& last_operation = *operations->second.rbegin();
-  return last_operation.expiry_us == access.ban_expiry_wall_time_us() &&
-         importer.has_operation(last_operation);
+  if (operations == saved.ban_operations.end()) return expiry_us;
+  std::int64_t later_expiry_us = 0;
+  for (const BanOperation& operation : operations->second | std::views::reverse) {
+    if (operation.expiry_us == 0 || operation.expiry_us > expiry_us) break;
+    if (!importer.has_operation(operation))
+      later_expiry_us = std::max(later_expiry_us, operation.expiry_us);
+    if (operation.expiry_us == expiry_us) return later_expiry_us;
+  }
+  return expiry_us;
 }
 
 constexpr std::array scope_lists{&Scope::actions, &Scope::events};
@@ -220,10 +225,11 @@ AccessRestrictions find_later_restrictions(ConsoleImporter importer,
       }
       AccessTable table = read_access_table(state);
       for (auto& [key, access] : table) {
-        if (precedes_cut(access.ban_cut_time_us()) ||
-            is_ban_before_cut(importer, saved, directory.find_key_owner(key), access)) {
-          access.clear_ban_expiry_wall_time_us();
-        }
+        access.set_ban_expiry_wall_time_us(
+            precedes_cut(access.ban_cut_time_us())
+                ? 0
+                : find_later_ban_expiry(importer, saved, directory.find_key_owner(key),
+                                        access.ban_expiry_wall_time_us()));
         if (access.is_removed_from_allowlist() && !precedes_cut(access.removal_cut_time_us())) {
           earlier->table[key].set_is_allowlisted(true);
         }

@@ -1,7 +1,9 @@
 // A first restore goes to a time when a ban was in force, and that city is backed up. A second restore, to a time after
 // the ban was lifted, bans the player again. --control omits the backup of the first restored city.
+// With --shorter-ban, that city also issues a ban that expires before the second restore.
+// Variants: --shorter-ban
 import fs from "node:fs";
-import { Cluster, IS_CONTROL, expectEqual, requireCommand, runCommand, sleep, waitUntil } from "../harness/index.js";
+import { Cluster, IS_CONTROL, expectEqual, hasOption, requireCommand, runCommand, sleep, waitUntil } from "../harness/index.js";
 
 const cluster = await Cluster.start({ hasConsole: true });
 const processNames = [...cluster.commandLines.keys()];
@@ -37,6 +39,10 @@ const bannedTime = await awaitRestorableTime();
 await cluster.requireApi("unban", { account: "ada", reason: "appeal" });
 const unbannedTime = await awaitRestorableTime();
 await restoreCluster(bannedTime);
+if (hasOption("--shorter-ban")) {
+  await cluster.requireApi("ban", { account: "ada", reason: "spam", duration: "1s" });
+  await sleep(1000);
+}
 if (!IS_CONTROL) await startBackup();
 await restoreCluster(unbannedTime);
 expectEqual("the result of the login", await cluster.startClient("ada").ready.then(() => "ok", (error) => error.reason), "ok");
