@@ -3,10 +3,13 @@
 - **Found by** an independent model tester of the scripts.
 - **Symptom.** Adding `phone.lua` to the example city gave no existing character a number.
 - **Cause.** One flag per object stood for all handlers of its type.
-- **Fix.** `apply` matches the handlers of the running scripts with those of the edit by their words, and gives the
-  surplus the next generation. An object saves the highest generation that has run. Identifying a handler by its file,
-  text or position was rejected: a rename, an edit or an insertion would then pay every player's starting cash again.
-- **Test.** `AddedOnCreateTest`, and `tests/reproductions/fixed/added_on_create_skips_existing.js`, which failed
-  before.
-- **Cost.** An `apply` that changes scripts loads both versions once more. An edit that removes one handler of a type
-  and adds another counts as a change of that handler.
+- **Attempt, undone** (82e35a2). `apply` matched the handlers of the running scripts with those of the edit by their words, and
+  gave the surplus a new generation, which existing objects then ran. Another model tester showed that this paid starter money
+  twice and reset fields: after a removed handler was restored with a comment, restored beside its replacement or after an
+  upgrade, divided in two, or moved into a function. That is worse than a skipped handler.
+- **No fix is possible without handler names.** A rule must tell a new handler from an edited one. Dividing a handler that pays
+  1,000 into two that pay 500 must run nothing. Lowering it to 500 and adding a bonus of 500 must run the second. Both edits
+  turn the same files into the same files, so no rule on text, file, position or count serves both. Objects of 0.3.0 also lack
+  any record of which handlers ran. A name given by the author would decide it, but is a new feature.
+- **Tests.** In `tests/reproductions`, `open/added_on_create_skips_existing.js` shows the bug. Any fix must also pass
+  `fixed/on_create_runs_twice.js` and `fixed/on_create_resets_field.js`, which failed with the attempt.

@@ -18,7 +18,6 @@ proto::WorldDefinition make_client_definition(proto::WorldDefinition definition)
   if (!content.ParseFromString(definition.content())) content.Clear();
   content.DiscardUnknownFields();  // A newer release may have added private ones.
   content.clear_scripts();
-  content.clear_create_handlers();
   content.clear_retired_types();
   content.clear_placement_keys();
   content.clear_placement_digests();

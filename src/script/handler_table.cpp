@@ -55,33 +55,6 @@ ActionOptions read_action_options(lua_State* state) {
           lua_toboolean(state, first + 2) != 0, lua_toboolean(state, first + 3) != 0};
 }
 
-std::vector<SourceRange> locate_source(lua_State* state, int function_index) {
-  std::vector<SourceRange> ranges;
-  lua_Debug frame;
-  lua_pushvalue(state, function_index);
-  lua_getinfo(state, ">S", &frame);
-  if (frame.source[0] == '@')
-    ranges.push_back({frame.source + 1, frame.linedefined, frame.lastlinedefined});
-  constexpr int max_level = 8;
-  for (int level = 1; level <= max_level && lua_getstack(state, level, &frame) != 0; ++level) {
-    lua_getinfo(state, "Sl", &frame);
-    if (frame.source[0] != '@') break;
-    ranges.push_back({frame.source + 1, frame.currentline, frame.currentline});
-  }
-  return ranges;
-}
-
-// `index` counts the on_create handlers of the type in load order.
-std::uint32_t find_generation(const game::Content& content, const std::string& type_name,
-                              std::size_t index) {
-  for (const proto::Content::CreateHandler& entry : content.get_message().create_handlers()) {
-    if (entry.is_retired() || entry.type_name() != type_name) continue;
-    if (index == 0) return entry.generation();
-    --index;
-  }
-  return 0;
-}
-
 }  // namespace
 
 std::string describe_handler(HandlerType type, const std::string& name) {
@@ -147,10 +120,6 @@ int HandlerTable::register_handler(lua_State* state) {
     if (!table.find(type, name).empty()) {
       raise_error(state, fmt::format("action '{}' is defined twice", name));
     }
-  }
-  if (type == HandlerType::create) {
-    handler.generation = find_generation(content, name, table.find(type, name).size());
-    handler.source_ranges = locate_source(state, function_index);
   }
   lua_pushvalue(state, function_index);
   handler.reference = luaL_ref(state, LUA_REGISTRYINDEX);

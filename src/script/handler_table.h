@@ -39,20 +39,10 @@ struct ActionOptions {
   bool allows_locked_target = false;
 };
 
-struct SourceRange {
-  std::string script_name;
-  int first_line = 0;
-  int last_line = 0;
-};
-
 struct Handler {
   int reference = 0;  // In the Lua registry.
   ActionOptions options;
   std::uint32_t version = 0;  // Of a migration.
-  // Of on_create: Content.CreateHandler.generation; its function, then the calls that registered
-  // it.
-  std::uint32_t generation = 0;
-  std::vector<SourceRange> source_ranges;
 };
 
 class HandlerTable {

@@ -59,11 +59,6 @@ Call make_trigger_call(ObjectId root, const Trigger& trigger) {
   return call;
 }
 
-// Returns the lowest generation of on_create handlers that has yet to run for the root.
-std::uint32_t get_next_generation(const proto::ScriptState& state) {
-  return state.is_initialized() ? state.create_generation() + 1 : 0;
-}
-
 }  // namespace
 
 void defer_oldest_trigger(game::Transaction& transaction) {
@@ -86,32 +81,18 @@ void defer_oldest_trigger(game::Transaction& transaction) {
 }
 
 bool Runtime::needs_initialization(const Object& root, const proto::ScriptState& state) const {
-  return handlers_.has_any(HandlerType::create) &&
-         std::ranges::any_of(handlers_.find(HandlerType::create, game::get_type_name(root)),
-                             [&](const Handler& handler) {
-                               return handler.generation >= get_next_generation(state);
-                             });
+  return !state.is_initialized() && handlers_.has_any(HandlerType::create) &&
+         !handlers_.find(HandlerType::create, game::get_type_name(root)).empty();
 }
 
 Outcome Runtime::run_initialization(game::Transaction& transaction, Host& host) {
   const Object root = transaction.get_actor();
   proto::ScriptState script_state = get_script_state(root);
-  Call call =
-      make_call(HandlerType::create, game::get_type_name(root), {game::make_object_value(root.id)});
-  call.set_first_generation(get_next_generation(script_state));
-  call.set_last_generation(
-      std::ranges::max_element(handlers_.find(HandlerType::create, call.name()), {},
-                               &Handler::generation)
-          ->generation);
   script_state.set_is_initialized(true);
-  script_state.set_create_generation(call.last_generation());
-  // Added handlers join a kept call, so that all run in load order.
-  const auto kept_call = std::ranges::find(*script_state.mutable_failed_calls(),
-                                           call.handler_type(), &Call::handler_type);
-  const bool has_kept_call = kept_call != script_state.failed_calls().end();
-  if (has_kept_call) kept_call->set_last_generation(call.last_generation());
   set_script_state(transaction, root.id, std::move(script_state));
-  return has_kept_call ? Outcome{} : run_call(transaction, host, std::move(call));
+  return run_call(transaction, host,
+                  make_call(HandlerType::create, game::get_type_name(root),
+                            {game::make_object_value(root.id)}));
 }
 
 Outcome Runtime::run_trigger(game::Transaction& transaction, Host& host) {
@@ -232,14 +213,9 @@ Outcome Runtime::invoke_call(game::Transaction& transaction, Host& host, const C
                   // The root counts as read, like an actor, and its calls end with it.
                   if (call.root() != 0 && invocation.find_object(ObjectId{call.root()}) == nullptr)
                     return;
-                  std::vector<Handler> handlers;
-                  for (const Handler& handler : handlers_.find(type, call.name())) {
-                    if (handler.generation >= call.first_generation() &&
-                        handler.generation <= call.last_generation())
-                      handlers.push_back({.reference = handler.reference});
-                  }
                   for (const proto::Value& argument : call.arguments()) push_value(state, argument);
-                  invocation.call_handlers(handlers, call.arguments_size());
+                  invocation.call_handlers(handlers_.find(type, call.name()),
+                                           call.arguments_size());
                 });
 }
 

@@ -6,7 +6,6 @@
 
 #include "core/limits.h"
 #include "game/objects.h"
-#include "script/create_generations.h"
 #include "script/validation.h"
 #include "world/edit_checks.h"
 #include "world/type_history.h"
@@ -161,7 +160,6 @@ std::optional<PlannedChange> make_change(const World& world, const proto::WorldD
     content.add_placement_digests(digest);
   }
   proto::WorldDefinition& definition = *plan.change.mutable_definition() = world.definition;
-  script::inherit_create_generations(current_content, content);
   inherit_type_history(current_content, content, plan.change);
   if (!content.scripts().empty()) require_edited_scripts(current, plan.change);
   definition.set_content(content.SerializeAsString());

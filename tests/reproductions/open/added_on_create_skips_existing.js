@@ -1,5 +1,5 @@
 // An added on_create handler skips existing objects if their type already had one. In --control it had none.
-import { Cluster, IS_CONTROL, callAction, expectEqual, pollCondition, readExampleCity, sleep } from "../harness/index.js";
+import { Cluster, IS_CONTROL, callAction, expectEqual, readExampleCity, sleep } from "../harness/index.js";
 
 const allFiles = readExampleCity();
 const files = { ...allFiles };
@@ -9,5 +9,5 @@ const cluster = await Cluster.start({ files });
 const client = await cluster.connectClient("ada");
 await sleep(2000);
 await cluster.applyFiles(allFiles);
-await pollCondition(() => callAction(client, "phone"), 30_000);
+await sleep(3000);
 expectEqual("whether the existing character has a phone number", (await callAction(client, "phone")) !== 0, true);
