@@ -118,6 +118,14 @@ TEST_F(EventsTest, GatewayDropsTheStateThatAForcedRecoveryLost) {
   restart_client();
 }
 
+TEST_F(EventsTest, GatewayDoesNotWaitForTheIndexesThatAForcedRecoveryLost) {
+  start_client(/*is_service=*/false);
+  client_host_->kill();
+  lose_records(3, [&] { cluster.run_for(30s); });
+  client_host_->restart();
+  wait_until([&] { return get_client().is_logged_in(); }, 5s);
+}
+
 // Expected to fail: a known issue of README.md.
 TEST_F(EventsTest, KnownDefectEventBelowTheIndexOfALostEventIsNotDelivered) {
   start_client(/*is_service=*/false);

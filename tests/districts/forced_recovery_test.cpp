@@ -146,14 +146,6 @@ TEST_F(ForcedRecoveryTest, LostIdsAreNotIssuedAgain) {
   EXPECT_GT(find_authority(0)->get_metadata().last_session, lost_session);
 }
 
-TEST_F(ForcedRecoveryTest, NodeServesWithoutWaitingForTheLostInterval) {
-  lose_records(1, [&] { cluster.run_for(30s); });
-  const std::int32_t initial_x = find_object(late_east_)->pose.position.x;
-  get_driver().set_velocity(late_east_, {1'000, 0, 0});
-  cluster.run_for(1s);
-  EXPECT_GT(find_object(late_east_)->pose.position.x, initial_x);
-}
-
 // Expected to fail: a known issue of README.md.
 TEST_F(ForcedRecoveryTest, KnownDefectLostMessageDuplicatesItsItem) {
   lose_records(1, [&] { send_goods("post", early_east_, late_west_); });
