@@ -12,3 +12,7 @@
   needs its last records.
 - **Tests.** `tests/reproductions/fixed/console_stalls_with_one_district.js`.
 - **Cost.** Twice the state's memory during such an outage.
+- **Corrected after an independent model tester's attempt.** The copy was dropped up to 256 entries early, so state went
+  backwards; it now pauses until it is reached. Lists filtered before they removed outdated copies, items were located
+  by the epochs of different roots, and a restarted console listed players from an old checkpoint. Each has a script in
+  `fixed/`.

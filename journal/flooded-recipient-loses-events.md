@@ -7,3 +7,6 @@
 - **Rejected.** Charging the message's sender: the example city's texts pass through a phone line.
 - **Tests.** `tests/reproductions/fixed/flood_drops_victim_events.js`.
 - **Cost.** Messages that are pending at a restart of the console are charged as before.
+- **Corrected after an independent model tester's attempt.** Charging the sender let it erase its text from the
+  recipient's history by flooding itself. Each pair of players is now a source of the recipient
+  (`sender_erases_text_from_recipient_history.js`).

@@ -5,3 +5,6 @@
 - **Fix.** The target's later health changes wait behind it, in their order.
 - **Tests.** `tests/reproductions/fixed/revive_overtakes_deferred_attack.js`.
 - **Cost.** A revive waits for those doors too.
+- **Corrected after an independent model tester's attempt.** Later damage waited too, so one attack that needed a
+  stopped district made its target invulnerable. Damage no longer waits behind another message
+  (`deferred_attack_blocks_health_changes.js`).

@@ -67,10 +67,13 @@ HttpResponse search_objects(Backend& backend, const ApiRequest& request) {
   }
   json objects = json::array();
   std::set<ObjectId> listed_ids;
+  const history::ServiceStatus status = backend.history.get_status();
   for (const ObjectId id : ids) {
     if (objects.size() == limit || !listed_ids.insert(id).second) continue;
     if (const auto state = backend.history.find_object(id)) {
       objects.push_back(summarize_object(state->object));
+      // Without the city, a search still leads to a history.
+      if (!status.shards.at(to_number(state->shard)).is_reachable) objects.back().erase("position");
     }
   }
   return make_json_response({{"objects", objects}});

@@ -170,7 +170,7 @@ std::vector<std::vector<std::string>> CityReader::list_replica_addresses() const
 std::vector<Object> CityReader::select_objects(
     const std::function<bool(const Object&)>& is_selected) const {
   for (const ShardStatus& shard : service_->get_status().shards) {
-    if (shard.is_reachable) require_caught_up(shard, shard.present_index);
+    require_caught_up(shard, shard.present_index);
   }
   std::vector<Object> objects;
   const auto consider_object = [&](const Object& object) {
@@ -179,18 +179,21 @@ std::vector<Object> CityReader::select_objects(
     }
   };
   service_->read_present_state([&](const history::CityState& state) {
-    for (const history::CityState::Shard& shard : state.get_shards()) {
+    for (ShardId id{}; const history::CityState::Shard& shard : state.get_shards()) {
+      const auto first_index = std::ssize(objects);
       std::ranges::for_each(shard.authority.get_store().get_elements(), consider_object);
+      // In a PresentState, a stopped shard may still have a root that has left it.
+      const auto is_outdated = [&](const Object& object) {
+        return state.locate_object(object.id) != id;
+      };
+      objects.erase(std::remove_if(objects.begin() + first_index, objects.end(), is_outdated),
+                    objects.end());
+      id = get_successor(id);
     }
     for (const proto::SealedGroup* group : state.list_groups_in_transit()) {
       for (const proto::Object& object : group->objects()) consider_object(from_proto(object));
     }
   });
-  // In a PresentState, an unreachable shard may still have a root that has left it.
-  std::ranges::sort(objects, [](const Object& left, const Object& right) {
-    return std::pair(left.id, right.epoch) < std::pair(right.id, left.epoch);
-  });
-  objects.erase(std::ranges::unique(objects, {}, &Object::id).begin(), objects.end());
   return objects;
 }
 

@@ -1,5 +1,6 @@
 #include "console/log_administrator.h"
 
+#include <future>
 #include <thread>
 
 #include "console/api_error.h"
@@ -52,15 +53,24 @@ HttpResponse LogAdministrator::fetch_map_snapshot() {
 }
 
 std::optional<proto::DrainNode> LogAdministrator::drain_node(const std::string& node_name) const {
-  bool has_every_answer = true;
-  for (std::uint32_t shard = 0; const auto& addresses : city_->list_replica_addresses()) {
-    StatusClient client(addresses, credentials_, ShardId{shard++});
+  const auto drain_in_shard = [&](const std::vector<std::string>& addresses, ShardId shard) {
+    StatusClient client(addresses, credentials_, shard);
     auto reply = client.drain_node(node_name, request_timeout);
     if (reply && !reply->node_name().empty()) {
       const bool is_final =
           !reply->refusal().empty() || client.wait_for_drain_start(node_name, request_timeout);
       return is_final ? reply : std::nullopt;
     }
+    return reply;
+  };
+  std::vector<std::future<std::optional<proto::DrainNode>>> replies;
+  for (std::uint32_t shard = 0; const auto& addresses : city_->list_replica_addresses()) {
+    replies.push_back(std::async(std::launch::async, drain_in_shard, addresses, ShardId{shard++}));
+  }
+  bool has_every_answer = true;
+  for (auto& future : replies) {
+    auto reply = future.get();
+    if (reply && !reply->node_name().empty()) return reply;
     has_every_answer = has_every_answer && reply.has_value();
   }
   return has_every_answer ? std::optional(proto::DrainNode()) : std::nullopt;

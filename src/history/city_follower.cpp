@@ -118,6 +118,11 @@ Duration CityFollower::get_leader_silence(ShardId shard) const {
          leader_request_interval;
 }
 
+bool CityFollower::is_blocked() const {
+  return std::ranges::any_of(links_,
+                             [](const ShardLink& link) { return link.blocked_request_count > 0; });
+}
+
 bool CityFollower::is_stalled() const {
   const auto is_long = [](int request_count) { return request_count >= stall_request_count; };
   return std::ranges::any_of(links_, is_long, &ShardLink::blocked_request_count) &&
@@ -171,6 +176,10 @@ void CityFollower::request_leader_indexes() {
   message.set_stream_request(request.SerializeAsString());
   for (ShardId shard{}; ShardLink & link : links_) {
     link.leader.send(message);
+    const LogIndex replica_index = link.stream.get_replica_index();
+    if (std::exchange(link.requested_replica_index, replica_index) != replica_index) {
+      link.unanswered_request_count = 0;
+    }
     ++link.unanswered_request_count;
     if (link.next_record && !state_.has_dependencies_applied(shard, *link.next_record)) {
       ++link.blocked_request_count;

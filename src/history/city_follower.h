@@ -45,8 +45,11 @@ class CityFollower {
   [[nodiscard]] LogIndex get_initial_replica_index(ShardId shard) const;
   // Includes the present members, if any shard's leader has answered.
   [[nodiscard]] const std::vector<std::string>& get_replica_addresses(ShardId shard) const;
-  // For how long the shard's leader has not answered. A pause of this process does not count.
+  // For how long the shard's leader has not answered, and its log has not grown. A pause of this
+  // process does not count.
   [[nodiscard]] Duration get_leader_silence(ShardId shard) const;
+  // Returns whether a record has awaited another shard's since the last request to the leaders.
+  [[nodiscard]] bool is_blocked() const;
   // Returns whether a record has awaited another shard's for a while, and some leader is silent.
   [[nodiscard]] bool is_stalled() const;
   // Proposes a LogCursor until it is saved, in place of an earlier one that is not saved yet.
@@ -63,8 +66,9 @@ class CityFollower {
     proto::ToReplica cursor_proposal;
     std::optional<LogIndex> cursor_record_index;
     Instant proposal_time = Instant::max();
-    int unanswered_request_count = 0;  // Of request_leader_indexes.
-    int blocked_request_count = 0;     // Its calls during which next_record lacked a dependency.
+    LogIndex requested_replica_index{};  // The stream's, at request_leader_indexes.
+    int unanswered_request_count = 0;    // Of request_leader_indexes.
+    int blocked_request_count = 0;       // Its calls during which next_record lacked a dependency.
   };
 
   void add_link(const std::vector<std::string>& replica_addresses);

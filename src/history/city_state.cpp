@@ -34,13 +34,16 @@ const proto::WorldDefinition* CityState::find_definition() const {
 
 std::optional<ShardId> CityState::locate_object(ObjectId id) const {
   std::optional<ShardId> location;
-  Epoch latest_epoch{};
+  std::pair<Epoch, std::int64_t> latest_version;
   for (std::uint32_t shard = 0; shard < shards_.size(); ++shard) {
-    const ObjectStore& store = shards_[shard].authority.get_store();
-    const Object* object = store.find(id);
-    if (object == nullptr || (location && store.get_root(*object).epoch <= latest_epoch)) continue;
+    const Authority& authority = shards_[shard].authority;
+    const Object* object = authority.get_store().find(id);
+    if (object == nullptr) continue;
+    const std::pair<Epoch, std::int64_t> version{object->is_root() ? object->epoch : Epoch{},
+                                                 authority.get_metadata().world_time_us};
+    if (location && version <= latest_version) continue;
     location = ShardId{shard};
-    latest_epoch = store.get_root(*object).epoch;
+    latest_version = version;
   }
   return location;
 }

@@ -30,7 +30,7 @@ class CityState {
   [[nodiscard]] const proto::WorldDefinition* find_definition() const;
 
   // Returns the shard whose store has the object. If the state is no consistent cut, and several
-  // have it, that is the one where its root has the highest epoch.
+  // have it, that is the one with a root's highest epoch, or with the latest world time.
   [[nodiscard]] std::optional<ShardId> locate_object(ObjectId id) const;
   // Returns the groups that are sealed and not yet imported, so that no store has their objects.
   [[nodiscard]] std::vector<const proto::SealedGroup*> list_groups_in_transit() const;

@@ -66,6 +66,7 @@ struct Entry {
   bool is_deposit = false;  // The item goes from a player to a stash or trunk.
   // The player whose action began the chain of messages, or else an actor that is one; or 0.
   ObjectId causing_player{};
+  bool is_actor_player = false;  // A character, and no service.
 };
 
 // The transfer that a staff return undoes.

@@ -273,11 +273,14 @@ std::vector<Entry> EntryExtractor::take_entries(const proto::Batch& batch,
       locate_entry(store, ObjectId{transaction.actor()}, entry);
     }
     const ObjectId causing_player = track_causing_player(transaction, store);
+    if (entries.size() == first_index) continue;
+    const bool is_actor_player = is_player(store, ObjectId{transaction.actor()});
     std::array<std::optional<std::string>, 2> arguments;  // Of the events, and of the transfers.
     for (Entry& entry : std::span(entries).subspan(first_index)) {
       entry.actor.id = ObjectId{transaction.actor()};
       entry.action = transaction.action();
       entry.causing_player = causing_player;
+      entry.is_actor_player = is_actor_player;
       std::optional<std::string>& text = arguments.at(entry.is_transfer ? 1 : 0);
       if (!text) {
         text = convert_action(transaction.arguments(), entry.is_transfer

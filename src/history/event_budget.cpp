@@ -46,7 +46,10 @@ void EventBudget::mark_event_dropped(const Entry& event) {
 }
 
 std::int64_t EventBudget::charge_source(const Entry& entry, std::size_t byte_count) {
-  charge_source_.bind(entry.causing_player, entry.name, byte_count);
+  const bool is_received = entry.is_actor_player && entry.causing_player != entry.actor.id;
+  const std::string name =
+      is_received ? fmt::format("{}\n{}", entry.name, to_number(entry.causing_player)) : entry.name;
+  charge_source_.bind(is_received ? entry.actor.id : entry.causing_player, name, byte_count);
   std::int64_t source = 0;
   while (charge_source_.step()) source = charge_source_.get_integer(0);
   total_byte_count_ += static_cast<std::int64_t>(byte_count);

@@ -12,6 +12,9 @@ namespace nimbara::history {
 // A source is an entry name together with the player that caused it, if any. A source past a limit
 // loses its own oldest events, so it can't evict those of another player or name. Changes belong to
 // the caller's transaction.
+//
+// What a player receives from another is a source of the recipient, whose name is followed by a
+// newline and the other's id.
 class EventBudget {
  public:
   explicit EventBudget(Database& database);

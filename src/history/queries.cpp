@@ -145,9 +145,10 @@ std::vector<DroppedEvents> HistoryReader::read_dropped_events(ObjectId object) c
   Database database = open_for_reading(database_file_);
   if (database.query_integer("PRAGMA user_version") == 1) return {};
   Statement rows = database.prepare(
-      "SELECT name, max(dropped_until_us) FROM event_sources WHERE player IN (0, ?) AND "
-      "dropped_until_us IS NOT NULL AND name NOT GLOB 'transfer.*' AND name != 'script_error' "
-      "GROUP BY name");
+      "SELECT substr(name, 1, instr(name || char(10), char(10)) - 1) AS event, "
+      "max(dropped_until_us) "
+      "FROM event_sources WHERE player IN (0, ?) AND dropped_until_us IS NOT NULL AND "
+      "event NOT GLOB 'transfer.*' AND event != 'script_error' GROUP BY event");
   std::vector<DroppedEvents> events;
   for (rows.bind(object); rows.step();) events.push_back({rows.get_bytes(0), rows.get_integer(1)});
   return events;

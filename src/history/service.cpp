@@ -18,7 +18,7 @@ constexpr Duration commit_interval = 250ms;
 constexpr Duration idle_commit_interval = 1s;  // When only the cursors have moved.
 constexpr Duration shutdown_delay = 300ms;     // Reads the last records of a city that is stopping.
 constexpr Duration max_leader_silence = 10s;
-constexpr std::uint64_t caught_up_entry_count = 256;  // The two followers poll at other times.
+constexpr std::uint64_t caught_up_entry_count = 256;
 
 CityState& load_state(Indexer& indexer, CityState& state) {
   indexer.load_checkpoints();
@@ -134,9 +134,9 @@ class HistoryService::Implementation final : public FollowerProcess {
 
   [[nodiscard]] CityState& get_present_state() { return present_ ? present_->get_state() : state_; }
 
-  [[nodiscard]] bool has_reached_present_state() {
+  [[nodiscard]] bool has_reached_present_state(std::uint64_t max_lag_entry_count) {
     for (ShardId id{}; const CityState::Shard& shard : get_present_state().get_shards()) {
-      if (to_number(state_.get_shard(id).get_index()) + caught_up_entry_count <
+      if (to_number(state_.get_shard(id).get_index()) + max_lag_entry_count <
           to_number(shard.get_index())) {
         return false;
       }
@@ -149,11 +149,15 @@ class HistoryService::Implementation final : public FollowerProcess {
     if (!present_ && follower_.is_stalled()) {
       spdlog::warn("the history waits for a record of a shard that does not answer");
       present_.emplace(host_, follower_, state_);
-    } else if (present_ && !follower_.is_stalled() && has_reached_present_state()) {
+    } else if (present_ && !follower_.is_stalled() && has_reached_present_state(0)) {
       present_->get_follower().close_connections();
       present_.reset();
     }
-    if (!present_) return Instant::max();
+    // The two followers poll at different times, so the copy pauses to be reached.
+    if (!present_ ||
+        (!follower_.is_blocked() && has_reached_present_state(caught_up_entry_count))) {
+      return Instant::max();
+    }
     const Instant deadline = present_->get_follower().poll();
     std::ranges::move(present_->take_staff_outcomes(), std::back_inserter(unrecorded_outcomes_));
     return deadline;

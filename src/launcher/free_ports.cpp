@@ -25,8 +25,8 @@ bool reserve_port(std::uint16_t port) {
   acceptor.set_option(tcp::acceptor::reuse_address(true));
   acceptor.listen();
   tcp::socket client(context);
-  client.connect(endpoint);
-  acceptor.accept().close();
+  // The loopback interface may be down while an image is built.
+  if (boost::system::error_code error; !client.connect(endpoint, error)) acceptor.accept().close();
   return true;
 }
 

@@ -12,7 +12,7 @@ class AttackQueue {
   AttackQueue(GhostFeed& ghost_feed, const ObjectStore& store)
       : ghost_feed_(ghost_feed), store_(store) {}
 
-  // Returns true, and keeps the message, if it is such an attack or a later health change of its
+  // Returns true, and keeps the message, if it is such an attack or later healing of its
   // target. The target is in the store.
   bool defer_message(const proto::Message& message);
   [[nodiscard]] std::vector<proto::Message> take_messages() { return std::exchange(messages_, {}); }

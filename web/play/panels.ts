@@ -106,7 +106,7 @@ export class Panels {
     const openHolder = client.inspection?.isAccessible ? holder : undefined;
     this.#updateInventory(openHolder);
     getElement("holder").hidden = !openHolder;
-    const contents = (this.#contents = openHolder ? assignSlots(this.#contents, listContents(client), now) : []);
+    const contents = (this.#contents = openHolder ? assignSlots(this.#contents.slice(0, MAX_ROW_COUNT), listContents(client), now) : []);
     if (!openHolder) return;
     setText("holder-name", getName(openHolder));
     const signature = contents.map(({ item, removalTime }) => removalTime ?? summarizeItems([item])).join();

@@ -1,5 +1,5 @@
 // A console without a route to the replicas stays ready, and answers from old state. --control keeps the route.
-import { Cluster, IS_CONTROL, ProxyGroup, allocateAddress, expectEqual, pollCondition, waitUntil } from "../harness/index.js";
+import { Cluster, IS_CONTROL, ProxyGroup, allocateAddress, expectEqual, pollCondition, sleep, waitUntil } from "../harness/index.js";
 
 const metricsAddress = allocateAddress();
 async function fetchMetric(address, name) {
@@ -24,4 +24,7 @@ expectEqual("whether the metric shows the silence", (await fetchMetric(metricsAd
 if (!IS_CONTROL) {
   expectEqual("the status of a query", (await cluster.callApi("object?object=ada")).status, 503);
   expectEqual("the status of a command for an account that may be new", (await cluster.callApi("revive", { account: "bob" })).status, 503);
+  await sleep(20_000);
+  expectEqual("whether the silence has grown", (await fetchMetric(metricsAddress, "history_log_silence_seconds")) > 25, true);
+  expectEqual("whether the console is ready", await isReady(), false);
 }

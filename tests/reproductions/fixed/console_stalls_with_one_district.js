@@ -1,6 +1,6 @@
 // If shard 1 stops before the console has read its payment to district 0, the staff tools
 // of district 0 stop too. In --control the console has read the payment.
-import { Cluster, IS_CONTROL, expectEqual, pollCondition, requireOk, sleep, teleportPlayer, waitUntil } from "../harness/index.js";
+import { Cluster, IS_CONTROL, expectEqual, requireOk, sleep, teleportPlayer, waitUntil } from "../harness/index.js";
 
 const cluster = await Cluster.start({ shardCount: 2, hasConsole: true });
 const [ada, payer] = await cluster.connectClients("ada", "payer");
@@ -12,8 +12,7 @@ await waitUntil("the payment arrives", () => ada.privateState.balance === 501);
 if (IS_CONTROL) await cluster.waitForHistory(ada);
 await cluster.stopProcesses(cluster.listReplicaNames(1));
 cluster.sendSignal("console", "SIGCONT");
-const headers = { "Idempotency-Key": "revive" };
-expectEqual("whether a staff command in district 0 gets its outcome", await pollCondition(async () => (await cluster.callApi("revive", { account: "ada" }, headers)).status === 200, 30_000), true);
+expectEqual("the status of a staff command in district 0", (await cluster.callApi("revive", { account: "ada" })).status, 200);
 expectEqual("the balance that the console shows", (await cluster.requireApi("object?object=ada")).balance, 501);
 await cluster.stopProcesses("console");
 cluster.startProcesses("console");

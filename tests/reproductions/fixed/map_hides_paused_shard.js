@@ -10,7 +10,7 @@ const page = await openMapPage(cluster);
 await page.locator("#totals").evaluate((totals) => {
   new globalThis.MutationObserver(() => (globalThis.hasNegativeRate ||= /-[1-9]/.test(totals.textContent))).observe(totals, { childList: true });
 });
-for (let trial = 0; trial < (IS_CONTROL ? 1 : 2); ++trial) { // An election in shard 0 suppresses the rates.
+for (let trial = 0; trial < (IS_CONTROL ? 1 : 10); ++trial) { // An election in shard 0 suppresses the rates.
   await page.locator("#replicas tr").nth(5).waitFor();
   if (!IS_CONTROL) cluster.sendSignal(cluster.listReplicaNames(1), "SIGSTOP");
   if (hasOption("--rates")) {

@@ -5,7 +5,7 @@ import { PlayCity, SHOP_TABLES } from "../harness/pages.js";
 
 const city = await PlayCity.start(SHOP_TABLES);
 const player = await city.openGuestPage("ada");
-for (let trial = 0; trial < (IS_CONTROL ? 1 : 3); ++trial) {
+for (let trial = 0; trial < (IS_CONTROL ? 1 : 30); ++trial) {
   await player.waitForText("#gateway", "standby");
   await player.waitForText("#contents", "Buy $20");
   city.killGateways();
