@@ -23,8 +23,9 @@ std::vector<std::string_view> sort_packed_groups(
   return sorted_groups;
 }
 
-void sort_by_id(google::protobuf::RepeatedPtrField<proto::Object>& objects) {
-  std::sort(objects.pointer_begin(), objects.pointer_end(),
+template <typename Element>
+void sort_by_id(google::protobuf::RepeatedPtrField<Element>& elements) {
+  std::sort(elements.pointer_begin(), elements.pointer_end(),
             [](const auto* left, const auto* right) { return left->id() < right->id(); });
 }
 
@@ -41,6 +42,7 @@ proto::ShardState select_metadata(const proto::ShardState& checkpoint) {
   }
   for (const auto& message : checkpoint.messages())
     *state.add_messages() = normalize_order(message);
+  sort_by_id(*state.mutable_messages());
   for (const auto& group : checkpoint.sealed_groups()) {
     *state.add_sealed_groups() = normalize_order(group);
   }

@@ -80,8 +80,14 @@ AuthoritySnapshot Authority::take_snapshot(std::vector<Object> buffer) const {
       .objects = std::move(buffer),
       .dormant_groups = state_.store.get_dormant_table().get_packed_groups()};
   snapshot.messages.reserve(state_.store.get_messages().size());
-  for (const auto& [id, message] : state_.store.get_messages())
-    snapshot.messages.push_back(message);
+  // Loading appends each message to its target's queue, so this order restores the queues.
+  const MessageTable& table = state_.store.get_message_table();
+  for (ObjectId target{}; snapshot.messages.size() < table.get_messages().size();
+       target = get_successor(target)) {
+    target = table.find_next_target(target).value_or(target);
+    for (const auto& queued : table.collect_queue(target))
+      snapshot.messages.push_back(table.get_messages().at(queued.id));
+  }
   if (is_bug_planted("checkpoint_cuts_a_trade")) {
     // As a copy that races with the last batch would: the payment is in, the item has not moved.
     for (const ApplyResult::Change& change : planted_last_changes_) {

@@ -228,6 +228,8 @@ TEST_P(OperationsFixtureTest, BackupRestoresTheRecordedStateAndHistory) {
     EXPECT_GT(actual.last_session(), expected.last_session());
     actual.set_last_counter(expected.last_counter());
     actual.set_last_session(expected.last_session());
+    // These releases listed the messages by id.
+    std::ranges::sort(*actual.mutable_messages(), {}, &proto::Message::id);
     expect_equal_messages(expected, actual);
   }
   // These releases saved no later sequences, and their restores reused those of other entries.

@@ -70,6 +70,8 @@ void set_next_sequence(const Authority& authority, proto::SessionRecord& record)
 std::string serialize_protected_state(proto::ShardState state, SessionId closed_session) {
   state.clear_index();
   state.clear_world_time_us();
+  // A rollback appends the messages that it restores to their queues.
+  std::ranges::sort(*state.mutable_messages(), {}, &proto::Message::id);
   for (proto::Session& session : *state.mutable_sessions()) {
     if (SessionId{session.id()} == closed_session) session.set_is_closed(true);
   }
