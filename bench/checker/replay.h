@@ -248,6 +248,8 @@ class Replay {
   void open_loans(const proto::Transaction& transaction);
   void close_loans();
   void consume_loan(proto::Message& pending, bool is_refused);
+  // Returns whether a borrower has deleted `root`, which stays present until the restore.
+  [[nodiscard]] bool is_deleted_in_loan(ObjectId root) const;
   [[nodiscard]] bool is_restored_pose(ObjectNumber number, const proto::Pose& pose) const;
   void check_restored_poses();
   void attribute_pending_links(const proto::Transaction& transaction, Effects& effects) const;

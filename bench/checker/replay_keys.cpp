@@ -76,10 +76,9 @@ void Replay::decide_key_claims(const proto::DecideKeyClaims& record) {
     if (owner != ObjectId{} && owner != ObjectId{decision.owner()} && !has_claimant_key) continue;
     const bool frees_key = owner == ObjectId{decision.owner()} && decision.is_owner_absent();
     if (frees_key) {
-      // The loan of a lent root may hold its deletion.
       const ObjectNumber number = timeline_.find_object(owner);
       if (number != no_object && objects_[number].details->is_present &&
-          objects_[number].details->data.borrower() == 0) {
+          !is_deleted_in_loan(owner)) {
         report({Promise::no_duplicate}, "existing object {} loses key '{}'", owner, claim->key());
       }
       shard_->remote_keys.erase(owner);

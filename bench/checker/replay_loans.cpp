@@ -1,5 +1,6 @@
 // Loans, and the invariant that they serve: a visible root stays near the district of its shard.
 #include <algorithm>
+#include <ranges>
 
 #include "bench/checker/replay.h"
 
@@ -162,6 +163,18 @@ void Replay::consume_loan(proto::Message& pending, bool is_refused) {
     }
   }
   unpack_lent_items(message);
+}
+
+bool Replay::is_deleted_in_loan(ObjectId root) const {
+  const auto has_deletion = [&](const proto::Message& message) {
+    return find_copy(message.loan().lent_roots(), to_number(root)) != nullptr &&
+           find_copy(message.loan().roots(), to_number(root)) == nullptr;
+  };
+  return std::ranges::any_of(shards_, [&](const ReplayedShard& shard) {
+    return std::ranges::any_of(shard.messages | std::views::values, has_deletion) ||
+           std::ranges::any_of(shard.forwarded_messages | std::views::values, has_deletion,
+                               &proto::ForwardedMessage::message);
+  });
 }
 
 bool Replay::is_restored_pose(ObjectNumber number, const proto::Pose& pose) const {

@@ -329,6 +329,37 @@ TEST_F(DistrictTest, DetectsChangedAmountOfForwardedMessage) {
   EXPECT_THAT(find_violations(), Contains(13));
 }
 
+TEST_F(DistrictTest, DetectsFreedKeyOfLentOwner) {
+  proto::Record record;
+  record.mutable_activate_rules()->set_version(4);
+  save_record(west, record);
+  record.mutable_claim_key()->set_key("plate");
+  record.mutable_claim_key()->set_object(to_number(traveler_id));
+  save_record(west, record);
+  const std::uint64_t claim_id = to_number(payment_id);
+  proto::Batch batch;
+  for (const ObjectId id : {traveler_id, walking_npc_id})
+    *batch.add_fences() = make_fence(west, id);
+  auto& begin = *batch.add_transactions()->add_operations()->mutable_begin_key_claim();
+  begin.set_object(to_number(walking_npc_id));
+  begin.mutable_claim()->set_id(claim_id);
+  begin.mutable_claim()->set_key("plate");
+  auto& lend = *batch.add_transactions()->add_operations()->mutable_lend();
+  lend.set_id(claim_id + 1);
+  lend.set_root(to_number(traveler_id));
+  lend.set_borrower(to_number(payee_id));
+  lend.set_borrower_shard(east);
+  save_batch(west, batch);
+
+  auto& decision = *record.mutable_decide_key_claims()->add_decisions();
+  decision.set_claim(claim_id);
+  decision.set_owner(to_number(traveler_id));
+  decision.set_is_owner_absent(true);
+  save_record(west, record);
+
+  EXPECT_THAT(list_violations(check_logs()), Contains(HasSubstr("loses key 'plate'")));
+}
+
 TEST_F(DistrictTest, DetectsCheckpointWithoutOutboxEntry) {
   seal_traveler(west);
   save_checkpoint(west).clear_sealed_groups();
