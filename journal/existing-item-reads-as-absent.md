@@ -1,16 +1,23 @@
-# An existing item read as absent
+# An existing item reads as absent
 
-**Found** in the documents, and reproduced by an independent model tester of the known bugs. Another player's item had
-`exists == false` until the handler had read its holder.
+**Found** in the documents, and reproduced by an independent model tester of the known bugs. Another player's item has
+`exists == false` until the handler has read its holder. **Open:** the fix was reverted.
 
-**Cause.** Items leave no tombstones, so the log could not locate one.
+**Cause.** Items leave no tombstones, so the log can't locate one.
 
-**Fix.** `ObjectSearcher` asks every shard, and the handler fetches the item's root. Absence needs two rounds with equal answers,
-because one round can miss a moving item. A deleted root can't be told from an item, so each leader remembers its latest deletions, which then need no other shard.
+**Failed attempt.** `ObjectSearcher` asked every shard, and the handler fetched the item's root, or waited for the delivery of its
+message. An independent model tester of that change found four regressions:
+
+| Regression | Cause |
+|---|---|
+| A timer that read an item in a message was discarded with its payment | The wait ended after 20 s with a final refusal. |
+| A message handler and a later message with its item deadlocked for 20 s | A root's script messages wait behind its waiting handler. |
+| A client sold another player's item | The manual of 0.3.0 lets a script use `exists` as its ownership check. |
+| A read of a deleted object blocked a player's handlers while an unrelated district was down | Absence needed every shard, and a deleted root can't be told from an item. |
+
+Any fix that changes `exists` has the third regression. Finding any item needs a new function, which scripts opt into.
 Tombstones for items were rejected: they multiply the cost of each crossing, and stored items have none.
 
-**Tests.** `ExistenceTest.ItemIsFoundWithAnyHolder`, `ItemThatKeepsChanging...` and `AbsenceNeedsEveryShard...`.
-`TransactionTest.ItemIsFoundOnlyThroughItsRoot` had asserted the defect.
-
-**Cost.** Reading an object that was deleted before the current leaderships takes two round trips to every shard, and waits while any is down.
-The first search for an id scans the pending messages and the outbox. A script that relied on other players' items being unreachable must check `holder`.
+**Tests.** `open/existing_item_reads_as_absent.js` shows the bug. Against the regressions: `TransactionTest.ItemIsFoundOnlyThroughItsRoot`,
+`ExistenceTest.ItemOfAnUnreadRoot...` and `AbsenceNeedsNoUnrelatedShard...`, `fixed/client_names_foreign_item.js` and
+`fixed/message_waits_for_later_message.js`.

@@ -16,7 +16,7 @@ class Host {
 
   // Returns whether a root of the store must be requested like an absent one.
   [[nodiscard]] virtual bool is_locked(const Object& root) const { return root.is_lent(); }
-  // Returns false if the log has answered that `id` does not exist.
+  // Returns false if the log has answered that `id` is not a root.
   [[nodiscard]] virtual bool request_object(ObjectId id) = 0;
   // Returns id 0 for a free key.
   [[nodiscard]] virtual std::optional<ObjectId> request_key_owner(const std::string& key) = 0;

@@ -102,11 +102,10 @@ const Object* Invocation::find_object(ObjectId id) {
       std::ranges::find(touched_objects, object == nullptr ? id : store.get_root(*object).id,
                         &StoreEditor::TouchedObject::id);
   if (touched != touched_objects.end() && (object == nullptr || !touched->before)) return object;
-  const ObjectId party = object == nullptr ? id : store.get_root(*object).id;
-  add_party(party);
-  const bool is_absent = object == nullptr || host_->is_locked(store.get(party));
-  if (is_absent && host_->request_object(party)) wait_for_rerun();
-  return is_absent ? nullptr : object;
+  add_party(id);
+  const bool is_absent = object == nullptr || (object->is_root() && host_->is_locked(*object));
+  if (is_absent && host_->request_object(id)) wait_for_rerun();
+  return !is_absent && object->is_root() ? object : nullptr;
 }
 
 Object Invocation::get_object(ObjectId id) {

@@ -37,7 +37,8 @@ class Invocation {
   // Saves the state of a root that this handler has given work, which earlier scripts leave alone.
   void save_script_state(ObjectId root, proto::ScriptState state);
 
-  // Ends the handler if the object may be elsewhere. Reading an item reads its root too.
+  // Ends the handler if the object may be elsewhere. A held object is found only after its root,
+  // because the log can't locate one, and the answer must not depend on the owner.
   [[nodiscard]] const Object* find_object(ObjectId id);
   // Like find_object, and refuses with RESULT_UNKNOWN_TARGET.
   [[nodiscard]] Object get_object(ObjectId id);

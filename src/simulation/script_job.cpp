@@ -22,7 +22,6 @@ ScriptJob::ScriptJob(SessionContext& context, PartitionWriter& writer, ObjectId 
 
 bool ScriptJob::request_object(ObjectId id) {
   if (missing_ids_.contains(id)) return false;
-  game::require(id != undelivered_item_, proto::RESULT_UNAVAILABLE);
   request_ = id;
   return true;
 }
@@ -81,19 +80,7 @@ bool ScriptJob::has_timed_out() const {
 bool ScriptJob::handle_target_reply(const proto::TargetReply& reply) {
   const auto* target = std::get_if<ObjectId>(&request_);
   if (target == nullptr || reply.request_number() != request_number_) return false;
-  const ObjectId root{reply.object()};
-  if (reply.status() != proto::TargetReply::STATUS_HELD) {
-    missing_ids_.insert(*target);
-  } else if (root == ObjectId{}) {
-    // The message may wait for this handler.
-    if (has_timed_out()) undelivered_item_ = *target;
-  } else if (root != *target && !(pin_.has_party({&root, 1}) && writer_.is_available(root))) {
-    // Otherwise the reply precedes an unsaved change of the root, and the request is repeated.
-    std::vector<ObjectId> parties = pin_.parties;
-    parties.push_back(root);
-    request_ = root;
-    start_waiting(std::move(parties));
-  }
+  missing_ids_.insert(*target);
   return true;
 }
 
@@ -132,7 +119,7 @@ bool ScriptJob::is_answered() {
   if (const auto* request = std::get_if<KeyRequest>(&request_))
     return key_owners_.contains(*request);
   const ObjectId target = std::get<ObjectId>(request_);
-  return missing_ids_.contains(target) || target == undelivered_item_ ||
+  return missing_ids_.contains(target) ||
          (writer_.is_available(target) && !pin_.is_loan_unusable(writer_.get_loans(), target));
 }
 

@@ -74,7 +74,6 @@ class ScriptJob final : public script::Host {
   PartyPin pin_;
   std::optional<std::uint64_t> random_seed_;
   std::set<ObjectId> missing_ids_;
-  std::optional<ObjectId> undelivered_item_;  // It was in a message at the timeout.
   std::map<KeyRequest, ObjectId> key_owners_;
   bool has_commit_failed_ = false;
 

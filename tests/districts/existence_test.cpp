@@ -6,9 +6,8 @@ namespace nimbara {
 namespace {
 
 constexpr const char* source = R"(
-  nimbara.define_action('expect_present', function(_, object) assert(object.exists) end)
   nimbara.define_action('expect_absent', function(_, object) assert(not object.exists) end)
-  nimbara.define_action('take', function(actor, item) nimbara.transfer_item(item, item.holder, actor) end)
+  nimbara.define_action('burn', function(actor, item) nimbara.burn_item(item, actor) end)
   nimbara.define_action('delete', function(_, object) nimbara.delete_object(object) end)
   nimbara.define_action('create_distant', function(actor)
     actor.name = tostring(nimbara.create_object('container', {position = {x = 1500, y = 1500}}).id)
@@ -87,34 +86,35 @@ TEST_F(ExistenceTest, ObjectThatTheUnsavedBatchCreatesInAnotherDistrictExists) {
   EXPECT_EQ(run_script(reader_, "expect_created", reader_), proto::RESULT_OK);
 }
 
-TEST_F(ExistenceTest, ItemIsFoundWithAnyHolder) {
-  EXPECT_EQ(run_script(neighbour_, "expect_present", item_), proto::RESULT_OK);
-  ASSERT_EQ(run_script(stranger_, "take", item_), proto::RESULT_OK);
-  cluster.run_for(1s);
+TEST_F(ExistenceTest, ItemOfAnUnreadRootOrInAMessageIsUnreachable) {
+  EXPECT_EQ(run_script(neighbour_, "expect_absent", item_), proto::RESULT_OK);
+  EXPECT_EQ(run_script(reader_, "expect_absent", item_), proto::RESULT_OK);
 
-  EXPECT_EQ(run_script(reader_, "take", item_), proto::RESULT_OK);
+  ASSERT_EQ(run_script(holder_, "start_relay", stranger_), proto::RESULT_OK);
 
-  EXPECT_EQ(find_object(item_)->holder, reader_);
+  EXPECT_EQ(run_script(reader_, "expect_absent", item_), proto::RESULT_OK);
 }
 
-TEST_F(ExistenceTest, ItemThatKeepsChangingItsShardIsNeverAbsent) {
+TEST_F(ExistenceTest, ItemThatKeepsChangingItsShardKeepsItsKey) {
   give_plate(item_);
   find_leader(3)->host->network_delay = {1ms, 30ms};
   ASSERT_EQ(run_script(holder_, "start_relay", stranger_), proto::RESULT_OK);
 
-  EXPECT_EQ(run_script(reader_, "expect_present", item_), proto::RESULT_UNAVAILABLE);
   ASSERT_EQ(run_script(reader_, "claim", reader_), proto::RESULT_OK);
   EXPECT_EQ(await_outcome(reader_), refused_balance);
 }
 
-TEST_F(ExistenceTest, AbsenceNeedsEveryShardUnlessTheDeletionIsKnown) {
-  EXPECT_EQ(run_script(reader_, "expect_absent", unknown_id_), proto::RESULT_OK);
+TEST_F(ExistenceTest, AbsenceNeedsNoUnrelatedShardAfterALeaderChange) {
   ASSERT_EQ(run_script(holder_, "delete", crate_), proto::RESULT_OK);
+  ASSERT_EQ(run_script(holder_, "burn", item_), proto::RESULT_OK);
+  cluster.run_for(1s);
+  stop_shard(1);
+  restart_shard(1);
 
   stop_shard(3);
 
-  EXPECT_EQ(run_script(reader_, "expect_absent", crate_), proto::RESULT_OK);
-  EXPECT_EQ(run_script(reader_, "expect_absent", unknown_id_), proto::RESULT_UNAVAILABLE);
+  for (const ObjectId id : {crate_, item_, unknown_id_})
+    EXPECT_EQ(run_script(reader_, "expect_absent", id), proto::RESULT_OK);
 }
 
 TEST_F(ExistenceTest, HandlerClaimsTheKeyThatItHasFreed) {

@@ -72,10 +72,10 @@ TEST_F(TransactionTest, RemoteObjectCausesARerunThatPcallCannotCatch) {
                    .must_rerun);
 }
 
-TEST_F(TransactionTest, ItemIsFoundBeforeItsRootIsRead) {
+TEST_F(TransactionTest, ItemIsFoundOnlyThroughItsRoot) {
   EXPECT_EQ(describe_run(R"(
     local item = nimbara.get_object(11)
-    assert(item.exists)
+    assert(not item.exists)
     assert(bob.items[1] == item and item.holder == bob))"),
             "RESULT_OK");
   EXPECT_EQ(describe_run("return nimbara.get_object(999).name"), "RESULT_UNKNOWN_TARGET");

@@ -17,7 +17,7 @@ DistrictService::DistrictService(Environment& environment, const Authority& auth
       definitions_(authority, log, links_, proposer),
       outbox_(authority, links_, proposer),
       searcher_(environment, authority, links_, proposer),
-      targets_(authority, sessions, waker, router, links_, proposer, searcher_),
+      targets_(authority, sessions, waker, router, links_, proposer),
       keys_(authority, peers, links_),
       claims_(authority, searcher_, proposer),
       lost_roots_(authority, searcher_, proposer),

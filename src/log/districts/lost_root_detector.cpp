@@ -44,7 +44,7 @@ Epoch LostRootDetector::get_departure_epoch(ObjectId id) const {
 }
 
 bool LostRootDetector::advance_search(ObjectId id, Lookup& lookup, Instant now) {
-  const auto result = searcher_.poll_search({SessionId{}, to_number(id)}, id);
+  const auto result = searcher_.poll_search(to_number(id), id);
   if (!result) return false;
   if (!result->has_forced_recovery) return true;
   if (!std::exchange(lookup.was_absent, true)) {

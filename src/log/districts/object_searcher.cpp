@@ -10,15 +10,14 @@ constexpr Duration expiry_interval = 10s;
 
 }  // namespace
 
-std::optional<ObjectSearcher::SearchResult> ObjectSearcher::poll_search(const SearchKey& key,
+std::optional<ObjectSearcher::SearchResult> ObjectSearcher::poll_search(SearchKey key,
                                                                         ObjectId id) {
   const Instant now = environment_.get_time();
   Search& search = searches_[key];
   if (search.query.round() == 0 || ObjectId{search.query.object()} != id) {
     search = {.start_time = now, .query_time = now};
     search.query.set_object(to_number(id));
-    search.query.set_session(to_number(key.first));
-    search.query.set_request_number(key.second);
+    search.query.set_request_number(key);
     search.query.set_round(++last_round_);
   }
   search.is_used = true;
@@ -39,7 +38,7 @@ void ObjectSearcher::handle_query(ConnectionId connection, ShardId source,
 
 void ObjectSearcher::handle_answer(ShardId source, const proto::ExistenceAnswer& answer) {
   const proto::ExistenceQuery& query = answer.query();
-  const auto entry = searches_.find({SessionId{query.session()}, query.request_number()});
+  const auto entry = searches_.find(query.request_number());
   if (entry == searches_.end() || entry->second.query.round() != query.round() ||
       entry->second.result) {
     return;
@@ -75,7 +74,7 @@ void ObjectSearcher::send_queries(Search& search) {
 bool ObjectSearcher::record_answer(Search& search, ShardId source,
                                    const proto::ExistenceAnswer& answer) {
   if (!answer.has_absent_since_us()) {
-    search.result = {answer.has_root(), ObjectId{answer.root()}};
+    search.result = SearchResult{.is_found = answer.has_root()};
     return false;
   }
   search.has_forced_recovery |= answer.has_forced_recovery();

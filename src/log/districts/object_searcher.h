@@ -12,14 +12,11 @@ inline constexpr Duration absence_confirmation_delay = 3s;
 
 class ObjectSearcher {
  public:
-  // A node's session and its TargetRequest.request_number, or session 0 and a KeyClaim.id or an
-  // object id.
-  using SearchKey = std::pair<SessionId, std::uint64_t>;
+  using SearchKey = std::uint64_t;  // A KeyClaim.id or an object id.
   struct SearchResult {
     bool is_found = false;
-    ObjectId root{};  // 0 for an item in a message.
-    bool has_forced_recovery =
-        false;  // No shard has the object, and one has had a forced recovery.
+    // No shard has the object, and one has had a forced recovery.
+    bool has_forced_recovery = false;
   };
 
   ObjectSearcher(Environment& environment, const Authority& authority, ShardLinks& links,
@@ -30,7 +27,7 @@ class ObjectSearcher {
         reporter_(authority, proposer) {}
 
   // Repeat the call until it has a result, which was true at some time since the first call.
-  [[nodiscard]] std::optional<SearchResult> poll_search(const SearchKey& key, ObjectId id);
+  [[nodiscard]] std::optional<SearchResult> poll_search(SearchKey key, ObjectId id);
 
   void handle_query(ConnectionId connection, ShardId source, const proto::ExistenceQuery& query);
   void handle_answer(ShardId source, const proto::ExistenceAnswer& answer);

@@ -44,7 +44,7 @@ std::optional<KeyClaimDecider::Decision> KeyClaimDecider::try_decide(
     return decision;
   const auto confirmation = confirmation_times_.find(owner);
   if (confirmation != confirmation_times_.end() && now < confirmation->second) return std::nullopt;
-  const auto result = searcher_.poll_search({SessionId{}, claim.claim()}, owner);
+  const auto result = searcher_.poll_search(claim.claim(), owner);
   if (!result ||
       (!result->is_found &&
        confirmation_times_.try_emplace(owner, now + absence_confirmation_delay).second)) {

@@ -148,15 +148,7 @@ void TargetResolver::route_query(proto::TargetQuery query) {
       !is_deleted) {
     return;
   }
-  if (!location.shard) {
-    const bool may_be_item =
-        query.request().pulls_target() && !query.request().is_prefetch() && !is_deleted &&
-        get_object_shard(id) == ShardId{authority_.get_metadata().definition->shard()};
-    return send_reply(
-        query,
-        may_be_item ? proto::TargetReply::STATUS_NO_ROOT : proto::TargetReply::STATUS_MISSING,
-        nullptr);
-  }
+  if (!location.shard) return send_reply(query, proto::TargetReply::STATUS_MISSING, nullptr);
   query.set_tombstone_epoch(to_number(location.epoch));
   send_query(*location.shard, query);
 }
@@ -164,8 +156,6 @@ void TargetResolver::route_query(proto::TargetQuery query) {
 void TargetResolver::deliver_resolution(const proto::TargetResolution& resolution) {
   const proto::WorldDefinition& definition = *authority_.get_metadata().definition;
   if (resolution.shard() == definition.shard()) {
-    if (resolution.message().target_reply().status() == proto::TargetReply::STATUS_NO_ROOT)
-      return search_item(SessionId{resolution.session()}, resolution.message());
     const proto::HandoffOrder& order = resolution.message().handoff_order();
     const bool is_seal = order.has_destination_shard() && order.borrower() == 0;
     if (is_seal && router_.is_awaiting_inputs(ObjectId{order.object()})) return;
@@ -175,17 +165,6 @@ void TargetResolver::deliver_resolution(const proto::TargetResolution& resolutio
     *message.mutable_target_resolution() = resolution;
     links_.send(ShardId{resolution.shard()}, std::move(message));
   }
-}
-
-void TargetResolver::search_item(SessionId session, proto::FromReplica message) {
-  proto::TargetReply& reply = *message.mutable_target_reply();
-  const auto result =
-      searcher_.poll_search({session, reply.request_number()}, ObjectId{reply.object()});
-  if (!result) return;
-  reply.set_status(result->is_found ? proto::TargetReply::STATUS_HELD
-                                    : proto::TargetReply::STATUS_MISSING);
-  reply.set_object(to_number(result->root));
-  sessions_.send(session, message);
 }
 
 proto::TargetParty TargetResolver::describe_party(const Object& root) const {
@@ -239,8 +218,6 @@ void TargetResolver::resolve_query(const proto::TargetQuery& query, const Object
   if (request.is_prefetch() &&
       query.actor().shard() == authority_.get_metadata().definition->shard())
     return;
-  if (!target.is_root() && request.pulls_target())
-    return send_reply(query, proto::TargetReply::STATUS_HELD, &target);
   const bool is_hidden =
       request.needs_colocation() && target.layers == 0 && !request.pulls_target();
   if (!target.is_root() || is_hidden) {
@@ -295,10 +272,7 @@ void TargetResolver::send_reply(const proto::TargetQuery& query, proto::TargetRe
   reply.set_actor(request.borrower() != 0 ? request.borrower() : request.actor());
   reply.set_request_number(request.request_number());
   reply.set_status(status);
-  if (status == proto::TargetReply::STATUS_NO_ROOT) reply.set_object(request.target());
   if (target != nullptr) {
-    if (!target->is_root())
-      reply.set_object(to_number(authority_.get_store().get_root(*target).id));
     reply.set_kind(target->data->kind());
     reply.set_is_lent(target->is_lent());
     if (status == proto::TargetReply::STATUS_OUT_OF_RANGE &&

@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "log/districts/object_searcher.h"
+#include "log/districts/shard_links.h"
 #include "log/leader/dormant_waker.h"
 #include "log/leader/input_router.h"
 #include "log/leader/session_table.h"
@@ -16,15 +16,13 @@ namespace nimbara::shard {
 class TargetResolver {
  public:
   TargetResolver(const Authority& authority, SessionTable& sessions, DormantWaker& waker,
-                 const InputRouter& router, ShardLinks& links, const RecordProposer& proposer,
-                 ObjectSearcher& searcher)
+                 const InputRouter& router, ShardLinks& links, const RecordProposer& proposer)
       : authority_(authority),
         sessions_(sessions),
         waker_(waker),
         router_(router),
         links_(links),
-        proposer_(proposer),
-        searcher_(searcher) {}
+        proposer_(proposer) {}
 
   void handle_request(SessionId requester, const proto::TargetRequest& request);
   void handle_query(proto::TargetQuery query);
@@ -42,8 +40,6 @@ class TargetResolver {
   // Returns whether a proposed batch may create the object.
   [[nodiscard]] bool may_be_created(ObjectId id) const;
   void route_query(proto::TargetQuery query);
-  // Replaces STATUS_NO_ROOT by the result of a search, once that is known.
-  void search_item(SessionId session, proto::FromReplica message);
   [[nodiscard]] proto::TargetParty describe_party(const Object& root) const;
   // Returns the other shards that may have an object near `actor`.
   [[nodiscard]] std::vector<ShardId> find_neighbours(const Object& actor) const;
@@ -62,7 +58,6 @@ class TargetResolver {
   const InputRouter& router_;
   ShardLinks& links_;
   const RecordProposer& proposer_;
-  ObjectSearcher& searcher_;
   std::deque<DeferredQuery> deferred_queries_;
   std::uint64_t applied_record_count_ = 0;
 };
