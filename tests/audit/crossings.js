@@ -61,6 +61,7 @@ export class Crossings {
       destination: destination_shard,
       time: wallTime,
     });
+    this.replay.loans.returnLoansOfSealedRoot(id);
     observer.handleChange(object, false);
   }
 
@@ -80,6 +81,9 @@ export class Crossings {
       this.replay.assignOwner(object, session, partition);
     }
     for (const object of importedRoots) observer.handleChange(object, true);
+    for (const { message } of entries.messages ?? []) {
+      if (message?.loan && !message.is_returned) this.replay.loans.importLoan(message.id);
+    }
     if (entries.messages) observer.count("forwarded message");
   }
 

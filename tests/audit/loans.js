@@ -61,14 +61,35 @@ export class Loans {
     batch.fencedIds = fencedIds;
   }
 
+  // A loan does not follow its borrower: the shard that has imported it returns it.
+  importLoan(id) {
+    const { messages, objects, shard } = this.table;
+    const message = messages.get(id);
+    if (!message || message.isReturned) return;
+    message.importShard = shard;
+    if (objects.get(message.target)?.shard !== shard) this.#returnLoan(message);
+  }
+
+  returnLoansOfSealedRoot(id) {
+    for (const message of this.table.messages.values()) {
+      if (message.target === id && !message.isReturned && message.importShard === this.table.shard)
+        this.#returnLoan(message);
+    }
+  }
+
+  #returnLoan(message) {
+    const { messages, wallTime } = this.table;
+    messages.set(message.id, { ...message, target: message.sender, isReturned: true, time: wallTime });
+  }
+
   consumeLoan(batch, message, isRefused) {
     const { table } = this;
-    const { id, loan, sender, target, isReturned = false } = message;
+    const { id, loan, target, isReturned = false } = message;
     table.touchObject(batch, target);
     if (isRefused === isReturned)
       table.observer.report("P13", `loan ${id} is kept by its borrower, or refused by its lender`);
     if (isRefused) {
-      table.messages.set(id, { ...message, target: sender, isReturned: true, time: table.wallTime });
+      this.#returnLoan(message);
       return;
     }
     for (const lentRoot of loan.lentRoots) {
