@@ -1,6 +1,7 @@
 // Checks the clients' histories and the saved logs against the promises.
 import { ActionChecks } from "./action_checks.js";
 import { getPositions } from "./client.js";
+import { listDoorShards } from "./door_shards.js";
 import { EventChecks } from "./event_checks.js";
 import { HistoryChecks } from "./history_checks.js";
 import { Replay } from "./replay.js";
@@ -43,11 +44,8 @@ export async function checkEvidence(evidence, findings) {
   const timeline = new Timeline();
   const listShards = (...range) => (shardCount > 1 ? timeline.listShards(...range) : [0]);
   const listBorrowers = (...range) => timeline.listBorrowers(...range);
-  const listStepShards = (id, startTime, endTime) => [
-    ...listShards(id, startTime, endTime),
-    ...timeline.listDoorShards(id, startTime, endTime, replay.definition.districts ?? []),
-  ];
-  const observer = { report, reportTiming, count, checkDelay, listShards, listStepShards, listBorrowers };
+  const listInputDoorShards = (...query) => listDoorShards(timeline, replay.definition.districts ?? [], ...query);
+  const observer = { report, reportTiming, count, checkDelay, listShards, listInputDoorShards, listBorrowers };
   const handleChange = (...change) => isScripted && timeline.addVersion(replay, ...change);
   const handleTransaction = (transaction, applyTransaction) => {
     eventChecks.checkTransaction(transaction);

@@ -91,7 +91,7 @@ export class Client {
 
   sendMove(velocity, heading) {
     const sequence = ++this.#moveSequence;
-    this.history.moves.push({ sequence, time: getTime() });
+    this.history.moves.push({ sequence, time: getTime(), velocity });
     this.#latestMove = { move: { sequence, velocity_mm_per_s: velocity, heading } };
     this.#active?.send(this.#latestMove);
   }

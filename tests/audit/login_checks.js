@@ -19,26 +19,26 @@ export class LoginChecks {
     const { end, startTime, frames, moves, actions, character } = this.session;
     const inputs = [
       { text: "the login", time: startTime, resultTime: frames[0]?.time },
-      ...moves.map(({ sequence, time }, index) => ({
+      ...moves.map(({ sequence, time, velocity }, index) => ({
         text: `move ${sequence}`,
         time,
         resultTime: this.moveTimes[index],
-        listNeededShards: (endTime) => this.listStepShards(character, time, endTime),
+        listNeededShards: (endTime, fault) => [
+          ...this.listShards(character, time, endTime),
+          ...this.listInputDoorShards({ id: character, velocity }, time, endTime, fault),
+        ],
       })),
       ...actions.map((action) => ({
         text: `action ${action.sequence}`,
         time: action.time,
         resultTime: this.results.get(action.sequence)?.time,
-        listNeededShards: (endTime) =>
-          this.#listParties(action)
-            ?.flatMap((id) => [id, ...this.listBorrowers(id, action.time, endTime)])
-            .flatMap((id) => this.listStepShards(id, action.time, endTime)),
+        listNeededShards: (endTime, fault) => this.#listActionShards(action, endTime, fault),
       })),
     ];
     for (const { text, time, resultTime, listNeededShards } of inputs) {
       const endTime = resultTime ?? end.time;
       const describe = () => `${text} of ${this.name}`;
-      this.checkDelay("P8", describe, time, endTime, () => listNeededShards?.(endTime));
+      this.checkDelay("P8", describe, time, endTime, (fault) => listNeededShards?.(endTime, fault));
       for (const { majorityStopTime, majorityResumeTime, shard } of faults) {
         if (!(time > majorityStopTime && time < majorityResumeTime)) continue;
         const shards = this.listShards(character, time, endTime);
@@ -55,19 +55,31 @@ export class LoginChecks {
     this.#checkConnections(faults);
   }
 
-  // Returns the objects for which an action, or an earlier one that it queued behind, may wait.
-  // Returns undefined if that may be any object, as for a script or a distant target.
-  #listParties({ sequence, time }) {
-    const parties = [this.session.character];
+  #listActionShards(action, endTime, fault) {
+    const targets = this.#listRangedTargets(action);
+    if (!targets) return undefined;
+    const { character } = this.session;
+    return [
+      ...[character, ...targets]
+        .flatMap((id) => [id, ...this.listBorrowers(id, action.time, endTime)])
+        .flatMap((id) => this.listShards(id, action.time, endTime)),
+      ...targets.flatMap((target) => this.listInputDoorShards({ id: character, target }, action.time, endTime, fault)),
+    ];
+  }
+
+  // Returns the targets of an action and of the earlier ones that it queued behind.
+  // Returns undefined if they may wait for any object, as for a script or a distant target.
+  #listRangedTargets({ sequence, time }) {
+    const targets = [];
     for (const sent of this.session.actions) {
       const result = this.results.get(sent.sequence);
       if (sent.sequence > sequence || result?.time < time) continue;
       const action = parseAction(sent.bytes);
       const isNearby = isRangedAction(action) && result?.code === 0;
       if (action.type.startsWith("script:") || (action.target && !isNearby)) return undefined;
-      if (action.target) parties.push(action.target);
+      if (action.target) targets.push(action.target);
     }
-    return parties;
+    return targets;
   }
 
   #checkConnections(faults) {

@@ -1,6 +1,5 @@
 // Every saved version of every root, in causal order. Only the scripted world is small enough.
 import { IN_TRANSIT } from "./crossings.js";
-import { QUANTA_PER_METER } from "./schema.js";
 import { getOrInsert } from "./support.js";
 
 // Returns the number of leading `elements` for which `predicate` holds.
@@ -48,16 +47,6 @@ export class Timeline {
   listBorrowers(id, startTime, endTime) {
     const borrowers = this.listVersions(id, startTime, endTime).map(({ borrower }) => borrower);
     return [...new Set(borrowers)].filter((borrower) => borrower !== "0");
-  }
-
-  // Returns the shards whose doors a step or a line of sight of the object in the interval needed.
-  listDoorShards(id, startTime, endTime, districts) {
-    return this.listVersions(id, startTime, endTime).flatMap(({ x, y, links }) => {
-      const reach = (1 + (links.length > 0 ? 3 : 0.4)) * QUANTA_PER_METER; // 1 m and one step.
-      const isNear = ({ min_x = 0, min_y = 0, max_x = 0, max_y = 0 }) =>
-        Math.max(min_x - x, x - max_x, min_y - y, y - max_y) <= reach;
-      return districts.filter(({ area }) => isNear(area)).map(({ shard = 0 }) => shard);
-    });
   }
 
   // Returns the shards that had or sealed the object, or were to import it, in the interval.
