@@ -236,9 +236,13 @@ TEST_F(DistrictTest, InspectionWaitsForTheCellsOfATeleport) {
 TEST_F(DistrictTest, InspectionOfUnknownObjectIsRefusedOnceEveryNearbyShardAnswers) {
   add_gateway();
   const Player& player = log_in_at("a", make_pose(-5, 0), 0);
+  const Player& distant_player = log_in_at("b", make_pose(-500, 0), 0);
   shard_hosts_[1]->pause();
-  player.post_command([](Client& client) { client.inspect(ObjectId{999}); });
+  for (const Player* inspector : {&player, &distant_player})
+    inspector->post_command([](Client& client) { client.inspect(ObjectId{999}); });
   cluster_.run_for(1'500ms);
+  EXPECT_NE(distant_player.get_client().get_inspection().index, LogIndex{});
+  EXPECT_FALSE(distant_player.get_client().get_inspection().is_accessible);
   EXPECT_EQ(player.get_client().get_inspection().index, LogIndex{});
   shard_hosts_[1]->resume();
   cluster_.run_for(500ms);

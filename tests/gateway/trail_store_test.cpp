@@ -66,6 +66,18 @@ TEST_F(TrailStoreTest, OrdersAnEventOfTheSameShardAcrossAStopOfItsClock) {
   EXPECT_THAT(find_coordinates(time), ElementsAre(1));
 }
 
+TEST_F(TrailStoreTest, KeepsAnEarlierStartOnlyWhileItIsInUse) {
+  for (const auto& [delay, expected_start] : {std::pair(100ms, 17s), std::pair(2'000ms, 20s)}) {
+    store_ = {};
+    request_trail({Instant{17s}, to_microseconds(17s)});
+    answer_request(20s, {{10s, 1}});
+    request_ =
+        store_.request_trail(character, {}, {now + delay, to_microseconds(20s)}, now + delay);
+    EXPECT_EQ(request_.value().message.trail_request().start_world_time_us(),
+              to_microseconds(expected_start));
+  }
+}
+
 // A shard measures ages at its latest record, so an event from 12 s can appear to be from 17 s.
 TEST_F(TrailStoreTest, UnderestimatedAgeNeverSelectsALaterPosition) {
   const SaveTime time{Instant{17s}, to_microseconds(12s)};

@@ -8,6 +8,7 @@ namespace {
 constexpr Duration resend_interval = 250ms;
 // Outlasts a leader change. A former shard that is down must not hold up later events.
 constexpr Duration former_shard_timeout = 3s;
+constexpr Duration start_retention = 1s;            // Two rounds at the lowest clock rate.
 constexpr std::int64_t max_clock_lag_us = 250'000;  // The tolerance of an area's audience.
 
 }  // namespace
@@ -57,19 +58,21 @@ std::optional<TrailStore::OutgoingRequest> TrailStore::request_trail(ObjectId ch
                                                                      ShardId shard, SaveTime time,
                                                                      Instant now) {
   if (has_trail(character, time)) return std::nullopt;
-  const auto [entry, is_new] = trails_.try_emplace(character);
-  Trail& trail = entry->second;
+  Trail& trail = trails_[character];
   if (!trail.pending_shard) {
-    // The start never rises, so the requests of one stream can't starve another.
+    // A start that is in use stays, so the requests of one stream can't starve another. An unused
+    // one would lead into former shards that `time` doesn't need.
     const std::int64_t start_time_us =
-        is_new ? time.world_time_us
-               : std::min(time.world_time_us, trail.request.start_world_time_us());
-    trail = {.request_time = now};
+        trail.start_use_time < now - start_retention
+            ? time.world_time_us
+            : std::min(time.world_time_us, trail.request.start_world_time_us());
+    trail = {.request_time = now, .start_use_time = trail.start_use_time};
     trail.request.set_character(to_number(character));
     trail.request.set_before_epoch(UINT64_MAX);
     trail.request.set_request(++last_request_);
     trail.request.set_start_world_time_us(start_time_us);
   }
+  if (time.world_time_us <= trail.request.start_world_time_us()) trail.start_use_time = now;
   if (trail.stays.empty()) {
     trail.pending_shard = shard;
   } else if (now - trail.stays.front().reply_time.time >= former_shard_timeout) {

@@ -46,8 +46,9 @@ class TrailStore {
   };
   struct Trail {
     Instant request_time = Instant::min();
-    proto::TrailRequest request;           // For the stay that is fetched next.
-    std::optional<ShardId> pending_shard;  // Of that stay; absent when the trail is complete.
+    Instant start_use_time = Instant::min();  // When a caller last needed the request's start.
+    proto::TrailRequest request;              // For the stay that is fetched next.
+    std::optional<ShardId> pending_shard;     // Of that stay; absent when the trail is complete.
     Instant resend_time = Instant::min();
     std::vector<Stay> stays;  // Latest first.
   };

@@ -3,6 +3,9 @@
 namespace nimbara::gateway {
 namespace {
 
+// An import may take any time, as when the link between two running shards is cut.
+constexpr Duration member_transit_timeout = 1s;
+
 bool has_content(const proto::Frame& frame) {
   return !frame.rows().empty() || !frame.records().empty() || !frame.vacated_handles().empty() ||
          frame.has_welcome() || frame.has_own_pose() || !frame.results().empty() ||
@@ -58,12 +61,22 @@ void FramePublisher::prepare_round(const Object* character) {
   follow_character(*round_character_);
   prepare_events();
   if (auto cells = subscription_.take_view_cells()) view_.replace_cells(std::move(*cells));
-  if (private_view_.resolve_inspected_holder(subscription_, context_.links)) {
+  if (private_view_.resolve_inspected_holder(subscription_, context_.links,
+                                             round_character_->pose.position,
+                                             context_.definition->interaction_radius_m())) {
     private_view_.follow_inspection(*round_character_, context_.definition->interaction_radius_m(),
                                     context_.terrain);
   }
-  if (!subscription_.is_refused() && is_member_awaited(context_.world, context_.links, *viewpoint_))
-    round_character_ = nullptr;
+  if (subscription_.is_refused()) return;
+  const MemberWait wait = find_member_wait(context_.world, context_.links, *viewpoint_);
+  if (wait == MemberWait::holder_topic) round_character_ = nullptr;
+  if (wait != MemberWait::transit) {
+    transit_deadline_ = Instant::max();
+    return;
+  }
+  const Instant now = context_.environment.get_time();
+  transit_deadline_ = std::min(transit_deadline_, now + member_transit_timeout);
+  if (now < transit_deadline_) round_character_ = nullptr;
 }
 
 void FramePublisher::publish_round(const std::optional<Round>& round, FrameWorker& worker,

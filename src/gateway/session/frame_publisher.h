@@ -67,6 +67,7 @@ class FramePublisher {
   EventShards event_shards_{context_.links, event_view_};
   Spectator spectator_;
   proto::Frame::Welcome welcome_;
+  Instant transit_deadline_ = Instant::max();  // Of the present MemberWait::transit.
 };
 
 }  // namespace nimbara::gateway

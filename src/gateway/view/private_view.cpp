@@ -2,6 +2,7 @@
 
 #include "game/constants.h"
 #include "protocol/conversions.h"
+#include "protocol/districts.h"
 #include "protocol/game.pb.h"
 
 namespace nimbara::gateway {
@@ -136,12 +137,17 @@ void PrivateView::start_inspection(const proto::ToGateway::Inspect& request) {
   }
 }
 
-bool PrivateView::resolve_inspected_holder(const ViewSubscription& view, ShardLinks& links) {
+bool PrivateView::resolve_inspected_holder(const ViewSubscription& view, ShardLinks& links,
+                                           Vector3 position, double interaction_radius_m) {
   if (!inspection_ || inspection_->is_resolved) return true;
+  const std::vector<ShardId> nearby_shards =
+      find_nearby_districts(links.get_layout(), {position.x, position.y, position.x, position.y},
+                            std::int64_t{district_margin} + to_quanta(interaction_radius_m));
   if (world_.get_store().contains(inspection_->holder)) {
     inspection_->is_resolved = true;
   } else if (!view.is_ready() || std::ranges::any_of(view.get_shards(), [&](ShardId shard) {
-               return links.find_feed(shard)->monitor.is_stalled();
+               return std::ranges::binary_search(nearby_shards, shard) &&
+                      links.find_feed(shard)->monitor.is_stalled();
              })) {
     inspection_->barrier = {};
   } else {

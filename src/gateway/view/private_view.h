@@ -54,8 +54,9 @@ class PrivateView {
     return character.data->input().last_action_sequence() > sent_action_sequence_;
   }
   // Returns false while the mirror lacks the holder of a new inspection, and `view` may yet bring
-  // it. Otherwise call follow_inspection.
-  [[nodiscard]] bool resolve_inspected_holder(const ViewSubscription& view, ShardLinks& links);
+  // it within `interaction_radius_m` of `position`. Otherwise call follow_inspection.
+  [[nodiscard]] bool resolve_inspected_holder(const ViewSubscription& view, ShardLinks& links,
+                                              Vector3 position, double interaction_radius_m);
   // Subscribes to the inspected holder, and to the doors on the way, while it is accessible. Call
   // it before write_inspection.
   void follow_inspection(const Object& character, double interaction_radius_m,

@@ -49,16 +49,17 @@ FramePlan make_frame_plan(const ViewPolicy& policy, const Round& round, std::uin
   return plan;
 }
 
-bool is_member_awaited(const MirroredWorld& world, const ShardLinks& links,
-                       const Object& character) {
+MemberWait find_member_wait(const MirroredWorld& world, const ShardLinks& links,
+                            const Object& character) {
   const MergedStore& merged = world.get_mirror().get_merged_store();
   const ObjectStore& store = world.get_store();
   const GroupTable::GroupNumber number =
       world.get_groups().find_group_number(store.get_index(character));
   if (number == GroupTable::no_group ||
       links.find_feed(world.get_mirror().get_holder_shard(character.id))->monitor.is_stalled()) {
-    return false;
+    return MemberWait::none;
   }
+  MemberWait wait = MemberWait::none;
   for (const ObjectIndex index : world.get_groups().get_group(number).indexes) {
     if (merged.is_merging() &&
         merged.get_origin_key(index) != merged.get_origin_key(store.get_index(character)))
@@ -68,15 +69,15 @@ bool is_member_awaited(const MirroredWorld& world, const ShardLinks& links,
       const Object* other = store.find(ObjectId{link});
       if (other == nullptr && !world.get_mirror().is_topic_ready({.holder = ObjectId{link}}) &&
           merged.get_source(index))
-        return true;
-      // Two copies without a source may wait for an import for any time.
-      if (other != nullptr && merged.is_merging() && is_link_divided(merged, member, *other) &&
-          (merged.get_source(index) || merged.get_source(store.get_index(*other)))) {
-        return true;
-      }
+        return MemberWait::holder_topic;
+      if (other == nullptr || !merged.is_merging() || !is_link_divided(merged, member, *other))
+        continue;
+      if (merged.get_source(index) || merged.get_source(store.get_index(*other)))
+        return MemberWait::holder_topic;
+      wait = MemberWait::transit;
     }
   }
-  return false;
+  return wait;
 }
 
 void ViewSelector::select_objects(ClientView& view, const Object& character,

@@ -35,10 +35,16 @@ struct FramePlan {
 [[nodiscard]] FramePlan make_frame_plan(const ViewPolicy& policy, const Round& round,
                                         std::uint64_t phase);
 
-// Returns whether a member of the group of `character` is missing or has a copy from another feed,
-// and its holder topic at a running shard is about to bring it. Each member must have that topic.
-[[nodiscard]] bool is_member_awaited(const MirroredWorld& world, const ShardLinks& links,
-                                     const Object& character);
+enum class MemberWait : std::uint8_t {
+  none,
+  holder_topic,  // A running shard is about to bring the member.
+  transit,  // Neither of the conflicting copies has a source, so an import may have to come first.
+};
+
+// Returns what the group of `character` waits for, if a member is missing or has a copy from
+// another feed. Each member must have a holder topic.
+[[nodiscard]] MemberWait find_member_wait(const MirroredWorld& world, const ShardLinks& links,
+                                          const Object& character);
 
 // The views on one worker use it in turn.
 class ViewSelector {
