@@ -18,6 +18,8 @@ constexpr Duration max_poll_interval = 100ms;
 constexpr Duration probe_interval = 100ms;
 // Readers wait while the copies from a neighbour may be older than this.
 constexpr Duration max_confirmation_age = 500ms;
+// A neighbour whose copies stay older than max_confirmation_age for this long counts as silent.
+constexpr Duration max_stale_duration = 1s;
 // Longer than a deposed leader serves its feed.
 constexpr Duration removal_retention = 30s;
 
@@ -25,6 +27,23 @@ constexpr Duration removal_retention = 30s;
 Rectangle make_line_area(Vector3 start, Vector3 end, std::int32_t margin) {
   return {std::min(start.x, end.x) - margin, std::min(start.y, end.y) - margin,
           std::max(start.x, end.x) + margin, std::max(start.y, end.y) + margin};
+}
+
+// Returns an area with the center of every door that can block the line. It reaches further ahead
+// than a door does, so that a walker stops where it can still turn in any other direction.
+Rectangle make_door_area(Vector3 start, Vector3 end) {
+  const Vector3 line = end - start;
+  const std::int32_t half_width = to_quanta(game::door_width_m / 2);
+  const auto get_margin = [&](std::int32_t advance, bool is_along_axis) {
+    if (advance > 0) return to_quanta(game::door_width_m);
+    // A line along one axis can enter a door only through a face that is ahead of `start`.
+    return advance < 0 && is_along_axis ? -half_width : half_width + 1;
+  };
+  const bool is_along_x = line.y == 0 && line.z == 0;
+  const bool is_along_y = line.x == 0 && line.z == 0;
+  const Rectangle box = make_line_area(start, end, 0);
+  return {box.min_x - get_margin(-line.x, is_along_x), box.min_y - get_margin(-line.y, is_along_y),
+          box.max_x + get_margin(line.x, is_along_x), box.max_y + get_margin(line.y, is_along_y)};
 }
 
 }  // namespace
@@ -50,7 +69,7 @@ void GhostFeed::request_doors(const Pose& pose, Instant now) {
 // A door is always in the shard of its district, so no other shard has one in `area`.
 bool GhostFeed::load_doors(const Pose& pose, Vector3 end) {
   const Instant now = environment_.get_time();
-  const Rectangle area = make_line_area(pose.position, end, to_quanta(game::door_width_m));
+  const Rectangle area = make_door_area(pose.position, end);
   if (request_door_topics(pose.instance, area, /*shard_margin=*/0, now)) return true;
   request_doors(pose, now);
   send_requests();
@@ -119,16 +138,24 @@ Instant GhostFeed::poll() {
   for (auto& [shard, neighbour] : neighbours_.get_links()) {
     neighbour.silence_duration += interval;
     neighbour.feed.advance_ages(interval);
+    // A node without a leader sends no probes, which says nothing about its neighbours.
+    const bool is_stale = neighbour.feed.has_pending_probe() &&
+                          neighbour.feed.get_confirmation_age() > max_confirmation_age;
+    neighbour.stale_duration = is_stale ? neighbour.stale_duration + interval : Duration{};
     // The link outlives its use, so that the node gets no area back until the shard answers.
-    if (neighbour.silence_duration >= silence_threshold_) neighbour.use_time = now;
+    if (is_silent(neighbour)) neighbour.use_time = now;
   }
   return neighbours_.poll();
 }
 
+bool GhostFeed::is_silent(const Neighbour& neighbour) const {
+  return neighbour.silence_duration >= silence_threshold_ ||
+         neighbour.stale_duration >= max_stale_duration;
+}
+
 void GhostFeed::add_silent_shards(proto::Heartbeat& heartbeat) const {
   for (const auto& [shard, neighbour] : neighbours_.get_links()) {
-    if (neighbour.silence_duration >= silence_threshold_)
-      heartbeat.add_silent_shards(to_number(shard));
+    if (is_silent(neighbour)) heartbeat.add_silent_shards(to_number(shard));
   }
 }
 

@@ -24,8 +24,8 @@ class GhostFeed final : private MirrorObserver, private MergedStore::Listener {
 
   // Keeps the doors around `pose` subscribed for some seconds.
   void request_doors(const Pose& pose, Instant now);
-  // Returns whether get_doors has every door that can touch the bounding box of the line from
-  // `pose` to `end`. Otherwise it subscribes to them at once.
+  // Returns whether get_doors has every door that can block the line from `pose` to `end`.
+  // Otherwise it subscribes to them at once.
   [[nodiscard]] bool load_doors(const Pose& pose, Vector3 end);
   // Keeps the visible roots of `fine_cell` subscribed for some seconds. Returns whether get_ghosts
   // has them.
@@ -61,8 +61,10 @@ class GhostFeed final : private MirrorObserver, private MergedStore::Listener {
 
     ShardFeed feed{link};
     Duration silence_duration{};  // Excludes most of the time in which this node was busy.
+    Duration stale_duration{};    // Likewise, since its copies were last recent enough to read.
   };
 
+  [[nodiscard]] bool is_silent(const Neighbour& neighbour) const;
   // Both request from this shard and from those whose district is within `shard_margin` of `area`.
   // They return whether the feeds have every object of the topics, in a recent state.
   bool request_door_topics(InstanceId instance, const Rectangle& area, std::int32_t shard_margin,

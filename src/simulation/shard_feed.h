@@ -30,6 +30,7 @@ class ShardFeed {
   [[nodiscard]] Duration get_confirmation_age() const {
     return elapsed_duration_ - answered_probe_.elapsed_duration;
   }
+  [[nodiscard]] bool has_pending_probe() const { return !pending_probes_.empty(); }
   [[nodiscard]] FeedSubscription& get_subscription() { return subscription_; }
 
  private:
