@@ -25,6 +25,8 @@ namespace {
 constexpr Duration step_interval = 50ms;
 constexpr Duration console_result_timeout = 10s;  // A running console needs less than 1 s.
 constexpr Duration history_order_timeout = 2s;    // A running console commits every second.
+constexpr Duration console_lock_timeout =
+    2s;  // A console excludes readers only as it starts or stops.
 constexpr Duration cursor_removal_timeout = 2s;
 constexpr Duration max_silent_duration = 10s;  // Of a shard, beyond the increment interval.
 constexpr int first_retry_interval_count = 6;  // Increment intervals after a failed history copy.
@@ -42,7 +44,8 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
             storage::compute_checksum((std::filesystem::weakly_canonical(output_) / "").string()))),
         follower_(environment, options.replica_addresses, state_, *this,
                   history::StreamStart::current_state),
-        console_(file_system_, options.console_database, make_temporary_path("console")) {
+        console_(file_system_, options.console_database, make_temporary_path("console"),
+                 options.continuous ? console_lock_timeout : options.timeout) {
     if (options_.continuous) {
       file_system_.create_directory(output_);
       lock_ = file_system_.lock_directory(output_);

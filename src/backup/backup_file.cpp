@@ -95,6 +95,7 @@ void BackupWriter::add_order(proto::BackupBlock::HistoryOrder order) {
 void BackupWriter::commit(proto::BackupManifest manifest, const storage::Path& path) {
   write_entries();
   manifest.set_format_version(backup_format_version);
+  manifest.set_console_account(console_account_);
   manifest.set_last_checksum(checksum_);
   std::string bytes = storage::encode_envelope(manifest_magic, manifest.SerializeAsString());
   storage::append_integer(bytes, static_cast<std::uint32_t>(bytes.size()));

@@ -24,6 +24,7 @@ class BackupWriter {
   void add_entry(ShardId shard, const std::string& record);
   void add_history(std::string bytes);
   void add_console(std::string bytes);
+  void set_console_account(std::string account) { console_account_ = std::move(account); }
   void add_order(proto::BackupBlock::HistoryOrder order);
   // Syncs the file and renames it to `path`, in the same directory.
   void commit(proto::BackupManifest manifest, const storage::Path& path);
@@ -41,6 +42,7 @@ class BackupWriter {
   std::uint32_t checksum_ = 0;
   proto::BackupBlock entries_;
   std::size_t entry_byte_count_ = 0;
+  std::string console_account_;  // For the manifest.
 };
 
 // Called between the steps of a long operation, which it ends by throwing. May be empty.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <map>
 #include <ranges>
 #include <set>
 
@@ -88,6 +89,23 @@ std::span<const storage::Path> find_newest_chain(storage::FileSystem& file_syste
     }
   }
   return {};
+}
+
+// Returns, by BackupManifest.console_account, the chain up to the last file with that database.
+std::map<std::string, std::span<const storage::Path>> find_last_console_copies(
+    storage::FileSystem& file_system, std::span<const storage::Path> paths) {
+  std::map<std::string, std::span<const storage::Path>> chains;
+  for (std::size_t index = 0, full_index = 0; index < paths.size(); ++index) {
+    try {
+      const BackupReader file(file_system, paths[index]);
+      if (file.get_manifest().is_full()) full_index = index;
+      const std::string& account = file.get_manifest().console_account();
+      if (!account.empty()) chains[account] = paths.first(index + 1).subspan(full_index);
+    } catch (const storage::DamageError& error) {
+      spdlog::error("{}", error.what());
+    }
+  }
+  return chains;
 }
 
 }  // namespace
@@ -247,6 +265,9 @@ void prune_backups(storage::FileSystem& file_system, const storage::Path& direct
   };
   keep_last_copy(has_history);
   if (!has_console_copy) keep_last_copy(has_console);
+  for (const auto& [account, chain] : find_last_console_copies(file_system, paths)) {
+    kept_paths.insert(chain.begin(), chain.end());
+  }
   // Newest first, so that an interruption leaves chains that start with their full file.
   for (const storage::Path& path : obsolete_paths | std::views::reverse) {
     if (!kept_paths.contains(path)) file_system.remove_file(path);

@@ -45,7 +45,8 @@ struct BackupChain {
 // Removes the files of a continuous backup that no restore needs within `retention` before
 // `end_time_us`, or before the present if that is earlier. Keeps the newest chain that has a copy
 // of the history, and the newest whose full file has the console's database. `has_console_copy`
-// states that the newest file has that database, which saves reading it.
+// states that the newest file has that database, which saves reading it. Also keeps the last copy
+// of each console database that another has replaced.
 void prune_backups(storage::FileSystem& file_system, const storage::Path& directory,
                    std::int64_t end_time_us, Duration retention, bool has_console_copy = false);
 

@@ -32,7 +32,7 @@ void ChainReplay::replay_file(const BackupReader& file) {
       add_record(check_shard(entries.shards(index)), entries.records(index));
     }
   });
-  if (databases_ != nullptr) databases_->console.merge_copy();
+  if (databases_ != nullptr) databases_->console.finish_file(file);
   for (int shard = 0; shard < manifest.shards_size(); ++shard) {
     if (shards_.at(shard).read_index != LogIndex{manifest.shards(shard).end_index()}) {
       throw storage::DamageError(

@@ -18,6 +18,37 @@ using history::Database;
 
 namespace {
 
+constexpr Duration retry_lock_timeout = 100ms;  // After a failed export.
+
+std::string read_service_account(Database& database) {
+  history::Statement row = database.prepare("SELECT account FROM service");
+  return row.step() ? row.get_bytes(0) : "";
+}
+
+struct CopySummary {
+  bool is_whole = false;  // Otherwise it has only the changes since the previous copy.
+  std::string service_account;
+  std::int64_t last_operation_id = 0;
+};
+
+// Returns the default values if `path` does not exist.
+CopySummary summarize_copy(const storage::Path& path) {
+  if (!fs::exists(path)) return {};
+  Database copy(path, Database::Access::create);
+  return {
+      copy.query_integer("SELECT count(*) FROM sqlite_schema WHERE name = 'final_operation'") == 0,
+      read_service_account(copy), copy.query_integer("SELECT max(id) FROM operations")};
+}
+
+bool is_same_cluster(const BackupReader& file, const proto::BackupManifest& manifest) {
+  return file.get_manifest().shards(0).log_id() == manifest.shards(0).log_id();
+}
+
+bool has_other_database(const BackupReader& file, const std::string& service_account) {
+  const std::string& account = file.get_manifest().console_account();
+  return !account.empty() && !service_account.empty() && account != service_account;
+}
+
 // An operation without a known result may have been applied.
 void read_withdrawals(Database& database, std::int64_t previous_restore_id, SavedAccess& access) {
   history::Statement rows = database.prepare(R"(
@@ -58,10 +89,11 @@ void read_ban_operations(Database& database, SavedAccess& access) {
 }  // namespace
 
 ConsoleExporter::ConsoleExporter(storage::FileSystem& file_system, storage::Path database_file,
-                                 storage::Path temporary_path)
+                                 storage::Path temporary_path, Duration lock_timeout)
     : file_system_(file_system),
       database_file_(std::move(database_file)),
-      temporary_path_(std::move(temporary_path)) {}
+      temporary_path_(std::move(temporary_path)),
+      lock_timeout_(lock_timeout) {}
 
 ConsoleExporter::~ConsoleExporter() {
   std::error_code ignored_error;
@@ -79,10 +111,17 @@ std::int64_t ConsoleExporter::read_last_operation_id() const {
 
 std::int64_t ConsoleExporter::query_integer(const std::string& statement) const {
   try {
-    return Database(database_file_, Database::Access::read).query_integer(statement);
+    Database database(database_file_, Database::Access::read);
+    set_lock_timeout(database);
+    return database.query_integer(statement);
   } catch (const std::runtime_error&) {
     return 0;
   }
+}
+
+void ConsoleExporter::set_lock_timeout(Database& database) const {
+  database.execute(fmt::format("PRAGMA busy_timeout = {}",
+                               (has_failed_ ? retry_lock_timeout : lock_timeout_) / 1ms));
 }
 
 ConsoleExport ConsoleExporter::export_database(BackupWriter& writer, bool is_full) {
@@ -90,14 +129,26 @@ ConsoleExport ConsoleExporter::export_database(BackupWriter& writer, bool is_ful
   const bool is_first_file = std::exchange(is_first_file_, false);
   try {
     final_operation_ = copy_database(is_full ? std::nullopt : previous);
+    has_failed_ = false;
   } catch (const std::runtime_error& error) {
+    has_failed_ = true;
     std::error_code ignored_error;
     fs::remove(temporary_path_, ignored_error);
     return {.error = fmt::format("cannot copy {}: {}", database_file_.string(), error.what())};
   }
   if (!final_operation_) return {};
+  const bool is_replaced =
+      !service_account_.empty() && service_account_ != final_operation_->service_account;
+  if (is_replaced) {
+    spdlog::error(
+        "{} was replaced by another database; only earlier files have the former members and "
+        "idempotency keys",
+        database_file_.string());
+  }
+  service_account_ = final_operation_->service_account;
+  writer.set_console_account(service_account_);
   // The next increment must also continue the previous one, since a restore may skip a full file.
-  if (is_full && !is_first_file) final_operation_ = previous;
+  if (is_full && !is_first_file) final_operation_ = is_replaced ? std::nullopt : previous;
   const auto copy = file_system_.open_file(temporary_path_, storage::OpenMode::read);
   for (std::uint64_t offset = 0; offset < copy->get_size(); offset += block_byte_count) {
     writer.add_console(copy->read_at(offset, block_byte_count));
@@ -110,9 +161,10 @@ std::optional<ConsoleExporter::FinalOperation> ConsoleExporter::copy_database(
     std::optional<FinalOperation> base) {
   if (!fs::exists(database_file_)) return std::nullopt;
   Database database(database_file_, Database::Access::read);
+  set_lock_timeout(database);
   database.execute("BEGIN");
   if (database.query_integer("PRAGMA user_version") == 0) return std::nullopt;
-  const FinalOperation final_operation = read_operation(
+  FinalOperation final_operation = read_operation(
       database,
       database.query_integer("SELECT coalesce((SELECT min(+id) - 1 FROM operations WHERE result IS "
                              "NULL), (SELECT max(id) FROM operations))"));
@@ -137,12 +189,13 @@ ConsoleExporter::FinalOperation ConsoleExporter::read_operation(Database& databa
                                                                 std::int64_t id) {
   return {id,
           database.query_integer(fmt::format("SELECT time_us FROM operations WHERE id = {}", id)),
-          database.query_integer("PRAGMA user_version")};
+          database.query_integer("PRAGMA user_version"), read_service_account(database)};
 }
 
 void ConsoleExporter::copy_changes(std::int64_t final_id) const {
   Database copy(temporary_path_, Database::Access::create);
   copy.execute("PRAGMA main.journal_mode = OFF; PRAGMA main.synchronous = OFF");
+  set_lock_timeout(copy);
   copy.prepare("ATTACH ? AS source").run(fs::absolute(database_file_).string());
   copy.execute(fmt::format(R"(
     BEGIN;
@@ -170,11 +223,15 @@ void ConsoleImporter::add_block(const proto::BackupBlock& block) {
   copy_->write_at(copy_->get_size(), block.console());
 }
 
-void ConsoleImporter::merge_copy() {
+void ConsoleImporter::finish_file(const BackupReader& file) {
+  last_file_ = file;
   if (!copy_) return;
-  if (Database(copy_path_, Database::Access::create)
-          .query_integer("SELECT count(*) FROM sqlite_schema WHERE name = 'final_operation'") ==
-      0) {
+  last_copy_file_ = file;
+  merge_copy();
+}
+
+void ConsoleImporter::merge_copy() {
+  if (summarize_copy(copy_path_).is_whole) {
     std::exchange(copy_, nullptr)->sync();
     file_system_.rename_file(copy_path_, database_file_);
     file_system_.sync_directory(database_file_.parent_path());
@@ -192,31 +249,77 @@ void ConsoleImporter::merge_copy() {
 }
 
 void ConsoleImporter::import_earlier_copy(const std::vector<BackupChain>& chains,
-                                          const BackupReader& full_file) {
-  std::optional<std::int64_t> copy_time_us;
+                                          const BackupReader& last_file) {
   for (const BackupChain& chain : chains | std::views::reverse) {
     if (fs::exists(database_file_)) break;
-    const BackupReader& first_file = chain.files.front();
-    if (first_file.get_path() >= full_file.get_path() ||
-        first_file.get_manifest().shards(0).log_id() !=
-            full_file.get_manifest().shards(0).log_id()) {
-      continue;
-    }
+    if (!is_same_cluster(chain.files.front(), last_file.get_manifest())) continue;
     try {
       for (const BackupReader& file : chain.files) {
+        if (file.get_path() >= last_file.get_path()) break;
         add_blocks(file);
-        if (copy_) copy_time_us = file.get_manifest().end_time_us();
-        merge_copy();
+        finish_file(file);
       }
     } catch (const storage::DamageError& error) {
       spdlog::warn("{}", error.what());
     }
   }
-  if (!copy_time_us) return;
-  spdlog::warn(
-      "the last copy of the console's database is of {}; later members, operations and "
-      "idempotency keys are missing",
-      history::format_time(*copy_time_us));
+}
+
+bool ConsoleImporter::import_later_copy(const BackupReader& file) {
+  if (file.get_manifest().console_account().empty()) return false;
+  const CopySummary imported = summarize_copy(database_file_);
+  if (has_other_database(file, imported.service_account)) return false;
+  try {
+    add_blocks(file);
+  } catch (const storage::DamageError& error) {
+    spdlog::warn("{}", error.what());
+  }
+  if (!copy_) return false;
+  const CopySummary later = summarize_copy(copy_path_);
+  if (!later.is_whole || later.last_operation_id < imported.last_operation_id) {
+    copy_.reset();
+    file_system_.remove_file(copy_path_);
+    return false;
+  }
+  finish_file(file);
+  return true;
+}
+
+void ConsoleImporter::import_nearest_copy(const std::vector<BackupChain>& chains) {
+  if (!last_file_) return;
+  const BackupReader cut_file = *last_file_;
+  bool is_current = last_copy_file_ && last_copy_file_->get_path() == cut_file.get_path();
+  import_earlier_copy(chains, cut_file);
+  std::vector<const BackupReader*> earlier_files;
+  for (const BackupChain& chain : chains) {
+    for (const BackupReader& file : chain.files) {
+      if (!is_same_cluster(file, cut_file.get_manifest())) break;
+      if (file.get_path() <= cut_file.get_path()) {
+        earlier_files.push_back(&file);
+      } else if (!is_current) {
+        is_current = import_later_copy(file);
+      }
+    }
+  }
+  if (!is_current && last_copy_file_) {
+    spdlog::warn(
+        "the last copy of the console's database is of {}; later members, operations and "
+        "idempotency keys are missing",
+        history::format_time(last_copy_file_->get_manifest().end_time_us()));
+  }
+  const std::string account = read_console_account();
+  for (const BackupReader* file : earlier_files | std::views::reverse) {
+    if (!has_other_database(*file, account)) continue;
+    spdlog::warn(
+        "the console's database was replaced after {}; only a restore to that time has the former "
+        "members, operations and idempotency keys",
+        history::format_time(file->get_manifest().end_time_us()));
+    break;
+  }
+}
+
+std::string ConsoleImporter::read_console_account() const {
+  return summarize_copy(database_file_).service_account;
 }
 
 void ConsoleImporter::roll_back_operations(const history::CityState& state) {

@@ -23,7 +23,7 @@ struct ConsoleExport {
 class ConsoleExporter {
  public:
   ConsoleExporter(storage::FileSystem& file_system, storage::Path database_file,
-                  storage::Path temporary_path);
+                  storage::Path temporary_path, Duration lock_timeout = 30s);
   ~ConsoleExporter();
 
   // These two treat an unreadable database as empty; export_database reports it.
@@ -39,6 +39,7 @@ class ConsoleExporter {
     std::int64_t id = 0;
     std::int64_t time_us = 0;
     std::int64_t schema_version = 0;
+    std::string service_account;
     bool operator==(const FinalOperation&) const = default;
   };
 
@@ -48,12 +49,16 @@ class ConsoleExporter {
   // Writes temporary_path_: the changes after `base` if possible, or else the whole database.
   // Returns no value if the database does not exist.
   [[nodiscard]] std::optional<FinalOperation> copy_database(std::optional<FinalOperation> base);
+  void set_lock_timeout(history::Database& database) const;
   void copy_changes(std::int64_t final_id) const;
 
   storage::FileSystem& file_system_;
   storage::Path database_file_;
   storage::Path temporary_path_;
+  Duration lock_timeout_;
   std::optional<FinalOperation> final_operation_;
+  std::string service_account_;  // Of the last copy.
+  bool has_failed_ = false;      // The last export.
   bool is_first_file_ = true;
 };
 
@@ -88,9 +93,12 @@ class ConsoleImporter {
 
   // Call these two for each file of a chain, in order.
   void add_block(const proto::BackupBlock& block);
-  void merge_copy();
-  // Unless the database exists, imports the last copy that `chains` have before `full_file`.
-  void import_earlier_copy(const std::vector<BackupChain>& chains, const BackupReader& full_file);
+  void finish_file(const BackupReader& file);
+  // If the last finished file lacks the database, imports its first later copy in `chains`, or else
+  // its last earlier one. Warns if that is outdated, or has replaced another database.
+  void import_nearest_copy(const std::vector<BackupChain>& chains);
+  // Of the imported database, as BackupManifest.console_account.
+  [[nodiscard]] std::string read_console_account() const;
 
   // Gives each operation whose action is not in `state` the result ROLLED_BACK, and frees its key.
   // A command that `state` has yet to execute becomes pending, since its outcome may now differ.
@@ -103,6 +111,11 @@ class ConsoleImporter {
   [[nodiscard]] bool has_operation(const BanOperation& operation) const;
 
  private:
+  void merge_copy();
+  // Unless the database exists, imports the last copy that `chains` have before `last_file`.
+  void import_earlier_copy(const std::vector<BackupChain>& chains, const BackupReader& last_file);
+  // Returns false unless `file` has a whole copy that continues the imported database, if any.
+  [[nodiscard]] bool import_later_copy(const BackupReader& file);
   // Adds no block if it throws storage::DamageError.
   void add_blocks(const BackupReader& file);
   // Returns the database, with the blocks that were added attached as the schema `copy`.
@@ -115,6 +128,8 @@ class ConsoleImporter {
   storage::Path database_file_;
   storage::Path copy_path_;
   std::unique_ptr<storage::File> copy_;
+  std::optional<BackupReader> last_file_;       // Passed to finish_file.
+  std::optional<BackupReader> last_copy_file_;  // The last of those that has the database.
 };
 
 }  // namespace nimbara::backup

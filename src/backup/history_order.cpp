@@ -82,11 +82,10 @@ bool OrderExporter::export_order(BackupWriter& writer) {
 
 bool OrderExporter::read_database(const std::function<void(Database&)>& read) const {
   try {
-    if (!std::filesystem::exists(database_file_) ||
-        Database(database_file_, Database::Access::read).query_integer("PRAGMA user_version") ==
-            0) {
-      return false;
-    }
+    if (!std::filesystem::exists(database_file_)) return false;
+    Database probe(database_file_, Database::Access::read);
+    probe.execute("PRAGMA busy_timeout = 5000");  // The backup writes no file while it waits.
+    if (probe.query_integer("PRAGMA user_version") == 0) return false;
     Database database = history::open_for_reading(database_file_);
     const auto log_id = static_cast<std::uint64_t>(
         database.query_integer("SELECT log_id FROM shards WHERE shard = 0"));

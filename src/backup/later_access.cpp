@@ -44,6 +44,20 @@ std::vector<ClusterFiles> list_clusters(const std::vector<BackupChain>& chains,
   return clusters;
 }
 
+// Moves the files of each console database that has replaced that of `restored_account` from the
+// first cluster to one of their own. Like a restored city, it withdraws only what it has had.
+void split_replaced_databases(std::vector<ClusterFiles>& clusters,
+                              const std::string& restored_account) {
+  std::map<std::string, ClusterFiles> replacements;
+  for (const BackupReader* file : std::exchange(clusters.front().files, {})) {
+    const std::string& account = file->get_manifest().console_account();
+    if (account == restored_account) replacements.clear();
+    (account.empty() || account == restored_account ? clusters.front() : replacements[account])
+        .files.push_back(file);
+  }
+  std::ranges::move(replacements | std::views::values, std::back_inserter(clusters));
+}
+
 using AccessReader = std::function<AccessTable(const history::CityState&)>;
 
 struct AccessSnapshot {
@@ -257,7 +271,8 @@ MemberChanges restrict_members(storage::FileSystem& file_system,
   ConsoleImporter importer(file_system, console_directory);
   console::MemberTable table(console_directory);
   MemberChanges changes;
-  const std::vector<ClusterFiles> clusters = list_clusters(chains, cut);
+  std::vector<ClusterFiles> clusters = list_clusters(chains, cut);
+  split_replaced_databases(clusters, importer.read_console_account());
   for (const ClusterFiles& cluster : clusters) {
     const std::optional<Members> earlier =
         &cluster == &clusters.front()

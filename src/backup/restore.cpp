@@ -98,7 +98,7 @@ RestoreResult replay_chain(const std::vector<BackupReader>& chain,
   replay.replay_files(chain);
   indexer.redirect_entries({});
   order.skip_original_sequences();
-  console.import_earlier_copy(chains, chain.front());
+  console.import_nearest_copy(chains);
   console.roll_back_operations(state);
   console.skip_operation_ids();
 

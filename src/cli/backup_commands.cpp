@@ -46,6 +46,9 @@ void run_backup(const BackupArguments& arguments) {
   if (!std::filesystem::exists(options.console_database)) {
     spdlog::warn("{} does not exist, so the backup has no staff members or idempotency keys",
                  options.console_database.string());
+  } else if (std::filesystem::is_empty(options.console_database)) {
+    spdlog::warn("{} is empty, so the backup has no staff members or idempotency keys",
+                 options.console_database.string());
   }
   options.history_database =
       history::get_database_file(history::get_history_directory(arguments.cluster.directory));

@@ -56,6 +56,42 @@ TEST_F(LostConsoleTest, DamagedDatabaseDoesNotReplaceTheLastCopy) {
   EXPECT_THAT(list_restored_names(), ElementsAre("ada", "sam"));
 }
 
+TEST_F(LostConsoleTest, RestoreWarnsIfOnlyTheLastIncrementsLackTheDatabase) {
+  EXPECT_THAT(restore_backup(), testing::Not(testing::HasSubstr("database is of")));
+  std::filesystem::remove_all(get_path("console"));
+  write_increment(3);
+
+  EXPECT_THAT(restore_backup(), testing::HasSubstr("database is of " + format_time(2)));
+}
+
+TEST_F(LostConsoleTest, RestoreImportsTheLaterCopyOfAReturnedDatabase) {
+  add_member("zoe");
+  std::filesystem::rename(get_path("console"), get_path("unmounted"));
+  write_full_file(3);
+  write_increment(4);
+  write_increment(5);
+  std::filesystem::rename(get_path("unmounted"), get_path("console"));
+  write_full_file(6);
+
+  EXPECT_THAT(restore_backup(format_time(4)), testing::Not(testing::HasSubstr("database is of")));
+  EXPECT_THAT(list_restored_names(), ElementsAre("ada", "sam", "zoe"));
+}
+
+TEST_F(LostConsoleTest, RecreatedDatabaseNeitherPrunesNorRevokesTheFormerMembers) {
+  std::filesystem::remove_all(get_path("console"));
+  add_member("sam");
+  const storage::Path obsolete_path = write_full_file(3);
+  write_full_file(4);
+  prune_backups(file_system, get_path("backups"), start_time_us + 9'000'000, 1s);
+  console::MemberTable(get_path("console")).remove_member("sam");
+  write_increment(5);
+
+  EXPECT_FALSE(std::filesystem::exists(obsolete_path));
+  EXPECT_THAT(restore_backup(), testing::HasSubstr("was replaced after " + format_time(2)));
+  restore_backup(format_time(2));
+  EXPECT_THAT(list_restored_names(), ElementsAre("ada"));
+}
+
 TEST_F(LostConsoleTest, RestoreImportsNoCopyOfAnotherCluster) {
   std::filesystem::remove_all(get_path("console"));
   first_log_id = 20;
