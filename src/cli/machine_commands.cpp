@@ -81,7 +81,7 @@ void drain_node(const MachineArguments& arguments) {
     } else if (!reply->refusal().empty()) {
       throw std::runtime_error(reply->refusal());
     } else if (!reply->node_name().empty()) {
-      if (!client.wait_for_drain_start(arguments.name, from_seconds(arguments.timeout_s))) {
+      if (!client.wait_for_drain_start(from_seconds(arguments.timeout_s))) {
         throw std::runtime_error(fmt::format(
             "node '{}' has not confirmed the drain within {} s; repeat the command if it serves on",
             arguments.name, arguments.timeout_s));

@@ -58,7 +58,7 @@ std::optional<proto::DrainNode> LogAdministrator::drain_node(const std::string& 
     auto reply = client.drain_node(node_name, request_timeout);
     if (reply && !reply->node_name().empty()) {
       const bool is_final =
-          !reply->refusal().empty() || client.wait_for_drain_start(node_name, request_timeout);
+          !reply->refusal().empty() || client.wait_for_drain_start(request_timeout);
       return is_final ? reply : std::nullopt;
     }
     return reply;

@@ -12,6 +12,7 @@ namespace {
 struct Query {
   proto::ToReplica request;
   std::promise<proto::FromReplica> answer;
+  std::promise<void> acknowledgement;  // By the node, of a forwarded DrainNode.
   bool is_sent = false;
 };
 
@@ -33,10 +34,16 @@ class StatusProcess final : public Process {
     if (link_.take_leader_change()) {
       is_awaiting_answer_ = false;
       if (query_) query_->is_sent = false;
+      forwarded_drain_.reset();
     }
     if (!message) return;
+    if (forwarded_drain_ && message->has_drain_node()) {
+      return std::exchange(forwarded_drain_, nullptr)->acknowledgement.set_value();
+    }
     is_awaiting_answer_ = false;
     if (query_ && query_->is_sent) {
+      const proto::DrainNode& drain = message->drain_node();
+      if (!drain.node_name().empty() && drain.refusal().empty()) forwarded_drain_ = query_;
       std::exchange(query_, nullptr)->answer.set_value(std::move(*message));
     }
   }
@@ -57,6 +64,7 @@ class StatusProcess final : public Process {
  private:
   LogLink link_;
   std::shared_ptr<Query> query_;
+  std::shared_ptr<Query> forwarded_drain_;  // The leader repeats its reply as the acknowledgement.
   bool is_awaiting_answer_ = false;
   bool is_finished_ = false;
 };
@@ -75,6 +83,7 @@ struct StatusClient::State {
   net::EventLoop loop;
   net::Host& host;
   StatusProcess process;
+  std::shared_ptr<Query> last_query;  // Only the caller's thread uses this pointer.
   std::jthread thread;
 };
 
@@ -88,6 +97,7 @@ StatusClient::~StatusClient() { state_->loop.request_shutdown(); }
 std::optional<proto::FromReplica> StatusClient::send_request(proto::ToReplica request,
                                                              Duration timeout) {
   const auto query = std::make_shared<Query>(Query{.request = std::move(request)});
+  state_->last_query = query;
   std::future<proto::FromReplica> answer = query->answer.get_future();
   state_->loop.post([state = state_.get(), query] {
     state->process.replace_query(query);
@@ -127,25 +137,25 @@ std::optional<proto::DrainNode> StatusClient::drain_node(const std::string& node
                                                          Duration timeout) {
   proto::ToReplica message;
   message.mutable_drain_node()->set_node_name(node_name);
-  const auto answer = send_request(std::move(message), timeout);
-  if (!answer) return std::nullopt;
-  return answer->drain_node();
-}
-
-bool StatusClient::wait_for_drain_start(const std::string& node_name, Duration timeout) {
-  constexpr Duration poll_interval = 20ms;
-  const auto is_undrained = [&](const proto::Status::Node& node) {
-    return node.node_name() == node_name && !node.is_draining();
+  constexpr Duration retry_interval = 20ms;
+  const auto is_named_session = [&](const proto::Status::Node& node) {
+    return node.node_name() == node_name && !node.is_closed();
   };
   const Instant deadline = Instant::clock::now() + timeout;
-  for (; Instant::clock::now() < deadline; std::this_thread::sleep_for(poll_interval)) {
+  for (; Instant::clock::now() < deadline; std::this_thread::sleep_for(retry_interval)) {
+    const auto answer = send_request(message, deadline - Instant::clock::now());
+    if (!answer) break;
+    if (!answer->drain_node().node_name().empty()) return answer->drain_node();
     const auto status = fetch_status({}, deadline - Instant::clock::now());
-    if (status && std::ranges::none_of(status->nodes(), is_undrained) &&
-        std::ranges::count(status->failed_node_names(), node_name) == 0) {
-      return true;
-    }
+    if (status && std::ranges::none_of(status->nodes(), is_named_session))
+      return answer->drain_node();
   }
-  return false;
+  return std::nullopt;
+}
+
+bool StatusClient::wait_for_drain_start(Duration timeout) {
+  return state_->last_query->acknowledgement.get_future().wait_for(timeout) ==
+         std::future_status::ready;
 }
 
 std::optional<proto::Status> fetch_status(const std::vector<std::string>& replica_addresses,

@@ -28,11 +28,12 @@ class StatusClient {
                                                                         Duration timeout);
   // After a leader change the record is proposed again. Without an answer it may still be applied.
   [[nodiscard]] std::optional<proto::ProposalReply> propose(proto::Record record, Duration timeout);
+  // Waits for the sessions that have yet to attach to a new leader.
   [[nodiscard]] std::optional<proto::DrainNode> drain_node(const std::string& node_name,
                                                            Duration timeout);
   // Call it after an accepted drain_node, which only forwards the request. Returns whether the node
-  // has reported its drain, or completed it, within `timeout`.
-  [[nodiscard]] bool wait_for_drain_start(const std::string& node_name, Duration timeout);
+  // has acknowledged it within `timeout`. Make no other call in between.
+  [[nodiscard]] bool wait_for_drain_start(Duration timeout);
   // For any request that has exactly one reply.
   [[nodiscard]] std::optional<proto::FromReplica> send_request(proto::ToReplica request,
                                                                Duration timeout);

@@ -189,6 +189,10 @@ void SimulationNode::dispatch_message(proto::FromReplica& message) {
     // Unlike a signal, it sets no deadline: if the successor fails, this node serves on.
     is_finished_ = is_finished_ || !session_;
     is_draining_ = true;
+    // Heartbeat.is_draining is no acknowledgement, since a move to another shard sets it too.
+    proto::ToReplica acknowledgement;
+    acknowledgement.mutable_drain_node();
+    shard_->link.send(acknowledgement);
     next_heartbeat_time_ = {};
   } else if (message.has_heartbeat_reply()) {
     const proto::HeartbeatReply& reply = message.heartbeat_reply();

@@ -99,6 +99,23 @@ TEST_F(AdministrationTest, ForwardsDrainRequestToTheNamedNode) {
   EXPECT_EQ(replies[1].drain_node().node_name(), "");
 }
 
+TEST_F(AdministrationTest, RepeatsTheDrainReplyAfterTheNamedNodeAcknowledgesIt) {
+  const ConnectionId worker = connect_peer(Role::simulation, "worker");
+  send_text(worker, "attach { node_name: 'spot-1' nonce: 99 }");
+  commit_proposals();
+  send_text(west, "drain_node { node_name: 'spot-1' }");
+  EXPECT_THAT(take_replies(worker),
+              testing::Not(Contains(has_fields("drain_node { node_name: 'spot-1' }"))));
+  send_text(administrator, "drain_node { node_name: 'spot-1' }");
+  send_text(west, "drain_node {}");
+  EXPECT_EQ(take_replies(administrator).size(), 1);
+
+  send_text(worker, "drain_node {}");
+
+  EXPECT_THAT(take_replies(administrator),
+              Contains(has_fields("drain_node { node_name: 'spot-1' }")));
+}
+
 // The fixture's two nodes have the empty name. No heartbeat reports their drain.
 TEST_F(AdministrationTest, RefusesToDrainTheLastServingNode) {
   const ConnectionId worker = connect_peer(Role::simulation, "worker");

@@ -36,29 +36,46 @@ void Administration::handle_drain_request(ConnectionId connection, const proto::
                                           const coordinator::Coordinator& coordinator) {
   std::erase_if(drained_sessions_,
                 [&](SessionId id) { return authority_.find_open_session(id) == nullptr; });
+  std::erase_if(pending_drains_, [&](const PendingDrain& drain) {
+    return drain.connection == connection || peers_.find_peer(drain.connection) == nullptr;
+  });
   std::vector<SessionId> named_sessions;
+  bool is_awaiting_attachment = false;
   bool has_successor = false;
   for (const auto& [id, session] : authority_.get_metadata().sessions) {
-    if (!sessions_.is_attached(id)) continue;
     const coordinator::SessionHealth* health = coordinator.find_health(id);
-    if (session.node_name() == request.node_name()) {
+    if (!sessions_.is_attached(id)) {
+      is_awaiting_attachment = is_awaiting_attachment ||
+                               (!session.is_closed() && (health == nullptr || !health->failure));
+    } else if (session.node_name() == request.node_name()) {
       named_sessions.push_back(id);
     } else if (health != nullptr && !health->failure && !health->is_draining()) {
       has_successor = has_successor || !drained_sessions_.contains(id);
     }
   }
+  // A successor may yet attach. After a reply without the name, the client repeats the request.
+  if (!has_successor && is_awaiting_attachment) named_sessions.clear();
   proto::FromReplica message;
   proto::DrainNode& reply = *message.mutable_drain_node();
   if (!named_sessions.empty()) reply.set_node_name(request.node_name());
   if (has_successor) {
     drained_sessions_.insert(named_sessions.begin(), named_sessions.end());
     for (const SessionId id : named_sessions) sessions_.send(id, message);
+    if (!named_sessions.empty()) pending_drains_.push_back({connection, message, named_sessions});
   } else if (!named_sessions.empty()) {
     reply.set_refusal(
         fmt::format("node '{}' is the last serving node of shard {}; start another node first",
                     request.node_name(), authority_.get_metadata().definition->shard()));
   }
   peers_.send(connection, message);
+}
+
+void Administration::handle_drain_acknowledgement(SessionId session) {
+  for (PendingDrain& drain : pending_drains_) {
+    std::erase(drain.sessions, session);
+    if (drain.sessions.empty()) peers_.send(drain.connection, drain.reply);
+  }
+  std::erase_if(pending_drains_, [](const PendingDrain& drain) { return drain.sessions.empty(); });
 }
 
 void Administration::handle_applied(const proto::Record& record, const ApplyResult& result) {

@@ -20,6 +20,8 @@ class Administration {
   // Refuses unless a node of another name is live and is not draining.
   void handle_drain_request(ConnectionId connection, const proto::DrainNode& request,
                             const coordinator::Coordinator& coordinator);
+  // Repeats the reply to a drain request once all its sessions have acknowledged it.
+  void handle_drain_acknowledgement(SessionId session);
   void handle_applied(const proto::Record& record, const ApplyResult& result);
 
  private:
@@ -27,6 +29,12 @@ class Administration {
     ConnectionId connection{};
     std::uint64_t request = 0;
     std::string record;  // Serialized without its times.
+  };
+
+  struct PendingDrain {
+    ConnectionId connection{};
+    proto::FromReplica reply;
+    std::vector<SessionId> sessions;  // Those that have not acknowledged it.
   };
 
   [[nodiscard]] std::string find_proposal_error(const proto::Record& record,
@@ -39,6 +47,7 @@ class Administration {
   RecordProposer& proposer_;
   SessionTable& sessions_;
   std::deque<PendingProposal> pending_proposals_;
+  std::vector<PendingDrain> pending_drains_;
   // Those that were told to drain. Their heartbeats show it only a round trip later.
   std::set<SessionId> drained_sessions_;
 };

@@ -73,7 +73,11 @@ void LeaderService::handle_message(ConnectionId connection, Role role, proto::To
         administration_.handle_proposal(connection, message.proposal());
       return;
     case proto::ToReplica::kDrainNode:
-      return administration_.handle_drain_request(connection, message.drain_node(), coordinator_);
+      if (const Peer* sender = peers_.find_peer(connection);
+          sender != nullptr && sender->identity.role == Role::administrator) {
+        return administration_.handle_drain_request(connection, message.drain_node(), coordinator_);
+      }
+      return administration_.handle_drain_acknowledgement(sessions_.get_session(connection));
     case proto::ToReplica::kGatewayReport:
       return gateways_.handle_report(connection, message.gateway_report(), environment_.get_time());
     case proto::ToReplica::kStageReport:

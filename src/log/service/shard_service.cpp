@@ -51,8 +51,9 @@ bool is_permitted(Role role, proto::ToReplica::TypeCase type) {
     case proto::ToReplica::kRemoveReplica:
     case proto::ToReplica::kProposal:
     case proto::ToReplica::kStreamRequest:
-    case proto::ToReplica::kDrainNode:
       return role == Role::administrator;
+    case proto::ToReplica::kDrainNode:  // From a node, it acknowledges the request.
+      return role == Role::administrator || role == Role::simulation;
     default:
       return false;
   }
