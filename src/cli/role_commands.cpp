@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <array>
+#include <csignal>
+#include <cstdlib>
 
 #include "cli/commands.h"
 #include "launcher/join_token.h"
@@ -55,6 +57,13 @@ std::string check_advertised_address(const std::string& text) {
   return normalized;
 }
 
+// For a start that may block the main thread. EventLoop::handle_termination_signals ends this.
+void exit_on_termination_signals() {
+  for (const int number : {SIGTERM, SIGINT})
+    std::signal(number, [](int) { std::_Exit(EXIT_SUCCESS); });
+  for (const int number : {SIGHUP, SIGPIPE}) std::signal(number, SIG_IGN);
+}
+
 // Runs RoleProcess(host, arguments...) until it has finished. `data_directory` may be empty.
 template <typename RoleProcess, typename... Arguments>
 void run_process(Role role, const LogAccess& access, const std::filesystem::path& data_directory,
@@ -67,9 +76,10 @@ void run_process(Role role, const LogAccess& access, const std::filesystem::path
   // A replica's files are consistent at every instant, so a hung disk need not block its exit.
   if (role == Role::replica) host_options.background_stop_timeout = 10s;
   net::EventLoop loop(loop_options);
-  loop.handle_termination_signals();
+  exit_on_termination_signals();
   net::Host& host = loop.add_host(host_options);
   RoleProcess process(host, std::forward<Arguments>(arguments)...);
+  loop.handle_termination_signals();
   std::optional<MetricsServer> metrics_server;
   if (!access.metrics_address.empty()) {
     metrics_server.emplace(access.metrics_address, loop, [&] {

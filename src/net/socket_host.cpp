@@ -5,6 +5,8 @@
 #include <boost/asio/post.hpp>
 #include <future>
 
+#include "core/disk_call_timer.h"
+
 namespace nimbara::net {
 namespace {
 
@@ -73,6 +75,11 @@ void SocketHost::stop() {
   const std::future<void> completion = std::async(std::launch::async, stop_queues);
   if (completion.wait_for(*options_.background_stop_timeout) == std::future_status::ready) return;
   // The job may use any object, so no destructor may run.
+  if (DiskCallTimer::get_oldest_call_age() < *options_.background_stop_timeout) {
+    spdlog::info("exiting without a background job that needs more than {} s",
+                 to_seconds(*options_.background_stop_timeout));
+    std::_Exit(EXIT_SUCCESS);
+  }
   spdlog::error(
       "exiting without a background job that has not finished within {} s; check the disks",
       to_seconds(*options_.background_stop_timeout));

@@ -10,6 +10,8 @@
 #include <cerrno>
 #include <system_error>
 
+#include "core/disk_call_timer.h"
+
 namespace nimbara::storage {
 namespace {
 
@@ -21,6 +23,7 @@ namespace {
 // Repeats `system_call` while a signal interrupts it, and returns its non-negative result.
 template <typename SystemCall>
 auto run_system_call(std::string_view operation, const Path& path, SystemCall system_call) {
+  const DiskCallTimer timer;
   while (true) {
     const auto result = system_call();
     if (result >= 0) return result;
@@ -128,6 +131,7 @@ std::unique_ptr<File> PosixFileSystem::open_file(const Path& path, OpenMode mode
 }
 
 std::vector<std::string> PosixFileSystem::list_directory(const Path& directory) {
+  const DiskCallTimer timer;
   std::vector<std::string> names;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
@@ -145,6 +149,7 @@ void PosixFileSystem::create_directory(const Path& directory) {
   Path parent = directory.is_absolute() ? "/" : ".";
   for (const Path& component : directory.relative_path()) {
     const Path child = parent / component;
+    const DiskCallTimer timer;
     if (::mkdir(child.c_str(), S_IRWXU) == 0) {
       sync_directory(parent);
     } else if (errno != EEXIST) {

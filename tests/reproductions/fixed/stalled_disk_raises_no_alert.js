@@ -31,3 +31,8 @@ async function hasAlertCondition() {
   return !/^nimbara_log_tolerated_failures 1$/m.test(metrics);
 }
 expectEqual("whether the condition of NimbaraNoRedundancy or NimbaraNoLeader holds", await pollCondition(hasAlertCondition, 30_000), true);
+async function isUnready(name) {
+  const response = await fetch(`http://${metricsAddresses.get(name)}/readyz`);
+  return (await response.text()).includes("unsynced") && response.status === 503;
+}
+if (!IS_CONTROL) expectEqual("whether /readyz reports the stalled sync", await pollCondition(() => isUnready(followerNames[0]), 30_000), true);

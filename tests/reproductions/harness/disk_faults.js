@@ -13,21 +13,26 @@ static int sync_file(long call_number, int descriptor) {
   char link_path[64], path[4096] = {0};
   sprintf(link_path, "/proc/self/fd/%d", descriptor);
   if (readlink(link_path, path, sizeof path - 1) > 0 && strstr(path, getenv("STALLED_DIRECTORY"))) {
-    for (; access(getenv("STALL_TRIGGER"), F_OK) == 0; usleep(50000)) mkdir(getenv("STALL_MARKER"), 0700);
+    for (long remaining_ms = atol(getenv("MAX_STALL_MS")); remaining_ms > 0 && access(getenv("STALL_TRIGGER"), F_OK) == 0; remaining_ms -= 50) {
+      mkdir(getenv("STALL_MARKER"), 0700);
+      usleep(50000);
+    }
   }
   return syscall(call_number, descriptor);
 }
 int fsync(int descriptor) { return sync_file(SYS_fsync, descriptor); }
 int fdatasync(int descriptor) { return sync_file(SYS_fdatasync, descriptor); }`;
 
-// Call it before the processes `names` start. Only files under `subdirectory` of the cluster can stall.
-export function prepareSyncStalls(cluster, names, subdirectory) {
+// Call it before the processes `names` start. Only files under `subdirectory` of the cluster can stall,
+// for up to `maxStallMs` per call.
+export function prepareSyncStalls(cluster, names, subdirectory, maxStallMs = 3_600_000) {
   const library = `${cluster.directory}/sync_stall.so`;
   execFileSync("cc", ["-shared", "-fPIC", "-xc", "-", "-o", library], { input: LIBRARY_SOURCE });
   for (const name of names) {
     const prefix = `${cluster.directory}/${name}`;
     cluster.environments.set(name, {
       LD_PRELOAD: library, STALLED_DIRECTORY: `${cluster.directory}/${subdirectory}`, STALL_TRIGGER: `${prefix}.stall`, STALL_MARKER: `${prefix}.stalled`,
+      MAX_STALL_MS: maxStallMs,
     });
   }
 }

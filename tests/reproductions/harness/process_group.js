@@ -25,6 +25,7 @@ export class ProcessGroup {
   directory = fs.mkdtempSync(path.join(os.tmpdir(), "nimbara-reproduction-"));
   commandLines = new Map(); // By name.
   environments = new Map(); // Additional variables, by name.
+  exitCodes = new Map(); // Of each name's last exit; null after a fatal signal.
   #children = new Map();
 
   constructor() {
@@ -49,7 +50,10 @@ export class ProcessGroup {
       const child = spawn(EXECUTABLE, this.commandLines.get(name).map(String), options);
       fs.closeSync(log);
       this.#children.set(name, child);
-      child.on("exit", () => this.#children.delete(name));
+      child.on("exit", (exitCode) => {
+        this.#children.delete(name);
+        this.exitCodes.set(name, exitCode);
+      });
     }
   }
 
