@@ -136,16 +136,27 @@ INSTANTIATE_TEST_SUITE_P(
                          fmt::format("update {{ object: 1 server_state: '{}' }}",
                                      std::string(max_server_section_byte_count + 1, 'x')),
                          proto::VERDICT_LIMIT_EXCEEDED},
-        InvalidOperation{"oversized_state",
-                         fmt::format("update {{ object: 1 public_state: '{}' }}",
-                                     std::string(32'768 + 1, 'x')),
-                         proto::VERDICT_LIMIT_EXCEEDED}));
+        InvalidOperation{
+            "oversized_state",
+            fmt::format("update {{ object: 1 public_state: '{}' }}", std::string(32'768 + 1, 'x')),
+            proto::VERDICT_LIMIT_EXCEEDED}));
 
 TEST(SectionSizeTest, LargerServerSectionNeedsRulesVersion3) {
   proto::ObjectData data;
   data.set_server_state(std::string(max_state_section_byte_count + 1, 'x'));
   EXPECT_THROW(check_section_sizes(ObjectId{1}, data, 2), Rejection);
   EXPECT_NO_THROW(check_section_sizes(ObjectId{1}, data, 3));
+}
+
+TEST(SectionSizeTest, PublicSectionAbove16KiBNeedsRulesVersion4) {
+  proto::ObjectData data;
+  for (const std::uint32_t rules_version : {1U, 2U, 3U}) {
+    data.set_public_state(std::string(16'384, 'x'));
+    EXPECT_NO_THROW(check_section_sizes(ObjectId{1}, data, rules_version));
+    data.mutable_public_state()->push_back('x');
+    EXPECT_THROW(check_section_sizes(ObjectId{1}, data, rules_version), Rejection);
+  }
+  EXPECT_NO_THROW(check_section_sizes(ObjectId{1}, data, 4));
 }
 
 TEST(SectionSizeTest, LargerControllerSectionNeedsRulesVersion4) {
