@@ -6,4 +6,4 @@
 - **Fix.** A new offer displaces the oldest one of the sender with the largest share of the count or the bytes, but
   only if that share exceeds its own sender's. Blocking a small offer now takes 64 accounts in reach.
 - **Test.** `TradeTest.OfferToAFullRecipientDisplacesOneOfTheLargestSender`.
-- **Cost.** A few accounts with large offers can displace, or still block, an even larger one.
+- **Cost.** A few accounts with large offers can still block a larger one. They could also [displace it](large-offer-is-displaced.md).

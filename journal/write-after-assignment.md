@@ -12,7 +12,10 @@
   script that inserts into both the table and the field, and saving at a `pcall` one whose table has gaps until it is complete.
 - **Fix.** The field keeps its copy. A table that was empty at its assignment, and has no other relation to a field, is saved
   when the handler returns, or before its item is moved. So the result differs from 0.3.0 only where that saved an empty
-  table. If the field got other contents too, or a `pcall` has failed since, the handler ends with an error that names the field.
+  table. If the field got other contents too, or a failed `pcall` changed the table, the handler ends with an error that names the field.
+- **Regressions of that fix.** A model tester showed two scripts of 0.3.0 that ended with errors. A table that is no valid value,
+  such as a set of ids, now leaves the field's copy alone. And `pcall` compares the filled tables before and after a failed
+  call, where any failure had counted; that costs one conversion of each per `pcall`.
 - **Still open.** Writes to a table that had contents at its assignment, or that was assigned twice. The same statements are a
   lost write in one script and a cleared cart in another, so no rule serves both.
 - **Tests.** `TableThatIsFilledAfterItsAssignmentIsSaved`, `FilledTableIsSavedBeforeItsItemIsMergedOrSent` and

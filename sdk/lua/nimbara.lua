@@ -22,7 +22,7 @@
 ---@field y number
 ---@field z? number
 ---@field heading? number
----@field instance? integer|string An id or a name; 0, the default, is the city.
+---@field instance? integer|string The id or name of a defined instance; 0, the default, is the city.
 
 ---A reference to an object anywhere in the world. References to one object are equal, and work as
 ---table keys. Reading anything but `id` brings the object to the handler.

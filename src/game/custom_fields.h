@@ -56,7 +56,7 @@ void relocate_fields(Transaction& transaction, ObjectId id);
 // Returns whether relocate_fields would change the object.
 [[nodiscard]] bool needs_field_relocation(const Content& content, const Object& object);
 // Calls relocate_fields for the items that `transaction` has given a new holder, and so new
-// viewers. Returns those that were outdated; they may still need a migration.
+// viewers. Returns those that were outdated; they may still need a migration or a retry.
 [[nodiscard]] std::vector<ObjectId> relocate_fields_of_moved_items(Transaction& transaction);
 
 }  // namespace nimbara::game

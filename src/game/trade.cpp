@@ -59,7 +59,12 @@ double measure_share(const std::vector<Offer>& offers, std::uint64_t offerer, Of
                   byte_count / static_cast<double>(limit.byte_count));
 }
 
-// An offer displaces only older offers of its own sender, or of a sender with a larger share.
+// A sender's only offer of this size is exempt from recipient_offer_limit.byte_count, so that a few
+// large offers can't block all others.
+constexpr std::size_t max_exempt_offer_byte_count = 128;
+
+// An offer displaces only older offers of its own sender, or of a sender with a larger share, who
+// always keeps its newest.
 void add_offer(std::vector<Offer>& offers, Offer offer) {
   const std::uint64_t offerer = offer.shown.offerer();
   require(offer.shown.ByteSizeLong() <= sender_offer_limit.byte_count,
@@ -72,10 +77,22 @@ void add_offer(std::vector<Offer>& offers, Offer offer) {
   const auto get_sender_share = [&](const Offer& other) {
     return measure_share(offers, other.shown.offerer(), recipient_offer_limit);
   };
+  const auto is_only_offer = [&](const Offer& candidate) {
+    return std::ranges::count_if(offers, [&](const Offer& other) {
+             return other.shown.offerer() == candidate.shown.offerer();
+           }) == 1;
+  };
+  const auto get_displaceable_share = [&](const Offer& other) {
+    return is_only_offer(other) ? 0.0 : get_sender_share(other);
+  };
   while (measure_share(offers, 0, recipient_offer_limit) > 1) {
-    const auto largest = std::ranges::max_element(offers, {}, get_sender_share);
-    require(get_sender_share(*largest) > get_sender_share(offers.back()),
-            proto::RESULT_LIMIT_EXCEEDED);
+    const auto largest = std::ranges::max_element(offers, {}, get_displaceable_share);
+    if (get_displaceable_share(*largest) <= get_sender_share(offers.back())) {
+      require(offers.size() <= recipient_offer_limit.offer_count && is_only_offer(offers.back()) &&
+                  offers.back().shown.ByteSizeLong() <= max_exempt_offer_byte_count,
+              proto::RESULT_LIMIT_EXCEEDED);
+      return;
+    }
     offers.erase(largest);
   }
 }

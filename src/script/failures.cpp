@@ -19,7 +19,13 @@ std::optional<HandlerType> find_opposite_type(HandlerType type) {
   return std::nullopt;
 }
 
-// Alternating calls stay in their root while they fit, because later ones must wait for them.
+void make_due(Call& call, std::uint64_t definition_version) {
+  call.set_definition_version(std::max(call.definition_version(), definition_version));
+  call.set_is_due(true);
+}
+
+// on_create stays in its root, as do alternating calls while they fit, because later calls must
+// wait for them.
 void move_excess_calls(game::Transaction& transaction, proto::ScriptState& state) {
   proto::ScriptState remaining;
   proto::ScriptState overflow;
@@ -27,7 +33,9 @@ void move_excess_calls(game::Transaction& transaction, proto::ScriptState& state
   for (const Call& call : state.failed_calls()) {
     const bool is_alternating = find_opposite_type(get_type(call)).has_value();
     if (is_alternating) alternating_byte_count += call.ByteSizeLong();
-    const bool stays = is_alternating && alternating_byte_count <= max_alternating_call_byte_count;
+    const bool stays =
+        get_type(call) == HandlerType::create ||
+        (is_alternating && alternating_byte_count <= max_alternating_call_byte_count);
     *(stays ? remaining : overflow).add_failed_calls() = call;
   }
   if (game::count_bytes(overflow.failed_calls()) <= max_failed_call_byte_count) return;
@@ -90,18 +98,26 @@ void record_retry(game::Transaction& transaction, ObjectId id, int index,
   set_script_state(transaction, id, std::move(state));
 }
 
+bool awaits_kept_create_call(const proto::ScriptState& state, HandlerType type) {
+  return type == HandlerType::login &&
+         std::ranges::count(state.failed_calls(), HandlerType::create, get_type) > 0;
+}
+
 bool queue_behind_failed_call(proto::ScriptState& state, HandlerType type, const std::string& name,
                               std::uint64_t definition_version) {
   const std::optional<HandlerType> opposite_type = find_opposite_type(type);
   if (!opposite_type) return false;
+  for (Call& call : *state.mutable_failed_calls()) {
+    if (type == HandlerType::login && get_type(call) == HandlerType::create)
+      make_due(call, definition_version);
+  }
   for (Call& call : *state.mutable_failed_calls()) {
     if (call.name() != name || (get_type(call) != type && get_type(call) != opposite_type))
       continue;
     // Two of one type had an opposite one between them, which had no handler and so no trigger.
     const bool repeats_type = (get_type(call) == type) == (call.successor_count() % 2 == 0);
     call.set_successor_count(call.successor_count() + (repeats_type ? 2 : 1));
-    call.set_definition_version(std::max(call.definition_version(), definition_version));
-    call.set_is_due(true);
+    make_due(call, definition_version);
     return true;
   }
   return false;
@@ -129,6 +145,7 @@ std::optional<int> find_call_to_retry(const proto::ScriptState& state,
                                       std::uint64_t definition_version) {
   for (int index = 0; index < state.failed_calls_size(); ++index) {
     const Call& call = state.failed_calls(index);
+    if (awaits_kept_create_call(state, get_type(call))) continue;
     if (call.definition_version() < definition_version ||
         (call.is_due() && call.definition_version() == definition_version))
       return index;

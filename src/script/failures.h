@@ -20,8 +20,11 @@ void keep_failed_call(game::Transaction& transaction, ObjectId id, Call call,
 // Updates the kept call of `id` at `index` after another run of it.
 void record_retry(game::Transaction& transaction, ObjectId id, int index,
                   std::optional<std::uint64_t> failed_definition_version);
+// Returns whether a call of `type` must wait until a kept on_create has completed.
+[[nodiscard]] bool awaits_kept_create_call(const proto::ScriptState& state, HandlerType type);
 // A login or logout waits for a kept one, as does a change of the same zone, so that they still
-// alternate. Makes that call due, or returns false if there is none.
+// alternate. Makes that call due, or returns false if there is none. A login also makes a kept
+// on_create due.
 [[nodiscard]] bool queue_behind_failed_call(proto::ScriptState& state, HandlerType type,
                                             const std::string& name,
                                             std::uint64_t definition_version);

@@ -59,6 +59,14 @@ Call make_trigger_call(ObjectId root, const Trigger& trigger) {
   return call;
 }
 
+// Keeps the actor's call for `trigger` without running it.
+void keep_due_call(game::Transaction& transaction, const Trigger& trigger) {
+  Call call = make_trigger_call(transaction.get_actor_id(), trigger);
+  call.set_is_due(true);
+  keep_failed_call(transaction, transaction.get_actor_id(), std::move(call),
+                   trigger.definition_version());
+}
+
 }  // namespace
 
 void defer_oldest_trigger(game::Transaction& transaction) {
@@ -73,11 +81,7 @@ void defer_oldest_trigger(game::Transaction& transaction) {
   const bool is_queued = queue_behind_failed_call(state, get_handler_type(trigger.type()),
                                                   trigger.name(), trigger.definition_version());
   set_script_state(transaction, root, std::move(state));
-  if (is_queued) return;
-  Call call = make_trigger_call(root, trigger);
-  call.set_is_due(true);
-  keep_failed_call(transaction, transaction.get_actor_id(), std::move(call),
-                   trigger.definition_version());
+  if (!is_queued) keep_due_call(transaction, trigger);
 }
 
 bool Runtime::needs_initialization(const Object& root, const proto::ScriptState& state) const {
@@ -110,8 +114,13 @@ Outcome Runtime::run_trigger(game::Transaction& transaction, Host& host) {
   script_state.mutable_triggers()->DeleteSubrange(0, 1);
   const bool is_queued =
       queue_behind_failed_call(script_state, type, trigger.name(), definition_version_);
+  const bool must_wait = awaits_kept_create_call(script_state, type);
   set_script_state(transaction, root, std::move(script_state));
   if (is_queued) return {};
+  if (must_wait) {
+    keep_due_call(transaction, trigger);
+    return {};
+  }
   if (key_owner) {
     return run_call(transaction, host,
                     make_claim_call(subject, trigger.name(), *key_owner == subject));
@@ -191,9 +200,16 @@ Outcome Runtime::run_message(game::Transaction& transaction, Host& host,
 Outcome Runtime::retry_call(game::Transaction& transaction, Host& host, ObjectId id) {
   const proto::ScriptState script_state = get_script_state(transaction.get_object(id));
   const int index = find_call_to_retry(script_state, definition_version_).value();
+  // The handler may send an item in a message, whose copy of it must not have the call.
+  const bool is_item = id != transaction.get_actor_id();
+  if (is_item) record_retry(transaction, id, index, std::nullopt);
   Outcome outcome = invoke_call(transaction, host, script_state.failed_calls(index));
-  record_retry(transaction, id, index,
-               outcome.has_failed() ? std::optional(definition_version_) : std::nullopt);
+  if (outcome.has_failed()) {
+    if (is_item) set_script_state(transaction, id, script_state);
+    record_retry(transaction, id, index, definition_version_);
+  } else if (!is_item) {
+    record_retry(transaction, id, index, std::nullopt);
+  }
   return outcome;
 }
 

@@ -14,6 +14,8 @@ proto::ScriptState get_script_state(const Object& root) {
 void set_script_state(game::Transaction& transaction, ObjectId root, proto::ScriptState state) {
   proto::ServerState server_state = game::get_server_state(*transaction.get_object(root).data);
   *server_state.mutable_script() = std::move(state);
+  // An empty message would prevent a merge of stacks.
+  if (server_state.script().ByteSizeLong() == 0) server_state.clear_script();
   transaction.set_state(root, server_state);
 }
 

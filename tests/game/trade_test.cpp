@@ -155,6 +155,22 @@ TEST_F(TradeTest, OfferToAFullRecipientDisplacesOneOfTheLargestSender) {
   EXPECT_EQ(run_as(bob, earlier_acceptance), proto::RESULT_OK);
 }
 
+TEST_F(TradeTest, LargeOnlyOffersAreNotDisplacedAndBlockNoSmallOne) {
+  constexpr int sender_count = 40;
+  for (std::uint64_t index = 1; index <= sender_count; ++index) {
+    const ObjectId bag{1000 * index};
+    proto::Object sender = make_character(ObjectId{100 + index}, make_pose(100, 100), 1);
+    sender.set_layers(online_character_layers);
+    add_object(sender);
+    add_object(make_item(bag, ObjectId{sender.id()}, 1));
+    if (index <= 3) merge_public_state(bag, fmt::format("name: '{}'", std::string(2300, 'x')));
+    offer_to_bob(ObjectId{sender.id()}, fmt::format("offered_item: {}", to_number(bag)));
+  }
+  EXPECT_EQ(get_bob_state().trade_offers_size(), sender_count);
+  merge_public_state(alice_item, fmt::format("name: '{}'", std::string(200, 'x')));
+  EXPECT_EQ(run_as(alice, bob, "offer_trade { offered_item: 10 }"), proto::RESULT_LIMIT_EXCEEDED);
+}
+
 TEST_F(TradeTest, OfferOfARestrainedCharacterCannotBeAccepted) {
   const proto::Action acceptance = offer_to_bob(alice, "offered_cash: 1");
   merge_public_state(alice, "is_frozen: true");

@@ -26,17 +26,23 @@ local function remove_offer(buyer, key)
   nimbara.cancel_timer(buyer, "offer_timeout", key)
 end
 
--- A seller at its limit replaces its own oldest offer, and never another seller's.
+-- A seller at its limit replaces its own oldest offer. At the buyer's limit it replaces the oldest
+-- of the seller with the most offers, unless that one would then have fewer.
 local function enforce_offer_limits(seller, buyer)
-  local offer_count, own_numbers = 0, {}
+  local offer_count, own_numbers, most_numbers = 0, {}, {}
+  local numbers_by_seller = {[seller.id] = own_numbers}
   for key, offer in pairs(buyer.fields.offers) do
     offer_count = offer_count + 1
-    if offer.seller == seller then table.insert(own_numbers, tonumber(key)) end
+    local numbers = numbers_by_seller[offer.seller.id] or {}
+    numbers_by_seller[offer.seller.id] = numbers
+    table.insert(numbers, tonumber(key))
+    if #numbers > #most_numbers then most_numbers = numbers end
   end
   if #own_numbers >= MAX_OFFER_COUNT_PER_SELLER then
     remove_offer(buyer, tostring(math.min(table.unpack(own_numbers))))
   elseif offer_count >= MAX_OFFER_COUNT then
-    nimbara.refuse("that player has too many offers")
+    if #most_numbers <= #own_numbers + 1 then nimbara.refuse("that player has too many offers") end
+    remove_offer(buyer, tostring(math.min(table.unpack(most_numbers))))
   end
 end
 
@@ -68,6 +74,7 @@ nimbara.define_action("accept", function(buyer, arguments)
   end
   check.require_uncuffed(buyer)
   if seller.fields.is_cuffed then nimbara.refuse("the seller is in handcuffs") end
+  if seller.is_frozen or seller.health == 0 then nimbara.refuse("the seller is frozen or incapacitated") end
   if nimbara.digest_item(offer.item, seller, 1) ~= buyer.fields.offer_digests[key] then
     nimbara.refuse("the item has changed since the offer")
   end
