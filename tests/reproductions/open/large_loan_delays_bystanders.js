@@ -30,7 +30,7 @@ async function throttleServers() {
 }
 
 async function pingAsBystander() {
-  for (const endTime = performance.now() + 30_000; performance.now() < endTime; await sleep(100)) {
+  for (const endTime = performance.now() + 300_000; performance.now() < endTime; await sleep(100)) {
     expectEqual("the bystander's result within 5 s", await awaitResultCode(bystander.actions.call("ping"), 5000), "ok");
   }
 }
