@@ -3,6 +3,6 @@
 - **Found by:** a model tester in a browser.
 - **Symptom:** V paid T 200, T paid it back, and a return paid V again.
 - **Cause:** Only marked returns reduced the loss.
-- **Fix:** The trace subtracts and reports `repaid_count`. A repayment settles the latest transfers first, so it counts for one transfer. Unmarked returns, such as those of 0.2.0, count as repayments.
+- **Fix:** The trace subtracts and reports `repaid_count`. A repayment counts for one transfer; see `repayment-counts-for-each-stash-theft.md`. Unmarked returns, such as those of 0.2.0, count as repayments.
 - **Test:** `tests/reproductions/fixed/return_of_repaid_transfer.js`.
-- **Cost and limits:** A trace scans the victim's later entries. An unrelated payment from the receiver also counts, and units are compared by name.
+- **Cost and limits:** A trace scans the victim's later entries. See `unrelated-transfer-counts-as-repayment.md` for unrelated payments.

@@ -117,7 +117,8 @@ ObjectId CityReader::resolve_account(const std::string& account) const {
 ObjectId CityReader::resolve_object(const std::string& text) const {
   const auto find_id = [&] {
     return service_->get_reader().resolve_object(
-        text, [&](const std::string& key) { return find_key_owner(key); });
+        text, {.find_key_owner = [&](const std::string& key) { return find_key_owner(key); },
+               .has_object = [&](ObjectId id) { return service_->find_object(id).has_value(); }});
   };
   if (const auto id = find_id()) return *id;
   require_current_shard({});

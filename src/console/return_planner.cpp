@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "console/api_error.h"
+#include "game/objects.h"
 #include "history/unit_tracer.h"
 #include "protocol/accounts.h"
 
@@ -127,6 +128,29 @@ std::vector<ReturnSource> locate_items(const Backend& backend, history::UnitTrac
   return sources;
 }
 
+// The states of different versions are not comparable.
+bool have_different_fields(const proto::ObjectData& first, const proto::ObjectData& second) {
+  const auto serialize_server_state = [](const proto::ObjectData& data) {
+    proto::ServerState state = game::get_server_state(data);
+    state.clear_script();  // A split does not copy it.
+    return state.SerializeAsString();
+  };
+  return first.state_version() == second.state_version() &&
+         (first.public_state() != second.public_state() ||
+          first.controller_state() != second.controller_state() ||
+          serialize_server_state(first) != serialize_server_state(second));
+}
+
+// Returns the first `count` units, or that much cash.
+std::vector<ReturnSource> limit_sources(std::vector<ReturnSource> sources, std::int64_t count) {
+  for (ReturnSource& source : sources) {
+    source.count = std::min(source.count, count);
+    count -= source.count;
+  }
+  std::erase_if(sources, [](const ReturnSource& source) { return source.count <= 0; });
+  return sources;
+}
+
 // `from` and `item` select among the sources.
 ReturnSource select_source(const Backend& backend, const std::vector<ReturnSource>& sources,
                            const json& arguments) {
@@ -154,17 +178,27 @@ ReturnSource select_traced_source(const Backend& backend, const TransferTrace& t
   if (trace.returned_count >= trace.lost_count) {
     refuse_return("the goods of entry {} have been returned already", sequence);
   }
-  if (trace.returned_count + trace.repaid_count >= trace.lost_count) {
-    refuse_return("the receiver of entry {} has since passed {} of {} back to this account",
-                  sequence, trace.repaid_count, trace.lost_count);
+  // Only staff can tell a repayment from an unrelated payment, so an explicit count overrides it.
+  const std::int64_t explicit_count =
+      arguments.value("quantity", arguments.value("amount", std::int64_t{0}));
+  const std::int64_t unpaid_count = trace.lost_count - trace.returned_count - trace.repaid_count;
+  const bool ignores_repayments = explicit_count > (arguments.contains("item") ? 0 : unpaid_count);
+  const std::vector<ReturnSource>& sources =
+      ignores_repayments ? trace.sources_if_unpaid : trace.sources;
+  if (sources.empty() && !trace.sources_if_unpaid.empty()) {
+    refuse_return(
+        "the receiver of entry {} has since passed {} of {} back to this account; if "
+        "that was an unrelated payment, repeat the return with `{}`",
+        sequence, trace.repaid_count, trace.lost_count,
+        trace.sources_if_unpaid.front().item ? "quantity" : "amount");
   }
-  if (trace.sources.empty()) {
+  if (sources.empty()) {
     refuse_return(
         "no other holder has the goods of entry {}: they are used up, in a message, or were "
         "given back",
         sequence);
   }
-  ReturnSource source = select_source(backend, trace.sources, arguments);
+  ReturnSource source = select_source(backend, sources, arguments);
   if (source.has_later_contents) {
     refuse_return(
         "{} holds goods that were added after entry {}; return it by `item` without "
@@ -227,16 +261,23 @@ TransferTrace trace_transfer(const Backend& backend, std::uint64_t sequence, Obj
   const history::UnitRange units = history::get_lost_units(*transfer, owner);
   TransferTrace trace{*transfer, is_cash ? transfer->balance : units.end - units.begin,
                       tracer.count_returned_goods(*transfer, owner)};
-  std::int64_t remaining_count = trace.lost_count - trace.returned_count;
+  const std::int64_t remaining_count = trace.lost_count - trace.returned_count;
   if (remaining_count <= 0) return trace;
-  trace.repaid_count = std::min(remaining_count, tracer.count_repaid_goods(*transfer, owner));
-  remaining_count -= trace.repaid_count;
-  for (ReturnSource& source : is_cash ? locate_cash(backend, *transfer)
-                                      : locate_items(backend, tracer, *transfer, owner)) {
-    source.count = std::min(source.count, remaining_count);
-    remaining_count -= source.count;
-    if (source.count > 0) trace.sources.push_back(std::move(source));
-  }
+  trace.sources_if_unpaid = limit_sources(
+      is_cash ? locate_cash(backend, *transfer) : locate_items(backend, tracer, *transfer, owner),
+      remaining_count);
+  // The history has no fields, so a stack that no longer exists counts as equal.
+  const auto has_equal_units = [&](ObjectId id) {
+    const auto stack = backend.history.find_object(id);
+    return !stack || trace.sources_if_unpaid.empty() ||
+           !have_different_fields(stack->object.data(),
+                                  trace.sources_if_unpaid.front().item->data());
+  };
+  const history::Repayments repayments =
+      tracer.count_repaid_goods(*transfer, owner, has_equal_units);
+  trace.passed_count = repayments.passed_count;
+  trace.repaid_count = std::min(remaining_count, repayments.repaid_count);
+  trace.sources = limit_sources(trace.sources_if_unpaid, remaining_count - trace.repaid_count);
   return trace;
 }
 
@@ -271,6 +312,8 @@ void plan_return(Backend& backend, const json& arguments, Operation& operation) 
                                        trace.repaid_count - restore.quantity() - restore.amount();
   if (remaining_count > 0) {
     detail += fmt::format("; {} of {} not returned", remaining_count, trace.lost_count);
+  } else if (remaining_count < 0) {
+    detail += fmt::format("; ignores a repayment of {}", -remaining_count);
   }
   operation.detail = history::format_json(detail);
 }
@@ -286,8 +329,10 @@ void to_json(json& json, const TransferTrace& trace) {
   json = {{"transfer", trace.transfer},
           {"lost_count", trace.lost_count},
           {"returned_count", trace.returned_count},
+          {"passed_count", trace.passed_count},
           {"repaid_count", trace.repaid_count},
-          {"sources", trace.sources}};
+          {"sources", trace.sources},
+          {"sources_if_unpaid", trace.sources_if_unpaid}};
 }
 
 }  // namespace nimbara::console

@@ -20,8 +20,10 @@ struct TransferTrace {
   history::Entry transfer;
   std::int64_t lost_count = 0;
   std::int64_t returned_count = 0;
-  std::int64_t repaid_count = 0;      // Passed back by the receiver.
-  std::vector<ReturnSource> sources;  // Together at most the rest of lost_count.
+  std::int64_t passed_count = 0;  // See history::Repayments.
+  std::int64_t repaid_count = 0;
+  std::vector<ReturnSource> sources;            // Together at most the rest of lost_count.
+  std::vector<ReturnSource> sources_if_unpaid;  // As if repaid_count were 0.
 };
 
 // Finds the goods that `owner` has lost in the history entry `sequence`.

@@ -77,8 +77,8 @@ HistoryReader::HistoryReader(std::filesystem::path database_file)
 }
 
 std::optional<ObjectId> HistoryReader::resolve_object(const std::string& text,
-                                                      const KeyOwnerFinder& find_key_owner) const {
-  const std::vector<ObjectId> ids = list_named_objects(text, find_key_owner);
+                                                      const StateLookup& state) const {
+  const std::vector<ObjectId> ids = list_named_objects(text, state);
   if (ids.size() > 1) {
     throw std::invalid_argument(fmt::format(
         "\"{}\" is ambiguous: use id:{} for the account or key of that name, or id:{} for the "
@@ -88,8 +88,8 @@ std::optional<ObjectId> HistoryReader::resolve_object(const std::string& text,
   return ids.empty() ? std::nullopt : std::optional(ids.front());
 }
 
-std::vector<ObjectId> HistoryReader::list_named_objects(
-    const std::string& text, const KeyOwnerFinder& find_key_owner) const {
+std::vector<ObjectId> HistoryReader::list_named_objects(const std::string& text,
+                                                        const StateLookup& state) const {
   constexpr std::string_view id_prefix = "id:";
   if (text.starts_with(id_prefix)) {
     if (const auto id = parse_object_id(text.substr(id_prefix.size()))) return {*id};
@@ -99,14 +99,18 @@ std::vector<ObjectId> HistoryReader::list_named_objects(
       database.prepare("SELECT object FROM keys WHERE key = ? ORDER BY time_us DESC LIMIT 1");
   std::vector<ObjectId> ids;
   for (const std::string& key : {text, "account:" + text}) {
-    ObjectId owner = find_key_owner ? find_key_owner(key) : ObjectId{};
+    ObjectId owner = state.find_key_owner ? state.find_key_owner(key) : ObjectId{};
     if (owner == ObjectId{} && row.bind(key).step()) owner = row.get_integer<ObjectId>(0);
     if (owner == ObjectId{}) continue;
     if (text.starts_with("account:")) return {owner};
     ids.insert(ids.begin(), owner);
   }
-  // A gap may hide an object's existence, so every number counts as an id.
-  if (const auto id = parse_object_id(text); id && std::ranges::count(ids, *id) == 0) {
+  const std::optional<ObjectId> id = parse_object_id(text);
+  if (!id || std::ranges::count(ids, *id) != 0) return ids;
+  Statement known_object = database.prepare(
+      "SELECT 1 FROM participants WHERE object = ?1 UNION ALL SELECT 1 FROM keys WHERE object = "
+      "?1");
+  if (ids.empty() || known_object.bind(*id).step() || (state.has_object && state.has_object(*id))) {
     ids.push_back(*id);
   }
   return ids;

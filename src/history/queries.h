@@ -92,25 +92,29 @@ struct ShardProgress {
   LogIndex movement_index{};  // As log_index, for movement.
 };
 
+// Optional queries of the present state, which has keys and objects that the database lacks.
+struct StateLookup {
+  std::function<ObjectId(const std::string&)> find_key_owner;  // Returns 0 for a free key.
+  std::function<bool(ObjectId)> has_object;
+};
+
 // Thread-safe: each call reads one snapshot on a connection of its own. Methods throw
 // std::invalid_argument for a query past a limit, and std::runtime_error for a database error.
 class HistoryReader {
  public:
-  using KeyOwnerFinder = std::function<ObjectId(const std::string&)>;
-
   // Throws if the file is missing or has a newer schema version.
   explicit HistoryReader(std::filesystem::path database_file);
 
   [[nodiscard]] const std::filesystem::path& get_file() const { return database_file_; }
   // `text` is an account name, a unique key or a decimal id; "id:12" is always an id, and
   // "account:12" an account. A key that was released and claimed again gives its latest owner.
-  // Throws std::invalid_argument if `text` names several objects. `find_key_owner` returns the
-  // present owner of a key that the database may lack, or 0.
-  [[nodiscard]] std::optional<ObjectId> resolve_object(
-      const std::string& text, const KeyOwnerFinder& find_key_owner = {}) const;
+  // Throws std::invalid_argument if `text` names several objects. An id competes with a name
+  // only if its object exists or is in the history.
+  [[nodiscard]] std::optional<ObjectId> resolve_object(const std::string& text,
+                                                       const StateLookup& state = {}) const;
   // Returns every object that `text` names.
-  [[nodiscard]] std::vector<ObjectId> list_named_objects(
-      const std::string& text, const KeyOwnerFinder& find_key_owner = {}) const;
+  [[nodiscard]] std::vector<ObjectId> list_named_objects(const std::string& text,
+                                                         const StateLookup& state = {}) const;
   // Returns the objects whose account name or key contains `text` in any letter case, by MatchRank
   // and key. Some may have been deleted.
   [[nodiscard]] std::vector<ObjectId> search_keys(const std::string& text) const;

@@ -3,12 +3,15 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 #include <utility>
 
+#include "history/bag_changes.h"
 #include "history/container_search.h"
 #include "history/entry_rows.h"
 #include "history/schema.h"
+#include "protocol/accounts.h"
 
 namespace nimbara::history {
 namespace {
@@ -16,6 +19,7 @@ namespace {
 using Ranges = std::vector<UnitRange>;
 
 constexpr std::int64_t max_index = std::numeric_limits<std::int64_t>::max();
+constexpr int max_earlier_transfer_count = 200;
 
 std::int64_t count_units(const Ranges& ranges) {
   std::int64_t count = 0;
@@ -78,6 +82,33 @@ bool is_stack_transfer(const Entry& entry) {
   return entry.name == "transfer.units" || entry.quantity > 1;
 }
 
+// Whether `entry` is a split or merge inside a root that may hold deposits.
+bool restacks_deposits(const Entry& entry) {
+  return entry.name == "transfer.units" && entry.source_root.id == entry.destination_root.id &&
+         !entry.source_root.key.starts_with(account_key_prefix);
+}
+
+// Joins adjacent ranges, so that their number does not grow with each deposit.
+void add_deposit(std::vector<std::pair<ObjectId, Ranges>>& deposits, ObjectId depositor,
+                 UnitRange range) {
+  const auto known = std::ranges::find(deposits, depositor, &std::pair<ObjectId, Ranges>::first);
+  if (known == deposits.end()) {
+    deposits.emplace_back(depositor, Ranges{range});
+  } else if (known->second.back().end == range.begin) {
+    known->second.back().end = range.end;
+  } else {
+    known->second.push_back(range);
+  }
+}
+
+// Returns the cash or units of `entry` that `giver` held, or had deposited.
+std::int64_t count_goods_from(const Entry& entry, ObjectId giver) {
+  if (entry.source_root.id == giver) {
+    return entry.item.id == ObjectId{} ? entry.balance : get_unit_count(entry);
+  }
+  return is_withdrawal(entry) ? count_units({get_lost_units(entry, giver)}) : 0;
+}
+
 }  // namespace
 
 UnitRange get_lost_units(const Entry& transfer, ObjectId owner) {
@@ -126,57 +157,129 @@ std::map<ObjectId, std::int64_t> UnitTracer::locate_units(const Entry& transfer,
   return counts;
 }
 
-std::int64_t UnitTracer::count_repaid_goods(const Entry& transfer, ObjectId owner) {
+bool UnitTracer::is_trade(const Entry& entry) {
+  constexpr int max_sequence_distance = 64;  // The entries of one action are consecutive.
+  Statement row = database_.prepare(
+      "SELECT 1 FROM entries AS payment JOIN entries AS other "
+      "USING (shard, log_id, log_index, actor, action) WHERE payment.sequence = ?1 AND "
+      "other.sequence BETWEEN ?1 - ?2 AND ?1 + ?2 AND other.source_root = payment.destination_root "
+      "AND other.destination_root = payment.source_root AND "
+      "other.item_name IS NOT payment.item_name");
+  return row.bind(entry.sequence, max_sequence_distance).step();
+}
+
+std::vector<Entry> UnitTracer::list_mutual_transfers(const Entry& transfer, ObjectId owner,
+                                                     bool is_later) {
   const bool is_cash = transfer.item.id == ObjectId{};
-  Statement rows = database_.prepare(
+  const ObjectId receiver = transfer.destination_root.id;
+  Statement rows = database_.prepare(fmt::format(
       "SELECT sequence FROM participants JOIN entries USING (sequence) WHERE object = ?1 AND "
-      "sequence > ?3 AND (source_root = ?1 AND destination_root = ?2 OR source_root = ?2 AND "
-      "destination_root = ?1) AND (item IS NULL) = ?4 AND name IN ('transfer.move', "
-      "'transfer.units', 'transfer.cash', 'transfer.deliver') ORDER BY sequence");
-  std::int64_t repaid_count = 0;
-  std::int64_t later_debt = 0;
-  for (rows.bind(owner, transfer.destination_root.id, transfer.sequence, is_cash); rows.step();) {
-    const Entry entry = read_traced_entry(rows.get_integer<std::uint64_t>(0), 0);
-    const bool has_equal_units = entry.item_name == transfer.item_name &&
-                                 (is_stack_transfer(entry) || is_stack_transfer(transfer));
-    if (!is_cash && !has_equal_units) continue;
-    const std::int64_t count = is_cash ? entry.balance : get_unit_count(entry);
-    const std::optional<ReturnMark> mark = resolve_return_mark(entry);
-    if (mark && mark->sequence <= transfer.sequence) continue;
-    if (entry.source_root.id == owner) {
-      const std::int64_t undone_count = mark ? std::min(count, repaid_count) : 0;
-      repaid_count -= undone_count;
-      later_debt += std::min(count - undone_count, max_index - later_debt);
-    } else {
-      const std::int64_t settled_count = std::min(count, later_debt);
-      later_debt -= settled_count;
-      if (!mark) repaid_count += std::min(count - settled_count, max_index - repaid_count);
+      "source_root != destination_root AND (destination_root = ?2 OR "
+      "destination_root = ?1 AND (source_root = ?2 OR depositors IS NOT NULL) OR "
+      "?1 IN (source_root, destination_root) AND payload IS NOT NULL) AND (item IS NULL) = ?4 AND "
+      "coalesce(item_name, '') = ?5 AND name IN ('transfer.move', 'transfer.units', "
+      "'transfer.cash', 'transfer.deliver') AND {}",
+      is_later ? "sequence > ?3"
+               : fmt::format("sequence < ?3 ORDER BY sequence DESC LIMIT {}",
+                             max_earlier_transfer_count)));
+  std::vector<Entry> entries;
+  for (rows.bind(owner, receiver, transfer.sequence, is_cash, transfer.item_name); rows.step();) {
+    Entry entry = read_traced_entry(rows.get_integer<std::uint64_t>(0), 0);
+    if (is_cash || is_stack_transfer(entry) || is_stack_transfer(transfer)) {
+      entries.push_back(std::move(entry));
     }
   }
-  return repaid_count;
+  std::ranges::sort(entries, {}, &Entry::sequence);
+  return entries;
+}
+
+std::map<std::uint64_t, DebtLedger::Counts> UnitTracer::trace_recoveries(
+    const std::vector<Entry>& entries, ObjectId owner, ObjectId receiver) {
+  std::map<std::uint64_t, DebtLedger::Counts> recoveries;
+  for (const Entry& loss : entries | std::views::reverse) {
+    if (loss.item.id == ObjectId{} || loss.destination_root.id != receiver) continue;
+    DebtLedger::Counts counts;
+    try {
+      std::ignore = trace_units(loss, owner, entries.back().sequence + 1, 0, &counts);
+    } catch (const std::invalid_argument&) {  // Past a limit, older losses settle only by count.
+      break;
+    }
+    for (const auto& [sequence, count] : counts) recoveries[sequence][loss.sequence] = count;
+  }
+  return recoveries;
+}
+
+Repayments UnitTracer::count_repaid_goods(const Entry& transfer, ObjectId owner,
+                                          const std::function<bool(ObjectId)>& has_equal_units) {
+  const ObjectId receiver = transfer.destination_root.id;
+  const std::vector<Entry> later_entries =
+      list_mutual_transfers(transfer, owner, /*is_later=*/true);
+  std::int64_t passed_count = 0;
+  for (const Entry& entry : later_entries) {
+    if (entry.destination_root.id != owner || find_return_mark(entry)) continue;
+    passed_count += std::min(count_goods_from(entry, receiver), max_index - passed_count);
+  }
+  if (passed_count == 0) return {};
+  std::vector<Entry> entries = list_mutual_transfers(transfer, owner, /*is_later=*/false);
+  entries.push_back(transfer);
+  // A transfer from a root that is no player, such as a fund, counts as the owner's loss.
+  if (transfer.depositors.empty()) entries.back().source_root.id = owner;
+  entries.insert(entries.end(), later_entries.begin(), later_entries.end());
+  std::erase_if(entries, [&](const Entry& entry) {
+    return entry.item.id != ObjectId{} && entry.sequence != transfer.sequence &&
+           !has_equal_units(get_receiving_stack(entry));
+  });
+  // Another tracer has limits of its own.
+  auto recoveries = UnitTracer(database_).trace_recoveries(entries, owner, receiver);
+  DebtLedger ledger;
+  for (const Entry& entry : entries) {
+    const bool reaches_owner = entry.destination_root.id == owner;
+    const std::optional<ReturnMark> mark = resolve_return_mark(entry);
+    if (!mark) {
+      const std::int64_t count = count_goods_from(entry, reaches_owner ? receiver : owner);
+      if (count == 0) continue;
+      reaches_owner ? ledger.add_repayment(entry.sequence, is_trade(entry) ? 0 : count,
+                                           recoveries[entry.sequence])
+                    : ledger.add_loss(entry.sequence, count);
+      continue;
+    }
+    const std::int64_t count = count_goods_from(entry, entry.source_root.id);
+    if (reaches_owner) {
+      ledger.reduce_debt(mark->sequence, count);
+    } else if (entry.destination_root.id == receiver) {
+      ledger.undo_repayment(mark->sequence, count);
+    } else if (const auto loss = find_entry(mark->sequence);
+               loss && loss->destination_root.id == receiver) {
+      ledger.undo_repayment(std::nullopt, count);  // The receiver paid with another victim's units.
+    }
+  }
+  return {passed_count, ledger.count_repaid_goods(transfer.sequence)};
 }
 
 bool UnitTracer::has_later_contents(const Entry& transfer, ObjectId bag,
-                                    std::set<ObjectId> contents) {
-  contents.insert(bag);
+                                    const std::set<ObjectId>& contents) {
   Statement rows = database_.prepare(
       "SELECT sequence FROM participants JOIN entries USING (sequence) "
-      "WHERE object = ?1 AND sequence > ?2 AND destination = ?1");
-  for (const ObjectId holder : contents) {
-    for (rows.bind(holder, transfer.sequence); rows.step();) {
-      const Entry entry = read_traced_entry(rows.get_integer<std::uint64_t>(0), 0);
-      const bool adds_goods = entry.name == "transfer.move" || entry.name == "transfer.create"
-                                  ? contents.contains(entry.item.id)
-                                  : entry.balance > 0 || (entry.quantity > 0 && holder != bag);
-      if (adds_goods && !contents.contains(entry.source.id)) return true;
+      "WHERE object = ?1 AND sequence > ?2 AND sequence < ?3 AND ?1 IN (source, destination)");
+  std::set<std::uint64_t, std::greater<>> sequences;
+  const auto add_entries = [&](ObjectId holder, std::uint64_t end_sequence) {
+    for (rows.bind(holder, transfer.sequence, end_sequence); rows.step();) {
+      sequences.insert(rows.get_integer<std::uint64_t>(0));
     }
+  };
+  add_entries(bag, max_index);
+  for (const ObjectId item : contents) add_entries(item, max_index);
+  BagChanges changes(bag, contents);
+  while (!sequences.empty()) {
+    const Entry entry = read_traced_entry(sequences.extract(sequences.begin()).value(), 0);
+    if (changes.apply_entry(entry)) add_entries(entry.item.id, entry.sequence);
   }
-  return false;
+  return changes.has_additions(contents);
 }
 
 std::vector<Deposit> UnitTracer::find_returned_deposits(Entry entry) {
   entry.sequence = max_index;
-  const Stacks units_by_depositor = replay_deposits(entry.item.id, entry.sequence, 0);
+  const Deposits& units_by_depositor = replay_deposits(entry.item.id, entry.sequence, 0);
   const Ranges removed = select_removed_units(entry, 0).units;
   std::vector<Deposit> deposits;
   for (const auto& [depositor, units] : units_by_depositor) {
@@ -209,7 +312,8 @@ std::uint64_t UnitTracer::find_next_sequence(ObjectId stack, std::uint64_t seque
 }
 
 UnitTracer::Stacks UnitTracer::trace_units(const Entry& transfer, ObjectId owner,
-                                           std::uint64_t end_sequence, int depth) {
+                                           std::uint64_t end_sequence, int depth,
+                                           DebtLedger::Counts* recovered_counts) {
   Stacks stacks;
   std::set<std::pair<std::uint64_t, ObjectId>> next_entries;  // Each stack's next sequence.
   const auto add_units = [&](ObjectId stack, const Ranges& ranges, std::uint64_t sequence) {
@@ -262,34 +366,65 @@ UnitTracer::Stacks UnitTracer::trace_units(const Entry& transfer, ObjectId owner
         (entry.name == "transfer.mint" && entry.quantity < 0) || entry.name == "transfer.delete";
     if (!is_destroyed && !ends_loss(entry, transfer, owner)) {
       add_units(get_receiving_stack(entry), traced, sequence);
+    } else if (recovered_counts != nullptr) {
+      (*recovered_counts)[sequence] += count_units(traced);
     }
   }
   return stacks;
 }
 
-UnitTracer::Stacks UnitTracer::replay_deposits(ObjectId stack, std::uint64_t end_sequence,
-                                               int depth) {
+const UnitTracer::Deposits& UnitTracer::replay_deposits(ObjectId stack, std::uint64_t end_sequence,
+                                                        int depth) {
   StackDeposits& state = deposits_[stack];
-  Statement row = database_.prepare(
-      "SELECT sequence FROM participants JOIN entries USING (sequence) WHERE object = ?1 AND "
-      "sequence > ?2 AND sequence < ?3 AND (item = ?1 OR destination = ?1 AND "
-      "name = 'transfer.units') ORDER BY sequence LIMIT 1");
-  while (row.bind(stack, state.sequence, end_sequence).step()) {
-    const Entry entry = read_traced_entry(row.get_integer<std::uint64_t>(0), depth);
-    if (entry.item.id == stack && (removes_units(entry) || is_withdrawal(entry))) {
-      const Ranges kept = get_complement(select_removed_units(entry, depth + 1).units);
-      if (state.sequence >= entry.sequence) continue;  // A nested call has applied it.
-      for (auto& [depositor, units] : state.units_by_depositor) {
-        units = renumber_units(units, kept, 0);
-      }
+  while (state.sequence + 1 < end_sequence) {
+    Statement rows = database_.prepare(
+        "SELECT entries.* FROM participants JOIN entries USING (sequence) WHERE object = ?1 AND "
+        "participants.sequence > ?2 AND participants.sequence < ?3 AND (item = ?1 OR "
+        "destination = ?1 AND name = 'transfer.units') ORDER BY participants.sequence LIMIT 256");
+    const std::vector<Entry> page =
+        read_entries(database_, rows.bind(stack, state.sequence, end_sequence));
+    replayed_entry_count_ += page.size();
+    if (replayed_entry_count_ > max_replayed_entry_count) {
+      throw std::invalid_argument(
+          fmt::format("the stored stacks of the trace exceed {} entries; return the goods by item",
+                      max_replayed_entry_count));
     }
-    if (is_deposit(entry) && get_receiving_stack(entry) == stack) {
-      state.units_by_depositor[entry.source_root.id].push_back(
-          {entry.stack_offset, entry.stack_offset + get_unit_count(entry)});
-    }
-    state.sequence = entry.sequence;
+    if (page.empty()) state.sequence = end_sequence - 1;
+    for (const Entry& entry : page) replay_entry(stack, entry, depth);
   }
   return state.units_by_depositor;
+}
+
+void UnitTracer::replay_entry(ObjectId stack, const Entry& entry, int depth) {
+  auto& [sequence, deposits] = deposits_[stack];
+  if (sequence >= entry.sequence) return;
+  sequence = entry.sequence - 1;
+  if (entry.item.id == stack && (removes_units(entry) || is_withdrawal(entry))) {
+    const Ranges removed = select_removed_units(entry, depth + 1).units;
+    if (sequence >= entry.sequence) return;  // A nested call has applied it.
+    const Ranges kept = get_complement(removed);
+    for (auto& [depositor, units] : deposits) {
+      if (restacks_deposits(entry)) {
+        restacked_deposits_[entry.sequence].emplace_back(
+            depositor, renumber_units(units, removed, entry.stack_offset));
+      }
+      units = renumber_units(units, kept, 0);
+    }
+    std::erase_if(deposits, [](const auto& deposit) { return deposit.second.empty(); });
+  } else if (restacks_deposits(entry)) {
+    // Units from a longer chain of stacks count as nobody's deposit.
+    if (depth < max_trace_depth / 2) {
+      std::ignore = replay_deposits(entry.item.id, entry.sequence + 1, depth + 1);
+    }
+    for (const auto& [depositor, units] : restacked_deposits_[entry.sequence]) {
+      for (const UnitRange& range : units) add_deposit(deposits, depositor, range);
+    }
+  }
+  if (is_deposit(entry) && get_receiving_stack(entry) == stack) {
+    add_deposit(deposits, entry.source_root.id,
+                {entry.stack_offset, entry.stack_offset + get_unit_count(entry)});
+  }
+  sequence = entry.sequence;
 }
 
 bool UnitTracer::ends_loss(const Entry& entry, const Entry& transfer, ObjectId owner) {
@@ -332,10 +467,16 @@ UnitTracer::Removal UnitTracer::select_removed_units(const Entry& entry, int dep
     removal.units = get_first_units(std::exchange(other_stacks[entry.item.id], {}), quantity);
     if (entry.item.id != get_receiving_stack(*transfer)) other_stacks.clear();
   } else if (is_withdrawal(entry)) {
-    Stacks deposits = replay_deposits(entry.item.id, entry.sequence, depth);
+    const Deposits& deposits = replay_deposits(entry.item.id, entry.sequence, depth);
     for (const Deposit& deposit : entry.depositors) {
-      append_units(removal.units,
-                   get_first_units(deposits[deposit.depositor.id], deposit.quantity));
+      const auto units =
+          std::ranges::find(deposits, deposit.depositor.id, &Deposits::value_type::first);
+      if (units == deposits.end()) continue;
+      append_units(removal.units, get_first_units(units->second, deposit.quantity));
+    }
+  } else if (restacks_deposits(entry)) {
+    for (const auto& [depositor, units] : replay_deposits(entry.item.id, entry.sequence, depth)) {
+      append_units(removal.units, get_first_units(units, quantity - count_units(removal.units)));
     }
   } else {
     return {.units = {{0, quantity}}};

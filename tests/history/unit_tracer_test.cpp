@@ -184,6 +184,46 @@ TEST_F(UnitTracerTest, ASubstituteExchangesItsIdentityWithTheReturnedUnit) {
   EXPECT_THAT(locate_units(second_theft, bob), ElementsAre(Pair(get_stack(buyer), 1)));
 }
 
+TEST_F(UnitTracerTest, CountsAWithdrawalOfTheReceiversDepositAsARepayment) {
+  mint_units(ada, 5);
+  mint_units(thief, 5);
+  const std::uint64_t sequence = give_units(ada, thief, 5);
+  give_units(thief, stash, 5);
+  give_units(stash, ada, 3);
+  const Entry theft = read_entry(sequence);
+
+  EXPECT_EQ(
+      UnitTracer(file).count_repaid_goods(theft, ada, [](ObjectId) { return true; }).repaid_count,
+      3);
+}
+
+TEST_F(UnitTracerTest, EachRepaymentCountsOnceAndTheUnpaidUnitsAreLocated) {
+  std::mt19937 random(3);
+  mint_units(ada, 200);
+  mint_units(thief, 4);
+  std::vector<Entry> thefts;
+  int debt = 0;
+  for (int step = 0; step < 30; ++step) {
+    const int count = 1 + static_cast<int>(random() % 5);
+    if (count <= debt && random() % 2 == 0) {
+      give_units(thief, ada, count);
+      debt -= count;
+    } else {
+      thefts.push_back(read_entry(give_units(ada, thief, count)));
+      debt += count;
+    }
+    std::int64_t unpaid_total = 0;
+    for (const Entry& theft : thefts) {
+      const std::int64_t located_count = locate_units(theft.sequence, ada)[get_stack(thief)];
+      const Repayments repayments =
+          UnitTracer(file).count_repaid_goods(theft, ada, [](ObjectId) { return true; });
+      ASSERT_LE(theft.quantity - repayments.repaid_count, located_count) << "step " << step;
+      unpaid_total += theft.quantity - repayments.repaid_count;
+    }
+    ASSERT_EQ(unpaid_total, debt) << "step " << step;
+  }
+}
+
 TEST_F(UnitTracerTest, AgreesWithUnitIdsUnderRandomUseOfASharedStash) {
   std::mt19937 random(2);
   std::map<int, ObjectId> depositors;  // By unit.

@@ -18,13 +18,21 @@ function showSource({ row, description }, label) {
   setChildren(row, label, createElement("b", createElement("bdi", description)));
 }
 
-function describeTrace({ lost_count, returned_count, repaid_count, sources }) {
-  const missingCount = sources.reduce((count, source) => count - (source.quantity ?? source.amount), lost_count - returned_count - repaid_count);
+function describeTrace({ lost_count, returned_count, passed_count, repaid_count }, sources, isUnpaid) {
+  const unpaidCount = lost_count - returned_count - (isUnpaid ? 0 : repaid_count);
+  const missingCount = sources.reduce((count, source) => count - (source.quantity ?? source.amount), unpaidCount);
+  for (const source of sources) {
+    source.row = createElement("p");
+    showSource(source, "Takes ");
+  }
   return createElement("div",
     sources.map(({ row }) => row),
     returned_count > 0 && createElement("p.muted", `Returned earlier: ${returned_count} of ${lost_count}`),
-    repaid_count > 0 && createElement("p.warning", `Passed back by the receiver since: ${repaid_count} of ${lost_count}`),
-    missingCount > 0 && createElement("p.warning", `Used up, in a message or given back: ${missingCount} of ${lost_count}`));
+    missingCount > 0 && createElement("p.warning", `Used up, in a message or given back: ${missingCount} of ${lost_count}`),
+    passed_count > repaid_count && createElement("p.warning",
+      `Passed by the receiver in a trade, with other fields or for another transfer, and not deducted: ${passed_count - repaid_count}`),
+    repaid_count > 0 && createElement("p.warning",
+      `Passed back by the receiver since: ${repaid_count} of ${lost_count}. The history can't tell a repayment from an unrelated payment.`));
 }
 
 // Each request names what the dialog has shown, so it fails if the goods have moved on since. A
@@ -52,21 +60,36 @@ async function postReturns(sources, operations, values, key) {
 
 async function openReturnDialog(account, transfer) {
   const trace = await fetchJson("trace", { account, transfer });
-  if (trace.sources.length === 0) {
+  if (trace.sources_if_unpaid.length === 0) {
     if (trace.repaid_count > 0) throw new Error(`Nothing to take: the receiver has since passed back ${trace.repaid_count} of ${trace.lost_count}.`);
     throw new Error(trace.returned_count >= trace.lost_count
       ? "These goods have been returned already."
       : "No other holder has these goods: they are used up, in a message, or were given back.");
   }
-  for (const source of trace.sources) {
-    source.row = createElement("p");
-    showSource(source, "Takes ");
-  }
   const operations = [];
+  const summary = createElement("div");
+  const unpaidInput = createElement("input", { type: "checkbox", onchange: showTrace });
+  const getSources = () => (unpaidInput.checked ? trace.sources_if_unpaid : trace.sources);
+  function showTrace() {
+    setChildren(summary, describeTrace(trace, getSources(), unpaidInput.checked));
+  }
+  // The requests have explicit counts, which override a repayment that the dialog has not shown.
+  async function confirmReturn(_endpoint, values, key) {
+    if (!unpaidInput.disabled) {
+      if (getSources().length === 0) throw new ApiError(400, "Nothing to take, unless the payment was unrelated.");
+      if ((await fetchJson("trace", { account, transfer })).repaid_count > trace.repaid_count) {
+        throw new ApiError(400, "The receiver has just passed goods back. Open this dialog again.");
+      }
+    }
+    unpaidInput.disabled = true; // A retry must repeat the same requests.
+    return postReturns(getSources(), operations, values, key);
+  }
+  showTrace();
   const fixed = { account, transfer, from: null, item: null, quantity: null, amount: null };
   openOperationDialog("return", `Return to ${account}`, fixed, {}, {
-    description: describeTrace(trace),
-    post: (_endpoint, values, key) => postReturns(trace.sources, operations, values, key),
+    description: createElement("div", summary,
+      trace.repaid_count > 0 && createElement("label", "It was unrelated: don't deduct it", unpaidInput)),
+    post: confirmReturn,
   });
 }
 

@@ -4,7 +4,9 @@ import { Cluster, IS_CONTROL, expectEqual, runCommand } from "../harness/index.j
 
 const cluster = await Cluster.start({ hasConsole: true, tables: '[placements.fund]\ntype = "account"\nunique_key = "fund"\nbalance = 250' });
 const { id } = await cluster.requireApi("object?object=fund");
-const [ada, bystander] = await cluster.connectClients("ada", IS_CONTROL ? "bystander" : id);
+const ada = await cluster.connectClient("ada");
+const bystander = cluster.startClient(IS_CONTROL ? "bystander" : id);
+await bystander.ready;
 const returnCash = (from) => runCommand("staff", "return", "ada", cluster.directory, "--amount", 250, "--from", from, "--reason", "Undeliverable goods");
 if (!IS_CONTROL) {
   await cluster.waitForHistory(ada);

@@ -136,7 +136,7 @@ export class Cluster extends ProcessGroup {
     const client = this.startClient(account, options);
     await client.ready;
     if (this.isRunning("console")) {
-      await waitUntil(`the console knows ${account}`, async () => (await this.callApi(`object?object=account:${account}`)).body.is_online);
+      await waitUntil(`the console knows ${account}`, async () => (await this.callApi(`object?object=${account}`)).body.is_online);
     }
     return client;
   }

@@ -1,0 +1,8 @@
+# Another victim's return undid a repayment
+
+- **Found by:** an independent model tester of the return fixes.
+- **Symptom:** A thief repaid one victim partly with the unit of another, whose return took it. The first loss stayed settled. A regression.
+- **Cause:** Only a return to the thief reduced a repayment.
+- **Fix:** A return of any other transfer to the same receiver reduces it too, so the first victim's return takes the rest.
+- **Test:** `tests/reproductions/fixed/repaid_victim_loses_units_to_other_return.js`.
+- **Cost and limits:** The first victim still loses the unit until staff return its transfer. Exchanging the units' identities at a repayment was rejected: every trace would depend on all other losses.

@@ -1,0 +1,48 @@
+#include "history/debt_ledger.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace nimbara::history {
+
+std::int64_t DebtLedger::reduce_debt(std::uint64_t loss, std::int64_t count) {
+  const auto debt = debts_.find(loss);
+  if (debt == debts_.end()) return 0;
+  count = std::min(count, debt->second);
+  debt->second -= count;
+  if (debt->second == 0) debts_.erase(debt);
+  return count;
+}
+
+void DebtLedger::add_repayment(std::uint64_t repayment, std::int64_t count,
+                               const Counts& traced_counts) {
+  const auto settle_loss = [&](std::uint64_t loss, std::int64_t max_count) {
+    settlements_.push_back({repayment, loss, reduce_debt(loss, max_count)});
+    count -= settlements_.back().count;
+  };
+  for (const auto& [loss, traced_count] : traced_counts) {
+    settle_loss(loss, std::min(count, traced_count));
+  }
+  while (count > 0 && !debts_.empty()) settle_loss(debts_.rbegin()->first, count);
+  settlements_.push_back({repayment, 0, count});
+}
+
+void DebtLedger::undo_repayment(std::optional<std::uint64_t> repayment, std::int64_t count) {
+  for (Settlement& settlement : settlements_ | std::views::reverse) {
+    const std::int64_t undone_count = std::min(count, settlement.count);
+    if (undone_count == 0 || (repayment && settlement.repayment != *repayment)) continue;
+    settlement.count -= undone_count;
+    count -= undone_count;
+    if (settlement.loss != 0) debts_[settlement.loss] += undone_count;
+  }
+}
+
+std::int64_t DebtLedger::count_repaid_goods(std::uint64_t loss) const {
+  std::int64_t count = 0;
+  for (const Settlement& settlement : settlements_) {
+    if (settlement.loss == loss) count += settlement.count;
+  }
+  return count;
+}
+
+}  // namespace nimbara::history
