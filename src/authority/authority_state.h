@@ -45,7 +45,7 @@ struct ShardMetadata {
 struct AuthoritySnapshot {
   ShardMetadata metadata;
   std::vector<Object> objects;
-  std::vector<std::shared_ptr<const proto::Message>> messages;  // Ascending by id.
+  std::vector<std::shared_ptr<const proto::Message>> messages;  // Each target's in queue order.
   PackedGroupList dormant_groups;
 
   // Lists every object in `objects`. Equal states give equal messages.
