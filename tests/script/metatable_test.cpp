@@ -77,6 +77,20 @@ TEST_F(MetatableTest, VariableThatLostItsMetatableIsNotClosedAfterALimit) {
               HasSubstr("instructions"));
 }
 
+// The speed of the build decides whether the limit or the first missing metamethod ends it.
+TEST_F(MetatableTest, ManyVariablesThatLostTheirMetatableEndNearTheCpuTimeLimit) {
+  const std::clock_t start_time = std::clock();
+  EXPECT_THAT(
+      describe_run(
+          "local value = setmetatable({}, {__close = type}) local function nest(depth) "
+          "local _ <close> = value if depth > 0 then nest(depth - 1) end setmetatable(value, nil) "
+          "end "
+          "for _ = 1, 500000 do end nest(40000)"),
+      testing::AnyOf(HasSubstr("exceeds the limit"), HasSubstr("metamethod __close")));
+  EXPECT_LT(static_cast<double>(std::clock() - start_time) / CLOCKS_PER_SEC,
+            to_seconds(10 * handler_budget.cpu_time));
+}
+
 class LibraryLoopTest : public RuntimeFixture, public testing::WithParamInterface<const char*> {};
 
 TEST_P(LibraryLoopTest, EndsNearTheCpuTimeLimit) {
@@ -100,10 +114,6 @@ INSTANTIATE_TEST_SUITE_P(
         "string.char(repeat_value((' '):rep(65000) .. 1, 60000))",
         "utf8.char(repeat_value((' '):rep(65000) .. 1, 60000))",
         "string.format(('%d'):rep(32000), repeat_value((' '):rep(65000) .. 1, 32000))",
-        "local value = setmetatable({}, {__close = type}) local function nest(depth) "
-        "local _ <close> = value if depth > 0 then nest(depth - 1) end setmetatable(value, nil) "
-        "end "
-        "for _ = 1, 500000 do end nest(40000)",
         "math.min(repeat_value(string.char(0):rep(65000), 50000))",
         "local slow = make_slow_iterator() while true do string.gsub(('a'):rep(60000), '.', slow) "
         "end"));
