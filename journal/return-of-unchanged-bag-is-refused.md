@@ -3,6 +3,7 @@
 - **Found by:** an independent model tester of the return fixes.
 - **Symptom:** A split in the bag, or goods that left and came back, counted as added goods. A regression.
 - **Cause:** `has_later_contents` tested for any incoming entry.
-- **Fix:** It sums what entered and left: cash, units by name, and other items by id.
+- **Fix:** Moves, splits and merges inside the bag are exempt.
+- **Failed attempt:** Summing what entered and left [took bystanders' goods](bag-return-takes-bystander-goods.md), and was undone.
 - **Test:** `tests/reproductions/fixed/return_of_unchanged_bag_is_refused.js`.
-- **Cost and limits:** Units that were replaced by as many of the same name go with the bag.
+- **Cost and limits:** Goods that left and came back still cause a refusal: `return_of_repacked_bag_is_refused.js` and `removed_pouch_blocks_bag_return.js` in `tests/reproductions/open/`.

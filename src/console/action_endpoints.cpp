@@ -280,6 +280,9 @@ std::vector<Endpoint> list_action_endpoints() {
        "Take an item or cash from its holder, for a player",
        {account, transfer.make_optional(), make_object_name("item", "The item").make_optional(),
         quantity, amount, make_object_name("from", "The holder, required for cash").make_optional(),
+        Parameter{"ignore_repayments", Parameter::Type::boolean,
+                  "true also takes what the transfer's receiver has passed back"}
+            .make_optional(),
         reason},
        run_return});
   add("mint", administrator, build_mint, "Create an item or cash for a player",

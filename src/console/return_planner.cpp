@@ -178,19 +178,14 @@ ReturnSource select_traced_source(const Backend& backend, const TransferTrace& t
   if (trace.returned_count >= trace.lost_count) {
     refuse_return("the goods of entry {} have been returned already", sequence);
   }
-  // Only staff can tell a repayment from an unrelated payment, so an explicit count overrides it.
-  const std::int64_t explicit_count =
-      arguments.value("quantity", arguments.value("amount", std::int64_t{0}));
-  const std::int64_t unpaid_count = trace.lost_count - trace.returned_count - trace.repaid_count;
-  const bool ignores_repayments = explicit_count > (arguments.contains("item") ? 0 : unpaid_count);
+  // Only staff can tell a repayment from an unrelated payment.
   const std::vector<ReturnSource>& sources =
-      ignores_repayments ? trace.sources_if_unpaid : trace.sources;
+      arguments.value("ignore_repayments", false) ? trace.sources_if_unpaid : trace.sources;
   if (sources.empty() && !trace.sources_if_unpaid.empty()) {
     refuse_return(
         "the receiver of entry {} has since passed {} of {} back to this account; if "
-        "that was an unrelated payment, repeat the return with `{}`",
-        sequence, trace.repaid_count, trace.lost_count,
-        trace.sources_if_unpaid.front().item ? "quantity" : "amount");
+        "that was an unrelated payment, repeat the return with `ignore_repayments`",
+        sequence, trace.repaid_count, trace.lost_count);
   }
   if (sources.empty()) {
     refuse_return(

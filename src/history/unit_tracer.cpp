@@ -7,7 +7,6 @@
 #include <set>
 #include <utility>
 
-#include "history/bag_changes.h"
 #include "history/container_search.h"
 #include "history/entry_rows.h"
 #include "history/schema.h"
@@ -225,8 +224,10 @@ Repayments UnitTracer::count_repaid_goods(const Entry& transfer, ObjectId owner,
   // A transfer from a root that is no player, such as a fund, counts as the owner's loss.
   if (transfer.depositors.empty()) entries.back().source_root.id = owner;
   entries.insert(entries.end(), later_entries.begin(), later_entries.end());
+  // Units from the stack that received the transfer are equal, even if fields have changed since.
   std::erase_if(entries, [&](const Entry& entry) {
     return entry.item.id != ObjectId{} && entry.sequence != transfer.sequence &&
+           entry.item.id != get_receiving_stack(transfer) &&
            !has_equal_units(get_receiving_stack(entry));
   });
   // Another tracer has limits of its own.
@@ -238,9 +239,12 @@ Repayments UnitTracer::count_repaid_goods(const Entry& transfer, ObjectId owner,
     if (!mark) {
       const std::int64_t count = count_goods_from(entry, reaches_owner ? receiver : owner);
       if (count == 0) continue;
-      reaches_owner ? ledger.add_repayment(entry.sequence, is_trade(entry) ? 0 : count,
-                                           recoveries[entry.sequence])
-                    : ledger.add_loss(entry.sequence, count);
+      if (reaches_owner) {
+        ledger.add_repayment(entry.sequence, is_trade(entry) ? 0 : count,
+                             recoveries[entry.sequence]);
+      } else if (entry.sequence == transfer.sequence || !is_trade(entry)) {
+        ledger.add_loss(entry.sequence, count);
+      }
       continue;
     }
     const std::int64_t count = count_goods_from(entry, entry.source_root.id);
@@ -260,21 +264,43 @@ bool UnitTracer::has_later_contents(const Entry& transfer, ObjectId bag,
                                     const std::set<ObjectId>& contents) {
   Statement rows = database_.prepare(
       "SELECT sequence FROM participants JOIN entries USING (sequence) "
-      "WHERE object = ?1 AND sequence > ?2 AND sequence < ?3 AND ?1 IN (source, destination)");
-  std::set<std::uint64_t, std::greater<>> sequences;
-  const auto add_entries = [&](ObjectId holder, std::uint64_t end_sequence) {
-    for (rows.bind(holder, transfer.sequence, end_sequence); rows.step();) {
-      sequences.insert(rows.get_integer<std::uint64_t>(0));
+      "WHERE object = ?1 AND sequence > ?2 AND destination = ?1");
+  Statement next_removal = database_.prepare(
+      "SELECT source FROM participants JOIN entries USING (sequence) WHERE object = ?1 AND "
+      "sequence > ?2 AND item = ?1 AND name IN ('transfer.move', 'transfer.delete', "
+      "'transfer.send') ORDER BY sequence LIMIT 1");
+  // Also gets the former contents that passed goods on inside the bag, such as a merged stack.
+  std::set<ObjectId> inner_items = contents;
+  std::vector<ObjectId> pending_holders(contents.begin(), contents.end());
+  pending_holders.push_back(bag);
+  const auto is_inside = [&](ObjectId id) { return id == bag || inner_items.contains(id); };
+  std::vector<Entry> entries;
+  std::set<ObjectId> receiving_stacks;
+  while (!pending_holders.empty()) {
+    rows.bind(pending_holders.back(), transfer.sequence);
+    pending_holders.pop_back();
+    while (rows.step()) {
+      const Entry& entry =
+          entries.emplace_back(read_traced_entry(rows.get_integer<std::uint64_t>(0), 0));
+      if (entry.name == "transfer.units") receiving_stacks.insert(entry.destination.id);
+      if (entry.source.id != entry.source_root.id && !is_inside(entry.source.id) &&
+          next_removal.bind(entry.source.id, entry.sequence).step() &&
+          is_inside(next_removal.get_integer<ObjectId>(0))) {
+        inner_items.insert(entry.source.id);
+        pending_holders.push_back(entry.source.id);
+      }
     }
-  };
-  add_entries(bag, max_index);
-  for (const ObjectId item : contents) add_entries(item, max_index);
-  BagChanges changes(bag, contents);
-  while (!sequences.empty()) {
-    const Entry entry = read_traced_entry(sequences.extract(sequences.begin()).value(), 0);
-    if (changes.apply_entry(entry)) add_entries(entry.item.id, entry.sequence);
   }
-  return changes.has_additions(contents);
+  return std::ranges::any_of(entries, [&](const Entry& entry) {
+    if (is_inside(entry.source.id)) return false;
+    if (entry.name != "transfer.move" && entry.name != "transfer.create") {
+      return entry.balance > 0 || (entry.quantity > 0 && entry.destination.id != bag);
+    }
+    // A split creates an empty stack, whose units arrive in another entry.
+    const bool is_split = entry.name == "transfer.create" && entry.quantity == 0 &&
+                          entry.balance == 0 && receiving_stacks.contains(entry.item.id);
+    return !is_split && inner_items.contains(entry.item.id);
+  });
 }
 
 std::vector<Deposit> UnitTracer::find_returned_deposits(Entry entry) {

@@ -16,7 +16,7 @@ function createPlayerButtons({ account, is_online, is_frozen, is_allowlisted, ba
     create("Revive", "revive"),
     create(is_allowlisted ? "Remove from allowlist" : "Allowlist", "allowlist", { enabled: !is_allowlisted }),
     create("Channel…", "membership"),
-    create("Return goods…", "return", { transfer: null }),
+    create("Return goods…", "return", { transfer: null, ignore_repayments: null }),
     create("Mint…", "mint"),
     is_online && create("Kick", "kick"),
     ban ? create("Unban", "unban") : create("Ban", "ban"),
@@ -32,7 +32,7 @@ function createButtons(object) {
     object.account && createPlayerButtons(object),
     object.holder && createOperationButton("Return…", "return", {
       subject: `${options.subject} from ${getObjectName(object.holders.at(-1))}`,
-      fixed: { transfer: null, item: `id:${object.id}`, amount: null, from: `id:${object.holders.at(-1).id}` },
+      fixed: { transfer: null, ignore_repayments: null, item: `id:${object.id}`, amount: null, from: `id:${object.holders.at(-1).id}` },
     }),
     object.hasPosition && object.kind !== "player" && createOperationButton("Delete", "delete", options),
   ];

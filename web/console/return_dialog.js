@@ -73,19 +73,17 @@ async function openReturnDialog(account, transfer) {
   function showTrace() {
     setChildren(summary, describeTrace(trace, getSources(), unpaidInput.checked));
   }
-  // The requests have explicit counts, which override a repayment that the dialog has not shown.
   async function confirmReturn(_endpoint, values, key) {
-    if (!unpaidInput.disabled) {
-      if (getSources().length === 0) throw new ApiError(400, "Nothing to take, unless the payment was unrelated.");
-      if ((await fetchJson("trace", { account, transfer })).repaid_count > trace.repaid_count) {
-        throw new ApiError(400, "The receiver has just passed goods back. Open this dialog again.");
-      }
+    if (!unpaidInput.disabled && getSources().length === 0) throw new ApiError(400, "Nothing to take, unless the payment was unrelated.");
+    // `ignore_repayments` would also override a repayment that the dialog has not shown.
+    if (unpaidInput.checked && (await fetchJson("trace", { account, transfer })).passed_count > trace.passed_count) {
+      throw new ApiError(400, "The receiver has just passed goods back. Open this dialog again.");
     }
     unpaidInput.disabled = true; // A retry must repeat the same requests.
-    return postReturns(getSources(), operations, values, key);
+    return postReturns(getSources(), operations, { ...values, ignore_repayments: unpaidInput.checked || null }, key);
   }
   showTrace();
-  const fixed = { account, transfer, from: null, item: null, quantity: null, amount: null };
+  const fixed = { account, transfer, from: null, item: null, quantity: null, amount: null, ignore_repayments: null };
   openOperationDialog("return", `Return to ${account}`, fixed, {}, {
     description: createElement("div", summary,
       trace.repaid_count > 0 && createElement("label", "It was unrelated: don't deduct it", unpaidInput)),

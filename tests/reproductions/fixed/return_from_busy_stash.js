@@ -1,5 +1,7 @@
-// The 104,000 entries that a stash's stack had before the theft exceed the limit of a trace. --control has 2,000 entries.
-import { Cluster, IS_CONTROL, callAction, expectEqual, findObject, requireOk } from "../harness/index.js";
+// A trace replays all 104,000 entries that a stash's stack had before the theft, so the return is refused. With --stall no
+// withdrawal follows the theft: the history's writer replays them, and records nothing meanwhile. --control has 2,000 entries.
+// Variants: --stall
+import { Cluster, IS_CONTROL, callAction, expectAtMost, expectEqual, findObject, hasOption, requireOk, sleep } from "../harness/index.js";
 
 const cluster = await Cluster.start({ hasConsole: true,
   tables: '[types.gold]\nkind = "item"\nmax_stack_size = 1000000\n[placements.stash]\ntype = "container"\nposition_m = [52, 50]', script: `
@@ -13,9 +15,14 @@ await callAction(roommate, "mint", { type: "gold", quantity: 900_000 });
 for (let index = 0; index < (IS_CONTROL ? 1 : 52); ++index) await Promise.all(Array.from({ length: 20 }, () => callAction(roommate, "use_stash", stash.id)));
 await requireOk(victim.actions.give(thief.self, await callAction(victim, "mint", { type: "gold", quantity: 2 }), 2));
 await requireOk(thief.actions.store(stash, await callAction(thief, "get_stack"), 2));
-await requireOk(roommate.actions.take(stash, await callAction(roommate, "get_stack", stash.id), 1));
+if (!hasOption("--stall")) await requireOk(roommate.actions.take(stash, await callAction(roommate, "get_stack", stash.id), 1));
 await cluster.waitForHistory(thief);
 const theft = await cluster.waitForEntry("victim", ({ action }) => action === "give");
-const { status, body } = await cluster.callApi(`trace?account=victim&transfer=${theft.sequence}`);
-expectEqual(`the status of the trace (${body.error})`, status, 200);
-expectEqual("the list of the sources' quantities", body.sources.map(({ quantity }) => quantity), [2]);
+const response = cluster.callApi("return", { account: "victim", transfer: theft.sequence, reason: "theft" });
+await sleep(300);
+const startTime = performance.now();
+await cluster.waitForHistory(victim);
+const delayMs = Math.round(performance.now() - startTime);
+const { status, body } = await response;
+if (hasOption("--stall")) expectAtMost("the history's delay of a chat message in ms", delayMs, 3000);
+expectEqual(`the status of the return (${body.error})`, status, 200);

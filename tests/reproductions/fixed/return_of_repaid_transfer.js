@@ -22,8 +22,8 @@ const { balance, inventory } = victim.privateState;
 expectEqual("the victim's total", hasUnits ? inventory.reduce((sum, { quantity }) => sum + quantity, 0) : balance, 500);
 const { passed_count } = await cluster.requireApi(`trace?account=victim&transfer=${theft.sequence}`);
 expectEqual("the trace's passed_count", passed_count, IS_CONTROL ? 0 : 200);
-// An explicit count overrides a repayment, but not an earlier return.
+// `ignore_repayments` overrides a repayment, but not an earlier return.
 for (const expectedStatus of [IS_CONTROL ? 400 : 200, 400]) {
-  const { status } = await cluster.callApi("return", { account: "victim", transfer: theft.sequence, [hasUnits ? "quantity" : "amount"]: 200, reason: "theft" });
-  expectEqual("the status of a return with an explicit count", status, expectedStatus);
+  const { status } = await cluster.callApi("return", { account: "victim", transfer: theft.sequence, [hasUnits ? "quantity" : "amount"]: 200, ignore_repayments: true, reason: "theft" });
+  expectEqual("the status of a return with ignore_repayments", status, expectedStatus);
 }

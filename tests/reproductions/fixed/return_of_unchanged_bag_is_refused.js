@@ -1,21 +1,18 @@
-// The return of a bag is refused although it holds only what was stolen. The thief splits a stack in it; with --replaced
-// it takes the stack out and puts it back; with --cash it adds and removes 1 cash. --control omits that step.
-// Variants: --replaced --cash
+// The return of a bag is refused although it holds only what was stolen. The thief splits a stack in it; with --merged
+// it moves both parts into a pouch in the bag, where they merge. --control omits that step.
+// Variants: --merged
 import { Cluster, IS_CONTROL, callAction, expectEqual, hasOption, requireOk } from "../harness/index.js";
 
-const cluster = await Cluster.start({ hasConsole: true, tables: '[types.bag]\nkind = "item"\n[types.gold]\nkind = "item"\nmax_stack_size = 100', script: `
+const cluster = await Cluster.start({ hasConsole: true, tables: '[types.bag]\nkind = "item"\n[types.pouch]\nkind = "item"\n[types.gold]\nkind = "item"\nmax_stack_size = 100', script: `
 local function define_step(name, run_step) nimbara.define_action(name, function(player) run_step(player, nimbara.find_item(player, "bag")) end) end
-define_step("fill", function(_, bag) nimbara.mint_item(bag, "gold", 10) end)
-define_step("split", function(_, bag) nimbara.split_stack(bag.items[1], 5) end)
-define_step("unpack", function(player, bag) nimbara.transfer_item(bag.items[1], bag, player) end)
-define_step("pack", function(player, bag) nimbara.transfer_item(nimbara.find_item(player, "gold"), player, bag) end)
-define_step("add_cash", function(player, bag) nimbara.transfer_money(player, bag, 1) end)
-define_step("remove_cash", function(player, bag) nimbara.transfer_money(bag, player, 1) end)` });
+define_step("fill", function(_, bag) nimbara.mint_item(bag, "gold", 10) nimbara.mint_item(bag, "pouch") end)
+define_step("split", function(_, bag) nimbara.split_stack(nimbara.find_item(bag, "gold"), 5) end)
+define_step("move", function(_, bag) nimbara.transfer_item(nimbara.find_item(bag, "gold"), bag, nimbara.find_item(bag, "pouch")) end)` });
 const [victim, thief] = await cluster.connectClients("victim", "thief");
 const bag = await callAction(victim, "mint", { type: "bag" });
 await callAction(victim, "fill");
 await requireOk(victim.actions.give(thief.self, bag));
-const steps = hasOption("--replaced") ? ["unpack", "pack"] : hasOption("--cash") ? ["add_cash", "remove_cash"] : ["split"];
+const steps = hasOption("--merged") ? ["split", "move", "move"] : ["split"];
 for (const step of IS_CONTROL ? [] : steps) await callAction(thief, step);
 await cluster.waitForHistory(thief);
 const theft = await cluster.waitForEntry("victim", ({ action }) => action === "give");

@@ -1,0 +1,8 @@
+# A changed field undid a repayment
+
+- **Found by:** an independent model tester of the return fixes.
+- **Symptom:** After a script changed a field of either stack, the return paid again. A regression of c92e9cb.
+- **Cause:** The history has no fields, so the present ones are compared.
+- **Fix:** Partial: units from the stack that received the transfer are equal without a comparison.
+- **Test:** `changed_stack_undoes_repayment.js` in `tests/reproductions/fixed/`.
+- **Cost and limits:** A repayment with a separate stack stays open (`tests/reproductions/open/changed_separate_stack_undoes_repayment.js`), and a deleted stack counts as equal (`deleted_stack_counts_as_repayment.js`). Both need fields in the history. Without the comparison, a gift with other fields would count as a repayment again.

@@ -1,0 +1,28 @@
+// A thief keeps the 10 units of a stolen bag, and gives the empty bag to a bystander, who stores 8 of its own, with other fields.
+// The return takes those. With --cash the bag holds cash. --control steals an empty bag.
+// Variants: --cash
+import { Cluster, IS_CONTROL, callAction, expectEqual, hasOption, requireOk } from "../harness/index.js";
+
+const hasCash = hasOption("--cash");
+const cluster = await Cluster.start({ hasConsole: true,
+  tables: '[types.bag]\nkind = "item"\n[types.gold]\nkind = "item"\nmax_stack_size = 100\nfields.purity = { type = "text" }', script: `
+nimbara.define_action("fill", function(player, values)
+  local bag = nimbara.find_item(player, "bag")
+  if ${hasCash} then nimbara.transfer_money(player, bag, values.count) return end
+  nimbara.transfer_item(nimbara.mint_item(player, "gold", values.count, { fields = { purity = values.purity } }), player, bag)
+end)
+nimbara.define_action("unpack", function(player)
+  local bag = nimbara.find_item(player, "bag")
+  if ${hasCash} then nimbara.transfer_money(bag, player, 10) else nimbara.transfer_item(bag.items[1], bag, player) end
+end)` });
+const [victim, thief, bystander] = await cluster.connectClients("victim", "thief", "bystander");
+const bag = await callAction(victim, "mint", { type: "bag" });
+if (!IS_CONTROL) await callAction(victim, "fill", { count: 10, purity: "fake" });
+await requireOk(victim.actions.give(thief.self, bag));
+if (!IS_CONTROL) await callAction(thief, "unpack");
+await requireOk(thief.actions.give(bystander.self, bag));
+await callAction(bystander, "fill", { count: 8, purity: "pure" });
+await cluster.waitForHistory(thief);
+const theft = await cluster.waitForEntry("victim", ({ action }) => action === "give");
+const { status, body } = await cluster.callApi("return", { account: "victim", transfer: theft.sequence, reason: "theft" });
+expectEqual(`the status of the return (${body.error ?? `${body.result}: ${body.detail}`})`, status, 400);
