@@ -50,15 +50,16 @@ void AuthorityState::insert_message(const proto::Message& message) {
 
 ObjectId AuthorityState::load_packed_groups(
     const google::protobuf::RepeatedPtrField<std::string>& packed_groups) {
+  // Only an initial world, which is loaded before its definition, must have unique keys. In a
+  // checkpoint, a forced recovery of the directory shard may have granted a key twice.
+  const bool is_initial_world = metadata.definition == nullptr;
   ObjectId highest_id{};
   for (const std::string& packed_group : packed_groups) {
     const std::vector<Object> objects = unpack_group(packed_group);
     ObjectStore group;
     for (const Object& object : objects) {
       const std::string& key = object.data->unique_key();
-      // The directory lists the key of an object that has been in another shard.
-      const ObjectId key_owner = keys.find_owner(key);
-      if (store.contains(object.id) || (key_owner != ObjectId{} && key_owner != object.id)) {
+      if (store.contains(object.id) || (is_initial_world && keys.is_taken(key))) {
         throw_rejection(proto::VERDICT_INVALID_OPERATION,
                         "dormant object {} repeats an id or a key", to_number(object.id));
       }

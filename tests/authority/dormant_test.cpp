@@ -80,12 +80,33 @@ TEST_F(DormantTest, InconsistentPackedGroupIsRefused) {
   for (const std::string& group :
        {std::string("not a frame"), pack_text("objects { id: 5 }"), pack_text("objects { id: 6 }"),
         pack_text("objects { id: 90 holder: 5 }"), pack_text("objects { id: 90 session: 2 }"),
-        pack_text("objects { id: 90 data { links: 91 } }"),
-        pack_text("objects { id: 90 data { unique_key: 'plate:2' } }")}) {
+        pack_text("objects { id: 90 data { links: 91 } }")}) {
     proto::ShardState state = authority.take_snapshot().to_proto();
     state.add_dormant_groups(group);
     EXPECT_THROW(Authority{state}, std::runtime_error);
   }
+}
+
+// A forced recovery of the directory shard can grant a key twice.
+TEST_F(DormantTest, CheckpointWithADuplicateKeyLoads) {
+  proto::ShardState state = authority.take_snapshot().to_proto();
+  state.add_dormant_groups(pack_text("objects { id: 90 data { unique_key: 'plate:2' } }"));
+
+  authority = Authority(state);
+
+  EXPECT_EQ(authority.get_store().get_object_count(), 9U);
+  EXPECT_EQ(get_object(90).data->unique_key(), "plate:2");
+}
+
+TEST_F(DormantTest, InitialWorldWithADuplicatePackedKeyIsRefused) {
+  authority = {};
+  auto record = parse_text<proto::Record>("create_world { definition { tick_hz: 20 } }");
+  for (const char* text : {"objects { id: 7 epoch: 1 data { unique_key: 'plate:2' } }",
+                           "objects { id: 8 epoch: 1 data { unique_key: 'plate:2' } }"}) {
+    record.mutable_create_world()->add_dormant_groups(pack_text(text));
+  }
+
+  EXPECT_EQ(apply_record(record).rejection_detail, "dormant object 8 repeats an id or a key");
 }
 
 TEST_F(DormantTest, InitialWorldMayHavePackedGroups) {
