@@ -96,7 +96,8 @@ void Election::handle_resignation() {
 
 void Election::handle_connection_established(const std::string& address) {
   request_time_ = context_.now;
-  if (std::ranges::count(context_.list_required_seeds(), address) != 0)
+  if (!grants_.contains(address) &&
+      std::ranges::count(context_.list_required_seeds(), address) != 0)
     pending_seed_addresses_.insert(address);
 }
 
@@ -177,9 +178,16 @@ void Election::handle_vote_grant(const wire::Envelope& envelope) {
 }
 
 void Election::start_phase(Phase phase) {
+  // A seed's grant also holds for the repetitions of a pre-vote, because the seed may have stopped.
+  std::vector<std::string> seed_addresses;
+  if (phase_ == Phase::pre_vote && phase == Phase::pre_vote)
+    seed_addresses = context_.list_required_seeds();
+  std::erase_if(grants_, [&](const auto& grant) {
+    return std::ranges::count(seed_addresses, grant.first) == 0;
+  });
+  grants_[context_.options.address] = context_.get_claim();
   phase_ = phase;
   leader_address_.clear();
-  grants_ = {{context_.options.address, context_.get_claim()}};
   confirmations_.reset();
   request_time_ = context_.now;
   restart_timer();

@@ -179,6 +179,24 @@ TEST(ReplicaPeersTest, SoleVoterRestartsWithASeedThatIsNotRunning) {
   EXPECT_EQ(cluster.wait_for_leader(), &replica);
 }
 
+// Both replicas dial, so the voter falls back to the second connection when the first one closes.
+TEST(ReplicaPeersTest, SoleVoterDoesNotAwaitASeedThatStoppedAfterItsPreVote) {
+  for (std::uint64_t random_seed = 1; random_seed <= 8; ++random_seed) {
+    ReplicaCluster cluster(random_seed, /*voter_count=*/1);
+    ASSERT_TRUE(cluster.wait_for_agreement());
+    Replica& seed = cluster.add_replica();
+    Replica& voter = cluster.replicas.front();
+    voter.host->kill();
+    for (Replica* replica : {&seed, &voter}) {
+      replica->options.join_addresses = {voter.options.address, seed.options.address, "absent:1"};
+      cluster.start_replica(*replica);
+    }
+    cluster.simulation.run_for(3s);
+    seed.host->kill();
+    EXPECT_EQ(cluster.wait_for_leader(), &voter) << "random_seed " << random_seed;
+  }
+}
+
 TEST(ReplicaPeersTest, ShardGrowsOneReplicaAtATimeWithTheFinalSeeds) {
   ReplicaCluster cluster(8, /*voter_count=*/1);
   ASSERT_TRUE(cluster.wait_for_agreement());
