@@ -16,3 +16,5 @@
   backwards; it now pauses until it is reached. Lists filtered before they removed outdated copies, items were located
   by the epochs of different roots, and a restarted console listed players from an old checkpoint. Each has a script in
   `fixed/`.
+- **Corrected again.** A copy that was ahead in a stopped shard stayed paused. It no longer pauses while a leader is
+  silent (`paused_console_state_stays_outdated.js`).

@@ -29,6 +29,7 @@ struct CopySummary {
   bool is_whole = false;  // Otherwise it has only the changes since the previous copy.
   std::string service_account;
   std::int64_t last_operation_id = 0;
+  std::int64_t last_operation_time_us = 0;
 };
 
 // Returns the default values if `path` does not exist.
@@ -37,7 +38,17 @@ CopySummary summarize_copy(const storage::Path& path) {
   Database copy(path, Database::Access::create);
   return {
       copy.query_integer("SELECT count(*) FROM sqlite_schema WHERE name = 'final_operation'") == 0,
-      read_service_account(copy), copy.query_integer("SELECT max(id) FROM operations")};
+      read_service_account(copy), copy.query_integer("SELECT max(id) FROM operations"),
+      copy.query_integer("SELECT time_us FROM operations ORDER BY id DESC LIMIT 1")};
+}
+
+// An older database that was reinstated reuses the ids of the operations that it lacks.
+bool has_last_operation(const storage::Path& path, const CopySummary& earlier) {
+  return earlier.last_operation_id == 0 ||
+         Database(path, Database::Access::create)
+                 .query_integer(fmt::format("SELECT time_us FROM operations WHERE id = {}",
+                                            earlier.last_operation_id)) ==
+             earlier.last_operation_time_us;
 }
 
 bool is_same_cluster(const BackupReader& file, const proto::BackupManifest& manifest) {
@@ -275,8 +286,7 @@ bool ConsoleImporter::import_later_copy(const BackupReader& file) {
     spdlog::warn("{}", error.what());
   }
   if (!copy_) return false;
-  const CopySummary later = summarize_copy(copy_path_);
-  if (!later.is_whole || later.last_operation_id < imported.last_operation_id) {
+  if (!summarize_copy(copy_path_).is_whole || !has_last_operation(copy_path_, imported)) {
     copy_.reset();
     file_system_.remove_file(copy_path_);
     return false;
@@ -379,7 +389,11 @@ std::optional<SavedAccess> ConsoleImporter::read_access(const BackupReader& file
         ALTER TABLE members ADD events DEFAULT '["*"]')");
     }
     access.members = console::read_member_table(copy);
-    read_withdrawals(copy, read_previous_restore_id(), access);
+    // The ids of a database that has replaced the restored one start at 1.
+    const std::int64_t restore_id = read_previous_restore_id();
+    const bool is_replacement = copy.query_integer("SELECT max(id) FROM operations") < restore_id &&
+                                read_service_account(copy) != read_console_account();
+    read_withdrawals(copy, is_replacement ? 0 : restore_id, access);
     read_ban_operations(copy, access);
   }
   file_system_.remove_file(copy_path_);

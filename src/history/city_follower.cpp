@@ -119,8 +119,9 @@ Duration CityFollower::get_leader_silence(ShardId shard) const {
 }
 
 bool CityFollower::is_blocked() const {
-  return std::ranges::any_of(links_,
-                             [](const ShardLink& link) { return link.blocked_request_count > 0; });
+  return std::ranges::any_of(links_, [](const ShardLink& link) {
+    return link.blocked_request_count > 0 || link.unanswered_request_count >= stall_request_count;
+  });
 }
 
 bool CityFollower::is_stalled() const {

@@ -48,7 +48,8 @@ class CityFollower {
   // For how long the shard's leader has not answered, and its log has not grown. A pause of this
   // process does not count.
   [[nodiscard]] Duration get_leader_silence(ShardId shard) const;
-  // Returns whether a record has awaited another shard's since the last request to the leaders.
+  // Returns whether a leader is silent, or a record has awaited another shard's since the last
+  // request to the leaders.
   [[nodiscard]] bool is_blocked() const;
   // Returns whether a record has awaited another shard's for a while, and some leader is silent.
   [[nodiscard]] bool is_stalled() const;
