@@ -56,8 +56,8 @@ class UnitTracer {
   // `has_equal_units` tells whether a stack with the transfer's item name has the same fields.
   [[nodiscard]] Repayments count_repaid_goods(const Entry& transfer, ObjectId owner,
                                               const std::function<bool(ObjectId)>& has_equal_units);
-  // Returns whether `bag`, with its present `contents`, holds an item, more units of a name or more
-  // cash than it did at `transfer`.
+  // Returns whether `bag` or its present `contents` have received goods from outside since
+  // `transfer`.
   [[nodiscard]] bool has_later_contents(const Entry& transfer, ObjectId bag,
                                         const std::set<ObjectId>& contents);
   // Returns whose deposits `entry` takes. It is the next entry, and has a ReturnMark.
