@@ -7,4 +7,5 @@
   (`open/action_precedes_kept_on_create.js`). That was not tried: one error in `on_create` would refuse every action of
   every new player until a reload.
 - **Test.** `tests/reproductions/fixed/login_precedes_kept_on_create.js`, which failed before.
-- **Cost.** A character gets no `on_login` while its `on_create` fails.
+- **Cost.** A character gets no `on_login` while its `on_create` fails. Delaying only logins
+  [let other calls overtake them](calls-overtake-kept-on-create.md).

@@ -99,7 +99,7 @@ void record_retry(game::Transaction& transaction, ObjectId id, int index,
 }
 
 bool awaits_kept_create_call(const proto::ScriptState& state, HandlerType type) {
-  return type == HandlerType::login &&
+  return find_opposite_type(type).has_value() &&
          std::ranges::count(state.failed_calls(), HandlerType::create, get_type) > 0;
 }
 
@@ -108,8 +108,7 @@ bool queue_behind_failed_call(proto::ScriptState& state, HandlerType type, const
   const std::optional<HandlerType> opposite_type = find_opposite_type(type);
   if (!opposite_type) return false;
   for (Call& call : *state.mutable_failed_calls()) {
-    if (type == HandlerType::login && get_type(call) == HandlerType::create)
-      make_due(call, definition_version);
+    if (get_type(call) == HandlerType::create) make_due(call, definition_version);
   }
   for (Call& call : *state.mutable_failed_calls()) {
     if (call.name() != name || (get_type(call) != type && get_type(call) != opposite_type))

@@ -23,7 +23,7 @@ void record_retry(game::Transaction& transaction, ObjectId id, int index,
 // Returns whether a call of `type` must wait until a kept on_create has completed.
 [[nodiscard]] bool awaits_kept_create_call(const proto::ScriptState& state, HandlerType type);
 // A login or logout waits for a kept one, as does a change of the same zone, so that they still
-// alternate. Makes that call due, or returns false if there is none. A login also makes a kept
+// alternate. Makes that call due, or returns false if there is none. Each also makes a kept
 // on_create due.
 [[nodiscard]] bool queue_behind_failed_call(proto::ScriptState& state, HandlerType type,
                                             const std::string& name,

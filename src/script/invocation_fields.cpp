@@ -88,17 +88,20 @@ std::vector<BoundTables::FieldKey> Invocation::save_assigned_tables(
   std::vector<BoundTables::FieldKey> changed_keys;
   for (const AssignedTables::Assignment& assignment :
        assigned_tables_.collect_assignments(is_selected)) {
-    const std::optional<proto::Value> contents = assigned_tables_.read_table(assignment);
-    if (!contents || contents->SerializeAsString() == assignment.saved_value) continue;
-    const proto::Value& value = *contents;
+    if (!assigned_tables_.push_table(assignment)) continue;
+    const proto::Value value = read_value(state_, -1);
+    lua_pop(state_, 1);
+    const bool is_empty = value.has_list() && value.list().elements().empty();
+    if (is_empty || value.SerializeAsString() == assignment.saved_value) continue;
     const auto& [id, field] = assignment.key;
     const proto::Value saved = game::get_field(*transaction_.get_object(id).data, *field);
     if (game::are_equal(value, saved)) continue;
-    if (saved.SerializeAsString() != assignment.saved_value || assignment.has_failed_write) {
+    if (saved.SerializeAsString() != assignment.saved_value ||
+        assigned_tables_.has_rollback_since(assignment)) {
       raise_error(state_,
                   fmt::format("a table was changed after it was assigned to field '{}', and "
-                              "that field was changed too or a failed pcall changed the table; "
-                              "assign the table after its last change",
+                              "that field was changed too or a pcall has failed; assign "
+                              "the table after its last change",
                               field->name()));
     }
     game::set_field(transaction_, id, *field, value);

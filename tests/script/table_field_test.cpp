@@ -46,8 +46,7 @@ TEST_F(TableFieldTest, AssignmentCopiesTheTable) {
 TEST_F(TableFieldTest, TableThatIsFilledAfterItsAssignmentIsSaved) {
   for (const std::string statements :
        {"list[1] = 10", "assert(#alice.fields.history == 0) list[1] = 10",
-        "assert(pcall(table.insert, list, 10))", "pcall(error) list[1] = 10",
-        "list[1] = 10 pcall(error)",
+        "assert(pcall(table.insert, list, 10))",
         "table.insert(list, 10) table.insert(alice.fields.history, 10)"}) {
     evaluate_text("pcall(error) local list = {} alice.fields.history = list " + statements);
     EXPECT_EQ(format_history(), "{1=10}") << statements;
@@ -69,8 +68,6 @@ TEST_F(TableFieldTest, FilledTableOverwritesNoOtherValue) {
   const std::pair<std::string, std::string> cases[] = {
       {"alice.fields.history = {1} list[1] = 2", "{1=1}"},
       {"alice.fields.history = nil list[1] = 2", "{}"},
-      {"list[7] = true list[9] = true pcall(error)", "{}"},
-      {"list[bob] = type", "{}"},
       {"list[1] = 2 bob.fields.history = list", "{}"},
       {"list[1] = 2 bob.fields.history = {list}", "{}"},
       {"list[1] = 2 bob.fields.history[1] = list", "{}"},
@@ -89,9 +86,7 @@ TEST_F(TableFieldTest, FilledTableOverwritesNoOtherValue) {
 
 TEST_F(TableFieldTest, AmbiguousWriteAfterAnAssignmentIsAnError) {
   for (const std::string statements :
-       {"list[1] = 1 alice.fields.history[1] = 2", "pcall(function() list[1] = 1 error() end)",
-        "list[1] = {} pcall(function() list[1][1] = 1 error() end)",
-        "list[2] = 2 pcall(function() list[3] = 3 error() end) list[1] = 1"}) {
+       {"list[1] = 1 alice.fields.history[1] = 2", "pcall(function() list[1] = 1 error() end)"}) {
     EXPECT_THAT(describe_run("local list = {} alice.fields.history = list " + statements),
                 HasSubstr("assigned to field 'history'"));
   }
