@@ -4,11 +4,11 @@
 
 **Cause.** A root runs one handler at a time, apart from actions, and a search waits for a neighbour's whole outage.
 
-**Fix.** A job that has waited 500 ms for ghosts ends when its root is next due. Its timer is deferred by 1 s, in
-memory only, and then follows the other due timers. The retry also searches at the object's new position.
+**Tried and undone (bcc01d5).** A job that had waited 500 ms for ghosts ended, and its timer was deferred behind the other
+due timers. An independent model tester showed that such a timer then starved, lost its loans, or never completed on a
+link of 300 ms without any outage. A wait during an outage is the lesser fault.
 
-**Cost.** During the outage, each such timer reruns every 1.5 s, and delays the others by up to 500 ms.
+**Left to try.** Abandon a search only for a silent neighbour, keep its seed, let an answered job rerun its own timer, and
+rank a deferred timer by the later of its due time and its retry time.
 
-**Still open.** Login, zone and creation handlers and kept calls precede timers, so their searches still delay those.
-
-**Test.** `tests/reproductions/fixed/search_blocks_other_timers.js`.
+**Test.** `tests/reproductions/open/search_blocks_other_timers.js`.

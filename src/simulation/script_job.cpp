@@ -54,8 +54,6 @@ void ScriptJob::request_stopped_loans(std::set<ObjectId> root_ids) {
 void ScriptJob::start_waiting(std::vector<ObjectId> parties) {
   pin_.parties = std::move(parties);
   request_time_ = context_.environment.get_time();
-  wait_start_time_ = request_time_;
-  timer_.reset();
   poll_time_ = request_time_ + poll_interval;
   pin_.record_progress(request_time_);
   request_number_ = ++context_.target_request_count;
@@ -77,11 +75,6 @@ bool ScriptJob::poll() {
 
 bool ScriptJob::has_timed_out() const {
   return context_.environment.get_time() - start_time_ > timeout;
-}
-
-bool ScriptJob::has_awaited_ghosts(Duration duration) const {
-  return std::holds_alternative<GhostRequest>(request_) &&
-         context_.environment.get_time() - wait_start_time_ >= duration;
 }
 
 bool ScriptJob::handle_target_reply(const proto::TargetReply& reply) {

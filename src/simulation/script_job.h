@@ -9,7 +9,6 @@
 
 #include "simulation/partition_writer.h"
 #include "simulation/party_pin.h"
-#include "simulation/timer_queue.h"
 
 namespace nimbara::simulation {
 
@@ -46,11 +45,6 @@ class ScriptJob final : public script::Host {
   [[nodiscard]] bool poll();
   [[nodiscard]] Instant get_poll_time() const { return poll_time_; }
   [[nodiscard]] bool has_timed_out() const;
-  // Call it after start_waiting, if `timer` caused the run.
-  void set_timer(TimerQueue::DueTimer timer) { timer_ = std::move(timer); }
-  [[nodiscard]] const std::optional<TimerQueue::DueTimer>& get_timer() const { return timer_; }
-  // Returns whether the latest run has been waiting for ghosts for at least `duration`.
-  [[nodiscard]] bool has_awaited_ghosts(Duration duration) const;
 
   // Both return false for the answer to another request.
   bool handle_target_reply(const proto::TargetReply& reply);
@@ -87,8 +81,6 @@ class ScriptJob final : public script::Host {
   std::uint64_t request_number_ = 0;  // As in TargetRequest.
   Instant request_time_;              // Of the next repetition.
   Instant poll_time_;
-  Instant wait_start_time_;
-  std::optional<TimerQueue::DueTimer> timer_;
 };
 
 }  // namespace nimbara::simulation

@@ -172,7 +172,7 @@ bool ScriptSystem::run_next_handler(ObjectId id) {
     proto::ScriptState state = script::get_script_state(*root);
     timers_.refresh_root(id, state, context_.get_world_time());
     if (save_presence(id)) return true;
-    if (is_waiting && !abandon_overdue_search(job)) return false;
+    if (is_waiting) return false;
     const std::uint64_t version = context_.scripts.get_definition_version();
     const bool is_up_to_date = state.definition_version() <= version;
     if (runtime->needs_initialization(*root, state)) {
@@ -208,17 +208,14 @@ bool ScriptSystem::run_next_handler(ObjectId id) {
                                                                  *claim->is_granted);
                              });
     }
-    std::optional<TimerQueue::DueTimer> due =
-        timers_.find_due_timer(id, state, context_.environment.get_time());
+    std::optional<TimerQueue::DueTimer> due = timers_.find_due_timer(id, state);
     if (const script::Timer* failed = script::find_timer_to_retry(state, version))
       due = {*failed, failed->due_time_us()};
     if (is_up_to_date && due) {
-      const bool is_committed = run_transaction(
+      return run_transaction(
           id, "script_timer", [&](game::Transaction& transaction, script::Host& host) {
             return runtime->run_timer(transaction, host, due->timer, due->due_time_us);
           });
-      if (other_jobs_.contains(id)) other_jobs_.at(id).set_timer(std::move(*due));
-      return is_committed;
     }
   }
   if (root != nullptr && messages_.contains(id) && !context_.scripts.is_unavailable())

@@ -115,9 +115,6 @@ class ScriptSystem {
                std::vector<ObjectId> parties = {}, Duration priority_advance = {});
   bool run_transaction(ObjectId id, const char* name, const Handler& handler);
   bool run_message(ObjectId id);
-  // Ends a waiting element of other_jobs_ whose ghosts are overdue, so that the root's other
-  // handlers can run. Its cause is saved, so its handler starts anew. Returns whether it has ended.
-  bool abandon_overdue_search(Jobs::iterator job);
   // Counts the time since `start_time` as spent in handlers, and returns it.
   Duration record_spent_time(Instant start_time);
   bool save_state(ObjectId id, const char* name, const proto::ScriptState& state);

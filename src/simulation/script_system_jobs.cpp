@@ -12,8 +12,6 @@ constexpr Duration max_burst_duration = 50ms;
 // lets a request that has waited longer win.
 constexpr Duration handler_priority_advance = 1s;
 constexpr Duration account_priority_advance = 2s;
-constexpr Duration search_timeout = 500ms;
-constexpr Duration search_retry_interval = 1s;
 
 }  // namespace
 
@@ -203,17 +201,6 @@ bool ScriptSystem::run_job(Jobs& jobs, ObjectId id, const Handler& handler, cons
   context_.environment.record_script_instructions(outcome.instruction_count);
   costs_.add_duration(id, record_spent_time(start_time));
   return is_committed;
-}
-
-bool ScriptSystem::abandon_overdue_search(Jobs::iterator job) {
-  const std::optional<TimerQueue::DueTimer>& due = job->second.get_timer();
-  if (!job->second.has_awaited_ghosts(search_timeout)) return false;
-  if (due) {
-    timers_.defer_timer(job->first, due->timer,
-                        context_.environment.get_time() + search_retry_interval);
-  }
-  other_jobs_.erase(job);
-  return true;
 }
 
 Duration ScriptSystem::record_spent_time(Instant start_time) {

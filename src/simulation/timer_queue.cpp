@@ -21,7 +21,6 @@ void TimerQueue::refresh_root(ObjectId id, const proto::ScriptState& state, Dura
           previous.key == entry.key) {
         entry.clock_time_us = previous.clock_time_us;
         entry.arrival_time_us = previous.arrival_time_us;
-        entry.retry_time = previous.retry_time;
       }
     }
     if (entry.arrival_time_us) {
@@ -87,28 +86,14 @@ std::vector<ObjectId> TimerQueue::advance(Duration world_time, WallTime wall_tim
   return ids;
 }
 
-void TimerQueue::defer_timer(ObjectId id, const script::Timer& timer, Instant retry_time) {
-  const auto root = entries_.find(id);
-  if (root == entries_.end()) return;
-  for (Entry& entry : root->second) {
-    if (entry.name == timer.name() && entry.key == timer.key()) entry.retry_time = retry_time;
-  }
-}
-
-std::optional<TimerQueue::DueTimer> TimerQueue::find_due_timer(ObjectId id,
-                                                               const proto::ScriptState& state,
-                                                               Instant now) const {
+std::optional<TimerQueue::DueTimer> TimerQueue::find_due_timer(
+    ObjectId id, const proto::ScriptState& state) const {
   if (state.timers().empty()) return std::nullopt;
   const std::vector<Entry>& entries = entries_.at(id);
-  const auto get_remaining_us = [&](const Entry& entry) -> std::int64_t {
-    if (now < entry.retry_time) return INT64_MAX;
+  const auto get_remaining_us = [&](const Entry& entry) {
     return entry.clock_time_us - (entry.is_wall_time ? wall_clock_ : game_clock_).time_us;
   };
-  // Deferred timers follow the other due ones, which any number of them therefore can't starve.
-  const auto earliest = std::ranges::min_element(entries, {}, [&](const Entry& entry) {
-    const std::int64_t remaining_us = get_remaining_us(entry);
-    return std::tuple(remaining_us > 0, entry.retry_time, remaining_us);
-  });
+  const auto earliest = std::ranges::min_element(entries, {}, get_remaining_us);
   if (get_remaining_us(*earliest) > 0) return std::nullopt;
   return DueTimer{state.timers(static_cast<int>(earliest - entries.begin())),
                   get_due_time_us(*earliest)};

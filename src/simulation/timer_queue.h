@@ -33,12 +33,9 @@ class TimerQueue {
   // Makes the timers up to these times due, and returns their roots.
   [[nodiscard]] std::vector<ObjectId> advance(Duration world_time, WallTime wall_time);
 
-  // find_due_timer omits `timer` until `retry_time`, unless it is set anew.
-  void defer_timer(ObjectId id, const script::Timer& timer, Instant retry_time);
-
   // For both, `state` is that of the root's latest refresh_root.
-  [[nodiscard]] std::optional<DueTimer> find_due_timer(ObjectId id, const proto::ScriptState& state,
-                                                       Instant now) const;
+  [[nodiscard]] std::optional<DueTimer> find_due_timer(ObjectId id,
+                                                       const proto::ScriptState& state) const;
   // Returns whether `state` has changed.
   bool apply_postponement(ObjectId id, proto::ScriptState& state) const;
   // The root has saved the result of apply_postponement.
@@ -54,7 +51,6 @@ class TimerQueue {
     std::int64_t saved_time_us = 0;
     std::int64_t clock_time_us = 0;               // Wall time, or world time less the skipped time.
     std::optional<std::int64_t> arrival_time_us;  // World time; until the next postponement.
-    Instant retry_time = Instant::min();
   };
   struct Clock {
     std::int64_t time_us = 0;
