@@ -17,4 +17,4 @@
   by the epochs of different roots, and a restarted console listed players from an old checkpoint. Each has a script in
   `fixed/`.
 - **Corrected again.** A copy that was ahead in a stopped shard stayed paused. It no longer pauses while a leader is
-  silent (`paused_console_state_stays_outdated.js`).
+  silent. The finder's script passes; it needs about 14 trials of 5 s to fail, so CI has no test.

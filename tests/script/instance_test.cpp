@@ -9,15 +9,19 @@ using InstanceTest = RuntimeFixture;
 TEST_F(InstanceTest, UndefinedInstanceIsRefused) {
   for (const auto& [instance, expected] :
        {std::pair{8, proto::RESULT_OUT_OF_RANGE}, {7, proto::RESULT_OK}}) {
-    const std::string prefix = fmt::format("local pose = {{x = 1, y = 1, instance = {}}} ", instance);
+    const std::string prefix =
+        fmt::format("local pose = {{x = 1, y = 1, instance = {}}} ", instance);
     for (const char* call :
          {"nimbara.teleport(bob, pose)", "nimbara.create_object('prop', {position = pose})"})
       EXPECT_EQ(run_lua(prefix + call).result.code(), expected) << call;
     for (const char* action :
-         {"teleport {{ instance: {} }}", "create_object {{ kind: KIND_PROP pose {{ instance: {} }} }}",
-          "create_object {{ kind: KIND_PROP pose {{}} public_state {{ destination {{ instance: {} }} }} }}",
+         {"teleport {{ instance: {} }}",
+          "create_object {{ kind: KIND_PROP pose {{ instance: {} }} }}",
+          "create_object {{ kind: KIND_PROP pose {{}} public_state {{ destination {{ instance: {} "
+          "}} }} }}",
           "staff {{ staff_name: 'a' reason: 'b' teleport {{ instance: {} }} }}"})
-      EXPECT_EQ(run_as(alice, game::carol, fmt::format(fmt::runtime(action), instance)), expected) << action;
+      EXPECT_EQ(run_as(alice, game::carol, fmt::format(fmt::runtime(action), instance)), expected)
+          << action;
   }
 }
 

@@ -13,7 +13,8 @@ class DueHandlerTest : public ScriptFixture {
     proto::Content content = script::make_content(source + fmt::format(R"(
       for index = 1, {} do
         nimbara.on_zone_enter('gate' .. index, function(player) nimbara.mint_money(player, 1) end)
-      end)", zone_count));
+      end)",
+                                                                       zone_count));
     for (int index = 1; index <= zone_count; ++index) {
       proto::Zone& zone = *content.add_zones();
       zone.set_name(fmt::format("gate{}", index));

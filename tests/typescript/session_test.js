@@ -97,7 +97,7 @@ test("a heartbeat before the welcome is acknowledged at once", (context) => {
 });
 
 test("a pending action does not delay the logout request", (context) => {
-  const { client, requests, deliverMessage } = startInspection(context);
+  const { client, requests } = startInspection(context);
   const hasLogout = () => requests.some((request) => request.case === "logout");
   client.actions.respawn();
   client.logout();
