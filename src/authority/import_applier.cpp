@@ -6,6 +6,8 @@
 #include "authority/key_registrar.h"
 #include "authority/message_router.h"
 #include "authority/outbox_writer.h"
+#include "protocol/accounts.h"
+#include "protocol/districts.h"
 
 namespace nimbara {
 
@@ -67,6 +69,15 @@ void ImportApplier::import_group(const proto::SealedGroup& group) {
     if (imported.is_root()) {
       imported.epoch =
           std::max(imported.epoch, get_successor(state_.locate_object(imported.id).epoch));
+    }
+    // After a forced recovery has lost a registration, the account may have a later character.
+    const std::string& key = object.data().unique_key();
+    if (metadata_.rules_version >= 4 && ShardId{metadata_.definition->shard()} == directory_shard &&
+        key.starts_with(account_key_prefix) && keys_.is_taken(key) &&
+        keys_.find_owner(key) != imported.id) {
+      auto data = std::make_shared<proto::ObjectData>(*imported.data);
+      data->clear_unique_key();
+      imported.data = std::move(data);
     }
     state_.insert_object(std::move(imported));
     result_.changes.push_back({.id = ObjectId{object.id()}});

@@ -130,6 +130,23 @@ TEST_F(ForcedRecoveryTest, DelayedImportAfterARecoveryKeepsTheAccount) {
   EXPECT_EQ(register_account("ada"), early_west_);
 }
 
+TEST_F(ForcedRecoveryTest, CharacterOfALostRegistrationDoesNotRetakeTheAccount) {
+  ObjectId lost_character{};
+  lose_records(0, [&] {
+    lost_character = register_account("bob");
+    get_driver().log_in(lost_character);
+    travel_to_shard(lost_character, 1);
+  });
+  const ObjectId later_character = register_account("bob");
+  ASSERT_NE(later_character, lost_character);
+
+  travel_to_shard(lost_character, 0);
+
+  EXPECT_EQ(register_account("bob"), later_character);
+  const Authority reloaded(find_authority(0)->take_snapshot().to_packed_proto());
+  EXPECT_EQ(reloaded.find_key_owner(make_account_key("bob")), later_character);
+}
+
 TEST_F(ForcedRecoveryTest, LostIdsAreNotIssuedAgain) {
   ObjectId lost_character{};
   SessionId lost_session{};
