@@ -12,3 +12,17 @@ idle virtual machine with 32 AMD EPYC vCPUs. All six runs pass. Later fixes are 
 | Wait of the vCPUs for the host, s | 26, 59, 31 | 101, 87, 11 |
 
 The ranges overlap, and the host's load differed between the runs, so no cost in latency or failover time is established.
+
+## After the fixes to sessions, districts, views and tools
+
+The same method, with seeds 711 to 713. All six runs pass, and the vCPUs waited about 1 s in each.
+
+| Measure | 0.3.0 (0ecb57d) | 1365c1c |
+|---|---|---|
+| Observer p99, steady, ms | 58.5, 60.1, 59.7 | 60.4, 60.3, 59.7 |
+| Observer p99, all samples, ms | 61.0, 60.6, 62.7 | 134.8, 61.4, 61.7 |
+| Longest stall of any fault, ms | 305, 306, 359 | 305, 358, 353 |
+| Servers' cores | 1.80, 1.89, 1.93 | 1.96, 1.94, 1.98 |
+| Servers' peak memory, MiB | 656, 658, 661 | 681, 672, 669 |
+
+The servers' median CPU use is 3.6% higher, but so is that of the bots, by 2.7%. The outlier of 134.8 ms was not traced.
