@@ -38,6 +38,7 @@ struct ApplyResult {
   std::vector<Change> changes;
   std::shared_ptr<const SliceList> slices;        // Of a batch; null if it has none.
   std::vector<ObjectId> granted_roots;            // Whole groups; the store has their new grants.
+  std::vector<PartitionId> former_partitions;     // Parallel to granted_roots.
   std::vector<MessageId> deliverable_messages;    // Sent or returned by this record.
   std::vector<MessageId> undeliverable_messages;  // They wait for a RecoverMessages record.
   // The roots that this record sealed for another shard. `changes` lists them and their contents

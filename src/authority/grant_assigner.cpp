@@ -196,6 +196,7 @@ const GrantAssigner::Partition* GrantAssigner::find_destination(PartitionId requ
 
 void GrantAssigner::assign_root(ObjectId id, SessionId session, PartitionId partition) {
   Object& root = store_.get(id);
+  result_.former_partitions.push_back(root.partition);
   root.session = session;
   root.partition = partition;
   root.grant_index = metadata_.index;

@@ -109,7 +109,7 @@ class StoreEditor {
   void remember_object(ObjectId id);
   void remember_message(MessageId id);
   void claim_id(std::uint64_t id);
-  void check_containment(ObjectId id) const;
+  void check_containment(ObjectId id, bool is_exchange = false) const;
 
   ObjectStore& store_;
   Writer writer_;

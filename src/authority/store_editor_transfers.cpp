@@ -85,12 +85,12 @@ void StoreEditor::move_item(const Operation::MoveItem& move) {
       throw_rejection(proto::VERDICT_INVALID_OPERATION, "item {} would hold itself", move.item());
     }
   }
-  check_containment(store_.put(std::move(item)).id);
+  check_containment(store_.put(std::move(item)).id, move.is_exchange());
 }
 
-void StoreEditor::check_containment(ObjectId id) const {
+void StoreEditor::check_containment(ObjectId id, bool is_exchange) const {
   const ObjectId holder = store_.get(id).holder;
-  if (store_.get_held_ids(holder).size() > max_held_object_count) {
+  if (store_.get_held_ids(holder).size() > max_held_object_count + (is_exchange ? 1 : 0)) {
     throw_rejection(proto::VERDICT_LIMIT_EXCEEDED, "object {} would hold more than {} objects",
                     to_number(holder), max_held_object_count);
   }

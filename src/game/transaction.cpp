@@ -124,11 +124,13 @@ void Transaction::mint(ObjectId id, std::int64_t balance, std::int64_t quantity)
   apply_operation(std::move(operation));
 }
 
-void Transaction::move_item(ObjectId item, ObjectId source, ObjectId destination) {
+void Transaction::move_item(ObjectId item, ObjectId source, ObjectId destination,
+                            bool is_exchange) {
   proto::Operation operation;
   operation.mutable_move_item()->set_item(to_number(item));
   operation.mutable_move_item()->set_source(to_number(source));
   operation.mutable_move_item()->set_destination(to_number(destination));
+  operation.mutable_move_item()->set_is_exchange(is_exchange);
   apply_operation(std::move(operation));
 }
 

@@ -94,7 +94,8 @@ class Transaction {
   void transfer_quantity(ObjectId source, ObjectId destination, std::int64_t quantity);
   // A negative amount burns.
   void mint(ObjectId id, std::int64_t balance, std::int64_t quantity);
-  void move_item(ObjectId item, ObjectId source, ObjectId destination);
+  // With `is_exchange` the caller checks the number of objects that `destination` finally holds.
+  void move_item(ObjectId item, ObjectId source, ObjectId destination, bool is_exchange = false);
   void link_objects(ObjectId first, ObjectId second);
   void unlink_objects(ObjectId first, ObjectId second);
   // Sends from the actor; `item` may be 0.
