@@ -39,6 +39,7 @@ class DormantTable {
   // The caller may change the result, so collect_writable_ids then names its group.
   [[nodiscard]] Object* find_writable(ObjectId id);
   [[nodiscard]] std::span<const ObjectId> get_held_ids(ObjectId holder) const;
+  [[nodiscard]] std::vector<ObjectId> collect_ids() const { return group_indexes_.collect_ids(); }
   [[nodiscard]] std::size_t get_object_count() const { return object_count_; }
   [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
   [[nodiscard]] const PackedGroupList& get_packed_groups() const { return groups_; }

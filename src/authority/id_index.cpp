@@ -23,4 +23,15 @@ void IdIndex::erase(ObjectId id) {
   page_table_.erase(entry);
 }
 
+std::vector<ObjectId> IdIndex::collect_ids() const {
+  std::vector<ObjectId> ids;
+  for (const auto& [page_number, entry] : page_table_) {
+    for (std::size_t offset = 0; offset < page_id_count; ++offset) {
+      if (pages_[entry.page_index][offset] != absent_object_index)
+        ids.push_back(ObjectId{page_number * page_id_count + offset});
+    }
+  }
+  return ids;
+}
+
 }  // namespace nimbara

@@ -33,6 +33,8 @@ class IdIndex {
   // `id` must be absent for insert, and present for erase.
   void insert(ObjectId id, ObjectIndex index);
   void erase(ObjectId id);
+  // In no particular order.
+  [[nodiscard]] std::vector<ObjectId> collect_ids() const;
 
  private:
   static constexpr std::size_t page_id_count = 64;

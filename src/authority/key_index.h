@@ -1,6 +1,7 @@
 // Unique keys and their owners.
 #pragma once
 
+#include <set>
 #include <string>
 
 #include "core/containers.h"
@@ -8,22 +9,14 @@
 
 namespace nimbara {
 
+// After a forced recovery, several objects may have one key. Its owner is then the one with the
+// highest id, so a replica that loads a checkpoint agrees with one that has applied the log.
 class KeyIndex {
  public:
-  // Ignores an empty key.
-  void put_key(const std::string& key, ObjectId owner) {
-    if (key.empty()) return;
-    owners_[key] = owner;
-    keys_[owner] = key;
-  }
+  // Ignores an empty key. Any other replaces the key that `owner` has.
+  void put_key(const std::string& key, ObjectId owner);
   // Returns false if `owner` has no key.
-  bool erase_key(ObjectId owner) {
-    const auto entry = keys_.find(owner);
-    if (entry == keys_.end()) return false;
-    owners_.erase(entry->second);
-    keys_.erase(entry);
-    return true;
-  }
+  bool erase_key(ObjectId owner);
 
   [[nodiscard]] bool is_taken(const std::string& key) const { return owners_.contains(key); }
   // Returns 0 if no object has the key.
@@ -37,6 +30,7 @@ class KeyIndex {
  private:
   HashMap<std::string, ObjectId> owners_;
   HashMap<ObjectId, std::string> keys_;
+  std::set<std::pair<std::string, ObjectId>> duplicates_;  // The entries that owners_ lacks.
 };
 
 }  // namespace nimbara

@@ -190,11 +190,13 @@ TransferState load_transfer_state(const proto::ShardState& state) {
   for (const proto::ClaimKey& claim : state.remote_keys()) {
     transfers.remote_keys.put(ObjectId{claim.object()}, claim.key());
   }
+  transfers.needs_reconciliation = state.needs_reconciliation();
   load_outbox(state, transfers);
   return transfers;
 }
 
 void store_transfer_state(const TransferState& transfers, proto::ShardState& state) {
+  state.set_needs_reconciliation(transfers.needs_reconciliation);
   for (const auto& [key, group] : transfers.sealed_groups) *state.add_sealed_groups() = *group;
   for (const auto& [key, forwarded] : transfers.forwarded_messages) {
     *state.add_forwarded_messages() = *forwarded;

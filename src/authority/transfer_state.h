@@ -47,6 +47,7 @@ struct TransferState {
   SharedIdMap<std::string> remote_keys;     // ShardState.remote_keys.
   std::set<std::uint64_t> open_key_claims;  // ShardState.open_key_claims.
   std::vector<proto::KeyClaimNotice> contested_key_claims;
+  bool needs_reconciliation = false;
 
   [[nodiscard]] std::uint64_t get_last_imported_sequence(ShardId source) const;
   // Creates the entry, which the caller must advance.
