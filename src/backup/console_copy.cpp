@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <ranges>
 
+#include "backup/record_times.h"
 #include "console/database.h"
 #include "history/time_text.h"
 #include "protocol/game.pb.h"
@@ -300,12 +301,12 @@ void ConsoleImporter::import_nearest_copy(const std::vector<BackupChain>& chains
   const BackupReader cut_file = *last_file_;
   bool is_current = last_copy_file_ && last_copy_file_->get_path() == cut_file.get_path();
   import_earlier_copy(chains, cut_file);
-  std::vector<const BackupReader*> earlier_files;
+  std::vector<std::span<const BackupReader>> earlier_prefixes;  // Of the chains.
   for (const BackupChain& chain : chains) {
     for (const BackupReader& file : chain.files) {
       if (!is_same_cluster(file, cut_file.get_manifest())) break;
       if (file.get_path() <= cut_file.get_path()) {
-        earlier_files.push_back(&file);
+        earlier_prefixes.emplace_back(chain.files.data(), &file + 1);
       } else if (!is_current) {
         is_current = import_later_copy(file);
       }
@@ -318,12 +319,12 @@ void ConsoleImporter::import_nearest_copy(const std::vector<BackupChain>& chains
         history::format_time(last_copy_file_->get_manifest().end_time_us()));
   }
   const std::string account = read_console_account();
-  for (const BackupReader* file : earlier_files | std::views::reverse) {
-    if (!has_other_database(*file, account)) continue;
+  for (const auto files : earlier_prefixes | std::views::reverse) {
+    if (!has_other_database(files.back(), account)) continue;
     spdlog::warn(
         "the console's database was replaced after {}; only a restore to that time has the former "
         "members, operations and idempotency keys",
-        history::format_time(file->get_manifest().end_time_us()));
+        history::format_time(read_complete_time_us(files)));
     break;
   }
 }

@@ -92,6 +92,21 @@ TEST_F(LostConsoleTest, RecreatedDatabaseNeitherPrunesNorRevokesTheFormerMembers
   EXPECT_THAT(list_restored_names(), ElementsAre("ada"));
 }
 
+TEST_F(LostConsoleTest, WarningNamesATimeThatEveryShardHas) {
+  add_payment(0, 3);
+  add_payment(1, 4);
+  write_file(/*is_full=*/false);
+  std::filesystem::remove_all(get_path("console"));
+  add_member("sam");
+  write_full_file(5);
+  write_full_file(6);
+  prune_backups(file_system, get_path("backups"), start_time_us + 9'000'000, 1s);
+
+  EXPECT_THAT(restore_backup(), testing::HasSubstr("was replaced after " + format_time(3)));
+  restore_backup(format_time(3));
+  EXPECT_THAT(list_restored_names(), ElementsAre("ada"));
+}
+
 TEST_F(LostConsoleTest, RestoreImportsNoCopyOfAnotherCluster) {
   std::filesystem::remove_all(get_path("console"));
   first_log_id = 20;
