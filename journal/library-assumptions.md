@@ -47,5 +47,4 @@ were read as excerpts in public repositories. "Code only" marks a point for whic
 - By the code, a script can add `__mode` to a metatable after `setmetatable`. The weak table ends with its handler.
 - Lua also swallows any other C++ exception, such as `bad_alloc`. The handler fails and is undone, but
   with the message "the stack overflowed"; inside `pcall`, only that call fails.
-- The local staff client trusts every certificate of the console's chain file, not only the first.
 - A configured ws:// address on an HTTPS page still throws the browser's `SecurityError`.

@@ -5,6 +5,7 @@
 #include "console/database.h"
 #include "http/curl_handle.h"
 #include "net/files.h"
+#include "net/openssl.h"
 
 namespace nimbara::console {
 namespace {
@@ -57,9 +58,11 @@ void save_local_access(const fs::path& directory, const ApiAccess& access) {
   fs::path certificate;
   if (!access.pinned_certificate_file.empty()) {
     certificate = fs::absolute(directory / "local_certificate.pem");
-    const std::string chain = net::read_file(access.pinned_certificate_file);
+    // The host name is not verified, so the issuers of the chain must not be trusted.
+    const std::string leaf =
+        net::extract_leaf_certificate(net::read_file(access.pinned_certificate_file));
     fs::remove(certificate);
-    net::write_new_file(certificate, chain, 0600);
+    net::write_new_file(certificate, leaf, 0600);
   }
   const json contents{{"url", access.url}, {"token", access.token}, {"certificate", certificate}};
   fs::remove(staged_file);

@@ -199,4 +199,8 @@ Credentials load_credentials(const fs::path& role_directory, Role expected_role)
   }
 }
 
+std::string extract_leaf_certificate(const std::string& chain) {
+  return encode_certificate({.certificate = parse_certificate(chain)});
+}
+
 }  // namespace nimbara::net

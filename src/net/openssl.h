@@ -33,6 +33,8 @@ void check_openssl(bool has_succeeded, std::string_view operation);
 [[nodiscard]] std::string draw_random_hex(int byte_count);
 
 [[nodiscard]] OpenSslPointer<X509> parse_certificate(const std::string& pem);
+// Returns the first certificate of `chain`. Both are PEM.
+[[nodiscard]] std::string extract_leaf_certificate(const std::string& chain);
 [[nodiscard]] OpenSslPointer<EVP_PKEY> parse_private_key(const std::string& pem);
 // The subject's organizational unit is the role, and its common name is the credential name.
 [[nodiscard]] std::optional<PeerIdentity> read_identity(const X509& certificate);
