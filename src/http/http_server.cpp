@@ -1,6 +1,7 @@
 #include "http/http_server.h"
 
 #include <boost/algorithm/string.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
@@ -10,6 +11,7 @@
 #include <charconv>
 #include <thread>
 
+#include "http/connection_table.h"
 #include "net/listener.h"
 #include "net/openssl.h"
 
@@ -107,16 +109,21 @@ struct Site {
   net::Address address;
   HttpServer::Handler handler;
   bool accepts_any_host = false;
+  Duration post_timeout;
   net::asio::thread_pool::executor_type workers;
 };
 
 template <typename Stream>
-class HttpSession : public std::enable_shared_from_this<HttpSession<Stream>> {
+class HttpSession : public HttpConnection,
+                    public std::enable_shared_from_this<HttpSession<Stream>> {
  public:
   using std::enable_shared_from_this<HttpSession>::shared_from_this;
 
   HttpSession(Stream stream, std::shared_ptr<const Site> site)
       : stream_(std::move(stream)), site_(std::move(site)) {}
+
+  [[nodiscard]] bool is_serving() const override { return is_serving_; }
+  void close_connection() override { beast::get_lowest_layer(stream_).close(); }
 
   void accept_handshake() {
     restart_timeout();
@@ -127,6 +134,7 @@ class HttpSession : public std::enable_shared_from_this<HttpSession<Stream>> {
   }
 
   void read_request() {
+    is_serving_ = false;
     parser_.emplace().body_limit(max_body_byte_count);
     restart_timeout();
     http::async_read_header(stream_, buffer_, *parser_, bind_step(&HttpSession::accept_body));
@@ -161,12 +169,29 @@ class HttpSession : public std::enable_shared_from_this<HttpSession<Stream>> {
   }
 
   void start_handler() {
+    is_serving_ = true;
+    if (parser_->get().method() == http::verb::post) start_handler_timeout();
     net::asio::post(site_->workers, [self = shared_from_this(),
                                      executor = stream_.get_executor()]() mutable {
       HttpResponse response = self->route_request(self->parser_->get());
       net::asio::post(executor, [self = std::move(self), response = std::move(response)]() mutable {
-        self->write_response(std::move(response));
+        self->handler_timer_.expires_at(Instant::max());
+        if (!self->has_timed_out_) self->write_response(std::move(response));
       });
+    });
+  }
+
+  // The handler still reads the request, so the connection takes no other.
+  void start_handler_timeout() {
+    handler_timer_.expires_after(site_->post_timeout);
+    handler_timer_.async_wait([self = shared_from_this()](const ErrorCode& error) {
+      if (error || self->handler_timer_.expiry() > Instant::clock::now()) return;
+      self->has_timed_out_ = true;
+      self->write_response(
+          {.status_code = 500,
+           .content_type = "application/json",
+           .body =
+               R"({"error":"the request timed out in the server, and may still take effect"})"});
     });
   }
 
@@ -207,7 +232,7 @@ class HttpSession : public std::enable_shared_from_this<HttpSession<Stream>> {
       // A line break in a value would start another header.
       response_.set(name, value.substr(0, value.find_first_of("\r\n")));
     }
-    response_.keep_alive(parser_->is_done() && parser_->keep_alive());
+    response_.keep_alive(parser_->is_done() && parser_->keep_alive() && !has_timed_out_);
     response_.prepare_payload();
     if (method == http::verb::head) response_.body().clear();
     restart_timeout();
@@ -218,6 +243,7 @@ class HttpSession : public std::enable_shared_from_this<HttpSession<Stream>> {
 
   // Without close_notify, a client that reads to the end of a TLS stream reports a truncation.
   void start_closing() {
+    is_serving_ = false;
     beast::get_lowest_layer(stream_).expires_after(close_timeout);
     if constexpr (std::is_same_v<Stream, TlsStream>) {
       stream_.async_shutdown(
@@ -245,6 +271,9 @@ class HttpSession : public std::enable_shared_from_this<HttpSession<Stream>> {
   beast::flat_buffer buffer_;
   std::optional<http::request_parser<http::string_body>> parser_;
   http::response<http::string_body> response_;
+  net::asio::steady_timer handler_timer_{stream_.get_executor()};
+  bool is_serving_ = false;
+  bool has_timed_out_ = false;
 };
 
 }  // namespace
@@ -276,21 +305,24 @@ struct HttpServer::State {
 HttpServer::HttpServer(const std::string& address, Handler handler,
                        const HttpServerOptions& options)
     : state_(std::make_unique<State>(net::parse_address(address), options)) {
-  auto site =
-      std::make_shared<const Site>(Site{state_->listener.get_address(), std::move(handler),
-                                        options.accepts_any_host, state_->workers.get_executor()});
+  auto site = std::make_shared<const Site>(Site{state_->listener.get_address(), std::move(handler),
+                                                options.accepts_any_host, options.post_timeout,
+                                                state_->workers.get_executor()});
   const std::size_t connection_limit =
       std::max(min_connection_limit, connection_count_per_worker * options.worker_count);
-  state_->listener.start([site = std::move(site), connection_limit,
-                          &tls_context = state_->tls_context](net::Socket socket) {
-    // Each session holds one reference to the site.
-    if (std::cmp_greater(site.use_count(), connection_limit)) return;
+  state_->listener.start([site = std::move(site), connections = ConnectionTable(connection_limit),
+                          &tls_context = state_->tls_context](net::Socket socket) mutable {
+    ErrorCode error;
+    const std::string client = socket.remote_endpoint(error).address().to_string();
+    if (error) return;
     if (tls_context) {
-      std::make_shared<HttpSession<TlsStream>>(TlsStream(std::move(socket), *tls_context), site)
-          ->accept_handshake();
+      const auto session = std::make_shared<HttpSession<TlsStream>>(
+          TlsStream(std::move(socket), *tls_context), site);
+      if (connections.try_add_connection(client, session)) session->accept_handshake();
     } else {
-      std::make_shared<HttpSession<PlainStream>>(PlainStream(std::move(socket)), site)
-          ->read_request();
+      const auto session =
+          std::make_shared<HttpSession<PlainStream>>(PlainStream(std::move(socket)), site);
+      if (connections.try_add_connection(client, session)) session->read_request();
     }
   });
   state_->thread = std::jthread([&context = state_->context] { context.run(); });

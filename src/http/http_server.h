@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "core/time.h"
 #include "net/credentials.h"
 
 namespace nimbara {
@@ -42,6 +43,8 @@ struct HttpServerOptions {
   bool accepts_any_host = false;
   std::size_t worker_count = 1;        // The number of handler calls that may overlap.
   net::ServerCertificate certificate;  // With it, the server speaks HTTPS.
+  // A POST whose handler has not returned by then gets status 500, and may still take effect.
+  Duration post_timeout = std::chrono::seconds(20);
 };
 
 // Refuses requests of other sites: a Host that is a foreign name, and a POST whose Origin is not

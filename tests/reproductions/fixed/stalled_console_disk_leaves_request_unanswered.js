@@ -8,3 +8,4 @@ if (!IS_CONTROL) stallSyncs(cluster, "console");
 let status;
 cluster.callApi("mint", { account: "ada", amount: 100, reason: "Order 1" }).then((response) => (status = response.status), console.log);
 expectEqual("whether the request has an answer within 25 s", await pollCondition(() => status > 0, 25_000), true);
+expectEqual("the status", status, IS_CONTROL ? 200 : 500);
