@@ -13,6 +13,18 @@ constexpr Duration status_timeout = 1s;
 constexpr Duration status_lifetime = 200ms;
 constexpr Duration request_timeout = 5s;
 
+// Returns the first shard with a serving node of that name.
+std::optional<ShardId> find_node_shard(const CityStatus& statuses, const std::string& node_name) {
+  const auto is_named_node = [&](const proto::Status::Node& node) {
+    return node.node_name() == node_name && !node.is_closed() && !node.is_draining();
+  };
+  for (std::uint32_t shard = 0; const auto& status : statuses) {
+    if (status && std::ranges::any_of(status->nodes(), is_named_node)) return ShardId{shard};
+    ++shard;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 LogAdministrator::LogAdministrator(net::Credentials credentials, const CityReader& city)
@@ -52,7 +64,8 @@ HttpResponse LogAdministrator::fetch_map_snapshot() {
   return response;
 }
 
-std::optional<proto::DrainNode> LogAdministrator::drain_node(const std::string& node_name) const {
+std::optional<proto::DrainNode> LogAdministrator::drain_node(const std::string& node_name) {
+  const std::optional<ShardId> node_shard = find_node_shard(fetch_statuses(), node_name);
   const auto drain_in_shard = [&](const std::vector<std::string>& addresses, ShardId shard) {
     StatusClient client(addresses, credentials_, shard);
     auto reply = client.drain_node(node_name, request_timeout);
@@ -65,7 +78,9 @@ std::optional<proto::DrainNode> LogAdministrator::drain_node(const std::string& 
   };
   std::vector<std::future<std::optional<proto::DrainNode>>> replies;
   for (std::uint32_t shard = 0; const auto& addresses : city_->list_replica_addresses()) {
-    replies.push_back(std::async(std::launch::async, drain_in_shard, addresses, ShardId{shard++}));
+    if (const ShardId id{shard++}; node_shard.value_or(id) == id) {
+      replies.push_back(std::async(std::launch::async, drain_in_shard, addresses, id));
+    }
   }
   bool has_every_answer = true;
   for (auto& future : replies) {

@@ -11,3 +11,4 @@ if (!IS_CONTROL) cluster.startProcesses(name);
 await waitUntil("a sync has stalled", () => hasStalledSync(cluster, name));
 cluster.sendSignal(name, "SIGTERM");
 expectEqual("whether the replica exits within 20 s", await pollCondition(() => !cluster.isRunning(name), 20_000), true);
+expectEqual("the exit code", cluster.exitCodes.get(name), IS_CONTROL ? 1 : 0);
