@@ -119,8 +119,12 @@ class Client::Session final : private sdk::GatewayPair::Listener {
 
   void request_logout() {
     if (!logout_deadline_ || is_logout_sent_ || actions_.size() > max_action_window) return;
+    send_logout(/*is_immediate=*/false);
+  }
+
+  void send_logout(bool is_immediate) {
     proto::ToGateway message;
-    message.mutable_logout();
+    message.mutable_logout()->set_is_immediate(is_immediate);
     gateways_.send_message(std::move(message));
     is_logout_sent_ = true;
   }
@@ -400,7 +404,8 @@ void Client::handle_disconnect(ConnectionId connection) {
 
 Instant Client::poll() {
   const Instant logout_deadline = session_->logout_deadline_.value_or(Instant::max());
-  if (session_->environment_.get_time() >= logout_deadline) {
+  if (!is_finished() && session_->environment_.get_time() >= logout_deadline) {
+    session_->send_logout(/*is_immediate=*/true);
     session_->end_session(SessionEndReason::logged_out, "the logout was not confirmed in time");
   }
   return is_finished() ? Instant::max() : std::min(logout_deadline, session_->gateways_.poll());

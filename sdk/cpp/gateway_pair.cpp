@@ -126,6 +126,7 @@ proto::ToGateway GatewayPair::make_hello() const {
   hello.set_token(options_.token);
   hello.set_follows_advice(true);
   hello.set_accepts_redirect(!proof_ && accepts_redirect_);
+  hello.set_login_id(proof_ ? 0 : login_id_);
   if (proof_) *hello.mutable_session() = *proof_;
   return message;
 }

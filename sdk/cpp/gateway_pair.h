@@ -90,6 +90,7 @@ class GatewayPair {
   Instant dial_time_;
   std::size_t failed_dial_count_ = 0;
   std::size_t timeout_count_ = 0;  // Of active connections, since the latest welcome.
+  std::uint32_t login_id_ = static_cast<std::uint32_t>(environment_.draw_random_number());
   std::optional<proto::SessionProof> proof_;
   ResumePoint resume_point_;
   std::uint32_t shard_ = 0;  // Of the character, according to the active gateway.

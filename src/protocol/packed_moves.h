@@ -16,6 +16,9 @@
 
 namespace nimbara {
 
+// The Input.Move.heading of a move that keeps the saved heading. Every other is below it.
+inline constexpr std::uint32_t unchanged_heading = 65'536;
+
 struct PackedMove {
   ObjectId character{};
   std::string_view fields;  // From login_epoch on.

@@ -7,6 +7,7 @@
 #include "game/objects.h"
 #include "game/speed.h"
 #include "protocol/conversions.h"
+#include "protocol/packed_moves.h"
 #include "simulation/ghost_feed.h"
 
 namespace nimbara::simulation {
@@ -308,7 +309,10 @@ std::optional<MovementSystem::Motion> MovementSystem::steer_by_command(
                            game::max_walking_speed_mm_per_s, max_speed);
   }
   Motion motion{.driver_command = command};
-  if (controller.unapplied_move) motion.heading = controller.unapplied_move->move().heading();
+  if (const auto& input = controller.unapplied_move;
+      input && input->move().heading() != unchanged_heading) {
+    motion.heading = input->move().heading();
+  }
   Vector3 vector = command.vector;
   for (const ObjectId id : members_) {
     vector = context_.terrain.clip_climb(store_.get(id).pose.position, vector);

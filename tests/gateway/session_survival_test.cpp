@@ -90,6 +90,25 @@ TEST_F(SessionSurvivalTest, DelayedMessagesOfAnAbandonedLoginReplaceNoSession) {
   EXPECT_EQ(player.get_end_reason(), SessionEndReason::none);
 }
 
+TEST_F(SessionSurvivalTest, AcknowledgementFromBeforeALoginDoesNotReplaceIt) {
+  log_in("ada");
+  const ScriptedClient& abandoned = start_script({make_hello("ada").SerializeAsString()});
+  cluster_.run_for(500ms);
+  proto::ToGateway delayed_ping;
+  delayed_ping.mutable_ping();
+  delayed_ping.set_received_byte_count(abandoned.received_byte_count);
+  ASSERT_GT(delayed_ping.received_byte_count(), 0U);
+  const Player& player = log_in("ada");
+  cluster_.run_for(500ms);
+
+  abandoned.environment.send(abandoned.connection, delayed_ping.SerializeAsString());
+  cluster_.run_for(1s);
+  EXPECT_EQ(player.get_end_reason(), SessionEndReason::none);
+  abandoned.send_ping(/*acknowledgement_delay_ms=*/0);
+  cluster_.run_for(1s);
+  EXPECT_EQ(player.get_end_reason(), SessionEndReason::replaced);
+}
+
 TEST_F(SessionSurvivalTest, MessagesThatWaitedInAStalledLinkKeepTheRate) {
   const Player& player = log_in("ada");
   cluster_.get_network().isolate(*player.host);
@@ -157,6 +176,32 @@ TEST_F(SessionSurvivalTest, ResultPrecedesTheLogoutAfterAStalledDownlink) {
   cluster_.run_for(2s);
   EXPECT_THAT(player.result_sequences, ElementsAre(1));
   EXPECT_EQ(player.get_end_reason(), SessionEndReason::logged_out);
+}
+
+TEST_F(SessionSurvivalTest, LogoutIsSavedDespiteUnsentActionsAndAStalledDownlink) {
+  const Player& player = log_in("ada");
+  const ObjectId character = player.get_client().get_character();
+  cluster_.run_for(3s);
+  cluster_.get_network().block(gateway_, *player.host);
+  for (int index = 0; index < 65; ++index) send_action(player);
+  player.post_command([](Client& client) { client.logout(); });
+  cluster_.run_for(6s);
+  EXPECT_EQ(get_log().get_object(character).data->input().login_nonce(), 0U);
+}
+
+TEST_F(SessionSurvivalTest, RepeatedHelloContinuesTheSavedLogin) {
+  const ObjectId character = get_log().add_account("ada", make_pose(0, 0));
+  const auto get_epoch = [&] {
+    return get_log().get_object(character).data->input().login_epoch();
+  };
+  const Player& player = start_player({.token = make_token("ada")});
+  ASSERT_TRUE(cluster_.run_until([&] { return get_epoch() == 1; }, 1s));
+  ASSERT_FALSE(player.get_client().is_logged_in());
+  gateway_.kill();
+  gateway_.restart();
+  cluster_.run_for(3s);
+  EXPECT_TRUE(player.get_client().is_logged_in());
+  EXPECT_EQ(get_epoch(), 1U);
 }
 
 TEST_F(SessionSurvivalTest, LogoutWaitsUntilTheClientHasReadItsResults) {

@@ -264,8 +264,10 @@ export class Client extends Emitter<ClientEvents> {
     if (!this.isLoggedIn) {
       this.#endSession("logged_out", "the login was cancelled");
     } else if (this.#logoutState === "none") {
-      const detail = "the logout was not confirmed in time";
-      this.#timer = setTimeout(() => this.#endSession("logged_out", detail), LOGOUT_TIMEOUT_MS);
+      this.#timer = setTimeout(() => {
+        this.#sendRequest({ case: "logout", value: { isImmediate: true } });
+        this.#endSession("logged_out", "the logout was not confirmed in time");
+      }, LOGOUT_TIMEOUT_MS);
       this.#logoutState = "due";
       this.#requestLogout();
     }

@@ -70,6 +70,8 @@ export class GatewayPair implements SocketListener {
   #standby?: GatewayConnection;
   #candidate?: GatewayConnection; // To an advised gateway; it becomes the standby once it answers.
   #isClosed = false;
+  // Not a secret. The time keeps it unique in a game that seeds Math.random.
+  readonly #loginId = (Math.random() * 2 ** 32 + Date.now()) >>> 0;
   #proof?: proto.SessionProof;
   #shard = 0; // Of the character, according to the active gateway.
   #acceptsRedirect = true;
@@ -160,6 +162,7 @@ export class GatewayPair implements SocketListener {
       protocolVersion: PROTOCOL_VERSION,
       token: new TextEncoder().encode(this.#options.token),
       session: this.#proof,
+      loginId: this.#proof ? 0 : this.#loginId,
       followsAdvice: true,
       acceptsRedirect: !this.#proof && this.#acceptsRedirect,
       redundancyKey,

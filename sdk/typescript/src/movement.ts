@@ -38,6 +38,7 @@ export class Movement {
   // The own coupled group, while it follows the own moves.
   #steeredIds = new Set<ObjectId>();
   #sequence = 0;
+  #headingSequence = 0; // Of the latest move that chose a heading.
   #message?: MoveMessage;
   #repeatTimer?: ReturnType<typeof setTimeout>;
   #repeatMove = () => this.setVelocity({ x: 0, y: 0 }, undefined);
@@ -57,13 +58,14 @@ export class Movement {
   setVelocity(velocity: VectorInput, requestedHeading: number | undefined): void {
     const { x, y, z = 0 } = velocity;
     const velocityMmPerS = encodeVector(velocity, MILLIMETERS_PER_METER);
+    const hasHeading = requestedHeading !== undefined || x !== 0 || y !== 0;
     const ownHeading = () => this.#predictor.getPose(performance.now()).heading;
     const getHeading = () => requestedHeading ?? (x === 0 && y === 0 ? ownHeading() : Math.atan2(y, x));
     const message = { velocityMmPerS, heading: encodeHeading(getHeading()) };
     if (!this.#isMoveReplaced && JSON.stringify(message) === JSON.stringify(this.#message)) return;
     const sendMove = () => {
       const heading = getHeading();
-      this.#sendMove({ velocityMmPerS, heading: encodeHeading(heading) });
+      this.#sendMove({ velocityMmPerS, heading: encodeHeading(heading) }, hasHeading);
       const sendTime = performance.now();
       this.#predictor.addMove({
         sequence: this.#sequence,
@@ -99,9 +101,11 @@ export class Movement {
 
   resendMove(): void {
     if (!this.#message) return;
+    // The displayed heading may precede a teleport. A move can replace an unsaved one, and then carries its heading.
+    const keepsHeading = this.#headingSequence < this.#sequence && this.#headingSequence <= (this.#character?.lastMoveSequence ?? 0);
     this.#sendRequest({
       case: "move",
-      value: { ...this.#message, sequence: BigInt(this.#sequence) },
+      value: { ...this.#message, keepsHeading, sequence: BigInt(this.#sequence) },
     });
   }
 
@@ -149,11 +153,12 @@ export class Movement {
     return this.#view.entries.get(object.id)?.track.samplePose(now, pose) ?? pose;
   }
 
-  #sendMove(message: MoveMessage): void {
+  #sendMove(message: MoveMessage, hasHeading = true): void {
     clearTimeout(this.#repeatTimer);
     this.#message = message;
     this.#isMoveReplaced = false;
     ++this.#sequence;
+    if (hasHeading) this.#headingSequence = this.#sequence;
     this.resendMove();
   }
 

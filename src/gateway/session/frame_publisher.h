@@ -28,6 +28,7 @@ class FramePublisher {
     event_view_.resume_after(activation);
     event_shards_.resume_after(activation);
   }
+  void report_event_gap() { event_view_.report_gap(); }
   // Subscribes to the view of `character`, or closes the channel if that is refused.
   void follow_character(const Object& character);
   // Returns whether the mirror has everything for the first frame.

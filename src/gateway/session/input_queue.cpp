@@ -32,7 +32,7 @@ void InputQueue::add_move(const proto::ToGateway::Move& move) {
   move_.set_sequence(move.sequence());
   // The conversion drops unknown fields, so the size of an input is bounded.
   *move_.mutable_velocity_mm_per_s() = to_proto(from_proto(move.velocity_mm_per_s()));
-  move_.set_heading(move.heading());
+  move_.set_heading(move.keeps_heading() ? unchanged_heading : move.heading() % unchanged_heading);
   move_.clear_position();
   if (move.has_position()) *move_.mutable_position() = to_proto(from_proto(move.position()));
   move_.set_instance(move.instance());

@@ -126,6 +126,7 @@ void PlayerConnection::handle_hello(const proto::ToGateway::Hello& hello, Instan
   if (claims.is_privileged) {
     message_limiter_ = make_message_limiter(context_.options.limits.privileged_rate_factor, now);
   }
+  login_id_ = hello.login_id();
   if (hello.follows_advice()) {
     advice_mode_ = hello.accepts_redirect() ? AdviceMode::redirect : AdviceMode::advice;
   }
@@ -210,7 +211,7 @@ void PlayerConnection::forward_copy(const proto::ToGateway& message, Instant now
 void PlayerConnection::start_session(const TokenClaims& claims,
                                      const proto::ToGateway::Activate& activation, Instant now) {
   PlayerSession& session =
-      session_.emplace(context_, channel_, claims, proof_, activation, advice_mode_);
+      session_.emplace(context_, channel_, claims, proof_, login_id_, activation, advice_mode_);
   redundancy_.emplace(context_, channel_, session);
   session.advance_session(now);
 }

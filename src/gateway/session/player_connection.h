@@ -54,6 +54,7 @@ class PlayerConnection {
   std::optional<TokenClaims> claims_;
   std::optional<proto::SessionProof> proof_;
   bool is_proof_unsigned_ = false;
+  std::uint32_t login_id_ = 0;
   AdviceMode advice_mode_ = AdviceMode::none;
   std::optional<ShardId> pinged_shard_;
   std::optional<PlayerSession> session_;

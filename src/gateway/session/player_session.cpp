@@ -5,21 +5,21 @@
 namespace nimbara::gateway {
 namespace {
 
-// A client whose downlink is stalled has switched gateways by then, if it can. It gives up after 5
-// s.
+// A client whose downlink is stalled has switched gateways by then, if it can. Its own timeout
+// is 5 s.
 constexpr Duration logout_result_timeout = 4s;
 
 }  // namespace
 
 PlayerSession::PlayerSession(GatewayContext& context, PlayerChannel& channel, TokenClaims claims,
-                             std::optional<proto::SessionProof> proof,
+                             std::optional<proto::SessionProof> proof, std::uint32_t login_id,
                              const proto::ToGateway::Activate& activation, AdviceMode advice_mode)
     : context_(context),
       channel_(channel),
       positions_(context.links, context.world.get_mirror(), activation,
                  context.environment.get_time()),
       lookup_(context, positions_, activation),
-      login_(context, channel, lookup_, std::move(claims), std::move(proof)),
+      login_(context, channel, lookup_, std::move(claims), std::move(proof), login_id),
       inputs_(context, channel, lookup_, login_.get_claims()),
       frames_(context, channel, lookup_, positions_, login_.get_claims().is_service),
       advice_mode_(advice_mode) {
@@ -44,6 +44,7 @@ void PlayerSession::handle_request(const proto::ToGateway& request, Instant now)
     login_.start_logout();
     result_deadline_ = now + logout_result_timeout;
   }
+  if (request.logout().is_immediate()) forward_immediate_logout();
   if (request.has_action() && !login_.is_logging_out()) {
     if (const auto error = inputs_.get_queue().add_action(request.action())) {
       channel_.close_connection(CloseMessage::REASON_PROTOCOL_ERROR, *error);
@@ -117,8 +118,12 @@ void PlayerSession::advance_login(Instant now) {
   const Object* character = lookup_.find_character();
   if (character == nullptr || try_redirect(now)) return;
   frames_.follow_character(*character);
-  if (!context_.world.has_private_state(*character) || login_.try_complete_login(*character))
+  if (!context_.world.has_private_state(*character)) return;
+  if (login_.try_complete_login(*character)) {
+    // An earlier connection has logged in, and the events since then went there.
+    if (!login_.has_written_request()) frames_.report_event_gap();
     return;
+  }
   if (!login_.check_access(*character) || !login_.can_request_login(*character) ||
       !inputs_.try_send_request(now)) {
     return;
@@ -139,6 +144,15 @@ void PlayerSession::forward_inputs(Instant now) {
       !frames_.get_private_view().has_unsent_results(*character) && inputs_.try_send_request(now)) {
     inputs_.make_input_writer(proof->login_epoch()).add_input().mutable_logout();
   }
+}
+
+// Once, since the connection is about to close.
+void PlayerSession::forward_immediate_logout() {
+  const std::optional<proto::SessionProof>& proof = get_proof();
+  if (login_.find_controlled_character() == nullptr || !proof ||
+      std::exchange(has_forwarded_immediate_logout_, true))
+    return;
+  inputs_.make_input_writer(proof->login_epoch()).add_input().mutable_logout();
 }
 
 }  // namespace nimbara::gateway

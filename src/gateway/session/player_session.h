@@ -20,7 +20,7 @@ class PlayerSession {
   // Resumes the session of `proof` at the state of `activation` or later, or logs in if there is no
   // proof.
   PlayerSession(GatewayContext& context, PlayerChannel& channel, TokenClaims claims,
-                std::optional<proto::SessionProof> proof,
+                std::optional<proto::SessionProof> proof, std::uint32_t login_id,
                 const proto::ToGateway::Activate& activation, AdviceMode advice_mode);
 
   [[nodiscard]] const std::string& get_account() const { return login_.get_claims().account; }
@@ -65,6 +65,7 @@ class PlayerSession {
   [[nodiscard]] bool try_redirect(Instant now);
   void advance_login(Instant now);
   void forward_inputs(Instant now);
+  void forward_immediate_logout();
 
   GatewayContext& context_;
   PlayerChannel& channel_;
@@ -74,6 +75,7 @@ class PlayerSession {
   InputForwarder inputs_;
   FramePublisher frames_;
   Instant result_deadline_;  // Until then, a logout waits for the client to read its results.
+  bool has_forwarded_immediate_logout_ = false;
   AdviceMode advice_mode_;
   AdviceState advice_;
 };

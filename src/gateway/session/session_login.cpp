@@ -7,13 +7,13 @@ namespace nimbara::gateway {
 
 SessionLogin::SessionLogin(GatewayContext& context, PlayerChannel& channel,
                            const CharacterLookup& lookup, TokenClaims claims,
-                           std::optional<proto::SessionProof> proof)
+                           std::optional<proto::SessionProof> proof, std::uint32_t login_id)
     : context_(context),
       channel_(channel),
       lookup_(lookup),
       claims_(std::move(claims)),
       proof_(std::move(proof)),
-      salt_(context.environment.draw_random_number()) {}
+      salt_(login_id != 0 ? login_id : context.environment.draw_random_number()) {}
 
 proto::SessionProof SessionLogin::make_proof(ObjectId character, std::uint64_t login_epoch) const {
   return sign_session_proof(claims_, context_.links.has_districts() ? character : ObjectId{},
@@ -31,7 +31,8 @@ bool SessionLogin::can_request_login(const Object& character) {
   return channel_.get_acknowledged_byte_count() > replacement_byte_offset_;
 }
 
-void SessionLogin::write_request(const Object& character, proto::Input::Login& login) const {
+void SessionLogin::write_request(const Object& character, proto::Input::Login& login) {
+  has_written_request_ = true;
   const std::uint64_t next_epoch = character.data->input().login_epoch() + 1;
   login.set_nonce(make_proof(character.id, next_epoch).login_nonce());
   login.set_is_service(claims_.is_service);

@@ -12,8 +12,10 @@ namespace nimbara::gateway {
 // It ends the session by closing the channel.
 class SessionLogin {
  public:
+  // `login_id` is that of the hello, or 0.
   SessionLogin(GatewayContext& context, PlayerChannel& channel, const CharacterLookup& lookup,
-               TokenClaims claims, std::optional<proto::SessionProof> proof);
+               TokenClaims claims, std::optional<proto::SessionProof> proof,
+               std::uint32_t login_id);
 
   [[nodiscard]] const TokenClaims& get_claims() const { return claims_; }
   // Absent until the login is saved.
@@ -22,7 +24,8 @@ class SessionLogin {
 
   // Returns whether a login request may name the current login_epoch of `character`.
   [[nodiscard]] bool can_request_login(const Object& character);
-  void write_request(const Object& character, proto::Input::Login& login) const;
+  void write_request(const Object& character, proto::Input::Login& login);
+  [[nodiscard]] bool has_written_request() const { return has_written_request_; }
   // Returns whether `character`, with its private state, shows that the login is saved.
   [[nodiscard]] bool try_complete_login(const Object& character);
   void start_logout() { is_logging_out_ = true; }
@@ -49,6 +52,7 @@ class SessionLogin {
   ObjectIndex verified_index_ = 0;
   std::shared_ptr<const proto::ObjectData> verified_data_;
   std::uint64_t verified_definition_change_count_ = 0;
+  bool has_written_request_ = false;
   bool is_logging_out_ = false;
 };
 

@@ -1,9 +1,10 @@
 // Session proofs that any gateway verifies without the log.
 //
-// From its highest bit, `login_nonce` has the login's rights (2 bits, never 0), a random salt that
-// tells concurrent logins apart (24 bits), and the start of an HMAC-SHA256 of those two, the
-// proof's other fields and the account (38 bits). The log saves the whole nonce, and an active
-// connection must match it, so a guessed HMAC could open a standby connection but gain no rights.
+// From its highest bit, `login_nonce` has the login's rights (2 bits, never 0), a salt that tells
+// concurrent logins apart (24 bits, from Hello.login_id or random), and the start of an HMAC-SHA256
+// of those two, the proof's other fields and the account (38 bits). The log saves the whole nonce,
+// and an active connection must match it, so a guessed HMAC could open a standby connection but
+// gain no rights.
 #pragma once
 
 #include <optional>
