@@ -26,3 +26,15 @@ The same method, with seeds 711 to 713. All six runs pass, and the vCPUs waited 
 | Servers' peak memory, MiB | 656, 658, 661 | 681, 672, 669 |
 
 The servers' median CPU use is 3.6% higher, but so is that of the bots, by 2.7%. The outlier of 134.8 ms was not traced.
+
+## With 30 nodes
+
+`scenarios/festival_30_nodes.toml` with seeds 721 to 723. All six runs pass, and the vCPUs waited 1 to 2 s in each.
+
+| Measure | 0.3.0 (0ecb57d) | 9f04e71 |
+|---|---|---|
+| Observer p99, steady, ms | 59.7, 60.6, 63.7 | 59.3, 60.4, 61.0 |
+| Observer p99, all samples, ms | 60.5, 60.2, 63.7 | 61.4, 60.5, 61.1 |
+| Longest stall of any fault, ms | 310, 307, 318 | 359, 361, 311 |
+| Stall of the killed leader, ms | 68 to 99 | 111 to 114 |
+| CPU time of servers and bots, s | 774, 752, 741 | 756, 771, 754 |
