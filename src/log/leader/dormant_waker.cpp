@@ -23,13 +23,15 @@ std::size_t measure_group(const ObjectStore& store, const Object& root) {
 }  // namespace
 
 bool DormantWaker::wake_if_dormant(const Object& object) {
-  if (!is_dormant(object) || (authority_.get_metadata().map.partitions().empty() &&
-                              !authority_.find_foreign_district(object))) {
-    return false;
-  }
-  if (waking_byte_counts_.contains(object.id)) return true;
+  if (!is_dormant(object)) return false;
   const ObjectStore& store = authority_.get_store();
   const ObjectId id = object.id;
+  if (authority_.get_metadata().map.partitions().empty() &&
+      !authority_.find_foreign_district(object)) {
+    if (store.get_message_table().has_target(id)) unplaced_targets_.insert(id);
+    return false;
+  }
+  if (waking_byte_counts_.contains(id)) return true;
   const std::size_t byte_count = measure_group(store, object);
   if (byte_count > max_unrestricted_byte_count &&
       total_waking_byte_count_ >= wakeable_byte_count_) {
@@ -61,7 +63,13 @@ void DormantWaker::set_wakeable_byte_count(std::size_t byte_count) {
 Instant DormantWaker::poll(Instant now) {
   for (; !release_times_.empty() && release_times_.front().first <= now;
        release_times_.pop_front()) {
-    release_target(release_times_.front().second);
+    const ObjectId id = release_times_.front().second;
+    release_target(id);
+    // Its Wake may have been rejected.
+    if (authority_.get_store().get_message_table().has_target(id)) queue_target(ObjectId{}, id);
+  }
+  if (!authority_.get_metadata().map.partitions().empty()) {
+    for (const ObjectId id : std::exchange(unplaced_targets_, {})) queue_target(ObjectId{}, id);
   }
   for (int count = 0; !queue_.is_empty() && waking_byte_counts_.size() < max_unapplied_wake_count;
        ++count) {

@@ -31,7 +31,7 @@ class DormantWaker {
   // Larger groups wake only while the Wakes in flight total less than `byte_count`.
   void set_wakeable_byte_count(std::size_t byte_count);
 
-  // Wakes the target of a message in a later poll, unless the partition map is empty then.
+  // Wakes the target of a message in a later poll, and repeats that until it is awake.
   void queue_target(ObjectId sender, ObjectId target) { queue_.push_target(sender, target); }
   // Call it when a target has no more messages in this shard.
   void release_target(ObjectId target) { woken_targets_.erase(target); }
@@ -44,6 +44,7 @@ class DormantWaker {
   std::size_t total_waking_byte_count_ = 0;
   std::size_t wakeable_byte_count_ = 0;
   std::set<ObjectId> deferred_targets_;  // They have messages, and wait for capacity.
+  std::set<ObjectId> unplaced_targets_;  // They have messages, and wait for a partition.
   FairQueue queue_;
   HashSet<ObjectId> woken_targets_;
   std::deque<std::pair<Instant, ObjectId>> release_times_;  // Ascending.
