@@ -134,6 +134,12 @@ void LogLink::add_address(const std::string& address) {
   }
 }
 
+std::vector<std::string> LogLink::list_addresses() const {
+  std::vector<std::string> addresses;
+  std::ranges::transform(replicas_, std::back_inserter(addresses), &Replica::address);
+  return addresses;
+}
+
 void LogLink::configure_addresses(const std::vector<std::string>& replica_addresses) {
   const auto is_listed = [&](const Replica& replica) {
     return std::ranges::count(replica_addresses, replica.address) > 0;

@@ -52,6 +52,8 @@ class LogLink {
   void reset_leader_connection();
   // Dials `address` too, until a leader's list of members lacks it.
   void add_address(const std::string& address);
+  // Returns the configured and the learned addresses.
+  [[nodiscard]] std::vector<std::string> list_addresses() const;
   // Replaces the addresses that were given at start. The leader's connection stays.
   void configure_addresses(const std::vector<std::string>& replica_addresses);
   // For a node's link to another shard, which must not take it for one of its own nodes.

@@ -107,6 +107,7 @@ void SimulationNode::join_shard(const std::vector<std::string>& replica_addresse
 
 void SimulationNode::join_assigned_shard() {
   const auto& addresses = next_assignment_->replica_addresses();
+  former_addresses_ = shard_->link.list_addresses();
   join_shard({addresses.begin(), addresses.end()}, next_assignment_->nonce());
   shard_->link.set_expected_shard(ShardId{next_assignment_->shard()});
   next_assignment_.reset();
@@ -123,6 +124,8 @@ void SimulationNode::check_assignment(Instant now) {
                options_.node_name, to_seconds(assignment_timeout));
   is_assigned_ = false;
   join_shard(options_.replica_addresses, /*nonce=*/0);
+  // The configured replicas may have moved.
+  for (const std::string& address : former_addresses_) shard_->link.add_address(address);
 }
 
 HealthReport SimulationNode::report_health() const {

@@ -83,7 +83,8 @@ class SimulationNode final : public Process {
   simulation::LinkLossMeter loss_meter_{dynamic_cast<SegmentCounter*>(&environment_)};
   BusyReporter* busy_reporter_ = dynamic_cast<BusyReporter*>(&environment_);
   std::unique_ptr<simulation::Session> session_;
-  std::uint64_t nonce_ = 0;   // Of the session that is open or being opened; 0 before the first.
+  std::uint64_t nonce_ = 0;  // Of the session that is open or being opened; 0 before the first.
+  std::vector<std::string> former_addresses_;  // Of the shard that sent the latest assignment.
   bool is_assigned_ = false;  // The pool has chosen this shard, or the node has had a session.
   std::optional<proto::Assignment> next_assignment_;  // Joined when the session has drained.
   // For that drain, or for the first session in an assigned shard.
