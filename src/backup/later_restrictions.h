@@ -24,13 +24,15 @@ struct AccessRestriction {
 using AccessTable = std::map<std::string, proto::Access>;
 using AccessRestrictions = std::map<std::string, AccessRestriction>;
 
-// Returns the accounts that have a ban, expired or not, or are or were allowlisted.
+// Returns the accounts that have a ban, expired or not, or are or were allowlisted. It includes the
+// effect of the staff commands that are saved, but have not reached their targets.
 [[nodiscard]] AccessTable read_access_table(const history::CityState& state);
 // Returns what `later` forbids at `now_us`, and `restored` permits.
 [[nodiscard]] AccessRestrictions find_restrictions(const AccessTable& restored,
                                                    const AccessTable& later, std::int64_t now_us);
 // Also marks every ban and removal as inherited at cut_time_us, unless an earlier restore has.
-void apply_restrictions(const AccessRestrictions& restrictions, std::int64_t cut_time_us,
-                        proto::ShardState& state);
+// `directory` is shard 0.
+void apply_restrictions(const AccessRestrictions& restrictions, const Authority& directory,
+                        std::int64_t cut_time_us, proto::ShardState& state);
 
 }  // namespace nimbara::backup

@@ -66,11 +66,11 @@ void register_accounts(const AccessRestrictions& restrictions, history::CityStat
 }
 
 // The coordinator takes over closed sessions as soon as a simulation node attaches.
-std::string make_restored_state(const history::CityState::Shard& shard,
+std::string make_restored_state(const history::CityState::Shard& shard, const Authority& directory,
                                 const ShardAddresses& addresses,
                                 const AccessRestrictions& restrictions, std::int64_t cut_time_us) {
   proto::ShardState state = shard.authority.take_snapshot().to_packed_proto();
-  apply_restrictions(restrictions, cut_time_us, state);
+  apply_restrictions(restrictions, directory, cut_time_us, state);
   for (proto::Session& session : *state.mutable_sessions()) session.set_is_closed(true);
   for (proto::District& district : *state.mutable_definition()->mutable_districts()) {
     const std::vector<std::string>& replicas = addresses.at(district.shard());
@@ -149,7 +149,8 @@ RestoreResult write_cluster_data(storage::FileSystem& file_system,
     if (options.check_interruption) options.check_interruption();
     const LogIndex index = result.indexes.emplace_back(state.get_shard(shard).get_index());
     const std::string bytes =
-        make_restored_state(state.get_shard(shard), addresses, restrictions, result.latest_time_us);
+        make_restored_state(state.get_shard(shard), state.get_shard({}).authority, addresses,
+                            restrictions, result.latest_time_us);
     const std::uint64_t log_id = bootstrap_restored_shard(
         list_initial_replicas(file_system, directory, deployment, shard), index, bytes,
         [&] { return std::uniform_int_distribution<std::uint64_t>()(device); });

@@ -88,30 +88,15 @@ void change_access(Transaction& transaction, const Command& command) {
   const proto::InputState& input = character.data->input();
   proto::ControllerState state = get_controller_state(*character.data);
   proto::Access& access = *state.mutable_access();
-  bool ends_login = false;
   if (command.has_kick()) {
     require(input.login_nonce() != 0, proto::RESULT_UNKNOWN_TARGET);
     access.set_kicked_login_epoch(input.login_epoch());
     access.set_kick_reason(command.reason());
-    ends_login = true;
-  } else if (command.has_allowlist()) {
-    access.set_is_allowlisted(command.allowlist().is_enabled());
-    access.set_is_removed_from_allowlist(!access.is_allowlisted());
-    access.clear_removal_cut_time_us();
-  } else if (command.has_ban()) {
-    if (command.ban().expiry_wall_time_us() >= access.ban_expiry_wall_time_us()) {
-      access.set_ban_expiry_wall_time_us(command.ban().expiry_wall_time_us());
-      access.set_ban_reason(command.reason());
-    }
-    access.clear_ban_cut_time_us();
-    ends_login = true;
   } else {
-    access.clear_ban_expiry_wall_time_us();
-    access.clear_ban_reason();
-    access.clear_ban_cut_time_us();
+    apply_access_command(command, access);
   }
   transaction.set_state(character.id, state);
-  if (!ends_login) return;
+  if (!command.has_kick() && !command.has_ban()) return;
   input.login_nonce() != 0 ? log_out(transaction) : transaction.change_login(0);
 }
 
@@ -189,6 +174,24 @@ void apply_to_character(Transaction& transaction, const Command& command) {
 }
 
 }  // namespace
+
+void apply_access_command(const Command& command, proto::Access& access) {
+  if (command.has_allowlist()) {
+    access.set_is_allowlisted(command.allowlist().is_enabled());
+    access.set_is_removed_from_allowlist(!access.is_allowlisted());
+    access.clear_removal_cut_time_us();
+  } else if (command.has_ban()) {
+    if (command.ban().expiry_wall_time_us() >= access.ban_expiry_wall_time_us()) {
+      access.set_ban_expiry_wall_time_us(command.ban().expiry_wall_time_us());
+      access.set_ban_reason(command.reason());
+    }
+    access.clear_ban_cut_time_us();
+  } else if (command.has_unban()) {
+    access.clear_ban_expiry_wall_time_us();
+    access.clear_ban_reason();
+    access.clear_ban_cut_time_us();
+  }
+}
 
 bool needs_target(const Command& command, ObjectId target) {
   return !command.has_announce() && !(command.has_spectate() && target == ObjectId{});

@@ -6,6 +6,9 @@
 
 namespace nimbara::game {
 
+// Applies a ban, an unban or an allowlist command, and ignores any other.
+void apply_access_command(const proto::StaffCommand& command, proto::Access& access);
+
 [[nodiscard]] bool needs_target(const proto::StaffCommand& command, ObjectId target);
 
 // The rule of the action `staff`. `target_kind` is ignored without a target. Throws Refusal.

@@ -230,7 +230,7 @@ TEST_F(RestoredAccessTest, KnownDefectLosesAnUnloggedRemovalOfAnEarlierRelease) 
 TEST_F(RestoredAccessTest, IgnoresUnloggedRestrictionsThatALaterClusterHasInherited) {
   switch_to_restored_cluster();
   set_access("is_removed_from_allowlist: true ban_expiry_wall_time_us: 7000000000000000");
-  apply_restrictions({}, /*cut_time_us=*/1, initial_state);
+  apply_restrictions({}, Authority(), /*cut_time_us=*/1, initial_state);
   write_full_file(10);
 
   EXPECT_THAT(restore_backup(format_time(2)), Not(HasSubstr("Kept the later")));
@@ -239,7 +239,7 @@ TEST_F(RestoredAccessTest, IgnoresUnloggedRestrictionsThatALaterClusterHasInheri
 TEST_F(RestoredAccessTest, KeepsUnloggedRestrictionsThatWereInheritedFromALaterCut) {
   switch_to_restored_cluster();
   set_access("is_removed_from_allowlist: true ban_expiry_wall_time_us: 7000000000000000");
-  apply_restrictions({}, /*cut_time_us=*/6'000'000'000'000'000, initial_state);
+  apply_restrictions({}, Authority(), /*cut_time_us=*/6'000'000'000'000'000, initial_state);
   write_full_file(10);
 
   const std::string output = restore_backup(format_time(2));
