@@ -108,12 +108,6 @@ void check_untimed_refusals(const ClientHistory& client, const Timeline& timelin
       continue;
     }
     const BatchNumber send_batch = find_shown_batch(client, timeline, input.send_time);
-    const ObjectNumber target = timeline.find_object(ObjectId{parse_arguments(*saved).target()});
-    if (timeline.get_shard_count() > 1 && target != no_object && is_lookup_code(saved->code)) {
-      const Period period{timeline.batches[send_batch].time, timeline.batches[saved->batch].time};
-      const std::vector<ShardId> shards = timeline.objects[actor].list_shards(period);
-      if (shards.size() > 1 || shards != timeline.objects[target].list_shards(period)) continue;
-    }
     check_refusal(timeline, client.character, *saved, send_batch, findings);
   }
 }

@@ -13,8 +13,8 @@ namespace nimbara::bench {
 bool check_refusal(const Timeline& timeline, ObjectId actor, const SavedAction& saved,
                    BatchNumber send_batch, Findings& findings);
 
-// Checks a client's refusals without comparing its clock with the log's, or one shard's with
-// another's. It therefore skips the answers about a target in another shard.
+// Checks a client's refusals without comparing its clock with the log's. The shards' wall times
+// must be from one clock.
 void check_untimed_refusals(const ClientHistory& client, const Timeline& timeline,
                             Findings& findings);
 

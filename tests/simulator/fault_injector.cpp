@@ -63,7 +63,7 @@ void FaultInjector::inject_fault() {
 }
 
 void FaultInjector::heal() {
-  city_.cluster.get_network().heal();
+  heal_network();
   for (SimulatedHost* host : list_servers()) {
     SlowFault{}.apply_to(*host);
     host->background_delay = normal_disk_delay;
@@ -107,7 +107,6 @@ void FaultInjector::shut_down_server() {
 
 // Cuts one server off from all or some of the others, in one direction or both.
 void FaultInjector::partition_network() {
-  SimulatedNetwork& network = city_.cluster.get_network();
   const SimulatedHost& host = draw_server();
   const bool is_partial = draw_chance(2);
   const std::uint64_t directions = 1 + scheduler_.draw_number() % 3;
@@ -119,7 +118,7 @@ void FaultInjector::partition_network() {
     if (is_partial && draw_chance(2)) continue;
     block_directions(host, *peer, directions);
   }
-  schedule_undo([&network] { network.heal(); });
+  schedule_undo([this] { heal_network(); });
 }
 
 void FaultInjector::slow_down_server() {
@@ -216,7 +215,6 @@ void FaultInjector::stop_shard() {
 
 // Cuts one shard's replicas off from another's, or from the gateways, in one direction or both.
 void FaultInjector::partition_shards() {
-  SimulatedNetwork& network = city_.cluster.get_network();
   const ShardId shard = draw_shard();
   const ShardId other_shard = draw_shard();
   const std::uint64_t directions = 1 + scheduler_.draw_number() % 3;
@@ -231,14 +229,26 @@ void FaultInjector::partition_shards() {
   for (const Replica* replica : list_replicas(shard)) {
     for (const SimulatedHost* peer : peers) block_directions(*replica->host, *peer, directions);
   }
-  schedule_undo([&network] { network.heal(); });
+  schedule_undo([this] { heal_network(); });
 }
 
 // Bit 0 of `directions` blocks what `host` sends, and bit 1 what it receives.
 void FaultInjector::block_directions(const SimulatedHost& host, const SimulatedHost& peer,
                                      std::uint64_t directions) {
-  if ((directions & 1U) != 0) city_.cluster.get_network().block(host, peer);
-  if ((directions & 2U) != 0) city_.cluster.get_network().block(peer, host);
+  if ((directions & 1U) != 0) block_direction(host, peer);
+  if ((directions & 2U) != 0) block_direction(peer, host);
+}
+
+void FaultInjector::block_direction(const SimulatedHost& source, const SimulatedHost& destination) {
+  city_.cluster.get_network().block(source, destination);
+  const Replica* replica = find_replica(destination);
+  if (replica != nullptr && source.get_identity().role == Role::gateway)
+    city_.view_audit.unreachable_shards.insert(replica->shard);
+}
+
+void FaultInjector::heal_network() {
+  city_.cluster.get_network().heal();
+  city_.view_audit.unreachable_shards.clear();
 }
 
 void FaultInjector::schedule_undo(std::function<void()> undo) {

@@ -41,6 +41,8 @@ class FaultInjector {
 
   void block_directions(const SimulatedHost& host, const SimulatedHost& peer,
                         std::uint64_t directions);
+  void block_direction(const SimulatedHost& source, const SimulatedHost& destination);
+  void heal_network();
   void schedule_undo(std::function<void()> undo);
   void schedule_restart(SimulatedHost& host);
   void restart_server(SimulatedHost& host);

@@ -20,7 +20,7 @@ std::size_t hash_state(const proto::ShardState& state) {
 }  // namespace
 
 void LogObserver::observe_entry(const std::string& address, const Authority& authority,
-                                const raft::Entry& entry, const ApplyResult* result) {
+                                const raft::Entry& entry, const ApplyResult* result, Instant now) {
   if (!violations_.empty()) return;
   std::size_t hash = std::hash<std::string>{}(*entry.payload);
   boost::hash_combine(hash, entry.term);
@@ -29,6 +29,7 @@ void LogObserver::observe_entry(const std::string& address, const Authority& aut
   const std::uint64_t index = to_number(entry.index);
   if (entry.index == get_successor(get_last_index())) {
     entry_hashes_.push_back(hash);
+    save_times_.push_back(now);
     append_entry(authority, entry, result);
     // An outbox entry that a release drops wrongly is usually imported soon after anyway.
     if (index % checkpoint_interval == 0 ||
@@ -39,6 +40,16 @@ void LogObserver::observe_entry(const std::string& address, const Authority& aut
     violations_.push_back(fmt::format("P2: {} applied another entry at index {}", address, index));
   }
   if (index % state_comparison_interval == 0) compare_state(address, authority);
+}
+
+std::vector<proto::DumpEntry> LogObserver::make_timed_dump() const {
+  std::vector<proto::DumpEntry> dump = dump_;
+  for (proto::DumpEntry& entry : dump) {
+    if (!entry.has_record()) continue;
+    entry.mutable_record()->set_wall_time_us(
+        to_microseconds(get_save_time(LogIndex{entry.index()}).time_since_epoch()));
+  }
+  return dump;
 }
 
 std::size_t LogObserver::get_log_hash() const { return boost::hash_value(entry_hashes_); }

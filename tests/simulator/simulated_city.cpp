@@ -82,6 +82,12 @@ SimulatedCity::Player& SimulatedCity::add_player(ObjectId character) {
   host.start([character, options = make_client_options(character)](Environment& environment) {
     return std::make_unique<SimulatedPlayer>(environment, character, options);
   });
+  if (options_.are_views_audited) {
+    host.get_process<SimulatedPlayer>()->observe_frame = [this](const ViewFrame& frame,
+                                                                const Client& client) {
+      view_audit.record_frame(frame, client, cluster.get_scheduler().get_time());
+    };
+  }
   return players.emplace_back(Player{character, &host});
 }
 
@@ -166,10 +172,12 @@ std::vector<std::string> SimulatedCity::drain_and_check(
   for (Player& player : players) history.clients.push_back(player.get_process().take_history());
   std::vector<bench::DumpStream> dumps;
   dumps.reserve(logs_.size());
-  for (const LogObserver& log : logs_) dumps.push_back(bench::make_dump_stream(log.get_dump()));
+  for (const LogObserver& log : logs_)
+    dumps.push_back(bench::make_dump_stream(log.make_timed_dump()));
   const bench::Report report =
       bench::check_safety(history, std::move(dumps), missing_progress.empty());
   std::ranges::move(bench::list_violations(report), std::back_inserter(violations));
+  std::ranges::move(view_audit.list_violations(), std::back_inserter(violations));
   return violations;
 }
 
@@ -197,8 +205,12 @@ SimulatedCity::Replica& SimulatedCity::prepare_replica(ShardId shard) {
   options.service.coordinator = options_.coordinator;
   options.observe_applied_entry = [this, &replica](const raft::Entry& entry,
                                                    const ApplyResult* result) {
-    logs_[to_number(replica.shard)].observe_entry(
-        replica.options.address, replica.find_process()->get_authority(), entry, result);
+    LogObserver& log = logs_[to_number(replica.shard)];
+    const Authority& authority = replica.find_process()->get_authority();
+    const Instant now = cluster.get_scheduler().get_time();
+    if (options_.are_views_audited && result != nullptr && entry.index > log.get_last_index())
+      view_audit.record_entry(replica.shard, authority, *result, now);
+    log.observe_entry(replica.options.address, authority, entry, result, now);
   };
   return replica;
 }

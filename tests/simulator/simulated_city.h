@@ -5,6 +5,7 @@
 
 #include "tests/simulator/log_observer.h"
 #include "tests/simulator/simulated_player.h"
+#include "tests/simulator/view_audit.h"
 #include "tests/support/memory_file_system.h"
 #include "tests/support/simulated_cluster.h"
 
@@ -18,6 +19,7 @@ struct CityOptions {
   bool are_nodes_pinned = false;  // To the shards in turn; otherwise the node pool places them.
   bool are_gateways_advertised = false;
   std::optional<std::uint32_t> max_session_id_count;  // As in SimulationNodeOptions.
+  bool are_views_audited = false;  // Costs a scan of the shard's objects per entry.
 };
 
 class SimulatedCity {
@@ -93,6 +95,7 @@ class SimulatedCity {
   std::vector<SimulatedHost*> nodes;
   std::vector<SimulatedHost*> gateways;
   std::deque<Player> players;
+  ViewAudit view_audit{world_.definition().view(), logs_};
   SimulatedCluster cluster;  // Last, so that the processes end before their disks.
 };
 

@@ -1,6 +1,7 @@
 // A player in the simulator: the real client library, with everything that it sees recorded.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -44,8 +45,13 @@ class SimulatedPlayer final : public Process, private ClientObserver {
   void request_shutdown() override { log_out(); }
   [[nodiscard]] bool is_finished() const override { return false; }
 
+  std::function<void(const ViewFrame&, const Client&)> observe_frame;
+
  private:
-  void handle_frame(const ViewFrame& frame) override { recorder_.record_frame(frame, *client_); }
+  void handle_frame(const ViewFrame& frame) override {
+    recorder_.record_frame(frame, *client_);
+    if (observe_frame) observe_frame(frame, *client_);
+  }
   void handle_result(const proto::ActionResult& result) override;
   void handle_private_state(const PrivateState& state) override;
   void handle_game_event(const GameEvent& event) override {
