@@ -17,6 +17,8 @@ JOBS ?= $(shell scripts/count_jobs.sh)
 
 build_directory := build/$(PRESET)
 nimbara := $(build_directory)/nimbara
+ctest := ctest --test-dir $(build_directory) --output-on-failure \
+  $(if $(TESTS),--label-regex "^($$(echo $(TESTS) | tr ' ' '|'))$$")
 
 .PHONY: build run sdk test fuzz lint package compare configure clean
 .NOTPARALLEL:
@@ -33,10 +35,11 @@ sdk: configure
 	cmake --install $(build_directory) --component sdk --prefix "$(PREFIX)"
 	npm pack --silent --workspaces --pack-destination "$(PREFIX)"
 
+# Tests with a time limit have the label "timing". They run before the others, with six cores each.
 test: configure
 	cmake --build $(build_directory) --parallel $(JOBS) --target $(or $(TESTS:%=%_tests),all)
-	ctest --test-dir $(build_directory) --parallel $$(( ($(JOBS) + 1) / 2 )) --output-on-failure \
-	  --no-tests=error $(if $(TESTS),--label-regex "^($$(echo $(TESTS) | tr ' ' '|'))$$")
+	$(ctest) --parallel $$(( ($(JOBS) + 2) / 3 )) --label-regex '^timing$$' --no-tests=ignore
+	$(ctest) --parallel $$(( ($(JOBS) + 1) / 2 )) --label-exclude '^timing$$' --fixture-exclude-setup . --no-tests=error
 
 fuzz:
 	@scripts/install_packages.sh clang-22 libclang-rt-22-dev llvm-22

@@ -14,6 +14,7 @@ endfunction()
 
 # Builds the .cpp files of the current directory as the GoogleTest program <name>_tests.
 # The remaining arguments are its dependencies, then optionally PROPERTIES and ctest properties.
+# The directory's test_properties.cmake, if any, sets those of single tests.
 function(nimbara_add_tests name)
   cmake_parse_arguments(PARSE_ARGV 1 argument "" "" PROPERTIES)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
@@ -21,4 +22,6 @@ function(nimbara_add_tests name)
   target_link_libraries(${name}_tests PRIVATE ${argument_UNPARSED_ARGUMENTS} GTest::gmock_main)
   gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
                        PROPERTIES LABELS ${name} TIMEOUT 900 ${argument_PROPERTIES})
+  file(GLOB property_file CONFIGURE_DEPENDS test_properties.cmake)
+  set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${property_file})
 endfunction()

@@ -1,14 +1,15 @@
 // Compares each saved transaction with what a client sent, and with the game's rules.
-import { mayBeObstructed } from "./obstacles.js";
+import { listForeignDoors } from "./obstacles.js";
 import {
   describeChanges,
   findTargetRefusal,
   isOfferExpired,
+  isRangedAction,
   listExpectedChanges,
   listRefusals,
   parseAction,
 } from "./game_rules.js";
-import { findDifferences, getAssetName } from "./object_state.js";
+import { findDifferences, getAssetName, getPublicState } from "./object_state.js";
 import { ResultCode } from "./schema.js";
 
 const RESULT_NAMES = Object.fromEntries(
@@ -24,7 +25,7 @@ export class ActionChecks {
   // By "CHARACTER:SEQUENCE": the saved arguments and result.
   savedActions = new Map();
   #unsentActions;
-  #toggleTimes = new Map(); // By door.
+  #changeTimes = new Map(); // By object: its creation, or the latest toggle of a door.
   #sentActions = new Set();
 
   constructor({ sessions, shardCount }, replay, { report, count }) {
@@ -122,10 +123,18 @@ export class ActionChecks {
       this.report("P14", `the current login has no unapplied ${description}`);
 
     const refusals = listRefusals(this.replay, actor, action);
+    const doors = isRangedAction(action) ? listForeignDoors(this.replay, actor, this.replay.objects.get(action.target)) : [];
+    const unchangedDoors = doors.filter(({ id }) => !(this.#changeTimes.get(id) >= sent?.time - MAX_APPLY_LAG_MS));
+    for (const door of unchangedDoors) {
+      const { is_open } = getPublicState(door);
+      if (!is_open) refusals.push("RESULT_OBSTRUCTED");
+      if (door.shard !== actor.shard) this.count(`${is_open ? "open" : "closed"} door of another shard`);
+    }
     const resultName = RESULT_NAMES[code];
     if (code === ResultCode.RESULT_OK) {
       this.count(action.type);
-      if (action.type === "toggle_door") this.#toggleTimes.set(action.target, this.replay.wallTime);
+      if (action.type === "toggle_door") this.#changeTimes.set(action.target, this.replay.wallTime);
+      if (action.type === "create_object") this.#changeTimes.set(result.object, this.replay.wallTime);
       if (action.target && this.replay.crossings.hasJustArrived(actor, action.target))
         this.count(`${action.type} across a border`);
       if (refusals.length > 0) this.report("P14", `${description} succeeds despite ${refusals}`);
@@ -135,13 +144,11 @@ export class ActionChecks {
     const hasEvent = transaction.events?.some(({ name }) => name !== "script_error");
     if (operations.length > 1 || hasEvent)
       this.report("P3", `the refused ${description} has effects`);
-    const wasJustToggled = ({ id }) => this.#toggleTimes.get(id) >= sent?.time - MAX_APPLY_LAG_MS;
     if (resultName === "RESULT_OBSTRUCTED") this.count("obstruction");
     const isJustified =
       refusals.includes(resultName) ||
       sent?.targetRefusals.has(resultName) ||
-      (resultName === "RESULT_OBSTRUCTED" &&
-        mayBeObstructed(this.replay, actor, this.replay.objects.get(action.target), wasJustToggled)) ||
+      (resultName === "RESULT_OBSTRUCTED" && unchangedDoors.length < doors.length) ||
       (resultName === "RESULT_RATE_LIMITED" && action.type === "chat") ||
       (resultName === "RESULT_UNAVAILABLE" &&
         this.replay.wallTime - sent?.time > OBJECT_WAIT_TIMEOUT_MS) ||

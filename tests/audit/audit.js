@@ -6,40 +6,50 @@ import { parseArgs } from "node:util";
 import { Cluster } from "./cluster.js";
 import { DiskDump } from "./dump.js";
 import { injectFault, listFaultNames } from "./faults.js";
-import { recordRun, writeRecord } from "./record.js";
+import { readRecord, recordRun, writeRecord } from "./record.js";
 import { Scenario } from "./scenario.js";
 import { Random, parseInteger, sleep, waitUntil } from "./support.js";
 import { REQUIRED_ACTIONS, REQUIRED_SCRIPT_ACTIONS, checkRun, printVerdict } from "./verdict.js";
 
+// Exceeds the promised 5 s, so that only a failover can keep the promise.
+const FAILOVER_DURATION_MS = 6000;
+// Exceeds the 2 s after which players and the leadership leave a slow machine.
+const SLOW_DURATION_MS = 2500;
+// For a fault of a majority in every shard, which permits no failover.
+const OUTAGE_DURATION_MS = 1200;
 // A short run has those that its world permits.
-const SHORT_FAULTS = [
-  "kill:node",
-  "pause:node",
-  "block_output:node",
-  "terminate:node",
-  "reload:node",
-  "kill:gateway",
-  "partition:gateway",
-  "kill:console",
-  "partition:leader",
-  "pause_majority:leader",
-  "kill_shard:leader",
-  "wipe_then_kill_leader:follower",
-  "delay:node",
-  "delay:gateway",
-  "delay:leader",
-  "throttle:node",
-  "throttle:gateway",
-  "throttle:leader",
-];
+const SHORT_FAULT_DURATIONS_MS = {
+  "kill:node": FAILOVER_DURATION_MS,
+  "pause:node": FAILOVER_DURATION_MS,
+  "block_output:node": FAILOVER_DURATION_MS,
+  "terminate:node": FAILOVER_DURATION_MS,
+  "reload:node": 0,
+  "kill:gateway": FAILOVER_DURATION_MS,
+  "partition:gateway": FAILOVER_DURATION_MS,
+  "kill:console": OUTAGE_DURATION_MS,
+  "overload:node": FAILOVER_DURATION_MS,
+  "partition:leader": FAILOVER_DURATION_MS,
+  "kill:leader": FAILOVER_DURATION_MS,
+  "pause_majority:leader": FAILOVER_DURATION_MS,
+  "delay:node": SLOW_DURATION_MS,
+  "kill_shard:leader": FAILOVER_DURATION_MS,
+  "delay:gateway": SLOW_DURATION_MS,
+  "partition_from_shards:leader": FAILOVER_DURATION_MS,
+  "throttle:node": SLOW_DURATION_MS,
+  "wipe_then_kill_leader:follower": OUTAGE_DURATION_MS,
+  "delay:leader": SLOW_DURATION_MS,
+  "kill_all:leader": OUTAGE_DURATION_MS,
+  "throttle:gateway": SLOW_DURATION_MS,
+  "throttle:leader": SLOW_DURATION_MS,
+};
 const COVERAGE_TIMEOUT_MS = 120_000;
+const RECORD_FILE_NAME = "record.jsonl";
 
 function planFaults(faultNames, { long, fault: names }, random) {
   if (!long && !names) {
-    return SHORT_FAULTS.filter((name) => faultNames.includes(name)).map((name) => ({
-      name,
-      durationMs: 1200,
-    }));
+    return Object.entries(SHORT_FAULT_DURATIONS_MS)
+      .filter(([name]) => faultNames.includes(name))
+      .map(([name, durationMs]) => ({ name, durationMs }));
   }
   return (names ?? random.drawPermutation(faultNames)).map((name) => ({
     name,
@@ -75,19 +85,51 @@ async function waitForWebhook(receiver, { histories }) {
   return [...receiver.deliveries];
 }
 
-function summarizeShards(cluster) {
-  const summarizeDisks = (holders, shard) =>
+function summarizeShards(executable, directory, { shardCount, disks, retiredDisks }) {
+  const summarizeDisks = (candidates, shard) =>
     Promise.all(
-      holders
-        .filter((holder) => holder.shard === shard)
-        .map(({ disk }) => new DiskDump(cluster.executable, disk).summarize()),
+      candidates
+        .filter((disk) => disk.shard === shard)
+        .map(({ name }) => new DiskDump(executable, path.join(directory, name)).summarize()),
     );
   return Promise.all(
-    Array.from({ length: cluster.shardCount }, async (_, shard) => ({
-      disks: await summarizeDisks(cluster.replicas, shard),
-      retiredDisks: await summarizeDisks(cluster.retiredDisks, shard),
+    Array.from({ length: shardCount }, async (_, shard) => ({
+      disks: await summarizeDisks(disks, shard),
+      retiredDisks: await summarizeDisks(retiredDisks, shard),
     })),
   );
+}
+
+async function recordCluster(executable, directory, world, seed, options) {
+  const cluster = new Cluster(executable, directory, world);
+  process.on("exit", () => cluster.servers.forEach((server) => server.sendSignal("SIGKILL")));
+  let record;
+  try {
+    await cluster.start(seed);
+    const runOptions = { ...world, seed, playerCount: options.long ? 40 : 20, drainTimeoutMs: 6000 };
+    record = await recordRun(cluster.administrator, runOptions, (workload) =>
+      runFaults(cluster, workload, options, new Random(seed)),
+    );
+    if (world.isScripted) record.deliveries = await waitForWebhook(cluster.webhookReceiver, record);
+    await cluster.quiesce();
+  } finally {
+    await cluster.stop();
+  }
+  const [disks, retiredDisks] = [cluster.replicas, cluster.retiredDisks].map((holders) =>
+    holders.map(({ shard, disk }) => ({ shard, name: path.basename(disk) })),
+  );
+  const { unexpectedExits } = cluster;
+  const isShort = !options.long && !options.fault;
+  writeRecord(path.join(directory, RECORD_FILE_NAME), { ...record, disks, retiredDisks, unexpectedExits, isShort });
+}
+
+async function checkDirectory(executable, directory, isSafetyOnly) {
+  const record = await readRecord(path.join(directory, RECORD_FILE_NAME));
+  const shards = await summarizeShards(executable, directory, record);
+  return [
+    ...record.unexpectedExits,
+    ...(await checkRun(record, shards, { isSafetyOnly, checksCorruptions: record.isShort })),
+  ];
 }
 
 const { values: options } = parseArgs({
@@ -99,46 +141,30 @@ const { values: options } = parseArgs({
     long: { type: "boolean" },
     fault: { type: "string", multiple: true },
     "safety-only": { type: "boolean" },
+    record: { type: "string" },
+    check: { type: "string" },
   },
 });
 const seed = parseInteger("seed", options.seed, 0, 999_999_999);
 const shardCount = parseInteger("shard-count", options["shard-count"], 1, 16);
 const world = { shardCount, isScripted: options.scripted || shardCount > 1 };
-const isSafetyOnly = options["safety-only"];
 const unknownFault = options.fault?.find((name) => !listFaultNames(world).includes(name));
 if (unknownFault)
   throw new Error(`--fault ${unknownFault} is not one of ${listFaultNames(world).join(", ")}`);
+if (options.record && options.check) throw new Error("--record and --check exclude each other");
 
-const directory = fs.mkdtempSync(path.join(os.tmpdir(), "nimbara-audit-"));
-console.log(`Seed ${seed}. A failure leaves the record, logs and disks in ${directory}`);
-const cluster = new Cluster(path.resolve(options.executable), directory, world);
-for (const signal of ["SIGINT", "SIGTERM"]) process.on(signal, () => process.exit(1));
-process.on("exit", () => cluster.servers.forEach((server) => server.sendSignal("SIGKILL")));
-let record;
-try {
-  await cluster.start(seed);
-  const runOptions = {
-    ...world,
-    seed,
-    playerCount: options.long ? 40 : 20,
-    drainTimeoutMs: isSafetyOnly ? 60_000 : 6000,
-  };
-  record = await recordRun(cluster.administrator, runOptions, (workload) =>
-    runFaults(cluster, workload, options, new Random(seed)),
-  );
-  if (world.isScripted) record.deliveries = await waitForWebhook(cluster.webhookReceiver, record);
-  await cluster.quiesce();
-} finally {
-  await cluster.stop();
+const executable = path.resolve(options.executable);
+const directory = path.resolve(
+  options.record ?? options.check ?? fs.mkdtempSync(path.join(os.tmpdir(), "nimbara-audit-")),
+);
+if (!options.check) {
+  if (options.record) fs.mkdirSync(directory);
+  console.log(`Seed ${seed}. A failure leaves the record, logs and disks in ${directory}`);
+  for (const signal of ["SIGINT", "SIGTERM"]) process.on(signal, () => process.exit(1));
+  await recordCluster(executable, directory, world, seed, options);
 }
-const recordPath = path.join(directory, "record.jsonl");
-if (world.isScripted) writeRecord(recordPath, record);
-const failures = [
-  ...cluster.unexpectedExits,
-  ...(await checkRun(record, await summarizeShards(cluster), {
-    isSafetyOnly,
-    checksCorruptions: !options.long && !options.fault,
-  })),
-];
-printVerdict(failures);
-if (failures.length === 0) fs.rmSync(directory, { recursive: true });
+if (!options.record) {
+  const failures = await checkDirectory(executable, directory, options["safety-only"]);
+  printVerdict(failures);
+  if (failures.length === 0 && !options.check) fs.rmSync(directory, { recursive: true });
+}

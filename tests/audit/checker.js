@@ -1,8 +1,10 @@
 // Checks the clients' histories and the saved logs against the promises.
 import { ActionChecks } from "./action_checks.js";
 import { getPositions } from "./client.js";
+import { ClockChecks } from "./clock_checks.js";
 import { listDoorShards } from "./door_shards.js";
 import { EventChecks } from "./event_checks.js";
+import { findOtherParty } from "./game_rules.js";
 import { HistoryChecks } from "./history_checks.js";
 import { Replay } from "./replay.js";
 import { DistrictState, ReplayState } from "./saved_state.js";
@@ -40,24 +42,32 @@ async function* mergeLogs(logs, crossings) {
 // Of a session with isOmitted, only the actions are used.
 export async function checkEvidence(evidence, findings) {
   const { logs, checkpoints, sessions, decodeFrames, shardCount, isScripted } = evidence;
-  const { report, reportTiming, count, checkDelay } = findings;
+  const { report, reportTiming, count, checkDelay, listFaults } = findings;
   const timeline = new Timeline();
-  const listShards = (...range) => (shardCount > 1 ? timeline.listShards(...range) : [0]);
-  const listBorrowers = (...range) => timeline.listBorrowers(...range);
-  const listInputDoorShards = (...query) => listDoorShards(timeline, replay.definition.districts ?? [], ...query);
-  const observer = { report, reportTiming, count, checkDelay, listShards, listInputDoorShards, listBorrowers };
+  const observer = {
+    ...{ report, reportTiming, count, checkDelay, listFaults },
+    listShards: (...range) => (shardCount > 1 ? timeline.listShards(...range) : [0]),
+    listStateShards: (...range) => (shardCount > 1 ? timeline.listStateShards(...range) : [0]),
+    listInputDoorShards: (...query) => listDoorShards(timeline, replay.definition.districts ?? [], ...query),
+    findOtherParty: (action) => findOtherParty(replay, action),
+    findCharacter: (account) => sessions.find((session) => session.account === account && session.character)?.character,
+  };
   const handleChange = (...change) => isScripted && timeline.addVersion(replay, ...change);
   const handleTransaction = (transaction, applyTransaction) => {
     eventChecks.checkTransaction(transaction);
     actionChecks.checkTransaction(transaction, applyTransaction);
     for (const checks of scriptedChecks) checks.checkTransaction(transaction);
   };
-  const handleStep = (...step) => isScripted && scriptChecks.postponeGameTimers(...step);
+  const handleStep = (batch, clockRate) => {
+    clockChecks.checkStep(batch);
+    if (isScripted) scriptChecks.postponeGameTimers(batch, clockRate);
+  };
   const replay = new Replay(
     { ...observer, handleChange, handleStep, handleTransaction },
     evidence.lastCityId,
   );
   const actionChecks = new ActionChecks(evidence, replay, observer);
+  const clockChecks = new ClockChecks(replay, observer);
   const eventChecks = new EventChecks(replay, timeline, observer);
   const scriptChecks = new ScriptChecks(evidence.reloads, replay, observer);
   const scriptedChecks = isScripted

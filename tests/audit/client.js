@@ -89,6 +89,10 @@ export class Client {
     return this.#pendingActions.size;
   }
 
+  hasPendingActionBefore(time) {
+    return this.history.actions.some((action) => action.time < time && this.#pendingActions.has(action.sequence));
+  }
+
   sendMove(velocity, heading) {
     const sequence = ++this.#moveSequence;
     this.history.moves.push({ sequence, time: getTime(), velocity });

@@ -55,8 +55,13 @@ function omitTakeoverGrant({ logs: [entries] }) {
   });
 }
 
-// Each is [description, promise, function that corrupts the evidence], and optionally a pattern that
-// the violation's text must match.
+function loseConnectionDuringOutage(evidence) {
+  const { startTime: time } = evidence.faults.find(({ majorityStopTime }) => majorityStopTime);
+  findScenarioSession(evidence).connectionLosses.push({ address: "a gateway", time });
+}
+
+// Each is [description, promises separated by "|", function that corrupts the evidence], and
+// optionally patterns, each of which the text of a violation must match.
 export const CORE_CORRUPTIONS = [
   [
     "save an input while a majority is stopped",
@@ -106,12 +111,22 @@ export const CORE_CORRUPTIONS = [
     "P6",
     (evidence) => (findScenarioSession(evidence).end.reason = "REASON_EXPIRED"),
   ],
+  ["lose a connection while a majority is stopped", "P6", loseConnectionDuringOutage],
   ["decrease a tick in a view", "P7", (evidence) => (findUpdate(evidence).state.tick = 0)],
   ["delay a result", "P8", (evidence) => (findScenarioSession(evidence).actions[0].time -= 60_000)],
   [
     "slow a clock to 5%",
     "P9",
     (evidence) => (findTransaction(evidence, "take").batch.header.clock_rate_permille = 50),
+  ],
+  [
+    "report the full clock rate with half of the steps",
+    "P9",
+    (evidence) => {
+      for (const { batch } of listSessionRecords(evidence)) {
+        if (batch?.header.slot % 2) batch.header.type ??= "BATCH_CATCH_UP";
+      }
+    },
   ],
   [
     "hand off half of a group",

@@ -36,12 +36,12 @@ export async function findUndetectedCorruptions(compactEvidence, dumps) {
     throw new Error(`the uncorrupted copy violates ${violation.promise}: ${violation.text}`);
   const undetected = isDivergenceDetected(dumps) ? [] : ["change one replica's entry"];
   const corruptions = selectCorruptions(compactEvidence.run);
-  for (const [description, promise, corrupt, pattern = /./] of corruptions) {
-    const countMatches = (violations) =>
-      violations.filter((one) => one.promise === promise && pattern.test(one.text)).length;
-    if (countMatches(await listViolations(serializedEvidence, corrupt)) <= countMatches(baseline)) {
-      undetected.push(description);
-    }
+  for (const [description, promises, corrupt, firstPattern = /./, ...patterns] of corruptions) {
+    const countMatches = (violations, pattern) =>
+      violations.filter(({ promise, text }) => promises.split("|").includes(promise) && pattern.test(text)).length;
+    const violations = await listViolations(serializedEvidence, corrupt);
+    const isDetected = (pattern) => countMatches(violations, pattern) > countMatches(baseline, pattern);
+    if (![firstPattern, ...patterns].every(isDetected)) undetected.push(description);
   }
   console.log(`Undetected corruptions: ${undetected.length} of ${corruptions.length + 1}`);
   return undetected;

@@ -55,9 +55,11 @@ export class Crossings {
     if (!(Number(epoch) > object.epoch))
       observer.report("P5", `object ${id} is sealed at epoch ${epoch} after ${object.epoch}`);
     Object.assign(object, { shard: IN_TRANSIT, session: 0, partition: 0, epoch: Number(epoch) });
+    object.destinationShard = destination_shard;
     this.#seals.set(id, {
       id,
       epoch: object.epoch,
+      source: shard,
       destination: destination_shard,
       time: wallTime,
     });
@@ -125,8 +127,8 @@ export class Crossings {
     return roots;
   }
 
-  #checkTransitTime({ id, time }) {
+  #checkTransitTime({ id, time, source, destination }) {
     const { observer, wallTime } = this.replay;
-    observer.checkDelay("P12", () => `the crossing of object ${id}`, time, wallTime);
+    observer.checkDelay("P12", () => `the crossing of object ${id}`, time, wallTime, () => [source, destination]);
   }
 }

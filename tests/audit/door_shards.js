@@ -34,17 +34,29 @@ function isDriver(timeline, character, interval) {
     .some((vehicle) => getPublicState(vehicle).riders?.[0] === character.id);
 }
 
-// The input of the character `id` is a move with `velocity`, or a ranged action on `target`.
+// Returns the versions of the root `id`, and of each root that was coupled to it.
+function listGroupVersions(timeline, id, interval) {
+  const members = new Set([id]);
+  for (const member of members) {
+    for (const link of timeline.listVersions(member, ...interval).flatMap(({ links }) => links)) members.add(link);
+  }
+  return [...members].flatMap((member) => timeline.listVersions(member, ...interval));
+}
+
+// The input of the character `id` is a ranged action on `target`, or a move with `velocity`, which
+// displaces each member of its group.
 export function listDoorShards(timeline, districts, { id, velocity, target }, startTime, endTime, fault) {
   const interval = [Math.max(startTime, fault.startTime), Math.min(endTime, fault.endTime)];
+  const ownVersions = timeline.listVersions(id, ...interval);
+  const stepM = ownVersions.some((version) => isDriver(timeline, version, interval)) ? DRIVING_STEP_M : WALKING_STEP_M;
   const needsDoors = (area, start) => {
     if (target) return timeline.listVersions(target, ...interval).some((end) => isLineNear(area, start, end));
     const speed = Math.hypot(velocity.x, velocity.y);
     if (speed === 0 || isMovingAway(area, start, velocity)) return false;
-    const scale = ((isDriver(timeline, start, interval) ? DRIVING_STEP_M : WALKING_STEP_M) * QUANTA_PER_METER) / speed;
+    const scale = (stepM * QUANTA_PER_METER) / speed;
     return isLineNear(area, start, { x: start.x + velocity.x * scale, y: start.y + velocity.y * scale });
   };
-  const versions = timeline.listVersions(id, ...interval);
+  const versions = target ? ownVersions : listGroupVersions(timeline, id, interval);
   return districts
     .filter(({ area }) => versions.some((start) => needsDoors(area, start)))
     .map(({ shard = 0 }) => shard);

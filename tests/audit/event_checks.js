@@ -12,6 +12,14 @@ const MAX_DELIVERY_DELAY_MS = 5000;
 // A gateway's copy of a character may lag its last frame's by this much.
 const MAX_STATE_LAG_MS = 1000;
 
+// An event from just before a join may raise the gap flag.
+function hasJustJoinedChannel({ frames, actions }, time) {
+  const sequences = frames
+    .filter((other) => Math.abs(other.time - time) <= MAX_STATE_LAG_MS)
+    .flatMap(({ frame }) => frame.results?.map(({ sequence }) => Number(sequence)) ?? []);
+  return actions.some(({ sequence, bytes }) => sequences.includes(sequence) && parseAction(bytes).type === "join_channel");
+}
+
 export class EventChecks {
   #savedEvents = new Map(); // By id.
   #eventCountOfRecord = 0;
@@ -117,6 +125,10 @@ export class EventChecks {
     return channel === "*" || channels.includes(channel);
   }
 
+  #hasOutage(startTime, endTime) {
+    return this.listFaults(startTime, endTime).some((fault) => fault.exceedsSingleFailure || fault.isExternal);
+  }
+
   // An event is required if the character is in its audience from its save until a later event of
   // its stream arrives, or else for the whole retention time, and no frame reports a gap.
   #checkCompleteness(session, receiveTimes, streams) {
@@ -124,6 +136,10 @@ export class EventChecks {
     const name = getSessionName(session);
     const gapTimes = frames.filter(({ frame }) => frame.has_event_gap).map(({ time }) => time);
     if (gapTimes.length > 0) this.count("login with an event gap");
+    for (const time of gapTimes) {
+      if (!this.#hasOutage(time, time) && !hasJustJoinedChannel(session, time))
+        this.reportTiming("event gap", `${name} gets a gap without a cause`, time);
+    }
     for (const saved of this.#savedEvents.values()) {
       if (!(saved.time > frames[0]?.time + MAX_STATE_LAG_MS / 10 && saved.time < end.time))
         continue;
@@ -144,6 +160,8 @@ export class EventChecks {
         );
       } else if (gapTimes.some((time) => time >= saved.time && time <= endTime)) {
         this.count("event lost in a reported gap");
+        if (!this.#hasOutage(saved.time, saved.time + MAX_DELIVERY_DELAY_MS))
+          this.reportTiming("event loss", `${name} gets a gap instead of ${saved.name} ${saved.id}`, saved.time);
       } else {
         this.report(
           "event loss",

@@ -1,7 +1,6 @@
 // The faults. Each function injects one, waits for `durationMs`, and undoes it.
 import fs from "node:fs";
-import { IN_TRANSIT } from "./crossings.js";
-import { getTime, sleep } from "./support.js";
+import { getTime, sleep, waitUntil } from "./support.js";
 
 const LINK_DELAY_MS = 50;
 // A duty cycle of 25%, whose pauses are below every failure timeout.
@@ -134,11 +133,14 @@ const faults = {
   },
   "kill_all:leader": async ({ cluster, durationMs, record }) => {
     markOutage(record);
+    record.stopsEveryProcess = true;
     await Promise.all(cluster.servers.map((server) => server.stop("SIGKILL")));
     await sleep(Math.min(durationMs, 3000));
     for (const server of cluster.servers) server.start();
   },
-  "overload:node": async ({ workload, durationMs }) => workload.overloadVenue(durationMs),
+  "overload:node": async ({ workload, durationMs, record }) => {
+    record.overloadedObject = await workload.overloadVenue(durationMs);
+  },
 };
 for (const [kind, inject] of Object.entries(processFaults)) {
   for (const role of ["node", "gateway", "leader", "follower"]) faults[`${kind}:${role}`] = inject;
@@ -181,7 +183,8 @@ const districtFaults = {
   // The shard keeps its nodes and gateways, but no group or message can enter or leave it.
   "partition_from_shards:leader": (context) => {
     const { cluster, leader, record } = context;
-    markOutage(record, IN_TRANSIT);
+    markOutage(record, leader.shard);
+    record.isShardRunning = true;
     const peers = cluster.replicas.filter(({ shard }) => shard !== leader.shard);
     for (const replica of cluster.getReplicas(leader.shard)) isolateServer(cluster, replica, peers);
     return healAfterDuration(context);
@@ -200,23 +203,40 @@ export function listFaultNames(cluster) {
   return Object.keys(getFaults(cluster));
 }
 
-// Injects the fault `name` into a healthy cluster. Returns its record once that is healthy again.
+// A fault of a node without players would need no failover.
+function listNodesWithPlayers(cluster, statuses) {
+  const names = statuses.flatMap(({ nodes, partitions = [] }) =>
+    nodes
+      .filter(({ session }) => partitions.some(({ partition, player_count }) => player_count && partition.session === session))
+      .map(({ node_name }) => node_name),
+  );
+  return cluster.nodes.filter(({ name }) => names.includes(name));
+}
+
+// Injects the fault `name` into a healthy cluster. Returns its record once that is healthy again,
+// and has answered the fault's backlog of actions.
 export async function injectFault(name, { cluster, workload, random, durationMs }) {
-  const status = random.drawElement(await cluster.waitUntilHealthy());
+  const statuses = await waitUntil("a node has players", async () => {
+    const candidates = await cluster.waitUntilHealthy();
+    return listNodesWithPlayers(cluster, candidates).length > 0 && candidates;
+  });
+  const status = random.drawElement(statuses);
   const leaderAddress = status.replicas.find((replica) => replica.is_leader).address;
   const leader = cluster.replicas.find(({ address }) => address === leaderAddress);
   const candidates = {
-    node: cluster.nodes,
+    node: listNodesWithPlayers(cluster, statuses),
     gateway: cluster.gateways,
     console: cluster.consoles,
     leader: [leader],
     follower: listFollowers(cluster, leader),
   };
   const target = random.drawElement(candidates[name.split(":")[1]]);
-  const record = { name, target: target.name, address: target.address, startTime: getTime() };
+  const { role, address, shard } = target;
+  const record = { name, target: target.name, role, address, shard, startTime: getTime() };
   await getFaults(cluster)[name]({ cluster, workload, leader, target, durationMs, record });
   record.endTime = getTime();
   await sleep(500); // The leader's status can predate the restart.
   await cluster.waitUntilHealthy();
+  await workload.waitForResults(record.endTime);
   return record;
 }

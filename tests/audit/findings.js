@@ -1,5 +1,11 @@
 // The violations and event counts of one check of a record.
-const MAX_DELAY_MS = 5000;
+export const MAX_DELAY_MS = 5000;
+
+// Returns whether `outage`, a fault that exceeds a single failure, stalls work that needs `shards`.
+function isStalledBy(outage, shards) {
+  if (outage.shard === undefined) return true;
+  return shards.includes(outage.shard) && (!outage.isShardRunning || new Set(shards).size > 1);
+}
 
 export class Findings {
   violations = [];
@@ -24,15 +30,19 @@ export class Findings {
     this.counts.set(event, (this.counts.get(event) ?? 0) + 1);
   };
 
-  // The time inside a fault that exceeds a single failure does not count. If that fault is in one
-  // shard, and `listShards` returns a list, it excuses only a wait that involves that shard.
+  // Returns the faults that overlap the interval, or that ended at most MAX_DELAY_MS before it.
+  listFaults = (startTime, endTime) =>
+    this.faults.filter((fault) => fault.startTime <= endTime && startTime <= fault.endTime + MAX_DELAY_MS);
+
+  // The time inside a fault that exceeds a single failure does not count, if it stalls the shards
+  // that `listShards(fault)` returns.
   checkDelay = (promise, describe, startTime, endTime, listShards) => {
     if (endTime - startTime <= Math.min(this.maxDelays.get(promise) ?? 0, MAX_DELAY_MS)) return;
     let delay = endTime - startTime;
     for (const fault of this.faults) {
       if (!fault.exceedsSingleFailure || fault.startTime > endTime || fault.endTime < startTime)
         continue;
-      if (fault.shard !== undefined && listShards?.(fault)?.includes(fault.shard) === false) continue;
+      if (!isStalledBy(fault, listShards(fault))) continue;
       delay -= Math.min(endTime, fault.endTime) - Math.max(startTime, fault.startTime);
     }
     this.maxDelays.set(promise, Math.max(delay, this.maxDelays.get(promise) ?? 0));

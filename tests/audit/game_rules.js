@@ -3,7 +3,7 @@ import { isDeepStrictEqual } from "node:util";
 import { isObstructed } from "./obstacles.js";
 import { getAssetName, getDistanceInMeters, getPublicState } from "./object_state.js";
 import { Kind, convertValue, decodeMessage } from "./schema.js";
-import { listScriptExchanges, listScriptRefusals } from "./script_rules.js";
+import { findFund, isFundAction, listScriptExchanges, listScriptRefusals } from "./script_rules.js";
 
 const RANGED_ACTIONS = new Set([
   ...["toggle_door", "mount", "grapple", "give", "take", "store", "buy", "sell"],
@@ -19,6 +19,12 @@ export function parseAction(bytes) {
 
 export function isRangedAction({ type }) {
   return RANGED_ACTIONS.has(type);
+}
+
+// Returns the root, other than the actor, that the action needs. A script's message needs none.
+export function findOtherParty(replay, action) {
+  if (isFundAction(action)) return findFund(replay).id;
+  return action.type === "script:tip" ? action.fields.recipient : action.target;
 }
 
 // Returns the refusal that the target's visibility and distance demand, if any.

@@ -27,9 +27,10 @@ export class Loans {
     const items = this.#takeContents(roots);
     for (const item of items) batch.changedObjects.add(item);
     const loan = { lentRoots: copyRoots(), roots: copyRoots(), items };
-    for (const member of roots) member.borrower = borrower;
+    const shards = [batch.shard];
+    for (const member of roots) Object.assign(member, { borrower, loanShards: shards });
     table.usedIds.add(id);
-    table.messages.set(id, { id, sender: root, target: borrower, loan, time: table.wallTime });
+    table.messages.set(id, { id, sender: root, target: borrower, loan, shards, time: table.wallTime });
     table.observer.count(roots.length > 1 ? "group loan" : "loan");
   }
 
@@ -67,6 +68,7 @@ export class Loans {
     const message = messages.get(id);
     if (!message || message.isReturned) return;
     message.importShard = shard;
+    message.shards.push(shard);
     if (objects.get(message.target)?.shard !== shard) this.#returnLoan(message);
   }
 

@@ -1,5 +1,6 @@
 // Checks how long a login's inputs waited, and how its connections and its session ended.
 import { isRangedAction, parseAction } from "./game_rules.js";
+import { isFundAction } from "./script_rules.js";
 
 export function getSessionName({ loginEpoch, account }) {
   return `login ${loginEpoch} of ${account}`;
@@ -16,9 +17,14 @@ export class LoginChecks {
   }
 
   finish(faults) {
-    const { end, startTime, frames, moves, actions, character } = this.session;
+    const { end, startTime, frames, moves, actions, character, account } = this.session;
     const inputs = [
-      { text: "the login", time: startTime, resultTime: frames[0]?.time },
+      {
+        text: "the login",
+        time: startTime,
+        resultTime: frames[0]?.time,
+        listNeededShards: (endTime) => [0, ...this.listStateShards(this.findCharacter(account), startTime, endTime)],
+      },
       ...moves.map(({ sequence, time, velocity }, index) => ({
         text: `move ${sequence}`,
         time,
@@ -38,7 +44,7 @@ export class LoginChecks {
     for (const { text, time, resultTime, listNeededShards } of inputs) {
       const endTime = resultTime ?? end.time;
       const describe = () => `${text} of ${this.name}`;
-      this.checkDelay("P8", describe, time, endTime, (fault) => listNeededShards?.(endTime, fault));
+      this.checkDelay("P8", describe, time, endTime, (fault) => listNeededShards(endTime, fault));
       for (const { majorityStopTime, majorityResumeTime, shard } of faults) {
         if (!(time > majorityStopTime && time < majorityResumeTime)) continue;
         const shards = this.listShards(character, time, endTime);
@@ -52,37 +58,25 @@ export class LoginChecks {
     if (isDrained && actions.some(({ sequence }) => !this.results.has(sequence))) {
       this.report("P8", `${this.name} ends with ${end.reason}, and an action has no result`);
     }
-    this.#checkConnections(faults);
+    this.#checkConnections();
   }
 
-  #listActionShards(action, endTime, fault) {
-    const targets = this.#listRangedTargets(action);
-    if (!targets) return undefined;
-    const { character } = this.session;
+  // An action also needs the shards of the earlier actions that it queued behind.
+  #listActionShards({ sequence, time }, endTime, fault) {
+    const { character, actions } = this.session;
+    const queuedActions = actions
+      .filter((sent) => sent.sequence <= sequence && !(this.results.get(sent.sequence)?.time < time))
+      .map(({ bytes }) => parseAction(bytes));
     return [
-      ...[character, ...targets]
-        .flatMap((id) => [id, ...this.listBorrowers(id, action.time, endTime)])
-        .flatMap((id) => this.listShards(id, action.time, endTime)),
-      ...targets.flatMap((target) => this.listInputDoorShards({ id: character, target }, action.time, endTime, fault)),
+      ...[character, ...queuedActions.map(this.findOtherParty)].flatMap((id) => this.listStateShards(id, time, endTime)),
+      ...queuedActions
+        .filter(isRangedAction)
+        .flatMap(({ target }) => this.listInputDoorShards({ id: character, target }, time, endTime, fault)),
+      ...(queuedActions.some(isFundAction) ? [0] : []),
     ];
   }
 
-  // Returns the targets of an action and of the earlier ones that it queued behind.
-  // Returns undefined if they may wait for any object, as for a script or a distant target.
-  #listRangedTargets({ sequence, time }) {
-    const targets = [];
-    for (const sent of this.session.actions) {
-      const result = this.results.get(sent.sequence);
-      if (sent.sequence > sequence || result?.time < time) continue;
-      const action = parseAction(sent.bytes);
-      const isNearby = isRangedAction(action) && result?.code === 0;
-      if (action.type.startsWith("script:") || (action.target && !isNearby)) return undefined;
-      if (action.target) targets.push(action.target);
-    }
-    return targets;
-  }
-
-  #checkConnections(faults) {
+  #checkConnections() {
     const { end, requestedEnd, isReplacementRequested, connectionLosses } = this.session;
     this.count(end.reason);
     if (
@@ -94,11 +88,8 @@ export class LoginChecks {
     }
     if (this.session.advisedSwitchCount > 0) this.count("advised switch");
     for (const { address, time, detail } of connectionLosses) {
-      const isExplained = faults.some(
-        (fault) =>
-          (fault.address === address || fault.exceedsSingleFailure || fault.isExternal) &&
-          time >= fault.startTime &&
-          time <= fault.endTime + 5000,
+      const isExplained = this.listFaults(time, time).some(
+        (fault) => fault.address === address || fault.stopsEveryProcess || fault.isExternal,
       );
       if (!isExplained)
         this.reportTiming("P6", `${this.name} loses the healthy ${address} (${detail})`, time);

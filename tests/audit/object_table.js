@@ -63,8 +63,11 @@ export class ObjectTable {
     return this.#changes;
   }
 
-  checkTransitTime({ id, time }) {
-    this.observer.checkDelay("P13", () => `the delivery of message ${id}`, time, this.wallTime);
+  // `shards` are those from which the message was sent or returned.
+  checkTransitTime({ id, time, target, shards }) {
+    const { observer, wallTime } = this;
+    const listShards = () => [...shards, ...observer.listStateShards(target, time, wallTime)];
+    observer.checkDelay("P13", () => `the delivery of message ${id}`, time, wallTime, listShards);
   }
 
   #addChange(holder, asset, amount) {
@@ -228,6 +231,7 @@ export class ObjectTable {
       amount: Number(amount),
       heldItems,
       script,
+      shards: [batch.shard],
       time: this.wallTime,
     });
   }
@@ -251,6 +255,7 @@ export class ObjectTable {
         ...message,
         target: message.sender,
         isReturned: true,
+        shards: [batch.shard],
         time: this.wallTime,
       });
       return;

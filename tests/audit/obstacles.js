@@ -42,11 +42,7 @@ export function isObstructed(replay, actor, target) {
   );
 }
 
-// A node knows a door of another partition by its feed, which may be down if another shard has the door.
-export function mayBeObstructed(replay, actor, target, wasJustToggled) {
-  return listDoorsOnLine(replay, actor, target).some(
-    (door) =>
-      !isOwnDoor(replay, door, actor) &&
-      (!getPublicState(door).is_open || door.shard !== actor.shard || wasJustToggled(door)),
-  );
+// Returns the doors between the two that the actor's node knows only by a feed.
+export function listForeignDoors(replay, actor, target) {
+  return listDoorsOnLine(replay, actor, target).filter((door) => !isOwnDoor(replay, door, actor));
 }

@@ -22,8 +22,9 @@ export class Replay extends ObjectTable {
   #placedObjects = []; // Those that the current entry has granted, changed or moved.
 
   // `observer` has report(promise, text), count(event), checkDelay(promise, text, startTime,
-  // endTime, listShards), listShards(id, startTime, endTime), handleChange(object, hasTransaction),
-  // handleStep(batch, clockRate) and handleTransaction(transaction, applyTransaction).
+  // endTime, listShards), listShards(id, startTime, endTime), listStateShards(id, startTime, endTime),
+  // handleChange(object, hasTransaction), handleStep(batch, clockRate) and
+  // handleTransaction(transaction, applyTransaction).
   constructor(observer, lastCityId = 0) {
     super(observer);
     this.#lastCounter = lastCityId;
@@ -36,6 +37,7 @@ export class Replay extends ObjectTable {
   get #shardState() {
     return getOrInsert(this.#shards, this.shard, () => ({
       sessions: new Map(),
+      nodeNames: new Map(), // By session.
       lastSession: GENESIS_SESSION,
     }));
   }
@@ -58,7 +60,7 @@ export class Replay extends ObjectTable {
       return;
     }
     if (record.create_world) this.#createWorld(record.create_world);
-    if (record.open_session) this.#sessions.set(++this.#shardState.lastSession, 0);
+    if (record.open_session) this.#openSession(record.open_session);
     if (record.claim_key && !record.claim_key.object) this.#registerCharacter(record.claim_key.key);
     if (record.change_definition) this.#changeDefinition(record.change_definition);
     if (record.recover_messages) this.#checkRoutes(record.recover_messages);
@@ -105,6 +107,12 @@ export class Replay extends ObjectTable {
     this.crossings.finish();
     for (const object of this.objects.values()) this.#checkMovementGap(object);
     for (const message of this.messages.values()) this.checkTransitTime(message);
+  }
+
+  #openSession({ node_name }) {
+    const session = ++this.#shardState.lastSession;
+    this.#sessions.set(session, 0);
+    this.#shardState.nodeNames.set(session, node_name);
   }
 
   #checkRoutes({ messages = [], new_account }) {
@@ -240,6 +248,7 @@ export class Replay extends ObjectTable {
     const batch = {
       shard: this.shard,
       session,
+      nodeName: this.#shardState.nodeNames.get(session),
       partition: header.partition,
       tick: Number(header.tick),
       slot: Number(header.slot),

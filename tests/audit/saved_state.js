@@ -40,6 +40,8 @@ export class ReplayState {
   }
 
   getReplacementTime() {}
+
+  getNextVersionTime() {}
 }
 
 // With several shards it is any version that is not past the frame's positions: a gateway holds
@@ -110,6 +112,11 @@ export class DistrictState {
     if (!(matched?.origin.order < latest?.origin.order) || predicate(latest)) return undefined;
     const end = countLeading(versions, ({ origin }) => origin.order < latest.origin.order);
     return versions[versions.slice(0, end).findLastIndex(predicate) + 1].origin.time;
+  }
+
+  getNextVersionTime({ id, tick }) {
+    const versions = this.timeline.versions.get(id);
+    return versions[countLeading(versions, (version) => version.tick <= tick)]?.origin.time;
   }
 
   #isReached({ origin }) {

@@ -1,8 +1,8 @@
 // A fixed sequence of inputs that produces the events and corruption targets that a run requires.
-// Its two accounts and their objects are unknown to the random workload, so no action is refused.
+// Its two accounts and their objects are unknown to the random workload, so each result is known.
 import { Client } from "./client.js";
-import { QUANTA_PER_METER, makeTableValue } from "./schema.js";
-import { waitUntil } from "./support.js";
+import { QUANTA_PER_METER, ResultCode, makeTableValue } from "./schema.js";
+import { sleep, waitUntil } from "./support.js";
 import { completeAction } from "./workload.js";
 
 export const SCENARIO_ACCOUNTS = ["scenario-actor", "scenario-partner"];
@@ -10,11 +10,15 @@ const VENUE_OFFSET_M = 8; // Beyond the venue's door, which could obstruct an ac
 // Exceeds the time for which the checks of views and events excuse a teleport or a join.
 const STATIONARY_FRAME_COUNT = 70;
 const MOVING_FRAME_COUNT = 10;
+const DOOR_DISTANCE_M = 300; // From the corner, along the border.
+// Exceeds the time for which the checks accept a door's former state.
+const DOOR_DELAY_MS = 1100;
 
-async function runAction(client, action) {
+async function runAction(client, action, expectedCode = ResultCode.RESULT_OK) {
   const result = await completeAction(client, action);
-  if (result.code)
-    throw new Error(`${JSON.stringify(action)} returned the result code ${result.code}`);
+  const { code = ResultCode.RESULT_OK } = result;
+  if (code !== expectedCode)
+    throw new Error(`${JSON.stringify(action)} returned the result code ${code}, expected ${expectedCode}`);
   return result;
 }
 
@@ -67,6 +71,7 @@ export class Scenario {
     if (isScripted) await this.#payDistantPartner();
     await this.#replaceLogin();
     if (shardCount === 1) return;
+    await this.#actThroughForeignDoor();
     await waitUntil("a client has followed a gateway's advice", () =>
       this.#workload.clients.some(({ history }) => history.advisedSwitchCount > 0),
     );
@@ -171,6 +176,7 @@ export class Scenario {
       await this.#teleportObject(vehicle, pose);
     }
     await runAction(actor, { dismount: {} });
+    actor.sendMove({ x: 0, y: 0 }, 0);
   }
 
   async #switchGateway() {
@@ -192,6 +198,26 @@ export class Scenario {
     await waitUntil(`${history.account} is logged out`, () => history.end);
     await this.#runScript("mail");
     this.#partner = await this.#logIn(history.account);
+  }
+
+  // The door protrudes from its district into the line between two players of shard 0.
+  async #actThroughForeignDoor() {
+    const [[cornerXM, cornerYM]] = this.#workload.listVenuePositions();
+    const makePose = (xM, yM) => ({
+      position: { x: (cornerXM + xM) * QUANTA_PER_METER, y: (cornerYM - DOOR_DISTANCE_M + yM) * QUANTA_PER_METER },
+    });
+    const door = await this.#createRoot("KIND_DOOR", { pose: makePose(0.125, 0) });
+    const offerTrade = async (expectedCode) => {
+      for (const [{ character }, yM] of [[this.#actor, -2], [this.#partner, 2]]) {
+        await this.#teleportObject(character, makePose(-300, yM));
+        await this.#teleportObject(character, makePose(-0.125, yM));
+      }
+      await sleep(DOOR_DELAY_MS);
+      await runAction(this.#actor, { target: this.#partner.character, offer_trade: { offered_cash: 1 } }, expectedCode);
+    };
+    await offerTrade(ResultCode.RESULT_OBSTRUCTED);
+    await runAction(this.#actor, { target: door, toggle_door: {} });
+    await offerTrade(ResultCode.RESULT_OK);
   }
 
   async #replaceLogin() {

@@ -14,8 +14,8 @@ export class ScriptChecks {
   #pendingRuns = new Map(); // By token.
   #logins = new Map();
 
-  constructor(reloads, replay, { report, reportTiming, count, checkDelay }) {
-    Object.assign(this, { reloads, replay, reportTiming, count, checkDelay });
+  constructor(reloads, replay, { report, reportTiming, count, checkDelay, listStateShards }) {
+    Object.assign(this, { reloads, replay, reportTiming, count, checkDelay, listStateShards });
     this.report = (text) => report("scripts", text, replay.wallTime);
   }
 
@@ -83,7 +83,7 @@ export class ScriptChecks {
 
   #checkAction({ actor, operations, events = [] }, { type, fields }) {
     const { token, recipient, is_refused, delay_ms, clock } = fields;
-    const { wallTime, objects } = this.replay;
+    const { wallTime, objects, shard } = this.replay;
     const runs = events.map(({ name, payload }) => `script:${name} ${decodeValue(payload).token}`);
     if (runs.join() !== `${type} ${token}`)
       this.report(`${type} with token ${token} emits [${runs}]`);
@@ -95,7 +95,7 @@ export class ScriptChecks {
     } else if (type === "script:mail") {
       if (!objects.get(recipient).layers) this.count("mail to an offline player");
       const [name, object] = is_refused ? ["mail_returned", actor] : ["mail_received", recipient];
-      this.#pendingRuns.set(token, { name, object, dueTime: wallTime });
+      this.#pendingRuns.set(token, { name, object, recipient, sourceShard: shard, dueTime: wallTime });
     } else if (type === "script:start_timer") {
       this.#pendingRuns.set(token, {
         name: "timer_fired",
@@ -126,11 +126,16 @@ export class ScriptChecks {
   }
 
   // The timers of an offline character wait for its login.
-  #checkRunDelay(token, { name, object, dueTime }) {
+  #checkRunDelay(token, { name, object, recipient, sourceShard, dueTime }) {
     const { isLoggedIn, loginTime } = this.#getLogins(object);
     if (name === "timer_fired" && !isLoggedIn) return;
     const startTime = name === "timer_fired" ? Math.max(dueTime, loginTime) : dueTime;
-    this.checkDelay("scripts", () => `${name} for token ${token}`, startTime, this.replay.wallTime);
+    const { wallTime } = this.replay;
+    const listShards = () => [
+      ...this.listStateShards(object, startTime, wallTime),
+      ...(recipient ? [sourceShard, ...this.listStateShards(recipient, startTime, wallTime)] : []),
+    ];
+    this.checkDelay("scripts", () => `${name} for token ${token}`, startTime, wallTime, listShards);
   }
 
   #checkPresence(name, id) {
@@ -156,6 +161,7 @@ export class ScriptChecks {
         () => `the replacement of version ${version}`,
         replacementTime,
         wallTime,
+        () => [0, this.replay.shard],
       );
   }
 }

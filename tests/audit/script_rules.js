@@ -4,6 +4,11 @@ export function findFund(replay) {
   return [...replay.objects.values()].find(({ unique_key }) => unique_key === "fund");
 }
 
+// Returns whether the action's handler looks up the fund by its key.
+export function isFundAction({ type }) {
+  return ["script:deposit", "script:withdraw", "script:fail"].includes(type);
+}
+
 // Returns exchanges in the form of game_rules.js.
 export function listScriptExchanges(replay, actor, { type, target, fields }) {
   const { item, quantity, amount: cash, recipient } = fields;

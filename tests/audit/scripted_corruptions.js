@@ -59,6 +59,23 @@ function findImport({ logs }) {
   throw new Error("no log has the import of a group with contents");
 }
 
+// Returns the state of the scenario's door at its creation, and the update that opens it.
+function findScenarioDoor(evidence) {
+  const { character } = findScenarioSession(evidence);
+  const transactions = listTransactions(evidence);
+  const toggle = transactions.find(({ actor, action }) => actor === character && action === "toggle_door");
+  const { update } = toggle.operations.find(({ update }) => update?.public_state);
+  const { create } = transactions
+    .flatMap(({ operations }) => operations ?? [])
+    .find(({ create }) => create?.object.id === update.object);
+  return { creation: create.object.data, update };
+}
+
+// Adds an outage that lasts for the whole run, but that nothing depends on.
+function stopUnusedShard({ faults }) {
+  faults.push({ exceedsSingleFailure: true, shard: 99, startTime: 0, endTime: Infinity });
+}
+
 export const SCRIPTED_CORRUPTIONS = [
   [
     "create a unit in a split",
@@ -181,6 +198,17 @@ export const SCRIPTED_CORRUPTIONS = [
       frames.forEach(({ frame }, index) => index % 2 && delete frame.events);
     },
   ],
+  [
+    "replace the events by gaps without an outage",
+    "event loss",
+    (evidence) => {
+      for (const { frame } of findScenarioSession(evidence).frames) {
+        frame.events = frame.events?.filter(({ name }) => name !== "chat");
+        frame.has_event_gap = true;
+      }
+    },
+    /gap instead/,
+  ],
   ...["area", "character"].map((audience) => [
     `deliver events outside their ${audience}`,
     "event audience",
@@ -275,18 +303,43 @@ export const DISTRICT_CORRUPTIONS = [
     /over 256 m/,
   ],
   [
-    "delay the moves during an outage of a shard without players",
+    "delay a login, a move and a script during an outage of a shard without players",
     "P8",
     (evidence) => {
-      findScenarioSession(evidence).moves[0].time -= 60_000;
-      evidence.faults.push({
-        exceedsSingleFailure: true,
-        shard: 99,
-        startTime: 0,
-        endTime: Infinity,
-      });
+      const session = findScenarioSession(evidence);
+      session.startTime -= 60_000;
+      session.moves[0].time -= 60_000;
+      session.actions.find(({ bytes }) => parseAction(bytes).type === "script:tip").time -= 60_000;
+      stopUnusedShard(evidence);
     },
-    /^move/,
+    ...[/^the login/, /^move/, /^action/],
+  ],
+  [
+    "delay the crossings and messages during an outage of a shard without players",
+    "P12|P13|scripts",
+    (evidence) => {
+      for (const { record } of evidence.logs.flat()) if (record) record.wall_time_us *= 100;
+      stopUnusedShard(evidence);
+    },
+    ...[/^the crossing/, /^the delivery/, /^mail_received .* takes/],
+  ],
+  [
+    "act through a closed door of another shard",
+    "P14",
+    (evidence) => {
+      const { creation, update } = findScenarioDoor(evidence);
+      update.public_state = creation.public_state ?? "";
+    },
+    /despite RESULT_OBSTRUCTED/,
+  ],
+  [
+    "refuse an action through an open door of another shard",
+    "P23",
+    (evidence) => {
+      const { creation, update } = findScenarioDoor(evidence);
+      creation.public_state = update.public_state;
+    },
+    /RESULT_OBSTRUCTED without/,
   ],
   [
     "split a coupled group in a view",
@@ -390,10 +443,11 @@ export const DISTRICT_CORRUPTIONS = [
     /while in range/,
   ],
   [
-    "omit the NPCs from the views",
+    "omit the NPCs from views that report a stall",
     "P23",
     (evidence) => {
       for (const frame of listFrames(evidence)) {
+        frame.frame.is_view_stalled = true;
         frame.updates = frame.updates.filter(({ state }) => state.kind !== Kind.KIND_NPC_VEHICLE);
       }
     },

@@ -67,8 +67,8 @@ export class SessionChecks {
     }
     this.#checkCharacter(frame, character);
     for (const removedId of removals) this.#checkRemoval(removedId, Number(frame.slot), character);
-    if (frame.is_view_stalled) this.#sample = undefined;
-    else this.#sampleView(Number(frame.slot), character);
+    if (frame.is_view_stalled && this.#sample) this.#sample.isStallReported = true;
+    this.#sampleView(Number(frame.slot), character, frame.is_view_stalled);
     const savedMoveSequence = this.#view.get(character.id)?.last_move_sequence;
     while (this.session.moves[this.login.moveTimes.length]?.sequence <= savedMoveSequence) {
       this.login.moveTimes.push(time);
@@ -200,6 +200,7 @@ export class SessionChecks {
         () => `the private state of ${this.name}`,
         replacementTime,
         this.#time,
+        () => this.listStateShards(character, replacementTime, this.#time),
       );
   }
 
@@ -260,10 +261,27 @@ export class SessionChecks {
     }
   }
 
+  // The frame's positions must not stay before a saved version of `object`.
+  #checkAge(object) {
+    const time = this.savedState.getNextVersionTime(object);
+    if (!time) return;
+    const describe = () => `the update of object ${object.id} after tick ${object.tick} for ${this.name}`;
+    this.checkDelay("P23", describe, time, this.#time, () => this.listShards(object.id, time, this.#time));
+  }
+
+  // A frame's is_view_stalled counts only for an object in a shard that has a faulted replica.
+  #isStalled(id, { time, isStallReported }) {
+    if (!isStallReported) return false;
+    const shards = this.listShards(id, time, this.#time);
+    return this.listFaults(time, this.#time).some(
+      (fault) => shards.includes(fault.shard) || fault.stopsEveryProcess || fault.isExternal,
+    );
+  }
+
   // An object that the view contract requires at two consecutive samples must, at the second, be in
   // the view with the first one's tick or a later one. A teleport or a login between them
   // exempts it. A hidden object must have left the view.
-  #sampleView(slot, character) {
+  #sampleView(slot, character, isStallReported) {
     const previous = this.#sample;
     if (
       previous &&
@@ -271,14 +289,15 @@ export class SessionChecks {
     ) {
       return;
     }
-    this.#sample = { slot, frameCount: 0, requiredTicks: new Map(), hiddenIds: new Set() };
+    this.#sample = { slot, time: this.#time, isStallReported, frameCount: 0, requiredTicks: new Map(), hiddenIds: new Set() };
     for (const object of this.savedState.listObjects()) {
       if (!this.#isRequired(object, character)) continue;
       const { id, tick } = object;
+      this.#checkAge(object);
       this.#sample.requiredTicks.set(id, tick);
       const requiredTick = previous?.requiredTicks.get(id);
       if (requiredTick === undefined || this.#view.get(id)?.tick >= requiredTick) continue;
-      if (getLastJumpSlot(object, character) < previous.slot) {
+      if (getLastJumpSlot(object, character) < previous.slot && !this.#isStalled(id, previous)) {
         this.reportTiming(
           "P23",
           `${this.name} lacks tick ${requiredTick} of object ${id}`,
@@ -289,7 +308,7 @@ export class SessionChecks {
     for (const id of this.#view.keys()) {
       if (this.savedState.getObject(id)?.layers) continue;
       this.#sample.hiddenIds.add(id);
-      if (previous?.hiddenIds.has(id))
+      if (previous?.hiddenIds.has(id) && !this.#isStalled(id, previous))
         this.reportTiming("P23", `${this.name} still sees the hidden ${id}`, this.#time);
     }
   }

@@ -43,18 +43,23 @@ export class Timeline {
     return versions.slice(Math.max(0, countUntil(startTime) - 1), countUntil(endTime));
   }
 
-  // Returns the roots that the object was lent to in the interval.
-  listBorrowers(id, startTime, endTime) {
-    const borrowers = this.listVersions(id, startTime, endTime).map(({ borrower }) => borrower);
-    return [...new Set(borrowers)].filter((borrower) => borrower !== "0");
-  }
-
   // Returns the shards that had or sealed the object, or were to import it, in the interval.
   listShards(id, startTime, endTime) {
-    const versions = this.listVersions(id, startTime, endTime);
-    const shards = versions.flatMap(({ shard, origin }) => [origin.shard, shard]);
-    if (shards.at(-1) === IN_TRANSIT)
-      shards.push(this.listVersions(id, endTime, Infinity)[1]?.shard);
+    const shards = this.listVersions(id, startTime, endTime).flatMap(({ shard, destinationShard, origin }) => [
+      origin.shard,
+      shard === IN_TRANSIT ? destinationShard : shard,
+    ]);
     return [...new Set(shards)];
+  }
+
+  // Returns the shards that a transaction on the object needed in the interval: its own, and while
+  // it was lent, those of its loan and its borrower.
+  listStateShards(id, startTime, endTime) {
+    const lentVersions = this.listVersions(id, startTime, endTime).filter(({ borrower }) => borrower !== "0");
+    const roots = new Set([id, ...lentVersions.map(({ borrower }) => borrower)]);
+    return [
+      ...[...roots].flatMap((root) => this.listShards(root, startTime, endTime)),
+      ...lentVersions.flatMap(({ loanShards }) => loanShards),
+    ];
   }
 }

@@ -26,9 +26,10 @@ export const REQUIRED_SCRIPT_ACTIONS = [
 ];
 
 // A run that lacks one of these events is inconclusive.
-function listRequiredEvents({ isScripted, shardCount, faults }) {
+function listRequiredEvents({ isScripted, isShort, shardCount, faults }) {
   const events = [...REQUIRED_ACTIONS, "checkpoint", "gateway switch", "REASON_REPLACED"];
   if (faults.some(({ name }) => name === "kill:node")) events.push("takeover");
+  if (isShort) events.push("usual rate", "overloaded rate");
   if (shardCount === 1) events.push("group handoff", "partition map change");
   if (faults.some((fault) => fault.majorityStopTime) && shardCount === 1)
     events.push("input while a majority is stopped");
@@ -41,8 +42,10 @@ function listRequiredEvents({ isScripted, shardCount, faults }) {
       ...["own controller field", "history entry"],
     );
   }
-  if (shardCount > 1)
+  if (shardCount > 1) {
     events.push("crossing", "group crossing", "forwarded message", "loan", "advised switch");
+    events.push("closed door of another shard", "open door of another shard");
+  }
   return events;
 }
 

@@ -58,6 +58,13 @@ export class Workload {
     await sleep(1000);
   }
 
+  // Waits for the result of each action that was sent before `time`.
+  waitForResults(time) {
+    return waitUntil("the backlog of actions has results", () =>
+      this.clients.every((client) => client.history.end || !client.hasPendingActionBefore(time)),
+    );
+  }
+
   // The names of the actions and scripts that have succeeded.
   listSuccessfulActions() {
     return new Set(this.clients.flatMap((client) => [...client.successfulActions]));
@@ -83,12 +90,13 @@ export class Workload {
     for (const client of this.clients) client.abortSession();
   }
 
-  // Makes one step of a venue's partition cost 5 slots.
+  // Makes one step of a venue's partition cost 5 slots. Resolves to the object that has the cost.
   async overloadVenue(durationMs) {
     const target = this.random.drawElement(this.#venues).door;
     await completeAction(this.operator.client, { target, set_script_cost: { cost_us: 250_000 } });
     await sleep(durationMs);
     await completeAction(this.operator.client, { target, set_script_cost: {} });
+    return target;
   }
 
   async #createPlayer(account, ...tokenOptions) {

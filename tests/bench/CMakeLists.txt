@@ -3,9 +3,6 @@ target_sources(bench_tests PRIVATE ../process/logger_environment.cpp)
 target_compile_definitions(bench_tests PRIVATE SCENARIO_DIRECTORY="${CMAKE_SOURCE_DIR}/scenarios"
                                                NIMBARA_EXECUTABLE="$<TARGET_FILE:nimbara>")
 add_dependencies(bench_tests nimbara)
-if(NIMBARA_SANITIZERS)
-  set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_SOURCE_DIR}/serial_tests.cmake)
-endif()
 
 add_test(NAME RehearsalTest.RunsOneScriptPerMachine
          COMMAND node ${CMAKE_CURRENT_SOURCE_DIR}/rehearsal_script_test.js $<TARGET_FILE:nimbara>)

@@ -3,7 +3,7 @@ if(NIMBARA_SANITIZERS)
   return()
 endif()
 
-nimbara_add_tests(package nimbara_launcher nlohmann_json::nlohmann_json PROPERTIES PROCESSORS 2)
+nimbara_add_tests(package nimbara_launcher nlohmann_json::nlohmann_json PROPERTIES PROCESSORS 2 COST 75)
 target_sources(package_tests PRIVATE ../process/command_runner.cpp)
 add_dependencies(package_tests nimbara)
 target_compile_definitions(package_tests PRIVATE NIMBARA_EXECUTABLE="$<TARGET_FILE:nimbara>"

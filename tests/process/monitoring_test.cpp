@@ -37,12 +37,14 @@ class MonitoringTest : public testing::Test {
                [&] { return fetch_page(id, path).find(text) != std::string::npos; });
   }
 
-  // The leadership can move at any time on a loaded machine.
-  void wait_for_leader_metric(const std::string& line) {
+  // Returns the page that has `line`. The leadership can move at any time on a loaded machine.
+  std::string wait_for_leader_metric(const std::string& line) {
+    std::string page;
     wait_until(fmt::format("the leader's metrics have the line '{}'", line), [&] {
-      return fetch_page(city_.find_leader(), "/metrics").find(fmt::format("\n{}\n", line)) !=
-             std::string::npos;
+      page = fetch_page(city_.find_leader(), "/metrics");
+      return page.find(fmt::format("\n{}\n", line)) != std::string::npos;
     });
+    return page;
   }
 
   std::map<ProcessId, std::string> addresses_;
@@ -59,8 +61,7 @@ TEST_F(MonitoringTest, MetricsFollowTheFailuresOfANodeAndAReplica) {
   city_.get_cluster().kill_process(city_.find_followers().front());
 
   wait_for_leader_metric("nimbara_log_nodes 1");
-  wait_for_leader_metric("nimbara_log_tolerated_failures 0");
-  EXPECT_THAT(fetch_page(city_.find_leader(), "/metrics"),
+  EXPECT_THAT(wait_for_leader_metric("nimbara_log_tolerated_failures 0"),
               testing::ContainsRegex("\nnimbara_log_failovers_total [1-9]"));
 }
 
@@ -91,7 +92,7 @@ TEST_F(MonitoringTest, EveryAlertHasItsMetricsAndARunbook) {
   ConsoleProcess console(city_.directory);
   console.start_process(city_.get_extra_arguments(console_id));
   wait_for_text(console_id, "/metrics", "\nnimbara_history_lag_entries");
-  const std::string metrics = fetch_page(city_.find_leader(), "/metrics") +
+  const std::string metrics = wait_for_leader_metric("nimbara_log_players 6") +
                               fetch_page({Role::gateway, 0}, "/metrics") +
                               fetch_page(console_id, "/metrics");
   const std::string alerts = net::read_file(NIMBARA_SOURCE_DIRECTORY "/packaging/alerts.yml");

@@ -22,11 +22,16 @@ function(add_reproductions suite directory)
     file(STRINGS ${script} variant_line REGEX "^// Variants:")
     string(REGEX MATCHALL "--[a-z-]+" variants "${variant_line}")
     file(STRINGS ${script} browser_import REGEX "harness/pages.js")
+    file(STRINGS ${script} timing_line REGEX "^// Needs an idle machine")
+    set(labels reproductions)
+    if(timing_line)
+      list(APPEND labels timing)
+    endif()
     foreach(variant "" ${variants})
       add_test(NAME ${suite}.${name}${variant}
                COMMAND node ${CMAKE_CURRENT_SOURCE_DIR}/run.js ${script} ${variant} ${ARGN}
                WORKING_DIRECTORY ${CMAKE_SOURCE_DIR})
-      set_tests_properties(${suite}.${name}${variant} PROPERTIES LABELS reproductions TIMEOUT 900
+      set_tests_properties(${suite}.${name}${variant} PROPERTIES LABELS "${labels}" TIMEOUT 900
                            ENVIRONMENT "${environment}")
       if(browser_import)
         set_tests_properties(${suite}.${name}${variant} PROPERTIES PROCESSORS 2)

@@ -7,5 +7,5 @@ foreach(test_file ${test_files})
   get_filename_component(name ${test_file} NAME_WE)
   add_test(NAME TypeScriptTest.${name} COMMAND node ${test_file})
   set_tests_properties(TypeScriptTest.${name} PROPERTIES LABELS typescript TIMEOUT 900 PROCESSORS 2
-                       ENVIRONMENT NIMBARA_EXECUTABLE=$<TARGET_FILE:nimbara>)
+                       COST 20 ENVIRONMENT NIMBARA_EXECUTABLE=$<TARGET_FILE:nimbara>)
 endforeach()

@@ -1,6 +1,7 @@
 // A trace replays all 104,000 entries that a stash's stack had before the theft, so the return is refused. With --stall no
 // withdrawal follows the theft: the history's writer replays them, and records nothing meanwhile. --control has 2,000 entries.
 // Variants: --stall
+// Needs an idle machine.
 import { Cluster, IS_CONTROL, callAction, expectAtMost, expectEqual, findObject, hasOption, requireOk, sleep } from "../harness/index.js";
 
 const cluster = await Cluster.start({ hasConsole: true,

@@ -1,6 +1,7 @@
-# Each run pins its servers to the same half of the cores, and with a sanitizer they need over two.
+# These check the 5 s limits, and that the drain ends every input.
 set_tests_properties(
   BenchCommandTest.SmokeScenarioViolatesNoSafetyPromise
   BenchCommandTest.HoldsSafetyPromisesAcrossDistrictBorder
+  RehearsalTest.ChecksSmokeScenarioWithTwoSharesAndExternalFaults
   ScriptedTradeTest.HoldsSafetyPromisesAcrossABorderDuringKills
-  PROPERTIES RUN_SERIAL ON)
+  PROPERTIES LABELS timing)

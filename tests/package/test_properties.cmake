@@ -1,0 +1,1 @@
+set_tests_properties(PackageTest.BothPackagesRunACityUnderFaultsOutsideTheCheckout PROPERTIES LABELS timing)

@@ -1,0 +1,6 @@
+set_tests_properties(
+  PromiseTest.P7TicksRiseAcrossHandoffsAStaleOwnerAndAGatewaySwitch
+  PromiseTest.P8InputWaitsAtMostFiveSecondsDuringEachFailover
+  PromiseTest.P9P10OverloadedPartitionSlowsToTheFloorKeepsItsPlayersAndRecovers
+  PromiseTest.P21SplitHandsOff2000ObjectsInOneSecond
+  PROPERTIES LABELS timing)
