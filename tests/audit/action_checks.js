@@ -11,6 +11,7 @@ import {
 } from "./game_rules.js";
 import { findDifferences, getAssetName, getPublicState } from "./object_state.js";
 import { ResultCode } from "./schema.js";
+import { findFund } from "./script_rules.js";
 
 const RESULT_NAMES = Object.fromEntries(
   Object.entries(ResultCode).map(([name, code]) => [code, name]),
@@ -25,6 +26,7 @@ export class ActionChecks {
   // By "CHARACTER:SEQUENCE": the saved arguments and result.
   savedActions = new Map();
   #unsentActions;
+  #fundId;
   #changeTimes = new Map(); // By object: its creation, or the latest toggle of a door.
   #sentActions = new Set();
 
@@ -50,15 +52,16 @@ export class ActionChecks {
     while (this.#unsentActions.length > 0 && isDue(this.#unsentActions.at(-1))) {
       const sent = this.#unsentActions.pop();
       this.#sentActions.add(Object.assign(sent, { action: parseAction(sent.bytes) }));
+      if (sent.action.type === "script:withdraw") this.#fundId ??= findFund(replay)?.id;
     }
+    const fund = replay.objects.get(this.#fundId);
     for (const sent of this.#sentActions) {
       const actor = this.replay.objects.get(sent.character);
       if (!actor) continue;
       if (actor.login_epoch > sent.loginEpoch) this.#sentActions.delete(sent);
       sent.targetRefusals.add(findTargetRefusal(this.replay, actor, sent.action));
-      if (sent.action.type !== "script:withdraw") continue;
-      for (const refusal of listRefusals(replay, actor, sent.action))
-        sent.targetRefusals.add(refusal);
+      if (sent.action.type === "script:withdraw" && sent.action.fields.amount > fund?.balance)
+        sent.targetRefusals.add("RESULT_INSUFFICIENT_FUNDS");
     }
   }
 

@@ -12,19 +12,12 @@ const MAX_DELIVERY_DELAY_MS = 5000;
 // A gateway's copy of a character may lag its last frame's by this much.
 const MAX_STATE_LAG_MS = 1000;
 
-// An event from just before a join may raise the gap flag.
-function hasJustJoinedChannel({ frames, actions }, time) {
-  const sequences = frames
-    .filter((other) => Math.abs(other.time - time) <= MAX_STATE_LAG_MS)
-    .flatMap(({ frame }) => frame.results?.map(({ sequence }) => Number(sequence)) ?? []);
-  return actions.some(({ sequence, bytes }) => sequences.includes(sequence) && parseAction(bytes).type === "join_channel");
-}
-
 export class EventChecks {
   #savedEvents = new Map(); // By id.
   #eventCountOfRecord = 0;
   #recordId;
   #channelLists = new Map();
+  #joinTimes = new Map(); // By character.
 
   constructor(replay, timeline, observer) {
     Object.assign(this, { replay, timeline }, observer);
@@ -49,6 +42,7 @@ export class EventChecks {
       });
     }
     if (action === "chat" && !result) this.#checkChat(transaction);
+    if (action === "join_channel" && !result) getOrInsert(this.#joinTimes, actor, () => []).push(time);
   }
 
   checkSession(session) {
@@ -125,6 +119,14 @@ export class EventChecks {
     return channel === "*" || channels.includes(channel);
   }
 
+  // An event from just before the join of a channel raises the flag too.
+  #hasGapCause(character, time) {
+    return (
+      this.listFaults(time, time).some(({ role }) => role !== "simulation" && role !== "console") ||
+      this.#joinTimes.get(character)?.some((joinTime) => joinTime <= time && time <= joinTime + MAX_DELIVERY_DELAY_MS)
+    );
+  }
+
   #hasOutage(startTime, endTime) {
     return this.listFaults(startTime, endTime).some((fault) => fault.exceedsSingleFailure || fault.isExternal);
   }
@@ -137,7 +139,7 @@ export class EventChecks {
     const gapTimes = frames.filter(({ frame }) => frame.has_event_gap).map(({ time }) => time);
     if (gapTimes.length > 0) this.count("login with an event gap");
     for (const time of gapTimes) {
-      if (!this.#hasOutage(time, time) && !hasJustJoinedChannel(session, time))
+      if (!this.#hasGapCause(character, time))
         this.reportTiming("event gap", `${name} gets a gap without a cause`, time);
     }
     for (const saved of this.#savedEvents.values()) {

@@ -7,6 +7,7 @@ import {
   listFrames,
   listSessionRecords,
 } from "./core_corruptions.js";
+import { parseAction } from "./game_rules.js";
 import { SCENARIO_ACCOUNTS } from "./scenario.js";
 import { Kind, decodeMessage, encodeMessage } from "./schema.js";
 
@@ -200,14 +201,14 @@ export const SCRIPTED_CORRUPTIONS = [
   ],
   [
     "replace the events by gaps without an outage",
-    "event loss",
+    "event loss|event gap",
     (evidence) => {
       for (const { frame } of findScenarioSession(evidence).frames) {
         frame.events = frame.events?.filter(({ name }) => name !== "chat");
         frame.has_event_gap = true;
       }
     },
-    /gap instead/,
+    ...[/gap instead/, /without a cause/],
   ],
   ...["area", "character"].map((audience) => [
     `deliver events outside their ${audience}`,
@@ -318,7 +319,11 @@ export const DISTRICT_CORRUPTIONS = [
     "delay the crossings and messages during an outage of a shard without players",
     "P12|P13|scripts",
     (evidence) => {
-      for (const { record } of evidence.logs.flat()) if (record) record.wall_time_us *= 100;
+      const startTimeUs = findScenarioSession(evidence).startTime * 1000;
+      for (const { record } of evidence.logs.flat()) {
+        if (record?.wall_time_us > startTimeUs) record.wall_time_us = startTimeUs + (record.wall_time_us - startTimeUs) * 10_000;
+      }
+      for (const session of evidence.sessions) session.isOmitted = true;
       stopUnusedShard(evidence);
     },
     ...[/^the crossing/, /^the delivery/, /^mail_received .* takes/],
