@@ -104,7 +104,7 @@ TEST_F(LostConsoleTest, WarningNamesATimeThatEveryShardHas) {
 
   EXPECT_THAT(restore_backup(), testing::HasSubstr("was replaced after " + format_time(3)));
   restore_backup(format_time(3));
-  EXPECT_THAT(list_restored_names(), ElementsAre("ada"));
+  EXPECT_THAT(list_restored_names(), ElementsAre("ada", "sam"));
 }
 
 TEST_F(LostConsoleTest, RestoreImportsNoCopyOfAnotherCluster) {
