@@ -50,7 +50,20 @@ std::vector<VersionedField> collect_fields(const proto::TypeDefinition& type,
 
 std::uint32_t get_next_version(const proto::TypeDefinition& type, std::uint32_t version) {
   const auto next = std::ranges::upper_bound(type.former_versions(), version);
-  return next == type.former_versions().end() ? type.version() : *next;
+  std::uint32_t next_version = next == type.former_versions().end() ? type.version() : *next;
+  // Release 0.3.0 has saved no former_versions, but its fields name some of them.
+  const auto add_version = [&](std::uint32_t other) {
+    if (other > version) next_version = std::min(next_version, other);
+  };
+  const auto add_first_version = [&](const proto::FieldDefinition& field) {
+    if (field.first_migration_version() != 0) add_version(field.first_migration_version() - 1);
+  };
+  std::ranges::for_each(type.fields(), add_first_version);
+  for (const proto::TypeDefinition::RetiredField& retired : type.retired_fields()) {
+    add_version(retired.last_version());
+    add_first_version(retired.field());
+  }
+  return next_version;
 }
 
 // Does nothing if the table at the top of the stack has `name`.

@@ -1,4 +1,6 @@
 // After any sequence of accepted edits, an object that was dormant equals one that stayed live.
+#include <gtest/gtest-spi.h>
+
 #include <array>
 #include <random>
 
@@ -45,6 +47,16 @@ class DormantMigrationTest : public script::RuntimeFixture {
     }
     load_content(game::Content(definition_).get_message());
     return true;
+  }
+
+  // Loads the content as release 0.3.0 saved it.
+  void clear_type_history() {
+    proto::Content content = content_.get_message();
+    for (proto::TypeDefinition& type : *content.mutable_types()) {
+      type.clear_former_versions();
+      for (proto::FieldDefinition& field : *type.mutable_fields()) field.clear_former_settings();
+    }
+    load_content(content);
   }
 
   ObjectId mint_card(const std::string& action = "mint") {
@@ -125,13 +137,51 @@ TEST_F(DormantMigrationTest, NewFieldGetsItsFirstDefaultWithoutFormerSettings) {
   ASSERT_TRUE(apply_edit(2, "fields.credit = { type = 'integer', default = 400 }", source));
   update_card(live_card);
   ASSERT_TRUE(apply_edit(2, "fields.credit = { type = 'integer', default = 0 }", source));
-  proto::Content content = content_.get_message();  // As release 0.3.0 saved it.
-  for (proto::TypeDefinition& type : *content.mutable_types()) {
-    type.clear_former_versions();
-    for (proto::FieldDefinition& field : *type.mutable_fields()) field.clear_former_settings();
-  }
-  load_content(content);
+  clear_type_history();
   EXPECT_EQ(update_card(dormant_card), update_card(live_card));
+}
+
+class DroppedFieldTest : public DormantMigrationTest {
+ protected:
+  // Release 0.3.0 drops a field in version 2. Returns the states of a dormant and a live card.
+  std::pair<std::string, std::string> migrate_cards(const std::string& added_fields) {
+    const std::string source = "nimbara.define_migration('card', 2, record_input) ";
+    EXPECT_TRUE(apply_edit(1, "fields.bonus = { type = 'integer', default = 10 }", ""));
+    const ObjectId live_card = mint_card();
+    const ObjectId dormant_card = mint_card();
+    EXPECT_TRUE(apply_edit(2, added_fields, source));
+    update_card(live_card);
+    EXPECT_TRUE(
+        apply_edit(3, added_fields, source + "nimbara.define_migration('card', 3, record_input)"));
+    const std::string live_state = update_card(live_card);
+    clear_type_history();
+    return {update_card(dormant_card), live_state};
+  }
+};
+
+TEST_F(DroppedFieldTest, IsAbsentIfAnotherFieldNamesTheVersion) {
+  const auto [dormant_state, live_state] = migrate_cards("fields.added.type = 'integer'");
+  EXPECT_EQ(dormant_state, live_state);
+}
+
+TEST_F(DroppedFieldTest, KnownDefectIsVisibleIfNoFieldNamesTheVersion) {
+  const auto states = migrate_cards("");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(states.first, states.second), "states");
+}
+
+TEST_F(DormantMigrationTest, KnownDefectResetFieldGetsALaterDefaultWithoutFormerSettings) {
+  std::string source = "nimbara.define_migration('card', 2, function(fields) fields.a = nil end) ";
+  ASSERT_TRUE(apply_edit(1, "fields.a.type = 'integer'", ""));
+  const ObjectId live_card = mint_card();
+  const ObjectId dormant_card = mint_card();
+  ASSERT_TRUE(apply_edit(2, "fields.a.type = 'integer'", source));
+  update_card(live_card);
+  source += "nimbara.define_migration('card', 3, function() end)";
+  ASSERT_TRUE(apply_edit(3, "fields.a = { type = 'integer', default = 100 }", source));
+  const std::string expected = update_card(live_card);
+  clear_type_history();
+  const std::string dormant_state = update_card(dormant_card);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(dormant_state, expected), "dormant_state");
 }
 
 TEST_F(DormantMigrationTest, CorrectionOfAVersionStillAppliesAfterTheNextOne) {
