@@ -30,6 +30,7 @@ constexpr Duration shutdown_delay = 100ms;  // Lets the close messages reach the
 constexpr std::size_t min_drain_group_size = 32;
 constexpr std::size_t max_drain_group_count = 16;
 constexpr Duration drain_timeout = 1s;
+constexpr auto revocation_detail = "the gateway's credential is revoked";
 
 }  // namespace
 
@@ -51,6 +52,7 @@ class Gateway::Server {
     }
     HealthReport report;
     if (!is_log_answering) report.unready_reason = "no log leader answers";
+    if (is_revoked_) report.unready_reason = revocation_detail;
     if (finish_time_) report.unready_reason = "the gateway is shutting down";
     report.add_metric("gateway_sessions", "Players whose active connection ends here",
                       get_session_count());
@@ -68,12 +70,9 @@ class Gateway::Server {
     }
     PlayerConnection& player =
         *(connections_[connection] = std::make_unique<PlayerConnection>(context_, connection));
-    const std::size_t limit = context_.options.limits.max_connection_count;
-    if (!finish_time_ && connections_.size() <= limit) return;
-    player.get_channel().close_connection(
-        CloseMessage::REASON_UNAVAILABLE,
-        finish_time_ ? "the gateway is shutting down"
-                     : fmt::format("the gateway has reached its limit of {} connections", limit));
+    const std::optional<std::string> refusal = find_connection_refusal();
+    if (!refusal) return;
+    player.get_channel().close_connection(CloseMessage::REASON_UNAVAILABLE, *refusal);
     connections_.erase(connection);
   }
 
@@ -147,6 +146,23 @@ class Gateway::Server {
     }
   }
 
+  [[nodiscard]] std::optional<std::string> find_connection_refusal() const {
+    if (finish_time_) return "the gateway is shutting down";
+    if (is_revoked_) return revocation_detail;
+    const std::size_t limit = context_.options.limits.max_connection_count;
+    if (connections_.size() <= limit) return std::nullopt;
+    return fmt::format("the gateway has reached its limit of {} connections", limit);
+  }
+
+  // Its token secret is replaced next, so it would reject valid tokens, which ends their sessions.
+  void handle_revocation() {
+    is_revoked_ = true;
+    for (auto& [id, connection] : connections_) {
+      connection->get_channel().close_connection(CloseMessage::REASON_UNAVAILABLE,
+                                                 revocation_detail);
+    }
+  }
+
   static void close_for_shutdown(PlayerConnection& connection) {
     connection.get_channel().close_connection(CloseMessage::REASON_UNAVAILABLE,
                                               "the gateway is shutting down");
@@ -193,6 +209,7 @@ class Gateway::Server {
   void handle_log_message(ShardFeed& feed, ConnectionId connection, std::string_view bytes,
                           Instant now) {
     const auto [has_leader_changed, message] = feed.receive_message(connection, bytes, now);
+    if (!is_revoked_ && feed.link.is_revoked()) handle_revocation();
     if (has_leader_changed) {
       feed.monitor.record_leader_change();
       feed.subscription.resubscribe();
@@ -387,6 +404,7 @@ class Gateway::Server {
   std::optional<Instant> finish_time_;
   Instant drain_deadline_ = Instant::max();  // Set while a shutdown has open sessions.
   std::size_t drain_group_size_ = 0;
+  bool is_revoked_ = false;
   bool is_finished_ = false;
 };
 

@@ -54,6 +54,7 @@ std::optional<proto::FromReplica> LogLink::handle_message(ConnectionId connectio
     close_connection(connection, refused_redial_delay);
   } else if (message.has_refusal()) {
     spdlog::error("a replica refused the connection: {}", message.refusal().reason());
+    is_revoked_ = is_revoked_ || message.refusal().is_revoked();
     close_connection(connection, refused_redial_delay);
   } else if (message.has_leader_status()) {
     handle_leader_status(connection, message.leader_status());

@@ -36,6 +36,8 @@ class LogLink {
   [[nodiscard]] Instant poll();
 
   [[nodiscard]] bool has_leader() const;
+  // Whether a replica has refused the credential as revoked.
+  [[nodiscard]] bool is_revoked() const { return is_revoked_; }
   // Of the latest leader; 0 before the first.
   [[nodiscard]] Term get_leader_term() const { return leader_term_; }
   // Returns true once for each new leader or new connection to it. Whatever was sent before may be
@@ -86,6 +88,7 @@ class LogLink {
   Term leader_term_{};
   bool has_leader_changed_ = false;
   bool is_presence_reported_ = true;
+  bool is_revoked_ = false;
   std::size_t partial_byte_count_ = 0;  // As of take_partial_receipt.
   google::protobuf::RepeatedPtrField<proto::Object> partial_upserts_;
 };

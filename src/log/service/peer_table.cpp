@@ -91,13 +91,14 @@ void PeerTable::send_backlog(ConnectionId connection, Backlog& backlog) {
   }
 }
 
-void PeerTable::refuse(ConnectionId connection, const std::string& reason) {
+void PeerTable::refuse(ConnectionId connection, const std::string& reason, bool is_revoked) {
   const Peer* peer = find_peer(connection);
   if (peer == nullptr) return;
   spdlog::warn("closing a connection of credential '{}': {}", peer->identity.credential_name,
                reason);
   proto::FromReplica message;
   message.mutable_refusal()->set_reason(reason);
+  message.mutable_refusal()->set_is_revoked(is_revoked);
   environment_.send(connection, message.SerializeAsString());
   environment_.close(connection);
   remove_peer(connection);

@@ -36,7 +36,7 @@ class PeerTable {
   void send_snapshot(ConnectionId connection, FeedSnapshot snapshot);
   [[nodiscard]] Instant poll();
   // Sends a Refusal and ends the connection.
-  void refuse(ConnectionId connection, const std::string& reason);
+  void refuse(ConnectionId connection, const std::string& reason, bool is_revoked = false);
   [[nodiscard]] std::size_t get_queued_byte_count(ConnectionId connection);
 
   // Returns the connections that have ended since the last call, for whichever reason. Their state

@@ -318,7 +318,8 @@ class ShardService::Implementation {
   void refuse_if_revoked(ConnectionId connection) {
     const std::string& name = peers_.find_peer(connection)->identity.credential_name;
     if (authority_.get_metadata().revoked_credentials.contains(name)) {
-      peers_.refuse(connection, fmt::format("credential '{}' is revoked", name));
+      peers_.refuse(connection, fmt::format("credential '{}' is revoked", name),
+                    /*is_revoked=*/true);
     }
   }
 

@@ -1,0 +1,11 @@
+# A revoked gateway blocked the console and rejected valid logins
+
+- **Found by** an independent model tester of the operator's procedures.
+- **Symptom.** After `revoke` and a new `token_secret`, 7 of 7 staff commands stayed pending, and 4 of 10 logins ended
+  as `token_rejected`.
+- **Cause.** The revoked gateway kept listening, and checked tokens with its former secret.
+- **Fix.** The replicas' refusal says that the credential is revoked. The gateway then closes every player connection as
+  unavailable.
+- **Rejected.** Exiting, since a supervisor would restart it.
+- **Tests.** `fixed/revoked_gateway_blocks_console.js`.
+- **Cost.** One field of the peer protocol.
