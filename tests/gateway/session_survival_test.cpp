@@ -98,8 +98,9 @@ TEST_F(SessionSurvivalTest, AcknowledgementFromBeforeALoginDoesNotReplaceIt) {
   delayed_ping.mutable_ping();
   delayed_ping.set_received_byte_count(abandoned.received_byte_count);
   ASSERT_GT(delayed_ping.received_byte_count(), 0U);
-  const Player& player = log_in("ada");
+  const Player& player = start_player({.token = make_token("ada")});
   cluster_.run_for(500ms);
+  ASSERT_TRUE(player.get_client().is_logged_in());
 
   abandoned.environment.send(abandoned.connection, delayed_ping.SerializeAsString());
   cluster_.run_for(1s);

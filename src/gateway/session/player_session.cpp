@@ -44,7 +44,8 @@ void PlayerSession::handle_request(const proto::ToGateway& request, Instant now)
     login_.start_logout();
     result_deadline_ = now + logout_result_timeout;
   }
-  if (request.logout().is_immediate()) forward_immediate_logout();
+  if (request.logout().is_immediate() && find_controlled_character() != nullptr)
+    forward_immediate_logout();
   if (request.has_action() && !login_.is_logging_out()) {
     if (const auto error = inputs_.get_queue().add_action(request.action())) {
       channel_.close_connection(CloseMessage::REASON_PROTOCOL_ERROR, *error);
@@ -70,7 +71,7 @@ void PlayerSession::advance_session(Instant now) {
 
 bool PlayerSession::try_complete_join(Instant now) {
   advance_session(now);
-  const Object* character = login_.find_controlled_character();
+  const Object* character = find_controlled_character();
   const std::optional<proto::SessionProof>& proof = get_proof();
   if (character == nullptr || !proof) return false;
   frames_.follow_character(*character);
@@ -134,7 +135,7 @@ void PlayerSession::advance_login(Instant now) {
 }
 
 void PlayerSession::forward_inputs(Instant now) {
-  const Object* character = login_.find_controlled_character();
+  const Object* character = find_controlled_character();
   const std::optional<proto::SessionProof>& proof = get_proof();
   if (character == nullptr || !proof) return;
   inputs_.forward_inputs(*character, proof->login_epoch(), now);
@@ -146,12 +147,16 @@ void PlayerSession::forward_inputs(Instant now) {
   }
 }
 
+const Object* PlayerSession::find_controlled_character() {
+  const Object* character = login_.find_controlled_character();
+  if (login_.is_denied_while_online()) forward_immediate_logout();
+  return character;
+}
+
 // Once, since the connection is about to close.
 void PlayerSession::forward_immediate_logout() {
   const std::optional<proto::SessionProof>& proof = get_proof();
-  if (login_.find_controlled_character() == nullptr || !proof ||
-      std::exchange(has_forwarded_immediate_logout_, true))
-    return;
+  if (!proof || std::exchange(has_forwarded_immediate_logout_, true)) return;
   inputs_.make_input_writer(proof->login_epoch()).add_input().mutable_logout();
 }
 

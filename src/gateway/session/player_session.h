@@ -56,7 +56,7 @@ class PlayerSession {
 
   // Call both once in every round of the world, from a successful try_complete_join on. The second
   // may run concurrently for different sessions. Without `round` it sends only a first frame.
-  void prepare_round() { frames_.prepare_round(login_.find_controlled_character()); }
+  void prepare_round() { frames_.prepare_round(find_controlled_character()); }
   void publish_round(const std::optional<Round>& round, FrameWorker& worker, Instant now) {
     frames_.publish_round(round, worker, now);
   }
@@ -65,6 +65,7 @@ class PlayerSession {
   [[nodiscard]] bool try_redirect(Instant now);
   void advance_login(Instant now);
   void forward_inputs(Instant now);
+  [[nodiscard]] const Object* find_controlled_character();
   void forward_immediate_logout();
 
   GatewayContext& context_;

@@ -68,9 +68,13 @@ const Object* SessionLogin::find_controlled_character() {
     return verified_data_ != nullptr && input.login_epoch() == proof_->login_epoch() ? character
                                                                                      : nullptr;
   }
-  if (!check_access(*character)) return nullptr;
-  if (input.login_epoch() == proof_->login_epoch() && input.login_nonce() != 0 &&
-      input.login_nonce() == proof_->login_nonce()) {
+  const bool has_login = input.login_epoch() == proof_->login_epoch() && input.login_nonce() != 0 &&
+                         input.login_nonce() == proof_->login_nonce();
+  if (!check_access(*character)) {
+    is_denied_while_online_ = has_login;
+    return nullptr;
+  }
+  if (has_login) {
     verified_index_ = context_.world.get_store().get_index(*character);
     verified_data_ = character->data;
     verified_definition_change_count_ = context_.definition_change_count;

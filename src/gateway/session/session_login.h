@@ -34,6 +34,8 @@ class SessionLogin {
   // Returns the character if the mirror shows that this session controls it. Ends the session if
   // the mirror shows that it no longer does.
   [[nodiscard]] const Object* find_controlled_character();
+  // Whether the session has ended by a denial that, unlike a kick or a ban, saved no logout.
+  [[nodiscard]] bool is_denied_while_online() const { return is_denied_while_online_; }
 
  private:
   [[nodiscard]] proto::SessionProof make_proof(ObjectId character, std::uint64_t login_epoch) const;
@@ -54,6 +56,7 @@ class SessionLogin {
   std::uint64_t verified_definition_change_count_ = 0;
   bool has_written_request_ = false;
   bool is_logging_out_ = false;
+  bool is_denied_while_online_ = false;
 };
 
 }  // namespace nimbara::gateway
