@@ -5,6 +5,8 @@ namespace {
 
 // An import may take any time, as when the link between two running shards is cut.
 constexpr Duration member_transit_timeout = 1s;
+// The service must be able to act while its target's shard is down.
+constexpr Duration spectated_target_timeout = 3s;
 
 bool has_content(const proto::Frame& frame) {
   return !frame.rows().empty() || !frame.records().empty() || !frame.vacated_handles().empty() ||
@@ -46,6 +48,11 @@ void FramePublisher::follow_character(const Object& character) {
 }
 
 bool FramePublisher::can_start_view(Instant now) {
+  if (spectator_.is_awaiting_target()) {
+    target_deadline_ = std::min(target_deadline_, now + spectated_target_timeout);
+    if (now < target_deadline_) return false;
+    event_view_.report_gap();
+  }
   return subscription_.is_ready() && positions_.can_start_view(subscription_.get_shards(), now);
 }
 
@@ -148,7 +155,7 @@ void FramePublisher::send_frame(const FramePlan& plan, const Object& character, 
   positions_.withhold_objects(character.id, view_);
   view_.write_frame(worker.workspace, frame);
   private_view_.write_character(character, plan.is_throttled, frame);
-  if (!plan.is_throttled) private_view_.write_inspection(frame);
+  private_view_.write_inspection(plan.is_throttled, frame);
   if (context_.world.has_controller_sections(character)) {
     event_view_.write_events(character, *viewpoint_, event_shards_.get_shards(), frame);
   }

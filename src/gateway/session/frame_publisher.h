@@ -68,6 +68,7 @@ class FramePublisher {
   EventShards event_shards_{context_.links, event_view_};
   Spectator spectator_;
   proto::Frame::Welcome welcome_;
+  Instant target_deadline_ = Instant::max();   // Of the wait for a spectated character.
   Instant transit_deadline_ = Instant::max();  // Of the present MemberWait::transit.
 };
 

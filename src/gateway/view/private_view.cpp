@@ -203,18 +203,18 @@ void PrivateView::write_character(const Object& character, bool is_throttled, pr
   sent_data_ = character.data;
 }
 
-void PrivateView::write_inspection(proto::Frame& frame) {
+void PrivateView::write_inspection(bool is_throttled, proto::Frame& frame) {
   if (!inspection_ || !inspection_->is_resolved) return;
   if (!inspection_->is_accessible) {
     frame.mutable_inspection_change()->set_request(inspection_->request);
     inspection_.reset();
     return;
   }
-  if (!inspection_topic_.is_ready()) return;
+  if (!inspection_topic_.is_ready() || (is_throttled && !inspection_->is_answered)) return;
   const Object& holder = world_.get_store().get(inspection_->holder);
   if (!world_.has_private_state(holder)) return;
   std::optional<proto::ItemChanges> changes =
-      inspection_->contents.take_changes(world_, holder, /*is_throttled=*/false);
+      inspection_->contents.take_changes(world_, holder, is_throttled);
   if (!changes || (inspection_->is_answered && is_empty(*changes))) return;
   inspection_->is_answered = true;
   proto::Frame::InspectionChange& change = *frame.mutable_inspection_change();

@@ -65,7 +65,7 @@ class PrivateView {
   // The write methods of different views may run concurrently.
   // Adds the own pose, the results and the private change to `frame`.
   void write_character(const Object& character, bool is_throttled, proto::Frame& frame);
-  void write_inspection(proto::Frame& frame);
+  void write_inspection(bool is_throttled, proto::Frame& frame);
 
  private:
   struct Inspection {

@@ -16,4 +16,8 @@ const Object& Spectator::follow_target(const Object& character) {
   return target != nullptr && target->has_pose ? *target : character;
 }
 
+bool Spectator::is_awaiting_target() const {
+  return target_ != ObjectId{} && !world_.get_store().contains(target_);
+}
+
 }  // namespace nimbara::gateway

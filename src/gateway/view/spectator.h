@@ -12,6 +12,8 @@ class Spectator {
 
   // Returns the character that `character` spectates, once the mirror has it, or else `character`.
   [[nodiscard]] const Object& follow_target(const Object& character);
+  // Whether the latest follow_target returned `character` because the target is yet to arrive.
+  [[nodiscard]] bool is_awaiting_target() const;
 
  private:
   MirroredWorld& world_;

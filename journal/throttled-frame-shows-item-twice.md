@@ -1,0 +1,8 @@
+# A throttled frame showed a taken item twice
+
+- **Found by** an independent model tester of clients and gateways.
+- **Symptom.** After 400 kB of events, a taken item was in the inventory and in the inspected container.
+- **Cause.** A throttled frame had the changes of the inventory, but none of the inspection.
+- **Fix.** An answered inspection is updated under the inventory's rule.
+- **Tests.** `fixed/throttled_frame_shows_item_twice.js`.
+- **Cost.** A throttled frame may have a second holder's changes.
