@@ -27,7 +27,13 @@ void StoreEditor::send_message(const Operation::SendMessage& send) {
   message->set_payload(send.payload());
   for (const std::uint64_t item : send.items()) {
     const ObjectId id{item};
-    check_holder(touch_object(id), send.sender());
+    const Object& object = touch_object(id);
+    if (send.allows_nested_items() && send.items_size() == 1 && !object.is_root() &&
+        store_.get_root(object).id == sender) {
+      touch_object(object.holder);
+    } else {
+      check_holder(object, send.sender());
+    }
     (*message->add_items() = to_proto(store_.get(id))).set_holder(0);
     pack_contents(id, *message);
     store_.erase(id);

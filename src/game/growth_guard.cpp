@@ -41,6 +41,7 @@ std::size_t measure_with_contents(const ObjectStore& store, ObjectId id) {
 bool GrowthGuard::admit_operation(const Operation& operation) {
   switch (operation.type_case()) {
     case Operation::kCreate: {
+      if (is_returning_goods_) return true;
       const proto::Object& object = operation.create().object();
       return !is_state_full() &&
              reserve_bytes(ObjectId{object.holder()}, estimate_byte_count(object.data()));
@@ -109,6 +110,9 @@ bool GrowthGuard::admit_consumption(const Operation::ConsumeMessage& consume) {
   if (consume.is_refused() || entry == store_.get_messages().end()) return true;
   const proto::Message& message = *entry->second;
   const ObjectId target{message.target()};
+  proto::MessagePayload payload;
+  is_returning_goods_ = payload.ParseFromString(message.payload()) &&
+                        payload.staff().command().has_restore() && !payload.staff().is_delivery();
   // A message of an earlier release may exceed the limit alone.
   const bool is_first_recovery = message.is_recovered() && store_.get_held_ids(target).empty();
   if (message.items().empty() || message.has_loan() || is_first_recovery) return true;

@@ -48,6 +48,8 @@ class GrowthGuard {
   const proto::GrowthRestrictions* restrictions_ = nullptr;
   HashSet<ObjectId> measured_roots_;
   std::size_t free_byte_count_ = max_root_byte_count;  // Each of them has at least this much room.
+  // The transaction takes goods for a staff return, whose splits no size limit may prevent.
+  bool is_returning_goods_ = false;
 };
 
 }  // namespace nimbara::game

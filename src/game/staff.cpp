@@ -8,7 +8,7 @@
 #include "game/login.h"
 #include "game/objects.h"
 #include "game/privileged_actions.h"
-#include "game/stacks.h"
+#include "game/returned_goods.h"
 #include "protocol/conversions.h"
 #include "protocol/event_window.h"
 
@@ -58,6 +58,7 @@ void validate_command(const Transaction& transaction, const Command& command, Ob
                 restore.quantity() >= 0 && restore.amount() >= 0 &&
                 (restore.item() != 0 || restore.amount() > 0),
             proto::RESULT_MALFORMED);
+    validate_contents(restore.contents());
   }
   if (command.has_mint()) {
     const Command::Mint& mint = command.mint();
@@ -108,27 +109,11 @@ void set_frozen(Transaction& transaction, bool is_frozen) {
   transaction.set_state(id, state);
 }
 
-// Returns a stack of the units that the actor holds directly. The item may be in one of its bags.
-ObjectId extract_units(Transaction& transaction, const Command::Restore& restore) {
-  const ObjectStore& store = transaction.get_store();
-  const ObjectId holder = transaction.get_actor_id();
-  const ObjectId id{restore.item()};
-  const Object* item = store.find(id);
-  require(item != nullptr && !item->is_root() && store.get_root(*item).id == holder,
-          proto::RESULT_ITEM_NOT_HELD);
-  const ObjectId bag = item->holder;
-  require(restore.quantity() != 0 || get_unit_count(*item) == 1, proto::RESULT_MALFORMED);
-  const ObjectId stack =
-      isolate_units(transaction, id, std::max<std::int64_t>(restore.quantity(), 1), bag);
-  if (bag != holder) transaction.move_item(stack, bag, holder);
-  return stack;
-}
-
 void send_goods(Transaction& transaction, Staff staff) {
   const Command::Restore& restore = staff.command().restore();
   require_cash(transaction, transaction.get_actor_id(), restore.amount());
   std::vector<ObjectId> items;
-  if (restore.item() != 0) items.push_back(extract_units(transaction, restore));
+  if (restore.item() != 0) items.push_back(isolate_returned_goods(transaction, restore));
   staff.set_is_delivery(true);
   send_staff_message(transaction, ObjectId{restore.recipient()}, staff, restore.amount(), items);
 }

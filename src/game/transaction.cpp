@@ -163,6 +163,7 @@ void Transaction::send_message(ObjectId sender, ObjectId target, std::int64_t am
   message.set_amount(amount);
   for (const ObjectId item : items) message.add_items(to_number(item));
   message.set_payload(payload.SerializeAsString());
+  message.set_allows_nested_items(payload.staff().is_delivery());
   apply_operation(std::move(operation));
 }
 

@@ -1,3 +1,4 @@
+#include "core/limits.h"
 #include "game/constants.h"
 #include "game/login.h"
 #include "tests/game/roleplay_fixture.h"
@@ -161,6 +162,47 @@ TEST_F(StaffTest, RestoresGoodsFromAnyHolder) {
   EXPECT_EQ(run_command(bob, "restore { recipient: 1 amount: 30 }"), proto::RESULT_OK);
   EXPECT_EQ(get_balance(alice), 130);
   EXPECT_EQ(get_balance(bob), 70);
+}
+
+TEST_F(StaffTest, RestoreNeedsNoFreeSlotInTheHolder) {
+  const ObjectId bread = create_item(alice, "bread", 6);
+  const ObjectId nested_bread = create_item(alice, "bread", 3);
+  run_rule(alice, [&](Transaction& transaction) {
+    transaction.move_item(nested_bread, alice, alice_item);
+    proto::Object pebble;
+    pebble.set_holder(to_number(alice));
+    pebble.mutable_data()->set_kind(proto::KIND_ITEM);
+    while (store_.get_held_ids(alice).size() < max_held_object_count)
+      transaction.create_object(pebble);
+  });
+  EXPECT_EQ(restore_item(alice, bread, bob, 2), proto::RESULT_OK);
+  EXPECT_EQ(restore_item(alice, nested_bread, bob, 3), proto::RESULT_OK);
+  EXPECT_THAT(get_stack_sizes(bob, "bread"), testing::UnorderedElementsAre(2, 3));
+  EXPECT_EQ(store_.collect_contents(alice).size(), max_held_object_count);
+}
+
+TEST_F(StaffTest, RestoreLeavesTheUnlistedContentsWithTheHolder) {
+  const ObjectId pouch = create_item(alice, "bread", 1);
+  const ObjectId bread = create_item(alice, "bread", 6);
+  run_rule(alice, [&](Transaction& transaction) {
+    transaction.move_item(pouch, alice, alice_item);
+    transaction.move_item(bread, alice, pouch);
+    transaction.transfer_cash(alice, alice_item, 30);
+  });
+  const auto make_command = [&](const char* balances) {
+    return fmt::format(
+        "restore {{ recipient: {} item: {} contents {{ id_deltas: [{}, {}] quantities: [1, 4] "
+        "balances: {} }} }}",
+        to_number(bob), to_number(alice_item), to_number(alice_item),
+        to_number(bread) - to_number(alice_item), balances);
+  };
+  EXPECT_EQ(issue_command(alice, make_command("[10]")), proto::RESULT_MALFORMED);
+  EXPECT_EQ(run_command(alice, make_command("[10, 0]")), proto::RESULT_OK);
+  EXPECT_EQ(get_holder(alice_item), bob);
+  EXPECT_THAT(get_stack_sizes(alice_item, "bread"), ElementsAre(4));
+  EXPECT_THAT(get_stack_sizes(alice, "bread"), testing::UnorderedElementsAre(1, 2));
+  EXPECT_EQ(get_balance(alice_item), 10);
+  EXPECT_EQ(get_balance(alice), 90);
 }
 
 TEST_F(StaffTest, RestoreWithoutAQuantityTakesNoStack) {

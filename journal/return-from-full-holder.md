@@ -1,0 +1,8 @@
+# A full holder blocked a return
+
+- **Found by:** an independent model tester of the operator's tools.
+- **Symptom:** A thief with 4,096 stacks kept units that had merged into one of them.
+- **Cause:** A message could only take an item that its sender held directly, so a split stack or the content of a bag needed a free slot in the root. The size limits refused the split too.
+- **Fix:** The message of a return takes its item from any depth. A split uses any holder with a free slot, and is exempt from the size limits.
+- **Test:** `tests/reproductions/fixed/return_from_full_holder.js`, `StaffTest.RestoreNeedsNoFreeSlotInTheHolder`.
+- **Cost and limits:** The new record field `SendMessage.allows_nested_items`. Stored logs lack it, and replay as before.
