@@ -21,9 +21,32 @@ EventBudget::EventBudget(Database& database)
     : database_(&database),
       charge_source_(database.prepare(
           "INSERT INTO event_sources (player, name, byte_count) VALUES (?, ?, ?) "
-          "ON CONFLICT DO UPDATE SET byte_count = byte_count + excluded.byte_count RETURNING id")),
-      insert_cost_(database.prepare("INSERT INTO event_costs VALUES (?, ?, ?, ?)")),
-      total_byte_count_(database.query_integer("SELECT sum(byte_count) FROM event_sources")) {}
+          "ON CONFLICT DO UPDATE SET byte_count = byte_count + excluded.byte_count "
+          "RETURNING id, player, name, byte_count")),
+      insert_cost_(database.prepare("INSERT INTO event_costs VALUES (?, ?, ?, ?)")) {
+  Statement rows = database.prepare(
+      "SELECT id, player, name, byte_count FROM event_sources WHERE byte_count > 0");
+  while (rows.step()) resize_source(rows, rows.get_integer(3));
+}
+
+void EventBudget::resize_source(const Statement& row, std::int64_t growth_byte_count) {
+  const std::int64_t source = row.get_integer(0);
+  const std::int64_t byte_count = row.get_integer(3);
+  std::string key = row.get_bytes(2);
+  if (key.find('\n') == std::string::npos)
+    key += fmt::format("\n{}", row.get_integer<std::uint64_t>(1));
+  Group& group = groups_[key];
+  groups_by_size_.erase({group.byte_count, key});
+  group.sources.erase({byte_count - growth_byte_count, source});
+  if (byte_count > 0) group.sources.emplace(byte_count, source);
+  group.byte_count += growth_byte_count;
+  total_byte_count_ += growth_byte_count;
+  if (group.sources.empty()) {
+    groups_.erase(key);
+  } else {
+    groups_by_size_.emplace(group.byte_count, std::move(key));
+  }
+}
 
 void EventBudget::charge_entry(const Entry& entry, std::uint64_t sequence,
                                std::span<const ObjectId> participants) {
@@ -51,31 +74,31 @@ std::int64_t EventBudget::charge_source(const Entry& entry, std::size_t byte_cou
       is_received ? fmt::format("{}\n{}", entry.name, to_number(entry.causing_player)) : entry.name;
   charge_source_.bind(is_received ? entry.actor.id : entry.causing_player, name, byte_count);
   std::int64_t source = 0;
-  while (charge_source_.step()) source = charge_source_.get_integer(0);
-  total_byte_count_ += static_cast<std::int64_t>(byte_count);
+  while (charge_source_.step()) {
+    source = charge_source_.get_integer(0);
+    resize_source(charge_source_, static_cast<std::int64_t>(byte_count));
+  }
   return source;
 }
 
 void EventBudget::drop_excess(const Retention& retention) {
-  // Both select a source and its excess bytes.
+  // Selects a source and its excess bytes.
   Statement limited_source = database_->prepare(
       "SELECT id, byte_count - ?1 FROM event_sources "
       "WHERE byte_count > ?1 AND (player != 0 OR name = 'script_error')");
-  Statement largest_source =
-      database_->prepare("SELECT id, ?1 FROM event_sources WHERE ?1 > 0 ORDER BY byte_count DESC");
-  const auto drop_from_source = [&](Statement& row) {
-    if (!row.step()) return false;
-    const std::int64_t source = row.get_integer(0);
-    const std::int64_t byte_count = std::min(row.get_integer(1), drop_step_byte_count);
-    row.reset();
-    drop_events(source, byte_count);
-    return true;
-  };
   for (int step = 0; step < max_drop_step_count; ++step) {
-    if (!drop_from_source(limited_source.bind(retention.player_event_byte_count)) &&
-        !drop_from_source(largest_source.bind(total_byte_count_ - retention.event_byte_count))) {
+    std::int64_t source = 0;
+    std::int64_t excess_byte_count = total_byte_count_ - retention.event_byte_count;
+    if (limited_source.bind(retention.player_event_byte_count).step()) {
+      source = limited_source.get_integer(0);
+      excess_byte_count = limited_source.get_integer(1);
+      limited_source.reset();
+    } else if (excess_byte_count > 0) {
+      source = groups_.at(groups_by_size_.rbegin()->second).sources.rbegin()->second;
+    } else {
       return;
     }
+    drop_events(source, std::min(excess_byte_count, drop_step_byte_count));
   }
 }
 
@@ -100,12 +123,13 @@ void EventBudget::drop_events(std::int64_t source, std::int64_t byte_count) {
   costs.reset();
   database_->prepare("DELETE FROM event_costs WHERE source = ? AND sequence <= ?")
       .run(source, sequence);
-  database_
-      ->prepare(
-          "UPDATE event_sources SET byte_count = byte_count - ?, "
-          "dropped_until_us = max(coalesce(dropped_until_us, 0), ?) WHERE id = ?")
-      .run(freed_byte_count, time_us, source);
-  total_byte_count_ -= freed_byte_count;
+  Statement update = database_->prepare(
+      "UPDATE event_sources SET byte_count = byte_count - ?, "
+      "dropped_until_us = max(coalesce(dropped_until_us, 0), ?) WHERE id = ? "
+      "RETURNING id, player, name, byte_count");
+  for (update.bind(freed_byte_count, time_us, source); update.step();) {
+    resize_source(update, -freed_byte_count);
+  }
 }
 
 }  // namespace nimbara::history

@@ -1,6 +1,8 @@
 // Bounds the bytes of everything that the history stores besides transfers and movement.
 #pragma once
 
+#include <map>
+#include <set>
 #include <span>
 
 #include "history/configuration.h"
@@ -14,7 +16,9 @@ namespace nimbara::history {
 // the caller's transaction.
 //
 // What a player receives from another is a source of the recipient, whose name is followed by a
-// newline and the other's id.
+// newline and the other's id. A group has the sources of one name and causing player. Past the
+// total limit, the largest source of the largest group loses events, so that a flood of many
+// recipients evicts only its own.
 class EventBudget {
  public:
   explicit EventBudget(Database& database);
@@ -27,6 +31,14 @@ class EventBudget {
   void drop_excess(const Retention& retention);
 
  private:
+  struct Group {
+    std::int64_t byte_count = 0;
+    std::set<std::pair<std::int64_t, std::int64_t>>
+        sources;  // The size and id of each, unless empty.
+  };
+
+  // Records that a source has grown by `growth_byte_count`. `row` has its new values.
+  void resize_source(const Statement& row, std::int64_t growth_byte_count);
   // Returns the id of the entry's source.
   [[nodiscard]] std::int64_t charge_source(const Entry& entry, std::size_t byte_count);
   // Drops the source's oldest events until `byte_count` is freed.
@@ -35,7 +47,9 @@ class EventBudget {
   Database* database_;
   Statement charge_source_;
   Statement insert_cost_;
-  std::int64_t total_byte_count_;
+  std::int64_t total_byte_count_ = 0;
+  std::map<std::string, Group> groups_;  // By the name, a newline and the player's id.
+  std::set<std::pair<std::int64_t, std::string>> groups_by_size_;
 };
 
 }  // namespace nimbara::history

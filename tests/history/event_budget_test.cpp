@@ -67,6 +67,20 @@ TEST_F(EventBudgetTest, APlayerLosesOnlyItsOwnOldestEventsOfThatName) {
   EXPECT_THAT(reader.read_dropped_events(bystander), SizeIs(0));
 }
 
+TEST_F(EventBudgetTest, AFloodOfManyRecipientsEvictsOnlyItsOwnEvents) {
+  for (int index = 0; index < 50; ++index) add_event(bystander, "sms");
+  repeat_and_commit(2'000, [&](int index) {
+    writer.add_entry({.name = "sms",
+                      .actor = {ObjectId(10 + index % 50)},
+                      .payload = format_json(std::string(500, 'a')),
+                      .causing_player = flooder,
+                      .is_actor_player = true});
+  });
+
+  EXPECT_THAT(reader.read_object_history({bystander}), SizeIs(51));
+  EXPECT_LT(reader.read_feed({0, {"sms"}, 1'000}).entries.size(), 600);
+}
+
 TEST_F(EventBudgetTest, TimersOfManyObjectsShareOneLimit) {
   for (const char* name : {"tick", "script_error"}) {
     expect_bounded_size([&](int index) { add_event(ObjectId(100 + index % 1'000), name); });
