@@ -5,4 +5,4 @@
 - **Cause:** The history has no fields, so the present ones are compared.
 - **Fix:** Partial: units from the stack that received the transfer are equal without a comparison.
 - **Test:** `changed_stack_undoes_repayment.js` in `tests/reproductions/fixed/`.
-- **Cost and limits:** A repayment with a separate stack stays open (`tests/reproductions/open/changed_separate_stack_undoes_repayment.js`), and a deleted stack counts as equal (`deleted_stack_counts_as_repayment.js`). Both need fields in the history. Without the comparison, a gift with other fields would count as a repayment again.
+- **Cost and limits:** None. A repayment with a separate stack needed [the fields at that time](repayment-compares-present-fields.md).

@@ -1,7 +1,8 @@
-# Another victim's return undoes a valid repayment
+# Another victim's return undid a valid repayment
 
 - **Found by:** an independent model tester of the return fixes.
-- **Symptom:** Another victim's units reach a repaid victim through a courier and are returned. The repaid victim is then paid that many again.
-- **Cause:** From reading: `undo_repayment` does not check that the returned units came with the repayment.
-- **Fix:** Open, and not attempted. It needs a trace of the other loss through each repayment. Removing the call would reopen [the opposite bug](repaid-victim-loses-units-to-other-return.md).
-- **Test:** `tests/reproductions/open/other_return_undoes_valid_repayment.js`.
+- **Symptom:** Another victim's units reached a repaid victim through a courier and were returned. The repaid victim was then paid that many again.
+- **Cause:** Such a return undid the latest repayment, whichever units that had.
+- **Fix:** The returned units are followed backwards to their arrival, and only that entry is undone.
+- **Test:** `tests/reproductions/fixed/other_return_undoes_valid_repayment.js`. Its first version left units with the thief, which the return rightly took, so it failed for the wrong reason.
+- **Cost and limits:** One backward trace for each return from the victim.

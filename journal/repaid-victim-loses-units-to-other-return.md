@@ -5,4 +5,4 @@
 - **Cause:** Only a return to the thief reduced a repayment.
 - **Fix:** A return of any other transfer to the same receiver reduces it too, so the first victim's return takes the rest.
 - **Test:** `tests/reproductions/fixed/repaid_victim_loses_units_to_other_return.js`.
-- **Cost and limits:** The first victim still loses the unit until staff return its transfer. Exchanging the units' identities at a repayment was rejected: every trace would depend on all other losses.
+- **Cost and limits:** The first victim still lost the unit until staff returned its transfer; see [the later fix](return-takes-from-repaid-victim.md).

@@ -3,10 +3,11 @@
 #include <fmt/format.h>
 
 #include <ranges>
+#include <thread>
 
 #include "console/api_error.h"
-#include "game/objects.h"
-#include "history/unit_tracer.h"
+#include "history/repayment_tracer.h"
+#include "history/substitute_tracer.h"
 #include "protocol/accounts.h"
 
 namespace nimbara::console {
@@ -14,6 +15,11 @@ namespace {
 
 using history::Entry;
 using nlohmann::json;
+
+// It leaves room in an action and in a message payload for the rest of the command.
+constexpr std::size_t max_content_list_byte_count = 15'000;
+constexpr Duration history_commit_timeout = 8s;
+constexpr Duration history_poll_interval = 20ms;
 
 template <typename... Values>
 [[noreturn]] void refuse_return(fmt::format_string<Values...> format, Values&&... values) {
@@ -32,20 +38,45 @@ std::int64_t count_units(const proto::Object& item) {
   return std::max<std::int64_t>(item.data().quantity(), 1);
 }
 
-std::string describe_source(const ReturnSource& source) {
-  std::string goods = source.item
-                          ? fmt::format("{} x {}", source.count, get_object_name(*source.item))
-                          : fmt::format("{} cash", source.count);
+std::string join_goods(std::vector<std::string> goods) {
   constexpr std::size_t max_listed_count = 10;
-  std::vector<std::string> contents;
-  for (const proto::Object& item : source.contents | std::views::take(max_listed_count)) {
-    contents.push_back(fmt::format("{} x {}", count_units(item), get_object_name(item)));
+  if (const std::size_t count = goods.size(); count > max_listed_count) {
+    goods.resize(max_listed_count);
+    goods.push_back(fmt::format("{} more", count - max_listed_count));
   }
-  if (source.contents.size() > max_listed_count) {
-    contents.push_back(fmt::format("{} more", source.contents.size() - max_listed_count));
+  return fmt::to_string(fmt::join(goods, ", "));
+}
+
+std::string describe_item(const ReturnSource& source) {
+  std::string text = fmt::format("{} x {}", source.count, get_object_name(*source.item));
+  if (source.count < count_units(*source.item)) return text;  // A split leaves the contents.
+  std::vector<std::string> moved_goods;
+  std::vector<std::string> kept_goods;
+  const auto add_goods = [&](const std::string& unit, std::int64_t count,
+                             std::int64_t moved_count) {
+    if (moved_count > 0) moved_goods.push_back(fmt::format("{} {}", moved_count, unit));
+    if (moved_count < count) kept_goods.push_back(fmt::format("{} {}", count - moved_count, unit));
+  };
+  const auto get_moved_goods = [&](const proto::Object& item) -> history::ItemGoods {
+    if (!source.returned_goods) return {{}, count_units(item), item.data().balance()};
+    const auto goods = source.returned_goods->find(ObjectId{item.id()});
+    return goods == source.returned_goods->end() ? history::ItemGoods() : goods->second;
+  };
+  add_goods("cash", source.item->data().balance(), get_moved_goods(*source.item).balance);
+  for (const proto::Object& item : source.contents) {
+    const history::ItemGoods goods = get_moved_goods(item);
+    add_goods("x " + get_object_name(item), count_units(item), goods.unit_count);
+    add_goods("cash", item.data().balance(), goods.balance);
   }
-  if (!contents.empty()) goods += fmt::format(" (with {})", fmt::join(contents, ", "));
-  return fmt::format("{} from {}", goods, get_object_name(source.root));
+  if (!moved_goods.empty()) text += fmt::format(" (with {})", join_goods(moved_goods));
+  if (!kept_goods.empty()) text += fmt::format(" (without {})", join_goods(kept_goods));
+  return text;
+}
+
+std::string describe_source(const ReturnSource& source) {
+  return fmt::format("{} from {}",
+                     source.item ? describe_item(source) : fmt::format("{} cash", source.count),
+                     get_object_name(source.root));
 }
 
 // Returns all units of the item.
@@ -55,10 +86,7 @@ ReturnSource make_item_source(const history::ObjectState& item) {
 }
 
 void check_returnable(history::UnitTracer& tracer, const Entry& transfer, ObjectId owner) {
-  constexpr std::array names{"transfer.move", "transfer.units", "transfer.cash",
-                             "transfer.deliver"};
-  if (!transfer.is_transfer || std::ranges::count(names, transfer.name) == 0 ||
-      transfer.source_root.id == transfer.destination_root.id) {
+  if (!history::changes_root(transfer)) {
     refuse_return("entry {} moved no goods between two holders", transfer.sequence);
   }
   if (!transfer.depositors.empty() &&
@@ -88,57 +116,97 @@ std::vector<ReturnSource> locate_cash(const Backend& backend, const Entry& trans
   return {{.root = payee->object, .count = payee->object.data().balance()}};
 }
 
-std::vector<ReturnSource> locate_items(const Backend& backend, history::UnitTracer& tracer,
-                                       const Entry& transfer, ObjectId owner) {
-  std::vector<ReturnSource> sources;
-  std::int64_t located_count = 0;
-  for (const auto& [stack, count] : tracer.locate_units(transfer, owner)) {
-    const auto item = backend.history.find_object(stack);
-    if (!item) continue;
-    ReturnSource source = make_item_source(*item);
-    if (ObjectId{source.root.id()} == owner) continue;
-    source.count = std::min(source.count, count);
-    located_count += source.count;
-    sources.push_back(std::move(source));
-  }
-  // The receiver's equal units precede the traced units of other holders.
-  const auto stack = backend.history.find_object(history::get_receiving_stack(transfer));
-  const auto is_receiver = [&](const ReturnSource& source) {
-    return ObjectId{source.root.id()} == transfer.destination_root.id;
+// Waits until the database has the entries of every state that has been read so far.
+void wait_for_commit(const history::HistoryService& service) {
+  const history::ServiceStatus status = service.get_status();
+  const auto is_committed = [&](const history::ShardProgress& progress) {
+    const std::size_t shard = to_number(progress.shard);
+    return shard >= status.shards.size() ||
+           progress.log_index >= status.shards[shard].applied_index;
   };
-  if (stack && !stack->holders.empty() && is_receiver(make_item_source(*stack))) {
-    std::erase_if(sources, [&](const ReturnSource& source) {
-      return source.item->id() == stack->object.id();
-    });
-    sources.push_back(make_item_source(*stack));
+  const Instant deadline = Instant::clock::now() + history_commit_timeout;
+  while (!std::ranges::all_of(service.get_reader().read_progress(), is_committed)) {
+    if (Instant::clock::now() >= deadline) {
+      throw ApiError(ErrorStatus::unavailable, "the history has not saved its latest entries");
+    }
+    std::this_thread::sleep_for(history_poll_interval);
   }
-  std::ranges::stable_partition(sources, is_receiver);
-  // The tracer exchanges substitutes for the units of the lowest stack ids, so those come last.
-  std::reverse(std::ranges::find_if_not(sources, is_receiver), sources.end());
-  for (ReturnSource& source : sources) {
-    source.count = std::min(source.count, located_count);
-    located_count -= source.count;
-    if (source.count < count_units(*source.item)) continue;  // A split leaves the contents.
-    std::set<ObjectId> contents;
-    for (const proto::Object& content : source.contents) contents.insert(ObjectId{content.id()});
-    source.has_later_contents =
-        (!contents.empty() || source.item->data().balance() > 0) &&
-        tracer.has_later_contents(transfer, ObjectId{source.item->id()}, contents);
-  }
-  return sources;
 }
 
-// The states of different versions are not comparable.
-bool have_different_fields(const proto::ObjectData& first, const proto::ObjectData& second) {
-  const auto serialize_server_state = [](const proto::ObjectData& data) {
-    proto::ServerState state = game::get_server_state(data);
-    state.clear_script();  // A split does not copy it.
-    return state.SerializeAsString();
+// Sets ReturnSource::returned_goods.
+void select_returned_goods(const Backend& backend, const Entry& transfer,
+                           std::vector<ReturnSource>& sources) {
+  std::optional<history::UnitTracer> tracer;
+  for (ReturnSource& source : sources) {
+    const ObjectId bag{source.item->id()};
+    history::BagGoods& goods = source.returned_goods.emplace();
+    const auto add_item = [&](const proto::Object& item) {
+      goods[ObjectId{item.id()}] = {ObjectId{item.holder()}, count_units(item),
+                                    item.data().balance()};
+    };
+    add_item(*source.item);
+    if (source.contents.empty() && source.item->data().balance() == 0) continue;
+    std::ranges::for_each(source.contents, add_item);
+    if (!tracer) {
+      wait_for_commit(backend.history);
+      tracer.emplace(backend.history.get_reader().get_file());
+    }
+    goods = history::select_transferred_goods(*tracer, transfer, bag, goods);
+  }
+}
+
+std::vector<ReturnSource> locate_items(const Backend& backend, history::UnitTracer& tracer,
+                                       const Entry& transfer, ObjectId owner,
+                                       const history::Repayments& repayments) {
+  std::map<ObjectId, std::optional<history::ObjectState>> items;
+  const auto find_root = [&](ObjectId stack) {
+    const auto [item, is_new] = items.try_emplace(stack);
+    if (is_new) item->second = backend.history.find_object(stack);
+    return ObjectId{item->second ? make_item_source(*item->second).root.id() : 0};
   };
-  return first.state_version() == second.state_version() &&
-         (first.public_state() != second.public_state() ||
-          first.controller_state() != second.controller_state() ||
-          serialize_server_state(first) != serialize_server_state(second));
+  const ObjectId receiver = transfer.destination_root.id;
+  const ObjectId receiving_stack = history::get_receiving_stack(transfer);
+  std::vector<history::UnitSource> unit_sources;
+  history::Stacks other_units;
+  std::int64_t receiving_count = 0;
+  for (const auto& [stack, units] : tracer.trace_units(transfer, owner)) {
+    const ObjectId root = find_root(stack);
+    if (root == receiver && stack == receiving_stack) {
+      receiving_count = history::count_units(units);
+    } else if (root == receiver) {
+      unit_sources.push_back({stack, history::count_units(units)});
+    } else if (root != ObjectId{}) {
+      other_units[stack] = units;
+    }
+  }
+  // The receiver's equal units precede the traced units of other holders. The tracer exchanges them
+  // for the units of the lowest stack ids.
+  if (find_root(receiving_stack) == receiver) {
+    const std::int64_t stack_size = count_units(items.at(receiving_stack)->object);
+    for (auto& [stack, units] : other_units) {
+      const history::Ranges exchanged =
+          history::get_first_units(units, std::max<std::int64_t>(stack_size - receiving_count, 0));
+      receiving_count += history::count_units(exchanged);
+      units = history::subtract_units(units, exchanged);
+    }
+    std::erase_if(other_units, [](const auto& stack) { return stack.second.empty(); });
+    unit_sources.push_back(
+        {receiving_stack,
+         receiving_count + repayments.ledger.count_recovered_units(transfer.sequence)});
+  }
+  std::ranges::copy(history::substitute_repaid_units(tracer, transfer, owner, other_units,
+                                                     repayments.reassigned_count, find_root),
+                    std::back_inserter(unit_sources));
+  std::vector<ReturnSource> sources;
+  for (const history::UnitSource& units : unit_sources) {
+    // After an exchange of identities, traced units may be among those that repaid another loss.
+    if (units.count == 0 || find_root(units.stack) == owner) continue;
+    ReturnSource& source = sources.emplace_back(make_item_source(*items.at(units.stack)));
+    source.count = std::min(source.count, units.count);
+    source.repaid_transfer = units.repaid_transfer;
+  }
+  select_returned_goods(backend, transfer, sources);
+  return sources;
 }
 
 // Returns the first `count` units, or that much cash.
@@ -162,7 +230,11 @@ ReturnSource select_source(const Backend& backend, const std::vector<ReturnSourc
   std::vector<std::string> descriptions;
   for (const ReturnSource& source : sources) {
     const std::uint64_t item = source.item ? source.item->id() : 0;
-    if (is_named("from", source.root.id()) && is_named("item", item)) selected.push_back(source);
+    // Several sources in one stack are returned in their order.
+    const bool is_repeated = item != 0 && !selected.empty() && selected.front().item->id() == item;
+    if (is_named("from", source.root.id()) && is_named("item", item) && !is_repeated) {
+      selected.push_back(source);
+    }
     descriptions.push_back(describe_source(source));
     if (item != 0) descriptions.back() += fmt::format(" (item id:{})", item);
   }
@@ -194,12 +266,6 @@ ReturnSource select_traced_source(const Backend& backend, const TransferTrace& t
         sequence);
   }
   ReturnSource source = select_source(backend, sources, arguments);
-  if (source.has_later_contents) {
-    refuse_return(
-        "{} holds goods that were added after entry {}; return it by `item` without "
-        "`transfer`, and then return those goods to their holder",
-        describe_source(source), sequence);
-  }
   const char* parameter = source.item ? "quantity" : "amount";
   const std::int64_t count = arguments.value(parameter, source.count);
   if (count > source.count || arguments.contains(source.item ? "amount" : "quantity")) {
@@ -226,6 +292,30 @@ ReturnSource select_named_source(const Backend& backend, const json& arguments) 
   }
   source.count = arguments.value("quantity", source.count);
   return source;
+}
+
+void set_returned_goods(const ReturnSource& source, proto::StaffCommand::Restore& restore) {
+  restore.set_item(source.item->id());
+  restore.set_quantity(source.count);
+  if (source.repaid_transfer) {
+    restore.mutable_repaid_transfer()->set_id(source.repaid_transfer->id);
+    restore.mutable_repaid_transfer()->set_sequence(source.repaid_transfer->sequence);
+    restore.mutable_repaid_transfer()->set_owner(to_number(source.repaid_transfer->recipient));
+  }
+  if (!source.returned_goods) return;
+  proto::StaffCommand::Restore::Contents& contents = *restore.mutable_contents();
+  std::uint64_t previous_id = 0;
+  for (const auto& [id, goods] : *source.returned_goods) {
+    contents.add_id_deltas(to_number(id) - std::exchange(previous_id, to_number(id)));
+    contents.add_quantities(goods.unit_count);
+    contents.add_balances(goods.balance);
+  }
+  if (contents.ByteSizeLong() > max_content_list_byte_count) {
+    refuse_return(
+        "the list of the {} contents of item id:{} exceeds {} bytes; return it by `item` without "
+        "`transfer`",
+        contents.id_deltas_size() - 1, restore.item(), max_content_list_byte_count);
+  }
 }
 
 // The history lacks the effect of a pending return, so a trace that it affects would be wrong.
@@ -258,20 +348,17 @@ TransferTrace trace_transfer(const Backend& backend, std::uint64_t sequence, Obj
                       tracer.count_returned_goods(*transfer, owner)};
   const std::int64_t remaining_count = trace.lost_count - trace.returned_count;
   if (remaining_count <= 0) return trace;
-  trace.sources_if_unpaid = limit_sources(
-      is_cash ? locate_cash(backend, *transfer) : locate_items(backend, tracer, *transfer, owner),
-      remaining_count);
-  // The history has no fields, so a stack that no longer exists counts as equal.
-  const auto has_equal_units = [&](ObjectId id) {
-    const auto stack = backend.history.find_object(id);
-    return !stack || trace.sources_if_unpaid.empty() ||
-           !have_different_fields(stack->object.data(),
-                                  trace.sources_if_unpaid.front().item->data());
-  };
+  // A transfer from a root that is no player, such as a fund, counts as the owner's loss.
+  Entry loss = *transfer;
+  if (loss.depositors.empty()) loss.source_root.id = owner;
   const history::Repayments repayments =
-      tracer.count_repaid_goods(*transfer, owner, has_equal_units);
+      history::trace_repayments(tracer.get_database(), loss, owner);
   trace.passed_count = repayments.passed_count;
-  trace.repaid_count = std::min(remaining_count, repayments.repaid_count);
+  trace.repaid_count = std::min(remaining_count, repayments.ledger.count_repaid_goods(sequence));
+  trace.sources_if_unpaid =
+      limit_sources(is_cash ? locate_cash(backend, *transfer)
+                            : locate_items(backend, tracer, *transfer, owner, repayments),
+                    remaining_count);
   trace.sources = limit_sources(trace.sources_if_unpaid, remaining_count - trace.repaid_count);
   return trace;
 }
@@ -286,8 +373,7 @@ void plan_return(Backend& backend, const json& arguments, Operation& operation) 
     operation.action.set_target(source.root.id());
     restore.set_amount(source.item ? arguments.value("amount", std::int64_t{0}) : source.count);
     if (!source.item) return describe_source(source);
-    restore.set_item(source.item->id());
-    restore.set_quantity(source.count);
+    set_returned_goods(source, restore);
     return (restore.amount() == 0 ? "" : fmt::format("{} cash and ", restore.amount())) +
            describe_source(source);
   };

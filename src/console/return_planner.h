@@ -3,6 +3,7 @@
 #pragma once
 
 #include "console/endpoint.h"
+#include "history/content_tracer.h"
 
 namespace nimbara::console {
 
@@ -10,9 +11,11 @@ namespace nimbara::console {
 struct ReturnSource {
   proto::Object root;
   std::optional<proto::Object> item;    // Absent for cash.
-  std::vector<proto::Object> contents;  // Of the item, which moves with its contents.
+  std::vector<proto::Object> contents;  // Of the item.
   std::int64_t count = 0;               // Units or cash.
-  bool has_later_contents = false;      // The item holds goods that the transfer did not move.
+  // What moves of the item and its contents; the rest stays with `root`. If absent, all moves.
+  std::optional<history::BagGoods> returned_goods;
+  std::optional<history::ReturnMark> repaid_transfer;  // See history::UnitSource.
 };
 
 // The counts are units or cash.

@@ -13,9 +13,24 @@ std::string get_entry_id(const Entry& entry) {
                      entry.ordinal < 0 ? 'o' : 'e', std::abs(entry.ordinal));
 }
 
-std::string format_return_mark(const ReturnMark& mark) {
-  return format_json({{"returned_transfer", {{"id", mark.id}, {"sequence", mark.sequence}}},
-                      {"recipient", std::to_string(to_number(mark.recipient))}});
+std::string format_return_mark(const ReturnMark& mark,
+                               const std::optional<ReturnMark>& repaid_transfer) {
+  nlohmann::json payload{{"returned_transfer", {{"id", mark.id}, {"sequence", mark.sequence}}},
+                         {"recipient", std::to_string(to_number(mark.recipient))}};
+  if (repaid_transfer) {
+    payload["repaid_transfer"] = {{"id", repaid_transfer->id},
+                                  {"sequence", repaid_transfer->sequence},
+                                  {"owner", std::to_string(to_number(repaid_transfer->recipient))}};
+  }
+  return format_json(payload);
+}
+
+std::optional<ReturnMark> find_repaid_transfer(const Entry& entry) {
+  if (!entry.is_transfer || entry.payload.empty()) return std::nullopt;
+  const nlohmann::json transfer = nlohmann::json::parse(entry.payload)["repaid_transfer"];
+  if (transfer.is_null()) return std::nullopt;
+  return ReturnMark{transfer.at("id"), transfer.at("sequence"),
+                    ObjectId{std::stoull(transfer.at("owner").get<std::string>())}};
 }
 
 std::optional<ReturnMark> find_return_mark(const Entry& entry) {
@@ -24,6 +39,13 @@ std::optional<ReturnMark> find_return_mark(const Entry& entry) {
   const nlohmann::json& transfer = payload.at("returned_transfer");
   return ReturnMark{transfer.at("id"), transfer.at("sequence"),
                     ObjectId{std::stoull(payload.at("recipient").get<std::string>())}};
+}
+
+bool changes_root(const Entry& entry) {
+  constexpr std::array names{"transfer.move", "transfer.units", "transfer.cash",
+                             "transfer.deliver"};
+  return entry.is_transfer && std::ranges::count(names, entry.name) > 0 &&
+         entry.source_root.id != entry.destination_root.id;
 }
 
 std::int64_t get_unit_count(const Entry& transfer) {

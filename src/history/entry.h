@@ -56,9 +56,10 @@ struct Entry {
   std::int64_t balance = 0;
   std::int64_t quantity = 0;
   MessageId message{};
-  std::int64_t stack_offset = 0;  // Of "transfer.units": the units that `destination` had before.
+  std::int64_t stack_offset = 0;  // If units join the stack `destination`: those that it had.
   // Whose units enter or leave a stash or trunk; set by the database.
   std::vector<Deposit> depositors;
+  std::uint64_t fields_digest = 0;  // Of the item at that time; see history/fields_digest.h.
 
   // Queries don't set the following.
   std::vector<ObjectId>
@@ -74,10 +75,18 @@ struct ReturnMark {
   std::string id;
   std::uint64_t sequence = 0;
   ObjectId recipient{};
+
+  bool operator==(const ReturnMark&) const = default;
 };
 
-[[nodiscard]] std::string format_return_mark(const ReturnMark& mark);
+[[nodiscard]] std::string format_return_mark(const ReturnMark& mark,
+                                             const std::optional<ReturnMark>& repaid_transfer = {});
 [[nodiscard]] std::optional<ReturnMark> find_return_mark(const Entry& entry);
+// Returns Restore.repaid_transfer of game.proto, with its owner as the recipient.
+[[nodiscard]] std::optional<ReturnMark> find_repaid_transfer(const Entry& entry);
+
+// Whether `entry` completes a move of goods from one root to another.
+[[nodiscard]] bool changes_root(const Entry& entry);
 
 // Both are for a transfer with an item. An item of quantity 0 counts as one unit.
 [[nodiscard]] std::int64_t get_unit_count(const Entry& transfer);

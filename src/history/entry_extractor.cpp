@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "history/fields_digest.h"
 #include "history/value_json.h"
 #include "protocol/conversions.h"
 #include "protocol/game.pb.h"
@@ -68,8 +69,13 @@ std::string make_return_mark(const ObjectStore& store, MessageId id) {
   }
   const proto::StaffCommand::Restore& restore = payload.staff().command().restore();
   if (restore.transfer_id().empty()) return {};
+  std::optional<ReturnMark> repaid_transfer;
+  if (const auto& repaid = restore.repaid_transfer(); restore.has_repaid_transfer()) {
+    repaid_transfer = {repaid.id(), repaid.sequence(), ObjectId{repaid.owner()}};
+  }
   return format_return_mark(
-      {restore.transfer_id(), restore.transfer_sequence(), ObjectId{restore.recipient()}});
+      {restore.transfer_id(), restore.transfer_sequence(), ObjectId{restore.recipient()}},
+      repaid_transfer);
 }
 
 Entry make_transfer(const ObjectStore& store, const std::string& type, std::uint64_t source,
@@ -88,6 +94,7 @@ void describe_item(ObjectId id, const proto::ObjectData& data, Entry& entry) {
   entry.item.id = id;
   entry.balance = data.balance();
   entry.quantity = data.quantity();
+  entry.fields_digest = digest_fields(data);
   proto::PublicState state;
   if (state.ParseFromString(data.public_state())) {
     entry.item_name = state.name().empty() ? state.type_name() : state.name();
@@ -152,6 +159,8 @@ std::vector<Entry> describe_sending(const ObjectStore& store, const Operation::S
   if (send.amount() != 0) entries.emplace_back(entry).balance = send.amount();
   for (const std::uint64_t item : send.items()) {
     describe_stored_item(store, item, entries.emplace_back(entry));
+    if (const Object* object = store.find(ObjectId{item}))
+      entries.back().source.id = object->holder;
   }
   return entries;
 }
@@ -196,8 +205,11 @@ std::vector<Entry> describe_operation(const ObjectStore& store, const Operation&
     }
     case Operation::kMint: {
       const Operation::Mint& mint = operation.mint();
-      return {add_amounts(store, mint.object(), mint.balance(), mint.quantity(),
-                          make_transfer(store, "mint", 0, mint.object()))};
+      Entry entry = add_amounts(store, mint.object(), mint.balance(), mint.quantity(),
+                                make_transfer(store, "mint", 0, mint.object()));
+      const Object* stack = mint.quantity() > 0 ? store.find(entry.destination.id) : nullptr;
+      if (stack != nullptr) entry.stack_offset = stack->data->quantity();
+      return {entry};
     }
     case Operation::kMoveItem: {
       const Operation::MoveItem& move = operation.move_item();

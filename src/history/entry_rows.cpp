@@ -41,7 +41,10 @@ std::vector<Entry> read_entries(Database& database, Statement& rows,
                        .balance = rows.get_integer(23),
                        .quantity = rows.get_integer(24),
                        .message = rows.get_integer<MessageId>(25)});
-    // Schema version 1 lacks the last two columns.
+    // Schema version 1 lacks the last three columns, and version 2 the last.
+    if (rows.get_column_count() > 28) {
+      entries.back().fields_digest = rows.get_integer<std::uint64_t>(28);
+    }
     if (rows.get_column_count() > 26) {
       entries.back().stack_offset = rows.get_integer(26);
       for (const auto& pair : nlohmann::json::parse(rows.is_null(27) ? "[]" : rows.get_bytes(27))) {

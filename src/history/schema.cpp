@@ -62,6 +62,11 @@ CREATE TABLE last_sequence AS SELECT coalesce(max(sequence), 0) AS sequence FROM
 PRAGMA user_version = 2;
 )";
 
+constexpr auto version_3_changes = R"(
+ALTER TABLE entries ADD fields_digest INTEGER;
+PRAGMA user_version = 3;
+)";
+
 // Computes stack_offset and depositors. Version 1 has no kinds, so only `store` counts as a
 // deposit, and a placed stack counts as empty until an entry shows its size.
 void fill_version_2_columns(Database& database) {
@@ -127,6 +132,7 @@ Database open_for_writing(const std::filesystem::path& file) {
     fill_version_2_columns(database);
     database.execute("COMMIT");
   }
+  if (version <= 2) database.execute(fmt::format("BEGIN IMMEDIATE; {} COMMIT", version_3_changes));
   return database;
 }
 

@@ -5,7 +5,7 @@
 
 namespace nimbara::history {
 
-inline constexpr int schema_version = 2;
+inline constexpr int schema_version = 3;
 
 // Creates the tables in a new file, and migrates an older one. Both throw std::runtime_error for a
 // newer schema version.

@@ -15,70 +15,14 @@
 namespace nimbara::history {
 namespace {
 
-using Ranges = std::vector<UnitRange>;
-
-constexpr std::int64_t max_index = std::numeric_limits<std::int64_t>::max();
-constexpr int max_earlier_transfer_count = 200;
-
-std::int64_t count_units(const Ranges& ranges) {
-  std::int64_t count = 0;
-  for (const UnitRange& range : ranges) count += range.end - range.begin;
-  return count;
-}
-
-Ranges get_complement(Ranges ranges) {
-  std::ranges::sort(ranges, {}, &UnitRange::begin);
-  Ranges complement{{0, max_index}};
-  for (const UnitRange& range : ranges) {
-    complement.back().end = range.begin;
-    complement.push_back({range.end, max_index});
-  }
-  return complement;
-}
-
-Ranges get_first_units(const Ranges& ranges, std::int64_t count) {
-  Ranges first;
-  for (const UnitRange& range : ranges) {
-    const std::int64_t size = std::min(count, range.end - range.begin);
-    if (size > 0) first.push_back({range.begin, range.begin + size});
-    count -= size;
-  }
-  return first;
-}
-
-// The `selected` units become consecutive from `offset`. Returns the new indexes of the traced
-// ones.
-Ranges renumber_units(const Ranges& traced, const Ranges& selected, std::int64_t offset) {
-  Ranges result;
-  for (const UnitRange& selection : selected) {
-    for (const UnitRange& range : traced) {
-      const std::int64_t begin = std::max(range.begin, selection.begin) - selection.begin;
-      const std::int64_t end = std::min(range.end, selection.end) - selection.begin;
-      if (begin < end) result.push_back({offset + begin, offset + end});
-    }
-    offset += selection.end - selection.begin;
-  }
-  return result;
-}
-
 bool removes_units(const Entry& entry) {
   const bool is_return = entry.name == "transfer.send" && !entry.payload.empty();
   return entry.name == "transfer.units" || is_return ||
          (entry.name == "transfer.mint" && entry.quantity < 0);
 }
 
-void append_units(Ranges& ranges, const Ranges& added) {
-  ranges.insert(ranges.end(), added.begin(), added.end());
-}
-
 bool is_deposit(const Entry& entry) {
   return !entry.depositors.empty() && entry.depositors[0].depositor.id == entry.source_root.id;
-}
-
-bool is_withdrawal(const Entry& entry) { return !entry.depositors.empty() && !is_deposit(entry); }
-
-bool is_stack_transfer(const Entry& entry) {
-  return entry.name == "transfer.units" || entry.quantity > 1;
 }
 
 // Whether `entry` is a split or merge inside a root that may hold deposits.
@@ -100,15 +44,17 @@ void add_deposit(std::vector<std::pair<ObjectId, Ranges>>& deposits, ObjectId de
   }
 }
 
-// Returns the cash or units of `entry` that `giver` held, or had deposited.
-std::int64_t count_goods_from(const Entry& entry, ObjectId giver) {
-  if (entry.source_root.id == giver) {
-    return entry.item.id == ObjectId{} ? entry.balance : get_unit_count(entry);
-  }
-  return is_withdrawal(entry) ? count_units({get_lost_units(entry, giver)}) : 0;
+bool adds_units(const Entry& entry) {
+  return entry.name == "transfer.units" || (entry.name == "transfer.mint" && entry.quantity > 0);
 }
 
 }  // namespace
+
+bool is_withdrawal(const Entry& entry) { return !entry.depositors.empty() && !is_deposit(entry); }
+
+bool is_stack_transfer(const Entry& entry) {
+  return entry.name == "transfer.units" || entry.quantity > 1;
+}
 
 UnitRange get_lost_units(const Entry& transfer, ObjectId owner) {
   if (transfer.depositors.empty()) return {0, get_unit_count(transfer)};
@@ -136,171 +82,47 @@ bool UnitTracer::has_gap_after(const Entry& transfer) {
 }
 
 // Without depositors the goods are one share, whoever has received them.
-std::int64_t UnitTracer::count_returned_goods(const Entry& transfer, ObjectId owner) {
+std::vector<Entry> UnitTracer::list_returns(const Entry& transfer, ObjectId owner) {
   Statement rows = database_.prepare(
       "SELECT * FROM entries WHERE is_transfer AND payload IS NOT NULL AND "
       "payload ->> '$.returned_transfer.id' = ? AND name = 'transfer.deliver'");
+  std::vector<Entry> entries = read_entries(database_, rows.bind(get_entry_id(transfer)));
+  std::erase_if(entries, [&](const Entry& entry) {
+    return !transfer.depositors.empty() && entry.destination.id != owner;
+  });
+  return entries;
+}
+
+std::int64_t UnitTracer::count_returned_goods(const Entry& transfer, ObjectId owner) {
   std::int64_t count = 0;
-  for (const Entry& entry : read_entries(database_, rows.bind(get_entry_id(transfer)))) {
-    if (!transfer.depositors.empty() && entry.destination.id != owner) continue;
+  for (const Entry& entry : list_returns(transfer, owner)) {
     count += entry.item.id == ObjectId{} ? entry.balance : get_unit_count(entry);
   }
   return count;
 }
 
-std::map<ObjectId, std::int64_t> UnitTracer::locate_units(const Entry& transfer, ObjectId owner) {
-  std::map<ObjectId, std::int64_t> counts;
-  for (const auto& [stack, ranges] : trace_units(transfer, owner, max_index, 0)) {
-    if (const std::int64_t count = count_units(ranges); count > 0) counts[stack] = count;
-  }
-  return counts;
-}
-
-bool UnitTracer::is_trade(const Entry& entry) {
-  constexpr int max_sequence_distance = 64;  // The entries of one action are consecutive.
-  Statement row = database_.prepare(
-      "SELECT 1 FROM entries AS payment JOIN entries AS other "
-      "USING (shard, log_id, log_index, actor, action) WHERE payment.sequence = ?1 AND "
-      "other.sequence BETWEEN ?1 - ?2 AND ?1 + ?2 AND other.source_root = payment.destination_root "
-      "AND other.destination_root = payment.source_root AND "
-      "other.item_name IS NOT payment.item_name");
-  return row.bind(entry.sequence, max_sequence_distance).step();
-}
-
-std::vector<Entry> UnitTracer::list_mutual_transfers(const Entry& transfer, ObjectId owner,
-                                                     bool is_later) {
-  const bool is_cash = transfer.item.id == ObjectId{};
-  const ObjectId receiver = transfer.destination_root.id;
-  Statement rows = database_.prepare(fmt::format(
-      "SELECT sequence FROM participants JOIN entries USING (sequence) WHERE object = ?1 AND "
-      "source_root != destination_root AND (destination_root = ?2 OR "
-      "destination_root = ?1 AND (source_root = ?2 OR depositors IS NOT NULL) OR "
-      "?1 IN (source_root, destination_root) AND payload IS NOT NULL) AND (item IS NULL) = ?4 AND "
-      "coalesce(item_name, '') = ?5 AND name IN ('transfer.move', 'transfer.units', "
-      "'transfer.cash', 'transfer.deliver') AND {}",
-      is_later ? "sequence > ?3"
-               : fmt::format("sequence < ?3 ORDER BY sequence DESC LIMIT {}",
-                             max_earlier_transfer_count)));
-  std::vector<Entry> entries;
-  for (rows.bind(owner, receiver, transfer.sequence, is_cash, transfer.item_name); rows.step();) {
-    Entry entry = read_traced_entry(rows.get_integer<std::uint64_t>(0), 0);
-    if (is_cash || is_stack_transfer(entry) || is_stack_transfer(transfer)) {
-      entries.push_back(std::move(entry));
-    }
-  }
-  std::ranges::sort(entries, {}, &Entry::sequence);
-  return entries;
-}
-
-std::map<std::uint64_t, DebtLedger::Counts> UnitTracer::trace_recoveries(
-    const std::vector<Entry>& entries, ObjectId owner, ObjectId receiver) {
-  std::map<std::uint64_t, DebtLedger::Counts> recoveries;
-  for (const Entry& loss : entries | std::views::reverse) {
-    if (loss.item.id == ObjectId{} || loss.destination_root.id != receiver) continue;
-    DebtLedger::Counts counts;
-    try {
-      std::ignore = trace_units(loss, owner, entries.back().sequence + 1, 0, &counts);
-    } catch (const std::invalid_argument&) {  // Past a limit, older losses settle only by count.
-      break;
-    }
-    for (const auto& [sequence, count] : counts) recoveries[sequence][loss.sequence] = count;
-  }
-  return recoveries;
-}
-
-Repayments UnitTracer::count_repaid_goods(const Entry& transfer, ObjectId owner,
-                                          const std::function<bool(ObjectId)>& has_equal_units) {
-  const ObjectId receiver = transfer.destination_root.id;
-  const std::vector<Entry> later_entries =
-      list_mutual_transfers(transfer, owner, /*is_later=*/true);
-  std::int64_t passed_count = 0;
-  for (const Entry& entry : later_entries) {
-    if (entry.destination_root.id != owner || find_return_mark(entry)) continue;
-    passed_count += std::min(count_goods_from(entry, receiver), max_index - passed_count);
-  }
-  if (passed_count == 0) return {};
-  std::vector<Entry> entries = list_mutual_transfers(transfer, owner, /*is_later=*/false);
-  entries.push_back(transfer);
-  // A transfer from a root that is no player, such as a fund, counts as the owner's loss.
-  if (transfer.depositors.empty()) entries.back().source_root.id = owner;
-  entries.insert(entries.end(), later_entries.begin(), later_entries.end());
-  // Units from the stack that received the transfer are equal, even if fields have changed since.
-  std::erase_if(entries, [&](const Entry& entry) {
-    return entry.item.id != ObjectId{} && entry.sequence != transfer.sequence &&
-           entry.item.id != get_receiving_stack(transfer) &&
-           !has_equal_units(get_receiving_stack(entry));
-  });
-  // Another tracer has limits of its own.
-  auto recoveries = UnitTracer(database_).trace_recoveries(entries, owner, receiver);
-  DebtLedger ledger;
-  for (const Entry& entry : entries) {
-    const bool reaches_owner = entry.destination_root.id == owner;
-    const std::optional<ReturnMark> mark = resolve_return_mark(entry);
-    if (!mark) {
-      const std::int64_t count = count_goods_from(entry, reaches_owner ? receiver : owner);
-      if (count == 0) continue;
-      if (reaches_owner) {
-        ledger.add_repayment(entry.sequence, is_trade(entry) ? 0 : count,
-                             recoveries[entry.sequence]);
-      } else if (entry.sequence == transfer.sequence || !is_trade(entry)) {
-        ledger.add_loss(entry.sequence, count);
-      }
+UnitTracer::StackState UnitTracer::find_stack_state(ObjectId stack, std::uint64_t end_sequence) {
+  StackState state;
+  for (std::uint64_t sequence = end_sequence;;) {
+    sequence = find_previous_sequence(stack, sequence, /*includes_bags=*/false);
+    if (sequence == 0) break;
+    const Entry entry = read_traced_entry(sequence);
+    const bool is_destination = entry.destination.id == stack && adds_units(entry);
+    if (state.last_entry.sequence == 0) state.last_entry = entry;
+    if (!is_destination && removes_units(entry)) {
+      state.unit_count -= std::abs(entry.quantity);
       continue;
     }
-    const std::int64_t count = count_goods_from(entry, entry.source_root.id);
-    if (reaches_owner) {
-      ledger.reduce_debt(mark->sequence, count);
-    } else if (entry.destination_root.id == receiver) {
-      ledger.undo_repayment(mark->sequence, count);
-    } else if (const auto loss = find_entry(mark->sequence);
-               loss && loss->destination_root.id == receiver) {
-      ledger.undo_repayment(std::nullopt, count);  // The receiver paid with another victim's units.
-    }
+    state.unit_count += entry.stack_offset + get_unit_count(entry);
+    break;
   }
-  return {passed_count, ledger.count_repaid_goods(transfer.sequence)};
+  state.unit_count = std::max<std::int64_t>(state.unit_count, 0);
+  return state;
 }
 
-bool UnitTracer::has_later_contents(const Entry& transfer, ObjectId bag,
-                                    const std::set<ObjectId>& contents) {
-  Statement rows = database_.prepare(
-      "SELECT sequence FROM participants JOIN entries USING (sequence) "
-      "WHERE object = ?1 AND sequence > ?2 AND destination = ?1");
-  Statement next_removal = database_.prepare(
-      "SELECT source FROM participants JOIN entries USING (sequence) WHERE object = ?1 AND "
-      "sequence > ?2 AND item = ?1 AND name IN ('transfer.move', 'transfer.delete', "
-      "'transfer.send') ORDER BY sequence LIMIT 1");
-  // Also gets the former contents that passed goods on inside the bag, such as a merged stack.
-  std::set<ObjectId> inner_items = contents;
-  std::vector<ObjectId> pending_holders(contents.begin(), contents.end());
-  pending_holders.push_back(bag);
-  const auto is_inside = [&](ObjectId id) { return id == bag || inner_items.contains(id); };
-  std::vector<Entry> entries;
-  std::set<ObjectId> receiving_stacks;
-  while (!pending_holders.empty()) {
-    rows.bind(pending_holders.back(), transfer.sequence);
-    pending_holders.pop_back();
-    while (rows.step()) {
-      const Entry& entry =
-          entries.emplace_back(read_traced_entry(rows.get_integer<std::uint64_t>(0), 0));
-      if (entry.name == "transfer.units") receiving_stacks.insert(entry.destination.id);
-      if (entry.source.id != entry.source_root.id && !is_inside(entry.source.id) &&
-          next_removal.bind(entry.source.id, entry.sequence).step() &&
-          is_inside(next_removal.get_integer<ObjectId>(0))) {
-        inner_items.insert(entry.source.id);
-        pending_holders.push_back(entry.source.id);
-      }
-    }
-  }
-  return std::ranges::any_of(entries, [&](const Entry& entry) {
-    if (is_inside(entry.source.id)) return false;
-    if (entry.name != "transfer.move" && entry.name != "transfer.create") {
-      return entry.balance > 0 || (entry.quantity > 0 && entry.destination.id != bag);
-    }
-    // A split creates an empty stack, whose units arrive in another entry.
-    const bool is_split = entry.name == "transfer.create" && entry.quantity == 0 &&
-                          entry.balance == 0 && receiving_stacks.contains(entry.item.id);
-    return !is_split && inner_items.contains(entry.item.id);
-  });
+ObjectId UnitTracer::find_holder(ObjectId item, std::uint64_t end_sequence) {
+  return select_holder_.bind(item, end_sequence).step() ? select_holder_.get_integer<ObjectId>(0)
+                                                        : ObjectId{};
 }
 
 std::vector<Deposit> UnitTracer::find_returned_deposits(Entry entry) {
@@ -324,31 +146,42 @@ Entry UnitTracer::read_traced_entry(std::uint64_t sequence, int depth) {
   return *find_entry(sequence);
 }
 
-std::uint64_t UnitTracer::find_next_sequence(ObjectId stack, std::uint64_t sequence) {
+const std::set<std::uint64_t>& UnitTracer::get_container_transfers(ObjectId stack) {
   const auto [transfers, is_new] = container_transfers_.try_emplace(stack);
   if (is_new) {
     add_container_transfers(database_, {.object = stack, .limit = max_traced_entry_count},
                             transfers->second);
   }
-  const auto unlisted = transfers->second.upper_bound(sequence);
-  const bool has_unlisted = unlisted != transfers->second.end();
+  return transfers->second;
+}
+
+std::uint64_t UnitTracer::find_previous_sequence(ObjectId stack, std::uint64_t sequence,
+                                                 bool includes_bags) {
+  Statement& row = select_previous_sequence_.bind(stack, sequence, includes_bags);
+  const std::uint64_t listed = row.step() ? row.get_integer<std::uint64_t>(0) : 0;
+  if (!includes_bags) return listed;
+  const std::set<std::uint64_t>& transfers = get_container_transfers(stack);
+  const auto later = transfers.lower_bound(sequence);
+  return later == transfers.begin() ? listed : std::max(listed, *std::prev(later));
+}
+
+std::uint64_t UnitTracer::find_next_sequence(ObjectId stack, std::uint64_t sequence) {
+  const std::set<std::uint64_t>& transfers = get_container_transfers(stack);
+  const auto unlisted = transfers.upper_bound(sequence);
+  const bool has_unlisted = unlisted != transfers.end();
   if (!select_next_sequence_.bind(stack, sequence).step()) return has_unlisted ? *unlisted : 0;
   const auto listed = select_next_sequence_.get_integer<std::uint64_t>(0);
   return has_unlisted ? std::min(listed, *unlisted) : listed;
 }
 
-UnitTracer::Stacks UnitTracer::trace_units(const Entry& transfer, ObjectId owner,
-                                           std::uint64_t end_sequence, int depth,
-                                           DebtLedger::Counts* recovered_counts) {
+Stacks UnitTracer::trace_units(const Entry& transfer, ObjectId owner, const TraceOptions& options) {
   Stacks stacks;
   std::set<std::pair<std::uint64_t, ObjectId>> next_entries;  // Each stack's next sequence.
   const auto add_units = [&](ObjectId stack, const Ranges& ranges, std::uint64_t sequence) {
     // A return may take substitutes from the receiving stack after the traced units have left it.
     if (ranges.empty() && stack != get_receiving_stack(transfer)) return;
     Ranges& units = stacks[stack];
-    for (const UnitRange& untraced : get_complement(units)) {
-      append_units(units, renumber_units(ranges, {untraced}, untraced.begin));
-    }
+    append_units(units, subtract_units(ranges, units));
     std::ranges::sort(units, {}, &UnitRange::begin);
     if (const std::uint64_t next = find_next_sequence(stack, sequence); next != 0) {
       next_entries.emplace(next, stack);
@@ -358,25 +191,29 @@ UnitTracer::Stacks UnitTracer::trace_units(const Entry& transfer, ObjectId owner
             renumber_units({get_lost_units(transfer, owner)}, {{0, get_unit_count(transfer)}},
                            transfer.stack_offset),
             transfer.sequence);
-  while (!next_entries.empty() && next_entries.begin()->first < end_sequence) {
+  const Entry* other_transfer = options.sharing_transfer;
+  const auto keep_shared_stack = [&] {
+    const ObjectId shared_stack = get_receiving_stack(*std::exchange(other_transfer, nullptr));
+    std::erase_if(stacks, [&](const auto& stack) { return stack.first != shared_stack; });
+  };
+  while (!next_entries.empty() && next_entries.begin()->first < options.end_sequence) {
     const auto [sequence, stack] = next_entries.extract(next_entries.begin()).value();
-    const Entry entry = read_traced_entry(sequence, depth);
-    Ranges traced = std::exchange(stacks[stack], {});
-    if (entry.item.id != stack) {  // The entry moves a bag that contains `stack`.
-      add_units(stack, ends_loss(entry, transfer, owner) ? Ranges() : traced, sequence);
-      continue;
+    if (other_transfer != nullptr && sequence > other_transfer->sequence) keep_shared_stack();
+    if (next_entries.empty() && std::ranges::all_of(stacks | std::views::values, &Ranges::empty)) {
+      break;
     }
-    if (removes_units(entry) || is_withdrawal(entry)) {
-      const Removal removal = select_removed_units(entry, depth);
+    const Entry entry = read_traced_entry(sequence, options.depth);
+    Ranges traced = std::move(stacks[stack]);
+    stacks.erase(stack);
+    const bool is_in_bag = entry.item.id != stack;
+    if (!is_in_bag && (removes_units(entry) || is_withdrawal(entry))) {
+      const Removal removal = select_removed_units(entry, options.depth);
       add_units(stack, renumber_units(traced, get_complement(removal.units), 0), sequence);
       // Each counterpart assumes the identity of its substitute.
       const Ranges exchanged = renumber_units(traced, removal.substitutes, 0);
       std::int64_t offset = 0;
       for (const auto& [other_stack, counterparts] : removal.counterparts) {
-        Ranges units;
-        for (const UnitRange& kept : get_complement(counterparts)) {
-          append_units(units, renumber_units(stacks[other_stack], {kept}, kept.begin));
-        }
+        Ranges units = subtract_units(stacks[other_stack], counterparts);
         for (const UnitRange& range : counterparts) {
           const std::int64_t begin = std::exchange(offset, offset + range.end - range.begin);
           append_units(units, renumber_units(exchanged, {{begin, offset}}, range.begin));
@@ -391,12 +228,28 @@ UnitTracer::Stacks UnitTracer::trace_units(const Entry& transfer, ObjectId owner
     const bool is_destroyed =
         (entry.name == "transfer.mint" && entry.quantity < 0) || entry.name == "transfer.delete";
     if (!is_destroyed && !ends_loss(entry, transfer, owner)) {
-      add_units(get_receiving_stack(entry), traced, sequence);
-    } else if (recovered_counts != nullptr) {
-      (*recovered_counts)[sequence] += count_units(traced);
+      add_units(is_in_bag ? stack : get_receiving_stack(entry), traced, sequence);
+    } else if (options.recovered_counts != nullptr) {
+      (*options.recovered_counts)[sequence] += count_units(traced);
     }
   }
+  if (other_transfer != nullptr) keep_shared_stack();
+  std::erase_if(stacks, [](const auto& stack) { return stack.second.empty(); });
   return stacks;
+}
+
+UnitTracer::Movement UnitTracer::describe_movement(const Entry& entry) {
+  Movement movement;
+  const bool is_creation = entry.name == "transfer.create";
+  if (entry.name != "transfer.mint" || entry.quantity > 0) {
+    movement.added = {{entry.stack_offset, entry.stack_offset + get_unit_count(entry)}};
+  }
+  if (removes_units(entry) || is_withdrawal(entry)) {
+    movement.removed = select_removed_units(entry, 0).units;
+  } else if (!is_creation && !adds_units(entry)) {
+    movement.removed = movement.added;
+  }
+  return movement;
 }
 
 const UnitTracer::Deposits& UnitTracer::replay_deposits(ObjectId stack, std::uint64_t end_sequence,
@@ -455,13 +308,14 @@ void UnitTracer::replay_entry(ObjectId stack, const Entry& entry, int depth) {
 
 bool UnitTracer::ends_loss(const Entry& entry, const Entry& transfer, ObjectId owner) {
   if (entry.name == "transfer.send" || entry.name == "transfer.refuse") return false;
-  const std::optional<ReturnMark> mark = resolve_return_mark(entry);
+  const std::optional<ReturnMark> mark = resolve_mark(find_return_mark(entry), entry);
   return entry.destination_root.id == owner ||
-         (entry.name == "transfer.deliver" && mark && mark->sequence <= transfer.sequence);
+         (entry.name == "transfer.deliver" && mark &&
+          (mark->sequence <= transfer.sequence || find_repaid_transfer(entry)));
 }
 
-std::optional<ReturnMark> UnitTracer::resolve_return_mark(const Entry& entry) {
-  std::optional<ReturnMark> mark = find_return_mark(entry);
+std::optional<ReturnMark> UnitTracer::resolve_mark(std::optional<ReturnMark> mark,
+                                                   const Entry& entry) {
   if (!mark) return mark;
   const auto [known, is_new] = marked_sequences_.try_emplace(mark->id, mark->sequence);
   if (is_new) {
@@ -484,14 +338,23 @@ UnitTracer::Removal UnitTracer::select_removed_units(const Entry& entry, int dep
     return known->second;
   }
   const std::int64_t quantity = std::max<std::int64_t>(std::abs(entry.quantity), 1);
-  const std::optional<ReturnMark> mark = resolve_return_mark(entry);
+  const std::optional<ReturnMark> repaid_transfer = find_repaid_transfer(entry);
+  const std::optional<ReturnMark> mark =
+      resolve_mark(repaid_transfer ? repaid_transfer : find_return_mark(entry), entry);
   const std::optional<Entry> transfer = mark ? find_entry(mark->sequence) : std::nullopt;
   Removal removal;
   Stacks other_stacks;
   if (transfer && get_entry_id(*transfer) == mark->id) {
-    other_stacks = trace_units(*transfer, mark->recipient, entry.sequence, depth + 1);
+    other_stacks = trace_units(*transfer, mark->recipient,
+                               {.end_sequence = entry.sequence, .depth = depth + 1});
     removal.units = get_first_units(std::exchange(other_stacks[entry.item.id], {}), quantity);
     if (entry.item.id != get_receiving_stack(*transfer)) other_stacks.clear();
+    // The return of a bag leaves the units that have joined a stack in it, which are its last.
+    if (removal.units.empty() && entry.item.id != get_receiving_stack(*transfer) &&
+        entry.item_name != transfer->item_name) {
+      const std::int64_t size = find_stack_state(entry.item.id, entry.sequence).unit_count;
+      if (size > quantity) removal.units = {{size - quantity, size}};
+    }
   } else if (is_withdrawal(entry)) {
     const Deposits& deposits = replay_deposits(entry.item.id, entry.sequence, depth);
     for (const Deposit& deposit : entry.depositors) {

@@ -194,6 +194,18 @@ TEST_P(OperationsFixtureTest, HistoryHasTheRecordedEntries) {
   fixture_.expect_history(fixture_.get_path(""), "history.json");
 }
 
+TEST_P(OperationsFixtureTest, MigratedHistoryKeepsItsEntriesAndSavesDigests) {
+  const fs::path file = history::get_database_file(fixture_.get_path("history"));
+  const history::HistoryReader reader(file);
+  history::HistoryWriter writer(file);
+  writer.add_entry({.name = "new", .fields_digest = 7});
+  writer.commit({});
+
+  fixture_.expect_history(fixture_.get_path(""), "history.json");
+  EXPECT_THAT(reader.read_feed({0, {"new"}}).entries,
+              testing::ElementsAre(testing::Field(&history::Entry::fields_digest, 7)));
+}
+
 TEST_P(OperationsFixtureTest, IndexerLoadsItsSavedStates) {
   storage::PosixFileSystem file_system;
   history::CityState state;
@@ -262,8 +274,9 @@ TEST(MigrationTest, HistoryKeepsItsEntriesAndGainsTheVictimsOfThefts) {
   EXPECT_EQ(
       reader.read_object_history({.object = ObjectId{98}, .before_sequence = 149}).back().sequence,
       148);
-  EXPECT_THAT(history::UnitTracer(file).locate_units(entries[147], ObjectId{98}),
-              testing::ElementsAre(testing::Pair(ObjectId{137}, 1)));
+  EXPECT_THAT(history::UnitTracer(file).trace_units(entries[147], ObjectId{98}),
+              testing::ElementsAre(
+                  testing::Pair(ObjectId{137}, testing::ResultOf(history::count_units, 1))));
 }
 
 TEST(MigrationTest, ConsoleKeepsItsKeysAndAnIntegrationTheActionsThatItHasRun) {

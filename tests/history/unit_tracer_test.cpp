@@ -6,6 +6,8 @@
 #include <set>
 
 #include "history/history_writer.h"
+#include "history/origin_tracer.h"
+#include "history/repayment_tracer.h"
 #include "tests/support/temporary_directory.h"
 
 namespace nimbara::history {
@@ -74,7 +76,16 @@ class UnitTracerTest : public testing::Test {
   }
   std::map<ObjectId, std::int64_t> locate_units(std::uint64_t sequence, ObjectId owner) {
     const Entry transfer = read_entry(sequence);
-    return UnitTracer(file).locate_units(transfer, owner);
+    std::map<ObjectId, std::int64_t> counts;
+    for (const auto& [stack, units] : UnitTracer(file).trace_units(transfer, owner)) {
+      counts[stack] = count_units(units);
+    }
+    return counts;
+  }
+  std::int64_t count_repaid_units(std::uint64_t sequence, ObjectId owner) {
+    const Entry transfer = read_entry(sequence);
+    return trace_repayments(UnitTracer(file).get_database(), transfer, owner)
+        .ledger.count_repaid_goods(sequence);
   }
 
   TemporaryDirectory directory;
@@ -190,11 +201,82 @@ TEST_F(UnitTracerTest, CountsAWithdrawalOfTheReceiversDepositAsARepayment) {
   const std::uint64_t sequence = give_units(ada, thief, 5);
   give_units(thief, stash, 5);
   give_units(stash, ada, 3);
-  const Entry theft = read_entry(sequence);
 
-  EXPECT_EQ(
-      UnitTracer(file).count_repaid_goods(theft, ada, [](ObjectId) { return true; }).repaid_count,
-      3);
+  EXPECT_EQ(count_repaid_units(sequence, ada), 3);
+}
+
+TEST_F(UnitTracerTest, CountsOnlyRelayedUnitsThatLeftTheReceiverAfterTheTransfer) {
+  mint_units(ada, 5);
+  mint_units(thief, 5);
+  give_units(thief, bob, 2);
+  const std::uint64_t theft = give_units(ada, thief, 5);
+  give_units(thief, bob, 3);
+  give_units(bob, buyer, 5);
+  give_units(buyer, ada, 5);
+
+  EXPECT_EQ(count_repaid_units(theft, ada), 3);
+}
+
+TEST_F(UnitTracerTest, UnitsThatSettleACouriersOwnDebtRepayNoOtherTransfer) {
+  mint_units(ada, 8);
+  mint_units(thief, 5);
+  const std::uint64_t theft = give_units(ada, thief, 5);
+  give_units(thief, bob, 5);
+  const std::uint64_t loan = give_units(ada, bob, 3);
+  give_units(bob, ada, 5);
+
+  EXPECT_EQ(count_repaid_units(loan, ada), 3);
+  EXPECT_EQ(count_repaid_units(theft, ada), 2);
+}
+
+TEST_F(UnitTracerTest, OneTransferStaysUnpaidAndLocatedAfterManyRepaidLoans) {
+  mint_units(ada, 10);
+  const std::uint64_t theft = give_units(ada, thief, 5);
+  std::uint64_t last_loan = 0;
+  for (int index = 0; index < 1'000; ++index) {
+    last_loan = give_units(ada, thief, 5);
+    give_units(thief, ada, 5);
+  }
+
+  EXPECT_EQ(count_repaid_units(theft, ada), 5);  // The first repayment had its units.
+  EXPECT_EQ(count_repaid_units(last_loan, ada), 0);
+  EXPECT_THAT(locate_units(last_loan, ada), ElementsAre(Pair(get_stack(thief), 5)));
+}
+
+TEST_F(UnitTracerTest, OriginsAgreeWithUnitIdsUnderRandomTransfers) {
+  std::mt19937 random(4);
+  for (const ObjectId player : {ada, bob, thief, buyer}) mint_units(player, 60);
+  const std::map<ObjectId, Units> first_stacks = stacks;
+  for (int step = 0; step < 150; ++step) {
+    const ObjectId source{1 + random() % 4};
+    const ObjectId destination{1 + random() % 4};
+    const int count = 1 + static_cast<int>(random() % 7);
+    if (std::ssize(stacks[source]) < count) continue;
+    if (source == destination) {
+      burn_units(source, count);
+    } else {
+      give_units(source, destination, count);
+    }
+  }
+  writer.commit({});
+  UnitTracer tracer(file);
+  OriginTracer origin_tracer(tracer);
+  std::size_t untraced_count = 0;
+  for (const auto& [holder, units] : stacks) {
+    for (std::int64_t index = 0; index < std::ssize(units); ++index, ++untraced_count) {
+      origin_tracer.add_units(get_stack(holder), {{index, index + 1}}, max_index, units[index]);
+    }
+  }
+  OriginTracer::Origins origins = origin_tracer.trace_origins(
+      0, [](const Entry&, OriginTracer::Label label, std::int64_t) { return label; });
+  for (const auto& [holder, units] : first_stacks) {
+    for (const auto& [unit, ranges] : origins[get_stack(holder)]) {
+      ASSERT_EQ(count_units(ranges), 1);
+      EXPECT_EQ(units.at(ranges.front().begin), unit);
+      --untraced_count;
+    }
+  }
+  EXPECT_EQ(untraced_count, 0);
 }
 
 TEST_F(UnitTracerTest, EachRepaymentCountsOnceAndTheUnpaidUnitsAreLocated) {
@@ -215,10 +297,9 @@ TEST_F(UnitTracerTest, EachRepaymentCountsOnceAndTheUnpaidUnitsAreLocated) {
     std::int64_t unpaid_total = 0;
     for (const Entry& theft : thefts) {
       const std::int64_t located_count = locate_units(theft.sequence, ada)[get_stack(thief)];
-      const Repayments repayments =
-          UnitTracer(file).count_repaid_goods(theft, ada, [](ObjectId) { return true; });
-      ASSERT_LE(theft.quantity - repayments.repaid_count, located_count) << "step " << step;
-      unpaid_total += theft.quantity - repayments.repaid_count;
+      const std::int64_t repaid_count = count_repaid_units(theft.sequence, ada);
+      ASSERT_LE(theft.quantity - repaid_count, located_count) << "step " << step;
+      unpaid_total += theft.quantity - repaid_count;
     }
     ASSERT_EQ(unpaid_total, debt) << "step " << step;
   }

@@ -28,5 +28,5 @@ const expectedCount = await countOtherGoods();
 await cluster.waitForHistory(thief);
 const theft = await cluster.waitForEntry("victim", ({ action }) => action === "give");
 const { status } = await cluster.callApi("return", { account: "victim", transfer: theft.sequence, reason: "theft" });
-expectEqual("the status of the return", status, isStack || IS_CONTROL ? 200 : 400);
+expectEqual("the status of the return", status, 200);
 expectEqual(`the number of ${isStack ? "the bystander's pizzas" : "the thief's own rings"}`, await countOtherGoods(), expectedCount);

@@ -20,3 +20,5 @@ await cluster.waitForHistory(thief);
 const theft = await cluster.waitForEntry("victim", ({ action }) => action === "give");
 const { status, body } = await cluster.callApi("return", { account: "victim", transfer: theft.sequence, reason: "theft" });
 expectEqual(`the status of the return (${body.error})`, status, 200);
+await cluster.waitForHistory(victim);
+expectEqual("the victim's unit count", (await cluster.requireApi("object?object=victim")).contents.find(({ type }) => type === "gold")?.quantity, 10);

@@ -1,0 +1,362 @@
+#include "history/repayment_tracer.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+#include "core/limits.h"
+#include "history/fields_digest.h"
+#include "history/origin_tracer.h"
+
+namespace nimbara::history {
+namespace {
+
+constexpr int max_earlier_transfer_count = 10'000;
+constexpr int max_indirect_transfer_count = 10'000;
+constexpr std::size_t max_route_length = 8;  // Transfers from the receiver to the owner.
+
+// An entry that passes goods with the transfer's name to or from the owner.
+struct Payment {
+  Entry entry;
+  std::int64_t count = 0;  // Cash or units, whatever their fields.
+  Stacks equal_units;      // Their indexes after the entry.
+  // The units that came from the receiver through other holders, by the entry in which they left
+  // it.
+  DebtLedger::Counts relayed_counts;
+};
+
+bool is_cash(const Entry& entry) { return entry.item.id == ObjectId{}; }
+
+class RepaymentTracer {
+ public:
+  RepaymentTracer(Database& database, const Entry& transfer, ObjectId owner)
+      : database_(database), transfer_(transfer), owner_(owner) {}
+
+  [[nodiscard]] Repayments settle_payments() {
+    Statement later_arrival = database_.prepare(
+        "SELECT 1 FROM participants JOIN entries USING (sequence) WHERE object = ?1 AND "
+        "sequence > ?2 AND destination_root = ?1 AND source_root != ?1 AND payload IS NULL");
+    if (!later_arrival.bind(owner_, transfer_.sequence).step()) return {};
+    add_direct_payments();
+    // Each has a tracer with limits of its own. Past those, only the direct payments count.
+    for (const auto refine_payments :
+         {&RepaymentTracer::add_indirect_payments, &RepaymentTracer::trace_recoveries}) {
+      try {
+        (this->*refine_payments)();
+      } catch (const std::invalid_argument&) {
+        continue;
+      }
+    }
+    for (const auto& [sequence, payment] : payments_) {
+      const Entry& entry = payment.entry;
+      if (const auto mark = tracer_.resolve_mark(find_return_mark(entry), entry)) {
+        apply_return(payment, *mark);
+      } else if (entry.destination_root.id == owner_) {
+        apply_repayment(payment);
+      } else if (is_in_bag(payment)) {
+        lent_counts_[entry.item.id] = count_equal_goods(payment);
+      } else if (is_loss(payment) && (sequence == transfer_.sequence || !is_trade(entry))) {
+        result_.ledger.add_loss(
+            sequence, std::min(count_goods_from(payment, owner_), count_equal_goods(payment)));
+      }
+    }
+    return std::move(result_);
+  }
+
+ private:
+  // Returns the owner's latest earlier and first later transfers between two roots that satisfy
+  // `condition`, in which ?1 is the owner, ?2 the receiver and ?3 the item name.
+  [[nodiscard]] std::vector<std::uint64_t> select_transfers(const std::string& condition,
+                                                            std::uint64_t begin_sequence,
+                                                            int max_later_count) {
+    std::vector<std::uint64_t> sequences;
+    for (const bool is_later : {false, true}) {
+      Statement rows = database_.prepare(fmt::format(
+          "SELECT sequence FROM participants JOIN entries USING (sequence) WHERE object = ?1 AND "
+          "source_root != destination_root AND name IN ('transfer.move', 'transfer.units', "
+          "'transfer.cash', 'transfer.deliver') AND ({}) AND sequence BETWEEN ?4 AND ?5 "
+          "ORDER BY sequence {} LIMIT ?6",
+          condition, is_later ? "ASC" : "DESC"));
+      rows.bind(owner_, receiver_, transfer_.item_name,
+                is_later ? transfer_.sequence + 1 : begin_sequence,
+                is_later ? max_index : transfer_.sequence - 1,
+                is_later ? max_later_count : max_earlier_transfer_count);
+      while (rows.step()) sequences.push_back(rows.get_integer<std::uint64_t>(0));
+    }
+    return sequences;
+  }
+
+  void add_direct_payments() {
+    const std::string condition = fmt::format(
+        "(destination_root = ?2 OR destination_root = ?1 AND (source_root = ?2 OR "
+        "depositors IS NOT NULL) OR ?1 IN (source_root, destination_root) AND "
+        "payload IS NOT NULL) AND {}",
+        is_cash(transfer_) ? "balance > 0" : "item IS NOT NULL AND coalesce(item_name, '') = ?3");
+    for (const std::uint64_t sequence : select_transfers(condition, 0, /*max_later_count=*/-1)) {
+      add_payment(tracer_, tracer_.read_traced_entry(sequence));
+    }
+    add_payment(tracer_, transfer_);
+  }
+
+  // Adds the units in bags, and those that the owner got from other roots.
+  void add_indirect_payments() {
+    if (is_cash(transfer_)) return;
+    UnitTracer tracer(database_);
+    const std::uint64_t begin_sequence = payments_.begin()->first;
+    const auto add_payments = [&](const std::string& condition, std::uint64_t first_sequence) {
+      for (const std::uint64_t sequence :
+           select_transfers(condition + " AND item IS NOT NULL AND (name != 'transfer.units' OR "
+                                        "coalesce(item_name, '') = ?3)",
+                            first_sequence, max_indirect_transfer_count)) {
+        if (!payments_.contains(sequence)) add_payment(tracer, tracer.read_traced_entry(sequence));
+      }
+    };
+    add_payments("destination_root = ?2", 0);
+    add_payments("(destination_root = ?1 OR source_root = ?1 AND payload IS NOT NULL)",
+                 begin_sequence);
+    trace_routes(tracer, begin_sequence);
+  }
+
+  void add_payment(UnitTracer& tracer, const Entry& entry) {
+    Payment payment{entry};
+    if (is_cash(transfer_)) {
+      payment.count = entry.balance;
+    } else if (entry.item_name == transfer_.item_name) {
+      add_units(payment, get_receiving_stack(entry), entry,
+                {entry.stack_offset, entry.stack_offset + get_unit_count(entry)});
+    } else {
+      add_contents(tracer, payment, entry.item.id, 1);
+    }
+    if (payment.count > 0) payments_[entry.sequence] = std::move(payment);
+  }
+
+  void add_contents(UnitTracer& tracer, Payment& payment, ObjectId bag, std::size_t depth) {
+    const std::uint64_t sequence = payment.entry.sequence;
+    std::set<ObjectId> items;
+    for (select_insertions_.bind(bag, sequence); select_insertions_.step();) {
+      items.insert(
+          tracer.read_traced_entry(select_insertions_.get_integer<std::uint64_t>(0)).item.id);
+    }
+    for (const ObjectId item : items) {
+      if (tracer.find_holder(item, sequence) != bag) continue;
+      const UnitTracer::StackState state = tracer.find_stack_state(item, sequence);
+      if (state.last_entry.item_name == transfer_.item_name) {
+        add_units(payment, item, state.last_entry, {0, state.unit_count});
+      }
+      if (depth < max_holder_depth) add_contents(tracer, payment, item, depth + 1);
+    }
+  }
+
+  // `description` is the latest entry with the fields of `units`.
+  void add_units(Payment& payment, ObjectId stack, const Entry& description,
+                 UnitRange units) const {
+    if (!is_stack_transfer(description) && !is_stack_transfer(transfer_) &&
+        payment.entry.sequence != transfer_.sequence) {
+      return;
+    }
+    payment.count += std::min(count_units({units}), max_index - payment.count);
+    // Units from the stack that received the transfer are equal, even if fields have changed since.
+    if (description.item.id == get_receiving_stack(transfer_) ||
+        !have_different_fields(description.fields_digest, transfer_.fields_digest)) {
+      payment.equal_units[stack] = {units};
+    }
+  }
+
+  // Sets Payment::relayed_counts.
+  void trace_routes(UnitTracer& tracer, std::uint64_t begin_sequence) {
+    // A label is an index of `routes`. A route has sequences, from the arrival backwards.
+    std::vector<std::vector<std::uint64_t>> routes(1);
+    OriginTracer origin_tracer(tracer);
+    for (const auto& [sequence, payment] : payments_) {
+      if (payment.entry.destination_root.id != owner_ ||
+          payment.entry.source_root.id == receiver_) {
+        continue;
+      }
+      for (const auto& [stack, units] : payment.equal_units) {
+        origin_tracer.add_units(stack, units, sequence + 1, 0);
+      }
+    }
+    std::map<std::vector<std::uint64_t>, std::int64_t> counts_by_route;
+    origin_tracer.trace_origins(
+        begin_sequence,
+        [&](const Entry& entry, OriginTracer::Label label,
+            std::int64_t count) -> std::optional<OriginTracer::Label> {
+          std::vector<std::uint64_t> route = routes[label];
+          route.push_back(entry.sequence);
+          if (entry.source_root.id == owner_ || find_return_mark(entry)) return std::nullopt;
+          if (entry.source_root.id == receiver_) counts_by_route[route] += count;
+          if (entry.source_root.id == receiver_ || route.size() == max_route_length)
+            return std::nullopt;
+          routes.push_back(std::move(route));
+          return routes.size() - 1;
+        });
+    DebtLedger::Counts gift_counts;  // What remains of each entry's count_gifted_units.
+    for (auto [route, count] : counts_by_route) {
+      for (const std::uint64_t sequence : route) {
+        const auto [gift, is_new] = gift_counts.try_emplace(sequence);
+        if (is_new) gift->second = count_gifted_units(tracer.read_traced_entry(sequence));
+        count = std::min(count, gift->second);
+      }
+      for (const std::uint64_t sequence : route) gift_counts[sequence] -= count;
+      payments_.at(route.front()).relayed_counts[route.back()] += count;
+    }
+  }
+
+  // Returns an upper bound of the units that `entry` passes neither in a trade, nor in exchange for
+  // units that its source has recently got from its destination.
+  [[nodiscard]] std::int64_t count_gifted_units(const Entry& entry) {
+    if (is_trade(entry)) return 0;
+    if (!entry.depositors.empty()) return max_index;
+    std::int64_t debt = 0;
+    select_mutual_transfers_.bind(entry.source_root.id, entry.destination_root.id,
+                                  transfer_.item_name, entry.sequence);
+    while (select_mutual_transfers_.step()) {
+      debt += std::clamp(select_mutual_transfers_.get_integer(0), -debt, max_index - debt);
+    }
+    const auto payment = payments_.find(entry.sequence);
+    if (payment != payments_.end())
+      return payment->second.count - std::min(payment->second.count, debt);
+    if (entry.item_name != transfer_.item_name) return debt > 0 ? 0 : max_index;
+    return get_unit_count(entry) - std::min(get_unit_count(entry), debt);
+  }
+
+  // Sets recoveries_. Past a limit, older losses settle only by count.
+  void trace_recoveries() {
+    UnitTracer tracer(database_);
+    std::uint64_t end_sequence = 0;  // After the last arrival.
+    for (const auto& [sequence, payment] : payments_ | std::views::reverse) {
+      if (end_sequence == 0 && payment.entry.destination_root.id == owner_)
+        end_sequence = sequence + 1;
+      if (is_cash(transfer_) || end_sequence <= transfer_.sequence || !is_loss(payment) ||
+          is_in_bag(payment)) {
+        continue;
+      }
+      DebtLedger::Counts counts;
+      std::ignore = tracer.trace_units(payment.entry, owner_,
+                                       {.end_sequence = end_sequence, .recovered_counts = &counts});
+      for (const auto& [recovery, count] : counts) recoveries_[recovery][sequence] = count;
+    }
+  }
+
+  void apply_repayment(const Payment& payment) {
+    const std::uint64_t sequence = payment.entry.sequence;
+    std::int64_t passed_count = count_goods_from(payment, receiver_);
+    std::int64_t equal_count = count_equal_goods(payment);
+    if (is_in_bag(payment)) equal_count -= std::exchange(lent_counts_[payment.entry.item.id], 0);
+    const auto add_repayment = [&](std::int64_t count, std::uint64_t departure) {
+      count = std::min(count, equal_count);
+      equal_count -= count;
+      if (count > 0)
+        result_.ledger.add_repayment({sequence, count, departure}, recoveries_[sequence]);
+    };
+    if (passed_count > 0 && !is_trade(payment.entry)) add_repayment(passed_count, sequence);
+    // The receiver's own deposits in a stash are among both the direct and the relayed units.
+    std::int64_t relayed_count = 0;
+    for (const auto& [departure, count] : payment.relayed_counts) {
+      relayed_count += count;
+      if (relayed_count <= passed_count) continue;
+      add_repayment(relayed_count - passed_count, departure);
+      passed_count = relayed_count;
+    }
+    if (equal_count < count_equal_goods(payment)) {
+      result_.reassigned_count += recoveries_[sequence][transfer_.sequence];
+    }
+    add_repayment(equal_count, 0);  // The rest settles nothing, and a return takes it first.
+    if (sequence > transfer_.sequence) {
+      result_.passed_count += std::min(passed_count, max_index - result_.passed_count);
+    }
+  }
+
+  void apply_return(const Payment& payment, const ReturnMark& mark) {
+    DebtLedger& ledger = result_.ledger;
+    const auto returned = payments_.find(mark.sequence);
+    if (payment.entry.destination_root.id == owner_) {
+      ledger.reduce_debt(mark.sequence, payment.count);
+    } else if (returned != payments_.end() &&
+               returned->second.entry.destination_root.id == owner_) {
+      ledger.undo_repayment(mark.sequence, payment.count);
+    } else {
+      OriginTracer origin_tracer(tracer_);
+      for (const auto& [stack, units] : payment.equal_units) {
+        origin_tracer.add_units(stack, units, payment.entry.sequence, 0);
+      }
+      origin_tracer.trace_origins(
+          payments_.begin()->first,
+          [&](const Entry& arrival, OriginTracer::Label, std::int64_t count) {
+            ledger.undo_repayment(arrival.sequence, count);
+            return std::nullopt;
+          });
+    }
+  }
+
+  [[nodiscard]] bool is_in_bag(const Payment& payment) const {
+    return is_cash(transfer_) ? !is_cash(payment.entry)
+                              : payment.entry.item_name != transfer_.item_name;
+  }
+
+  [[nodiscard]] bool is_loss(const Payment& payment) const {
+    return payment.entry.destination_root.id == receiver_ &&
+           count_goods_from(payment, owner_) > 0 && count_equal_goods(payment) > 0;
+  }
+
+  [[nodiscard]] std::int64_t count_equal_goods(const Payment& payment) const {
+    std::int64_t count = is_cash(transfer_) ? payment.count : 0;
+    for (const auto& [stack, units] : payment.equal_units) {
+      count += std::min(count_units(units), max_index - count);
+    }
+    return count;
+  }
+
+  // Returns the cash or units of `payment` that `giver` held, or had deposited.
+  [[nodiscard]] std::int64_t count_goods_from(const Payment& payment, ObjectId giver) const {
+    const Entry& entry = payment.entry;
+    if (entry.source_root.id == giver) return payment.count;
+    const std::int64_t count =
+        is_withdrawal(entry) ? count_units({get_lost_units(entry, giver)}) : 0;
+    return is_in_bag(payment) && count > 0 ? payment.count : count;
+  }
+
+  // Returns whether the action of `entry` also moved other goods in the opposite direction.
+  [[nodiscard]] bool is_trade(const Entry& entry) {
+    constexpr int max_sequence_distance = 64;  // The entries of one action are consecutive.
+    return select_trade_.bind(entry.sequence, max_sequence_distance).step();
+  }
+
+  Database& database_;
+  const Entry& transfer_;
+  ObjectId owner_;
+  ObjectId receiver_ = transfer_.destination_root.id;
+  UnitTracer tracer_{database_};
+  std::map<std::uint64_t, Payment> payments_;  // By sequence.
+  // By the sequence of an entry: how many units of each loss it recovers.
+  std::map<std::uint64_t, DebtLedger::Counts> recoveries_;
+  // By bag: the goods that were in it when it left the owner. They repay nothing when it is back.
+  std::map<ObjectId, std::int64_t> lent_counts_;
+  Repayments result_;
+  Statement select_trade_ = database_.prepare(
+      "SELECT 1 FROM entries AS payment JOIN entries AS other "
+      "USING (shard, log_id, log_index, actor, action) WHERE payment.sequence = ?1 AND "
+      "other.sequence BETWEEN ?1 - ?2 AND ?1 + ?2 AND other.source_root = payment.destination_root "
+      "AND other.destination_root = payment.source_root AND "
+      "other.item_name IS NOT payment.item_name");
+  Statement select_insertions_ = database_.prepare(
+      "SELECT sequence FROM participants JOIN entries USING (sequence) WHERE object = ?1 AND "
+      "sequence < ?2 AND destination = ?1 AND name IN ('transfer.move', 'transfer.create')");
+  // The units that ?1 got from ?2, or gave to it if negative, among its latest 1,000 entries.
+  Statement select_mutual_transfers_ = database_.prepare(
+      "SELECT max(quantity, 1) * iif(source_root = ?2, 1, -1) FROM (SELECT sequence FROM "
+      "participants WHERE object = ?1 AND sequence < ?4 ORDER BY sequence DESC LIMIT 1000) "
+      "CROSS JOIN entries USING (sequence) WHERE (source_root, destination_root) IN "
+      "(VALUES (?1, ?2), (?2, ?1)) AND coalesce(item_name, '') = ?3 AND "
+      "name IN ('transfer.move', 'transfer.units', 'transfer.deliver') ORDER BY sequence");
+};
+
+}  // namespace
+
+Repayments trace_repayments(Database& database, const Entry& transfer, ObjectId owner) {
+  return RepaymentTracer(database, transfer, owner).settle_payments();
+}
+
+}  // namespace nimbara::history
