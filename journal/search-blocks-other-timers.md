@@ -8,7 +8,16 @@
 due timers. An independent model tester showed that such a timer then starved, lost its loans, or never completed on a
 link of 300 ms without any outage. A wait during an outage is the lesser fault.
 
-**Left to try.** Abandon a search only for a silent neighbour, keep its seed, let an answered job rerun its own timer, and
-rank a deferred timer by the later of its due time and its retry time.
+**Fix.** A job that has waited 1 s for ghosts is suspended instead of ended. It keeps its seed, its pin and its subscriptions,
+and only its own cause is skipped. It resumes when the ghosts are ready or its root has changed cells, and no other job of the
+root waits. It then blocks the root as before, so no other handler takes its loans. Timers keep their rank.
 
-**Test.** `tests/reproductions/open/search_blocks_other_timers.js`.
+**Still open: `on_create`.** There are three outcomes: the search answers without the neighbour's objects, a timer precedes
+`on_create`, or the timer waits. The first is the wrong answer that the wait fixed. In the second the timer reads uninitialized
+fields, and `on_create` [overwrites its writes](late-on-create-overwrites-action.md). Not even a timer that only emits an event
+commutes with `on_create`, which may cancel it or move the object. So the timer waits.
+
+**Cost.** A timer or a message can overtake a login or a zone change whose search waits for over 1 s.
+
+**Tests.** In `tests/reproductions`, `fixed/search_blocks_other_timers.js` and `fixed/search_in_message_blocks_handlers.js` failed
+before. `open/search_in_on_create_blocks_timers.js` shows the rest.

@@ -152,10 +152,11 @@ std::optional<int> find_call_to_retry(const proto::ScriptState& state,
   return std::nullopt;
 }
 
-const Timer* find_timer_to_retry(const proto::ScriptState& state,
-                                 std::uint64_t definition_version) {
+const Timer* find_timer_to_retry(const proto::ScriptState& state, std::uint64_t definition_version,
+                                 const TimerFilter& filter) {
   for (const Timer& timer : state.timers()) {
-    if (timer.error_count() > 0 && timer.failed_definition_version() < definition_version)
+    if (timer.error_count() > 0 && timer.failed_definition_version() < definition_version &&
+        (!filter || filter(timer)))
       return &timer;
   }
   return nullptr;

@@ -40,6 +40,7 @@ void record_retry(game::Transaction& transaction, ObjectId id, int index,
 [[nodiscard]] std::optional<int> find_call_to_retry(const proto::ScriptState& state,
                                                     std::uint64_t definition_version);
 [[nodiscard]] const Timer* find_timer_to_retry(const proto::ScriptState& state,
-                                               std::uint64_t definition_version);
+                                               std::uint64_t definition_version,
+                                               const TimerFilter& filter = {});
 
 }  // namespace nimbara::script
