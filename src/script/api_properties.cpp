@@ -127,6 +127,7 @@ bool read_boolean(lua_State* state, int index) {
 int set_property(lua_State* state, Invocation& invocation) {
   const Object object = invocation.read_object(1);
   const std::string_view name = get_string(state, 2);
+  invocation.require_writable(object.id);
   if (name == "is_locked") {
     game::set_locked(invocation.get_transaction(), object.id, read_boolean(state, 3));
     return 0;

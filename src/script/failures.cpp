@@ -1,6 +1,7 @@
 #include "script/failures.h"
 
 #include <algorithm>
+#include <set>
 
 #include "game/privileged_actions.h"
 #include "script/limits.h"
@@ -19,6 +20,15 @@ std::optional<HandlerType> find_opposite_type(HandlerType type) {
   return std::nullopt;
 }
 
+bool is_alternating(const Call& call) { return find_opposite_type(get_type(call)).has_value(); }
+
+// Returns whether both are logins or logouts, or changes of one zone.
+bool are_in_one_sequence(const Call& first, const Call& second) {
+  return is_alternating(first) && first.name() == second.name() &&
+         (get_type(first) == get_type(second) ||
+          find_opposite_type(get_type(first)) == get_type(second));
+}
+
 void make_due(Call& call, std::uint64_t definition_version) {
   call.set_definition_version(std::max(call.definition_version(), definition_version));
   call.set_is_due(true);
@@ -31,11 +41,10 @@ void move_excess_calls(game::Transaction& transaction, proto::ScriptState& state
   proto::ScriptState overflow;
   std::size_t alternating_byte_count = 0;
   for (const Call& call : state.failed_calls()) {
-    const bool is_alternating = find_opposite_type(get_type(call)).has_value();
-    if (is_alternating) alternating_byte_count += call.ByteSizeLong();
+    if (is_alternating(call)) alternating_byte_count += call.ByteSizeLong();
     const bool stays =
         get_type(call) == HandlerType::create ||
-        (is_alternating && alternating_byte_count <= max_alternating_call_byte_count);
+        (is_alternating(call) && alternating_byte_count <= max_alternating_call_byte_count);
     *(stays ? remaining : overflow).add_failed_calls() = call;
   }
   if (game::count_bytes(overflow.failed_calls()) <= max_failed_call_byte_count) return;
@@ -98,28 +107,52 @@ void record_retry(game::Transaction& transaction, ObjectId id, int index,
   set_script_state(transaction, id, std::move(state));
 }
 
-bool awaits_kept_create_call(const proto::ScriptState& state, HandlerType type) {
-  return find_opposite_type(type).has_value() &&
-         std::ranges::count(state.failed_calls(), HandlerType::create, get_type) > 0;
+bool has_kept_create_call(const proto::ScriptState& state) {
+  return std::ranges::count(state.failed_calls(), HandlerType::create, get_type) > 0;
 }
 
-bool queue_behind_failed_call(proto::ScriptState& state, HandlerType type, const std::string& name,
-                              std::uint64_t definition_version) {
-  const std::optional<HandlerType> opposite_type = find_opposite_type(type);
-  if (!opposite_type) return false;
+void make_create_call_due(proto::ScriptState& state, std::uint64_t definition_version) {
   for (Call& call : *state.mutable_failed_calls()) {
     if (get_type(call) == HandlerType::create) make_due(call, definition_version);
   }
-  for (Call& call : *state.mutable_failed_calls()) {
-    if (call.name() != name || (get_type(call) != type && get_type(call) != opposite_type))
-      continue;
-    // Two of one type had an opposite one between them, which had no handler and so no trigger.
-    const bool repeats_type = (get_type(call) == type) == (call.successor_count() % 2 == 0);
-    call.set_successor_count(call.successor_count() + (repeats_type ? 2 : 1));
-    make_due(call, definition_version);
-    return true;
+}
+
+bool awaits_kept_call(const proto::ScriptState& state, const Call& call) {
+  return has_kept_create_call(state) ||
+         std::ranges::any_of(state.failed_calls(),
+                             [&](const Call& kept) { return are_in_one_sequence(kept, call); });
+}
+
+void queue_call(game::Transaction& transaction, Call call, std::uint64_t definition_version) {
+  proto::ScriptState state = get_script_state(transaction.get_actor());
+  make_create_call_due(state, definition_version);
+  Call* predecessor = nullptr;
+  const Call* last_call = nullptr;
+  std::size_t byte_count = 0;
+  for (Call& kept : *state.mutable_failed_calls()) {
+    if (!is_alternating(kept)) continue;
+    byte_count += kept.ByteSizeLong();
+    last_call = &kept;
+    if (!are_in_one_sequence(kept, call)) continue;
+    make_due(kept, definition_version);
+    predecessor = &kept;
   }
-  return false;
+  // As a successor, the call overtakes those that follow its predecessor.
+  const bool is_successor = predecessor != nullptr &&
+                            (predecessor == last_call || byte_count > max_ordered_call_byte_count);
+  if (predecessor != nullptr) {
+    // Two of one type had an opposite one between them, which had no handler and so no trigger.
+    const bool repeats_type =
+        (get_type(*predecessor) == get_type(call)) == (predecessor->successor_count() % 2 == 0);
+    predecessor->set_successor_count(predecessor->successor_count() + (repeats_type ? 1 : 0) +
+                                     (is_successor ? 1 : 0));
+  }
+  if (!is_successor) {
+    make_due(call, definition_version);
+    *state.add_failed_calls() = std::move(call);
+    move_excess_calls(transaction, state);
+  }
+  set_script_state(transaction, transaction.get_actor_id(), std::move(state));
 }
 
 std::optional<Timer> make_next_timer(Timer timer, std::int64_t due_time_us, std::int64_t now_us,
@@ -142,9 +175,14 @@ std::optional<Timer> make_next_timer(Timer timer, std::int64_t due_time_us, std:
 
 std::optional<int> find_call_to_retry(const proto::ScriptState& state,
                                       std::uint64_t definition_version) {
-  for (int index = 0; index < state.failed_calls_size(); ++index) {
-    const Call& call = state.failed_calls(index);
-    if (awaits_kept_create_call(state, get_type(call))) continue;
+  const auto& calls = state.failed_calls();
+  const bool awaits_create_call = has_kept_create_call(state);
+  // Only the first call of each sequence can run. Logins and logouts have no name.
+  std::set<std::string_view> sequence_names;
+  for (int index = 0; index < calls.size(); ++index) {
+    const Call& call = calls[index];
+    if (is_alternating(call) && (awaits_create_call || !sequence_names.insert(call.name()).second))
+      continue;
     if (call.definition_version() < definition_version ||
         (call.is_due() && call.definition_version() == definition_version))
       return index;

@@ -20,14 +20,13 @@ void keep_failed_call(game::Transaction& transaction, ObjectId id, Call call,
 // Updates the kept call of `id` at `index` after another run of it.
 void record_retry(game::Transaction& transaction, ObjectId id, int index,
                   std::optional<std::uint64_t> failed_definition_version);
-// Returns whether a call of `type` must wait until a kept on_create has completed.
-[[nodiscard]] bool awaits_kept_create_call(const proto::ScriptState& state, HandlerType type);
-// A login or logout waits for a kept one, as does a change of the same zone, so that they still
-// alternate. Makes that call due, or returns false if there is none. Each also makes a kept
-// on_create due.
-[[nodiscard]] bool queue_behind_failed_call(proto::ScriptState& state, HandlerType type,
-                                            const std::string& name,
-                                            std::uint64_t definition_version);
+[[nodiscard]] bool has_kept_create_call(const proto::ScriptState& state);
+void make_create_call_due(proto::ScriptState& state, std::uint64_t definition_version);
+// Returns whether `call`, of a login, a logout or a zone change, must wait for a kept one:
+// on_create, or one with which it alternates.
+[[nodiscard]] bool awaits_kept_call(const proto::ScriptState& state, const Call& call);
+// Keeps such a call of the actor without running it. It is due, as are those that it awaits.
+void queue_call(game::Transaction& transaction, Call call, std::uint64_t definition_version);
 
 // Returns the timer that follows a run at `now_us`, which was due at `due_time_us`, if any. After a
 // failure it is the same timer with an exponential backoff.

@@ -4,6 +4,9 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <utility>
+
+#include "script/failures.h"
 
 namespace nimbara::script {
 namespace {
@@ -83,6 +86,17 @@ std::uint64_t Invocation::draw_random_number() {
 void Invocation::save_script_state(ObjectId root, proto::ScriptState state) {
   raise_definition_version(state, definition_version_);
   set_script_state(transaction_, root, std::move(state));
+}
+
+void Invocation::require_writable(ObjectId id) {
+  if (id != transaction_.get_actor_id() || !std::exchange(is_initialization_protected_, false) ||
+      !has_kept_create_call(get_script_state(transaction_.get_actor())))
+    return;
+  has_met_kept_create_call_ = true;
+  sandbox_.abort(
+      fmt::format("on_create of object {} has failed, and its retry could overwrite this change; "
+                  "correct on_create",
+                  to_number(id)));
 }
 
 const Object* Invocation::find_object(ObjectId id) {

@@ -37,6 +37,12 @@ class Invocation {
   // Saves the state of a root that this handler has given work, which earlier scripts leave alone.
   void save_script_state(ObjectId root, proto::ScriptState state);
 
+  // From now on, require_writable fails while the actor has a kept on_create.
+  void protect_initialization() { is_initialization_protected_ = true; }
+  // Call it before a change of a field or a property, which a retry of on_create could overwrite.
+  void require_writable(ObjectId id);
+  [[nodiscard]] bool has_met_kept_create_call() const { return has_met_kept_create_call_; }
+
   // Ends the handler if the object may be elsewhere. A held object is found only after its root,
   // because the log can't locate one, and the answer must not depend on the owner.
   [[nodiscard]] const Object* find_object(ObjectId id);
@@ -86,6 +92,8 @@ class Invocation {
   std::optional<std::uint64_t> random_state_;
   bool must_rerun_ = false;
   bool is_migrating_ = false;
+  bool is_initialization_protected_ = false;
+  bool has_met_kept_create_call_ = false;
   std::vector<ObjectId> parties_;
   std::set<ObjectId> migrated_ids_;
   BoundTables bound_tables_{state_};

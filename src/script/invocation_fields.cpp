@@ -23,6 +23,7 @@ void Invocation::push_field(ObjectId id, const std::string& name) {
 void Invocation::write_field(ObjectId id, const std::string& name, int index) {
   const proto::FieldDefinition& field = get_field_definition(id, name);
   const proto::Value value = read_field_value(state_, field, index);
+  require_writable(id);
   game::set_field(transaction_, id, field, value);
   if (field.type() != proto::FieldDefinition::TYPE_TABLE) return;
   assigned_tables_.record_assignment({id, &field}, lua_absindex(state_, index), value);
@@ -59,6 +60,7 @@ void Invocation::save_bound_tables() {
     lua_pop(state_, 1);
     if (bytes == binding.saved_value) continue;
     static_cast<void>(migrate_object(id));  // A rollback may have undone the migration.
+    require_writable(id);
     game::set_field(transaction_, id, *field, value);
     binding.saved_value = std::move(bytes);
   }

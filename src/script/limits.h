@@ -39,6 +39,8 @@ inline constexpr std::size_t max_timer_byte_count = 4'096;
 inline constexpr int max_trigger_count = 16;
 inline constexpr std::size_t max_failed_call_byte_count = 8'192;
 inline constexpr std::size_t max_alternating_call_byte_count = 16'384;  // Logins and zone changes.
+// Beyond it, those keep their order only per zone.
+inline constexpr std::size_t max_ordered_call_byte_count = 8'192;
 
 inline constexpr Duration min_timer_backoff = 1s;
 inline constexpr Duration max_timer_backoff = 1h;

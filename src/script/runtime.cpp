@@ -98,6 +98,8 @@ Outcome Runtime::invoke(game::Transaction& transaction, Host* host, HandlerType 
   const game::Transaction::Savepoint savepoint = transaction.get_savepoint();
   Outcome outcome;
   Invocation invocation(*sandbox_, handlers_, transaction, host, definition_version_);
+  if (type != HandlerType::create && handlers_.has_any(HandlerType::create))
+    invocation.protect_initialization();
   const std::optional<Failure> failure = sandbox_->run([&](lua_State* state) {
     if (const auto entry = quarantined_handlers_.find(handler);
         entry != quarantined_handlers_.end()) {
@@ -130,6 +132,11 @@ Outcome Runtime::invoke(game::Transaction& transaction, Host* host, HandlerType 
 
   transaction.roll_back(savepoint);
   if (outcome.must_rerun) return outcome;
+  if (invocation.has_met_kept_create_call()) {
+    proto::ScriptState state = get_script_state(transaction.get_actor());
+    make_create_call_due(state, definition_version_);
+    set_script_state(transaction, transaction.get_actor_id(), std::move(state));
+  }
   if (failure) {
     const auto refusal =
         sandbox_->is_aborted() ? std::nullopt : find_refusal(sandbox_->get_state(), 1);

@@ -59,14 +59,6 @@ Call make_trigger_call(ObjectId root, const Trigger& trigger) {
   return call;
 }
 
-// Keeps the actor's call for `trigger` without running it.
-void keep_due_call(game::Transaction& transaction, const Trigger& trigger) {
-  Call call = make_trigger_call(transaction.get_actor_id(), trigger);
-  call.set_is_due(true);
-  keep_failed_call(transaction, transaction.get_actor_id(), std::move(call),
-                   trigger.definition_version());
-}
-
 }  // namespace
 
 void defer_oldest_trigger(game::Transaction& transaction) {
@@ -78,10 +70,8 @@ void defer_oldest_trigger(game::Transaction& transaction) {
   game::require(oldest != state.triggers().end(), proto::RESULT_LIMIT_EXCEEDED);
   const Trigger trigger = std::move(*oldest);
   state.mutable_triggers()->erase(oldest);
-  const bool is_queued = queue_behind_failed_call(state, get_handler_type(trigger.type()),
-                                                  trigger.name(), trigger.definition_version());
   set_script_state(transaction, root, std::move(state));
-  if (!is_queued) keep_due_call(transaction, trigger);
+  queue_call(transaction, make_trigger_call(root, trigger), trigger.definition_version());
 }
 
 bool Runtime::needs_initialization(const Object& root, const proto::ScriptState& state) const {
@@ -112,15 +102,7 @@ Outcome Runtime::run_trigger(game::Transaction& transaction, Host& host) {
     if (!key_owner) return {.must_rerun = true, .parties = {root}};
   }
   script_state.mutable_triggers()->DeleteSubrange(0, 1);
-  const bool is_queued =
-      queue_behind_failed_call(script_state, type, trigger.name(), definition_version_);
-  const bool must_wait = awaits_kept_create_call(script_state, type);
-  set_script_state(transaction, root, std::move(script_state));
-  if (is_queued) return {};
-  if (must_wait) {
-    keep_due_call(transaction, trigger);
-    return {};
-  }
+  set_script_state(transaction, root, script_state);
   if (key_owner) {
     return run_call(transaction, host,
                     make_claim_call(subject, trigger.name(), *key_owner == subject));
@@ -129,7 +111,10 @@ Outcome Runtime::run_trigger(game::Transaction& transaction, Host& host) {
     transaction.begin_key_claim(subject, trigger.name());
     return {};
   }
-  return run_call(transaction, host, make_trigger_call(root, trigger));
+  Call call = make_trigger_call(root, trigger);
+  if (!awaits_kept_call(script_state, call)) return run_call(transaction, host, std::move(call));
+  queue_call(transaction, std::move(call), definition_version_);
+  return {};
 }
 
 Outcome Runtime::run_claim_outcome(game::Transaction& transaction, Host& host, ObjectId claimant,
@@ -198,12 +183,25 @@ Outcome Runtime::run_message(game::Transaction& transaction, Host& host,
 }
 
 Outcome Runtime::retry_call(game::Transaction& transaction, Host& host, ObjectId id) {
-  const proto::ScriptState script_state = get_script_state(transaction.get_object(id));
+  proto::ScriptState script_state = get_script_state(transaction.get_object(id));
   const int index = find_call_to_retry(script_state, definition_version_).value();
+  const Call& call = script_state.failed_calls(index);
+  // A later reload may restore the handler. No other call may wait for that.
+  if (const auto type = static_cast<HandlerType>(call.handler_type());
+      handlers_.find(type, call.name()).empty()) {
+    if (type == HandlerType::message_return || type == HandlerType::key_claim) {
+      record_retry(transaction, id, index, definition_version_);
+      return {};
+    }
+    if (type == HandlerType::create) {
+      script_state.clear_is_initialized();
+      set_script_state(transaction, id, script_state);
+    }
+  }
   // The handler may send an item in a message, whose copy of it must not have the call.
   const bool is_item = id != transaction.get_actor_id();
   if (is_item) record_retry(transaction, id, index, std::nullopt);
-  Outcome outcome = invoke_call(transaction, host, script_state.failed_calls(index));
+  Outcome outcome = invoke_call(transaction, host, call);
   if (outcome.has_failed()) {
     if (is_item) set_script_state(transaction, id, script_state);
     record_retry(transaction, id, index, definition_version_);

@@ -1,0 +1,12 @@
+# The retry of a failed `on_create` overwrote an action
+
+- **Found by** an independent model tester of the game rules.
+- **Symptom.** A player set a job while `on_create` had an error. After the correction, `on_create` reset it.
+- **Cause.** Only logins and zone changes waited for a kept `on_create`. Actions, timers and messages didn't.
+- **Fix.** An object's own handler that assigns one of its fields or properties ends with an error, and retries `on_create`.
+  So an action is refused, a timer is kept, and a message returns.
+- **Rejected.** Refusing every action lets one error stop all new players. Skipping the retry's writes to changed fields
+  would lose `points = points + 100` in `on_create`.
+- **Not covered.** Another object's handler can always precede `on_create`, as the creating one does, and may be the repair.
+- **Test.** `tests/reproductions/fixed/action_precedes_kept_on_create.js`, which failed before.
+- **Cost.** Those handlers fail until `on_create` completes.
