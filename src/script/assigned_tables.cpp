@@ -1,6 +1,7 @@
 #include "script/assigned_tables.h"
 
 #include <algorithm>
+#include <boost/container_hash/hash.hpp>
 #include <ranges>
 #include <set>
 
@@ -34,9 +35,56 @@ void AssignedTables::exclude_reachable(int index) {
   }
 }
 
-void AssignedTables::roll_back(std::size_t size) {
-  assignments_.resize(size);
-  ++rollback_count_;
+AssignedTables::Savepoint AssignedTables::create_savepoint() {
+  const int top = lua_gettop(state_);
+  luaL_checkstack(state_, LUA_MINSTACK, nullptr);
+  std::vector<std::size_t> digests;
+  for (const Assignment& assignment : assignments_) {
+    if (assignment.reference == LUA_NOREF || !push_table(assignment)) lua_pushnil(state_);
+    const bool is_complete = digest_value(top + 1, 0, digests.emplace_back());
+    lua_settop(state_, top);
+    if (!is_complete) return {assignments_.size(), std::nullopt};
+  }
+  return {assignments_.size(), std::move(digests)};
+}
+
+void AssignedTables::roll_back(const Savepoint& savepoint) {
+  assignments_.resize(savepoint.assignment_count);
+  const Savepoint current = create_savepoint();
+  if (!savepoint.digests || !current.digests) {
+    ++rollback_count_;
+    return;
+  }
+  for (std::size_t index = 0; index < assignments_.size(); ++index) {
+    if ((*savepoint.digests)[index] != (*current.digests)[index])
+      assignments_[index].has_failed_write = true;
+  }
+}
+
+bool AssignedTables::digest_value(int index, int depth, std::size_t& digest) {
+  constexpr std::int64_t bytes_per_value = 32;
+  if (--remaining_digest_work_ < 0 || depth > max_value_depth) return false;
+  const int type = lua_type(state_, index);
+  boost::hash_combine(digest, type);
+  if (type == LUA_TSTRING) {
+    const std::string_view text = get_string(state_, index);
+    remaining_digest_work_ -= std::ssize(text) / bytes_per_value;
+    boost::hash_combine(digest, std::hash<std::string_view>{}(text));
+  } else if (lua_isinteger(state_, index) != 0) {
+    boost::hash_combine(digest, lua_tointeger(state_, index));
+  } else {
+    boost::hash_combine(digest, lua_tonumber(state_, index));
+    boost::hash_combine(digest, lua_toboolean(state_, index));
+    boost::hash_combine(digest, lua_topointer(state_, index));
+  }
+  if (type != LUA_TTABLE) return true;
+  luaL_checkstack(state_, LUA_MINSTACK, nullptr);
+  const int key = lua_gettop(state_) + 1;
+  for (lua_pushnil(state_); lua_next(state_, index) != 0; lua_pop(state_, 1)) {
+    if (!digest_value(key, depth + 1, digest) || !digest_value(key + 1, depth + 1, digest))
+      return false;
+  }
+  return true;
 }
 
 std::vector<AssignedTables::Assignment> AssignedTables::collect_assignments(

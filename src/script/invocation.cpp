@@ -152,9 +152,9 @@ void Invocation::attempt_call(const std::function<bool()>& call) {
   save_bound_tables();
   const game::Transaction::Savepoint savepoint = transaction_.get_savepoint();
   const BoundTables::Savepoint table_savepoint = bound_tables_.create_savepoint();
-  const std::size_t assignment_count = assigned_tables_.get_size();
+  const AssignedTables::Savepoint assignment_savepoint = assigned_tables_.create_savepoint();
   if (!call()) {
-    assigned_tables_.roll_back(assignment_count);
+    assigned_tables_.roll_back(assignment_savepoint);
     roll_back(savepoint);
     bound_tables_.roll_back(table_savepoint);
   }

@@ -99,12 +99,14 @@ std::vector<BoundTables::FieldKey> Invocation::save_assigned_tables(
     const proto::Value saved = game::get_field(*transaction_.get_object(id).data, *field);
     if (game::are_equal(value, saved)) continue;
     if (saved.SerializeAsString() != assignment.saved_value ||
-        assigned_tables_.has_rollback_since(assignment)) {
-      raise_error(state_,
-                  fmt::format("a table was changed after it was assigned to field '{}', and "
-                              "that field was changed too or a pcall has failed; assign "
-                              "the table after its last change",
-                              field->name()));
+        assigned_tables_.may_have_failed_write(assignment)) {
+      raise_error(
+          state_,
+          fmt::format(
+              "a table was changed after it was assigned to field '{}', and "
+              "that field was changed too or a failed pcall may have changed the table; assign "
+              "the table after its last change",
+              field->name()));
     }
     game::set_field(transaction_, id, *field, value);
     assigned_tables_.record_save(assignment, value);

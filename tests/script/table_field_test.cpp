@@ -92,6 +92,17 @@ TEST_F(TableFieldTest, AmbiguousWriteAfterAnAssignmentIsAnError) {
   }
 }
 
+TEST_F(TableFieldTest, FilledTableIsSavedAfterFailedCallsThatLeftItUnchanged) {
+  evaluate_text(R"(
+    local list = {}
+    alice.fields.history = list
+    for index = 1, 300 do pcall(function() assert(index % 2 == 0) list[#list + 1] = {index} end) end)");
+  evaluate_text("assert(#alice.fields.history == 150)");
+  EXPECT_THAT(describe_run("local list = {} alice.fields.history = list list[1] = {1} "
+                           "pcall(function() list[1][1] = 2 error() end)"),
+              HasSubstr("assigned to field 'history'"));
+}
+
 TEST_F(TableFieldTest, TableStaysBoundWhenAssignedToItsOwnField) {
   evaluate_text(R"(
     local list = alice.fields.history
