@@ -16,8 +16,9 @@
 - **Wrong first attempt.** It required each version's former types. A migration that had failed on a
   wrongly declared type could then never be corrected by editing the field. Values that don't fit now
   pass on to the next edit.
-- **One difference stays.** If a migration writes an undeclared field that a later edit of the same
-  version declares, dormant objects keep the value that live ones dropped. Dropping it would lose data
-  when one edit corrects a failing migration and adds its field.
+- **Undeclared fields.** If a migration wrote a field that only a later edit of the same version declared, dormant objects
+  kept the value that live ones had dropped. Dropping it everywhere would lose the data that the edit was meant to save. So a live
+  object now keeps it in `ServerState.undeclared_fields`, and adding a field to a migrated type raises its revision, which adopts
+  the value. That rewrites the type's live objects once. `fixed/undeclared_field_survives_migration.js` failed before.
 - **Tests.** `DormantMigrationTest`. Its random edits failed at the first seed before the fix.
 - **Cost.** A few bytes of history per edited field and version, and one transaction per missed version.

@@ -112,6 +112,18 @@ bool has_room(const Fields& fields, const proto::Field& field) {
   return count_bytes(fields) + field.ByteSizeLong() <= max_total_byte_count;
 }
 
+// Turns the undeclared values that `type` declares by now into fields of the server section.
+void adopt_declared_values(const proto::TypeDefinition& type, proto::ServerState& state) {
+  for (proto::Field& saved : Fields(state.undeclared_fields())) {
+    const FieldDefinition* field = find_field(type, saved.name());
+    if (field == nullptr) continue;
+    take_value(*state.mutable_undeclared_fields(), saved.name());
+    if (convert_to_field_type(*field, *saved.mutable_value()) &&
+        find_value_to_save(*field, saved.value()) != nullptr)
+      insert_value(*state.mutable_fields(), saved.name(), saved.value());
+  }
+}
+
 // Returns no value if the object needs no change.
 std::optional<Sections> plan_relocation(const Content& content, const Object& object) {
   const std::string type_name = get_type_name(object);
@@ -123,6 +135,8 @@ std::optional<Sections> plan_relocation(const Content& content, const Object& ob
   if (saved_revision > revision) return std::nullopt;
   sections.server_state.set_type_revision(revision);
   bool has_changed = saved_revision != revision;
+  if (type != nullptr && has_changed && object.data->state_version() == type->version())
+    adopt_declared_values(*type, sections.server_state);
   for (const Visibility source : visibilities) {
     const auto is_in_its_section = [&](const proto::Field& field) {
       return get_visibility(type, field) == source;

@@ -1,13 +1,19 @@
 #include "script/migration.h"
 
 #include <algorithm>
+#include <ranges>
+#include <set>
 #include <utility>
 
 #include "game/custom_fields.h"
+#include "game/objects.h"
+#include "script/value_checks.h"
 #include "script/values.h"
 
 namespace nimbara::script {
 namespace {
+
+constexpr int max_undeclared_field_count = 16;
 
 // A field, and the versions of its type that had it.
 struct VersionedField {
@@ -119,6 +125,55 @@ bool save_values(lua_State* state, game::Transaction& transaction, const Object&
   return true;
 }
 
+// Adds the values to the table at the top of the stack whose fields were declared while `object`
+// was dormant.
+void insert_declared_values(lua_State* state, const Object& object,
+                            const proto::TypeDefinition& type) {
+  proto::ServerState server_state = game::get_server_state(*object.data);
+  if (server_state.undeclared_fields().empty()) return;
+  const std::uint32_t version = object.data->state_version();
+  for (const VersionedField& field : collect_fields(type, version + 1ULL)) {
+    for (proto::Field& saved : *server_state.mutable_undeclared_fields()) {
+      if (saved.name() == field.definition.name() && field.is_in_version(version) &&
+          game::convert_to_field_type(field.definition, *saved.mutable_value()))
+        insert_value(state, saved.name(), saved.value());
+    }
+  }
+}
+
+// Replaces ServerState.undeclared_fields with those of the table at the top of the stack. `object`
+// has the state before the migration.
+void save_undeclared_values(lua_State* state, game::Transaction& transaction, const Object& object,
+                            const proto::TypeDefinition& type) {
+  const Object migrated = transaction.get_object(object.id);
+  std::set<std::string> names;
+  if (migrated.data->state_version() == type.version()) {
+    for (lua_pushnil(state); lua_next(state, -2) != 0; lua_pop(state, 1)) {
+      if (lua_type(state, -2) == LUA_TSTRING && is_utf8(get_string(state, -2)))
+        names.emplace(get_string(state, -2));
+    }
+    for (const VersionedField& field : collect_fields(type, type.version()))
+      names.erase(field.definition.name());
+    for (const auto& [name, value] : game::collect_saved_fields(*object.data)) names.erase(name);
+  }
+  proto::ServerState server_state = game::get_server_state(*migrated.data);
+  auto& fields = *server_state.mutable_undeclared_fields();
+  if (names.empty() && fields.empty()) return;
+  fields.Clear();
+  for (const std::string& name : names | std::views::take(max_undeclared_field_count)) {
+    push_string(state, name);
+    lua_rawget(state, -2);
+    if (std::optional<proto::Value> value = try_read_value(state, -1)) {
+      proto::Field& field = *fields.Add();
+      field.set_name(name);
+      *field.mutable_value() = std::move(*value);
+      if (game::count_bytes(fields) > game::max_field_byte_count) fields.RemoveLast();
+    }
+    lua_pop(state, 1);
+  }
+  transaction.set_state(object.id, server_state);
+}
+
 }  // namespace
 
 void run_migration_step(lua_State* state, game::Transaction& transaction, ObjectId id,
@@ -134,6 +189,7 @@ void run_migration_step(lua_State* state, game::Transaction& transaction, Object
   lua_newtable(state);
   for (const auto& [name, value] : game::collect_saved_fields(*object.data))
     insert_value(state, name, value);
+  insert_declared_values(state, object, type);
   // Values that don't fit a version would have failed in a live object too. A later edit may be the
   // correction, so they pass on to it.
   for (std::uint32_t previous_version = 0;; version = get_next_version(type, version)) {
@@ -146,6 +202,7 @@ void run_migration_step(lua_State* state, game::Transaction& transaction, Object
                     /*is_required=*/version == type.version()))
       break;
   }
+  save_undeclared_values(state, transaction, object, type);
   lua_pop(state, 1);
 }
 

@@ -20,7 +20,11 @@ constexpr std::int64_t cost_per_element = 4;
 
 class ValueReader {
  public:
-  explicit ValueReader(lua_State* state) : state_(state) {}
+  struct InvalidValue {};
+
+  // Unless `raises_errors`, it throws InvalidValue instead.
+  explicit ValueReader(lua_State* state, bool raises_errors = true)
+      : state_(state), raises_errors_(raises_errors) {}
 
   void read(int index, int depth, proto::Value& value) {
     Sandbox::get(state_).charge(cost_per_element);
@@ -35,7 +39,7 @@ class ValueReader {
         if (lua_isinteger(state_, index) != 0)
           return value.set_integer(lua_tointeger(state_, index));
         if (!std::isfinite(lua_tonumber(state_, index))) {
-          raise_error(state_, "a number that is not finite can't be saved or sent");
+          reject_value("a number that is not finite can't be saved or sent");
         }
         return value.set_number(lua_tonumber(state_, index));
       case LUA_TSTRING:
@@ -45,15 +49,14 @@ class ValueReader {
       case LUA_TTABLE:
         return read_table(index, depth, value);
       default:
-        raise_error(state_,
-                    fmt::format("a {} can't be saved or sent", luaL_typename(state_, index)));
+        reject_value(fmt::format("a {} can't be saved or sent", luaL_typename(state_, index)));
     }
   }
 
   void check_size(std::size_t byte_count) {
     if (byte_count <= max_value_byte_count) return;
-    Sandbox::get(state_).abort(
-        fmt::format("a value exceeds the limit of {} bytes", max_value_byte_count));
+    reject_value(fmt::format("a value exceeds the limit of {} bytes", max_value_byte_count),
+                 /*is_limit=*/true);
   }
 
  private:
@@ -62,13 +65,15 @@ class ValueReader {
 
   std::string read_string(int index) {
     add_bytes(get_string(state_, index).size());
+    if (!raises_errors_ && !is_utf8(get_string(state_, index))) throw InvalidValue{};
     return read_text(state_, index, max_value_byte_count);
   }
 
   void read_table(int index, int depth, proto::Value& value) {
     if (depth == max_value_depth) {
-      Sandbox::get(state_).abort(
-          fmt::format("a value nests more than {} tables, or contains itself", max_value_depth));
+      reject_value(
+          fmt::format("a value nests more than {} tables, or contains itself", max_value_depth),
+          /*is_limit=*/true);
     }
     luaL_checkstack(state_, LUA_MINSTACK, nullptr);
     push_contents(state_, index);
@@ -98,12 +103,18 @@ class ValueReader {
   }
 
   [[noreturn]] void raise_mixed_keys() {
-    raise_error(
-        state_,
+    reject_value(
         "a table that is saved or sent must be a sequence without gaps, or have only string keys");
   }
 
+  [[noreturn]] void reject_value(const std::string& message, bool is_limit = false) {
+    if (!raises_errors_) throw InvalidValue{};
+    if (is_limit) Sandbox::get(state_).abort(message);
+    raise_error(state_, message);
+  }
+
   lua_State* state_;
+  bool raises_errors_;
   std::size_t byte_count_ = 0;
 };
 
@@ -174,6 +185,20 @@ proto::Value read_value(lua_State* state, int index) {
   reader.read(lua_absindex(state, index), 0, value);
   reader.check_size(value.ByteSizeLong());
   return value;
+}
+
+std::optional<proto::Value> try_read_value(lua_State* state, int index) {
+  const int top = lua_gettop(state);
+  try {
+    proto::Value value;
+    ValueReader reader(state, /*raises_errors=*/false);
+    reader.read(lua_absindex(state, index), 0, value);
+    reader.check_size(value.ByteSizeLong());
+    return value;
+  } catch (const ValueReader::InvalidValue&) {
+    lua_settop(state, top);
+    return std::nullopt;
+  }
 }
 
 proto::Value read_field_value(lua_State* state, const proto::FieldDefinition& field, int index) {

@@ -12,6 +12,8 @@ namespace nimbara::script {
 void push_value(lua_State* state, const proto::Value& value);
 // The result is within max_value_depth and max_value_byte_count, and parses after serialization.
 [[nodiscard]] proto::Value read_value(lua_State* state, int index);
+// Returns no value where read_value raises an error or exceeds a limit of values.
+[[nodiscard]] std::optional<proto::Value> try_read_value(lua_State* state, int index);
 // Like read_value, and requires nil or the type of `field`.
 [[nodiscard]] proto::Value read_field_value(lua_State* state, const proto::FieldDefinition& field,
                                             int index);

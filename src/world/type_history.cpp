@@ -91,6 +91,8 @@ void inherit_history(const TypeDefinition& previous, TypeDefinition& type) {
   for (FieldDefinition& field : *type.mutable_fields()) {
     const auto saved = saved_fields.find(field.name());
     if (saved == saved_fields.end()) {
+      // The last migration may have written it as an undeclared field.
+      is_new_revision = is_new_revision || !type.migration_versions().empty();
       const auto has_name = [&](const auto& retired) {
         return retired.field().name() == field.name();
       };

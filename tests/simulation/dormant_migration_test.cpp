@@ -89,6 +89,28 @@ TEST_F(DormantMigrationTest, ValuePassesThroughAVersionThatAnEditSkipped) {
   EXPECT_THAT(update_card(card), testing::HasSubstr("kept"));
 }
 
+TEST_F(DormantMigrationTest, UndeclaredValueAwaitsOnlyADeclarationOfItsOwnVersion) {
+  std::string source = R"(nimbara.define_migration('card', 2, function(fields)
+    fields.credit, fields.debt, fields.cycle, fields.callback = 400, 700, fields, print end) )";
+  const std::string credit_field = "fields.credit = { type = 'number', visibility = 'public' }\n";
+  ASSERT_TRUE(apply_edit(1, "", ""));
+  const ObjectId live_card = mint_card();
+  const ObjectId migrated_card = mint_card();
+  const ObjectId dormant_card = mint_card();
+  ASSERT_TRUE(apply_edit(2, "", source));
+  update_card(live_card);
+  update_card(migrated_card);
+  ASSERT_TRUE(apply_edit(2, credit_field, source));
+  update_card(live_card);
+  source += "nimbara.define_migration('card', 3, record_input)";
+  ASSERT_TRUE(apply_edit(3, credit_field + "fields.debt.type = 'integer'", source));
+  const std::string expected_state = update_card(live_card);
+  EXPECT_THAT(expected_state, testing::HasSubstr("number: 400"));
+  EXPECT_THAT(expected_state, testing::Not(testing::HasSubstr("700")));
+  EXPECT_EQ(update_card(migrated_card), expected_state);
+  EXPECT_EQ(update_card(dormant_card), expected_state);
+}
+
 TEST_F(DormantMigrationTest, MigrationsOfEachEditHaveTheirOwnBudget) {
   std::string source;
   ASSERT_TRUE(apply_edit(1, "", source));
