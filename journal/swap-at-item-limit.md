@@ -4,7 +4,7 @@
 - **Symptom.** A player with 4,096 items got `RESULT_LIMIT_EXCEEDED` for a trade of one item for one.
 - **Cause.** The log checks the limit after each operation, and the offered item moved first.
 - **Fix.** A full side gives first.
-- **Still open.** Two full holders. A temporary third holder would add transfers to the history that returns would
-  follow.
-- **Test.** `TradeTest.EitherSideOfASwapMayBeFull`.
-- **Cost.** None.
+- **Two full holders.** The first move sets `MoveItem.is_exchange`, with which the log admits one excess item, and the rule checks
+  the final count. A temporary third holder was rejected: it would add transfers to the history that returns would follow.
+- **Tests.** `TradeTest.EitherSideOfASwapMayBeFull`, `FullHoldersSwapButGainNoItem` and `fixed/swap_refused_at_item_limit.js`, which failed before.
+- **Cost.** One record field.

@@ -125,7 +125,7 @@ void merge_stacks(Transaction& transaction, ObjectId source, ObjectId destinatio
 }
 
 ObjectId transfer_units(Transaction& transaction, ObjectId item, std::int64_t quantity,
-                        ObjectId source, ObjectId destination) {
+                        ObjectId source, ObjectId destination, bool is_exchange) {
   require_units(transaction, item, quantity, source);
   const Object object = transaction.get_object(item);
   if (const ObjectId stack = find_open_stack(transaction, object, quantity, destination);
@@ -136,7 +136,7 @@ ObjectId transfer_units(Transaction& transaction, ObjectId item, std::int64_t qu
   if (quantity < get_unit_count(object)) {
     return split_stack(transaction, item, quantity, destination);
   }
-  transaction.move_item(item, source, destination);
+  transaction.move_item(item, source, destination, is_exchange);
   return item;
 }
 

@@ -29,8 +29,9 @@ void merge_stacks(Transaction& transaction, ObjectId source, ObjectId destinatio
 
 // Moves units from the holder `source` to the holder `destination`, into a stack of equal state if
 // one has room for them all. Returns the stack that has them.
+// `is_exchange` is that of Transaction::move_item.
 ObjectId transfer_units(Transaction& transaction, ObjectId item, std::int64_t quantity,
-                        ObjectId source, ObjectId destination);
+                        ObjectId source, ObjectId destination, bool is_exchange = false);
 // Returns a stack of exactly `quantity` units in `holder`: `item`, or one split from it.
 ObjectId isolate_units(Transaction& transaction, ObjectId item, std::int64_t quantity,
                        ObjectId holder);

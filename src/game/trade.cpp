@@ -59,9 +59,20 @@ double measure_share(const std::vector<Offer>& offers, std::uint64_t offerer, Of
                   byte_count / static_cast<double>(limit.byte_count));
 }
 
-// A sender's only offer of this size is exempt from recipient_offer_limit.byte_count, so that a few
-// large offers can't block all others.
-constexpr std::size_t max_exempt_offer_byte_count = 128;
+// Returns the size up to which the last offer, its sender's only one, is exempt from
+// recipient_offer_limit.byte_count. Each free slot has a reserve, and an offer gets only a fraction
+// of the rest, so that a few large offers can't block all others.
+std::size_t get_exempt_byte_count(const std::vector<Offer>& offers) {
+  constexpr std::size_t reserved_byte_count = 128;
+  constexpr std::size_t spare_divisor = 4;
+  std::size_t byte_count =
+      reserved_byte_count * (recipient_offer_limit.offer_count + 1 - offers.size());
+  for (const Offer& offer : std::span(offers).first(offers.size() - 1))
+    byte_count += std::max(offer.shown.ByteSizeLong(), reserved_byte_count);
+  return reserved_byte_count +
+         (max_total_offer_byte_count - std::min(byte_count, max_total_offer_byte_count)) /
+             spare_divisor;
+}
 
 // An offer displaces only older offers of its own sender, or of a sender with a larger share, who
 // always keeps its newest.
@@ -89,7 +100,7 @@ void add_offer(std::vector<Offer>& offers, Offer offer) {
     const auto largest = std::ranges::max_element(offers, {}, get_displaceable_share);
     if (get_displaceable_share(*largest) <= get_sender_share(offers.back())) {
       require(offers.size() <= recipient_offer_limit.offer_count && is_only_offer(offers.back()) &&
-                  offers.back().shown.ByteSizeLong() <= max_exempt_offer_byte_count,
+                  offers.back().shown.ByteSizeLong() <= get_exempt_byte_count(offers),
               proto::RESULT_LIMIT_EXCEEDED);
       return;
     }
@@ -109,9 +120,10 @@ void require_goods(const Transaction& transaction, Goods goods, ObjectId holder)
   if (goods.item != ObjectId{}) require_units(transaction, goods.item, goods.quantity, holder);
 }
 
-void transfer_goods(Transaction& transaction, Goods goods, ObjectId source, ObjectId destination) {
+void transfer_goods(Transaction& transaction, Goods goods, ObjectId source, ObjectId destination,
+                    bool is_exchange = false) {
   if (goods.item == ObjectId{}) return;
-  transfer_units(transaction, goods.item, goods.quantity, source, destination);
+  transfer_units(transaction, goods.item, goods.quantity, source, destination, is_exchange);
 }
 
 // Omits an item that its side does not hold.
@@ -135,12 +147,23 @@ void exchange_goods(Transaction& transaction, const Offer& offer) {
   require_goods(transaction, get_requested_goods(terms), partner);
   require(digest_terms(transaction.get_store(), terms, offerer, partner) == offer.digest,
           proto::RESULT_TERMS_CHANGED);
-  // A full side gives first.
-  const bool is_partner_full =
-      transaction.get_store().get_held_ids(partner).size() >= max_held_object_count;
-  if (!is_partner_full) transfer_goods(transaction, get_offered_goods(terms), offerer, partner);
-  transfer_goods(transaction, get_requested_goods(terms), partner, offerer);
-  if (is_partner_full) transfer_goods(transaction, get_offered_goods(terms), offerer, partner);
+  const auto count_held = [&](ObjectId id) {
+    return transaction.get_store().get_held_ids(id).size();
+  };
+  const std::size_t offerer_count = count_held(offerer);
+  const Goods requested = get_requested_goods(terms);
+  // A full partner gives first, if that makes room.
+  const bool is_partner_first =
+      count_held(partner) >= max_held_object_count && requested.item != ObjectId{} &&
+      requested.quantity == get_unit_count(transaction.get_object(requested.item));
+  if (is_partner_first) {
+    transfer_goods(transaction, requested, partner, offerer,
+                   /*is_exchange=*/offerer_count == max_held_object_count);
+  }
+  transfer_goods(transaction, get_offered_goods(terms), offerer, partner);
+  if (!is_partner_first) transfer_goods(transaction, requested, partner, offerer);
+  require(count_held(offerer) <= std::max(offerer_count, max_held_object_count),
+          proto::RESULT_LIMIT_EXCEEDED);
   require_cash(transaction, offerer, terms.offered_cash());
   require_cash(transaction, partner, terms.requested_cash());
   transaction.transfer_cash(offerer, partner, terms.offered_cash());

@@ -7,6 +7,9 @@
 
 namespace nimbara::game {
 
+// Of a recipient's offers, with those that are exempt from recipient_offer_limit.
+inline constexpr std::size_t max_total_offer_byte_count = 18'432;
+
 // The rules of the actions with the same names. The caller has checked the partner's kind and
 // range.
 void offer_trade(Transaction& transaction, const Object& partner, const proto::TradeTerms& terms);

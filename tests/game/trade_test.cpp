@@ -167,7 +167,7 @@ TEST_F(TradeTest, LargeOnlyOffersAreNotDisplacedAndBlockNoSmallOne) {
     offer_to_bob(ObjectId{sender.id()}, fmt::format("offered_item: {}", to_number(bag)));
   }
   EXPECT_EQ(get_bob_state().trade_offers_size(), sender_count);
-  merge_public_state(alice_item, fmt::format("name: '{}'", std::string(200, 'x')));
+  merge_public_state(alice_item, fmt::format("name: '{}'", std::string(1100, 'x')));
   EXPECT_EQ(run_as(alice, bob, "offer_trade { offered_item: 10 }"), proto::RESULT_LIMIT_EXCEEDED);
 }
 
@@ -191,6 +191,18 @@ TEST_F(TradeTest, EitherSideOfASwapMayBeFull) {
   EXPECT_EQ(
       run_as(alice, bob, fmt::format("accept_trade {{ offer_sequence: {} }}", last_sequence_)),
       proto::RESULT_OK);
+}
+
+TEST_F(TradeTest, FullHoldersSwapButGainNoItem) {
+  std::uint64_t last_id = 1000;
+  for (const ObjectId holder : {alice, bob}) {
+    while (store_.get_held_ids(holder).size() < max_held_object_count)
+      add_object(make_item(ObjectId{++last_id}, holder, 1));
+  }
+  EXPECT_EQ(run_as(bob, offer_to_bob(alice, "requested_item: 11")), proto::RESULT_LIMIT_EXCEEDED);
+  EXPECT_EQ(run_as(bob, offer_to_bob(alice, "offered_item: 10")), proto::RESULT_LIMIT_EXCEEDED);
+  EXPECT_EQ(run_as(bob, offer_to_bob(alice, "offered_item: 10 requested_item: 11")),
+            proto::RESULT_OK);
 }
 
 TEST_F(TradeTest, ItemWithContentsIsNeitherSoldNorConsumed) {
