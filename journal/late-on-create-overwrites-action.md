@@ -9,4 +9,4 @@
 - **Rejected.** Actions that wait for the object would wait without a limit after an interruption. Creating the objects
   with a handler last would let a taken key stop an apply midway.
 - **Tests.** `ChangePlannerTest.NewObjectsAwaitNoLaterChange` and `late_on_create_overwrites_action.js`.
-- **Cost.** `on_create_misses_placement.js` is open again.
+- **Cost.** `on_create` can again miss a placement of a later record.

@@ -2,6 +2,7 @@
 // verdict.
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -16,7 +17,9 @@ struct LoadError {
 };
 
 // Returns the first syntax error of each script or, without any, the first error of their
-// execution. Sets each type's migration_versions.
-[[nodiscard]] std::vector<LoadError> validate_scripts(proto::Content& content);
+// execution. Sets each type's migration_versions. `initialized_types` gets the names of the types
+// with an on_create handler.
+[[nodiscard]] std::vector<LoadError> validate_scripts(
+    proto::Content& content, std::set<std::string>* initialized_types = nullptr);
 
 }  // namespace nimbara::script

@@ -6,6 +6,7 @@
 
 #include "core/limits.h"
 #include "game/objects.h"
+#include "protocol/conversions.h"
 #include "script/validation.h"
 #include "world/edit_checks.h"
 #include "world/type_history.h"
@@ -82,22 +83,68 @@ bool has_unique_key(const Placement& placement) {
   });
 }
 
-// Returns the keys of the new placements of each change. Those with a unique key come first.
+// New placements are created in this order, so that on_create finds as many of them as possible.
+enum class PlacementRank : std::uint8_t {
+  keyed,
+  near_keyed_handler,
+  without_handler,
+  with_handler
+};
+
+std::vector<std::pair<PlacementRank, const std::string*>> rank_new_placements(
+    const World& world, const PlacementDigests& digests) {
+  const auto has_handler = [&](const Placement& placement) {
+    return !world.initialized_types.empty() &&
+           world.initialized_types.contains(
+               game::get_public_state(placement.objects.front().data()).type_name());
+  };
+  const auto get_placement_cell = [](const Placement& placement) {
+    return get_cell(from_proto(placement.objects.front().pose()), fine_cell_shift);
+  };
+  std::vector<std::pair<PlacementRank, const std::string*>> ranks;
+  std::vector<const std::pair<const std::string, Placement>*> unkeyed_entries;
+  std::set<Cell> searched_cells;  // The largest radius of find_nearby is one cell.
+  for (const auto& entry : world.placements) {
+    const auto& [key, placement] = entry;
+    if (digests.contains(key)) continue;
+    if (!has_unique_key(placement)) {
+      unkeyed_entries.push_back(&entry);
+      continue;
+    }
+    ranks.emplace_back(PlacementRank::keyed, &key);
+    if (!placement.objects.front().has_pose() || !has_handler(placement)) continue;
+    const Cell cell = get_placement_cell(placement);
+    for (const int x : {cell.x - 1, cell.x, cell.x + 1}) {
+      for (const int y : {cell.y - 1, cell.y, cell.y + 1})
+        searched_cells.insert({cell.instance, x, y});
+    }
+  }
+  for (const auto* entry : unkeyed_entries) {
+    PlacementRank rank =
+        has_handler(entry->second) ? PlacementRank::with_handler : PlacementRank::without_handler;
+    if (rank == PlacementRank::without_handler &&
+        searched_cells.contains(get_placement_cell(entry->second)))
+      rank = PlacementRank::near_keyed_handler;
+    ranks.emplace_back(rank, &entry->first);
+  }
+  std::ranges::stable_sort(ranks, {}, [](const auto& entry) { return entry.first; });
+  return ranks;
+}
+
+// Returns the keys of the new placements of each change.
 std::vector<std::vector<std::string>> divide_placements(const World& world,
                                                         const PlacementDigests& digests,
                                                         bool joins_unique_keys) {
   std::vector<std::vector<std::string>> batches(1);
   std::size_t byte_count = 0;
-  for (const bool is_keyed : {true, false}) {
-    for (const auto& [key, placement] : world.placements) {
-      if (digests.contains(key) || has_unique_key(placement) != is_keyed) continue;
-      if (byte_count >= new_object_byte_budget && !(is_keyed && joins_unique_keys)) {
-        batches.emplace_back();
-        byte_count = 0;
-      }
-      byte_count += get_byte_count(placement);
-      batches.back().push_back(key);
+  for (const auto& [rank, key] : rank_new_placements(world, digests)) {
+    if (byte_count >= new_object_byte_budget &&
+        !(rank == PlacementRank::keyed && joins_unique_keys)) {
+      batches.emplace_back();
+      byte_count = 0;
     }
+    byte_count += get_byte_count(world.placements.at(*key));
+    batches.back().push_back(*key);
   }
   std::ranges::sort(batches.front());
   return batches;

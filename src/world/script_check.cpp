@@ -9,8 +9,8 @@
 
 namespace nimbara::world {
 
-void add_scripts(const SourceFiles& files, proto::Content& content,
-                 std::vector<Mistake>& mistakes) {
+std::set<std::string> add_scripts(const SourceFiles& files, proto::Content& content,
+                                  std::vector<Mistake>& mistakes) {
   constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
   for (const auto& [path, text] : files) {
     if (!is_script_file(path)) continue;
@@ -31,11 +31,13 @@ void add_scripts(const SourceFiles& files, proto::Content& content,
     script.set_source(std::move(source));
   }
   // After another mistake, types and zones that the scripts name may be absent.
-  if (!mistakes.empty()) return;
-  for (const script::LoadError& error : script::validate_scripts(content)) {
+  if (!mistakes.empty()) return {};
+  std::set<std::string> initialized_types;
+  for (const script::LoadError& error : script::validate_scripts(content, &initialized_types)) {
     mistakes.push_back({error.file.empty() ? "scripts" : error.file,
                         static_cast<std::size_t>(error.line), error.message});
   }
+  return initialized_types;
 }
 
 }  // namespace nimbara::world

@@ -1,6 +1,8 @@
 // The scripts of a world directory.
 #pragma once
 
+#include <set>
+
 #include "protocol/content.pb.h"
 #include "world/mistake.h"
 #include "world/source_files.h"
@@ -8,7 +10,8 @@
 namespace nimbara::world {
 
 // Adds the scripts among `files` to `content`, in the order of their paths, and loads them as a
-// simulation node would. `content` has its types and zones.
-void add_scripts(const SourceFiles& files, proto::Content& content, std::vector<Mistake>& mistakes);
+// simulation node would. `content` has its types and zones. Returns World::initialized_types.
+std::set<std::string> add_scripts(const SourceFiles& files, proto::Content& content,
+                                  std::vector<Mistake>& mistakes);
 
 }  // namespace nimbara::world
