@@ -4,5 +4,7 @@
 - **Cause.** `enter` kept the offsets of the group.
 - **Fix.** A group with a player at an offset arrives at the destination itself. Testing the offsets against buildings
   was rejected: the destination's doors are not loaded.
+- **Scripts.** `nimbara.teleport` had the same fault (`--script` failed before). It now gathers a group of characters. A convoy keeps
+  its offsets, on which scripts may rely.
 - **Tests.** `tests/reproductions/fixed/portal_moves_carried_player_through_wall.js`.
 - **Cost.** Such a group loses its offsets.

@@ -224,7 +224,8 @@ function nimbara.create_object(type, options) end
 ---@param object Object
 function nimbara.delete_object(object) end
 
----Moves the object, and everything that is coupled to it.
+---Moves the object, and everything that is coupled to it. Characters that carry each other all
+---arrive at `destination`; other groups keep their offsets.
 ---@param object Object
 ---@param destination Object|Position
 function nimbara.teleport(object, destination) end

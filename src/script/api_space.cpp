@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "game/motion.h"
 #include "game/objects.h"
 #include "game/privileged_actions.h"
 #include "protocol/conversions.h"
@@ -50,7 +51,17 @@ int teleport(lua_State* state, Invocation& invocation) {
   const Object object = invocation.read_root(1);
   game::require(object.has_pose, proto::RESULT_WRONG_KIND);
   game::require_instance(invocation.get_transaction(), destination.instance, object.id);
-  game::teleport(invocation.get_transaction(), object, destination);
+  game::Transaction& transaction = invocation.get_transaction();
+  const std::vector<ObjectId> member_ids = transaction.get_store().collect_group(object);
+  // Players choose the offset of a carried one, which could lead through a wall of the destination.
+  if (std::ranges::all_of(member_ids, [&](ObjectId id) {
+        return game::get_kind(transaction.get_store().get(id)) == proto::KIND_PLAYER_CHARACTER;
+      })) {
+    for (const ObjectId id : member_ids) {
+      if (id != object.id) game::reposition_root(transaction, id, object.pose);
+    }
+  }
+  game::teleport(transaction, object, destination);
   return 0;
 }
 
