@@ -4,11 +4,11 @@
 - **Symptom.** If a node failed between the early step of its NPCs and the step of its players, the NPCs took that
   step again.
 - **Cause.** The grant had one covered slot, that of the session's players.
-- **Fix.** The leader remembers the slot of the latest early batch, and sets `Grant.has_early_step`. Uncoupled NPCs
-  then omit one step. Ticks could not replace the flag, because they may run ahead of slots.
-- **Still open.** `tests/reproductions/open/takeover_adds_npc_step.js` still fails: it compares ticks, and its
-  restarts split the two objects into different partitions. A version that compares positions failed within 5 s before
-  the fix, and after 98 s of takeovers with it. The probable cause is a node that fails between the batches of two
-  partitions, since both slots are kept per session; that was not traced.
-- **Test.** `DistrictStepTest.NpcGainsNoStepFromATakeoverAfterItsEarlyStep`.
+- **First fix.** One flag per grant said that the NPCs had stepped early. It was kept per session, and was lost when a grant or a
+  batch of actions raised the session's slot, or when the node failed between two partitions.
+- **Fix.** `StepTracker` keeps the slots of real steps per partition, and a grant lists the roots that are ahead.
+- **The script was wrong.** It compared ticks, which also count other batches: in 50 takeovers they drifted by up to 4 while the
+  positions kept their distance. Its replacement compares positions, and pauses the node before it ends.
+- **Tests.** `DistrictStepTest.NpcGainsNoStepFromATakeoverAfterItsEarlyStep`, `StepTrackerTest`, and
+  `tests/reproductions/fixed/takeover_adds_npc_step.js`, which failed in 3 of 3 runs before and passed 14 of 14 after.
 - **Cost.** One field between servers.

@@ -62,7 +62,7 @@ void Partition::handle_scripts() {
 }
 
 void Partition::adopt_objects(std::vector<Object> objects, Slot covered_slot, MoveTable& moves,
-                              bool has_early_step) {
+                              std::span<const std::uint64_t> advanced_roots) {
   if (store_.get_object_count() == 0) {
     scheduler_.prepare_first_step(context_.environment.get_time(), covered_slot);
   }
@@ -70,7 +70,7 @@ void Partition::adopt_objects(std::vector<Object> objects, Slot covered_slot, Mo
   const Slot latest_slot{to_number(context_.get_current_slot()) + max_clock_skew_slot_count};
   const Slot skipped_slot =
       covered_slot > scheduler_.get_covered_slot() ? std::min(covered_slot, latest_slot) : Slot{};
-  const Slot early_slot = std::min(get_successor(covered_slot), latest_slot);
+  const Slot advanced_slot = std::min(get_successor(covered_slot), latest_slot);
   std::vector<ObjectId> root_ids;
   for (Object& object : objects) {
     if (object.is_root()) root_ids.push_back(object.id);
@@ -79,9 +79,8 @@ void Partition::adopt_objects(std::vector<Object> objects, Slot covered_slot, Mo
   for (const ObjectId id : root_ids) {
     const Object& root = store_.get(id);
     if (game::get_kind(root) == proto::KIND_PLAYER_CHARACTER) inputs_.adopt_character(root);
-    const bool has_stepped_early =
-        has_early_step && game::is_npc(game::get_kind(root)) && root.data->links().empty();
-    movement_.adopt_root(root, has_stepped_early ? early_slot : skipped_slot);
+    const bool is_advanced = std::ranges::binary_search(advanced_roots, to_number(id));
+    movement_.adopt_root(root, is_advanced ? advanced_slot : skipped_slot);
     planner_.adopt_root(root);
     refresh_scripts(root);
     scripts_.adopt_root(id);

@@ -29,7 +29,7 @@ class Partition {
   void handle_resume() { inputs_.restart_input_timers(); }
   // `objects` are whole groups with their contents, holders first. Takes their `moves`.
   void adopt_objects(std::vector<Object> objects, Slot covered_slot, MoveTable& moves,
-                     bool has_early_step = false);
+                     std::span<const std::uint64_t> advanced_roots = {});
   // Both return false if they concern no character of this partition.
   bool handle_input(proto::Input& input);
   bool handle_target_reply(const proto::TargetReply& reply);

@@ -5,9 +5,9 @@
 namespace nimbara::shard {
 
 void GrantQueue::add_roots(std::vector<ObjectId> roots, LogIndex index, std::uint64_t covered_slot,
-                           bool has_early_step) {
+                           const HashSet<ObjectId>& advanced_roots) {
   std::ranges::sort(roots, std::greater{});
-  grants_.push_back({index, covered_slot, std::move(roots), has_early_step});
+  grants_.push_back({index, covered_slot, std::move(roots), advanced_roots});
 }
 
 void GrantQueue::add_missing_roots(const proto::Attach& attach, const RecentGrants& recent_grants,
@@ -50,13 +50,16 @@ std::string GrantQueue::take_chunk() {
   } else if (has_objects()) {
     header = group_position_;
     header.set_covered_slot(grant.covered_slot);
-    header.set_has_early_step(grant.has_early_step);
   } else {
     header.set_index(to_number(grant.index));
     header.set_covered_slot(grant.covered_slot);
-    header.set_has_early_step(grant.has_early_step);
     grants_.pop_front();
     started_roots_ = {};
+  }
+  if (!is_continuation_) {
+    std::ranges::sort(advanced_roots_);
+    header.mutable_advanced_roots()->Assign(advanced_roots_.begin(), advanced_roots_.end());
+    advanced_roots_.clear();
   }
   return chunk.take_envelope(proto::FromReplica::kGrantFieldNumber, header);
 }
@@ -67,6 +70,7 @@ void GrantQueue::start_group(PendingGrant& grant) {
   group_position_.set_last_root(to_number(first.id));
   for (const ObjectId member : store_.collect_group(first)) {
     started_roots_.insert(member);
+    if (grant.advanced_roots.contains(member)) advanced_roots_.push_back(to_number(member));
     unsent_ids_.push_back(member);
     std::ranges::copy(store_.collect_contents(member), std::back_inserter(unsent_ids_));
   }

@@ -16,7 +16,7 @@ class GrantQueue {
 
   // `roots` are the whole groups that the record at `index` has granted.
   void add_roots(std::vector<ObjectId> roots, LogIndex index, std::uint64_t covered_slot,
-                 bool has_early_step);
+                 const HashSet<ObjectId>& advanced_roots);
   // Adds the session's roots that `attach` does not report as adopted. `index` is the applied one.
   void add_missing_roots(const proto::Attach& attach, const RecentGrants& recent_grants,
                          LogIndex index);
@@ -30,7 +30,7 @@ class GrantQueue {
     LogIndex index{};
     std::uint64_t covered_slot = 0;
     std::vector<ObjectId> roots;  // In reverse order of sending.
-    bool has_early_step = false;
+    HashSet<ObjectId> advanced_roots;
   };
 
   void start_group(PendingGrant& grant);
@@ -38,9 +38,10 @@ class GrantQueue {
   const ObjectStore& store_;
   ObjectEncoder encoder_;
   std::deque<PendingGrant> grants_;
-  std::deque<ObjectId> unsent_ids_;  // Of the current group.
-  proto::Grant group_position_;      // Its `index` and `last_root`.
-  bool is_continuation_ = false;     // The previous chunk ended within it.
+  std::deque<ObjectId> unsent_ids_;            // Of the current group.
+  proto::Grant group_position_;                // Its `index` and `last_root`.
+  bool is_continuation_ = false;               // The previous chunk ended within it.
+  std::vector<std::uint64_t> advanced_roots_;  // Since the last chunk that was not partial.
   // Members of started groups that are still among the roots of the first grant. The node may have
   // changed their links, so the store no longer identifies them.
   HashSet<ObjectId> started_roots_;

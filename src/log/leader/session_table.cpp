@@ -52,14 +52,8 @@ void SessionTable::handle_applied(const proto::Record& record, const ApplyResult
       send_saved(writer);
     }
   }
-  const proto::BatchHeader& header = record.session_record().batch().header();
-  if (result.verdict == proto::VERDICT_ACCEPTED && record.session_record().has_batch()) {
-    if (header.type() == proto::BATCH_EARLY_STEP) {
-      early_slots_[writer] = header.slot();
-    } else {
-      raise_covered_slot(writer, header.slot());
-    }
-  }
+  if (result.verdict == proto::VERDICT_ACCEPTED && record.session_record().has_batch())
+    steps_.record_batch(writer, record.session_record().batch().header());
   std::vector<SessionId> closed_sessions;
   if (result.closed_session != SessionId{} || result.has_closed_sessions) {
     for (const auto& [session, connection] : connections_) {
@@ -250,20 +244,14 @@ void SessionTable::broadcast_definition() {
   for (const auto& [session, connection] : connections_) peers_.send_serialized(connection, bytes);
 }
 
-std::uint64_t SessionTable::take_covered_slot(const proto::Record& record,
-                                              std::uint64_t current_slot) {
-  // The successor takes the current slot's step if the failed node has not.
-  if (const auto entry = covered_slots_.extract(SessionId{record.takeover().session()})) {
-    return entry.mapped() < current_slot ? current_slot - 1 : entry.mapped();
-  }
+StepTracker::Coverage SessionTable::take_coverage(const proto::Record& record,
+                                                  const ApplyResult& result,
+                                                  std::uint64_t current_slot) {
+  if (record.has_takeover())
+    return steps_.take_coverage(SessionId{record.takeover().session()}, result, current_slot);
   const auto& imported_groups = record.import_entries().groups();
-  return imported_groups.empty() ? record.session_record().handoff().covered_slot()
-                                 : imported_groups[0].covered_slot();
-}
-
-void SessionTable::raise_covered_slot(SessionId session, std::uint64_t slot) {
-  std::uint64_t& covered_slot = covered_slots_[session];
-  covered_slot = std::max(covered_slot, slot);
+  return {.covered_slot = imported_groups.empty() ? record.session_record().handoff().covered_slot()
+                                                  : imported_groups[0].covered_slot()};
 }
 
 void SessionTable::queue_grants(const proto::Record& record, const ApplyResult& result) {
@@ -278,15 +266,13 @@ void SessionTable::queue_grants(const proto::Record& record, const ApplyResult& 
   const auto current_slot =
       static_cast<std::uint64_t>(std::chrono::microseconds{record.world_time_us()} /
                                  coordinator::get_step_duration(authority_.get_metadata()));
-  const auto early_slot = early_slots_.extract(SessionId{record.takeover().session()});
-  const bool has_early_step = early_slot && early_slot.mapped() > covered_slots_[early_slot.key()];
-  const std::uint64_t covered_slot = take_covered_slot(record, current_slot);
+  const auto [covered_slot, advanced_roots] = take_coverage(record, result, current_slot);
   for (auto& [session, roots] : roots_by_session) {
-    if (session != SessionId{}) raise_covered_slot(session, std::max(covered_slot, current_slot));
+    if (session != SessionId{}) steps_.record_grant(session, roots, covered_slot, current_slot);
     if (!is_attached(session)) continue;
     const auto [queue, is_first_grant] = grant_queues_.try_emplace(session, store);
     queue->second.add_roots(std::move(roots), authority_.get_metadata().index, covered_slot,
-                            has_early_step);
+                            advanced_roots);
     if (is_first_grant) send_grants(session);
   }
 }

@@ -7,6 +7,7 @@
 #include "log/leader/grant_queue.h"
 #include "log/leader/handler_quarantine.h"
 #include "log/leader/record_proposer.h"
+#include "log/leader/step_tracker.h"
 #include "log/service/peer_table.h"
 
 namespace nimbara::shard {
@@ -62,10 +63,10 @@ class SessionTable {
   void send_quarantine(ConnectionId connection);
   void broadcast_map();
   void broadcast_definition();
-  // Returns Grant.covered_slot for a record of `current_slot`.
-  [[nodiscard]] std::uint64_t take_covered_slot(const proto::Record& record,
-                                                std::uint64_t current_slot);
-  void raise_covered_slot(SessionId session, std::uint64_t slot);
+  // Returns that of the grants of a record of `current_slot`.
+  [[nodiscard]] StepTracker::Coverage take_coverage(const proto::Record& record,
+                                                    const ApplyResult& result,
+                                                    std::uint64_t current_slot);
   void queue_grants(const proto::Record& record, const ApplyResult& result);
   void send_grants(SessionId session);
 
@@ -78,8 +79,7 @@ class SessionTable {
   std::map<ConnectionId, std::uint64_t> opening_nonces_;
   std::map<SessionId, GrantQueue> grant_queues_;       // Of attached sessions; never empty.
   HashMap<SessionId, Sequence> unreported_sequences_;  // Of attached sessions.
-  std::map<SessionId, std::uint64_t> covered_slots_;   // Upper bounds for the sessions' characters.
-  std::map<SessionId, std::uint64_t> early_slots_;     // Of their latest BATCH_EARLY_STEP.
+  StepTracker steps_{authority_.get_store()};
   HashMap<ConnectionId, std::size_t> partial_byte_counts_;  // Of attached connections.
   std::vector<SessionId> new_attachments_;
   proto::GrowthRestrictions restrictions_;

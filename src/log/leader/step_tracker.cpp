@@ -1,0 +1,67 @@
+#include "log/leader/step_tracker.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace nimbara::shard {
+namespace {
+
+// A partition that lags by more is behind in any case, and may have left the map.
+constexpr std::uint64_t max_tracked_lag_slot_count = 16;
+
+}  // namespace
+
+void StepTracker::record_batch(SessionId session, const proto::BatchHeader& header) {
+  auto& partitions = sessions_[session].partitions;
+  if (header.type() == proto::BATCH_EARLY_STEP) {
+    PartitionSteps& steps = partitions[PartitionId{header.partition()}];
+    steps.early_slot = header.slot();
+    steps.early_tick = Tick{header.tick()};
+  } else if (header.type() == proto::BATCH_STEP) {
+    partitions[PartitionId{header.partition()}] = {.slot = header.slot()};
+    std::erase_if(partitions, [&](const auto& entry) {
+      return std::max(entry.second.slot, entry.second.early_slot) + max_tracked_lag_slot_count <
+             header.slot();
+    });
+  }
+}
+
+void StepTracker::record_grant(SessionId session, std::span<const ObjectId> roots,
+                               std::uint64_t covered_slot, std::uint64_t current_slot) {
+  auto& granted_roots = sessions_[session].granted_roots;
+  granted_roots.erase(granted_roots.begin(), granted_roots.lower_bound(current_slot));
+  std::ranges::copy(roots, std::back_inserter(granted_roots[std::max(covered_slot, current_slot)]));
+}
+
+StepTracker::Coverage StepTracker::take_coverage(SessionId session, const ApplyResult& result,
+                                                 std::uint64_t current_slot) {
+  const auto entry = sessions_.extract(session);
+  if (!entry) return {};
+  auto& [partitions, granted_roots] = entry.mapped();
+  std::vector<std::pair<ObjectId, std::uint64_t>> root_slots;
+  for (std::size_t index = 0; index < result.granted_roots.size(); ++index) {
+    const ObjectId id = result.granted_roots[index];
+    if (store_.get_dormant_table().contains(id)) continue;
+    const Object& root = store_.get(id);
+    const PartitionSteps& steps = partitions[result.former_partitions[index]];
+    const bool has_stepped_early = steps.early_slot != 0 && root.tick >= steps.early_tick &&
+                                   !root.data->has_input() && root.data->links().empty();
+    root_slots.emplace_back(id, has_stepped_early ? steps.early_slot : steps.slot);
+  }
+  if (root_slots.empty()) return {};
+  const auto [min_slot, max_slot] = std::ranges::minmax(root_slots | std::views::values);
+  Coverage coverage{.covered_slot = min_slot == max_slot ? max_slot : max_slot - 1};
+  for (const auto& [id, slot] : root_slots) {
+    if (slot > coverage.covered_slot) coverage.advanced_roots.insert(id);
+  }
+  // The successor takes the current slot's step if the failed node has not.
+  const std::uint64_t next_slot =
+      std::max(current_slot, granted_roots.empty() ? 0 : granted_roots.rbegin()->first);
+  if (coverage.covered_slot < next_slot) {
+    coverage.covered_slot = next_slot - 1;
+    for (const ObjectId id : granted_roots[next_slot]) coverage.advanced_roots.insert(id);
+  }
+  return coverage;
+}
+
+}  // namespace nimbara::shard

@@ -1,0 +1,44 @@
+// The steps that each session's roots have taken, so that a takeover adds none.
+#pragma once
+
+#include <map>
+
+#include "authority/apply_result.h"
+#include "authority/object_store.h"
+
+namespace nimbara::shard {
+
+class StepTracker {
+ public:
+  // As in Grant.
+  struct Coverage {
+    std::uint64_t covered_slot = 0;
+    HashSet<ObjectId> advanced_roots;
+  };
+
+  explicit StepTracker(const ObjectStore& store) : store_(store) {}
+
+  void record_batch(SessionId session, const proto::BatchHeader& header);
+  void record_grant(SessionId session, std::span<const ObjectId> roots, std::uint64_t covered_slot,
+                    std::uint64_t current_slot);
+  // `result` is that of the takeover of `session`, which this forgets.
+  [[nodiscard]] Coverage take_coverage(SessionId session, const ApplyResult& result,
+                                       std::uint64_t current_slot);
+
+ private:
+  struct PartitionSteps {
+    std::uint64_t slot = 0;        // Of the latest BATCH_STEP.
+    std::uint64_t early_slot = 0;  // Both of the latest BATCH_EARLY_STEP.
+    Tick early_tick{};
+  };
+  struct SessionSteps {
+    std::map<PartitionId, PartitionSteps> partitions;
+    // By the highest slot that their former owner can have stepped; without past slots.
+    std::map<std::uint64_t, std::vector<ObjectId>> granted_roots;
+  };
+
+  const ObjectStore& store_;
+  std::map<SessionId, SessionSteps> sessions_;
+};
+
+}  // namespace nimbara::shard
