@@ -138,6 +138,15 @@ void Authority::dispatch(const proto::Record& record, ApplyResult& result) {
       return RecoveryApplier(state_, result).retire_lost_root(record.retire_lost_root());
     case proto::Record::kDiscardDuplicates:
       return RecoveryApplier(state_, result).discard_duplicates(record.discard_duplicates());
+    case proto::Record::kRedirectTombstone:
+      return RecoveryApplier(state_, result).redirect_tombstone(record.redirect_tombstone());
+    case proto::Record::kRestoreReferences:
+      return RecoveryApplier(state_, result).restore_references(record.restore_references());
+    case proto::Record::kCancelLostLoan:
+      return RecoveryApplier(state_, result).cancel_lost_loan(record.cancel_lost_loan());
+    case proto::Record::kFinishReconciliation:
+      state_.metadata.transfers.needs_reconciliation = false;
+      return;
     case proto::Record::kRevokeCredential:
       state_.metadata.revoked_credentials.insert(record.revoke_credential().name());
       return;

@@ -5,6 +5,7 @@
 #include "authority/initial_world.h"
 #include "authority/outbox_writer.h"
 #include "core/limits.h"
+#include "protocol/accounts.h"
 #include "protocol/districts.h"
 
 namespace nimbara {
@@ -13,6 +14,11 @@ void KeyRegistrar::claim_key(const proto::ClaimKey& claim) {
   if (claim.key().empty() || claim.key().size() > max_unique_key_byte_count) {
     throw_rejection(proto::VERDICT_LIMIT_EXCEEDED, "a key has {} bytes; expected 1 to {}",
                     claim.key().size(), max_unique_key_byte_count);
+  }
+  if (metadata_.transfers.needs_reconciliation) {
+    throw_rejection(proto::VERDICT_KEY_TAKEN,
+                    "key '{}' may be taken in records that a forced recovery has lost",
+                    claim.key());
   }
   // An object that got its key in another shard may arrive in the directory's without it.
   const Object* owner = store_.find(keys_.find_owner(claim.key()));
@@ -56,6 +62,11 @@ void KeyRegistrar::apply_claim_notice(const proto::KeyClaimNotice& notice) {
   const ObjectId id{notice.object()};
   if (notice.releases_key()) release_key(id);
   std::vector<proto::KeyClaimNotice>& contested = metadata_.transfers.contested_key_claims;
+  // A RestoreReferences may have preceded the claim's first notice.
+  if (!notice.key().empty() && open_claims.contains(notice.claim()) &&
+      std::ranges::count(contested, notice.claim(), &proto::KeyClaimNotice::claim) > 0) {
+    return;
+  }
   if (open_claims.erase(notice.claim()) > 0) {
     std::erase_if(contested, [&](const auto& other) { return other.claim() == notice.claim(); });
     return;
@@ -66,7 +77,8 @@ void KeyRegistrar::apply_claim_notice(const proto::KeyClaimNotice& notice) {
     return earlier.key() == notice.key() || earlier.object() == notice.object();
   };
   if (metadata_.rules_version >= 4 &&
-      (keys_.is_taken(notice.key()) || std::ranges::any_of(contested, must_precede))) {
+      (metadata_.transfers.needs_reconciliation || keys_.is_taken(notice.key()) ||
+       std::ranges::any_of(contested, must_precede))) {
     return contested.push_back(notice);
   }
   grant_if_free(notice);
@@ -94,6 +106,27 @@ void KeyRegistrar::decide_claims(const proto::DecideKeyClaims& record) {
   }
 }
 
+void KeyRegistrar::restore_keys(const proto::RestoreReferences& record) {
+  if (!has_key_directory()) return;
+  for (const proto::ClaimKey& grant : record.keys()) {
+    const ObjectId id{grant.object()};
+    if (grant.key().empty() || keys_.has_key(id) || get_store().contains(id)) continue;
+    // The lost records have freed the key before they granted it again. An account keeps its
+    // latest character.
+    if (!grant.key().starts_with(account_key_prefix)) release_key(keys_.find_owner(grant.key()));
+    keys_.put_key(grant.key(), id);
+    metadata_.transfers.remote_keys.put(id, grant.key());
+  }
+  for (const proto::KeyClaimNotice& notice : record.claims()) {
+    const Object* claimant = get_store().find(ObjectId{notice.object()});
+    const bool is_finished =
+        claimant != nullptr &&
+        std::ranges::count(claimant->data->key_claims(), notice.claim(), &proto::KeyClaim::id) == 0;
+    if (!is_finished && !metadata_.transfers.open_key_claims.contains(notice.claim()))
+      apply_claim_notice(notice);
+  }
+}
+
 void KeyRegistrar::grant_if_free(const proto::KeyClaimNotice& notice) {
   const ObjectId id{notice.object()};
   if (keys_.is_taken(notice.key()) || keys_.has_key(id)) return;
@@ -101,8 +134,14 @@ void KeyRegistrar::grant_if_free(const proto::KeyClaimNotice& notice) {
   metadata_.transfers.remote_keys.put(id, notice.key());
 }
 
+// After a forced recovery, another shard may delete a duplicate of an object of this one. Its key
+// must stay, because the loader of a checkpoint indexes it.
 void KeyRegistrar::release_key(ObjectId id) {
-  if (keys_.erase_key(id)) metadata_.transfers.remote_keys.erase(id);
+  if (!keys_.has_key(id)) return;
+  const Object* resident = get_store().find(id);
+  if (resident != nullptr && !resident->data->unique_key().empty()) return;
+  keys_.erase_key(id);
+  metadata_.transfers.remote_keys.erase(id);
 }
 
 // The directory keeps the key of an object that leaves; the other shards forget it.
@@ -111,7 +150,7 @@ void KeyRegistrar::export_key(ObjectId id) {
   if (has_key_directory()) {
     metadata_.transfers.remote_keys.put(id, keys_.get_key(id));
   } else {
-    release_key(id);
+    keys_.erase_key(id);
   }
 }
 

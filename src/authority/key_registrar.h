@@ -14,6 +14,7 @@ class KeyRegistrar : RecordApplier {
   void commit_key_claims(const StoreEditor& editor);
   void apply_claim_notice(const proto::KeyClaimNotice& notice);
   void decide_claims(const proto::DecideKeyClaims& record);
+  void restore_keys(const proto::RestoreReferences& record);
   void release_key(ObjectId id);
   void export_key(ObjectId id);
 

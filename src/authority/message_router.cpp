@@ -57,6 +57,28 @@ std::optional<ShardId> find_next_shard(const AuthorityState& state, const proto:
   return state.locate_object(ObjectId{message.target()}).shard;
 }
 
+// Returns whether the roots of a returned loan are still locked for it. After a forced recovery,
+// the lender's shard may lack the lend, or the borrower's may return the loan again.
+bool is_loan_awaited(const ObjectStore& store, const proto::Message& message) {
+  const auto is_locked = [&](const proto::Object& lent) {
+    const Object* root = store.find(ObjectId{lent.id()});
+    return root != nullptr && root->data->borrower() == message.sender() &&
+           root->data->balance() == lent.data().balance() &&
+           root->data->public_state() == lent.data().public_state() &&
+           root->data->controller_state() == lent.data().controller_state() &&
+           std::ranges::equal(root->data->links(), lent.data().links());
+  };
+  const auto is_other_return = [&](const MessageTable::QueuedMessage& queued) {
+    const proto::Message& other = *store.get_messages().at(queued.id);
+    return other.id() != message.id() && other.has_loan() && other.is_returned();
+  };
+  constexpr std::size_t max_checked_message_count = 16;  // Loans are the first of a queue.
+  return std::ranges::all_of(message.loan().lent_roots(), is_locked) &&
+         std::ranges::none_of(store.get_message_table().collect_queue(ObjectId{message.target()},
+                                                                      max_checked_message_count),
+                              is_other_return);
+}
+
 }  // namespace
 
 bool is_undeliverable(const AuthorityState& state, const proto::Message& message) {
@@ -104,14 +126,16 @@ void MessageRouter::route_message(MessageId id, std::optional<ShardId> target_sh
   const std::shared_ptr<const proto::Message> message = store_.get_messages().at(id);
   const ObjectId target{message->target()};
   if (store_.has_root(target)) {
+    if (metadata_.rules_version >= 4 && message->has_loan() && message->is_returned() &&
+        !is_loan_awaited(store_, *message)) {
+      return remove_message(*message);
+    }
     result_.deliverable_messages.push_back(id);
   } else if (const auto shard = find_next_shard(state_, *message)) {
     proto::ForwardedMessage forwarded;
     *forwarded.mutable_message() = *message;
     if (message->has_loan()) forwarded.mutable_message()->mutable_loan()->clear_next_shard();
-    for (const proto::Object& item : message->items())
-      KeyRegistrar(state_, result_).export_key(ObjectId{item.id()});
-    store_.erase_message(id);
+    remove_message(*message);
     OutboxWriter(state_, result_)
         .append_to_outbox(target_shard.value_or(*shard), std::move(forwarded));
   } else if (message->is_returned()) {
@@ -120,6 +144,14 @@ void MessageRouter::route_message(MessageId id, std::optional<ShardId> target_sh
     store_.put_message(make_returned_message(*message));
     route_new_message(id);
   }
+}
+
+void MessageRouter::remove_message(const proto::Message& message) {
+  for (const proto::Object& item : message.items()) {
+    const ObjectId id{item.id()};
+    if (!store_.contains(id)) KeyRegistrar(state_, result_).export_key(id);
+  }
+  store_.erase_message(MessageId{message.id()});
 }
 
 void MessageRouter::recover_messages(const proto::RecoverMessages& recovery) {

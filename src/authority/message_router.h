@@ -19,6 +19,7 @@ class MessageRouter : RecordApplier {
  private:
   // For a message that this record has sent or returned.
   void route_new_message(MessageId id);
+  void remove_message(const proto::Message& message);
   void open_recovery_account(const proto::ObjectData& data);
 };
 

@@ -34,6 +34,7 @@ void RecoveryApplier::fence_lost_records(std::int64_t wall_time_us) {
   metadata_.last_counter = skip_ids(metadata_.last_counter, max_object_counter);
   for (std::uint32_t shard = 0; shard < get_shard_count(*metadata_.definition); ++shard) {
     if (shard == metadata_.definition->shard()) continue;
+    metadata_.transfers.needs_reconciliation = true;
     proto::ShardSequences& sequences = metadata_.transfers.edit_sequences(ShardId{shard});
     sequences.set_last_forwarded(skip_sequences(sequences.last_forwarded(), wall_time_us));
     sequences.set_last_sealed_group(skip_sequences(sequences.last_sealed_group(), wall_time_us));
@@ -42,13 +43,12 @@ void RecoveryApplier::fence_lost_records(std::int64_t wall_time_us) {
 
 void RecoveryApplier::retire_lost_root(const proto::RetireLostRoot& record) {
   const ObjectId id{record.object()};
-  const Tombstone* tombstone = metadata_.transfers.tombstones.find(id);
-  if (get_store().contains(id) || tombstone == nullptr || !tombstone->destination ||
-      tombstone->epoch != Epoch{record.epoch()}) {
+  const Tombstone* tombstone = find_departure(id, Epoch{record.epoch()});
+  if (tombstone == nullptr) {
     result_.verdict = proto::VERDICT_DUPLICATE;
     return;
   }
-  const ShardId destination = *tombstone->destination;
+  const ShardId destination = tombstone->destination.value_or(directory_shard);
   std::set<ShardId> shards = metadata_.transfers.retire_tombstone(id);
   shards.insert({destination, directory_shard});
   OutboxWriter(state_, result_).send_deletion_notices(id, shards);
@@ -67,15 +67,70 @@ void RecoveryApplier::discard_duplicates(const proto::DiscardDuplicates& record)
     if (!get_store().contains(id)) continue;
     Object object = get_store().get(id);
     if (object.is_root() && object.epoch > Epoch{fence.epoch()}) continue;
-    const SessionId session = get_store().get_root(object).session;
-    if (state_.find_open_session(session) != nullptr) {
-      metadata_.sessions.at(session).set_is_closed(true);
-      result_.has_closed_sessions = true;
-    }
+    close_session(object);
     object.epoch = Epoch{fence.epoch()};
     object.is_root() ? discard_root(object, other_shard) : discard_item(id);
   }
+  for (const proto::ItemTick& later_copy : record.items()) {
+    const Object* item = get_store().find(ObjectId{later_copy.item()});
+    if (item == nullptr || item->is_root() || item->tick >= Tick{later_copy.tick()}) continue;
+    close_session(*item);
+    discard_item(item->id);
+  }
   MessageRouter(state_, result_).forward_messages_of_departures();
+}
+
+void RecoveryApplier::redirect_tombstone(const proto::Tombstone& record) {
+  check_other_shard(*metadata_.definition, record.destination_shard());
+  const ObjectId id{record.object()};
+  if (const Tombstone* earlier = find_departure(id, Epoch{record.epoch()})) {
+    Tombstone tombstone = *earlier;
+    tombstone.destination = ShardId{record.destination_shard()};
+    metadata_.transfers.tombstones.put(id, std::move(tombstone));
+  }
+}
+
+void RecoveryApplier::restore_references(const proto::RestoreReferences& record) {
+  if (!record.roots().empty()) check_other_shard(*metadata_.definition, record.shard());
+  SharedIdMap<Tombstone>& tombstones = metadata_.transfers.tombstones;
+  for (const proto::Fence& root : record.roots()) {
+    const ObjectId id{root.object()};
+    if (get_store().contains(id) || tombstones.find(id) != nullptr) continue;
+    tombstones.put(id, {Epoch{root.epoch()}, ShardId{record.shard()}, /*is_removable=*/true});
+  }
+  KeyRegistrar(state_, result_).restore_keys(record);
+}
+
+void RecoveryApplier::cancel_lost_loan(const proto::CancelLostLoan& record) {
+  const Object* root = get_store().find(ObjectId{record.root()});
+  if (root == nullptr || !root->is_lent() || root->data->borrower() != record.borrower()) {
+    result_.verdict = proto::VERDICT_DUPLICATE;
+    return;
+  }
+  close_session(*root);
+  for (const ObjectId id : get_store().collect_group(*root)) {
+    record_change(id);
+    Object member = store_.get(id);
+    auto data = std::make_shared<proto::ObjectData>(*member.data);
+    data->clear_borrower();
+    member.data = std::move(data);
+    store_.put(std::move(member));
+  }
+}
+
+const Tombstone* RecoveryApplier::find_departure(ObjectId id, Epoch epoch) const {
+  const Tombstone* tombstone = metadata_.transfers.tombstones.find(id);
+  const bool has_departed = !get_store().contains(id) && tombstone != nullptr &&
+                            tombstone->destination && tombstone->epoch == epoch;
+  return has_departed ? tombstone : nullptr;
+}
+
+// The owner's copy of `object` is outdated.
+void RecoveryApplier::close_session(const Object& object) {
+  const SessionId session = get_store().get_root(object).session;
+  if (state_.find_open_session(session) == nullptr) return;
+  metadata_.sessions.at(session).set_is_closed(true);
+  result_.has_closed_sessions = true;
 }
 
 void RecoveryApplier::discard_root(const Object& root, ShardId other_shard) {

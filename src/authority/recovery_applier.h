@@ -12,8 +12,14 @@ class RecoveryApplier : RecordApplier {
   void fence_lost_records(std::int64_t wall_time_us);
   void retire_lost_root(const proto::RetireLostRoot& record);
   void discard_duplicates(const proto::DiscardDuplicates& record);
+  void redirect_tombstone(const proto::Tombstone& record);
+  void restore_references(const proto::RestoreReferences& record);
+  void cancel_lost_loan(const proto::CancelLostLoan& record);
 
  private:
+  // Returns null unless the root has left this shard at `epoch`.
+  [[nodiscard]] const Tombstone* find_departure(ObjectId id, Epoch epoch) const;
+  void close_session(const Object& object);
   void discard_root(const Object& root, ShardId other_shard);
   void discard_item(ObjectId id);
   // Call it before the object changes.

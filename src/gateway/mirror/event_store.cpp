@@ -1,5 +1,7 @@
 #include "gateway/mirror/event_store.h"
 
+#include "protocol/event_index.h"
+
 namespace nimbara::gateway {
 
 void EventStore::apply_update(ShardId shard, const proto::FeedUpdate& update, Instant now,
@@ -19,8 +21,10 @@ void EventStore::apply_update(ShardId shard, const proto::FeedUpdate& update, In
   for (const proto::EventBatch& batch : update.events()) {
     const EventStream stream{batch.stream()};
     const bool is_own = stream == get_area_stream(shard) || stream == get_city_stream(shard);
-    windows_[stream].merge_batch(batch, time, is_own ? complete_index : LogIndex{},
-                                 get_max_transit);
+    EventWindow& window = windows_[stream];
+    const LogIndex complete_event_index =
+        to_event_index(complete_index, get_recovery_count(window.get_last_index()));
+    window.merge_batch(batch, time, is_own ? complete_event_index : LogIndex{}, get_max_transit);
   }
   for (auto& [stream, window] : windows_) window.expire_events(time);
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/conversions.h"
+#include "protocol/event_index.h"
 #include "protocol/game.pb.h"
 
 namespace nimbara::gateway {
@@ -20,7 +21,7 @@ constexpr std::int64_t max_clock_offset_us = 250'000;  // Between the world cloc
 
 void write_event(const proto::FeedEvent& saved, proto::Frame::Event& event) {
   event.set_shard(saved.shard());
-  event.set_index(saved.index());
+  event.set_index(to_number(to_log_index(LogIndex{saved.index()})));
   event.set_position(saved.position());
   event.set_actor(saved.actor());
   event.set_name(saved.event().name());
@@ -59,9 +60,11 @@ void EventView::start_round(Instant now) {
 bool EventView::has_read_stream(EventStream stream, LogIndex index) const {
   const auto window = store_.get_windows().find(stream);
   const auto cursor = cursors_.find(stream);
-  return window == store_.get_windows().end() ||
-         (cursor != cursors_.end() &&
-          cursor->second.index >= std::min(index, window->second.get_last_index()));
+  if (window == store_.get_windows().end()) return true;
+  const LogIndex last_index = window->second.get_last_index();
+  return cursor != cursors_.end() &&
+         cursor->second.index >=
+             std::min(to_event_index(index, get_recovery_count(last_index)), last_index);
 }
 
 void EventView::write_events(const Object& character, const Object& viewpoint,

@@ -21,7 +21,8 @@ DistrictService::DistrictService(Environment& environment, const Authority& auth
       keys_(authority, peers, links_),
       claims_(authority, searcher_, proposer),
       lost_roots_(authority, searcher_, proposer),
-      duplicates_(authority, links_, proposer),
+      lost_loans_(authority, searcher_, proposer),
+      reconciler_(authority, links_, proposer),
       pool_(environment, authority, peers, links_, sessions, coordinator),
       relay_(authority, events, links_),
       imports_(authority, peers, links_, proposer) {}
@@ -65,8 +66,8 @@ void DistrictService::handle_link_message(ConnectionId connection, std::string_v
       lost_roots_.record_lookup(ObjectId{reply.object()}, environment_.get_time());
   } else if (answer->has_existence_answer()) {
     searcher_.handle_answer(ShardId{answer->source_shard()}, answer->existence_answer());
-  } else if (answer->has_imported_roots_answer()) {
-    duplicates_.handle_answer(ShardId{answer->source_shard()}, answer->imported_roots_answer());
+  } else if (answer->has_object_list_answer()) {
+    reconciler_.handle_answer(ShardId{answer->source_shard()}, answer->object_list_answer());
   } else if (answer->has_placement() || answer->has_node_moves()) {
     pool_.handle_answer(*answer);
   }
@@ -80,7 +81,8 @@ void DistrictService::handle_applied(const proto::Record& record, const ApplyRes
   pool_.handle_applied(record, result);
   searcher_.handle_applied(record, result);
   claims_.handle_applied(record);
-  duplicates_.handle_applied(record);
+  if (get_shard_count(*authority_.get_metadata().definition) > 1)
+    lost_loans_.handle_applied(record, result, environment_.get_time());
   targets_.handle_applied();
 }
 
@@ -90,8 +92,9 @@ Instant DistrictService::poll() {
   const Instant claim_deadline = claims_.poll(now);
   if (get_shard_count(*authority_.get_metadata().definition) == 1) return claim_deadline;
   relay_.poll();
-  const Instant deadline = std::min({outbox_.poll(now), pool_.poll(), definitions_.poll(now),
-                                     lost_roots_.poll(now), duplicates_.poll(now)});
+  const Instant deadline =
+      std::min({outbox_.poll(now), pool_.poll(), definitions_.poll(now), lost_roots_.poll(now),
+                lost_loans_.poll(now), reconciler_.poll(now)});
   return std::min({claim_deadline, deadline, links_.poll()});
 }
 
@@ -116,8 +119,8 @@ void DistrictService::handle_shard_request(ConnectionId connection, proto::Shard
       lost_roots_.record_lookup(ObjectId{id}, environment_.get_time());
   } else if (request.has_existence_query()) {
     searcher_.handle_query(connection, source, request.existence_query());
-  } else if (request.has_imported_roots_query()) {
-    duplicates_.handle_query(connection, source, request.imported_roots_query());
+  } else if (request.has_object_list_query()) {
+    reconciler_.handle_query(connection, source, request.object_list_query());
   } else if (request.has_definition_report()) {
     definitions_.handle_report(connection, source, request.definition_report());
   } else if (request.has_district_report() || request.has_placement_request()) {

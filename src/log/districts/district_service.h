@@ -3,11 +3,12 @@
 
 #include "log/directory/pool_agent.h"
 #include "log/districts/definition_sync.h"
-#include "log/districts/duplicate_detector.h"
 #include "log/districts/event_relay.h"
 #include "log/districts/import_receiver.h"
+#include "log/districts/lost_loan_detector.h"
 #include "log/districts/lost_root_detector.h"
 #include "log/districts/outbox_sender.h"
+#include "log/districts/recovery_reconciler.h"
 #include "log/districts/restriction_relay.h"
 #include "log/districts/target_locator.h"
 #include "log/leader/key_claim_decider.h"
@@ -54,7 +55,8 @@ class DistrictService {
   KeyDirectory keys_;
   KeyClaimDecider claims_;
   LostRootDetector lost_roots_;
-  DuplicateDetector duplicates_;
+  LostLoanDetector lost_loans_;
+  RecoveryReconciler reconciler_;
   PoolAgent pool_;
   EventRelay relay_;
   RestrictionRelay restrictions_{authority_, links_};

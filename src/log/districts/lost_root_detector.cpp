@@ -7,9 +7,6 @@ namespace {
 
 constexpr Duration search_delay = 1s;
 constexpr Duration lookup_timeout = 10s;
-constexpr Duration poll_interval = 250ms;
-// Bounds the queries while many lookups wait for a shard that is down.
-constexpr int max_search_count_per_poll = 256;
 
 }  // namespace
 
@@ -22,13 +19,13 @@ void LostRootDetector::record_lookup(ObjectId id, Instant now) {
 Instant LostRootDetector::poll(Instant now) {
   if (lookups_.empty()) return Instant::max();
   if (now < next_poll_time_) return next_poll_time_;
-  next_poll_time_ = now + poll_interval;
+  next_poll_time_ = now + loss_poll_interval;
   int search_count = 0;
   for (auto entry = lookups_.begin(); entry != lookups_.end();) {
     auto& [id, lookup] = *entry;
     bool is_finished = now >= lookup.last_request_time + lookup_timeout;
     if (!is_finished && lookup.last_request_time >= lookup.search_time &&
-        search_count < max_search_count_per_poll) {
+        search_count < max_loss_search_count_per_poll) {
       ++search_count;
       is_finished = get_departure_epoch(id) != lookup.epoch || advance_search(id, lookup, now);
     }
@@ -47,6 +44,10 @@ bool LostRootDetector::advance_search(ObjectId id, Lookup& lookup, Instant now) 
   const auto result = searcher_.poll_search(to_number(id), id);
   if (!result) return false;
   if (!result->has_forced_recovery) return true;
+  if (result->is_found) {
+    if (result->resident_shard) redirect_tombstone(id, lookup.epoch, *result->resident_shard);
+    return true;
+  }
   if (!std::exchange(lookup.was_absent, true)) {
     lookup.search_time = now + absence_confirmation_delay;
     return false;
@@ -58,6 +59,17 @@ bool LostRootDetector::advance_search(ObjectId id, Lookup& lookup, Instant now) 
   spdlog::error("object {} is in no shard after a forced recovery; it counts as deleted",
                 to_number(id));
   return true;
+}
+
+// The tombstone's destination may have lost the root's import and its seal.
+void LostRootDetector::redirect_tombstone(ObjectId id, Epoch epoch, ShardId shard) {
+  if (shard == authority_.locate_object(id).shard ||
+      shard == ShardId{authority_.get_metadata().definition->shard()}) {
+    return;
+  }
+  proto::Record record;
+  *record.mutable_redirect_tombstone() = to_proto(id, Tombstone{epoch, shard});
+  proposer_.propose(std::move(record));
 }
 
 }  // namespace nimbara::shard

@@ -1,5 +1,5 @@
-// Retires the tombstone of a root whose import a forced recovery has lost. Lookups would otherwise
-// wait for its arrival without a limit, and its key would stay taken.
+// Repairs a tombstone that a forced recovery has made wrong: it redirects it to the shard that has
+// the root, or retires it if none has. Lookups would otherwise wait without a limit.
 #pragma once
 
 #include "log/districts/object_searcher.h"
@@ -27,6 +27,7 @@ class LostRootDetector {
   [[nodiscard]] Epoch get_departure_epoch(ObjectId id) const;
   // Returns true once the search has a final result.
   bool advance_search(ObjectId id, Lookup& lookup, Instant now);
+  void redirect_tombstone(ObjectId id, Epoch epoch, ShardId shard);
 
   const Authority& authority_;
   ObjectSearcher& searcher_;

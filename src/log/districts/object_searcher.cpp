@@ -10,20 +10,24 @@ constexpr Duration expiry_interval = 10s;
 
 }  // namespace
 
-std::optional<ObjectSearcher::SearchResult> ObjectSearcher::poll_search(SearchKey key,
-                                                                        ObjectId id) {
+std::optional<ObjectSearcher::SearchResult> ObjectSearcher::poll_search(SearchKey key, ObjectId id,
+                                                                        bool is_loan) {
   const Instant now = environment_.get_time();
   Search& search = searches_[key];
-  if (search.query.round() == 0 || ObjectId{search.query.object()} != id) {
+  if (search.query.round() == 0 || ObjectId{search.query.object()} != id ||
+      search.query.is_loan() != is_loan) {
     search = {.start_time = now, .query_time = now};
     search.query.set_object(to_number(id));
+    search.query.set_is_loan(is_loan);
     search.query.set_request_number(key);
     search.query.set_round(++last_round_);
   }
   search.is_used = true;
   if (!search.result && now >= search.query_time) send_queries(search);
-  const std::optional<SearchResult> result = search.result;
-  if (result) searches_.erase(key);
+  std::optional<SearchResult> result = search.result;
+  if (!result) return std::nullopt;
+  result->has_forced_recovery = has_forced_recovery_ || reporter_.has_forced_recovery();
+  searches_.erase(key);
   return result;
 }
 
@@ -37,6 +41,7 @@ void ObjectSearcher::handle_query(ConnectionId connection, ShardId source,
 }
 
 void ObjectSearcher::handle_answer(ShardId source, const proto::ExistenceAnswer& answer) {
+  has_forced_recovery_ |= answer.has_forced_recovery();
   const proto::ExistenceQuery& query = answer.query();
   const auto entry = searches_.find(query.request_number());
   if (entry == searches_.end() || entry->second.query.round() != query.round() ||
@@ -75,14 +80,14 @@ bool ObjectSearcher::record_answer(Search& search, ShardId source,
                                    const proto::ExistenceAnswer& answer) {
   if (!answer.has_absent_since_us()) {
     search.result = SearchResult{.is_found = answer.has_root()};
+    if (answer.is_resident()) search.result->resident_shard = source;
     return false;
   }
-  search.has_forced_recovery |= answer.has_forced_recovery();
   search.absences[source] = answer.absent_since_us();
   const std::size_t shard_count = get_shard_count(*authority_.get_metadata().definition);
   if (search.absences.size() < shard_count) return false;
   if (shard_count == 1 || search.absences == search.previous_absences) {
-    search.result = SearchResult{.has_forced_recovery = search.has_forced_recovery};
+    search.result = SearchResult{};
     return false;
   }
   search.previous_absences = std::exchange(search.absences, {});

@@ -9,14 +9,17 @@ namespace nimbara::shard {
 
 // A deposed leader, whose state may lack an existing object, has stepped down by then.
 inline constexpr Duration absence_confirmation_delay = 3s;
+// These bound the searches for lost roots and loans while a shard is down.
+inline constexpr Duration loss_poll_interval = 250ms;
+inline constexpr int max_loss_search_count_per_poll = 256;
 
 class ObjectSearcher {
  public:
   using SearchKey = std::uint64_t;  // A KeyClaim.id or an object id.
   struct SearchResult {
     bool is_found = false;
-    // No shard has the object, and one has had a forced recovery.
-    bool has_forced_recovery = false;
+    std::optional<ShardId> resident_shard;  // It has the object outside any message.
+    bool has_forced_recovery = false;       // A shard has reported one in an answer to any search.
   };
 
   ObjectSearcher(Environment& environment, const Authority& authority, ShardLinks& links,
@@ -27,7 +30,8 @@ class ObjectSearcher {
         reporter_(authority, proposer) {}
 
   // Repeat the call until it has a result, which was true at some time since the first call.
-  [[nodiscard]] std::optional<SearchResult> poll_search(SearchKey key, ObjectId id);
+  [[nodiscard]] std::optional<SearchResult> poll_search(SearchKey key, ObjectId id,
+                                                        bool is_loan = false);
 
   void handle_query(ConnectionId connection, ShardId source, const proto::ExistenceQuery& query);
   void handle_answer(ShardId source, const proto::ExistenceAnswer& answer);
@@ -45,7 +49,6 @@ class ObjectSearcher {
     Absences absences;  // Of the current round.
     Absences previous_absences;
     std::optional<SearchResult> result;
-    bool has_forced_recovery = false;
     bool is_used = true;
   };
 
@@ -59,6 +62,7 @@ class ObjectSearcher {
   ExistenceReporter reporter_;
   std::map<SearchKey, Search> searches_;
   std::uint64_t last_round_ = 0;
+  bool has_forced_recovery_ = false;
   Instant next_expiry_time_;
 };
 

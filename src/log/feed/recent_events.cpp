@@ -2,6 +2,7 @@
 
 #include "protocol/conversions.h"
 #include "protocol/districts.h"
+#include "protocol/event_index.h"
 
 namespace nimbara::shard {
 namespace {
@@ -37,7 +38,7 @@ void RecentEvents::handle_applied(const proto::Record& record, const ApplyResult
       proto::FeedEvent& saved = *batches[select_stream(event, *metadata.definition)].add_events();
       saved.set_shard(metadata.definition->shard());
       saved.set_world_time_us(metadata.world_time_us);
-      saved.set_index(to_number(metadata.index));
+      saved.set_index(to_number(get_event_index(metadata.index)));
       saved.set_position(position);
       saved.set_actor(transaction.actor());
       *saved.mutable_event() = event;
@@ -56,8 +57,8 @@ void RecentEvents::handle_state_replaced() {
   world_time_us_ = std::max<std::int64_t>(metadata.world_time_us, 0);
   const auto shard = static_cast<ShardId>(metadata.definition->shard());
   ++revision_;
-  windows_[get_area_stream(shard)].record_gap(metadata.index, log_time_);
-  windows_[get_city_stream(shard)].record_gap(metadata.index, log_time_);
+  windows_[get_area_stream(shard)].record_gap(get_event_index(metadata.index), log_time_);
+  windows_[get_city_stream(shard)].record_gap(get_event_index(metadata.index), log_time_);
 }
 
 void RecentEvents::merge_batch(const proto::EventBatch& batch) {
@@ -67,6 +68,10 @@ void RecentEvents::merge_batch(const proto::EventBatch& batch) {
   if (LogIndex{batch.previous_index()} > window.get_last_index()) return;
   ++revision_;
   window.merge_batch(batch, get_time(stream));
+}
+
+LogIndex RecentEvents::get_event_index(LogIndex log_index) const {
+  return to_event_index(log_index, authority_.get_metadata().lineage.recoveries().size());
 }
 
 bool RecentEvents::is_own_stream(EventStream stream) const {
@@ -109,7 +114,8 @@ std::vector<proto::EventBatch> EventCursors::take_own_batches(const RecentEvents
   std::vector<proto::EventBatch> batches;
   for (const auto& [stream, window] : events.get_windows()) {
     LogIndex& sent_index = sent_indexes_[stream];
-    const LogIndex end_index = std::min(last_index, window.get_last_index());
+    const LogIndex end_index =
+        std::min(events.get_event_index(last_index), window.get_last_index());
     if (!events.is_own_stream(stream) || sent_index >= end_index) continue;
     batches.push_back(window.make_batch(stream, sent_index, events.get_time(stream), end_index));
     sent_index = end_index;

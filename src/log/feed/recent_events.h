@@ -22,6 +22,7 @@ class RecentEvents {
   [[nodiscard]] const EventWindows& get_windows() const { return windows_; }
   // Rises whenever a window may have gained an event or a gap.
   [[nodiscard]] std::uint64_t get_revision() const { return revision_; }
+  [[nodiscard]] LogIndex get_event_index(LogIndex log_index) const;
   [[nodiscard]] bool is_own_stream(EventStream stream) const;
   // The clock of the window of `stream`.
   [[nodiscard]] Duration get_time(EventStream stream) const;

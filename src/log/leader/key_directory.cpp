@@ -23,8 +23,10 @@ void KeyDirectory::handle_request(const Requester& requester, const proto::KeyRe
     *message.mutable_key_request() = request;
     return links_.send(directory_shard, std::move(message));
   }
-  // Before the claim is decided, the key's owner says nothing about its outcome.
   const TransferState& transfers = authority_.get_metadata().transfers;
+  if (transfers.needs_reconciliation && !authority_.get_state().keys.is_taken(request.key()))
+    return;
+  // Before the claim is decided, the key's owner says nothing about its outcome.
   if (request.claim() == 0 ||
       (transfers.open_key_claims.contains(request.claim()) && !is_contested(request.claim()))) {
     send_answer(requester, request_key, authority_.find_key_owner(request.key()));
