@@ -20,6 +20,13 @@ constexpr Duration probe_interval = 100ms;
 constexpr Duration max_confirmation_age = 500ms;
 // A neighbour whose copies stay older than max_confirmation_age for this long counts as silent.
 constexpr Duration max_stale_duration = 1s;
+// A link whose answers have been late for max_stale_duration counts as slow until none has been
+// late for this long. A varying round trip would otherwise move areas back and forth.
+constexpr Duration slow_link_retention = 30s;
+// By then a node with a faster link has taken over, if the district has one. Otherwise this node
+// reads copies up to max_slow_confirmation_age old, as long as answers keep arriving.
+constexpr Duration slow_link_takeover_delay = 2s;
+constexpr Duration max_slow_confirmation_age = 2s;
 // Longer than a deposed leader serves its feed.
 constexpr Duration removal_retention = 30s;
 
@@ -136,21 +143,44 @@ Instant GhostFeed::poll() {
   const Instant now = environment_.get_time();
   const Duration interval = std::min(now - std::exchange(poll_time_, now), max_poll_interval);
   for (auto& [shard, neighbour] : neighbours_.get_links()) {
-    neighbour.silence_duration += interval;
-    neighbour.feed.advance_ages(interval);
-    // A node without a leader sends no probes, which says nothing about its neighbours.
-    const bool is_stale = neighbour.feed.has_pending_probe() &&
-                          neighbour.feed.get_confirmation_age() > max_confirmation_age;
-    neighbour.stale_duration = is_stale ? neighbour.stale_duration + interval : Duration{};
+    measure_link(neighbour, interval);
     // The link outlives its use, so that the node gets no area back until the shard answers.
     if (is_silent(neighbour)) neighbour.use_time = now;
   }
   return neighbours_.poll();
 }
 
+void GhostFeed::measure_link(Neighbour& neighbour, Duration interval) const {
+  neighbour.silence_duration += interval;
+  neighbour.feed.advance_ages(interval);
+  // A node without a leader sends no probes, which says nothing about its neighbours.
+  if (!neighbour.feed.has_pending_probe() ||
+      neighbour.feed.get_confirmation_age() <= max_confirmation_age) {
+    neighbour.stale_duration = neighbour.late_duration = {};
+    return;
+  }
+  neighbour.stale_duration += interval;
+  if (neighbour.feed.get_answer_age() > max_confirmation_age) return;
+  neighbour.late_duration += interval;
+  if (poll_time_ >= neighbour.slow_end_time) {
+    if (neighbour.late_duration < max_stale_duration) return;
+    neighbour.slow_start_time = poll_time_;
+  }
+  neighbour.slow_end_time = poll_time_ + slow_link_retention;
+}
+
 bool GhostFeed::is_silent(const Neighbour& neighbour) const {
   return neighbour.silence_duration >= silence_threshold_ ||
-         neighbour.stale_duration >= max_stale_duration;
+         neighbour.stale_duration >= max_stale_duration || poll_time_ < neighbour.slow_end_time;
+}
+
+bool GhostFeed::has_recent_copies(const Neighbour& neighbour) const {
+  const bool is_slow_link_needed =
+      poll_time_ < neighbour.slow_end_time &&
+      poll_time_ >= neighbour.slow_start_time + slow_link_takeover_delay;
+  return neighbour.feed.get_answer_age() <= max_confirmation_age &&
+         neighbour.feed.get_confirmation_age() <=
+             (is_slow_link_needed ? max_slow_confirmation_age : max_confirmation_age);
 }
 
 void GhostFeed::add_silent_shards(proto::Heartbeat& heartbeat) const {
@@ -181,8 +211,7 @@ bool GhostFeed::request_topic(const Topic& topic, const Rectangle& area, std::in
   };
   bool is_ready = confirm_feed(own_feed_);
   for (Neighbour* neighbour : neighbours) {
-    is_ready &= confirm_feed(neighbour->feed) &&
-                neighbour->feed.get_confirmation_age() <= max_confirmation_age;
+    is_ready &= confirm_feed(neighbour->feed) && has_recent_copies(*neighbour);
   }
   return is_ready;
 }

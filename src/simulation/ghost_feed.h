@@ -62,9 +62,15 @@ class GhostFeed final : private MirrorObserver, private MergedStore::Listener {
     ShardFeed feed{link};
     Duration silence_duration{};  // Excludes most of the time in which this node was busy.
     Duration stale_duration{};    // Likewise, since its copies were last recent enough to read.
+    Duration late_duration{};     // The part of stale_duration in which answers have arrived.
+    // While the link counts as slow: since when, and until when unless another answer is late.
+    Instant slow_start_time;
+    Instant slow_end_time = Instant::min();
   };
 
   [[nodiscard]] bool is_silent(const Neighbour& neighbour) const;
+  void measure_link(Neighbour& neighbour, Duration interval) const;
+  [[nodiscard]] bool has_recent_copies(const Neighbour& neighbour) const;
   // Both request from this shard and from those whose district is within `shard_margin` of `area`.
   // They return whether the feeds have every object of the topics, in a recent state.
   bool request_door_topics(InstanceId instance, const Rectangle& area, std::int32_t shard_margin,

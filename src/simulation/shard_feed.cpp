@@ -45,6 +45,7 @@ bool ShardFeed::record_update(const proto::FeedUpdate& update, Instant now) {
   while (subscription_.is_synchronized() && !pending_probes_.empty() &&
          pending_probes_.front().request <= update.request()) {
     answered_probe_ = pending_probes_.front();
+    answer_elapsed_duration_ = elapsed_duration_;
     pending_probes_.pop_front();
   }
   return update.is_reset() || ready_count > 0;

@@ -30,6 +30,10 @@ class ShardFeed {
   [[nodiscard]] Duration get_confirmation_age() const {
     return elapsed_duration_ - answered_probe_.elapsed_duration;
   }
+  // Likewise, since the latest answer to a probe has arrived.
+  [[nodiscard]] Duration get_answer_age() const {
+    return elapsed_duration_ - answer_elapsed_duration_;
+  }
   [[nodiscard]] bool has_pending_probe() const { return !pending_probes_.empty(); }
   [[nodiscard]] FeedSubscription& get_subscription() { return subscription_; }
 
@@ -50,6 +54,7 @@ class ShardFeed {
   std::deque<Probe> pending_probes_;
   Probe answered_probe_;
   Duration elapsed_duration_{};
+  Duration answer_elapsed_duration_{};
   Instant reset_time_ = Instant::min();
 };
 
