@@ -3,23 +3,24 @@
 
 #include <vector>
 
-#include "simulation/ghost_feed.h"
+#include "simulation/partition_writer.h"
 
 namespace nimbara::simulation {
 
 class AttackQueue {
  public:
-  AttackQueue(GhostFeed& ghost_feed, const ObjectStore& store)
-      : ghost_feed_(ghost_feed), store_(store) {}
+  AttackQueue(SessionContext& context, PartitionWriter& writer)
+      : context_(context), writer_(writer) {}
 
-  // Returns true, and keeps the message, if it is such an attack or later healing of its
-  // target. The target is in the store.
+  // Returns true, and keeps the message, if it is such an attack. The target is in the store.
   bool defer_message(const proto::Message& message);
   [[nodiscard]] std::vector<proto::Message> take_messages() { return std::exchange(messages_, {}); }
 
  private:
-  GhostFeed& ghost_feed_;
-  const ObjectStore& store_;
+  void discard_attacks(ObjectId target);
+
+  SessionContext& context_;
+  PartitionWriter& writer_;
   std::vector<proto::Message> messages_;  // In the order of their delivery.
 };
 
