@@ -320,7 +320,8 @@ void Replay::route_message(proto::Message& message, bool may_forward,
     return_message(message);
     return route_message(message, /*may_forward=*/false);
   }
-  if (!may_forward && !message.has_loan() && shard_->rules_version >= 4) {
+  if (!may_forward && (!message.has_loan() || message.is_returned()) &&
+      shard_->rules_version >= 4) {
     shard_->deferred_messages.emplace(message.id(), message.target());
     return;
   }

@@ -117,7 +117,8 @@ void MessageRouter::forward_messages_of_departures() {
 // the message stays pending until the leader has located its target.
 void MessageRouter::route_new_message(MessageId id) {
   const proto::Message& message = *store_.get_messages().at(id);
-  if (metadata_.rules_version < 4 || message.has_loan() || !find_next_shard(state_, message))
+  if (metadata_.rules_version < 4 || (message.has_loan() && !message.is_returned()) ||
+      !find_next_shard(state_, message))
     return route_message(id);
   result_.undeliverable_messages.push_back(id);
 }

@@ -11,10 +11,21 @@ namespace {
 constexpr Duration city_query_delay = 250ms;
 constexpr int max_target_count_per_poll = 1'024;
 
+// The target of a returned loan is nearly always still in the shard that has lent it.
+std::optional<ShardId> find_lender_shard(const ObjectStore& store, ObjectId target) {
+  const auto queue = store.get_message_table().collect_queue(target, /*max_count=*/1);
+  if (queue.empty()) return std::nullopt;
+  const proto::Message& message = *store.get_messages().at(queue.front().id);
+  if (!message.has_loan() || !message.is_returned()) return std::nullopt;
+  return ShardId{message.loan().lender_shard()};
+}
+
 }  // namespace
 
 void TargetLocator::start_lookup(ObjectId target) {
-  const ObjectLocation location = find_next_location(target);
+  ObjectLocation location = find_next_location(target);
+  const std::optional<ShardId> lender_shard = find_lender_shard(authority_.get_store(), target);
+  if (location.shard && lender_shard && lender_shard != own_shard_) location.shard = lender_shard;
   const Instant now = environment_.get_time();
   if (!location.shard) {
     routes_[target] = own_shard_;
