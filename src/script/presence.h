@@ -14,6 +14,7 @@ class PresenceRules {
   [[nodiscard]] bool has_zones() const { return !zones_.empty(); }
   // Returns how far `pose` can move along each axis without entering or leaving a zone.
   [[nodiscard]] std::int64_t get_clearance(const Pose& pose) const;
+  [[nodiscard]] std::vector<std::string> find_zones(const Object& character) const;
   // Adds the triggers for as many differences as fit. Returns whether `state` has changed.
   bool update_state(const Object& character, proto::ScriptState& state) const;
 
@@ -23,8 +24,6 @@ class PresenceRules {
     InstanceId instance{};
     Rectangle area;
   };
-
-  [[nodiscard]] std::vector<std::string> find_zones(const Object& character) const;
 
   const HandlerTable& handlers_;
   std::uint64_t definition_version_;

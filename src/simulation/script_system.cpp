@@ -50,7 +50,7 @@ void ScriptSystem::refresh_root(const Object& root) {
 }
 
 void ScriptSystem::adopt_root(ObjectId id) {
-  if (unsaved_poses_.contains(id)) save_presence(id);
+  if (unsaved_poses_.contains(id) || zone_watches_.contains(id)) save_presence(id);
   fields_.queue_with_contents(id);
   if (timers_.has_timers(id)) due_ids_.insert(id);
 }

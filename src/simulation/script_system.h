@@ -127,6 +127,8 @@ class ScriptSystem {
   // Counts the time since `start_time` as spent in handlers, and returns it.
   Duration record_spent_time(Instant start_time);
   bool save_state(ObjectId id, const char* name, const proto::ScriptState& state);
+  // For a locked character.
+  void defer_zone_change(const Object& character);
   // Saves the triggers for the unsaved_poses_ of a character, and then for its present state.
   // Returns whether it has saved any.
   bool save_presence(ObjectId id);

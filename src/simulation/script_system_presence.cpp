@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "game/objects.h"
+#include "protocol/conversions.h"
 #include "script/limits.h"
 #include "simulation/script_system.h"
 
@@ -9,6 +10,18 @@ namespace nimbara::simulation {
 namespace {
 
 constexpr std::size_t max_unsaved_pose_count = 4'096;  // Per character.
+constexpr int max_saved_pose_count = 256;              // In its server section.
+
+std::vector<Pose> get_saved_poses(const proto::ServerState& state) {
+  std::vector<Pose> poses;
+  for (const proto::Pose& pose : state.zone_change_poses()) poses.push_back(from_proto(pose));
+  return poses;
+}
+
+void save_server_state(PartitionWriter& writer, ObjectId id, const proto::ServerState& state) {
+  writer.run_transaction(id, "script_presence",
+                         [&](game::Transaction& transaction) { transaction.set_state(id, state); });
+}
 
 }  // namespace
 
@@ -36,19 +49,49 @@ void ScriptSystem::record_zone_changes(std::span<const ObjectId> root_ids) {
         root->pose, context_.scripts.get_runtime()->get_presence_rules().get_clearance(root->pose)};
     if (!writer_.is_locked(*root)) {
       if (save_presence(id)) due_ids_.insert(id);
-    } else if (std::vector<Pose>& poses = unsaved_poses_[id];
-               poses.size() < max_unsaved_pose_count) {
-      poses.push_back(root->pose);
+    } else {
+      defer_zone_change(*root);
     }
   }
+}
+
+// The triggers of a lent character belong to its loan, but the rest of its server section is
+// writable, so the next owner gets the poses from there.
+void ScriptSystem::defer_zone_change(const Object& character) {
+  proto::ServerState state = game::get_server_state(*character.data);
+  const auto [entry, is_new] = unsaved_poses_.try_emplace(character.id);
+  std::vector<Pose>& poses = entry->second;
+  if (is_new) poses = get_saved_poses(state);
+  const script::PresenceRules& rules = context_.scripts.get_runtime()->get_presence_rules();
+  std::vector<std::string> previous_zones(state.script().zones().begin(),
+                                          state.script().zones().end());
+  if (!poses.empty()) {
+    Object previous = character;
+    previous.pose = poses.back();
+    previous_zones = rules.find_zones(previous);
+  }
+  if (poses.size() >= max_unsaved_pose_count || rules.find_zones(character) == previous_zones) {
+    if (poses.empty()) unsaved_poses_.erase(entry);
+    return;
+  }
+  poses.push_back(character.pose);
+  if (state.zone_change_poses_size() >= max_saved_pose_count || character.session == SessionId{})
+    return;
+  *state.add_zone_change_poses() = to_proto(Pose{character.pose.instance, character.pose.position});
+  save_server_state(writer_, character.id, state);
 }
 
 bool ScriptSystem::save_presence(ObjectId id) {
   const Object& root = writer_.get_store().get(id);
   if (game::get_kind(root) != proto::KIND_PLAYER_CHARACTER || writer_.is_locked(root)) return false;
-  std::vector<Pose> poses;
+  proto::ServerState server_state = game::get_server_state(*root.data);
+  std::vector<Pose> poses = get_saved_poses(server_state);
   if (auto entry = unsaved_poses_.extract(id)) poses = std::move(entry.mapped());
   poses.push_back(root.pose);
+  if (!server_state.zone_change_poses().empty()) {
+    server_state.clear_zone_change_poses();
+    save_server_state(writer_, id, server_state);
+  }
   const script::PresenceRules& rules = context_.scripts.get_runtime()->get_presence_rules();
   const auto save_next_change = [&](const Pose& pose) {
     Object character = writer_.get_store().get(id);
