@@ -61,7 +61,11 @@ void Replay::apply_operation(const Operation& operation) {
     case Operation::kConsumeMessage:
       return consume_message(operation.consume_message());
     case Operation::kChangeLogin: {
-      auto& input = *edit_object(operation.change_login().character()).data.mutable_input();
+      // A lent character can log in, but not out.
+      const std::uint64_t id = operation.change_login().character();
+      SavedDetails& character =
+          operation.change_login().nonce() != 0 ? touch_object(id) : edit_object(id);
+      auto& input = *character.data.mutable_input();
       input.set_login_epoch(input.login_epoch() + 1);
       return input.set_login_nonce(operation.change_login().nonce());
     }

@@ -36,6 +36,12 @@ void check_layers(const Object& object, std::uint32_t layers) {
   }
 }
 
+proto::InputState& edit_input(Object& character) {
+  const auto data = std::make_shared<proto::ObjectData>(*character.data);
+  character.data = data;
+  return *data->mutable_input();
+}
+
 }  // namespace
 
 void check_section_sizes(ObjectId id, const proto::ObjectData& data, std::uint32_t rules_version) {
@@ -202,20 +208,20 @@ void StoreEditor::update_object(const Operation::Update& update) {
   check_section_sizes(object.id, data, writer_.rules_version);
 }
 
+// A loan does not contain the input state, so a lent character can still log in or get a refusal.
 void StoreEditor::change_login(const Operation::ChangeLogin& change) {
-  proto::InputState& input = *edit_data(ObjectId{change.character()}).mutable_input();
+  const ObjectId id{change.character()};
+  proto::InputState& input =
+      edit_input(writer_.rules_version >= 4 && change.nonce() != 0 ? touch_possibly_lent_object(id)
+                                                                   : touch_object(id));
   input.set_login_epoch(input.login_epoch() + 1);
   input.set_login_nonce(change.nonce());
 }
 
-// A loan does not contain the input state, so a lent character can still get a refusal.
 void StoreEditor::record_result(const Operation::RecordResult& record) {
   const ObjectId id{record.character()};
-  Object& character =
-      writer_.rules_version >= 4 ? touch_possibly_lent_object(id) : touch_object(id);
-  const auto data = std::make_shared<proto::ObjectData>(*character.data);
-  character.data = data;
-  proto::InputState& input = *data->mutable_input();
+  proto::InputState& input =
+      edit_input(writer_.rules_version >= 4 ? touch_possibly_lent_object(id) : touch_object(id));
   if (record.result().sequence() != input.last_action_sequence() + 1 &&
       !is_bug_planted("no_input_deduplication")) {
     throw_rejection(proto::VERDICT_INVALID_OPERATION,

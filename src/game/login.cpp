@@ -22,6 +22,7 @@ void set_guest_name(Transaction& transaction, const Object& character) {
 void log_in(Transaction& transaction, std::uint64_t nonce, bool is_service) {
   const Object character = transaction.get_actor();
   transaction.change_login(nonce);
+  if (character.is_lent()) return;  // It is online already.
   if (character.motion_state != MotionState{} || character.pose.velocity != Vector3{}) {
     transaction.set_pose(character.id, character.pose, encode_motion({}, character.pose));
   }

@@ -8,6 +8,13 @@
 
 namespace nimbara::script {
 
+bool has_unreported_login(const Object& character) {
+  const proto::InputState& input = character.data->input();
+  if (input.login_nonce() == 0) return false;
+  const std::uint64_t reported_epoch = get_script_state(character).login_epoch();
+  return reported_epoch != 0 && reported_epoch != input.login_epoch();
+}
+
 PresenceRules::PresenceRules(const game::Content& content, const HandlerTable& handlers,
                              std::uint64_t definition_version)
     : handlers_(handlers), definition_version_(definition_version) {

@@ -6,6 +6,9 @@
 
 namespace nimbara::script {
 
+// Returns whether another login has replaced the one that the scripts were last told of.
+[[nodiscard]] bool has_unreported_login(const Object& character);
+
 class PresenceRules {
  public:
   PresenceRules(const game::Content& content, const HandlerTable& handlers,

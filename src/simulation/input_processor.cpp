@@ -6,12 +6,15 @@
 #include "game/motion.h"
 #include "game/objects.h"
 #include "game/trade.h"
+#include "script/presence.h"
 
 namespace nimbara::simulation {
 namespace {
 
 // Long enough for the Login that woke a character to arrive.
 constexpr Duration dormancy_delay = 2s;
+// A login waits this long for a loan, so that its handlers can normally run at once.
+constexpr Duration max_login_deferral = 1s;
 
 void copy_saved_state(const Object& character, Controller& controller) {
   controller.momentum_mm_per_s = game::get_server_state(*character.data).momentum_mm_per_s();
@@ -80,7 +83,7 @@ bool InputProcessor::handle_input(proto::Input& input) {
   } else if (input.has_action()) {
     accept_action(character, controller, input);
   } else if (!input.has_keep_alive() && writer_.is_locked(character)) {
-    controller.deferred_login = std::move(input);
+    defer_login(character, controller, input);
   } else if (input.has_login()) {
     change_login(id, controller, nonce, input.login().is_service());
   } else if (input.has_logout()) {
@@ -125,6 +128,23 @@ void InputProcessor::change_login(ObjectId id, Controller& controller, std::uint
   });
   discard_inputs(id, controller);
   controller.last_input_time = context_.environment.get_time();
+}
+
+// Gateways repeat a login. The saved state can represent only one whose handlers are pending.
+void InputProcessor::defer_login(const Object& character, Controller& controller,
+                                 proto::Input& input) {
+  const Instant now = context_.environment.get_time();
+  if (!controller.deferred_login || !controller.deferred_login->has_login())
+    controller.login_deferral_time = now;
+  const bool replaces_session =
+      input.has_login() && !input.login().is_service() && character.layers != 0;
+  if (replaces_session && character.is_lent() && character.session != SessionId{} &&
+      now >= controller.login_deferral_time + max_login_deferral &&
+      !script::has_unreported_login(character)) {
+    controller.deferred_login.reset();
+    return change_login(character.id, controller, input.login().nonce());
+  }
+  controller.deferred_login = std::move(input);
 }
 
 void InputProcessor::discard_inputs(ObjectId id, Controller& controller) {

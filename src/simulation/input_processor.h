@@ -68,6 +68,8 @@ class InputProcessor {
 
   void change_login(ObjectId id, Controller& controller, std::uint64_t nonce,
                     bool is_service = false);
+  // For a login or logout of a locked character.
+  void defer_login(const Object& character, Controller& controller, proto::Input& input);
   void discard_inputs(ObjectId id, Controller& controller);
   void accept_move(const Object& character, Controller& controller, proto::Input& input);
   void accept_action(const Object& character, Controller& controller, proto::Input& input);

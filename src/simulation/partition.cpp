@@ -5,6 +5,7 @@
 #include "game/coupling.h"
 #include "game/objects.h"
 #include "protocol/heartbeat.h"
+#include "script/presence.h"
 
 namespace nimbara::simulation {
 namespace {
@@ -96,12 +97,15 @@ bool Partition::handle_input(proto::Input& input) {
   const ObjectId login_character{input.has_login() ? input.character() : 0};
   if (inputs_.is_login_applicable(input)) scripts_.prepare_login(login_character);
   if (!inputs_.handle_input(input)) return false;
-  // The login's handlers precede its first action.
-  while (login_character != ObjectId{} && !scripts_.must_yield() &&
-         scripts_.run_next_handler(login_character)) {
-  }
+  if (login_character != ObjectId{}) run_login_handlers(login_character);
   refresh_changed_roots();
   return true;
+}
+
+// They precede the login's first action.
+void Partition::run_login_handlers(ObjectId character) {
+  while (!scripts_.must_yield() && scripts_.run_next_handler(character)) {
+  }
 }
 
 bool Partition::handle_target_reply(const proto::TargetReply& reply) {
@@ -203,7 +207,9 @@ void Partition::resume_unlocked_roots() {
     if (!has_object(id)) continue;
     movement_.refresh_root(store_.get(id));
     refresh_scripts(store_.get(id));
+    const bool has_new_login = script::has_unreported_login(store_.get(id));
     scripts_.adopt_root(id);
+    if (has_new_login) run_login_handlers(id);
     for (const proto::Message& message : loans_.take_deferred_messages(id)) {
       if (has_object(id)) handle_message(message);
     }

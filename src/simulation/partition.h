@@ -44,6 +44,7 @@ class Partition {
   void run_script_slice();
 
  private:
+  void run_login_handlers(ObjectId character);
   void retry_handlers();
   void refresh_changed_roots();
   void refresh_scripts(const Object& root);

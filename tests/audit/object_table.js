@@ -201,10 +201,13 @@ export class ObjectTable {
       case "consume_message":
         this.#consumeMessage(batch, fields);
         break;
-      case "change_login":
-        change(fields.character).login_epoch++;
-        change(fields.character).login_nonce = fields.nonce ?? "0";
+      case "change_login": {
+        // A lent character can log in, but not out.
+        const character = fields.nonce ? this.touchObject(batch, fields.character) : change(fields.character);
+        character.login_epoch++;
+        character.login_nonce = fields.nonce ?? "0";
         break;
+      }
       case "record_result":
         this.#recordResult(
           fields.result.code === ResultCode.RESULT_UNAVAILABLE ? this.touchObject(batch, fields.character) : change(fields.character),

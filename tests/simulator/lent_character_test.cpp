@@ -95,15 +95,41 @@ TEST_P(LentCharacterTest, ReceivesATimeoutAfterAGatewaySwitch) {
   EXPECT_THAT(city_.drain_and_check(), testing::IsEmpty());
 }
 
-// A login needs the inventory, which is in the loan.
-TEST_P(LentCharacterTest, KnownDefectLoginWaitsForTheBorrowersShard) {
+TEST_P(LentCharacterTest, LoginStartsWithAnIncompleteInventory) {
   ASSERT_NO_FATAL_FAILURE(start_outage(city_.add_player(character_)));
 
   const Player& successor = city_.add_player(character_);
 
-  EXPECT_FALSE(city_.cluster.run_until([&] { return successor.get_process().is_active(); }, 8s));
+  ASSERT_TRUE(city_.cluster.run_until([&] { return successor.get_process().is_active(); }, 8s));
+  successor.host->post([&] {
+    successor.get_process().send_move({1'000, 0, 0});
+    successor.get_process().send_action(make_teleport_action({}, make_pose(30, 30)));
+  });
+  city_.cluster.run_for(4s);
+  const PrivateState& state = successor.get_process().get_client().get_private_state();
+  EXPECT_GT(state.pose.position.x, make_pose(22, 20).position.x);
+  EXPECT_FALSE(state.is_inventory_complete);
+
   for (SimulatedHost* host : list_borrower_hosts()) host->resume();
-  EXPECT_TRUE(city_.cluster.run_until([&] { return successor.get_process().is_active(); }, 20s));
+  successor.host->post([&] { successor.get_process().send_move({}); });
+  EXPECT_THAT(city_.drain_and_check(), testing::IsEmpty());
+  EXPECT_EQ(successor.get_process().find_result(1), proto::RESULT_OK);
+  EXPECT_TRUE(state.is_inventory_complete);
+  EXPECT_THAT(state.inventory, testing::ElementsAre(testing::Field(&HeldItem::id, item_)));
+}
+
+// A logout removes the character's links, which are in the loan.
+TEST_P(LentCharacterTest, KnownDefectLogoutWaitsForTheBorrowersShard) {
+  const Player& player = city_.add_player(character_);
+  ASSERT_NO_FATAL_FAILURE(start_outage(player));
+  city_.cluster.run_for(4s);
+
+  player.host->post([&] { player.get_process().log_out(); });
+
+  const auto is_logged_out = [&] { return get_saved_character().layers == 0; };
+  EXPECT_FALSE(city_.cluster.run_until(is_logged_out, 8s));
+  for (SimulatedHost* host : list_borrower_hosts()) host->resume();
+  EXPECT_TRUE(city_.cluster.run_until(is_logged_out, 20s));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LentCharacterTest, testing::Values(1, 2, 3));

@@ -107,8 +107,9 @@ void FramePublisher::publish_round(const std::optional<Round>& round, FrameWorke
 
 // The contents of a lent character are unavailable for as long as the borrower's shard is down.
 bool FramePublisher::can_send_welcome(const Object& character) const {
-  return is_resumed_ ? context_.world.has_controller_sections(character)
-                     : context_.world.has_private_state(character);
+  return is_resumed_ || allows_incomplete_inventory_
+             ? context_.world.has_controller_sections(character)
+             : context_.world.has_private_state(character);
 }
 
 // The other shards' events don't wait for a stalled shard. If it still runs, the client switches.
@@ -154,6 +155,8 @@ void FramePublisher::send_frame(const FramePlan& plan, const Object& character, 
   worker.selector.select_objects(view_, *viewpoint_, plan);
   positions_.withhold_objects(character.id, view_);
   view_.write_frame(worker.workspace, frame);
+  if (plan.is_first_frame && !is_resumed_ && !context_.world.has_private_state(character))
+    private_view_.write_lent_character(character, frame);
   private_view_.write_character(character, plan.is_throttled, frame);
   private_view_.write_inspection(plan.is_throttled, frame);
   if (context_.world.has_controller_sections(character)) {
@@ -185,7 +188,7 @@ void FramePublisher::write_welcome(const Object& character, proto::Frame::Welcom
   welcome.set_character(to_number(character.id));
   welcome.set_last_move_sequence(character.last_move_sequence);
   // A client stops waiting for the results up to this sequence, which come with the private state.
-  if (context_.world.has_private_state(character)) {
+  if (!is_resumed_ || context_.world.has_private_state(character)) {
     welcome.set_last_action_sequence(character.data->input().last_action_sequence());
   }
   *welcome.mutable_definition() = *context_.definition;

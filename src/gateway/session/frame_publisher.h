@@ -29,6 +29,9 @@ class FramePublisher {
     event_shards_.resume_after(activation);
   }
   void report_event_gap() { event_view_.report_gap(); }
+  // Returns whether the mirror has enough of `character` for a login or a resumption.
+  [[nodiscard]] bool can_send_welcome(const Object& character) const;
+  void allow_incomplete_inventory() { allows_incomplete_inventory_ = true; }
   // Subscribes to the view of `character`, or closes the channel if that is refused.
   void follow_character(const Object& character);
   // Returns whether the mirror has everything for the first frame.
@@ -41,7 +44,6 @@ class FramePublisher {
   void publish_round(const std::optional<Round>& round, FrameWorker& worker, Instant now);
 
  private:
-  [[nodiscard]] bool can_send_welcome(const Object& character) const;
   void prepare_events();
   void request_trail(SaveTime time);
   [[nodiscard]] std::optional<FramePlan> plan_frame(const Round& round, const Object& character,
@@ -55,6 +57,7 @@ class FramePublisher {
   FeedPositions& positions_;
   bool can_spectate_;
   bool is_resumed_ = false;  // The client has private state from an earlier connection.
+  bool allows_incomplete_inventory_ = false;
   bool is_established_ = false;
   const Object* round_character_ = nullptr;  // From prepare_round until the end of that round.
   const Object* viewpoint_ = nullptr;  // Likewise: the character, or the one that it spectates.

@@ -8,6 +8,8 @@ namespace {
 // A client whose downlink is stalled has switched gateways by then, if it can. Its own timeout
 // is 5 s.
 constexpr Duration logout_result_timeout = 4s;
+// After it, a login no longer waits for the inventory of a lent character.
+constexpr Duration lent_inventory_timeout = 2s;
 
 }  // namespace
 
@@ -65,6 +67,7 @@ void PlayerSession::advance_session(Instant now) {
     return;
   }
   lookup_.check_mirror(get_account());
+  if (now >= start_time_ + lent_inventory_timeout) frames_.allow_incomplete_inventory();
   if (!get_proof()) advance_login(now);
   forward_inputs(now);
 }
@@ -119,7 +122,7 @@ void PlayerSession::advance_login(Instant now) {
   const Object* character = lookup_.find_character();
   if (character == nullptr || try_redirect(now)) return;
   frames_.follow_character(*character);
-  if (!context_.world.has_private_state(*character)) return;
+  if (!frames_.can_send_welcome(*character)) return;
   if (login_.try_complete_login(*character)) {
     // An earlier connection has logged in, and the events since then went there.
     if (!login_.has_written_request()) frames_.report_event_gap();

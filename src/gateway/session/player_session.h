@@ -75,6 +75,7 @@ class PlayerSession {
   SessionLogin login_;
   InputForwarder inputs_;
   FramePublisher frames_;
+  Instant start_time_ = context_.environment.get_time();
   Instant result_deadline_;  // Until then, a logout waits for the client to read its results.
   bool has_forwarded_immediate_logout_ = false;
   AdviceMode advice_mode_;

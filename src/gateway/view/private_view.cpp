@@ -203,6 +203,14 @@ void PrivateView::write_character(const Object& character, bool is_throttled, pr
   sent_data_ = character.data;
 }
 
+void PrivateView::write_lent_character(const Object& character, proto::Frame& frame) {
+  proto::Frame::PrivateChange& change = *frame.mutable_private_change();
+  change.set_balance(character.data->balance());
+  change.set_controller_state(character.data->controller_state());
+  change.mutable_inventory()->set_is_incomplete(true);
+  sent_action_sequence_ = character.data->input().last_action_sequence();
+}
+
 void PrivateView::write_inspection(bool is_throttled, proto::Frame& frame) {
   if (!inspection_ || !inspection_->is_resolved) return;
   if (!inspection_->is_accessible) {

@@ -65,6 +65,8 @@ class PrivateView {
   // The write methods of different views may run concurrently.
   // Adds the own pose, the results and the private change to `frame`.
   void write_character(const Object& character, bool is_throttled, proto::Frame& frame);
+  // For the first frame of a login: the state from before the loan, with an incomplete inventory.
+  void write_lent_character(const Object& character, proto::Frame& frame);
   void write_inspection(bool is_throttled, proto::Frame& frame);
 
  private:
