@@ -7,4 +7,4 @@
 - **Fix.** Under rules 4, the directory shard clears the key of an imported character whose account has another one.
   Keeping only the index's owner would not survive a restart, because a checkpoint rebuilds the index from the objects.
 - **Test.** `ForcedRecoveryTest.CharacterOfALostRegistrationDoesNotRetakeTheAccount` failed before.
-- **Cost.** The first character and its goods belong to no account. That its session continues is still open.
+- **Cost.** The first character and its goods belong to no account. [The reconciliation](forced-recovery-loses-keys.md) now prevents the second character.

@@ -10,5 +10,5 @@
   shards, and would not help a checkpoint that is already written.
 - **Tests.** `DormantTest.CheckpointWithADuplicateKeyLoads` failed before. The key case of `InconsistentPackedGroupIsRefused`
   became `InitialWorldWithADuplicatePackedKeyIsRefused`.
-- **Cost.** No format changes. The duplicate itself is open, because nothing rebuilds the directory from the other shards.
-  A checkpoint does not store which duplicate a lookup returns, so that can differ after a restart, and between replicas.
+- **Cost.** No format changes. Later fixes [restore lost keys](forced-recovery-loses-keys.md), and
+  [make the owner equal](duplicate-key-owner-diverges.md) between replicas.

@@ -6,7 +6,6 @@
 - **Fix.** The recovered leader compares epochs with the roots that the other shards hold, and discards its outdated
   copies. Tombstones don't count: a root that left and returned in the lost records has its only copy in the recovered
   shard. A remaining duplicate is discarded when the other copy arrives.
-- **Left open.** Items of a lost message stay duplicated, and so does a root whose epoch has passed the other copy's before
-  that shard answers.
+- **Left open.** A root stays duplicated if its epoch has passed the other copy's before that shard answers.
 - **Tests.** `ForcedRecoveryTest.LostExportLeavesOnlyTheExportedCopy`, `TravellerArrivesWithAnItemThatALostMessageDuplicated`.
-- **Cost.** A record type. For 24 hours, each new leader of the shard makes the others sort their tombstones.
+- **Cost.** A record type.

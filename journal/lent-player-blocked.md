@@ -7,11 +7,16 @@
 **Fix.** A loan never contained the input state, so rules version 4 accepts that operation. Each queued action ends with
 `RESULT_UNAVAILABLE` after 20 s. A gateway delivers these results even if it lacks the inventory.
 
-**What remains.** The actions can't succeed, and a login waits: the stopped shard may have saved a transaction that spent the money and
-took the items. Freeing the loan by a timeout would duplicate them. A logout waits too, since it changes links that are in the loan.
-The tester's script expects `ok` from an action that reads the balance, so it still fails.
+**Logins.** The log also accepts a login of a lent character. After 2 s the gateway no longer waits for the inventory, and after 1 s
+the node no longer waits for the restore. The client gets `is_incomplete`, which clients of 0.3.0 know; without a `private_change`
+they would show a complete, empty inventory. The login's handlers run after the restore, before its first action.
 
-**Tests.** `OutageTest.ActionsOfALentCharacterTimeOut...`, `LentCharacterTest.ReceivesATimeoutAfterAGatewaySwitch`, and
-`KnownDefectLoginWaitsForTheBorrowersShard`.
+**What remains.** The actions can't succeed: the stopped shard may have saved a transaction that spent the money and
+took the items. Freeing the loan by a timeout would duplicate them. A logout waits, since it changes links that are in the loan, and
+the borrower may have linked the character. With login handlers a second login waits, because the saved state represents only one
+whose handlers are pending. The tester's script expects `ok` from an action that reads the balance, so it was replaced.
 
-**Cost.** An action that used to succeed after an outage of over 20 s is now refused.
+**Tests.** `OutageTest.ActionsOfALentCharacterTimeOut...`, `LentCharacterTest`, including `KnownDefectLogoutWaitsForTheBorrowersShard`,
+and `fixed/lent_player_blocked.js`.
+
+**Cost.** An action that used to succeed after an outage of over 20 s is now refused. A player can move before its `on_login` has run.

@@ -1,11 +1,13 @@
 # A loan returns through a stopped shard that its lender has left
 
 **Found by** an independent model tester of the districts' fixes, by reading. A lent player walks into another district, and its former
-shard stops. The player stays locked until that shard runs again. Nothing is lost. **Open;** no fix was tried.
+shard stops. The player stays locked until that shard runs again. Nothing is lost.
 
 **Cause.** A returned loan goes at once into the outbox for `Loan.lender_shard`, and an outbox entry can't be taken back.
 
-**Possible fix.** Locate the lender first, as for other messages, starting at `lender_shard`. That adds a round trip and a commit
-to the time for which every loan locks its lender.
+**Fix.** The leader locates the lender first, as for other messages, starting at `lender_shard`. Locating only for old loans was
+rejected: the world time of a restarted shard does not show a loan's age.
 
-**Test.** `open/loan_returns_through_down_shard.js`.
+**Test.** `fixed/loan_returns_through_down_shard.js`.
+
+**Cost.** Every loan between shards locks its lender for one more round trip and commit.

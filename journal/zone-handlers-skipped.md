@@ -9,9 +9,8 @@
   may change a lent root, so the node keeps its poses, saves their triggers when it is unlocked, and postpones its
   departure meanwhile. The first version examined only a resumed vehicle and not its riders, and still skipped a zone
   on real processes.
-- **Still open.** The poses of a lent character are lost if its node fails, or must hand it off, during the loan.
-  Stopping it at each border would close that gap, but a district that is down would then immobilize players
-  elsewhere.
+- **Takeover.** Those poses were lost if the node failed during the loan. The first 256 at which the zones change are now
+  also saved in the server section, which a lent root may update (`LentCharacterGetsItsZoneHandlersAfterATakeover`).
 - **Test.** `CatchUpStepsSkipNoZone` and `HandlerBacklogSkipsNoZone` in `DueHandlerTest`, and
   `DistrictStepTest.LentCharacterGetsItsZoneHandlers`.
 - **Cost.** A second pass over the online characters per step, in a world with zone handlers. Not measured.

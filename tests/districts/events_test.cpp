@@ -126,8 +126,7 @@ TEST_F(EventsTest, GatewayDoesNotWaitForTheIndexesThatAForcedRecoveryLost) {
   wait_until([&] { return get_client().is_logged_in(); }, 5s);
 }
 
-// Expected to fail: a known issue of README.md.
-TEST_F(EventsTest, KnownDefectEventBelowTheIndexOfALostEventIsNotDelivered) {
+TEST_F(EventsTest, EventBelowTheIndexOfALostEventIsDelivered) {
   start_client(/*is_service=*/false);
   lose_records(1, [&] {
     cluster.run_for(10s);
@@ -136,7 +135,7 @@ TEST_F(EventsTest, KnownDefectEventBelowTheIndexOfALostEventIsNotDelivered) {
   get_driver().forget_results(speaker_);
   run_command({}, "announce { text: 'later' }");
   cluster.run_for(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(texts_, testing::Contains("later")), "texts_");
+  EXPECT_THAT(texts_, testing::ElementsAre("lost", "later"));
 }
 
 TEST_F(EventsTest, FarGatewayReportsAnEventThatExpiredWhileShard0WasDown) {

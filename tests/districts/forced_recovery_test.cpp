@@ -1,6 +1,4 @@
 // A forced recovery of one shard, whose survivor lacks the last records.
-#include <gtest/gtest-spi.h>
-
 #include "protocol/accounts.h"
 #include "tests/districts/district_city.h"
 #include "tests/script/test_content.h"
@@ -10,7 +8,7 @@ namespace {
 
 constexpr const char* source = R"(
   nimbara.define_action('travel', function(actor, shard)
-    nimbara.teleport(actor, {x = 500 + 1000 * tonumber(shard), y = 500})
+    nimbara.teleport(actor, {x = 500 + 1000 * (tonumber(shard) % 2), y = 500 + 1000 * (tonumber(shard) // 2)})
   end)
   nimbara.define_action('remit', function(actor, recipient)
     nimbara.send_message(actor, recipient, 'coin', {money = 10})
@@ -18,6 +16,7 @@ constexpr const char* source = R"(
   nimbara.define_action('post', function(actor, recipient)
     nimbara.send_message(actor, recipient, 'parcel', {items = actor.items})
   end)
+  nimbara.define_action('credit', function(_, target) nimbara.mint_money(target, 1) end)
   nimbara.define_action('claim', function(actor) nimbara.claim_key(actor.items[1], 'plate') end))";
 
 class ForcedRecoveryTest : public testing::Test, protected DistrictCity {
@@ -59,6 +58,16 @@ class ForcedRecoveryTest : public testing::Test, protected DistrictCity {
     cluster.run_for(1s);
     return find_authority(0)->find_key_owner(make_account_key(account));
   }
+  void start_loan(ObjectId borrower, ObjectId lender) {
+    get_driver().queue_action(
+        borrower,
+        script::make_script_action("credit", {}, fmt::format("object: {}", to_number(lender))));
+    wait_until([&] { return find_object(lender)->is_lent(); });
+  }
+  void claim_plate(ObjectId holder, ObjectId item) {
+    run_script(holder, "claim");
+    wait_until([&] { return find_object(item)->data->key_claims().empty(); });
+  }
 
   ObjectId early_west_ = add_object(0, [](ObjectId id) {
     proto::Object character = game::make_character(id, make_pose(500, 500), 100);
@@ -69,6 +78,7 @@ class ForcedRecoveryTest : public testing::Test, protected DistrictCity {
   ObjectId early_east_ = add_character(1, make_pose(1'500, 500));
   ObjectId late_east_ = add_character(1, make_pose(1'500, 500));
   ObjectId item_ = add_item(early_east_);
+  ObjectId west_item_ = add_item(late_west_);
 };
 
 TEST_F(ForcedRecoveryTest, TravellerArrivesAfterALostExport) {
@@ -130,21 +140,79 @@ TEST_F(ForcedRecoveryTest, DelayedImportAfterARecoveryKeepsTheAccount) {
   EXPECT_EQ(register_account("ada"), early_west_);
 }
 
-TEST_F(ForcedRecoveryTest, CharacterOfALostRegistrationDoesNotRetakeTheAccount) {
-  ObjectId lost_character{};
+TEST_F(ForcedRecoveryTest, AccountKeepsTheCharacterOfALostRegistration) {
+  ObjectId character{};
   lose_records(0, [&] {
-    lost_character = register_account("bob");
-    get_driver().log_in(lost_character);
-    travel_to_shard(lost_character, 1);
+    character = register_account("bob");
+    get_driver().log_in(character);
+    travel_to_shard(character, 1);
   });
-  const ObjectId later_character = register_account("bob");
-  ASSERT_NE(later_character, lost_character);
+  ASSERT_EQ(register_account("bob"), character);
+  expect_payment_to_arrive(late_west_, character);
 
-  travel_to_shard(lost_character, 0);
+  travel_to_shard(character, 0);
 
-  EXPECT_EQ(register_account("bob"), later_character);
+  EXPECT_EQ(register_account("bob"), character);
   const Authority reloaded(find_authority(0)->take_snapshot().to_packed_proto());
-  EXPECT_EQ(reloaded.find_key_owner(make_account_key("bob")), later_character);
+  EXPECT_EQ(reloaded.find_key_owner(make_account_key("bob")), character);
+}
+
+TEST_F(ForcedRecoveryTest, LostGrantIsNotRepeatedWhileItsOwnersShardIsDown) {
+  lose_records(0, [&] {
+    claim_plate(early_east_, item_);
+    cluster.run_for(1s);
+    stop_shard(1);
+  });
+  run_script(late_west_, "claim");
+  stop_shard(0);
+  restart_shard(0);
+  cluster.run_for(5s);
+  EXPECT_EQ(register_account("bob"), ObjectId{});
+
+  restart_shard(1);
+
+  wait_until([&] { return find_object(west_item_)->data->key_claims().empty(); });
+  EXPECT_EQ(find_object(west_item_)->data->unique_key(), "");
+  EXPECT_EQ(find_authority(0)->find_key_owner("plate"), item_);
+  EXPECT_NE(register_account("bob"), ObjectId{});
+}
+
+TEST_F(ForcedRecoveryTest, LostImportOfALoanUnlocksItsLender) {
+  lose_records(1, [&] {
+    start_loan(late_east_, late_west_);
+    nodes[1]->kill();
+  });
+  nodes[1]->restart();
+  wait_until([&] { return !find_object(late_west_)->is_lent(); }, 15s);
+  expect_payment_to_arrive(late_west_, early_east_);
+}
+
+TEST_F(ForcedRecoveryTest, LoanInAStoppedShardStaysAfterARecovery) {
+  lose_records(0, [] {});
+  start_loan(late_east_, late_west_);
+  nodes[1]->kill();
+  cluster.run_for(200ms);
+  stop_shard(1);
+  cluster.run_for(20s);
+  EXPECT_TRUE(find_object(late_west_)->is_lent());
+  restart_shard(1);
+  nodes[1]->restart();
+  wait_until([&] { return find_object(west_item_) != nullptr; });
+}
+
+// The recovered shard has the loan again, and returns it a second time.
+TEST_F(ForcedRecoveryTest, RepeatedReturnOfALoanChangesNothing) {
+  start_loan(late_east_, late_west_);
+  for (SimulatedHost* node : nodes) node->kill();
+  lose_records(1, [&] {
+    for (SimulatedHost* node : nodes) node->restart();
+    wait_until([&] { return find_object(late_west_)->data->balance() == 101; });
+    send_goods("post", late_west_, early_west_);
+    send_goods("remit", late_west_, early_west_);
+  });
+  cluster.run_for(5s);
+  EXPECT_EQ(find_object(west_item_)->holder, early_west_);
+  EXPECT_LT(find_object(late_west_)->data->balance(), 100);
 }
 
 TEST_F(ForcedRecoveryTest, LostIdsAreNotIssuedAgain) {
@@ -163,14 +231,33 @@ TEST_F(ForcedRecoveryTest, LostIdsAreNotIssuedAgain) {
   EXPECT_GT(find_authority(0)->get_metadata().last_session, lost_session);
 }
 
-// Expected to fail: a known issue of README.md.
-TEST_F(ForcedRecoveryTest, KnownDefectLostMessageDuplicatesItsItem) {
+TEST_F(ForcedRecoveryTest, LostMessageLeavesOnlyTheRecipientsItem) {
   lose_records(1, [&] { send_goods("post", early_east_, late_west_); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_shards(item_), testing::SizeIs(1)), "item_");
+  EXPECT_THAT(list_shards(item_), testing::ElementsAre(0));
 }
 
-// Expected to fail: a known issue of README.md.
-TEST_F(ForcedRecoveryTest, KnownDefectClaimThatTheDirectoryLostNeverEnds) {
+// The right sum is 200.
+TEST_F(ForcedRecoveryTest, KnownDefectLostMessageDuplicatesItsMoney) {
+  lose_records(1, [&] { expect_payment_to_arrive(early_east_, late_west_); });
+  EXPECT_EQ(find_object(early_east_)->data->balance() + find_object(late_west_)->data->balance(),
+            210);
+}
+
+TEST_F(ForcedRecoveryTest, ItemThatChangesBeforeTheReconciliationReplacesTheRecipients) {
+  lose_records(1, [&] {
+    send_goods("post", early_east_, late_west_);
+    cluster.run_for(1s);
+    stop_shard(0);
+  });
+  cluster.run_for(10s);
+  get_driver().forget_results(early_east_);
+  send_goods("post", early_east_, late_east_);
+  restart_shard(0);
+  cluster.run_for(5s);
+  EXPECT_THAT(list_shards(item_), testing::ElementsAre(1));
+}
+
+TEST_F(ForcedRecoveryTest, ClaimThatTheDirectoryLostIsDecided) {
   lose_records(0, [&] {
     get_driver().queue_action(early_east_, script::make_script_action("claim"));
     wait_until([&] { return !find_object(item_)->data->key_claims().empty(); });
@@ -178,8 +265,8 @@ TEST_F(ForcedRecoveryTest, KnownDefectClaimThatTheDirectoryLostNeverEnds) {
   });
   nodes[1]->restart();
   cluster.run_for(10s);
-  const int claim_count = find_object(item_)->data->key_claims_size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(claim_count, 0), "claim_count");
+  EXPECT_EQ(find_object(item_)->data->key_claims_size(), 0);
+  EXPECT_EQ(find_object(item_)->data->unique_key(), "plate");
 }
 
 }  // namespace

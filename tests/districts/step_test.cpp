@@ -55,9 +55,8 @@ TEST_F(DistrictStepTest, LentCharacterGetsItsZoneHandlers) {
   EXPECT_EQ(count_zone_handlers_after_loan(/*is_owner_killed=*/false), 2);
 }
 
-// The right count is 2.
-TEST_F(DistrictStepTest, KnownDefectTakeoverOfALentCharacterSkipsItsZoneHandlers) {
-  EXPECT_EQ(count_zone_handlers_after_loan(/*is_owner_killed=*/true), 0);
+TEST_F(DistrictStepTest, LentCharacterGetsItsZoneHandlersAfterATakeover) {
+  EXPECT_EQ(count_zone_handlers_after_loan(/*is_owner_killed=*/true), 2);
 }
 
 TEST_F(DistrictStepTest, NpcGainsNoStepFromATakeoverAfterItsEarlyStep) {
