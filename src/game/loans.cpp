@@ -127,6 +127,10 @@ void complete_link(Transaction& transaction, ObjectId other) {
   set_pending_link(transaction, transaction.get_actor_id(), other, /*is_pending=*/false);
 }
 
+void cancel_link(Transaction& transaction, ObjectId other) {
+  set_pending_link(transaction, transaction.get_actor_id(), other, /*is_pending=*/false);
+}
+
 void restore_loan(Transaction& transaction, const proto::Message& message) {
   const proto::Loan& loan = message.loan();
   std::vector<Object> locked_roots;

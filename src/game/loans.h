@@ -24,6 +24,8 @@ void defer_links(Transaction& transaction, const std::function<MessageId(ObjectI
 
 // Makes the link that is pending between the actor and `other`.
 void complete_link(Transaction& transaction, ObjectId other);
+// Removes a pending link that only the actor has.
+void cancel_link(Transaction& transaction, ObjectId other);
 
 // Consumes a returned loan, and repeats on the roots what the borrower has done to their poses.
 void restore_loan(Transaction& transaction, const proto::Message& message);

@@ -149,9 +149,11 @@ void LoanSystem::complete_links(ObjectId id, bool is_request_due) {
   const proto::ServerState state = game::get_server_state(*store.get(id).data);
   for (const std::uint64_t link : state.pending_links()) {
     const ObjectId other{link};
-    if (writer_.get_joining_ids().contains(other)) {
+    const bool is_mutual = writer_.get_joining_ids().contains(other);
+    // A forced recovery may have lost the loan that had the other root's half.
+    if (is_mutual || (store.contains(other) && !writer_.is_locked(store.get(other)))) {
       writer_.run_transaction(id, "link", [&](game::Transaction& transaction) {
-        game::complete_link(transaction, other);
+        is_mutual ? game::complete_link(transaction, other) : game::cancel_link(transaction, other);
       });
       writer_.index_pending_links(id);
       writer_.index_pending_links(other);

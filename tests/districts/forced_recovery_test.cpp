@@ -269,5 +269,24 @@ TEST_F(ForcedRecoveryTest, ClaimThatTheDirectoryLostIsDecided) {
   EXPECT_EQ(find_object(item_)->data->unique_key(), "plate");
 }
 
+class LostLinkTest : public testing::Test, protected DistrictCity {};
+
+// The state after the cancellation of a loan that had the container's half of the link.
+TEST_F(LostLinkTest, PendingLinkOfOnlyOneRootIsRemoved) {
+  const ObjectId container =
+      add_object(1, [](ObjectId id) { return game::make_container(id, make_pose(1'005, 500)); });
+  const ObjectId player = add_object(0, [&](ObjectId id) {
+    proto::Object character = game::make_character(id, make_pose(999, 500), 100);
+    proto::ServerState state;
+    state.add_pending_links(to_number(container));
+    character.mutable_data()->set_server_state(state.SerializeAsString());
+    return character;
+  });
+  start_city();
+  get_driver().log_in(player);
+  EXPECT_EQ(run_action(player, {}, "chat { text: 'hello' }"), proto::RESULT_OK);
+  EXPECT_THAT(find_object(player)->data->links(), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace nimbara
