@@ -8,6 +8,11 @@ shard stops. The player stays locked until that shard runs again. Nothing is los
 **Fix.** The leader locates the lender first, as for other messages, starting at `lender_shard`. Locating only for old loans was
 rejected: the world time of a restarted shard does not show a loan's age.
 
-**Test.** `fixed/loan_returns_through_down_shard.js`.
+**What remains.** If the borrower's shard stops with the return already in its outbox, the lender still needs its former shard. That shard
+may have imported the entry, so sending it elsewhere would duplicate its items. The original script paused the borrower's shard at a random
+step, and so could hit this case. It now pauses the borrower's node.
+
+**Tests.** `fixed/loan_returns_through_down_shard.js`, `OutageTest.LoanReturnsWithoutTheLendersFormerShard` and
+`KnownDefectLoanInAnOutboxWaitsForTheLendersFormerShard`.
 
 **Cost.** Every loan between shards locks its lender for one more round trip and commit.

@@ -66,6 +66,18 @@ class OutageTest : public testing::Test, protected DistrictCity {
       ASSERT_NE(find_shard(walker_), shard);
     }
   }
+  // Returns whether the walker is unlocked after it has left shard 0, which then stops.
+  bool check_restore_without_former_shard(const std::function<void()>& resume_borrower) {
+    get_driver().set_velocity(walker_, {0, 7'000, 0});
+    wait_until([&] { return find_shard(walker_) == 2; }, 20s);
+    get_driver().set_velocity(walker_, {});
+    cluster.run_for(1s);
+    EXPECT_TRUE(find_object(walker_)->is_lent());
+    stop_shard(0);
+    resume_borrower();
+    cluster.run_for(8s);
+    return !find_object(walker_)->is_lent();
+  }
   void expect_timeout_despite_crossings() {
     cross_border_repeatedly(18s);
     EXPECT_THAT(get_driver().get_results(walker_), IsEmpty());
@@ -97,6 +109,26 @@ TEST_F(OutageTest, ScriptMessagesArriveInOrderAndReturnWithoutTheFormerShards) {
 
   EXPECT_EQ(game::get_public_state(*find_object(recipient_)->data).name(), "ab");
   EXPECT_EQ(find_object(sender_)->data->balance(), 100);
+}
+
+TEST_F(OutageTest, LoanReturnsWithoutTheLendersFormerShard) {
+  queue_script(resident_, "read_balance", walker_);
+  wait_until([&] { return find_object(walker_)->is_lent(); });
+  nodes[3]->kill();
+
+  EXPECT_TRUE(check_restore_without_former_shard([&] { nodes[3]->restart(); }));
+}
+
+// Shard 0 may have imported the outbox entry, so shard 3 can't send it elsewhere.
+TEST_F(OutageTest, KnownDefectLoanInAnOutboxWaitsForTheLendersFormerShard) {
+  queue_script(resident_, "read_balance", walker_);
+  wait_until(
+      [&] { return !find_authority(3)->get_metadata().transfers.forwarded_messages.empty(); });
+  stop_shard(3);
+  stop_shard(0);
+  restart_shard(0);
+
+  EXPECT_FALSE(check_restore_without_former_shard([&] { restart_shard(3); }));
 }
 
 TEST_F(OutageTest, NewLeaderRoutesTheMessagesThatWaitedForAShard) {

@@ -11,15 +11,14 @@ await teleportPlayer(target, 1090, 930);
 await teleportPlayer(nearAttacker, 1092, 930);
 await sleep(3000);
 cluster.sendSignal(cluster.listReplicaNames(3), "SIGSTOP");
-const actions = IS_CONTROL ? [] : [distantAttacker.actions.attack(target.self, distantRifle)];
-await sleep(1000);
+if (!IS_CONTROL) await requireOk(distantAttacker.actions.attack(target.self, distantRifle));
+await sleep(5000); // The attack reaches its target through two shards.
 const revive = { staffName: "bob", reason: "test", type: { case: "revive", value: {} } };
 await requireOk(nearAttacker.sendAction({ target: target.self.id, type: { case: "staff", value: revive } }));
 await sleep(1000);
 await requireOk(nearAttacker.actions.attack(target.self, nearRifle));
 await sleep(1000);
 cluster.sendSignal(cluster.listReplicaNames(3), "SIGCONT");
-await Promise.all(actions.map(requireOk));
 for (let previousHealth, deadline = performance.now() + 25_000; performance.now() < deadline; await sleep(5)) {
   if (previousHealth !== target.self.health) console.log(`health: ${(previousHealth = target.self.health)}`);
 }

@@ -9,16 +9,16 @@ const cluster = await Cluster.start({ shardCount: 4, nodeCount: 4,
 const [lender, borrower] = await cluster.connectClients("lender", "borrower");
 await teleportPlayer(lender, 300, 1040);
 await teleportPlayer(borrower, 1900, 1900);
-const borrowerReplicaNames = cluster.listReplicaNames(3);
+// A pause of the node, unlike one of its shard, keeps a loan only before its return.
 for (let attempt = 0; ; ++attempt) {
-  assert(attempt < 100, "no pause of the borrower's shard began during a loan");
+  assert(attempt < 100, "no pause of the borrower's node began during a loan");
   const results = Array.from({ length: 30 }, () => borrower.actions.call("credit", null, lender.self.id));
   await results[3];
   await sleep(attempt % 20);
-  cluster.sendSignal(borrowerReplicaNames, "SIGSTOP");
+  cluster.sendSignal("node-3", "SIGSTOP");
   await sleep(200);
   if ((await awaitResultCode(lender.actions.call("ping"), 5000)) === "no_result") break;
-  cluster.sendSignal(borrowerReplicaNames, "SIGCONT");
+  cluster.sendSignal("node-3", "SIGCONT");
   await Promise.all(results);
 }
 const walkTimer = setInterval(() => lender.move({ x: 0, y: -8 }), 100);
@@ -26,5 +26,5 @@ await waitUntil("the lender is in district 0", () => lender.location.y < 960);
 clearInterval(walkTimer);
 lender.move({ x: 0, y: 0 });
 if (!IS_CONTROL) await cluster.stopProcesses(cluster.listReplicaNames(1));
-cluster.sendSignal(borrowerReplicaNames, "SIGCONT");
+cluster.sendSignal("node-3", "SIGCONT");
 expectEqual("the result of the lender's next action", await awaitResultCode(lender.actions.call("ping"), 15_000), "ok");
