@@ -133,8 +133,10 @@ class ClientChecker {
     bool was_incomplete = false;
     for (const PrivateUpdate& update : client_.private_updates) {
       if (!seek_version(client_.character, update.tick, cursor)) continue;
+      const bool is_login_during_loan = &update == &client_.private_updates.front() && cursor &&
+                                        cursor->get_details().data.borrower() != 0;
       if (!std::exchange(was_incomplete, update.is_incomplete) && update.is_incomplete && cursor &&
-          !has_large_inventory(*cursor)) {
+          !is_login_during_loan && !has_large_inventory(*cursor)) {
         findings_.add_violation(
             {item_conservation},
             "client {} lacks items at tick {}, but its inventory fits in one frame",

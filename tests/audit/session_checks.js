@@ -33,6 +33,7 @@ export class SessionChecks {
   #lastTicks = new Map();
   #positions = new Map();
   #inventory = new Map();
+  #isInventoryLent = false; // Since a login during a loan.
   #isInventoryIncomplete = false;
   #isInventoryResetPending = false;
   #privateState = {};
@@ -59,7 +60,7 @@ export class SessionChecks {
     this.#checkResults(time, frame.results ?? []);
     const id = this.session.character;
     const character = this.savedState.getShownObject(id, this.#view.get(id)?.tick);
-    this.#checkPrivateState(frame);
+    this.#checkPrivateState(frame, character);
     if (frame.inspection_change) this.#checkInspection(frame.inspection_change);
     if (!character) {
       this.#report("P17", `${this.name} has no saved state of its character`);
@@ -175,20 +176,21 @@ export class SessionChecks {
     }
   }
 
-  #checkPrivateState({ private_change }) {
+  #checkPrivateState({ welcome, private_change }, shownCharacter) {
     if (private_change) {
       const { balance = 0, controller_state = "", inventory } = private_change;
       if (this.#isInventoryResetPending) this.#inventory.clear();
       this.#isInventoryResetPending = false;
       applyItemChanges(this.#inventory, inventory);
       this.#isInventoryIncomplete = inventory?.is_incomplete;
+      this.#isInventoryLent = Boolean(welcome && inventory?.is_incomplete && this.#inventory.size === 0 && shownCharacter?.borrower !== "0");
       this.#privateState = { balance: Number(balance), controller_state };
     }
     const hasSavedItems = matchItems(this.#inventory, this.#isInventoryIncomplete, true);
     const isSaved = (holdings) =>
       holdings.last_action_sequence >= this.#lastResultSequence &&
       findDifferences(this.#privateState, holdings).length === 0 &&
-      hasSavedItems(holdings.items);
+      (this.#isInventoryLent || hasSavedItems(holdings.items));
     const { character } = this.session;
     if (!this.savedState.matchHoldings(character, isSaved, "private")) {
       this.#report("P13", `${this.name} has an unsaved inventory, balance or controller state`);
