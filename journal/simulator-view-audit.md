@@ -7,10 +7,11 @@
 - **Test:** `SimulatedViewTest` requires a larger radius than the gateways show, and expects the violations.
 - **Cost:** None in the product.
 
-The first 600 seeds had three kinds of report:
+The seeds had these kinds of report:
 
 | Report | Outcome |
 |---|---|
 | A view lacked a new cell while the gateway's output to the shard was blocked | A false alarm: the feed continued, but no subscription arrived. The audit now knows these partitions. |
+| After a gateway switch, a view lacked a sealed root whose source shard was unreachable | A false alarm, found later: only the source's feed has such a root. |
 | A member of the player's group left the view while the player's shard was silent | Documented in `docs/gateways.md`, and exempt. |
 | Just after a teleport, objects entered the view, left it 50 ms later, and returned within 200 ms | Not fixed. Probably the mirror still had cells whose unsubscription was in flight. The audit exempts the second after a teleport; the one on real processes has always exempted two. |

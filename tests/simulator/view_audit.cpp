@@ -20,7 +20,7 @@ void ViewAudit::record_entry(ShardId shard, const Authority& authority, const Ap
     const auto entry = versions_.find(ObjectId{departure.object()});
     if (entry == versions_.end()) continue;
     entry->second.push_back({now, ShardId{departure.destination_shard()}, /*is_in_transit=*/true,
-                             entry->second.back().object});
+                             entry->second.back().object, shard});
   }
   for (auto& [id, versions] : versions_) {
     const Version& last = versions.back();
@@ -118,8 +118,11 @@ bool ViewAudit::is_required(std::span<const Version> versions,
 
 bool ViewAudit::are_shards_current(std::span<const Version> versions, const Frame& frame,
                                    const CurrentTimes& times) {
+  const auto is_current = [&](ShardId shard) {
+    return times.contains(shard) && times.at(shard) <= frame.time - max_view_age;
+  };
   return std::ranges::all_of(versions, [&](const Version& version) {
-    return times.contains(version.shard) && times.at(version.shard) <= frame.time - max_view_age;
+    return is_current(version.shard) && is_current(version.source_shard.value_or(version.shard));
   });
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <span>
 #include <string>
@@ -33,7 +34,8 @@ class ViewAudit {
     Instant time;
     ShardId shard{};  // The destination if is_in_transit.
     bool is_in_transit = false;
-    Object object;  // Without layers after its deletion.
+    Object object;                        // Without layers after its deletion.
+    std::optional<ShardId> source_shard;  // If is_in_transit. Only its feed has the root.
   };
   struct Frame {
     Instant time;
