@@ -3,6 +3,27 @@
 #include "protocol/districts.h"
 
 namespace nimbara {
+namespace {
+
+// A removal may then only mean that the root is outside the topics that are already in effect.
+bool has_pending_topic(const FeedSubscription& subscription, const Object& root) {
+  const auto is_pending = [&](const Topic& topic) {
+    return subscription.has_topic(topic) && !subscription.is_topic_ready(topic);
+  };
+  if (is_pending({.holder = root.id})) return true;
+  bool has_pending_cell = false;
+  for (const auto& [layer, shift] : {std::pair{proto::LAYER_FINE, fine_cell_shift},
+                                     std::pair{proto::LAYER_COARSE, coarse_cell_shift},
+                                     std::pair{proto::LAYER_OBSTACLE, coarse_cell_shift}}) {
+    if ((root.layers & layer) == 0) continue;
+    const Topic topic{layer, get_cell(root.pose, shift)};
+    if (subscription.is_topic_ready(topic)) return false;
+    has_pending_cell |= is_pending(topic);
+  }
+  return has_pending_cell && !subscription.has_topic({.holder = root.id});
+}
+
+}  // namespace
 
 bool MergedStore::apply_update(ShardId shard, FeedSubscription& subscription,
                                const proto::FeedUpdate& update) {
@@ -209,9 +230,7 @@ void MergedStore::merge_removals(ShardId shard, const FeedSubscription& subscrip
     settle_taken_item(shard, id);
     const Object* object = find_object(id, shard);
     if (object == nullptr) continue;
-    // Until its holder topic is in effect, a followed root may only have left the cell topics.
-    const bool is_awaited = object->is_root() && subscription.has_topic({.holder = id}) &&
-                            !subscription.is_topic_ready({.holder = id});
+    const bool is_awaited = object->is_root() && has_pending_topic(subscription, *object);
     is_awaited ? detach_root(*object, {shard, shard}) : remove_object(*object);
   }
 }
