@@ -277,6 +277,7 @@ TEST_F(LostLinkTest, PendingLinkOfOnlyOneRootIsRemoved) {
       add_object(1, [](ObjectId id) { return game::make_container(id, make_pose(1'005, 500)); });
   const ObjectId player = add_object(0, [&](ObjectId id) {
     proto::Object character = game::make_character(id, make_pose(999, 500), 100);
+    character.set_layers(proto::LAYER_FINE | proto::LAYER_COARSE);
     proto::ServerState state;
     state.add_pending_links(to_number(container));
     character.mutable_data()->set_server_state(state.SerializeAsString());

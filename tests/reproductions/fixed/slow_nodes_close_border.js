@@ -1,5 +1,6 @@
 // If every node of a district has a round trip above 500 ms to the neighbouring shard, no player crosses that border.
 // --control omits the delay.
+// Needs an idle machine.
 import { Cluster, IS_CONTROL, expectEqual, pollCondition, sleep, teleportPlayer } from "../harness/index.js";
 
 let proxies;
