@@ -20,10 +20,10 @@ bool KeyIndex::erase_key(ObjectId owner) {
   const std::string key = std::move(entry->second);
   keys_.erase(entry);
   if (duplicates_.erase({key, owner}) > 0) return true;
-  auto successor = duplicates_.lower_bound({key, owner});
-  if (successor != duplicates_.begin() && (--successor)->first == key) {
-    owners_[key] = successor->second;
-    duplicates_.erase(successor);
+  const auto end = duplicates_.lower_bound({key, owner});
+  if (end != duplicates_.begin() && std::prev(end)->first == key) {
+    owners_[key] = std::prev(end)->second;
+    duplicates_.erase(std::prev(end));
   } else {
     owners_.erase(key);
   }
