@@ -54,6 +54,15 @@ Object get_lent_root(const proto::Loan& loan, ObjectId id) {
       *std::ranges::lower_bound(loan.lent_roots(), to_number(id), {}, &proto::Object::id));
 }
 
+// Up to the walking speed, momentum has no step count, and only replaces the move.
+bool has_started_momentum(const Object& lent, const Object& borrowed) {
+  const CharacterMotion before = decode_motion(lent);
+  const CharacterMotion after = decode_motion(borrowed);
+  return after.momentum_step_count > before.momentum_step_count ||
+         (after.vector != Vector3{} &&
+          (after.vector != before.vector || after.move_age != before.move_age));
+}
+
 // A root that the borrower has only turned keeps the position that it has reached meanwhile.
 void repeat_motion(Transaction& transaction, const Object& lent, const Object& borrowed) {
   if (borrowed.pose != lent.pose) {
@@ -63,8 +72,7 @@ void repeat_motion(Transaction& transaction, const Object& lent, const Object& b
     pose.velocity = current_pose.velocity;
     reposition_root(transaction, lent.id, pose);
   }
-  if (get_kind(lent) == proto::KIND_PLAYER_CHARACTER &&
-      decode_motion(borrowed).momentum_step_count > decode_motion(lent).momentum_step_count) {
+  if (get_kind(lent) == proto::KIND_PLAYER_CHARACTER && has_started_momentum(lent, borrowed)) {
     start_momentum(transaction, lent.id, get_server_state(*borrowed.data).momentum_mm_per_s());
   }
 }

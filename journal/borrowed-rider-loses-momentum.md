@@ -1,0 +1,9 @@
+# A borrowed rider lost its momentum below 8 m/s
+
+- **Found by** an independent model tester of the record of clients' requests.
+- **Symptom.** A passenger that another district's handler uncoupled at 6 m/s stopped at once, instead of moving on for
+  2 s.
+- **Cause.** The restore recognized a dismount by the step count of the momentum, which is 0 up to the walking speed.
+- **Fix.** It also recognizes the replaced move.
+- **Tests.** `fixed/borrowed_rider_loses_momentum.js`.
+- **Cost.** None.
