@@ -25,7 +25,7 @@ struct Controller {
   bool has_applied_action = false;                // In this partition.
   // While it is positive, the leader may not know the character's position after a teleport.
   std::uint32_t reposition_step_count = 0;
-  Instant last_input_time;  // Only delays dormancy.
+  Instant last_input_time;  // Delays dormancy, and the input timeout of a suspended group.
 
   void mark_input(Instant now) {
     has_new_input = true;

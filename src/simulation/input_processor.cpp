@@ -1,6 +1,7 @@
 // Controllers, logins and moves. input_processor_actions.cpp has the actions.
 #include "simulation/input_processor.h"
 
+#include "game/coupling.h"
 #include "game/health.h"
 #include "game/login.h"
 #include "game/motion.h"
@@ -92,9 +93,18 @@ bool InputProcessor::handle_input(proto::Input& input) {
   return true;
 }
 
-std::vector<ObjectId> InputProcessor::expire_characters() {
+std::vector<ObjectId> InputProcessor::expire_characters(
+    const std::function<bool(const Object& steering_root)>& is_suspended) {
   const Instant now = context_.environment.get_time();
   const Duration world_time = context_.get_world_time();
+  const ObjectStore& store = writer_.get_store();
+  const auto is_silent = [&](const Object& character, const Controller& controller) {
+    if (now - controller.last_input_time > game::input_timeout &&
+        is_suspended(store.get(game::find_steering(store, character).root)))
+      return true;
+    return !controller.has_new_input &&
+           1s * game::decode_motion(character).silent_second_count > game::input_timeout;
+  };
   std::vector<ObjectId> idle_ids;
   for (auto& [id, controller] : controllers_) {
     if (controller.reposition_step_count > 0) --controller.reposition_step_count;
@@ -106,8 +116,7 @@ std::vector<ObjectId> InputProcessor::expire_characters() {
       if (character.data->links().empty() && now - controller.last_input_time >= dormancy_delay) {
         idle_ids.push_back(id);
       }
-    } else if (!controller.has_new_input && !writer_.is_locked(character) &&
-               1s * game::decode_motion(character).silent_second_count > game::input_timeout) {
+    } else if (is_silent(character, controller) && !writer_.is_locked(character)) {
       change_login(id, controller, 0);
     }
   }

@@ -48,8 +48,9 @@ class InputProcessor {
   [[nodiscard]] std::optional<proto::Input> resume_character(ObjectId id);
 
   // Call it once per step. Removes expired offers, logs out silent characters, and returns those
-  // that can become dormant.
-  [[nodiscard]] std::vector<ObjectId> expire_characters();
+  // that can become dormant. A suspended group takes no steps, which would count its silence.
+  [[nodiscard]] std::vector<ObjectId> expire_characters(
+      const std::function<bool(const Object& steering_root)>& is_suspended);
   // For a period in which inputs could not arrive.
   void restart_input_timers();
 

@@ -294,7 +294,8 @@ void Partition::finish_step() {
   is_shedding_handlers_ = scripts_.has_due_handlers();
   const bool has_stalled = scheduler_.finish_step(start_time, context_.get_current_slot());
   if (has_stalled) inputs_.restart_input_timers();
-  std::vector<ObjectId> idle_ids = inputs_.expire_characters();
+  std::vector<ObjectId> idle_ids =
+      inputs_.expire_characters([&](const Object& root) { return movement_.is_suspended(root); });
   refresh_changed_roots();
 
   const Slot slot = scheduler_.get_covered_slot();
