@@ -18,7 +18,9 @@ void CityMirror::add_topic(const Topic& topic, std::optional<ShardId> likely_sha
 bool CityMirror::apply_update(ShardFeed& feed, const proto::FeedUpdate& update) {
   if (links_.has_districts()) store_.enable_merging();
   if (update.is_reset()) feed.reset_time = links_.get_time();
-  return store_.apply_update(feed.shard, feed.subscription, update);
+  const bool is_applied = store_.apply_update(feed.shard, feed.subscription, update);
+  locator_.settle_departures();
+  return is_applied;
 }
 
 void CityMirror::poll(Instant now) {

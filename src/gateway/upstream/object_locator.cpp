@@ -70,8 +70,9 @@ void ObjectLocator::poll(Instant now) {
   for (auto& [id, search] : searches_) {
     if (now >= search.request_time) {
       search.request_time = now + locate_interval;
-      is_search_needed(id, search.shard) ? send_locate_requests(id, search)
-                                         : abandoned_ids.push_back(id);
+      is_search_needed(id, search.shard) || may_be_linked(id, search.companion)
+          ? send_locate_requests(id, search)
+          : abandoned_ids.push_back(id);
     }
     search_time_ = std::min(search_time_, search.request_time);
   }
@@ -89,10 +90,46 @@ void ObjectLocator::handle_arrival(ObjectId id, ShardId shard) {
 }
 
 void ObjectLocator::handle_departure(ObjectId id, const MergedStore::Departure& departure) {
-  if (!is_search_needed(id, departure.destination)) return store_.drop_object(id);
+  if (is_search_needed(id, departure.destination)) return follow_departure(id, departure, {});
+  departure.sequence != 0 ? unsettled_ids_.push_back(id) : store_.drop_object(id);
+}
+
+// If one record has both linked and sealed two roots, their stored copies lack the link.
+void ObjectLocator::settle_departures() {
+  for (const ObjectId id : std::exchange(unsettled_ids_, {})) {
+    const Object* root = get_store().find(id);
+    if (root == nullptr) continue;
+    const ObjectIndex index = get_store().get_index(*root);
+    if (store_.get_source(index)) continue;
+    const ObjectId companion = find_companion(index);
+    companion != ObjectId{} ? follow_departure(id, store_.get_departure(index), companion)
+                            : store_.drop_object(id);
+  }
+}
+
+ObjectId ObjectLocator::find_companion(ObjectIndex index) const {
+  for (const auto& [id, search] : searches_) {
+    const Object* holder = router_.has_holder(id) ? get_store().find(id) : nullptr;
+    if (holder != nullptr && holder->is_root() &&
+        store_.get_origin_key(get_store().get_index(*holder)) == store_.get_origin_key(index))
+      return id;
+  }
+  return {};
+}
+
+// After the companion's arrival, its session follows the members of its group by id.
+bool ObjectLocator::may_be_linked(ObjectId id, ObjectId companion) const {
+  const Object* holder = router_.has_holder(companion) ? get_store().find(companion) : nullptr;
+  return holder != nullptr && (searches_.contains(companion) ||
+                               std::ranges::count(holder->data->links(), to_number(id)) > 0);
+}
+
+void ObjectLocator::follow_departure(ObjectId id, const MergedStore::Departure& departure,
+                                     ObjectId companion) {
   const Duration delay = departure.epoch != Epoch{} ? locate_interval : Duration{};
   start_search(
       id, {departure.destination, departure.epoch, links_.get_time() + delay, departure.source});
+  searches_.at(id).companion = companion;
 }
 
 void ObjectLocator::handle_removal(ObjectId id) {

@@ -19,6 +19,8 @@ class ObjectLocator final : public MergedStore::Listener {
   // `likely_shard`, or at the shard in its id.
   [[nodiscard]] ShardId locate_holder(ObjectId holder, std::optional<ShardId> likely_shard);
   void handle_locate_reply(ShardId shard, const proto::LocateReply& reply);
+  // Call it after each update of the store. Drops the departed roots that nobody follows.
+  void settle_departures();
   // Sends the LocateRequests that are due.
   void poll(Instant now);
 
@@ -39,6 +41,7 @@ class ObjectLocator final : public MergedStore::Listener {
     std::optional<ShardId> former_shard;  // It has the root or its tombstone until the deletion.
     bool is_repeated = false;
     bool is_nonexistent = false;
+    ObjectId companion{};  // A followed holder that was sealed in the same group.
   };
 
   void handle_arrival(ObjectId id, ShardId shard) override;
@@ -49,6 +52,9 @@ class ObjectLocator final : public MergedStore::Listener {
   void start_search(ObjectId id, const Search& search);
   [[nodiscard]] bool is_cell_subscribed(ObjectId id, ShardId shard) const;
   [[nodiscard]] bool is_search_needed(ObjectId id, ShardId shard) const;
+  void follow_departure(ObjectId id, const MergedStore::Departure& departure, ObjectId companion);
+  [[nodiscard]] ObjectId find_companion(ObjectIndex index) const;
+  [[nodiscard]] bool may_be_linked(ObjectId id, ObjectId companion) const;
   void send_locate_requests(ObjectId id, Search& search);
   void search_stalled_holders();
   void ask_all_shards(ObjectId id);
@@ -59,7 +65,8 @@ class ObjectLocator final : public MergedStore::Listener {
   MergedStore& store_;
   std::map<ObjectId, Search> searches_;
   std::set<ObjectId> arrivals_;
-  Instant now_;  // Of the latest poll.
+  std::vector<ObjectId> unsettled_ids_;  // Sealed in the present update, and in no topic.
+  Instant now_;                          // Of the latest poll.
   Instant search_time_ = Instant::max();
   Instant stall_check_time_;
   HashMap<ObjectId, Instant> stalled_request_times_;  // The next of each holder in a stalled shard.
