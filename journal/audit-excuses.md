@@ -4,7 +4,7 @@
 - **Symptom:** Two of the three audits ran with `--safety-only`. Faults lasted 1.2 s, so they ended before any 5 s limit, and could hit a node without players. `overload`, `kill_all` and `partition_from_shards` never ran. The checker believed `is_view_stalled`, `has_event_gap` and the reported clock rate, excused logins, scripts, crossings, messages and lost connections during any shard's outage, and accepted either outcome at another shard's door.
 - **Cause:** The audits ran beside 15 other tests, whose load broke their time limits.
 - **Fix:** Faults last 6 s. Each wait names the shards that it needs, each flag needs a fault that explains it, and the clock rate is measured. The fixed scenario acts through a closed and an open door of another shard. Only the recording runs among the `timing` tests (`timing-tests.md`); the check of the record, which takes longer, runs with the others.
-- **Test:** Seven new corruptions of the record, and two widened ones, must be detected in each short run.
+- **Test:** Six new corruptions of the record, and two widened ones, must be detected in each short run.
 - **Cost:** About 140 s of CI for the recordings.
 
 ## What the stricter checks reported

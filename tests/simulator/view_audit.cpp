@@ -104,7 +104,7 @@ bool ViewAudit::is_required(std::span<const Version> versions,
     const Object& object = version.object;
     const bool is_far_kind = object.data->kind() == proto::KIND_PLAYER_CHARACTER ||
                              object.data->kind() == proto::KIND_PLAYER_VEHICLE;
-    const double radius_m = is_far_kind ? contract_.far_radius_m() : contract_.mid_radius_m();
+    const double radius_m = is_far_kind ? contract.far_radius_m() : contract.mid_radius_m();
     for (const Version& viewpoint : viewpoints) {
       const Pose& pose = viewpoint.object.pose;
       if (object.layers == 0 || object.pose.instance != pose.instance ||

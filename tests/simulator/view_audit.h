@@ -16,8 +16,8 @@ namespace nimbara {
 class ViewAudit {
  public:
   // `logs` is by shard.
-  ViewAudit(const proto::ViewContract& contract, const std::vector<LogObserver>& logs)
-      : contract_(contract), logs_(logs) {}
+  ViewAudit(proto::ViewContract view_contract, const std::vector<LogObserver>& logs)
+      : contract(std::move(view_contract)), logs_(logs) {}
 
   // Call it when the first replica has applied a record.
   void record_entry(ShardId shard, const Authority& authority, const ApplyResult& result,
@@ -26,6 +26,7 @@ class ViewAudit {
   // Returns the first violation of each player.
   [[nodiscard]] std::vector<std::string> list_violations() const;
 
+  proto::ViewContract contract;
   // Those that a partition keeps some gateway's subscriptions from reaching.
   std::set<ShardId> unreachable_shards;
 
@@ -67,7 +68,6 @@ class ViewAudit {
   [[nodiscard]] std::string check_completeness(const Frame& frame, ObjectId character,
                                                const CurrentTimes& times) const;
 
-  const proto::ViewContract& contract_;
   const std::vector<LogObserver>& logs_;
   std::map<ObjectId, std::vector<Version>> versions_;
   std::map<ObjectId, std::vector<Frame>> frames_;  // By character.
