@@ -240,10 +240,9 @@ bool InputProcessor::load_doors(ObjectId id, game::ParsedAction& parsed) {
       context_.ghost_feed.load_doors(pose, target->position)) {
     return true;
   }
-  update_wait(id, parsed);
-  if (refuse_if_overdue(wait_tracker_, id, parsed)) return true;
-  suspend_wait(id);
-  return false;
+  // The pin is not renewed, since the doors' shard may be down.
+  update_wait(id, parsed).next_request_time = context_.environment.get_time() + request_interval;
+  return refuse_if_overdue(wait_tracker_, id, parsed);
 }
 
 bool InputProcessor::is_party_missing(ObjectId id, const game::ParsedAction& parsed,

@@ -39,11 +39,12 @@ class BorderDoorTest : public testing::Test, protected DistrictCity {
                                      to_quanta(y_m))),
               proto::RESULT_OK);
   }
-  void queue_script(const std::string& name, const std::vector<ObjectId>& parties) {
+  void queue_script(const std::string& name, const std::vector<ObjectId>& parties,
+                    std::optional<ObjectId> actor = {}) {
     proto::Action action = script::make_script_action(name);
     auto& list = *action.mutable_script()->mutable_arguments()->mutable_list();
     for (const ObjectId party : parties) list.add_elements()->set_object(to_number(party));
-    get_driver().queue_action(guard_, action);
+    get_driver().queue_action(actor.value_or(guard_), action);
   }
   void run_script(const std::string& name, const std::vector<ObjectId>& parties) {
     queue_script(name, parties);
@@ -102,6 +103,26 @@ TEST_F(BorderDoorTest, OnlyALineOfSightIntoAStoppedDistrictIsUnavailable) {
 
   restart_shard(1);
   EXPECT_EQ(mount_vehicle(walker_, far_car), proto::RESULT_OBSTRUCTED);
+}
+
+TEST_F(BorderDoorTest, AnActionThatWaitsForDoorsDoesNotKeepItsTarget) {
+  const ObjectId borrower = add_character(2, make_pose(100, 1500));
+  start_city();
+  stop_shard(1);
+  teleport_object(guard_, 997, 997);
+  teleport_object(walker_, 1001, 996);
+  get_driver().queue_action(walker_, parse_text<proto::Action>(fmt::format(
+                                         "target: {} grapple {{}}", to_number(guard_))));
+  cluster.run_for(200ms);
+
+  queue_script("rename", {guard_}, borrower);
+  cluster.run_for(2s);
+
+  EXPECT_THAT(get_driver().get_results(borrower), testing::ElementsAre(proto::RESULT_OK));
+  EXPECT_THAT(get_driver().get_results(walker_), testing::IsEmpty());
+  restart_shard(1);
+  wait_until([&] { return get_driver().is_idle(); });
+  EXPECT_THAT(get_driver().get_results(walker_), testing::ElementsAre(proto::RESULT_OK));
 }
 
 TEST_F(BorderDoorTest, AnActionDoesNotMoveADoorToAPreferredAnchor) {
