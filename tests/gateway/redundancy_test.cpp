@@ -72,6 +72,18 @@ TEST_F(RedundancyTest, HidesLossesOnlyWhileThereAreAny) {
             0U);
 }
 
+// The simulated connections share no bandwidth, so the test adds the delay of the growing queue.
+TEST_F(RedundancyTest, EndsWhenTheCopiesSaturateTheLink) {
+  start_loss();
+  for (const Duration delay : {250ms, 450ms, 650ms}) {
+    player_.host->network_delay = {delay, delay};
+    play_seconds(1);
+  }
+  EXPECT_EQ(count_connections(), 2);
+  EXPECT_EQ(player_.count_events(Event::switched), 0U);
+  cluster_.run_for(2s);
+}
+
 TEST_F(RedundancyTest, FollowsSessionToAnotherGateway) {
   start_loss();
   SimulatedHost& former = get_active_gateway(player_);

@@ -11,11 +11,16 @@ constexpr Duration loss_memory = 60s;
 constexpr Duration offer_interval = 30s;  // After a withdrawal.
 // The copies must not hide a failed active connection from its client.
 constexpr Duration max_client_silence = 1'500ms;
+// Both connections share the client's link. If every round trip for saturation_duration is this
+// much longer than before the offer, the copies exceed its bandwidth.
+constexpr Duration max_queueing_delay = 200ms;
+constexpr Duration saturation_duration = 500ms;
 
 }  // namespace
 
 // A retransmission takes another round trip, after the next message has revealed the loss.
 void Redundancy::record_round_trip(Duration round_trip, Instant now) {
+  check_saturation(round_trip, now);
   const Duration previous = std::exchange(previous_round_trip_, round_trip);
   if (previous < min_round_trip || round_trip < previous * 3 / 2 + min_loss_delay) return;
   const std::optional<Instant> previous_loss_time = std::exchange(loss_time_, now);
@@ -26,9 +31,19 @@ void Redundancy::record_round_trip(Duration round_trip, Instant now) {
   const std::uint64_t key = context_.environment.draw_random_number() | 1U;
   if (!context_.redundancy_offers.try_emplace(key, this).second) return;
   key_ = key;
+  base_round_trip_ = channel_.get_min_round_trip();
   proto::FromGateway message;
   message.mutable_redundancy_offer()->set_key(key_);
   channel_.send_message(message, now);
+}
+
+void Redundancy::check_saturation(Duration round_trip, Instant now) {
+  if (key_ == 0 || round_trip <= base_round_trip_ + max_queueing_delay) {
+    queue_start_time_ = Instant::max();
+    return;
+  }
+  queue_start_time_ = std::min(queue_start_time_, now);
+  if (now - queue_start_time_ >= saturation_duration) withdraw_offer();
 }
 
 bool Redundancy::accept_offer(PlayerChannel& redundant_channel, Instant now) {

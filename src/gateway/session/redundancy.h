@@ -21,7 +21,7 @@ class Redundancy {
   // Returns null once the active connection is closed.
   [[nodiscard]] PlayerSession* find_session() { return channel_.is_closed() ? nullptr : &session_; }
 
-  // Makes the offer after repeated losses.
+  // Makes the offer after repeated losses, and withdraws it if the copies delay every message.
   void record_round_trip(Duration round_trip, Instant now);
   // Returns false if another connection has accepted the offer.
   [[nodiscard]] bool accept_offer(PlayerChannel& redundant_channel, Instant now);
@@ -30,11 +30,15 @@ class Redundancy {
   void withdraw_offer();
 
  private:
+  void check_saturation(Duration round_trip, Instant now);
+
   GatewayContext& context_;
   PlayerChannel& channel_;
   PlayerSession& session_;
   std::uint64_t key_ = 0;  // 0 without an offer.
   Duration previous_round_trip_{};
+  Duration base_round_trip_{};                 // At the offer.
+  Instant queue_start_time_ = Instant::max();  // Since then, every round trip has been too long.
   std::optional<Instant> loss_time_;
   Instant offer_time_;  // No offer is made earlier.
 };
