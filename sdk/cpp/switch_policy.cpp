@@ -7,6 +7,8 @@ namespace nimbara::sdk {
 namespace {
 
 constexpr Duration probe_interval = 100ms;
+// A first frame has the whole view, in fragments of about this size.
+constexpr std::size_t first_frame_padding_byte_count = 8'000;
 constexpr Duration max_healthy_log_silence = 50ms;
 // When the log fails, the gateways' last answers from it are less than this far apart.
 constexpr Duration min_standby_lead = 150ms;
@@ -121,7 +123,9 @@ Instant SwitchPolicy::probe_standby(const GatewayConnection& active, GatewayConn
     standby_.is_probe_pending = true;
     // On a slow link, a short answer would overtake the message that the active gateway has sent.
     const bool is_silent = now - active.get_receive_time() >= min_standby_lead;
-    standby.send_ping(shard, is_silent ? active.get_peak_byte_count() : 0);
+    const std::size_t byte_count =
+        active.has_welcome() ? active.get_peak_byte_count() : first_frame_padding_byte_count;
+    standby.send_ping(shard, is_silent ? byte_count : 0);
   }
   return standby_.is_probe_pending ? Instant::max() : standby.get_ping_time(probe_interval);
 }

@@ -109,6 +109,16 @@ TEST_F(FailoverTest, StaysDuringOutageOfOwnLink) {
   EXPECT_EQ(player.count_events(Event::standby_closed), 0U);
 }
 
+TEST_F(FailoverTest, StaysWhileTheFirstFrameArrivesOnASlowLink) {
+  for (int index = 0; index < 600; ++index) get_log().add_object(proto::KIND_SHOP, make_pose(5, 5));
+  Player& player = start_walker(3);
+  player.host->downlink_bytes_per_second = 16'000;
+  const std::string standby_address = player.get_client().get_standby_address();
+  get_active_gateway(player).kill();
+  expect_same_session(player, 1, /*close_count=*/1);
+  EXPECT_EQ(player.get_client().get_active_address(), standby_address);
+}
+
 TEST_F(FailoverTest, KeepsViewAcrossLeaderChange) {
   Player& player = start_walker(2);
   log_host_.post([this] { get_log().start_term(); });

@@ -53,3 +53,14 @@ test("doubles the interval between departures", () => {
     assert.ok(interval >= minInterval, `interval ${index} was ${interval} ms`);
   }
 });
+
+test("pads the standby's answer like a fragment while the first frame is pending", () => {
+  const paddingByteCounts = [];
+  const sendPing = (_shard, byteCount) => paddingByteCounts.push(byteCount);
+  for (const hasWelcome of [false, true]) {
+    const policy = new SwitchPolicy(new GatewayChooser(["ws://gateway.invalid"]), 290);
+    const active = { receiveTime: 0, progressTime: 0, peakByteCount: 20, hasWelcome };
+    policy.probeStandby(active, { isAuthenticated: true, getPingTime: () => 0, sendPing }, 0, 300);
+  }
+  assert.deepEqual(paddingByteCounts, [8000, 20]);
+});

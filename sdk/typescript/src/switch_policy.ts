@@ -5,6 +5,8 @@ import type { GatewayConnection } from "./gateway_connection.js";
 import type * as proto from "./protocol.js";
 
 const PROBE_INTERVAL = 100;
+// A first frame has the whole view, in fragments of about this size.
+const FIRST_FRAME_PADDING_BYTE_COUNT = 8000;
 // After the standby's answer the active connection gets this long to answer too, plus the standby's
 // round trip and three times its delay.
 const MIN_SWITCH_DELAY = 30;
@@ -155,7 +157,8 @@ export class SwitchPolicy {
       state.isProbePending = true;
       // On a slow link, a short answer would overtake the message that the active gateway has sent.
       const isSilent = now - active.receiveTime >= MIN_STANDBY_LEAD;
-      standby.sendPing(shard, isSilent ? active.peakByteCount : 0);
+      const byteCount = active.hasWelcome ? active.peakByteCount : FIRST_FRAME_PADDING_BYTE_COUNT;
+      standby.sendPing(shard, isSilent ? byteCount : 0);
     }
     return state.isProbePending ? Infinity : standby.getPingTime(PROBE_INTERVAL);
   }
