@@ -90,22 +90,41 @@ void judge_sale(ActionJudge& judge, const Action::Item& units, ObjectId seller, 
   move_cash(judge, total_price, buyer, seller);
 }
 
+// Expired offers take no room, and a sender with several gives way to one with a smaller share.
 void judge_offer_limits(ActionJudge& judge, const proto::TradeTerms& terms) {
-  const proto::ControllerState state = judge.target.details->parse_controller_state();
-  const std::size_t offer_count = state.trade_offers().size();
-  const std::size_t own_count = std::ranges::count(state.trade_offers(), to_number(judge.actor_id),
-                                                   &proto::ControllerState::TradeOffer::offerer);
-  judge.require(offer_count < max_offer_count || own_count > 0, RESULT_LIMIT_EXCEEDED,
-                "the recipient has no room for another sender's offer");
-  std::size_t byte_count =
+  const std::size_t new_byte_count =
       max_offer_header_byte_count + terms.ByteSizeLong() +
       describe_offered_item(judge.context.find_snapshot, ObjectId{terms.offered_item()},
                             terms.offered_quantity())
           .ByteSizeLong();
-  judge.allow_refusal(byte_count > max_sender_offer_byte_count, RESULT_LIMIT_EXCEEDED);
-  for (const auto& offer : state.trade_offers()) byte_count += offer.ByteSizeLong();
-  judge.allow_refusal(byte_count > max_offer_byte_count ||
-                          (offer_count >= max_offer_count && own_count < max_sender_offer_count),
+  // These include the new offer, and those that may have just expired.
+  std::size_t offer_count = 1;
+  std::size_t byte_count = new_byte_count;
+  std::size_t own_count = 1;
+  std::size_t own_byte_count = new_byte_count;
+  std::map<std::uint64_t, std::size_t> other_counts;  // Of certainly unexpired offers, by sender.
+  std::size_t max_other_count = 0;
+  const proto::ControllerState state = judge.target.details->parse_controller_state();
+  for (const auto& offer : state.trade_offers()) {
+    if (offer.expiry_world_time_us() <= judge.context.min_world_time_us) continue;
+    ++offer_count;
+    byte_count += offer.ByteSizeLong();
+    if (ObjectId{offer.offerer()} == judge.actor_id) {
+      ++own_count;
+      own_byte_count += offer.ByteSizeLong();
+    } else if (offer.expiry_world_time_us() > judge.context.max_world_time_us) {
+      max_other_count = std::max(max_other_count, ++other_counts[offer.offerer()]);
+    }
+  }
+  judge.require(other_counts.size() < max_offer_count, RESULT_LIMIT_EXCEEDED,
+                "the recipient has no room for another sender's offer");
+  const bool replaces_offer =
+      own_count > max_sender_offer_count ||
+      (max_other_count > own_count &&
+       max_other_count * max_offer_byte_count > own_byte_count * max_offer_count);
+  judge.allow_refusal(new_byte_count > max_sender_offer_byte_count ||
+                          byte_count > max_offer_byte_count ||
+                          (offer_count > max_offer_count && !replaces_offer),
                       RESULT_LIMIT_EXCEEDED);
 }
 
