@@ -176,7 +176,10 @@ Timeline replay_logs(const HarnessRecord& harness, std::vector<DumpStream> dumps
         fmt::format("there are {} dumps; expected equally many for each of {} shards", dumps.size(),
                     shard_count));
   }
-  Replay replay(harness.initial_world, harness.final_reads, uses_scripted_trades, findings);
+  // Only a run on several machines has leader_samples.
+  const bool has_common_clock = !harness.clock_samples.empty() && harness.leader_samples.empty();
+  Replay replay(harness.initial_world, harness.final_reads, uses_scripted_trades, has_common_clock,
+                findings);
   std::deque<ShardReader> readers;
   for (auto first = std::make_move_iterator(dumps.begin()); first.base() != dumps.end();
        first += replica_count) {

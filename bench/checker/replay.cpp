@@ -16,8 +16,9 @@ void decode_state_sections(SavedDetails& details) {
 }
 
 Replay::Replay(const proto::CreateWorld& expected_world, std::span<const proto::Status> final_reads,
-               bool uses_scripted_trades, Findings& findings)
+               bool uses_scripted_trades, bool has_common_clock, Findings& findings)
     : expected_world_(expected_world),
+      has_common_clock_(has_common_clock),
       findings_(findings),
       shards_(std::max(expected_world.definition().districts_size(), 1)) {
   timeline_.definition = expected_world.definition();

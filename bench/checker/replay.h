@@ -17,8 +17,9 @@ namespace nimbara::bench {
 class Replay {
  public:
   // final_reads[N], if present, is compared with the state of shard N at its index.
+  // With `has_common_clock`, the timestamps of different shards are comparable.
   Replay(const proto::CreateWorld& expected_world, std::span<const proto::Status> final_reads,
-         bool uses_scripted_trades, Findings& findings);
+         bool uses_scripted_trades, bool has_common_clock, Findings& findings);
 
   // They never change, so any thread may read them.
   [[nodiscard]] std::span<const InitialObject> get_initial_objects() const {
@@ -296,6 +297,10 @@ class Replay {
   void inherit_confirmed_step(const Partition& partition);
   // Returns a lower bound of the node's world clock for the transactions of the current batch.
   [[nodiscard]] std::int64_t get_min_node_time_us() const;
+  // Returns a step of `partition`, which is in another shard, that a node has seen if it reads that
+  // shard's doors and has confirmed `known_batch`.
+  [[nodiscard]] BatchNumber find_reported_step(PartitionId partition,
+                                               BatchNumber known_batch) const;
   [[nodiscard]] Obstruction judge_door(const SightLine& line, ObjectNumber number) const;
   void check_climb(ObjectNumber number);
 
@@ -330,6 +335,7 @@ class Replay {
   [[nodiscard]] proto::ShardState describe_metadata() const;
 
   const proto::CreateWorld& expected_world_;
+  bool has_common_clock_;
   Findings& findings_;
   Timeline timeline_;
   HugePageVector<ReplayedObject> objects_;  // Indexed by ObjectNumber.

@@ -10,6 +10,7 @@ namespace {
 // A partition runs at most 8 steps ahead of what the log has confirmed to it, and its feed of doors
 // comes from the same leader. The rest is for the new snapshot after a leader change.
 constexpr std::size_t max_door_age_step_count = 20;
+constexpr Duration max_neighbour_feed_age = 500ms;  // From docs/districts.md.
 
 }  // namespace
 
@@ -51,6 +52,20 @@ void Replay::inherit_confirmed_step(const Partition& partition) {
   if (step != no_batch) inherited_steps_[to_city_id<PartitionId>(partition.id())] = step;
 }
 
+// A feed has only saved records, and a timestamp may precede the save by any time. The partition's
+// later steps prove the save.
+BatchNumber Replay::find_reported_step(PartitionId partition, BatchNumber known_batch) const {
+  const auto steps = timeline_.partition_steps.find(partition);
+  if (!has_common_clock_ || steps == timeline_.partition_steps.end()) return 0;
+  const BatchNumber last_batch =
+      timeline_.find_batch(timeline_.batches[known_batch].time - max_neighbour_feed_age);
+  const auto step_count = static_cast<std::size_t>(
+      std::ranges::upper_bound(steps->second, last_batch) - steps->second.begin());
+  return step_count > max_door_age_step_count
+             ? steps->second[step_count - 1 - max_door_age_step_count]
+             : 0;
+}
+
 Obstruction Replay::judge_door(const SightLine& line, ObjectNumber number) const {
   const ReplayedObject& door = objects_[number];
   const PartitionId partition = timeline_.batches.back().partition;
@@ -66,10 +81,12 @@ Obstruction Replay::judge_door(const SightLine& line, ObjectNumber number) const
     }
   }
 
-  // The feed of another shard may be down for any time.
+  const bool is_foreign = door.shard != shard_->id;
+  if (is_foreign) known_batch = find_reported_step(door.partition, known_batch);
+  // A door that changes shards may be in no feed of the node.
   const std::vector<ShardId> shards =
       timeline_.objects[number].list_shards({timeline_.batches[known_batch].time, time_});
-  if (door.shard != shard_->id || shards.size() > 1) {
+  if ((is_foreign && !has_common_clock_) || shards.size() > 1) {
     if (is_crossed) return Obstruction::uncertain;
     known_batch = 0;
   }

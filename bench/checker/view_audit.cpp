@@ -163,15 +163,21 @@ class ViewAuditor {
     tracked_objects_ = std::move(objects);
   }
 
-  static void advance_object(TrackedObject& object, BatchNumber last_batch) {
+  static void advance_object(const RequiredView& view, const ObserverRound& round,
+                             TrackedObject& object) {
     object.round_start = object.version;
     object.has_changed = false;
-    while (object.version.get_next_batch() <= last_batch) {
+    while (object.version.get_next_batch() <= round.last_batch) {
       object.version.advance();
       const VersionRun& run = object.version.get_run();
       object.has_changed = object.has_changed || run.is_public_change;
-      // A logout and the next login may fall into one round.
-      if (!run.details->is_visible()) object.entry_time.reset();
+      // One round may have a logout and the next login, or teleports out of the range and back.
+      if (!run.details->is_visible() ||
+          (run.is_teleport &&
+           view.get_tier(round, object.number, object.version, object.has_changed)
+                   .interval_step_count == 0)) {
+        object.entry_time.reset();
+      }
     }
   }
 
@@ -195,7 +201,7 @@ class ViewAuditor {
   void audit_round(const RequiredView& view, RoundAudit& audit, TrackedObject& object) {
     round_ = audit.round->number;
     time_ = audit.round->time;
-    advance_object(object, audit.round->last_batch);
+    advance_object(view, *audit.round, object);
     object.tier = view.get_tier(*audit.round, object.number, object.version, object.has_changed);
     measure_observer_latency(object);
     const bool is_steady =

@@ -3,12 +3,14 @@
 #include <gmock/gmock.h>
 
 #include "authority/authority.h"
+#include "bench/history/view_log.h"
 #include "core/check.h"
 #include "game/objects.h"
 #include "launcher/world_division.h"
 #include "protocol/conversions.h"
 #include "protocol/partition_map.h"
 #include "tests/checker/example_run.h"
+#include "tests/game/action_builders.h"
 #include "tests/support/world_definition.h"
 
 namespace nimbara::bench {
@@ -26,7 +28,9 @@ constexpr std::uint32_t node_session = 2;  // In each shard.
 constexpr ObjectId traveler_id{1};         // Starts in the west.
 constexpr ObjectId luggage_id{2};
 constexpr ObjectId payee_id = make_object_id(ShardId{east}, {}, 3);
-constexpr ObjectId walking_npc_id{4};  // Stays in the west.
+constexpr ObjectId walking_npc_id{4};                                      // Stays in the west.
+constexpr ObjectId border_door_id = make_object_id(ShardId{east}, {}, 5);  // Starts closed.
+constexpr ObjectId container_id{6};  // In the west, behind the border door.
 constexpr ObjectId payment_id = make_object_id(ShardId{west}, SessionId{node_session}, 1);
 
 proto::CreateWorld make_world() {
@@ -40,6 +44,8 @@ proto::CreateWorld make_world() {
   *world.add_objects() = game::make_character(ObjectId{3}, make_pose(900), 100);
   *world.add_objects() =
       game::make_npc(proto::KIND_NPC_PEDESTRIAN, walking_npc_id, make_pose(10), route);
+  *world.add_objects() = game::make_door(ObjectId{5}, game::make_pose(500.1, 5));
+  *world.add_objects() = game::make_container(container_id, game::make_pose(499.95, 6));
   for (const int index : {0, 2}) {
     world.mutable_objects(index)->set_layers(game::online_character_layers);
   }
@@ -132,6 +138,13 @@ class DistrictTest : public testing::Test {
     return save_record(shard, std::move(record));
   }
 
+  void step_shards(std::initializer_list<std::uint32_t> shards, int step_count) {
+    for (int step = 0; step < step_count; ++step) {
+      time_ += 50ms;
+      for (const std::uint32_t shard : shards) save_batch(shard, {});
+    }
+  }
+
   void step_npc() {
     const Object& npc = authorities_[west].get_store().get(walking_npc_id);
     const MovementRow row{npc.id, npc.epoch, Vector3{1, 0, 0} - npc.pose.velocity};
@@ -181,20 +194,24 @@ class DistrictTest : public testing::Test {
     return import;
   }
 
-  void send_payment() {
-    proto::Action action;
-    action.set_target(to_number(payee_id));
-    action.mutable_remote_pay()->set_amount(30);
+  // Returns a batch in which the traveler's next action succeeds, without its effects.
+  [[nodiscard]] proto::Batch make_action_batch(const proto::Action& action) {
     proto::Batch batch;
     *batch.add_fences() = make_fence(west, traveler_id);
     proto::Transaction& transaction = *batch.add_transactions();
     transaction.set_actor(to_number(traveler_id));
     transaction.set_arguments(action.SerializeAsString());
-    transaction.set_action_sequence(1);
+    transaction.set_action_sequence(++action_sequence_);
     auto& result = *transaction.add_operations()->mutable_record_result();
     result.set_character(to_number(traveler_id));
-    result.mutable_result()->set_sequence(1);
-    auto& send = *transaction.add_operations()->mutable_send_message();
+    result.mutable_result()->set_sequence(action_sequence_);
+    return batch;
+  }
+
+  void send_payment() {
+    proto::Batch batch =
+        make_action_batch(game::make_action(payee_id, "remote_pay { amount: 30 }"));
+    auto& send = *batch.mutable_transactions(0)->add_operations()->mutable_send_message();
     send.set_id(to_number(payment_id));
     send.set_sender(to_number(traveler_id));
     send.set_target(to_number(payee_id));
@@ -243,6 +260,7 @@ class DistrictTest : public testing::Test {
   std::array<std::deque<proto::DumpEntry>, 2> logs_;
   std::array<std::uint64_t, 2> sequences_{};
   std::uint64_t tick_ = 0;
+  std::uint64_t action_sequence_ = 0;
 };
 
 TEST_F(DistrictTest, AcceptsPaymentAndRoundTripWithRepeatedImports) {
@@ -270,6 +288,95 @@ TEST_F(DistrictTest, OrdersImportAfterSealDespiteClockOffset) {
     record.set_wall_time_us(record.wall_time_us() - 2'000'000);
   }
   EXPECT_THAT(list_violations(check_logs()), IsEmpty());
+}
+
+class NeighbourDoorTest : public DistrictTest {
+ protected:
+  NeighbourDoorTest() {
+    history_.harness.clock_samples = {{}};
+    set_door_open(true);
+    step_shards({west, east}, 60);
+    set_door_open(false);
+  }
+
+  void set_door_open(bool is_open) {
+    proto::PublicState state;
+    state.set_is_open(is_open);
+    proto::Batch batch;
+    *batch.add_fences() = make_fence(east, border_door_id);
+    auto& update = *batch.add_transactions()->add_operations()->mutable_update();
+    update.set_object(to_number(border_door_id));
+    update.set_public_state(state.SerializeAsString());
+    save_batch(east, batch);
+  }
+
+  // Saves a successful action through the door. Returns whether the checker reports the door.
+  [[nodiscard]] bool is_reach_reported() {
+    save_batch(west, make_action_batch(game::make_action(container_id, "store { item: 2 }")));
+    return testing::Value(list_violations(check_logs()),
+                          Contains(HasSubstr("an obstacle hides the target")));
+  }
+};
+
+TEST_F(NeighbourDoorTest, DetectsReachThroughDoorThatClosedThreeSecondsBefore) {
+  step_shards({west, east}, 60);
+  EXPECT_TRUE(is_reach_reported());
+}
+
+TEST_F(NeighbourDoorTest, AcceptsPreviousStateWhileTheFeedMayLackTheChange) {
+  step_shards({west, east}, 10);
+  EXPECT_FALSE(is_reach_reported());
+}
+
+TEST_F(NeighbourDoorTest, AcceptsPreviousStateWhileTheChangeMayBeUnsaved) {
+  step_shards({west}, 100);
+  EXPECT_FALSE(is_reach_reported());
+}
+
+TEST_F(NeighbourDoorTest, AcceptsEitherStateWithoutCommonClock) {
+  history_.harness.clock_samples.clear();
+  step_shards({west, east}, 60);
+  EXPECT_FALSE(is_reach_reported());
+}
+
+class DoubleTeleportTest : public DistrictTest {
+ protected:
+  // The container visits `x_m` between two steps, and leaves the traveler's view for 100 ms.
+  [[nodiscard]] bool is_removal_reported(double x_m) {
+    ViewLogWriter view;
+    view.write_frame(time_);
+    view.write_update({container_id});
+    step_shards({west}, 60);
+    for (const double destination_x_m : {x_m, 490.0}) {
+      proto::Batch batch = make_action_batch(game::make_action(container_id, "teleport {}"));
+      batch.mutable_header()->set_type(proto::BATCH_ACTIONS);
+      *batch.add_fences() = make_fence(west, container_id);
+      auto& update = *batch.mutable_transactions(0)->add_operations()->mutable_update();
+      update.set_object(to_number(container_id));
+      *update.mutable_pose() = to_proto(game::make_pose(destination_x_m, 6));
+      save_batch(west, batch);
+    }
+    view.write_frame(time_);
+    view.write_removal(container_id);
+    view.write_frame(time_ + 100ms);
+    view.write_update({container_id, Tick{tick_}});
+    step_shards({west}, 20);
+    history_.clients.push_back(
+        {.character = traveler_id,
+         .is_sampled = true,
+         .connection_events = {{ConnectionEventType::logged_in, history_.harness.load_start_time}},
+         .view_chunks = std::move(view).take_chunks()});
+    return testing::Value(list_violations(check_run({}, history_, make_dumps())),
+                          Contains(HasSubstr("object 6 left the view")));
+  }
+};
+
+TEST_F(DoubleTeleportTest, AcceptsRemovalOfObjectThatLeftTheRange) {
+  EXPECT_FALSE(is_removal_reported(/*x_m=*/10));
+}
+
+TEST_F(DoubleTeleportTest, DetectsRemovalOfObjectThatStayedInRange) {
+  EXPECT_TRUE(is_removal_reported(/*x_m=*/450));
 }
 
 TEST_F(DistrictTest, DetectsImportWithoutSeal) {
@@ -377,13 +484,14 @@ TEST_F(DistrictTest, DetectsFinalReadWithObjectOfOtherShard) {
   history_.harness.final_reads.resize(2);
   proto::Status& read = history_.harness.final_reads[east];
   read.set_applied_index(get_state(east).index());
-  const auto add_object = [&](ObjectId id, double x_m) {
+  const auto add_object = [&](ObjectId id, double x_m, std::int32_t y = 100) {
     read.mutable_objects()->add_ids(to_number(id));
     read.mutable_objects()->add_x(to_quanta(x_m));
-    read.mutable_objects()->add_y(100);
+    read.mutable_objects()->add_y(y);
   };
   add_object(traveler_id, 499);
   add_object(payee_id, 900);
+  add_object(border_door_id, 500.1, to_quanta(5));
   EXPECT_THAT(find_violations(), IsEmpty());
   add_object(walking_npc_id, 10);
   EXPECT_THAT(find_violations(), Contains(3));

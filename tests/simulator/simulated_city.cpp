@@ -169,6 +169,7 @@ std::vector<std::string> SimulatedCity::drain_and_check(
   if (!missing_progress.empty()) violations.push_back("after the drain: " + missing_progress);
 
   bench::History history{.harness = {.initial_world = world_}};
+  history.harness.clock_samples = {{}};  // The dumps have the times of the scheduler.
   for (Player& player : players) history.clients.push_back(player.get_process().take_history());
   std::vector<bench::DumpStream> dumps;
   dumps.reserve(logs_.size());
