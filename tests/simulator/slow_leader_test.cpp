@@ -40,5 +40,16 @@ TEST_P(SlowLeaderCityTest, ActionsAreFastAfterThreeSecondsAndTheMetricsNameTheMa
 INSTANTIATE_TEST_SUITE_P(Faults, SlowLeaderCityTest, testing::ValuesIn(slow_faults),
                          testing::PrintToStringParamName());
 
+TEST(HealthyCityTest, NoMachineIsEverReportedAsSlow) {
+  WorldBuilder builder = make_uniform_world();
+  const ObjectId character = builder.add_character(make_pose(100, 100), 0);
+  ScriptedCity city(1, builder.get_world(), {character});
+  city.cluster.run_for(30s);
+  EXPECT_THAT(
+      city.find_leader()->find_process()->report_health().metrics,
+      testing::Contains(testing::AllOf(testing::Field(&Metric::name, "log_slow_episodes_total"),
+                                       testing::Field(&Metric::value, 0))));
+}
+
 }  // namespace
 }  // namespace nimbara

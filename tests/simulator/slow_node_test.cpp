@@ -84,6 +84,20 @@ INSTANTIATE_TEST_SUITE_P(, SlowNodeTest, testing::ValuesIn(slow_faults),
 
 using BusyNodeTest = SlowNodeTest;
 
+TEST_F(BusyNodeTest, EqualLossMovesNothingWithMostSeeds) {
+  int changed_map_count = 0;
+  for (std::uint64_t seed = 1; seed <= 9; ++seed) {
+    ScriptedCity city(seed, builder_.get_world(), characters_, 4);
+    city.cluster.run_for(2s);
+    const std::uint64_t version = city.get_authority().get_metadata().map.version();
+    const SlowFault fault{.loss_fraction = 0.05, .retransmission_timeout = 50ms};
+    for (SimulatedHost* node : city.nodes) fault.apply_to(*node);
+    city.cluster.run_for(5s);
+    changed_map_count += city.get_authority().get_metadata().map.version() != version ? 1 : 0;
+  }
+  EXPECT_LE(changed_map_count, 4);
+}
+
 TEST_F(BusyNodeTest, HeavyPartitionStays) {
   const std::uint64_t version = get_map_version();
   EXPECT_EQ(
