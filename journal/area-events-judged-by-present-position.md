@@ -22,7 +22,10 @@ from a stop of the shard's world clock.
 
 **Still open.**
 
-- While a client has no gateway, its character may visit a district and leave it again, or be teleported away from
-  a border within its district. The next gateway does not read that shard, and raises no flag. Fetching each resumed
-  session's trail would find it, at an estimated 7 KB per moving player during a failover.
-- A trail in a former shard that is down gives the gap flag. The trail would have to travel with the seal.
+A trail in a former shard that is down gives the gap flag (`open/area_event_lost_with_former_shard.js`). Only that
+shard has the position at the event's time: the gateway has restarted, the seal has the position after the teleport,
+and the client's word would break G15. So no gateway can decide the event. The trail would have to travel with each
+seal, but a seal is replicated state and a trail is memory that differs between replicas. That was not built.
+
+The other causes of the flag also lack the data. An event that shard 0 relays after 15 s has expired everywhere. A
+restarted leader has no events or trails from before its checkpoint. After a clock step, two shards' times have no order.

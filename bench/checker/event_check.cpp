@@ -19,7 +19,7 @@ std::size_t get_stream(const Timeline& timeline, const SavedEvent& saved) {
   const proto::Event::Area& area = saved.event.area();
   const auto& districts = timeline.definition.districts();
   const bool is_local =
-      saved.event.has_area() &&
+      saved.event.has_area() && !saved.has_borrowed_receiver &&
       (districts.empty() ||
        read_rectangle(districts[static_cast<int>(saved.shard)].area())
            .contains(read_vector(area.center()), district_margin - area.radius()));
@@ -123,7 +123,8 @@ class EventCheck::SessionCheck {
     }
     if (!receipt_times_.try_emplace(number, event.time).second)
       return report(no_duplicate, event, "arrived twice");
-    if (!has_version(number, event.time, /*is_inside=*/true)) {
+    if (std::ranges::count(timeline_.events[number].placed_ids, client_.character) == 0 &&
+        !has_version(number, event.time, /*is_inside=*/true)) {
       report(complete_log, event, "arrived outside its audience");
     }
     std::vector<Delivery>& stream = streams_[check_.facts_[number].stream];

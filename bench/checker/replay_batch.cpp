@@ -162,7 +162,12 @@ void Replay::apply_transaction(const proto::Transaction& transaction) {
 
 void Replay::record_events(const proto::Batch& batch) {
   std::uint32_t event_count = 0;
+  std::map<ObjectId, std::vector<proto::Pose>> poses;  // During the current transaction.
   for (const proto::Transaction& transaction : batch.transactions()) {
+    for (const Operation& operation : transaction.operations()) {
+      const Operation::Update& update = operation.update();
+      if (update.has_pose()) poses[ObjectId{update.object()}].push_back(update.pose());
+    }
     const ObjectId actor{transaction.actor()};
     for (proto::Event event : transaction.events()) {
       const std::uint32_t position = event_count++;
@@ -174,6 +179,24 @@ void Replay::record_events(const proto::Batch& batch) {
       event.set_world_time_us(std::max(event.world_time_us(), world_time_us_));
       timeline_.events.push_back({shard_->id, get_batch_number(), position, hash, actor,
                                   transaction.action_sequence(), std::move(event)});
+      SavedEvent& saved = timeline_.events.back();
+      if (!saved.event.has_area()) continue;
+      const proto::Event::Area& area = saved.event.area();
+      const auto is_inside = [&](const proto::Pose& pose) {
+        return pose.instance() == area.instance() &&
+               get_distance(read_vector(pose.position()), read_vector(area.center())) <=
+                   area.radius();
+      };
+      for (const auto& [id, root_poses] : poses) {
+        if (std::ranges::none_of(root_poses, is_inside)) continue;
+        saved.placed_ids.push_back(id);
+        saved.has_borrowed_receiver |= find_present_object(to_number(id)) == no_object;
+      }
+    }
+    for (const Operation& operation : transaction.operations()) {
+      if (!operation.update().has_pose()) continue;
+      std::vector<proto::Pose>& root_poses = poses[ObjectId{operation.update().object()}];
+      root_poses.erase(root_poses.begin(), root_poses.end() - 1);
     }
   }
 }

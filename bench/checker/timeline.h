@@ -172,6 +172,9 @@ struct SavedEvent {
   ObjectId actor{};
   std::uint64_t action_sequence = 0;  // 0 unless a player's action emitted it.
   proto::Event event;                 // Without the payload, and not older than its record.
+  // The roots that its batch has put into its area, and that are there during its transaction.
+  std::vector<ObjectId> placed_ids;
+  bool has_borrowed_receiver = false;  // Among placed_ids.
 };
 
 struct MessageTransit {

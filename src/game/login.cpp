@@ -23,9 +23,8 @@ void log_in(Transaction& transaction, std::uint64_t nonce, bool is_service) {
   const Object character = transaction.get_actor();
   transaction.change_login(nonce);
   if (character.is_lent()) return;  // It is online already.
-  if (character.motion_state != MotionState{} || character.pose.velocity != Vector3{}) {
-    transaction.set_pose(character.id, character.pose, encode_motion({}, character.pose));
-  }
+  // Even an unchanged pose: the log needs it for area events if `on_login` teleports.
+  transaction.set_pose(character.id, character.pose, encode_motion({}, character.pose));
   set_guest_name(transaction, character);
   if (!is_service) return transaction.set_layers(character.id, online_character_layers);
   proto::ControllerState state = get_controller_state(*character.data);

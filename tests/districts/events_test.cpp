@@ -1,6 +1,4 @@
 // Events and staff commands between districts, through a real gateway and client.
-#include <gtest/gtest-spi.h>
-
 #include "auth/token.h"
 #include "client.h"
 #include "gateway/gateway.h"
@@ -55,6 +53,21 @@ class EventsTest : public testing::Test, protected DistrictCity, private ClientO
     cluster.run_for(500ms);
     run_command(listener, teleport);
     cluster.run_for(500ms);
+    gateway_host_->restart();
+    cluster.run_for(5s);
+  }
+  void visit_speaker_during_outage(Duration restart_delay) {
+    start_client(/*is_service=*/false);
+    const ObjectId listener = get_client().get_character();
+    run_command(listener, make_teleport(50, 1950));
+    cluster.run_for(30s);
+    gateway_host_->kill();
+    run_command(listener, make_teleport(1900, 105));
+    cluster.run_for(1s);
+    ASSERT_EQ(run_action(speaker_, {}, "chat { text: 'hello' }"), proto::RESULT_OK);
+    cluster.run_for(500ms);
+    run_command(listener, make_teleport(50, 1950));
+    cluster.run_for(restart_delay);
     gateway_host_->restart();
     cluster.run_for(5s);
   }
@@ -190,10 +203,22 @@ TEST_F(EventsTest, ResumedSessionGetsTheChatOfItsFormerDistrictsNeighbour) {
   EXPECT_THAT(texts_, testing::ElementsAre("hello"));
 }
 
-// Expected to fail: the gateway doesn't learn that the listener was near shard 1.
-TEST_F(EventsTest, KnownDefectTeleportWithinADistrictDuringAnOutageLosesANeighboursChat) {
+TEST_F(EventsTest, ResumedSessionGetsANeighboursChatFromBeforeATeleportWithinItsDistrict) {
   chat_and_teleport_during_outage(1005, make_teleport(1900, 1990));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(texts_.size(), 1U), "texts_");
+  EXPECT_THAT(texts_, testing::ElementsAre("hello"));
+  EXPECT_EQ(gap_count_, 0);
+}
+
+TEST_F(EventsTest, ResumedSessionGetsTheChatOfADistrictThatItVisitedDuringTheOutage) {
+  visit_speaker_during_outage(500ms);
+  EXPECT_THAT(texts_, testing::ElementsAre("hello"));
+  EXPECT_EQ(gap_count_, 0);
+}
+
+TEST_F(EventsTest, ResumedSessionGetsAGapIfTheChatOfAVisitedDistrictHasExpired) {
+  visit_speaker_during_outage(16s);
+  EXPECT_THAT(texts_, testing::IsEmpty());
+  EXPECT_GT(gap_count_, 0);
 }
 
 TEST_F(EventsTest, TrailOfManyCrossingsDelaysEventsOnlyByItsRoundTrips) {

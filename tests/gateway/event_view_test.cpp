@@ -342,12 +342,72 @@ TEST_F(EventViewTest, StationaryListenerNeedsNoTrailForADelayedEvent) {
 
 TEST_F(EventViewTest, EventWaitsForTheLateFeedOfTheListener) {
   read_frame(view_);
-  view_.set_pose_source(ShardId{1}, now_);
+  view_.set_viewpoint_source({ShardId{1}, now_});
   now_ += 500ms;
   add_events({{1, nearby}});
   EXPECT_THAT(read_frame(view_), IsEmpty());
-  view_.set_pose_source(ShardId{1}, now_);
+  view_.set_viewpoint_source({ShardId{1}, now_});
   EXPECT_THAT(read_frame(view_), ElementsAre(1));
+}
+
+TEST_F(EventViewTest, ChannelEventWaitsForTheLateFeedOfTheListener) {
+  view_.set_character_source({ShardId{1}, now_}, /*loan_count=*/0);
+  now_ += 1ms;
+  add_events({{1, "channel: 'police'"}});
+  EXPECT_THAT(read_frame(view_), IsEmpty());
+  view_.set_character_source({ShardId{1}, now_}, /*loan_count=*/0);
+  EXPECT_THAT(read_frame(view_), ElementsAre(1));
+}
+
+TEST_F(EventViewTest, RelayedEventOfTheListenersShardWaitsForThatShardsFeed) {
+  view_.set_character_source({ShardId{}, now_}, /*loan_count=*/0);
+  now_ += 1ms;
+  store_.apply_update(ShardId{1}, make_update({{1, "channel: 'police'"}}), now_);
+  EXPECT_THAT(read_frame(view_), IsEmpty());
+  add_events({{1, "channel: 'police'"}});
+  EXPECT_THAT(read_frame(view_), ElementsAre(1));
+}
+
+TEST_F(EventViewTest, WaitForAStalledFeedEndsWithAGapBeforeLaterEventsExpire) {
+  view_.set_character_source({ShardId{1}, now_}, /*loan_count=*/0);
+  view_.set_viewpoint_source({ShardId{1}, now_});
+  now_ += 1ms;
+  add_events({{1, nearby}, {2, "channel: 'police'"}, {3, broadcast}});
+  now_ += 11s;
+  EXPECT_THAT(read_frame(view_), IsEmpty());
+  EXPECT_FALSE(frame_.has_event_gap());
+  now_ += 1s;
+  EXPECT_THAT(read_frame(view_), ElementsAre(3));
+  EXPECT_TRUE(frame_.has_event_gap());
+}
+
+TEST_F(EventViewTest, ChannelEventWaitsForTheCurrentLoanButNotForTheNextOne) {
+  auto data = std::make_shared<proto::ObjectData>(*character_.data);
+  data->set_borrower(2);
+  character_.data = data;
+  view_.set_character_source({ShardId{}}, /*loan_count=*/1);
+  add_events({{1, "channel: 'police'"}});
+  EXPECT_THAT(read_frame(view_), IsEmpty());
+  now_ += 1s;
+  EXPECT_THAT(read_frame(view_), IsEmpty());
+  view_.set_character_source({ShardId{}}, /*loan_count=*/2);
+  EXPECT_THAT(read_frame(view_), ElementsAre(1));
+}
+
+TEST_F(EventViewTest, ReportsAnExpiredEventOfADistrictThatWasEnteredDuringAStall) {
+  nearby_shards_ = {ShardId{1}};
+  view_.set_viewpoint_source({ShardId{1}, now_});
+  read_frame(view_);
+  now_ += 1s;
+  add_events({{1, nearby}});
+  now_ += event_retention;
+  add_events({});
+  read_frame(view_);
+  EXPECT_FALSE(frame_.has_event_gap());
+  nearby_shards_ = {ShardId{}};
+  view_.set_viewpoint_source({ShardId{}, now_});
+  read_frame(view_);
+  EXPECT_TRUE(frame_.has_event_gap());
 }
 
 TEST_F(EventViewTest, RewindingClientGetsNothingFromJustBeforeItJoined) {

@@ -21,12 +21,21 @@ void EventStore::apply_update(ShardId shard, const proto::FeedUpdate& update, In
   for (const proto::EventBatch& batch : update.events()) {
     const EventStream stream{batch.stream()};
     const bool is_own = stream == get_area_stream(shard) || stream == get_city_stream(shard);
+    if (is_own && !batch.events().empty()) {
+      LogIndex& index = own_event_indexes_[shard];
+      index = std::max(index, LogIndex{batch.events().rbegin()->index()});
+    }
     EventWindow& window = windows_[stream];
     const LogIndex complete_event_index =
         to_event_index(complete_index, get_recovery_count(window.get_last_index()));
     window.merge_batch(batch, time, is_own ? complete_event_index : LogIndex{}, get_max_transit);
   }
   for (auto& [stream, window] : windows_) window.expire_events(time);
+}
+
+bool EventStore::has_own_feed_reached(const proto::FeedEvent& event) const {
+  const auto entry = own_event_indexes_.find(ShardId{event.shard()});
+  return entry != own_event_indexes_.end() && entry->second >= LogIndex{event.index()};
 }
 
 }  // namespace nimbara::gateway

@@ -14,10 +14,13 @@ class EventStore {
                     Instant confirmed_time = Instant::max());
   // Their clock is the time since the epoch of Instant.
   [[nodiscard]] const EventWindows& get_windows() const { return windows_; }
+  // Returns false for an event that has so far only come through another shard's feed.
+  [[nodiscard]] bool has_own_feed_reached(const proto::FeedEvent& event) const;
 
  private:
   EventWindows windows_;
-  std::map<ShardId, LogIndex> feed_indexes_;  // A shard's own streams are complete up to it.
+  std::map<ShardId, LogIndex> feed_indexes_;       // A shard's own streams are complete up to it.
+  std::map<ShardId, LogIndex> own_event_indexes_;  // Of each shard's latest event in its own feed.
 };
 
 }  // namespace nimbara::gateway

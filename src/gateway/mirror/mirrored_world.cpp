@@ -74,6 +74,7 @@ void MirroredWorld::handle_upsert(ObjectIndex index, const Object* before) {
   if (before == nullptr || !std::ranges::equal(before->data->links(), object.data->links())) {
     groups_.invalidate_object(index);
   }
+  if (object.is_lent() && (before == nullptr || !before->is_lent())) ++objects_[index].loan_count;
   doors_.update_object(object);
   holder_revisions_[index] = ++last_holder_revision_;
   mark_holder_changed(object.holder);

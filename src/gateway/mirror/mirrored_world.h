@@ -46,10 +46,15 @@ class MirroredWorld final : private MirrorObserver {
   [[nodiscard]] std::uint64_t get_holder_revision(const Object& holder) const {
     return holder_revisions_[get_store().get_index(holder)];
   }
+  // Changes whenever the mirror sees the root being lent.
+  [[nodiscard]] std::uint32_t get_loan_count(const Object& root) const {
+    return objects_[get_store().get_index(root)].loan_count;
+  }
 
  private:
   struct TrackedObject {
     std::uint64_t counter_high_bits = 0;  // Of the tick and the move sequence.
+    std::uint32_t loan_count = 0;
     bool is_unassigned = false;
   };
 

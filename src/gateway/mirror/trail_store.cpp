@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/conversions.h"
+
 namespace nimbara::gateway {
 namespace {
 
@@ -52,6 +54,18 @@ std::vector<const TrailStore::Sample*> TrailStore::find_samples(ObjectId charact
     }
   }
   return {};
+}
+
+TrailStore::Route TrailStore::get_route(ObjectId character, std::int64_t start_time_us) const {
+  Route route;
+  for (const Stay& stay : trails_.at(character).stays) {
+    for (const Sample& sample : stay.samples) {
+      if (sample.has_position()) route.positions.push_back(from_proto(sample.position()));
+      route.start_time_us = sample.world_time_us();
+      if (route.start_time_us <= start_time_us) return route;
+    }
+  }
+  return route;
 }
 
 std::optional<TrailStore::OutgoingRequest> TrailStore::request_trail(ObjectId character,

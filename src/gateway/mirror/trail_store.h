@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/containers.h"
+#include "core/geometry.h"
 #include "protocol/event_window.h"
 
 namespace nimbara::gateway {
@@ -30,6 +31,12 @@ class TrailStore {
   // Requires has_trail. Returns each sample that may hold at `time`, latest first: several if the
   // shards' clocks disagree, and none if the log could not tell the position.
   [[nodiscard]] std::vector<const Sample*> find_samples(ObjectId character, SaveTime time) const;
+  struct Route {
+    std::vector<Vector3> positions;
+    std::int64_t start_time_us = INT64_MAX;  // Of the earliest sample.
+  };
+  // Requires has_trail. Returns the positions since `start_time_us` that the log has.
+  [[nodiscard]] Route get_route(ObjectId character, std::int64_t start_time_us) const;
 
   // Call it repeatedly until has_trail, and send what it returns. `shard` has the character.
   [[nodiscard]] std::optional<OutgoingRequest> request_trail(ObjectId character, ShardId shard,

@@ -7,6 +7,7 @@ namespace {
 constexpr Duration member_transit_timeout = 1s;
 // The service must be able to act while its target's shard is down.
 constexpr Duration spectated_target_timeout = 3s;
+constexpr Duration max_tick_time_error = 1s;  // Between the slot of a change and its save.
 
 bool has_content(const proto::Frame& frame) {
   return !frame.rows().empty() || !frame.records().empty() || !frame.vacated_handles().empty() ||
@@ -34,7 +35,9 @@ FramePublisher::FramePublisher(GatewayContext& context, PlayerChannel& channel,
 
 void FramePublisher::follow_character(const Object& character) {
   const Object& viewpoint = can_spectate_ ? spectator_.follow_target(character) : character;
-  viewpoint_ = &viewpoint;
+  // The first call precedes the login's request, and follows any backlog of the character's feed.
+  if (std::exchange(viewpoint_, &viewpoint) == nullptr && !is_resumed_)
+    event_view_.skip_events_before(context_.environment.get_time());
   const GroupTable& groups = context_.world.get_groups();
   const GroupTable::GroupNumber number =
       groups.find_group_number(context_.world.get_store().get_index(viewpoint));
@@ -112,14 +115,59 @@ bool FramePublisher::can_send_welcome(const Object& character) const {
              : context_.world.has_private_state(character);
 }
 
-// The other shards' events don't wait for a stalled shard. If it still runs, the client switches.
+// A sealed copy is current for as long as its destination has not imported it.
+CopySource FramePublisher::find_copy_source(const Object& root) const {
+  const MergedStore& store = context_.world.get_mirror().get_merged_store();
+  const ObjectIndex index = store.get_store().get_index(root);
+  const std::optional<ShardId> shard = store.get_source(index);
+  if (shard) return {shard, context_.links.find_feed(*shard)->monitor.get_confirmed_time()};
+  const MergedStore::Departure& departure = store.get_departure(index);
+  const ShardFeed* feed = context_.links.find_feed(departure.destination);
+  const bool is_sealed =
+      feed != nullptr && feed->lacks_import(departure.source, departure.sequence);
+  return {.confirmed_time = is_sealed ? feed->monitor.get_confirmed_time() : Instant::min()};
+}
+
 void FramePublisher::prepare_events() {
-  const ShardId shard = context_.world.get_mirror().get_holder_shard(viewpoint_->id);
-  const LogMonitor& monitor = context_.links.find_feed(shard)->monitor;
-  event_view_.set_pose_source(shard,
-                              monitor.is_stalled() ? Instant::max() : monitor.get_confirmed_time());
+  event_view_.set_viewpoint_source(find_copy_source(*viewpoint_));
+  event_view_.set_character_source(find_copy_source(*round_character_),
+                                   context_.world.get_loan_count(*round_character_));
+  search_route();
   event_shards_.update_shards(subscription_.get_shards());
   if (const auto& time = event_view_.get_awaited_time()) request_trail(*time);
+}
+
+// During a switch or a stall, the viewpoint may have been near districts that it has left again.
+void FramePublisher::search_route() {
+  const bool has_route = context_.links.has_districts() && viewpoint_->layers != 0;
+  if (!route_start_time_) {
+    const std::optional<Tick> seen_tick = event_view_.start_route_search();
+    if (!seen_tick || *seen_tick == viewpoint_->tick) return event_view_.finish_route_search();
+    const auto to_time = [&](auto slot) {
+      return context_.policy.slot_duration * static_cast<std::int64_t>(to_number(slot));
+    };
+    // A tick is the slot of its change, or runs ahead of it.
+    const Duration seen_time = to_time(std::min(*seen_tick, viewpoint_->tick));
+    const Duration slot_time = to_time(context_.scheduler.get_slot());
+    const Duration latest_time = std::max(to_time(viewpoint_->tick), slot_time);
+    const Duration start_time = std::max(
+        seen_time - (latest_time - slot_time) - max_tick_time_error, latest_time - event_retention);
+    route_start_time_ = {context_.environment.get_time(), to_microseconds(start_time)};
+    // A spectator resumes with its own character's tick.
+    seen_time_us_ = viewpoint_ == round_character_
+                        ? to_microseconds(seen_time + max_tick_time_error)
+                        : INT64_MAX;
+  }
+  if (has_route) {
+    if (!context_.trails.has_trail(viewpoint_->id, *route_start_time_))
+      return request_trail(*route_start_time_);
+    const TrailStore::Route route =
+        context_.trails.get_route(viewpoint_->id, route_start_time_->world_time_us);
+    if (route.start_time_us > seen_time_us_) event_view_.report_gap();
+    event_shards_.add_route(route.positions);
+  }
+  route_start_time_.reset();
+  event_view_.finish_route_search();
 }
 
 void FramePublisher::request_trail(SaveTime time) {

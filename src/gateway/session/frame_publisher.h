@@ -45,6 +45,8 @@ class FramePublisher {
 
  private:
   void prepare_events();
+  [[nodiscard]] CopySource find_copy_source(const Object& root) const;
+  void search_route();
   void request_trail(SaveTime time);
   [[nodiscard]] std::optional<FramePlan> plan_frame(const Round& round, const Object& character,
                                                     Instant now);
@@ -69,6 +71,8 @@ class FramePublisher {
   PrivateView private_view_;
   EventView event_view_;
   EventShards event_shards_{context_.links, event_view_};
+  std::optional<SaveTime> route_start_time_;  // Of the route whose trail is being fetched.
+  std::int64_t seen_time_us_ = 0;  // A trail that starts after it lacks a part of that route.
   Spectator spectator_;
   proto::Frame::Welcome welcome_;
   Instant target_deadline_ = Instant::max();   // Of the wait for a spectated character.

@@ -65,9 +65,8 @@ bool FeedPositions::is_copy_recent(ObjectIndex index) const {
   if (const std::optional<ShardId> source = store.get_source(index)) return is_current(*source);
   const MergedStore::Departure& departure = store.get_departure(index);
   const ShardFeed* feed = links_.find_feed(departure.destination);
-  // A link knows no imports before its first reset.
-  return feed != nullptr && feed->reset_time != Instant{} && is_current(departure.destination) &&
-         !feed->subscription.has_imported_group(departure.source, departure.sequence);
+  return feed != nullptr && is_current(departure.destination) &&
+         feed->lacks_import(departure.source, departure.sequence);
 }
 
 LogIndex FeedPositions::get_position(ShardId shard) const {

@@ -21,6 +21,12 @@ struct ShardFeed : ShardLink {
             subscription, [this, &environment] { send_feed_receipt(environment, link); },
             environment.get_time()) {}
 
+  // Returns whether the feed shows that a sealed group has yet to arrive. A link knows no imports
+  // before its first reset.
+  [[nodiscard]] bool lacks_import(ShardId source, std::uint64_t sequence) const {
+    return reset_time != Instant{} && !subscription.has_imported_group(source, sequence);
+  }
+
   FeedSubscription subscription;
   LogMonitor monitor;
   Instant reset_time;  // Of the latest update with is_reset.

@@ -16,6 +16,15 @@ void EventShards::resume_after(const proto::ToGateway::Activate& activate) {
   }
 }
 
+void EventShards::add_route(std::span<const Vector3> positions) {
+  for (const Vector3& position : positions) {
+    const Rectangle area{position.x, position.y, position.x + 1, position.y + 1};
+    for (const ShardId shard : find_nearby_districts(links_.get_layout(), area, district_margin)) {
+      former_shards_[shard] = {links_.get_time()};
+    }
+  }
+}
+
 void EventShards::update_shards(std::span<const ShardId> nearby_shards) {
   const auto is_nearby = [&](ShardId shard) {
     return std::ranges::count(nearby_shards, shard) > 0;

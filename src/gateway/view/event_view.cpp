@@ -17,6 +17,8 @@ constexpr Duration max_recent_age = 200ms;
 constexpr Duration max_round_interval = 500ms;  // At the lowest clock rate.
 // From a character's arrival near a district until a round sees it, across a failover.
 constexpr Duration max_arrival_delay = 5s;
+// The events behind one that has waited this long must not expire.
+constexpr Duration copy_timeout = event_retention - 3s;
 constexpr std::int64_t max_clock_offset_us = 250'000;  // Between the world clocks of two nodes.
 
 void write_event(const proto::FeedEvent& saved, proto::Frame::Event& event) {
@@ -47,6 +49,7 @@ void sort_events(proto::Frame& frame) {
 
 void EventView::resume_after(const proto::ToGateway::Activate& activate) {
   start_time_ = Instant::min();
+  seen_tick_ = Tick{activate.character_tick()};
   for (const proto::ShardPosition& position : activate.event_positions()) {
     cursors_[EventStream{position.shard()}].index = LogIndex{position.index()};
   }
@@ -69,13 +72,20 @@ bool EventView::has_read_stream(EventStream stream, LogIndex index) const {
 
 void EventView::write_events(const Object& character, const Object& viewpoint,
                              std::span<const ShardId> shards, proto::Frame& frame) {
-  const Instant arrival_time = round_time_ - max_arrival_delay;
-  const Cursor new_cursor{.start_time =
-                              std::exchange(has_written_, true) ? arrival_time : Instant::min()};
+  const bool is_first_frame = !viewpoint_check_time_;
+  viewpoint_check_time_ = std::clamp(viewpoint_source_.confirmed_time,
+                                     viewpoint_check_time_.value_or(round_time_), round_time_);
+  const Duration previous_lag = std::exchange(viewpoint_lag_, round_time_ - *viewpoint_check_time_);
+  const Instant arrival_time =
+      round_time_ - max_arrival_delay - std::max(previous_lag, viewpoint_lag_);
+  const Cursor new_cursor{.start_time = is_first_frame ? Instant::min() : arrival_time};
   for (const ShardId shard : shards) cursors_.try_emplace(get_area_stream(shard), new_cursor);
   awaited_time_.reset();
   update_memberships(character);
-  path_.add_pose(viewpoint.pose, round_time_);
+  const auto seen_tick = path_.add_pose(viewpoint, round_time_, viewpoint_source_.confirmed_time);
+  if (!seen_tick_) seen_tick_ = seen_tick;
+  const bool is_awaiting_target = spectated_id_ != ObjectId{} && spectated_id_ != viewpoint.id;
+  const bool are_shards_complete = !seen_tick_ && !is_route_search_running_ && !is_awaiting_target;
   if (std::exchange(is_gap_pending_, false)) frame.set_has_event_gap(true);
   // A shard's city stream follows its area stream, and waits with it to keep the log's order.
   std::optional<LogIndex> waiting_index;
@@ -87,8 +97,8 @@ void EventView::write_events(const Object& character, const Object& viewpoint,
       if (!is_city_stream(stream) || stream != get_successor(waiting_stream)) waiting_index.reset();
       waiting_index = write_stream(window, cursor, waiting_index, character, viewpoint, frame);
       waiting_stream = stream;
-    } else {
-      cursor.index = std::max(cursor.index, window.get_last_index());
+    } else if (are_shards_complete) {
+      skip_distant_stream(window, cursor);
       cursor.start_time = arrival_time;
     }
     if (cursor.index == earlier_index) continue;
@@ -98,15 +108,27 @@ void EventView::write_events(const Object& character, const Object& viewpoint,
   sort_events(frame);
 }
 
+// The viewpoint may have arrived near the stream's district since its confirmed time.
+void EventView::skip_distant_stream(const EventWindow& window, Cursor& cursor) const {
+  for (const EventWindow::Entry& entry : window.get_events_after(cursor.index)) {
+    if (!is_copy_current(viewpoint_source_, entry)) return;
+    cursor.index = LogIndex{entry.event.index()};
+  }
+  if (Instant{window.get_dropped_time()} <= viewpoint_source_.confirmed_time)
+    cursor.index = std::max(cursor.index, window.get_last_index());
+}
+
 std::optional<LogIndex> EventView::write_stream(const EventWindow& window, Cursor& cursor,
                                                 std::optional<LogIndex> end_index,
                                                 const Object& character, const Object& viewpoint,
                                                 proto::Frame& frame) {
   if (cursor.index >= window.get_last_index()) return std::nullopt;
-  if (cursor.index < window.get_dropped_index() &&
+  if (std::max(cursor.index, cursor.gap_index) < window.get_dropped_index() &&
       Instant{window.get_dropped_time()} >= std::max(start_time_, cursor.start_time)) {
     frame.set_has_event_gap(true);
+    cursor.gap_index = window.get_dropped_index();
   }
+  bool is_named = false;
   std::size_t byte_count = 0;
   // A cursor can't point into a record, so a wait takes back that record's events.
   LogIndex complete_index = cursor.index;
@@ -119,7 +141,12 @@ std::optional<LogIndex> EventView::write_stream(const EventWindow& window, Curso
       complete_index = std::exchange(cursor.index, index);
       complete_count = frame.events_size();
     }
-    const Decision decision = judge_event(entry, character, viewpoint);
+    if (!entry.event.has_event()) {  // It names a receiver of the next event.
+      is_named |= ObjectId{entry.event.actor()} == viewpoint.id;
+      continue;
+    }
+    const Decision decision =
+        judge_event(entry, character, viewpoint, std::exchange(is_named, false));
     if (decision == Decision::wait) {
       cursor.index = complete_index;
       frame.mutable_events()->DeleteSubrange(complete_count, frame.events_size() - complete_count);
@@ -144,11 +171,23 @@ void EventView::write_positions(proto::Frame& frame) {
   }
 }
 
+bool EventView::is_copy_current(CopySource source, const EventWindow::Entry& entry) const {
+  return Instant{entry.time} <= source.confirmed_time ||
+         (source.shard == ShardId{entry.event.shard()} && store_.has_own_feed_reached(entry.event));
+}
+
+EventView::Decision EventView::wait_for_copy(const EventWindow::Entry& entry) const {
+  return round_time_ - Instant{entry.time} < copy_timeout ? Decision::wait : Decision::report_gap;
+}
+
 EventView::Decision EventView::judge_event(const EventWindow::Entry& entry, const Object& character,
-                                           const Object& viewpoint) {
+                                           const Object& viewpoint, bool is_named) {
   const proto::Event& event = entry.event.event();
   if (Instant{entry.time} < start_time_) return Decision::skip;
-  if (event.has_area()) return judge_area_event(entry, viewpoint);
+  if (event.has_area()) {
+    if (Instant{entry.time} < spectate_time_) return Decision::skip;
+    return is_named ? Decision::send : judge_area_event(entry, viewpoint);
+  }
   if (event.has_channel()) return judge_channel_event(entry);
   return ObjectId{event.character()} == character.id ? Decision::send : Decision::skip;
 }
@@ -162,8 +201,7 @@ EventView::Decision EventView::judge_area_event(const EventWindow::Entry& entry,
                       ShardId{entry.event.shard()}};
   using enum ViewpointPath::Relation;
   const bool is_hidden = viewpoint.layers == 0;
-  if (!is_hidden && time.shard != pose_shard_ && time.time - max_recent_age > pose_confirmed_time_)
-    return Decision::wait;
+  if (!is_hidden && !is_copy_current(viewpoint_source_, entry)) return wait_for_copy(entry);
   const Instant earliest_time{entry.earliest_time};
   const ViewpointPath::Relation relation = path_.get_relation(area, earliest_time);
   if (relation == inside) return Decision::send;
@@ -207,6 +245,7 @@ EventView::Decision EventView::judge_samples(const proto::Event::Area& area, Sav
 EventView::Decision EventView::judge_channel_event(const EventWindow::Entry& entry) const {
   const proto::Event& event = entry.event.event();
   if (event.channel() == broadcast_channel) return Decision::send;
+  if (!is_copy_current(membership_source_, entry)) return wait_for_copy(entry);
   const auto membership = memberships_.find(event.channel());
   if (membership == memberships_.end()) return Decision::skip;
   // An outage of the log can delay the save by seconds, or set its clock back.
@@ -221,13 +260,28 @@ EventView::Decision EventView::judge_channel_event(const EventWindow::Entry& ent
                                                                 : Decision::skip;
 }
 
+// A borrower may change the memberships, so those of a lent character are as old as the lend.
+void EventView::update_membership_source(const Object& character) {
+  const Instant previous_time =
+      std::exchange(character_check_time_, std::min(round_time_, character_source_.confirmed_time));
+  const bool has_new_loan = std::exchange(checked_loan_count_, loan_count_) != loan_count_;
+  if (!character.is_lent()) {
+    membership_source_ = {character_source_.shard, character_check_time_};
+  } else if (has_new_loan) {
+    membership_source_ = {.confirmed_time = previous_time};
+  }
+}
+
 void EventView::update_memberships(const Object& character) {
-  const Instant absence_time = std::exchange(membership_check_time_, round_time_);
+  const Instant absence_time = membership_source_.confirmed_time;
+  update_membership_source(character);
   if (channel_source_ == character.data) return;
   const auto previous = std::exchange(channel_source_, character.data);
   if (previous && previous->controller_state() == character.data->controller_state()) return;
   proto::ControllerState state;
   if (!state.ParseFromString(character.data->controller_state())) state.Clear();
+  const ObjectId spectated_id{state.spectated()};
+  if (std::exchange(spectated_id_, spectated_id) != spectated_id) spectate_time_ = absence_time;
   state.mutable_join_world_times_us()->Resize(state.channels_size(), 0);
   const auto earlier_memberships = std::exchange(memberships_, {});
   for (int index = 0; index < state.channels_size(); ++index) {

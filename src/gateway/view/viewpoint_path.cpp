@@ -12,11 +12,30 @@ constexpr double max_sample_radius = quanta_per_meter;
 constexpr double min_jump_distance = 4 * quanta_per_meter;
 // Twice the interval of the frames at the lowest clock rate.
 constexpr Duration max_pose_interval = 1s;
+// A backlog or a reset of a late feed applies many steps between two frames.
+constexpr Duration max_feed_lag = 250ms;
+constexpr std::uint64_t max_tick_increase = 4;
 
 }  // namespace
 
-void ViewpointPath::add_pose(const Pose& pose, Instant now) {
-  if (now - std::exchange(pose_time_, now) > max_pose_interval) samples_.clear();
+std::optional<Tick> ViewpointPath::add_pose(const Object& viewpoint, Instant now,
+                                            Instant confirmed_time) {
+  const bool was_feed_late = std::exchange(is_feed_late_, confirmed_time < now - max_feed_lag);
+  const bool has_skipped_steps = (was_feed_late || is_feed_late_) &&
+                                 to_number(viewpoint.tick) - to_number(tick_) > max_tick_increase;
+  std::optional<Tick> seen_tick;
+  if (has_skipped_steps || viewpoint.id != id_ || now - pose_time_ > max_pose_interval) {
+    samples_.clear();
+    if (viewpoint.id == id_ && viewpoint.tick != tick_) seen_tick = tick_;
+  }
+  pose_time_ = now;
+  id_ = viewpoint.id;
+  tick_ = viewpoint.tick;
+  add_sample(viewpoint.pose, now);
+  return seen_tick;
+}
+
+void ViewpointPath::add_sample(const Pose& pose, Instant now) {
   const double distance = samples_.empty() || samples_.back().instance != pose.instance
                               ? std::numeric_limits<double>::infinity()
                               : get_distance(samples_.back().position, pose.position);

@@ -4,8 +4,9 @@
 
 #include <cstdint>
 #include <deque>
+#include <optional>
 
-#include "core/geometry.h"
+#include "authority/object.h"
 #include "protocol/event_window.h"
 
 namespace nimbara::gateway {
@@ -19,7 +20,9 @@ class ViewpointPath {
     unknown,
   };
 
-  void add_pose(const Pose& pose, Instant now);
+  // The viewpoint's feed has reported every change up to `confirmed_time`. Returns the previous
+  // call's tick if the path lacks the steps after it.
+  std::optional<Tick> add_pose(const Object& viewpoint, Instant now, Instant confirmed_time);
   // Returns where the viewpoint has been from `start_time` on.
   [[nodiscard]] Relation get_relation(const proto::Event::Area& area, Instant start_time) const;
 
@@ -32,8 +35,14 @@ class ViewpointPath {
     bool is_jump = false;
   };
 
+  void add_sample(const Pose& pose, Instant now);
+
   std::deque<Sample> samples_;
-  Instant pose_time_;  // Of the latest add_pose.
+  // Of the latest add_pose.
+  Instant pose_time_;
+  ObjectId id_{};
+  Tick tick_{};
+  bool is_feed_late_ = false;
 };
 
 }  // namespace nimbara::gateway

@@ -1,5 +1,6 @@
 #include "log/feed/recent_events.h"
 
+#include "log/feed/transient_poses.h"
 #include "protocol/conversions.h"
 #include "protocol/districts.h"
 #include "protocol/event_index.h"
@@ -31,17 +32,37 @@ void RecentEvents::handle_applied(const proto::Record& record, const ApplyResult
   const ShardMetadata& metadata = authority_.get_metadata();
   std::map<EventStream, proto::EventBatch> batches;
   std::uint32_t event_count = 0;
-  for (const proto::Transaction& transaction : record.session_record().batch().transactions()) {
+  const auto& transactions = record.session_record().batch().transactions();
+  const ObjectStore& store = authority_.get_store();
+  const auto is_borrowed = [&](ObjectId id) {
+    return store.find(id) == nullptr &&
+           std::ranges::count(result.departures, to_number(id), &proto::Tombstone::object) == 0;
+  };
+  TransientPoses poses(record.session_record().batch(), store);
+  for (int transaction_index = 0; transaction_index < transactions.size(); ++transaction_index) {
+    const proto::Transaction& transaction = transactions[transaction_index];
     for (const proto::Event& event : transaction.events()) {
       const std::uint32_t position = event_count++;
       if (event.audience_case() == proto::Event::AUDIENCE_NOT_SET) continue;
-      proto::FeedEvent& saved = *batches[select_stream(event, *metadata.definition)].add_events();
+      const std::vector<ObjectId> receivers = poses.find_receivers(event, transaction_index);
+      // The gateway of a borrowed character need not be linked to this shard.
+      const bool has_borrowed_receiver = std::ranges::any_of(receivers, is_borrowed);
+      proto::EventBatch& batch =
+          batches[has_borrowed_receiver ? get_city_stream(ShardId{metadata.definition->shard()})
+                                        : select_stream(event, *metadata.definition)];
+      proto::FeedEvent saved;
       saved.set_shard(metadata.definition->shard());
       saved.set_world_time_us(metadata.world_time_us);
       saved.set_index(to_number(get_event_index(metadata.index)));
       saved.set_position(position);
+      // An entry without `event` names, in `actor`, a receiver of the next entry's event.
+      for (const ObjectId receiver : receivers) {
+        saved.set_actor(to_number(receiver));
+        *batch.add_events() = saved;
+      }
       saved.set_actor(transaction.actor());
       *saved.mutable_event() = event;
+      *batch.add_events() = std::move(saved);
     }
   }
   for (auto& [stream, batch] : batches) {

@@ -1,0 +1,23 @@
+# Area events missed a character at a position that no record ends with
+
+**Found by** independent model testers of the clients and of recorded runs.
+
+**How it showed.** Without a fault or the gap flag, a player missed an event between two teleports of one step, one of an
+`on_login` that then teleports it, and one of another district's handler that had just summoned it.
+
+**Cause.** Feeds and trails have one position per record. A borrowed character's teleport shows only at the restore.
+
+**Fix.** Only the log has the order of a record's transactions. `TransientPoses` finds the characters that had a replaced
+or borrowed pose in the area. For each, the stream gets a `FeedEvent` without `event` just before the event. A login now
+always saves its pose, since the log no longer has the previous one.
+
+**Rejected.** Several trail samples per record: a gateway sees no move after a round trip, so it would not ask. Judging a
+lent character by its position after the restore: it would read what was said there during the whole loan.
+
+**Tests.** In `tests/reproductions/fixed/`: `area_event_between_teleports.js`, `chat_between_two_teleports_is_lost.js`,
+`lent_character_misses_area_event.js`.
+
+**Cost.** A second pass over the operations of a batch with an area event, and one operation per login.
+
+**The checker** also had one position per batch, and reported these deliveries as outside their audience in the
+simulator. It now accepts the poses that hold during the event's transaction.
