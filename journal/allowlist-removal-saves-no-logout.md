@@ -7,3 +7,6 @@
 - **Fix.** It forwards the logout once. The input timeout covers a lost one.
 - **Tests.** `fixed/allowlist_removal_leaves_character_online.js`.
 - **Cost.** None.
+- **Still open.** A failover loses that logout, since the session has ended and repeats nothing
+  (`open/single_logout_is_lost_in_failover.js`). Keeping the session open until the logout is saved would keep a denied
+  player connected.

@@ -7,3 +7,5 @@
 - **Fix.** It also recognizes the replaced move.
 - **Tests.** `fixed/borrowed_rider_loses_momentum.js`.
 - **Cost.** None.
+- **Still open.** If the handler also reads the pose and teleports the rider, the group must stand still during the
+  loan, so the dismount sees no velocity (`open/stopped_loan_drops_momentum.js`).

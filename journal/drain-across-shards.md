@@ -8,3 +8,5 @@
 - **Fix.** The statuses select the first shard with a serving node of that name. Only if none has one are all asked.
 - **Tests.** `fixed/drain_waits_past_10_s.js` and `fixed/refused_drain_stops_node.js`.
 - **Cost.** Up to 1 s more while a shard is down.
+- **Found by a model tester of the fix.** Without statuses, all shards were still asked. It now repeats the status
+  request for 3 s, and then reports `UNKNOWN` (`fixed/slow_status_drains_second_node.js`).

@@ -7,3 +7,5 @@
   always requires a heading.
 - **Tests.** `fixed/confirm_move_undoes_teleport_heading.js`.
 - **Cost.** One field of the client protocol.
+- **Found by a model tester of the fix.** A move with the heading from before a teleport counted as unchanged. It is now
+  sent (`fixed/repeated_heading_is_not_sent.js`).

@@ -10,3 +10,5 @@
 - **Tests.** `pending_grant_lifts_kept_restriction.js`, `restore_drops_pending_ban.js` and
   `restore_reads_ban_from_outbox.js` in `fixed/`.
 - **Cost.** One pass over the messages per restored state.
+- **Found by a model tester of the fix.** A pending ban outlived its replaced `unban`. It is now replaced too
+  (`fixed/restore_revives_lifted_pending_ban.js`).

@@ -7,3 +7,5 @@
 - **Fix.** The console saves only the chain's first certificate for it.
 - **Tests.** `fixed/staff_trusts_certificate_issuer.js`.
 - **Cost.** None.
+- **Found by a model tester of the fix.** It skipped a certificate with the label `TRUSTED CERTIFICATE`, which the
+  server accepts. Both now use one parser (`fixed/pin_skips_trusted_certificate.js`).

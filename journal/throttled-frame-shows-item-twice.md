@@ -6,3 +6,5 @@
 - **Fix.** An answered inspection is updated under the inventory's rule.
 - **Tests.** `fixed/throttled_frame_shows_item_twice.js`.
 - **Cost.** A throttled frame may have a second holder's changes.
+- **Found by a model tester of the fix.** Its first version updated the inspection in every throttled frame, which sent
+  1,006 kB/s instead of 210. Now only a frame with a private change does (`fixed/busy_inspection_exceeds_downlink.js`).

@@ -77,15 +77,15 @@ PendingCommands list_pending_commands(const history::CityState& state) {
   return commands;
 }
 
-// A grant that is pending at the cut would run after the restriction that followed it. Its message
-// stays, so that its operation gets an outcome, but repeats the restriction.
-void replace_pending_grant(const AccessRestriction& restriction, proto::Message& message) {
+// A command that is pending at the cut would run after the restriction that followed it. Its
+// message stays, so that its operation gets an outcome, but repeats the restriction.
+void replace_pending_command(const AccessRestriction& restriction, proto::Message& message) {
   proto::MessagePayload payload;
   if (!payload.ParseFromString(message.payload()) || !payload.has_staff()) return;
   proto::StaffCommand& command = *payload.mutable_staff()->mutable_command();
   if (command.has_allowlist() && restriction.revokes_allowlisting) {
     command.mutable_allowlist()->set_is_enabled(false);
-  } else if (command.has_unban() && restriction.ban_expiry_us != 0) {
+  } else if ((command.has_unban() || command.has_ban()) && restriction.ban_expiry_us != 0) {
     command.mutable_ban()->set_expiry_wall_time_us(restriction.ban_expiry_us);
     command.set_reason(restriction.ban_reason);
   } else {
@@ -165,7 +165,7 @@ void apply_restrictions(const AccessRestrictions& restrictions, const Authority&
     restrictions_by_id[directory.find_key_owner(key)] = &restriction;
   edit_messages(state, [&](proto::Message& message) {
     const auto entry = restrictions_by_id.find(ObjectId{message.target()});
-    if (entry != restrictions_by_id.end()) replace_pending_grant(*entry->second, message);
+    if (entry != restrictions_by_id.end()) replace_pending_command(*entry->second, message);
   });
   edit_characters(state, [&](const proto::Object& character, proto::Access& access) {
     const bool has_new_ban = access.ban_expiry_wall_time_us() != 0 && access.ban_cut_time_us() == 0;

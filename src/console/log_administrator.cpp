@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration status_timeout = 1s;
 constexpr Duration status_lifetime = 200ms;
+constexpr Duration node_search_timeout = 3s;
 constexpr Duration request_timeout = 5s;
 
 // Returns the first shard with a serving node of that name.
@@ -65,7 +66,16 @@ HttpResponse LogAdministrator::fetch_map_snapshot() {
 }
 
 std::optional<proto::DrainNode> LogAdministrator::drain_node(const std::string& node_name) {
-  const std::optional<ShardId> node_shard = find_node_shard(fetch_statuses(), node_name);
+  std::optional<ShardId> node_shard;
+  for (const Instant deadline = Instant::clock::now() + node_search_timeout;;
+       std::this_thread::sleep_for(status_lifetime)) {
+    const CityStatus statuses = fetch_statuses();
+    node_shard = find_node_shard(statuses, node_name);
+    if (node_shard ||
+        std::ranges::all_of(statuses, [](const auto& status) { return status.has_value(); }))
+      break;
+    if (Instant::clock::now() >= deadline) return std::nullopt;
+  }
   const auto drain_in_shard = [&](const std::vector<std::string>& addresses, ShardId shard) {
     StatusClient client(addresses, credentials_, shard);
     auto reply = client.drain_node(node_name, request_timeout);

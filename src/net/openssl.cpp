@@ -76,7 +76,7 @@ std::string draw_random_hex(int byte_count) {
 
 OpenSslPointer<X509> parse_certificate(const std::string& pem) {
   OpenSslPointer<X509> certificate(
-      PEM_read_bio_X509(open_string(pem).get(), nullptr, nullptr, nullptr));
+      PEM_read_bio_X509_AUX(open_string(pem).get(), nullptr, nullptr, nullptr));
   check_openssl(certificate != nullptr, "parse a PEM certificate");
   return certificate;
 }

@@ -77,7 +77,7 @@ TEST_F(MetatableTest, VariableThatLostItsMetatableIsNotClosedAfterALimit) {
               HasSubstr("instructions"));
 }
 
-// The speed of the build decides whether the limit or the first missing metamethod ends it.
+// A sanitized build has a longer limit, so the first missing metamethod may end it.
 TEST_F(MetatableTest, ManyVariablesThatLostTheirMetatableEndNearTheCpuTimeLimit) {
   const std::clock_t start_time = std::clock();
   EXPECT_THAT(
@@ -86,7 +86,9 @@ TEST_F(MetatableTest, ManyVariablesThatLostTheirMetatableEndNearTheCpuTimeLimit)
           "local _ <close> = value if depth > 0 then nest(depth - 1) end setmetatable(value, nil) "
           "end "
           "for _ = 1, 500000 do end nest(40000)"),
-      testing::AnyOf(HasSubstr("exceeds the limit"), HasSubstr("metamethod __close")));
+      testing::AnyOf(
+          HasSubstr("exceeds the limit"),
+          HasSubstr(sanitizer_slowdown > 1 ? "metamethod __close" : "exceeds the limit")));
   EXPECT_LT(static_cast<double>(std::clock() - start_time) / CLOCKS_PER_SEC,
             to_seconds(10 * handler_budget.cpu_time));
 }

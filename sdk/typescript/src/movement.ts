@@ -125,6 +125,7 @@ export class Movement {
     this.#isMoveReplaced ||= character.parent !== this.#parent;
     this.#parent = character.parent;
     this.#stepDuration = world.stepDurationMs;
+    const formerHeading = this.location.heading;
     if (frame.ownPose) this.location = decodeLocation(frame.ownPose);
     const group = this.#collectGroup(character);
     const maxSpeed = getMaxSpeed(character, group);
@@ -133,6 +134,9 @@ export class Movement {
     const boxes = this.#obstacleFinder.collectBoxes(world, this.#view.doors, this.location, radius);
     const surroundings: Surroundings = { world, boxes, maxSpeed, clockRate };
     const { tick, lastMoveSequence } = character;
+    // A teleport has turned the character.
+    this.#isMoveReplaced ||= maxSpeed > 0 && lastMoveSequence === this.#sequence && this.location.heading !== formerHeading &&
+      encodeHeading(this.location.heading) !== this.#message?.heading;
     if (frame.ownPose) {
       this.#predictor.reconcile({ pose: this.location, tick, lastMoveSequence }, surroundings, now);
     } else {

@@ -144,10 +144,12 @@ bool PrivateView::resolve_inspected_holder(const ViewSubscription& view, ShardLi
       find_nearby_districts(links.get_layout(), {position.x, position.y, position.x, position.y},
                             std::int64_t{district_margin} + to_quanta(interaction_radius_m));
   if (const Object* holder = world_.get_store().find(inspection_->holder)) {
-    // The copy from a stalled feed may be outdated.
+    // The copy from a stalled feed may be outdated, so it grants nothing.
     const std::optional<ShardId> source =
         world_.get_mirror().get_merged_store().get_source(world_.get_store().get_index(*holder));
-    inspection_->is_resolved = !source || !links.find_feed(*source)->monitor.is_stalled();
+    inspection_->is_resolved =
+        to_meters(get_distance(holder->pose.position, position)) > interaction_radius_m ||
+        !source || !links.find_feed(*source)->monitor.is_stalled();
   } else if (!view.is_ready() || std::ranges::any_of(view.get_shards(), [&](ShardId shard) {
                return std::ranges::binary_search(nearby_shards, shard) &&
                       links.find_feed(shard)->monitor.is_stalled();
