@@ -12,7 +12,11 @@
 | Report | Cause |
 |---|---|
 | Long run, four shards, seed 201: six moves waited 5.0 to 5.9 s while shard 0 was paused | A false alarm. Each player carried another, who was inside the stopped district. A step needs the doors near every member; the audit looked only at the carrier. |
+| A passenger's moves waited for the rest of an outage | The same kind. They are saved with the driver's step, whatever their own direction. |
+| Channel events were lost without a flag | A false alarm. A backlog's `leave_channel` and `join_channel` were in one batch, so no version showed the interruption. |
+| An action across a healthy border took 4,982 ms during an outage | A bug: `door-wait-keeps-target.md`. |
 | `remote_pay` waited for a stopped shard | A wrong guess in the new rule. The target's shard decides whether the target exists. Only a script's message needs no answer. |
 | The operator's teleports waited up to 6.7 s | The next fault began while the backlog of a 6 s outage was still running, at about 20 teleports per second. A fault now waits for that backlog. On 12 CPUs at a load average of 57 the same queue waited 12.8 s. |
 | Gap flags without a fault | Each followed the join of a channel, as documented; once the join was the former login's. |
+| Gap flags at a first gateway switch in a world without events, long after a replica's restart | Spurious, and not fixed. Probably only the new gateway knows of the restart, and the client has no position to hand over. The audit accepts this flag, but no lost event with it. |
 | An overloaded region ran at 0.147 and reported 0.205 | The report is a mean over 8 steps, and starts again after a handoff. The comparison was dropped; the measured rate has the limits. |

@@ -44,19 +44,21 @@ function listGroupVersions(timeline, id, interval) {
 }
 
 // The input of the character `id` is a ranged action on `target`, or a move with `velocity`, which
-// displaces each member of its group.
+// displaces each member of its group. A carried character's move is saved with a step in any direction.
 export function listDoorShards(timeline, districts, { id, velocity, target }, startTime, endTime, fault) {
   const interval = [Math.max(startTime, fault.startTime), Math.min(endTime, fault.endTime)];
   const ownVersions = timeline.listVersions(id, ...interval);
-  const stepM = ownVersions.some((version) => isDriver(timeline, version, interval)) ? DRIVING_STEP_M : WALKING_STEP_M;
+  const versions = target ? ownVersions : listGroupVersions(timeline, id, interval);
+  const step = (versions.some((version) => isDriver(timeline, version, interval)) ? DRIVING_STEP_M : WALKING_STEP_M) * QUANTA_PER_METER;
+  const isCarried = ownVersions.some((version) => getPublicState(version).parent && !isDriver(timeline, version, interval));
   const needsDoors = (area, start) => {
     if (target) return timeline.listVersions(target, ...interval).some((end) => isLineNear(area, start, end));
+    if (isCarried) return isLineNear(area, ...[-step, step].map((offset) => ({ x: start.x + offset, y: start.y + offset })));
     const speed = Math.hypot(velocity.x, velocity.y);
     if (speed === 0 || isMovingAway(area, start, velocity)) return false;
-    const scale = (stepM * QUANTA_PER_METER) / speed;
+    const scale = step / speed;
     return isLineNear(area, start, { x: start.x + velocity.x * scale, y: start.y + velocity.y * scale });
   };
-  const versions = target ? ownVersions : listGroupVersions(timeline, id, interval);
   return districts
     .filter(({ area }) => versions.some((start) => needsDoors(area, start)))
     .map(({ shard = 0 }) => shard);

@@ -17,7 +17,7 @@ export class EventChecks {
   #eventCountOfRecord = 0;
   #recordId;
   #channelLists = new Map();
-  #joinTimes = new Map(); // By character.
+  #membershipChanges = new Map(); // By character.
 
   constructor(replay, timeline, observer) {
     Object.assign(this, { replay, timeline }, observer);
@@ -42,7 +42,10 @@ export class EventChecks {
       });
     }
     if (action === "chat" && !result) this.#checkChat(transaction);
-    if (action === "join_channel" && !result) getOrInsert(this.#joinTimes, actor, () => []).push(time);
+    if (action?.endsWith("_channel") && !result) {
+      const { name: channel } = parseAction(transaction.arguments).fields;
+      getOrInsert(this.#membershipChanges, actor, () => []).push({ action, channel, time });
+    }
   }
 
   checkSession(session) {
@@ -119,11 +122,19 @@ export class EventChecks {
     return channel === "*" || channels.includes(channel);
   }
 
-  // An event from just before the join of a channel raises the flag too.
-  #hasGapCause(character, time) {
+  #listChangedChannels(character, actionName, startTime, endTime) {
+    return (this.#membershipChanges.get(character) ?? [])
+      .filter(({ action, time }) => action === actionName && startTime <= time && time <= endTime)
+      .map(({ channel }) => channel);
+  }
+
+  // An event from just before the join of a channel raises the flag too. A gateway that has
+  // subscribed to a restarted replica reports that restart to a client that switches to it later.
+  #hasGapCause(character, time, isSwitch) {
     return (
+      (isSwitch && this.listFaults(0, time).some(({ role }) => role === "replica")) ||
       this.listFaults(time, time).some(({ role }) => role !== "simulation" && role !== "console") ||
-      this.#joinTimes.get(character)?.some((joinTime) => joinTime <= time && time <= joinTime + MAX_DELIVERY_DELAY_MS)
+      this.#listChangedChannels(character, "join_channel", time - MAX_DELIVERY_DELAY_MS, time).length > 0
     );
   }
 
@@ -138,8 +149,8 @@ export class EventChecks {
     const name = getSessionName(session);
     const gapTimes = frames.filter(({ frame }) => frame.has_event_gap).map(({ time }) => time);
     if (gapTimes.length > 0) this.count("login with an event gap");
-    for (const time of gapTimes) {
-      if (!this.#hasGapCause(character, time))
+    for (const { time, frame } of frames) {
+      if (frame.has_event_gap && !this.#hasGapCause(character, time, frame.welcome && frame !== frames[0].frame))
         this.reportTiming("event gap", `${name} gets a gap without a cause`, time);
     }
     for (const saved of this.#savedEvents.values()) {
@@ -150,6 +161,8 @@ export class EventChecks {
       const nextTime = received[countLeading(received, ({ order }) => order < saved.order)]?.time;
       const endTime = nextTime ?? saved.time + RETENTION_MS + MAX_DELIVERY_DELAY_MS;
       if (endTime > end.time) continue;
+      // No version shows a leave that a join of the same batch undoes.
+      if (this.#listChangedChannels(character, "leave_channel", saved.time - MAX_STATE_LAG_MS, endTime).includes(saved.channel)) continue;
       if (
         !this.#listPossibleVersions(session, saved.time, endTime).every((version) =>
           this.#isEntitled(version, saved),
