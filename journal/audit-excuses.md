@@ -20,3 +20,6 @@
 | Gap flags without a fault | Each followed the join of a channel, as documented; once the join was the former login's. |
 | Gap flags at a first gateway switch in a world without events, long after a replica's restart | Spurious, and not fixed. Probably only the new gateway knows of the restart, and the client has no position to hand over. The audit accepts this flag, but no lost event with it. |
 | An overloaded region ran at 0.147 and reported 0.205 | The report is a mean over 8 steps, and starts again after a handoff. The comparison was dropped; the measured rate has the limits. |
+
+Short four-shard runs with about two idle cores or more waited at most 3.6 s. Three that shared their six cores with
+other audits or simulator sweeps waited 5.4 to 9.4 s, in queues of actions on distant targets, and a long one 34 s.
