@@ -2,7 +2,13 @@
 
 #include <pthread.h>
 
+#include <atomic>
+
 #include "core/check.h"
+
+// Null in a program without jemalloc.
+extern "C" [[gnu::weak]] int mallctl(const char* name, void* output, std::size_t* output_size,
+                                     void* input, std::size_t input_size);
 
 namespace nimbara::net {
 namespace {
@@ -14,9 +20,18 @@ Duration read_cpu_time(clockid_t cpu_clock) {
   return std::chrono::seconds{time.tv_sec} + std::chrono::nanoseconds{time.tv_nsec};
 }
 
+std::uint64_t* find_heap_counter(const char* name) {
+  std::uint64_t* counter = nullptr;
+  std::size_t size = sizeof(counter);
+  if (mallctl != nullptr) mallctl(name, static_cast<void*>(&counter), &size, nullptr, 0);
+  return counter;
+}
+
 }  // namespace
 
-BusyReportThread::BusyReportThread() {
+BusyReportThread::BusyReportThread()
+    : allocated_byte_count_(find_heap_counter("thread.allocatedp")),
+      freed_byte_count_(find_heap_counter("thread.deallocatedp")) {
   clockid_t cpu_clock{};
   const int error = ::pthread_getcpuclockid(::pthread_self(), &cpu_clock);
   NIMBARA_CHECK(error == 0, "pthread_getcpuclockid failed with error {}", error);
@@ -30,6 +45,14 @@ void BusyReportThread::schedule_report(std::vector<ConcurrentSender> senders, Bu
   if (senders_.empty() || report.start_time < report_.start_time) condition_.notify_one();
   senders_ = std::move(senders);
   report_ = std::move(report);
+  spin_detector_ = {};
+}
+
+bool BusyReportThread::detect_spin(Instant now, Duration cpu_time) {
+  if (allocated_byte_count_ == nullptr || freed_byte_count_ == nullptr) return false;
+  return spin_detector_.detect_spin({now, cpu_time,
+                                     std::atomic_ref(*allocated_byte_count_).load() +
+                                         std::atomic_ref(*freed_byte_count_).load()});
 }
 
 void BusyReportThread::send_reports(const std::stop_token& stop_token, clockid_t cpu_clock) {
@@ -44,7 +67,7 @@ void BusyReportThread::send_reports(const std::stop_token& stop_token, clockid_t
     const Instant now = Instant::clock::now();
     if (now < report_.start_time) continue;
     report_.start_time = now + report_.interval;
-    if (cpu_time <= previous_cpu_time) continue;
+    if (cpu_time <= previous_cpu_time || detect_spin(now, cpu_time)) continue;
     for (const ConcurrentSender& send : senders_) send(report_.message);
   }
 }

@@ -8,10 +8,11 @@
 
 #include "core/busy_reporter.h"
 #include "net/connection.h"
+#include "net/spin_detector.h"
 
 namespace nimbara::net {
 
-// Observes the CPU time of the thread that constructs it.
+// Observes the CPU time and the allocations of the thread that constructs it.
 class BusyReportThread {
  public:
   BusyReportThread();
@@ -21,11 +22,16 @@ class BusyReportThread {
 
  private:
   void send_reports(const std::stop_token& stop_token, clockid_t cpu_clock);
+  [[nodiscard]] bool detect_spin(Instant now, Duration cpu_time);
 
-  std::mutex mutex_;  // Guards senders_ and report_.
+  // jemalloc's counters of the observed thread; null with another allocator.
+  std::uint64_t* allocated_byte_count_;
+  std::uint64_t* freed_byte_count_;
+  std::mutex mutex_;  // Guards senders_, report_ and spin_detector_.
   std::condition_variable_any condition_;
   std::vector<ConcurrentSender> senders_;
   BusyReport report_;  // Its start_time is that of the next message.
+  SpinDetector spin_detector_;
   std::jthread thread_;
 };
 

@@ -1,5 +1,6 @@
-// The stepping threads of a player's successive owners spin. The third is replaced after 8 s instead of at most 5.
+// The stepping threads of a player's successive owners spin. Each is replaced within 5 s.
 // In --control the threads block without using a CPU. A preloaded signal handler causes either fault.
+// Needs an idle machine.
 import { execFileSync } from "node:child_process";
 import { Cluster, IS_CONTROL, callAction, expectAtMost, sleep, waitUntil } from "../harness/index.js";
 
