@@ -20,5 +20,15 @@
   A tolerance per address would cost one election per voter where all links are slow.
 - **Test.** `ReplicaPeersTest.SecondThrottledLeaderIsReplacedIfItWasFastBefore`. On the real programs, 20 throttled
   leaders in a row were replaced.
-- **Still open.** A successor that has sent little (`KnownDefectSecondThrottledLeaderStaysIfItWasIdleBefore`). Only
-  probe traffic could tell its links from ones that were always slow.
+
+## So did one that had sent little
+
+- **Fix.** The tolerance lasts 10 s instead of 10 minutes, and triples with each slow term. A message that starts within
+  it may finish. That bounds the elections for which a short tolerance was rejected above.
+- **Rejected.** Probe traffic: a probe as large as the slow message blocks a slow link for as long, and a token bucket lets a
+  small one pass.
+- **Tests.** `SecondThrottledLeaderIsReplacedIfItWasIdleBefore`, `ElectionsBecomeRareIfAllLinksStaySlow`.
+- **Cost.** More elections at first if all links stay slow.
+- **Still open.** A successor that is throttled within the tolerance stays until it ends
+  (`KnownDefectSecondThrottledLeaderStaysUntilTheBackoffEnds`). Its followers have exactly the input of
+  `LeaderWithSlowLinksIsReplacedOnce`, in which it must stay, so no rule satisfies both tests.

@@ -264,7 +264,8 @@ void Node::handle_partial_message(const std::string& address, std::size_t byte_c
   const bool is_from_leader = roles_->is_following(address);
   roles_->slow_links.handle_partial_message(address, byte_count, is_from_leader);
   if (!is_from_leader) return;
-  if (roles_->slow_links.is_partial_message_contact()) roles_->record_leader_contact(address);
+  if (roles_->slow_links.is_partial_message_contact(address))
+    roles_->record_leader_contact(address);
   roles_->follower->report_progress();
 }
 

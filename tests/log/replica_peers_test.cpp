@@ -113,10 +113,44 @@ TEST(ReplicaPeersTest, SecondThrottledLeaderIsReplacedIfItWasFastBefore) {
   EXPECT_TRUE(is_second_throttled_leader_replaced(70'000));
 }
 
+TEST(ReplicaPeersTest, SecondThrottledLeaderIsReplacedIfItWasIdleBefore) {
+  EXPECT_TRUE(is_second_throttled_leader_replaced(1));
+}
+
 // Its followers have the same input as in LeaderWithSlowLinksIsReplacedOnce.
-TEST(ReplicaPeersTest, KnownDefectSecondThrottledLeaderStaysIfItWasIdleBefore) {
-  const bool is_replaced = is_second_throttled_leader_replaced(1);
+TEST(ReplicaPeersTest, KnownDefectSecondThrottledLeaderStaysUntilTheBackoffEnds) {
+  ReplicaCluster cluster(3);
+  ASSERT_TRUE(cluster.wait_for_agreement());
+  propose_over_slow_links(cluster, *cluster.wait_for_leader());
+  cluster.simulation.run_for(12s);
+  Replica& leader = *cluster.wait_for_leader();
+  for (int record_count = 0; record_count < 5; ++record_count) {
+    propose_over_slow_links(cluster, leader);
+    cluster.simulation.run_for(1s);
+  }
+  const bool is_replaced = cluster.wait_for_leader() != &leader;
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_replaced), "is_replaced");
+  cluster.simulation.run_for(3s);
+  EXPECT_NE(cluster.wait_for_leader(), &leader);
+}
+
+TEST(ReplicaPeersTest, ElectionsBecomeRareIfAllLinksStaySlow) {
+  ReplicaCluster cluster(3);
+  for (Replica& replica : cluster.replicas) {
+    replica.host->kill();
+    replica.options.raft.retained_byte_count = 1'000'000;  // No snapshot replaces a record.
+    replica.host->restart();
+  }
+  ASSERT_TRUE(cluster.wait_for_agreement());
+  int replacement_count = 0;
+  for (int record_count = 0; record_count < 20; ++record_count) {
+    Replica& leader = *cluster.wait_for_leader();
+    const Term term = leader.get_process().get_raft_status().term;
+    propose_over_slow_links(cluster, leader);
+    cluster.simulation.run_for(8s);
+    if (leader.get_process().get_raft_status().term != term) ++replacement_count;
+  }
+  EXPECT_LE(replacement_count, 5);
 }
 
 TEST(ReplicaPeersTest, LeaderWithSlowLinksIsReplacedAfterACrashDuringAMessage) {
@@ -166,6 +200,22 @@ TEST(ReplicaPeersTest, NewReplicaJoinsOnlyAClusterThatKnowsMostOfItsSeeds) {
   replica.options.join_addresses.emplace_back("replica-2:1");
   cluster.start_replica(replica);
   cluster.simulation.run_for(3s);
+  EXPECT_TRUE(replica.get_process().get_raft_status().is_verified);
+}
+
+TEST(ReplicaPeersTest, NewReplicaJoinsOnlyOnceItsAddressCanBeDialled) {
+  ReplicaCluster cluster(9);
+  ASSERT_TRUE(cluster.wait_for_agreement());
+  Replica& replica = cluster.add_replica();
+  replica.options.join_addresses = {"replica-1:1", "replica-2:1"};
+  for (const Replica& member : cluster.replicas)
+    cluster.simulation.get_network().block_dials(*member.host, *replica.host);
+  cluster.start_replica(replica);
+  cluster.simulation.run_for(12s);
+  EXPECT_EQ(cluster.wait_for_leader()->get_process().describe_members().size(), 3U);
+
+  cluster.simulation.get_network().heal();
+  cluster.simulation.run_for(8s);
   EXPECT_TRUE(replica.get_process().get_raft_status().is_verified);
 }
 

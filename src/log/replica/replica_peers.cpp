@@ -259,7 +259,8 @@ void ReplicaPeers::answer_hello(ConnectionId connection, const proto::ReplicaHel
   state.link = {hello.address(), hello.is_probe_link() ? LinkType::probes : LinkType::raft};
   const raft::Member* member = raft::find_member(node_.get_membership(), hello.address());
   state.is_awaiting_check =
-      (member != nullptr && to_number(member->id) != hello.replica_id()) ||
+      (member != nullptr ? to_number(member->id) != hello.replica_id()
+                         : hello.member_addresses().empty()) ||
       !find_conflicting_connections(hello.address(), hello.incarnation()).empty();
   if (state.is_awaiting_check) return dial_peer({hello.address(), LinkType::address_check});
   send_hello(connection);
@@ -371,7 +372,15 @@ void ReplicaPeers::close_expired_connections(Instant now) {
     const std::optional<Instant> deadline = state.handshake_deadline
                                                 ? state.handshake_deadline
                                                 : peers_.at(state.link).silence_deadline;
-    if (deadline && *deadline <= now) expired_connections.push_back(connection);
+    if (!deadline || *deadline > now) continue;
+    expired_connections.push_back(connection);
+    if (state.is_awaiting_check) {
+      spdlog::warn("a replica has connected, but its --address {} can't be dialled",
+                   state.link.address);
+    } else if (cluster_id_ == 0 && !state.link.address.empty()) {
+      spdlog::warn("replica {} has not answered; check that it runs and can dial --address {}",
+                   state.link.address, address_);
+    }
   }
   for (const ConnectionId connection : expired_connections) close_connection(connection);
 }

@@ -18,7 +18,7 @@ namespace nimbara {
 //
 // A replaced process may keep running and dialling, so an address belongs to the process that
 // answers a dial to it. An accepted connection that contradicts the membership's id, or the process
-// of an open connection, waits for such an address check.
+// of an open connection, waits for such an address check. So does that of a new replica.
 class ReplicaPeers {
  public:
   using HandleProbe = std::function<void(const std::string& address, const proto::LinkProbe&)>;
