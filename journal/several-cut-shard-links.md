@@ -25,4 +25,20 @@ the 20th to the 40th second.
 **Tests.** Four cases in `districts/isolated_leader`.
 
 **Cost.** If only the higher shard can repair a link, that takes 1 s longer. A round now lasts 0.5 s also when dials
-are refused at once. The search is local: it does not pass through a worse choice of leaders.
+are refused at once.
+
+## Leaders settled on a cut link
+
+**Cause.** The search never passed through an equal or worse choice of leaders.
+
+**Fix.** After at least four rounds in which a follower reaches a missing leader but none ranks better, a random follower
+takes over, with a backoff. A shard that is down causes no such transfer.
+
+**Measured** on 120 random sets with 15% to 45% of the links cut. Of the 102 that cut two leaders and had a solution, 7
+remained after 120 s, and now 2 do. The other five took up to 109 s. Without a solution, the second minute had up
+to 4 transfers instead of none.
+
+**Tests.** `LocalMinimumTest`. Its `KnownDefectRepairExceedsFiveSeconds` remains: a joint choice would need every member's
+reachability in one shard, across the same cuts.
+
+**Cost.** Such a transfer can interrupt a working link for some seconds.

@@ -219,25 +219,35 @@ TEST_F(IsolatedShardLeaderTest, OnlyOneEndOfACutLinkTransfers) {
   expect_stable_leaders();
 }
 
-// Expected to fail: a known issue of README.md. One transfer each in shards 2 and 3 would suffice.
-TEST_F(IsolatedShardLeaderTest, KnownDefectLeadersSettleOnACutLink) {
-  const std::array<std::pair<const Replica*, const Replica*>, 6> cut_links{{
-      {&get_member(0, 0), &get_member(3, 0)},
-      {&get_member(0, 1), &get_member(3, 0)},
-      {&get_member(0, 2), &get_member(1, 1)},
-      {&get_member(1, 0), &get_member(2, 0)},
-      {&get_member(1, 1), &get_member(3, 2)},
-      {&get_member(1, 2), &get_member(2, 0)},
-  }};
-  for (const auto& [first, second] : cut_links) cut_link(*first, *second);
+class LocalMinimumTest : public IsolatedShardLeaderTest {
+ protected:
+  // Shards 0 and 1 first transfer to two members whose link is cut. No single transfer then helps.
+  std::ptrdiff_t count_cut_leader_links_after(Duration duration) {
+    const std::array<std::pair<const Replica*, const Replica*>, 6> cut_links{{
+        {&get_member(0, 0), &get_member(3, 0)},
+        {&get_member(0, 1), &get_member(3, 0)},
+        {&get_member(0, 2), &get_member(1, 1)},
+        {&get_member(1, 0), &get_member(2, 0)},
+        {&get_member(1, 1), &get_member(3, 2)},
+        {&get_member(1, 2), &get_member(2, 0)},
+    }};
+    for (const auto& [first, second] : cut_links) cut_link(*first, *second);
 
-  cluster.run_for(30s);
+    cluster.run_for(duration);
 
-  const auto cut_leader_link_count = std::ranges::count_if(cut_links, [&](const auto& link) {
-    return find_leader(link.first->shard) == link.first &&
-           find_leader(link.second->shard) == link.second;
-  });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cut_leader_link_count, 0), "cut_leader_link_count");
+    return std::ranges::count_if(cut_links, [&](const auto& link) {
+      return find_leader(link.first->shard) == link.first &&
+             find_leader(link.second->shard) == link.second;
+    });
+  }
+};
+
+TEST_F(LocalMinimumTest, LeadersLeaveACutLink) { EXPECT_EQ(count_cut_leader_links_after(30s), 0); }
+
+// Expected to fail: a known issue of README.md.
+TEST_F(LocalMinimumTest, KnownDefectRepairExceedsFiveSeconds) {
+  const auto link_count = count_cut_leader_links_after(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(link_count, 0), "link_count");
 }
 
 // Shards 1 and 3 are not neighbours, so shard 3 has no link to shard 1.

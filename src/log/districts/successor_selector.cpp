@@ -11,6 +11,8 @@ namespace {
 constexpr int confirmation_round_count = 2;
 // If both ends of a cut link transferred at once, their successors might be cut off as well.
 constexpr int deferred_round_count = 4;
+// Until then, a transfer in another shard may still lower the number of broken links.
+constexpr int min_stalled_round_count = 4;
 
 // Lower is better.
 struct Rank {
@@ -62,6 +64,37 @@ bool should_defer_transfer(const ProbeResult& result, const proto::ProbeReply& r
   return has_repair;
 }
 
+// Returns whether `reply` has `reachability` for a shard for which this leader has another.
+bool has_new_reachability(const ProbeResult& result, const proto::ProbeReply& reply,
+                          proto::ProbeReply::Reachability reachability) {
+  for (int index = 0; index < result.request.shards_size(); ++index) {
+    if (reply.reachabilities(index) == reachability &&
+        result.own_reply.reachabilities(index) != reachability) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// Returns nothing unless a follower shows that a missing leader exists.
+std::vector<std::string> collect_random_candidates(const ProbeResult& result) {
+  bool has_cut_link = false;
+  std::vector<std::string> addresses;
+  std::vector<std::string> repairing_addresses;
+  for (const auto& [address, reply] : result.follower_replies) {
+    const bool repairs_link =
+        has_new_reachability(result, reply, proto::ProbeReply::REACHABILITY_LEADER);
+    has_cut_link |= repairs_link;
+    if (!has_all_roles(reply, result.own_reply) ||
+        has_new_reachability(result, reply, proto::ProbeReply::REACHABILITY_NONE)) {
+      continue;
+    }
+    (repairs_link ? repairing_addresses : addresses).push_back(address);
+  }
+  // Without a follower that repairs the link, both of its ends must transfer.
+  return has_cut_link && repairing_addresses.empty() ? addresses : repairing_addresses;
+}
+
 }  // namespace
 
 bool has_more_roles(const proto::ProbeReply& follower, const proto::ProbeReply& leader) {
@@ -106,6 +139,7 @@ std::optional<std::string> SuccessorSelector::select_successor(
       successor = address;
     }
   }
+  if (!has_candidates()) return select_random_successor(result, now);
   if (!successor) return std::nullopt;
   spdlog::warn(
       "replica {} is connected to {} that this leader is not; requesting a leadership transfer",
@@ -115,6 +149,25 @@ std::optional<std::string> SuccessorSelector::select_successor(
   if (is_exchange(best_rank)) {
     exchange_backoff_.start_hold(now, exchange_backoff_.get_next_hold(now));
   }
+  clear_candidates();
+  return successor;
+}
+
+std::optional<std::string> SuccessorSelector::select_random_successor(const ProbeResult& result,
+                                                                      Instant now) {
+  const std::vector<std::string> addresses = collect_random_candidates(result);
+  stalled_round_count_ = addresses.empty() ? 0 : stalled_round_count_ + 1;
+  // The random delay keeps both ends of a link from always transferring at once.
+  if (stalled_round_count_ < min_stalled_round_count || random_backoff_.is_holding(now) ||
+      environment_.draw_random_number() % 2 == 0) {
+    return std::nullopt;
+  }
+  const std::string& successor = addresses[environment_.draw_random_number() % addresses.size()];
+  spdlog::warn(
+      "no member reaches the leaders of all other shards; requesting a leadership transfer to "
+      "replica {}",
+      successor);
+  random_backoff_.start_hold(now, random_backoff_.get_next_hold(now));
   clear_candidates();
   return successor;
 }

@@ -7,6 +7,7 @@
 
 #include "core/backoff.h"
 #include "core/ids.h"
+#include "core/process.h"
 #include "protocol/peer.pb.h"
 
 namespace nimbara::shard {
@@ -31,16 +32,30 @@ using UnreachableReplicas = std::map<ShardId, std::set<std::string>>;
 // fewest broken links to other shards' leaders win. Such a transfer lowers the number of broken
 // links in the city, unless the successor has an inbound cut that is not reported yet. A peer that
 // is down is missing for every member, and causes no transfer.
+//
+// In a local minimum, a random follower that repairs one link takes over although it breaks others,
+// which their other ends may then repair. Those transfers have a backoff.
 class SuccessorSelector {
  public:
+  explicit SuccessorSelector(Environment& environment) : environment_(environment) {}
+
   // Call it for each round. Returns the address of the follower that should lead, if any.
   [[nodiscard]] std::optional<std::string> select_successor(
       const ProbeResult& result, const UnreachableReplicas& unreachable_replicas, Instant now);
   // Returns whether a follower was better in the last round, but must be so in further rounds.
   [[nodiscard]] bool has_candidates() const { return !round_counts_.empty(); }
-  void clear_candidates() { round_counts_.clear(); }
+  void clear_candidates() {
+    round_counts_.clear();
+    stalled_round_count_ = 0;
+  }
 
  private:
+  [[nodiscard]] std::optional<std::string> select_random_successor(const ProbeResult& result,
+                                                                   Instant now);
+
+  Environment& environment_;
+  int stalled_round_count_ = 0;  // Consecutive ones in a local minimum.
+  Backoff random_backoff_{10s, 5min, 5min};
   std::map<std::string, int> round_counts_;  // Consecutive rounds in which a follower was better.
   int unanswered_round_count_ = 0;  // Consecutive ones without a role and without a follower.
   // For transfers that exchange one broken link for another, which its other end may repair.

@@ -381,7 +381,7 @@ class ShardService::Implementation {
   shard::PeerTable peers_;
   shard::ShardProber prober_{environment_, peers_};
   shard::PeerAbsenceDetector absence_detector_;
-  shard::SuccessorSelector successor_selector_;
+  shard::SuccessorSelector successor_selector_{environment_};
   std::optional<std::string> successor_;
   Instant next_reachability_check_time_;
   shard::LeaderClock clock_;
