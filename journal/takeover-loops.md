@@ -47,7 +47,7 @@ With all servers on one CPU instead of four, the first four cases had no takeove
 
 **Not solved.** With all servers on one CPU, the loan finishes without a takeover, but a bystander waits 9.9 s, because each node and replica
 copies the group in one call. It waits 2 to 3.6 s without that limit. A profile had no function above 6%.
-`tests/reproductions/open/large_loan_delays_bystanders.js` shows it.
+Such a loan is now [refused](large-loan-delays-bystanders.md).
 
 **Cost.** A node that spins is replaced after 3 s instead of 0.27 s, and its spinning successor after 4 s. A third one within 10 s of
-that takeover has 8 s, which exceeds the 5 s of a failover; it can't be told from long work. Peer protocol 3 has `BusyNotice`.
+that takeover has 8 s, which exceeds the 5 s of a failover, unless [it allocates nothing](third-hung-node.md). Peer protocol 3 has `BusyNotice`.

@@ -32,7 +32,10 @@ ScriptJob::ScriptJob(SessionContext& context, PartitionWriter& writer, ObjectId 
       pin_{root, to_microseconds(context.clock.get_world_time(start_time_) - priority_advance)} {}
 
 bool ScriptJob::request_object(ObjectId id) {
-  if (missing_ids_.contains(id)) return false;
+  if (const auto entry = reply_statuses_.find(id); entry != reply_statuses_.end()) {
+    game::require(entry->second != proto::TargetReply::STATUS_FOUND, proto::RESULT_LIMIT_EXCEEDED);
+    return false;
+  }
   request_ = id;
   return true;
 }
@@ -96,7 +99,7 @@ bool ScriptJob::has_awaited_ghosts(Duration duration) const {
 }
 
 void ScriptJob::suspend_search() {
-  missing_ids_.clear();
+  reply_statuses_.clear();
   key_owners_.clear();
   suspension_cell_ = find_root_cell();
 }
@@ -109,7 +112,7 @@ std::optional<Cell> ScriptJob::find_root_cell() const {
 bool ScriptJob::handle_target_reply(const proto::TargetReply& reply) {
   const auto* target = std::get_if<ObjectId>(&request_);
   if (target == nullptr || reply.request_number() != request_number_) return false;
-  missing_ids_.insert(*target);
+  reply_statuses_[*target] = reply.status();
   return true;
 }
 
@@ -149,7 +152,7 @@ bool ScriptJob::is_answered() {
   if (const auto* request = std::get_if<KeyRequest>(&request_))
     return key_owners_.contains(*request);
   const ObjectId target = std::get<ObjectId>(request_);
-  return missing_ids_.contains(target) ||
+  return reply_statuses_.contains(target) ||
          (writer_.is_available(target) && !pin_.is_loan_unusable(writer_.get_loans(), target));
 }
 

@@ -91,7 +91,8 @@ class ScriptJob final : public script::Host {
   Instant start_time_;
   PartyPin pin_;
   std::optional<std::uint64_t> random_seed_;
-  std::set<ObjectId> missing_ids_;
+  // The answers for objects that will not arrive: missing ones, and those too large for a loan.
+  std::map<ObjectId, proto::TargetReply::Status> reply_statuses_;
   std::map<KeyRequest, ObjectId> key_owners_;
   bool has_commit_failed_ = false;
 

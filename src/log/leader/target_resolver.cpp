@@ -20,6 +20,15 @@ constexpr Duration probe_duration = 25ms;
 constexpr Duration city_probe_interval = 250ms;
 constexpr Duration city_probe_duration = 25ms;
 constexpr std::size_t max_deferred_query_count = 4'096;  // Requesters repeat the dropped ones.
+// Each server on a loan's route copies it in one call. A single root never has more objects.
+constexpr std::size_t max_script_loan_object_count = 65'536;
+
+std::size_t count_group_objects(const ObjectStore& store, const Object& root) {
+  std::size_t object_count = 0;
+  for (const ObjectId id : store.collect_group(root))
+    object_count += 1 + store.collect_contents(id).size();
+  return object_count;
+}
 
 bool is_in_range(const proto::TargetParty& actor, const Object& target,
                  std::uint32_t max_distance) {
@@ -238,6 +247,10 @@ void TargetResolver::resolve_query(const proto::TargetQuery& query, const Object
   if (authority_.find_open_session(target.session) == nullptr) return;
   if (const auto order = order_colocation(*authority_.get_metadata().definition, request,
                                           query.actor(), describe_party(target))) {
+    if (request.pulls_target() && order->message().handoff_order().borrower() != 0 &&
+        count_group_objects(authority_.get_store(), target) > max_script_loan_object_count) {
+      return send_reply(query, proto::TargetReply::STATUS_FOUND, &target);
+    }
     deliver_resolution(*order);
   }
 }

@@ -1,4 +1,4 @@
-// On servers that run for a fifth of the time, one read of a distant group with 180,000 items makes another player of
+// On servers that run for a fifth of the time, one read of a distant group with 180,000 items made another player of
 // the reader's district wait over 5 s. In --control the reader is in the group's district, and needs no loan.
 import { Cluster, IS_CONTROL, awaitResultCode, callAction, expectEqual, sleep, teleportPlayer } from "../harness/index.js";
 

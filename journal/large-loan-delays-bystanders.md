@@ -1,0 +1,20 @@
+# A script's read of a large distant group delayed other players
+
+**Found by** an independent model tester of earlier leads.
+
+**How it showed.** On servers with a fifth of a CPU, each read of a group with 180,000 items made a bystander wait over 5 s.
+
+**Cause.** Each node and replica on a loan's route copies the group in one call, and [no function dominates](takeover-loops.md).
+
+**Fix.** The lender's leader orders no loan above 65,536 objects for a script, and the read raises `RESULT_LIMIT_EXCEEDED`.
+A full root has no more, so gifts alone can't make a character unreadable. The answer is `STATUS_FOUND`, which a request
+for colocation did not get before.
+
+| Rejected option | Why |
+|---|---|
+| A lower limit for groups | Stored groups exceed it, and gifts could keep a player out of a vehicle. |
+| Lending only the requested root's items | It changes how loans apply and return. |
+
+**Tests.** `districts/large_loan`, `reproductions/fixed/large_loan_delays_bystanders.js`.
+
+**Cost.** Such a read took 2 to 4 s on a fast machine, and now fails. A border crossing or a staff teleport still copies the whole group.
