@@ -8,7 +8,10 @@
 among the next 16. Prefetching every target was rejected: a script that only sends its target a message would lock it for nothing.
 The requests are younger than the waiting action's, so wound-wait still excludes a deadlock.
 
-**What remains.** The objects that a handler reads besides its target are unknown until it runs, so they are fetched one at a time.
+If the action waits for one of the first four objects in its arguments, those at the same index are requested instead.
+
+**What remains.** An object that a handler computes, or finds in a field, is unknown until it runs, and may depend on the previous
+action's result. Those are fetched one at a time (`KnownDefectComputedObjectsAreFetchedSerially`).
 
 **Test.** `DistantBacklogTest`, for a script, a remote payment and a teleport.
 

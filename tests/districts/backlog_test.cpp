@@ -1,4 +1,6 @@
 // A backlog of actions on distant targets, with slow links between the shards.
+#include <gtest/gtest-spi.h>
+
 #include "tests/authority/authority_fixture.h"
 #include "tests/districts/district_city.h"
 #include "tests/script/test_content.h"
@@ -8,7 +10,13 @@ namespace {
 
 constexpr const char* source = R"(
   nimbara.define_action('credit', function(_, _, target) nimbara.mint_money(target, 1) end,
-                        {allows_remote_target = true}))";
+                        {allows_remote_target = true})
+  nimbara.define_action('credit_all', function(_, payees)
+    for _, payee in ipairs(payees) do nimbara.mint_money(payee, 1) end
+  end)
+  nimbara.define_action('credit_id', function(_, id)
+    nimbara.mint_money(nimbara.get_object(id), 1)
+  end))";
 
 class DistantBacklogTest : public testing::TestWithParam<const char*>, protected DistrictCity {
  protected:
@@ -56,6 +64,35 @@ TEST_P(DistantBacklogTest, BacklogsInOppositeOrdersBothDrain) {
 
   for (const ObjectId actor : {actor_, rival_})
     EXPECT_THAT(get_driver().get_results(actor), testing::Each(proto::RESULT_OK));
+}
+
+using DistantArgumentBacklogTest = DistantBacklogTest;
+
+TEST_F(DistantArgumentBacklogTest, DrainsWithinFiveSeconds) {
+  for (std::size_t index = 0; index < target_count; index += 2) {
+    const std::string arguments =
+        fmt::format("list {{ elements {{ object: {} }} elements {{ object: {} }} }}",
+                    to_number(targets_[index]), to_number(targets_[index + 1]));
+    get_driver().queue_action(actor_, script::make_script_action("credit_all", {}, arguments));
+  }
+
+  wait_until([&] { return get_driver().is_idle(); }, 5s);
+
+  cluster.run_for(2s);
+  for (const ObjectId target : targets_) EXPECT_EQ(find_object(target)->data->balance(), 101);
+}
+
+// Expected to fail: a known issue of README.md.
+TEST_F(DistantArgumentBacklogTest, KnownDefectComputedObjectsAreFetchedSerially) {
+  for (const ObjectId target : targets_) {
+    const std::string arguments = fmt::format("integer: {}", to_number(target));
+    get_driver().queue_action(actor_, script::make_script_action("credit_id", {}, arguments));
+  }
+
+  cluster.run_for(5s);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_driver().is_idle()), "is_idle");
+  EXPECT_THAT(get_driver().get_results(actor_), testing::Each(proto::RESULT_OK));
 }
 
 INSTANTIATE_TEST_SUITE_P(Actions, DistantBacklogTest,
