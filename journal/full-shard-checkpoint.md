@@ -27,6 +27,4 @@ the messages of a target that had to wait. On real processes, in one run, a city
 exited opened with this fix, restarted with a checkpoint above 2 GiB, and sent an emptied replica a snapshot of
 2.09 GiB.
 
-**Cost.** Earlier releases can't read a checkpoint above 2 GiB. Past 3 GiB, a login with a large inventory
-times out, and only `nimbara status` names the cause. Registration and changes of up to 1 KiB are still never
-refused.
+**Cost.** Earlier releases can't read a checkpoint above 2 GiB. [Logins and small changes](full-shard-keeps-growing.md) were limited later.

@@ -28,6 +28,25 @@ std::size_t get_growth(const proto::ObjectData& data, const Operation::Update& u
                             replaced_byte_count);
 }
 
+// Omits what logins, bans, health and movement change, and what a failed handler leaves.
+std::size_t measure_custom_state(const proto::ObjectData& data) {
+  proto::ControllerState state = get_controller_state(data);
+  state.clear_access();
+  state.clear_spectated();
+  state.mutable_fields()->MergeFrom(get_public_state(data).fields());
+  state.mutable_fields()->MergeFrom(get_server_state(data).fields());
+  return state.ByteSizeLong();
+}
+
+// The allowance ends at the next multiple of its size, so repeated actions share it.
+bool is_within_allowance(proto::ObjectData data, const Operation::Update& update) {
+  const std::size_t block_index = measure_custom_state(data) / max_routine_growth_byte_count;
+  if (update.has_public_state()) data.set_public_state(update.public_state());
+  if (update.has_controller_state()) data.set_controller_state(update.controller_state());
+  if (update.has_server_state()) data.set_server_state(update.server_state());
+  return measure_custom_state(data) / max_routine_growth_byte_count <= block_index;
+}
+
 }  // namespace
 
 std::size_t measure_with_contents(const ObjectStore& store, ObjectId id) {
@@ -38,7 +57,7 @@ std::size_t measure_with_contents(const ObjectStore& store, ObjectId id) {
   return byte_count;
 }
 
-bool GrowthGuard::admit_operation(const Operation& operation) {
+bool GrowthGuard::admit_operation(const Operation& operation, bool is_in_action) {
   switch (operation.type_case()) {
     case Operation::kCreate: {
       if (is_returning_goods_) return true;
@@ -47,7 +66,7 @@ bool GrowthGuard::admit_operation(const Operation& operation) {
              reserve_bytes(ObjectId{object.holder()}, estimate_byte_count(object.data()));
     }
     case Operation::kUpdate:
-      return admit_update(operation.update());
+      return admit_update(operation.update(), is_in_action);
     case Operation::kMoveItem:
       return admit_move(operation.move_item());
     case Operation::kLink:
@@ -67,11 +86,14 @@ void GrowthGuard::discard_measurements() {
 }
 
 // The limit on state sections bounds a root's own state.
-bool GrowthGuard::admit_update(const Operation::Update& update) {
+bool GrowthGuard::admit_update(const Operation::Update& update, bool is_in_action) {
   const Object* object = store_.find(ObjectId{update.object()});
   const std::size_t growth = object == nullptr ? 0 : get_growth(*object->data, update);
   if (growth == 0) return true;
-  if (object->is_root()) return growth <= max_routine_growth_byte_count || !is_state_full();
+  if (object->is_root()) {
+    return !is_state_full() || (growth <= max_routine_growth_byte_count &&
+                                (!is_in_action || is_within_allowance(*object->data, update)));
+  }
   return !is_state_full() && reserve_bytes(object->holder, growth);
 }
 

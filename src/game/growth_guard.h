@@ -28,12 +28,12 @@ class GrowthGuard {
     restrictions_ = &restrictions;
   }
   // Call it before the operation is applied. It may admit an invalid one.
-  [[nodiscard]] bool admit_operation(const proto::Operation& operation);
+  [[nodiscard]] bool admit_operation(const proto::Operation& operation, bool is_in_action);
   // Call it after operations are undone.
   void discard_measurements();
 
  private:
-  [[nodiscard]] bool admit_update(const proto::Operation::Update& update);
+  [[nodiscard]] bool admit_update(const proto::Operation::Update& update, bool is_in_action);
   [[nodiscard]] bool admit_move(const proto::Operation::MoveItem& move);
   [[nodiscard]] bool admit_link(const proto::Operation::Link& link);
   [[nodiscard]] bool admit_sending(const proto::Operation::SendMessage& send) const;

@@ -224,7 +224,8 @@ void Transaction::record_result(const proto::ActionResult& result,
 }
 
 void Transaction::apply_operation(proto::Operation operation) {
-  require(growth_guard_.admit_operation(operation), proto::RESULT_LIMIT_EXCEEDED);
+  require(growth_guard_.admit_operation(operation, record_.action_sequence() != 0),
+          proto::RESULT_LIMIT_EXCEEDED);
   apply_admitted_operation(std::move(operation));
 }
 

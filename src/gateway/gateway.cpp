@@ -219,6 +219,7 @@ class Gateway::Server {
     if (message->has_feed_update()) apply_feed_update(feed, message->feed_update(), now);
     if (message->has_move_deadline()) feed.input_schedule.add_deadline(message->move_deadline());
     if (message->has_account_reply()) handle_account_reply(message->account_reply());
+    for (const proto::Input& login : message->inputs().inputs()) handle_refused_login(login);
     if (message->has_gateway_directory())
       context_.advisor.install_directory(message->gateway_directory());
     if (message->has_trail_reply()) {
@@ -236,6 +237,15 @@ class Gateway::Server {
           session->get_account() == reply.account()) {
         session->set_character(ObjectId{reply.character()});
       }
+    }
+    can_joining_advance_ = true;
+  }
+
+  void handle_refused_login(const proto::Input& login) {
+    for (PlayerConnection* connection : joining_) {
+      PlayerSession* session = connection->find_session();
+      if (session != nullptr && session->get_character() == ObjectId{login.character()})
+        session->refuse_login();
     }
     can_joining_advance_ = true;
   }

@@ -1,6 +1,4 @@
 // A shard above its size limit serves the players that enter it, and its growth stays bounded.
-#include <gtest/gtest-spi.h>
-
 #include "protocol/accounts.h"
 #include "protocol/districts.h"
 #include "tests/districts/district_city.h"
@@ -101,8 +99,7 @@ TEST_F(FullShardTest, SimultaneousLoginsStopAtTwiceTheLimit) {
   EXPECT_EQ(count_awake(), 4);
 }
 
-// Expected to fail: a known issue of README.md.
-TEST_F(FullShardTest, KnownDefectRegistrationGrowsAShardAboveTwiceTheLimit) {
+TEST_F(FullShardTest, RegistrationIsRefusedAboveTwiceTheLimit) {
   set_state_limit(100 * kibibyte);
   start_city();
   cluster.run_for(1s);
@@ -114,11 +111,19 @@ TEST_F(FullShardTest, KnownDefectRegistrationGrowsAShardAboveTwiceTheLimit) {
   cluster.run_for(1s);
 
   const ObjectId new_character = find_authority(0)->find_key_owner(make_account_key("newcomer"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(new_character, ObjectId{}), "new_character");
+  EXPECT_EQ(new_character, ObjectId{});
+
+  request.mutable_account_request()->set_account("console:1");
+  get_driver().send_request(0, request);
+  delete_container();
+  request.mutable_account_request()->set_account("newcomer");
+  get_driver().send_request(0, request);
+  cluster.run_for(1s);
+  for (const char* account : {"console:1", "newcomer"})
+    EXPECT_NE(find_authority(0)->find_key_owner(make_account_key(account)), ObjectId{}) << account;
 }
 
-// Expected to fail: a known issue of README.md.
-TEST_F(FullShardTest, KnownDefectSmallChangesGrowAShardAboveTwiceTheLimit) {
+TEST_F(FullShardTest, RepeatedActionsGrowARootByAtMostOneKibibyte) {
   proto::Content content;
   for (int index = 0; index < 30; ++index) {
     proto::Content::Channel& channel = *content.add_channels();
@@ -136,11 +141,10 @@ TEST_F(FullShardTest, KnownDefectSmallChangesGrowAShardAboveTwiceTheLimit) {
     run_action(resident_, {}, fmt::format("join_channel {{ name: '{}' }}", channel.name()));
 
   const std::size_t byte_count = find_object(resident_)->data->controller_state().size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(byte_count, initial_byte_count + kibibyte), "byte_count");
+  EXPECT_LE(byte_count, initial_byte_count + kibibyte);
 }
 
-// Expected to fail: a known issue of README.md.
-TEST_F(FullShardTest, KnownDefectLoginWithALargeInventoryHasNoAnswer) {
+TEST_F(FullShardTest, LoginWithALargeInventoryHasAnAnswer) {
   const ObjectId id = add_large_items(add_offline_character(0, make_pose(10, 10)));
   set_state_limit(100 * kibibyte);
   start_city();
@@ -151,7 +155,7 @@ TEST_F(FullShardTest, KnownDefectLoginWithALargeInventoryHasNoAnswer) {
   cluster.run_for(5s);
 
   const bool has_answer = is_awake(id) || !get_driver().replies.empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_answer), "has_answer");
+  EXPECT_TRUE(has_answer);
 }
 
 TEST_F(FullShardTest, LargeTargetInAnotherShardGetsItsMessageOnceThereIsCapacity) {

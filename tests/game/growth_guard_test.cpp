@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "game/loans.h"
 #include "game/messages.h"
 #include "protocol/peer.pb.h"
@@ -133,6 +135,14 @@ TEST_F(GrowthGuardTest, FullShardRefusesOnlyGrowth) {
   EXPECT_EQ(
       attempt_rule([](Transaction& transaction) { transaction.move_item(bob_item, bob, alice); }),
       RESULT_OK);
+}
+
+// Expected to fail: a known issue of README.md.
+TEST_F(GrowthGuardTest, KnownDefectSmallChangesOutsideActionsGrowAFullShard) {
+  restrictions_.set_is_state_full(true);
+  ASSERT_EQ(set_name_size(chest, 1'000), RESULT_OK);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(set_name_size(chest, 2'000), RESULT_LIMIT_EXCEEDED),
+                          "set_name_size");
 }
 
 TEST_F(GrowthGuardTest, RestrictedSendersCanSendOnlyStaffCommands) {

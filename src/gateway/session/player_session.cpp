@@ -34,9 +34,16 @@ PlayerSession::PlayerSession(GatewayContext& context, PlayerChannel& channel, To
 }
 
 void PlayerSession::set_character(ObjectId character) {
-  if (!needs_character() || character == ObjectId{}) return;
+  if (!needs_character()) return;
+  if (character == ObjectId{}) return refuse_login();
   lookup_.set_id(character, /*is_claimed=*/false);
   inputs_.finish_request();
+}
+
+// After any other reason, clients would repeat the login or blame the account.
+void PlayerSession::refuse_login() {
+  if (get_proof()) return;
+  channel_.close_connection(CloseMessage::REASON_KICKED, "the city is full; log in again later");
 }
 
 void PlayerSession::handle_request(const proto::ToGateway& request, Instant now) {

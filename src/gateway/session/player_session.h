@@ -39,6 +39,8 @@ class PlayerSession {
   [[nodiscard]] bool needs_character() const { return lookup_.get_id() == ObjectId{}; }
 
   void set_character(ObjectId character);
+  // The log has no capacity to register or wake the character.
+  void refuse_login();
   // Handles a move, an action, an inspection or a logout.
   void handle_request(const proto::ToGateway& request, Instant now);
   // Continues the login or resumption, and sends the inputs that are due.

@@ -4,14 +4,22 @@
 #include "protocol/districts.h"
 
 namespace nimbara::shard {
+namespace {
 
-void AccountRegistry::handle_request(ConnectionId connection, const std::string& account) {
+// A console registers in a full city too, since staff need it to free capacity.
+constexpr std::string_view console_account_prefix = "console:";
+
+}  // namespace
+
+void AccountRegistry::handle_request(ConnectionId connection, const std::string& account,
+                                     bool is_city_full) {
   if (ShardId{authority_.get_metadata().definition->shard()} != directory_shard) {
     return peers_.refuse(connection, "only shard 0 answers an AccountRequest");
   }
   const std::string key = std::string{account_key_prefix} + account;
   const ObjectId character = authority_.find_key_owner(key);
-  if (character != ObjectId{} || account.empty() || key.size() > max_unique_key_byte_count) {
+  if (character != ObjectId{} || account.empty() || key.size() > max_unique_key_byte_count ||
+      (is_city_full && !account.starts_with(console_account_prefix))) {
     send_reply(connection, account, character);
     return;
   }

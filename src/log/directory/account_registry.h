@@ -18,7 +18,7 @@ class AccountRegistry {
   AccountRegistry(const Authority& authority, PeerTable& peers, RecordProposer& proposer)
       : authority_(authority), peers_(peers), proposer_(proposer) {}
 
-  void handle_request(ConnectionId connection, const std::string& account);
+  void handle_request(ConnectionId connection, const std::string& account, bool is_city_full);
   void handle_applied(const proto::Record& record);
 
  private:

@@ -45,6 +45,13 @@ bool DormantWaker::wake_if_dormant(const Object& object) {
   return true;
 }
 
+bool DormantWaker::needs_capacity(ObjectId id) const {
+  const ObjectStore& store = authority_.get_store();
+  const Object* object = store.find(id);
+  return object != nullptr && is_dormant(*object) && !waking_byte_counts_.contains(id) &&
+         measure_group(store, *object) > max_unrestricted_byte_count;
+}
+
 void DormantWaker::handle_applied(const proto::Record& record) {
   if (!record.has_wake()) return;
   const auto entry = waking_byte_counts_.find(ObjectId{record.wake().object()});

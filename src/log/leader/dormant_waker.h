@@ -27,6 +27,8 @@ class DormantWaker {
 
   // Returns whether a Wake of `object` is in flight afterwards. Only a seal needs no node.
   bool wake_if_dormant(const Object& object);
+  // Returns whether `id` is in a dormant group above max_unrestricted_byte_count, without a Wake.
+  [[nodiscard]] bool needs_capacity(ObjectId id) const;
   void handle_applied(const proto::Record& record);
   // Larger groups wake only while the Wakes in flight total less than `byte_count`.
   void set_wakeable_byte_count(std::size_t byte_count);

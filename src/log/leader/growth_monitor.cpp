@@ -55,6 +55,7 @@ Instant GrowthMonitor::poll(Instant now) {
     restrictions.set_is_state_full(get_state_byte_count() >= hard_limit);
     restrictions.set_is_waking_restricted(wakeable_byte_count == 0);
     relay_.exchange_restrictions(restrictions, now);
+    is_city_full_ = restrictions.is_state_full();
     auto& senders = *restrictions.mutable_blocked_senders();
     std::sort(senders.begin(), senders.end());
     senders.erase(std::unique(senders.begin(), senders.end()), senders.end());

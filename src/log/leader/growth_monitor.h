@@ -17,6 +17,8 @@ class GrowthMonitor {
 
   void handle_applied(const proto::Record& record, const ApplyResult& result);
   [[nodiscard]] Instant poll(Instant now);
+  // Returns whether this or another shard has reached twice max_state_byte_count.
+  [[nodiscard]] bool is_city_full() const { return is_city_full_; }
   void describe_growth(proto::Status& status) const;
 
  private:
@@ -39,6 +41,7 @@ class GrowthMonitor {
   std::map<ForwardedMessageKey, MessageCharge> outbox_charges_;
   MessageUsage outbox_usage_;
   Instant next_check_time_;
+  bool is_city_full_ = false;
   bool has_new_messages_ = false;  // Since the restrictions were last computed.
 };
 

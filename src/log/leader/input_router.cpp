@@ -12,7 +12,7 @@ constexpr Duration first_input_timeout = 1s;
 
 }  // namespace
 
-void InputRouter::route_inputs(proto::Inputs& inputs) {
+std::optional<proto::FromReplica> InputRouter::route_inputs(proto::Inputs& inputs) {
   std::string_view moves = inputs.moves();
   std::vector<std::pair<PackedMove, SessionId>> routes;
   while (const std::optional<PackedMove> move = take_packed_move(moves)) {
@@ -20,7 +20,16 @@ void InputRouter::route_inputs(proto::Inputs& inputs) {
     routes.emplace_back(*move, authority_.get_tally().find_owner(move->character));
   }
   for (const auto& [move, owner] : routes) queue_move(move, owner);
-  for (proto::Input& input : *inputs.mutable_inputs()) route_input(std::move(input));
+  std::optional<proto::FromReplica> refusal;
+  for (proto::Input& input : *inputs.mutable_inputs()) {
+    if (input.has_login() && sessions_.get_restrictions().is_waking_restricted() &&
+        waker_.needs_capacity(ObjectId{input.character()})) {
+      *(refusal ? *refusal : refusal.emplace()).mutable_inputs()->add_inputs() = std::move(input);
+    } else {
+      route_input(std::move(input));
+    }
+  }
+  return refusal;
 }
 
 void InputRouter::route_returned_inputs(SessionId former_owner, proto::Inputs& inputs) {

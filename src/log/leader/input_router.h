@@ -22,8 +22,8 @@ class InputRouter {
   InputRouter(const Authority& authority, SessionTable& sessions, DormantWaker& waker)
       : authority_(authority), sessions_(sessions), waker_(waker) {}
 
-  // Both move from the elements of `inputs`.
-  void route_inputs(proto::Inputs& inputs);
+  // Both move from the elements of `inputs`. The first returns the logins that lack capacity.
+  [[nodiscard]] std::optional<proto::FromReplica> route_inputs(proto::Inputs& inputs);
   // They wait for the handoffs that `former_owner` has proposed.
   void route_returned_inputs(SessionId former_owner, proto::Inputs& inputs);
   void handle_handoff_proposed(SessionId session) { returned_inputs_[session].emplace_back(); }

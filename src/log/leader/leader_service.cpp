@@ -47,7 +47,9 @@ void LeaderService::handle_message(ConnectionId connection, Role role, proto::To
       }
       send_move_deadlines(authority_.get_metadata(), coordinator_, proposer_.get_world_time_us(),
                           message.inputs(), peers_, connection);
-      return router_.route_inputs(*message.mutable_inputs());
+      if (const auto refusal = router_.route_inputs(*message.mutable_inputs()))
+        peers_.send(connection, *refusal);
+      return;
     case proto::ToReplica::kAttach:
     case proto::ToReplica::kKeyRequest:
       if (admit_proposal(connection)) districts_.handle_message(connection, message);
@@ -65,7 +67,8 @@ void LeaderService::handle_message(ConnectionId connection, Role role, proto::To
       return districts_.handle_message(connection, message);
     case proto::ToReplica::kAccountRequest:
       if (admit_proposal(connection)) {
-        accounts_.handle_request(connection, message.account_request().account());
+        accounts_.handle_request(connection, message.account_request().account(),
+                                 growth_.is_city_full());
       }
       return;
     case proto::ToReplica::kProposal:

@@ -1,0 +1,19 @@
+# Registration and small changes grew a full shard, and a large login had no answer
+
+**Found by** the model that fixed [the checkpoint of a full shard](full-shard-checkpoint.md).
+
+| Cause | Fix |
+|---|---|
+| Registration ignored the limits. | Past 3 GiB, shard 0 answers with character 0. A console's account is exempt, since staff need it to free capacity. |
+| The leader dropped the login of a group that may not wake. | It returns that input to the gateway. |
+| Each change had its own allowance of 1 KiB. | Actions share one, which ends at the next multiple of 1 KiB of a root's fields, channels and offers. |
+
+The gateway ends both logins with `REASON_KICKED`, because clients of 0.3.0 redial after `REASON_UNAVAILABLE`.
+
+**Still open.** Changes outside actions, such as those of timers, keep the allowance per change, up to the limits of the state
+sections. An allowance without stored state also refuses state that shrinks and grows back: a timer that sets itself again could
+stop for good, and a returning loan could be refused. `KnownDefectSmallChangesOutsideActionsGrowAFullShard` shows it.
+
+**Tests.** `districts/full_shard`, `OverloadTest.FullCityRefusesANewAccountAndALargeInventory`.
+
+**Cost.** In a full shard, a root just below a multiple of 1 KiB has almost no allowance.
