@@ -18,3 +18,5 @@ for colocation did not get before.
 **Tests.** `districts/large_loan`, `reproductions/fixed/large_loan_delays_bystanders.js`.
 
 **Cost.** Such a read took 2 to 4 s on a fast machine, and now fails. A border crossing or a staff teleport still copies the whole group.
+
+**Still open.** At a fifth of a CPU on a machine with a load of 6 per CPU, a loan of 64,000 items also exceeded 5 s in its one run. That is [a lack of CPU](overload-loops.md), which no limit excludes.

@@ -47,3 +47,15 @@ repeat without end. Consecutive short terms now double it.
 does its successor. One core had four transfers in 38 s, which only the hold limits. Predicting the
 successor's lateness from its present one failed in 6 of 6 seeds, since that value is too noisy. A wider
 margin would keep a leader with real steal, and was not built.
+
+A later attempt let each voter lead once: a former leader was no successor unless the present one was twice as slow as it had
+been. With half a CPU for whoever led, three voters still had 3 or 4 elections in 2 minutes. The record must also expire,
+or a leader that is really slow stays, and each expiry starts another rotation. It was dropped;
+`KnownDefectLeadershipRotatesWhileEachLeaderWaitsForACpu` shows the defect.
+
+## Input waits for an overloaded leader or gateway
+
+**Not solved.** `simulator/overload` shows waits of 10.5 s with slow replicas and 12.8 s with slow gateways, for 200 actions
+per second. A slower clock can't bound them in general: clients send actions on their own clocks, and each costs a gateway and
+the leader the same at any step rate. Only a refusal could, but a refusal is a saved result and takes the same path. A fix
+needs a window of pending actions that gateways can shrink, which the clients' protocol sets only in the welcome.

@@ -1,4 +1,5 @@
 // The leadership leaves a slow replica, and only then.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <spdlog/cfg/env.h>
 
@@ -119,6 +120,18 @@ TEST(SlowLeaderTest, BacksOffWhenTheSlownessFollowsTheLeadership) {
   }
   EXPECT_GE(election_count, 2);
   EXPECT_LE(election_count, 6);
+}
+
+// Expected to fail: a known issue of README.md.
+TEST(SlowLeaderTest, KnownDefectLeadershipRotatesWhileEachLeaderWaitsForACpu) {
+  WarmCluster cluster(1);
+  std::uint64_t election_count = 0;
+  for (Duration time{}; time < 2min; time += 100ms) {
+    cluster.slow_down_all({});
+    cluster.get_leader_host().cpu_share = 0.5;
+    election_count += cluster.count_elections(100ms);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(election_count, cluster.replicas.size()), "election_count");
 }
 
 TEST(SlowLeaderTest, TwoRunningReplicasDoNotAlternate) {

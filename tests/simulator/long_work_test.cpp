@@ -1,4 +1,6 @@
 // A server that computes, receives or sends for long is kept, and a paused or hung one is replaced.
+#include <gtest/gtest-spi.h>
+
 #include "tests/script/test_content.h"
 #include "tests/simulator/scripted_city.h"
 
@@ -94,6 +96,17 @@ TEST_F(LongWorkTest, HungNodeAndItsHungSuccessorAreReplacedWithinFiveSeconds) {
     occupy_owner(60s);
     EXPECT_LT(measure_payment(), 4'500ms);
   }
+}
+
+// Expected to fail: a known issue of README.md. A simulated call counts as one that allocates.
+TEST_F(LongWorkTest, KnownDefectThirdNodeInAnAllocatingLoopExceedsFiveSeconds) {
+  start_city({.node_count = 4});
+  Duration last_wait{};
+  for (int hang_count = 0; hang_count < 3; ++hang_count) {
+    occupy_owner(60s);
+    last_wait = measure_payment();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(last_wait, 5s), "last_wait");
 }
 
 TEST_F(LongWorkTest, ActionAboveTheBusyTimeoutFinishesOnALaterOwner) {
