@@ -87,7 +87,7 @@ I expected the one replay thread to be the limit at ten times. The view audit is
 but runs on all cores. Its search for candidates (5.8%) scanned every object for each observer, which
 grows with the square of the city; it now scans a strip of objects sorted by x.
 
-`growth_10x` did not start on this machine. Its 100 nodes owned the 600,000 objects after 4 s, but 41
+`growth_10x` did not start on one machine. Its 100 nodes owned the 600,000 objects after 4 s, but 41
 of the 10,000 bots were offline at the setup timeout. The hard limit was 20,000 file descriptors and a
 bot has two connections, which is the likely cause; the harness now refuses that at once. So the
 checker's cost at ten times is an extrapolation: about 20 GB, and 4 minutes on 8 cores.

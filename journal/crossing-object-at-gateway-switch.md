@@ -29,4 +29,5 @@ timestamps went with them.
 small update. A subscription that adds cells scans the outbox. `FeedUpdate` has two new fields.
 
 **Not traced.** One run of `borders.toml` had lost two objects at 240 m without a fault. A planned switch
-during the crossing of a vehicle and its rider would explain it, but the run's record was not examined.
+during the crossing of a vehicle and its rider would explain it, but the run's record was not examined. The likelier cause is
+[a false alarm](double-teleport-false-alarm.md).

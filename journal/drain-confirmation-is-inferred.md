@@ -1,6 +1,6 @@
 # `drain` inferred its confirmation from the status
 
-- **Found by** an independent model tester of this round's fixes of the operator's tools.
+- **Found by** an independent model tester of the fixes to the operator's tools.
 - **Symptom.** It succeeded for a stalled node that the pool was moving. It failed if the drained node restarted between
   two status requests, which was a regression of [the first fix](confirmed-drain-is-lost.md).
 - **Cause.** A move also sets `is_draining`, and the command matched the name, not the session.

@@ -1,6 +1,6 @@
 # `drain` denied a node after a leader change
 
-- **Found by** an independent model tester of this round's fixes of the operator's tools.
+- **Found by** an independent model tester of the fixes to the operator's tools.
 - **Symptom.** "no log leader has a node named", although the session was open.
 - **Cause.** The new leader knew only attached sessions. It could overlook the successor likewise.
 - **Fix.** The client repeats an unanswerable request while the status has an open session of that name. The leader refuses

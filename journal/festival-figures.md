@@ -21,7 +21,7 @@ baseline first, on an idle VM with 32 AMD EPYC vCPUs. These are all the runs; ea
 - Seed 811 misses both the 65 ms and the 120 ms goal. Its VM waited for the host eight times as long as
   in the other two runs of that commit. That may be the cause, but the run was valid, so it counts.
 - These runs have no overload, so they don't settle whether the early steps cope worse with it.
-- `festival_scripts`, `festival_operations` and `district_corner` were not run on this machine.
+- `festival_scripts`, `festival_operations` and `district_corner` were not part of these runs.
 
 `script_benchmark` ran after each run of c9db760. In thousands of actions per CPU second:
 

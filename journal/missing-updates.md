@@ -63,6 +63,6 @@ each stored member of the group, and shows the copy however long the crossing ta
 | A longer wait for the first frame | The gateway doesn't know of the object, so every switch would wait. |
 | The client keeps omitted objects briefly after a switch | It covers every case and can't break P7, but changes the client libraries and delays true removals. |
 
-Still open, and listed in `docs/promises.md`: a subscription or a feed reset during the crossing or
+Left open then, and [fixed later](crossing-object-at-gateway-switch.md): a subscription or a feed reset during the crossing or
 about 0.1 s before it (40 ms between checks of new cells, plus 40 ms between probes and their round
 trip), and a linked shard that is not confirmed within 100 ms of the switch.

@@ -1,6 +1,6 @@
 # A starting replica ignored `SIGTERM`
 
-- **Found by** an independent model tester of this round's fixes of the operator's tools.
+- **Found by** an independent model tester of the fixes to the operator's tools.
 - **Symptom.** On a hung disk it never exited.
 - **Cause.** The event loop had taken the signals, but ran only after the start's syncs.
 - **Fix.** Until a server is constructed, a termination signal exits at once with 0. Its files are consistent at every instant.
