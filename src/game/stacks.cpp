@@ -7,22 +7,13 @@
 namespace nimbara::game {
 namespace {
 
-// A migration's undeclared values are invisible, so they prevent no merge.
-std::string serialize_declared_state(const proto::ObjectData& data) {
-  proto::ServerState state = get_server_state(data);
-  state.clear_undeclared_fields();
-  return state.SerializeAsString();
-}
-
 bool have_equal_state(const Object& first, const Object& second) {
   const proto::ObjectData& left = *first.data;
   const proto::ObjectData& right = *second.data;
   return left.kind() == right.kind() && left.public_state() == right.public_state() &&
          left.controller_state() == right.controller_state() &&
-         left.state_version() == right.state_version() &&
-         (left.server_state() == right.server_state() ||
-          (left.state_version() > 1 &&
-           serialize_declared_state(left) == serialize_declared_state(right)));
+         left.server_state() == right.server_state() &&
+         left.state_version() == right.state_version();
 }
 
 // Whether the item has only units, so that a merge may delete it.
