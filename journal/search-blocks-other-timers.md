@@ -8,16 +8,22 @@
 due timers. An independent model tester showed that such a timer then starved, lost its loans, or never completed on a
 link of 300 ms without any outage. A wait during an outage is the lesser fault.
 
-**Fix.** A job that has waited 1 s for ghosts is suspended instead of ended. It keeps its seed, its pin and its subscriptions,
-and only its own cause is skipped. It resumes when the ghosts are ready or its root has changed cells, and no other job of the
-root waits. It then blocks the root as before, so no other handler takes its loans. Timers keep their rank.
+**Tried and undone (2524ab9).** A job that had waited 1 s for ghosts was suspended instead of ended. It kept its seed, its pin and its
+subscriptions, and only its own cause was skipped. It resumed when the ghosts were ready or its root had changed cells. An independent
+model tester of the script fixes showed three regressions:
 
-**Still open: `on_create`.** There are three outcomes: the search answers without the neighbour's objects, a timer precedes
+- A later timer deleted the object of a suspended timer, whose payment was lost without an error.
+- A message overtook the suspended retry of `on_create`, failed and returned to its sender.
+- Each cell change resumed the job, which borrowed a player of a healthy district for another second.
+
+Also, 256 suspended messages still blocked all later ones. Deferring the deletion would not fix the first regression: a later handler can
+equally cancel the timer, move the object or reset the fields that the earlier one reads. A delay is a lesser fault than a lost effect.
+
+**`on_create`.** There are three outcomes: the search answers without the neighbour's objects, a timer precedes
 `on_create`, or the timer waits. The first is the wrong answer that the wait fixed. In the second the timer reads uninitialized
 fields, and `on_create` [overwrites its writes](late-on-create-overwrites-action.md). Not even a timer that only emits an event
 commutes with `on_create`, which may cancel it or move the object. So the timer waits.
 
-**Cost.** A timer or a message can overtake a login or a zone change whose search waits for over 1 s.
-
-**Tests.** In `tests/reproductions`, `fixed/search_blocks_other_timers.js` and `fixed/search_in_message_blocks_handlers.js` failed
-before. `open/search_in_on_create_blocks_timers.js` shows the rest.
+**Tests.** In `tests/reproductions/open`, `search_blocks_other_timers.js`, `search_in_message_blocks_handlers.js` and
+`search_in_on_create_blocks_timers.js` show the wait. In `fixed`, `later_timer_discards_suspended_timer.js`,
+`retried_on_create_search_returns_message.js` and `suspended_search_borrows_player_repeatedly.js` failed with the second attempt.

@@ -57,6 +57,24 @@ void move_excess_calls(game::Transaction& transaction, proto::ScriptState& state
   state.mutable_failed_calls()->Swap(remaining.mutable_failed_calls());
 }
 
+// Makes the kept calls of `root` and of its items due. Those beyond max_byte_count of rewritten
+// state wait for the next reload, so that the transaction stays within its limits.
+void make_kept_calls_due(game::Transaction& transaction, ObjectId root) {
+  constexpr std::size_t max_byte_count = std::size_t{128} << 10U;
+  std::vector<ObjectId> ids = transaction.get_store().collect_contents(root);
+  ids.insert(ids.begin(), root);
+  std::size_t byte_count = 0;
+  for (const ObjectId id : ids) {
+    const Object object = transaction.get_object(id);
+    proto::ScriptState state = get_script_state(object);
+    if (state.failed_calls().empty()) continue;
+    for (Call& call : *state.mutable_failed_calls()) call.set_is_due(true);
+    set_script_state(transaction, id, std::move(state));
+    byte_count += object.data->server_state().size();
+    if (byte_count > max_byte_count) return;
+  }
+}
+
 Duration get_backoff(std::uint32_t previous_error_count) {
   constexpr std::uint32_t max_exponent = 20;
   return std::min(min_timer_backoff * (1 << std::min(previous_error_count, max_exponent)),
@@ -92,6 +110,8 @@ void record_retry(game::Transaction& transaction, ObjectId id, int index,
   if (!transaction.get_store().contains(id)) return;
   proto::ScriptState state = get_script_state(transaction.get_object(id));
   Call& call = *state.mutable_failed_calls(index);
+  const bool completes_on_create =
+      get_type(call) == HandlerType::create && !failed_definition_version;
   if (failed_definition_version) {
     call.set_definition_version(*failed_definition_version);
     call.set_is_due(false);
@@ -105,6 +125,8 @@ void record_retry(game::Transaction& transaction, ObjectId id, int index,
     state.mutable_failed_calls()->DeleteSubrange(index, 1);
   }
   set_script_state(transaction, id, std::move(state));
+  // They may have failed only in Invocation::require_writable.
+  if (completes_on_create) make_kept_calls_due(transaction, id);
 }
 
 bool has_kept_create_call(const proto::ScriptState& state) {
@@ -190,11 +212,10 @@ std::optional<int> find_call_to_retry(const proto::ScriptState& state,
   return std::nullopt;
 }
 
-const Timer* find_timer_to_retry(const proto::ScriptState& state, std::uint64_t definition_version,
-                                 const TimerFilter& filter) {
+const Timer* find_timer_to_retry(const proto::ScriptState& state,
+                                 std::uint64_t definition_version) {
   for (const Timer& timer : state.timers()) {
-    if (timer.error_count() > 0 && timer.failed_definition_version() < definition_version &&
-        (!filter || filter(timer)))
+    if (timer.error_count() > 0 && timer.failed_definition_version() < definition_version)
       return &timer;
   }
   return nullptr;

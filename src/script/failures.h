@@ -39,7 +39,6 @@ void queue_call(game::Transaction& transaction, Call call, std::uint64_t definit
 [[nodiscard]] std::optional<int> find_call_to_retry(const proto::ScriptState& state,
                                                     std::uint64_t definition_version);
 [[nodiscard]] const Timer* find_timer_to_retry(const proto::ScriptState& state,
-                                               std::uint64_t definition_version,
-                                               const TimerFilter& filter = {});
+                                               std::uint64_t definition_version);
 
 }  // namespace nimbara::script

@@ -2,16 +2,12 @@
 // Transaction& throw game::Refusal.
 #pragma once
 
-#include <functional>
-
 #include "game/custom_fields.h"
 
 namespace nimbara::script {
 
 using Trigger = proto::ScriptState::Trigger;
 using Timer = proto::ScriptState::Timer;
-// An empty one accepts every timer.
-using TimerFilter = std::function<bool(const Timer&)>;
 
 [[nodiscard]] proto::ScriptState get_script_state(const Object& root);
 void set_script_state(game::Transaction& transaction, ObjectId root, proto::ScriptState state);

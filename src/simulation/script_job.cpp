@@ -13,17 +13,6 @@ constexpr Duration timeout = 20s;
 
 }  // namespace
 
-JobCause make_cause(script::Timer timer) {
-  timer.clear_due_time_us();  // A postponement changes it.
-  return {script::HandlerType::timer, timer.SerializeAsString()};
-}
-
-JobCause make_cause(const proto::Message& message) {
-  return {
-      message.is_returned() ? script::HandlerType::message_return : script::HandlerType::message,
-      std::to_string(message.id())};
-}
-
 ScriptJob::ScriptJob(SessionContext& context, PartitionWriter& writer, ObjectId root,
                      Duration priority_advance)
     : context_(context),
@@ -68,8 +57,6 @@ void ScriptJob::request_stopped_loans(std::set<ObjectId> root_ids) {
 void ScriptJob::start_waiting(std::vector<ObjectId> parties) {
   pin_.parties = std::move(parties);
   request_time_ = context_.environment.get_time();
-  wait_start_time_ = request_time_;
-  suspension_cell_.reset();
   poll_time_ = request_time_ + poll_interval;
   pin_.record_progress(request_time_);
   request_number_ = ++context_.target_request_count;
@@ -91,22 +78,6 @@ bool ScriptJob::poll() {
 
 bool ScriptJob::has_timed_out() const {
   return context_.environment.get_time() - start_time_ > timeout;
-}
-
-bool ScriptJob::has_awaited_ghosts(Duration duration) const {
-  return std::holds_alternative<GhostRequest>(request_) &&
-         context_.environment.get_time() - wait_start_time_ >= duration;
-}
-
-void ScriptJob::suspend_search() {
-  reply_statuses_.clear();
-  key_owners_.clear();
-  suspension_cell_ = find_root_cell();
-}
-
-std::optional<Cell> ScriptJob::find_root_cell() const {
-  const Object* root = writer_.get_store().find(pin_.root);
-  return root == nullptr ? std::nullopt : std::optional(get_cell(root->pose, fine_cell_shift));
 }
 
 bool ScriptJob::handle_target_reply(const proto::TargetReply& reply) {
@@ -147,8 +118,7 @@ bool ScriptJob::is_answered() {
   if (std::holds_alternative<Condition>(request_)) return !is_waiting_for_condition();
   if (const auto* request = std::get_if<DefinitionRequest>(&request_))
     return context_.scripts.get_definition_version() > request->outdated_version;
-  if (const auto* request = std::get_if<GhostRequest>(&request_))
-    return (suspension_cell_ && suspension_cell_ != find_root_cell()) || are_ghosts_ready(*request);
+  if (const auto* request = std::get_if<GhostRequest>(&request_)) return are_ghosts_ready(*request);
   if (const auto* request = std::get_if<KeyRequest>(&request_))
     return key_owners_.contains(*request);
   const ObjectId target = std::get<ObjectId>(request_);

@@ -12,16 +12,6 @@
 
 namespace nimbara::simulation {
 
-// Identifies the saved cause of a handler among those of its root.
-struct JobCause {
-  script::HandlerType type = script::HandlerType::action;
-  std::string key;
-
-  bool operator==(const JobCause&) const = default;
-};
-[[nodiscard]] JobCause make_cause(script::Timer timer);
-[[nodiscard]] JobCause make_cause(const proto::Message& message);
-
 class ScriptJob final : public script::Host {
  public:
   // Its requests count as older by `priority_advance`.
@@ -55,13 +45,6 @@ class ScriptJob final : public script::Host {
   [[nodiscard]] bool poll();
   [[nodiscard]] Instant get_poll_time() const { return poll_time_; }
   [[nodiscard]] bool has_timed_out() const;
-  void set_cause(JobCause cause) { cause_ = std::move(cause); }
-  [[nodiscard]] const JobCause& get_cause() const { return cause_; }
-  // Returns whether the latest run has been waiting for ghosts for at least `duration`.
-  [[nodiscard]] bool has_awaited_ghosts(Duration duration) const;
-  // Discards the answers, which the root's other handlers may outdate. The wait then also ends when
-  // the root leaves its fine cell, since the next run may search elsewhere.
-  void suspend_search();
 
   // Both return false for the answer to another request.
   bool handle_target_reply(const proto::TargetReply& reply);
@@ -83,7 +66,6 @@ class ScriptJob final : public script::Host {
 
   [[nodiscard]] bool are_ghosts_ready(const GhostRequest& request);
   [[nodiscard]] bool is_answered();
-  [[nodiscard]] std::optional<Cell> find_root_cell() const;
   void send_request();
 
   SessionContext& context_;
@@ -100,9 +82,6 @@ class ScriptJob final : public script::Host {
   std::uint64_t request_number_ = 0;  // As in TargetRequest.
   Instant request_time_;              // Of the next repetition.
   Instant poll_time_;
-  Instant wait_start_time_;
-  JobCause cause_;
-  std::optional<Cell> suspension_cell_;
 };
 
 }  // namespace nimbara::simulation

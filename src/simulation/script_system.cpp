@@ -58,7 +58,6 @@ void ScriptSystem::adopt_root(ObjectId id) {
 void ScriptSystem::release_root(ObjectId id) {
   finish_action(id);
   other_jobs_.erase(id);
-  suspended_jobs_.erase(id);
   due_ids_.erase(id);
   action_id_counts_.erase(id);
   new_ids_.erase(id);
@@ -112,9 +111,8 @@ bool ScriptSystem::queue_message(const proto::Message& message) {
 
 bool ScriptSystem::has_work(ObjectId id) const {
   return due_ids_.contains(id) || new_ids_.contains(id) || other_jobs_.contains(id) ||
-         suspended_jobs_.contains(id) || messages_.contains(id) ||
-         reload_waiting_ids_.contains(id) || writer_.get_key_claims().find_claim(id) ||
-         is_pinned({&id, 1});
+         messages_.contains(id) || reload_waiting_ids_.contains(id) ||
+         writer_.get_key_claims().find_claim(id) || is_pinned({&id, 1});
 }
 
 void ScriptSystem::start_step(Slot slot) {
@@ -167,63 +165,63 @@ void ScriptSystem::run_slice() {
 bool ScriptSystem::run_next_handler(ObjectId id) {
   const Object* root = writer_.get_store().find(id);
   if (root != nullptr && writer_.is_locked(*root)) return false;
+  const auto job = other_jobs_.find(id);
+  const bool is_waiting = job != other_jobs_.end() && !job->second.poll();
   script::Runtime* runtime = context_.scripts.get_runtime();
   if (root != nullptr && runtime != nullptr) {
     proto::ScriptState state = script::get_script_state(*root);
     timers_.refresh_root(id, state, context_.get_world_time());
     if (save_presence(id)) return true;
-    if (!schedule_jobs(id, state)) return false;
+    if (is_waiting) return false;
     const std::uint64_t version = context_.scripts.get_definition_version();
     const bool is_up_to_date = state.definition_version() <= version;
     if (runtime->needs_initialization(*root, state)) {
       return is_up_to_date &&
-             run_transaction(id, {.type = script::HandlerType::create}, "script_create",
+             run_transaction(id, "script_create",
                              std::bind_front(&script::Runtime::run_initialization, runtime));
     }
-    // Kept calls, triggers and key claims keep their order, so they are suspended together.
-    const JobCause call_cause{.type = script::HandlerType::login};
-    const bool can_run_calls = !is_suspended(id, call_cause);
     const auto retry_call = [&](ObjectId subject) {
-      return run_transaction(id, call_cause, "script_retry",
+      return run_transaction(id, "script_retry",
                              [&](game::Transaction& transaction, script::Host& host) {
                                return runtime->retry_call(transaction, host, subject);
                              });
     };
-    if (can_run_calls && script::find_call_to_retry(state, version)) return retry_call(id);
+    if (script::find_call_to_retry(state, version)) {
+      const bool is_committed = retry_call(id);
+      // The completion of on_create makes the kept calls of the root's items due.
+      if (is_committed && script::has_kept_create_call(state) && writer_.get_store().contains(id))
+        fields_.queue_with_contents(id);
+      return is_committed;
+    }
     const ObjectStore& store = writer_.get_store();
-    for (auto [entry, end] = retry_item_ids_.equal_range(id); can_run_calls && entry != end;
+    for (auto [entry, end] = retry_item_ids_.equal_range(id); entry != end;
          entry = retry_item_ids_.erase(entry)) {
       const ObjectId item = entry->second;
       if (fields_.needs_retry(item) && store.get_root(store.get(item)).id == id)
         return retry_call(item);
     }
-    if (can_run_calls && !state.triggers().empty() &&
-        state.triggers(0).definition_version() <= version) {
-      return run_transaction(id, call_cause, "script_trigger",
+    if (!state.triggers().empty() && state.triggers(0).definition_version() <= version) {
+      return run_transaction(id, "script_trigger",
                              std::bind_front(&script::Runtime::run_trigger, runtime));
     }
     if (const auto claim = writer_.get_key_claims().find_claim(id);
-        can_run_calls && is_up_to_date && claim && claim->is_granted.has_value() &&
+        is_up_to_date && claim && claim->is_granted.has_value() &&
         script::get_script_state(writer_.get_store().get(claim->claimant)).definition_version() <=
             version) {
-      return run_transaction(id, call_cause, "script_trigger",
+      return run_transaction(id, "script_trigger",
                              [&](game::Transaction& transaction, script::Host& host) {
                                return runtime->run_claim_outcome(transaction, host, claim->claimant,
                                                                  *claim->is_granted);
                              });
     }
-    const script::TimerFilter can_run_timer = [&](const script::Timer& timer) {
-      return !suspended_jobs_.contains(id) || !is_suspended(id, make_cause(timer));
-    };
-    std::optional<TimerQueue::DueTimer> due = timers_.find_due_timer(id, state, can_run_timer);
-    if (const script::Timer* failed = script::find_timer_to_retry(state, version, can_run_timer))
+    std::optional<TimerQueue::DueTimer> due = timers_.find_due_timer(id, state);
+    if (const script::Timer* failed = script::find_timer_to_retry(state, version))
       due = {*failed, failed->due_time_us()};
     if (is_up_to_date && due) {
-      return run_transaction(id, make_cause(due->timer), "script_timer",
-                             [&](game::Transaction& transaction, script::Host& host) {
-                               return runtime->run_timer(transaction, host, due->timer,
-                                                         due->due_time_us);
-                             });
+      return run_transaction(
+          id, "script_timer", [&](game::Transaction& transaction, script::Host& host) {
+            return runtime->run_timer(transaction, host, due->timer, due->due_time_us);
+          });
     }
   }
   if (root != nullptr && messages_.contains(id) && !context_.scripts.is_unavailable())
@@ -235,9 +233,8 @@ bool ScriptSystem::run_next_handler(ObjectId id) {
 bool ScriptSystem::run_message(ObjectId id) {
   std::deque<proto::Message>& queue = messages_.at(id);
   const auto entry = std::ranges::find_if(queue, [&](const proto::Message& queued) {
-    return !is_suspended(id, make_cause(queued)) &&
-           parse_payload(queued).script().definition_version() <=
-               context_.scripts.get_definition_version();
+    return parse_payload(queued).script().definition_version() <=
+           context_.scripts.get_definition_version();
   });
   if (entry == queue.end()) {
     other_jobs_.erase(id);
@@ -251,10 +248,7 @@ bool ScriptSystem::run_message(ObjectId id) {
     };
     if (!run_job(other_jobs_, id, handler,
                  [&](const auto& rule) { return writer_.consume_message(message, rule); })) {
-      if (other_jobs_.contains(id)) {
-        other_jobs_.at(id).set_cause(make_cause(message));
-        return false;
-      }
+      if (other_jobs_.contains(id)) return false;
       writer_.refuse_message(message);
     }
   } else {

@@ -22,10 +22,7 @@ class ScriptSystem {
   // A contended root may leave before the next step, so its due timers run on arrival.
   void adopt_root(ObjectId id);
   void release_root(ObjectId id);
-  void handle_reload() {
-    fields_.queue_all_objects();
-    suspended_jobs_.clear();
-  }
+  void handle_reload() { fields_.queue_all_objects(); }
   // Call it before the login, after which the client receives the character's state.
   void prepare_login(ObjectId character);
   // Call it before the handoff of a root.
@@ -116,13 +113,7 @@ class ScriptSystem {
   // action.
   bool run_job(Jobs& jobs, ObjectId id, const Handler& handler, const Committer& commit,
                std::vector<ObjectId> parties = {}, Duration priority_advance = {});
-  bool run_transaction(ObjectId id, const JobCause& cause, const char* name,
-                       const Handler& handler);
-  // Moves the root's jobs between other_jobs_ and suspended_jobs_. Returns false if one of the
-  // former waits.
-  bool schedule_jobs(ObjectId id, const proto::ScriptState& state);
-  [[nodiscard]] bool must_suspend(ObjectId id, const ScriptJob& job) const;
-  [[nodiscard]] bool is_suspended(ObjectId id, const JobCause& cause) const;
+  bool run_transaction(ObjectId id, const char* name, const Handler& handler);
   bool run_message(ObjectId id);
   // Counts the time since `start_time` as spent in handlers, and returns it.
   Duration record_spent_time(Instant start_time);
@@ -141,8 +132,6 @@ class ScriptSystem {
   Jobs action_jobs_;
   Jobs other_jobs_;                     // A root runs its other handlers one at a time.
   std::set<ObjectId> deferred_actors_;  // By must_yield.
-  // Those of other_jobs_ that wait for ghosts without blocking their root.
-  std::multimap<ObjectId, ScriptJob> suspended_jobs_;
   Instant deferral_time_;
   ObjectId last_actor_{};
   Duration burst_time_{};  // Spent in handlers since start_poll.

@@ -113,9 +113,6 @@ bool ScriptSystem::handle_key_reply(const proto::KeyReply& reply) {
 
 std::vector<ObjectId> ScriptSystem::poll_jobs() {
   for (auto& [id, job] : other_jobs_) {
-    if (job.poll() || must_suspend(id, job)) due_ids_.insert(id);
-  }
-  for (auto& [id, job] : suspended_jobs_) {
     if (job.poll()) due_ids_.insert(id);
   }
   // Deferred actors take turns.
@@ -134,7 +131,6 @@ Instant ScriptSystem::get_poll_time() const {
   for (const Jobs* jobs : {&action_jobs_, &other_jobs_}) {
     for (const auto& [id, job] : *jobs) time = std::min(time, job.get_poll_time());
   }
-  for (const auto& [id, job] : suspended_jobs_) time = std::min(time, job.get_poll_time());
   return time;
 }
 
@@ -147,15 +143,13 @@ bool ScriptSystem::is_pinned(std::span<const ObjectId> members,
   const auto has_unsaved_poses = [&](ObjectId id) { return unsaved_poses_.contains(id); };
   return (order == nullptr && std::ranges::any_of(members, has_unsaved_poses)) ||
          std::ranges::any_of(action_jobs_, is_pinning) ||
-         std::ranges::any_of(other_jobs_, is_pinning) ||
-         std::ranges::any_of(suspended_jobs_, is_pinning);
+         std::ranges::any_of(other_jobs_, is_pinning);
 }
 
 void ScriptSystem::append_pins(std::vector<PartyPin*>& pins) {
   for (Jobs* jobs : {&action_jobs_, &other_jobs_}) {
     for (auto& [id, job] : *jobs) pins.push_back(&job.get_pin());
   }
-  for (auto& [id, job] : suspended_jobs_) pins.push_back(&job.get_pin());
 }
 
 bool ScriptSystem::run_job(Jobs& jobs, ObjectId id, const Handler& handler, const Committer& commit,
@@ -216,13 +210,9 @@ Duration ScriptSystem::record_spent_time(Instant start_time) {
   return duration;
 }
 
-bool ScriptSystem::run_transaction(ObjectId id, const JobCause& cause, const char* name,
-                                   const Handler& handler) {
-  const bool is_committed = run_job(other_jobs_, id, handler, [&](const auto& rule) {
-    return writer_.run_transaction(id, name, rule);
-  });
-  if (other_jobs_.contains(id)) other_jobs_.at(id).set_cause(cause);
-  return is_committed;
+bool ScriptSystem::run_transaction(ObjectId id, const char* name, const Handler& handler) {
+  return run_job(other_jobs_, id, handler,
+                 [&](const auto& rule) { return writer_.run_transaction(id, name, rule); });
 }
 
 }  // namespace nimbara::simulation

@@ -87,20 +87,16 @@ std::vector<ObjectId> TimerQueue::advance(Duration world_time, WallTime wall_tim
 }
 
 std::optional<TimerQueue::DueTimer> TimerQueue::find_due_timer(
-    ObjectId id, const proto::ScriptState& state, const script::TimerFilter& filter) const {
+    ObjectId id, const proto::ScriptState& state) const {
   if (state.timers().empty()) return std::nullopt;
   const std::vector<Entry>& entries = entries_.at(id);
-  std::optional<DueTimer> earliest;
-  std::int64_t min_remaining_us = 1;
-  for (int index = 0; index < state.timers_size(); ++index) {
-    const Entry& entry = entries[index];
-    const std::int64_t remaining_us =
-        entry.clock_time_us - (entry.is_wall_time ? wall_clock_ : game_clock_).time_us;
-    if (remaining_us >= min_remaining_us || (filter && !filter(state.timers(index)))) continue;
-    min_remaining_us = remaining_us;
-    earliest = {state.timers(index), get_due_time_us(entry)};
-  }
-  return earliest;
+  const auto get_remaining_us = [&](const Entry& entry) {
+    return entry.clock_time_us - (entry.is_wall_time ? wall_clock_ : game_clock_).time_us;
+  };
+  const auto earliest = std::ranges::min_element(entries, {}, get_remaining_us);
+  if (get_remaining_us(*earliest) > 0) return std::nullopt;
+  return DueTimer{state.timers(static_cast<int>(earliest - entries.begin())),
+                  get_due_time_us(*earliest)};
 }
 
 bool TimerQueue::apply_postponement(ObjectId id, proto::ScriptState& state) const {

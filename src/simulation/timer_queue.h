@@ -34,8 +34,8 @@ class TimerQueue {
   [[nodiscard]] std::vector<ObjectId> advance(Duration world_time, WallTime wall_time);
 
   // For both, `state` is that of the root's latest refresh_root.
-  [[nodiscard]] std::optional<DueTimer> find_due_timer(
-      ObjectId id, const proto::ScriptState& state, const script::TimerFilter& filter = {}) const;
+  [[nodiscard]] std::optional<DueTimer> find_due_timer(ObjectId id,
+                                                       const proto::ScriptState& state) const;
   // Returns whether `state` has changed.
   bool apply_postponement(ObjectId id, proto::ScriptState& state) const;
   // The root has saved the result of apply_postponement.
