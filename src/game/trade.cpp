@@ -126,6 +126,19 @@ void transfer_goods(Transaction& transaction, Goods goods, ObjectId source, Obje
   transfer_units(transaction, goods.item, goods.quantity, source, destination, is_exchange);
 }
 
+// Returns false, without any change, if the transfer is refused.
+bool try_transfer_goods(Transaction& transaction, Goods goods, ObjectId source,
+                        ObjectId destination, bool is_exchange) {
+  const Transaction::Savepoint savepoint = transaction.get_savepoint();
+  try {
+    transfer_goods(transaction, goods, source, destination, is_exchange);
+    return true;
+  } catch (const Refusal&) {
+    transaction.roll_back(savepoint);
+    return false;
+  }
+}
+
 // Omits an item that its side does not hold.
 std::uint64_t digest_terms(const ObjectStore& store, const proto::TradeTerms& terms,
                            ObjectId offerer, ObjectId partner) {
@@ -152,14 +165,11 @@ void exchange_goods(Transaction& transaction, const Offer& offer) {
   };
   const std::size_t offerer_count = count_held(offerer);
   const Goods requested = get_requested_goods(terms);
-  // A full partner gives first, if that makes room.
+  // A full partner gives first if it can, since that frees an item slot or room in a stack.
   const bool is_partner_first =
-      count_held(partner) >= max_held_object_count && requested.item != ObjectId{} &&
-      requested.quantity == get_unit_count(transaction.get_object(requested.item));
-  if (is_partner_first) {
-    transfer_goods(transaction, requested, partner, offerer,
-                   /*is_exchange=*/offerer_count == max_held_object_count);
-  }
+      count_held(partner) >= max_held_object_count &&
+      try_transfer_goods(transaction, requested, partner, offerer,
+                         /*is_exchange=*/offerer_count == max_held_object_count);
   transfer_goods(transaction, get_offered_goods(terms), offerer, partner);
   if (!is_partner_first) transfer_goods(transaction, requested, partner, offerer);
   require(count_held(offerer) <= std::max(offerer_count, max_held_object_count),
