@@ -224,8 +224,9 @@ function nimbara.create_object(type, options) end
 ---@param object Object
 function nimbara.delete_object(object) end
 
----Moves the object, and everything that is coupled to it. Characters that carry each other all
----arrive at `destination`; other groups keep their offsets.
+---Moves the object, and everything that is coupled to it. Characters that carry each other
+---arrive at one position, as does what is coupled to them beyond the one nearest to `object`.
+---All other members keep their offsets.
 ---@param object Object
 ---@param destination Object|Position
 function nimbara.teleport(object, destination) end

@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <set>
 
 #include "game/motion.h"
 #include "game/objects.h"
@@ -46,22 +47,35 @@ int measure_distance(lua_State* state, Invocation& /*invocation*/) {
   return 1;
 }
 
+// Removes the offsets between linked characters in the group of `anchor`, which does not move.
+// Players choose these offsets, which could lead through a wall. The dependents of a moved member
+// get its position too, so that the group can't become wider than max_group_width.
+void gather_carried_characters(game::Transaction& transaction, ObjectId anchor) {
+  std::set<ObjectId> visited_ids{anchor};
+  std::vector<Object> pending_members{transaction.get_object(anchor)};  // With their former poses.
+  while (!pending_members.empty()) {
+    const Object member = std::move(pending_members.back());
+    pending_members.pop_back();
+    const Vector3 position = transaction.get_object(member.id).pose.position;
+    for (const std::uint64_t link : member.data->links()) {
+      if (!visited_ids.insert(ObjectId{link}).second) continue;
+      const Object& linked = pending_members.emplace_back(transaction.get_object(ObjectId{link}));
+      const bool are_characters = game::get_kind(member) == proto::KIND_PLAYER_CHARACTER &&
+                                  game::get_kind(linked) == proto::KIND_PLAYER_CHARACTER;
+      Pose pose = linked.pose;
+      if (are_characters || position != member.pose.position) pose.position = position;
+      if (pose != linked.pose) game::reposition_root(transaction, linked.id, pose);
+    }
+  }
+}
+
 int teleport(lua_State* state, Invocation& invocation) {
   const Pose destination = read_pose(state, 2);
   const Object object = invocation.read_root(1);
   game::require(object.has_pose, proto::RESULT_WRONG_KIND);
   game::require_instance(invocation.get_transaction(), destination.instance, object.id);
-  game::Transaction& transaction = invocation.get_transaction();
-  const std::vector<ObjectId> member_ids = transaction.get_store().collect_group(object);
-  // Players choose the offset of a carried one, which could lead through a wall of the destination.
-  if (std::ranges::all_of(member_ids, [&](ObjectId id) {
-        return game::get_kind(transaction.get_store().get(id)) == proto::KIND_PLAYER_CHARACTER;
-      })) {
-    for (const ObjectId id : member_ids) {
-      if (id != object.id) game::reposition_root(transaction, id, object.pose);
-    }
-  }
-  game::teleport(transaction, object, destination);
+  gather_carried_characters(invocation.get_transaction(), object.id);
+  game::teleport(invocation.get_transaction(), object, destination);
   return 0;
 }
 
