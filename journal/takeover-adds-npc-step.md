@@ -11,4 +11,7 @@
   positions kept their distance. Its replacement compares positions, and pauses the node before it ends.
 - **Tests.** `DistrictStepTest.NpcGainsNoStepFromATakeoverAfterItsEarlyStep`, `StepTrackerTest`, and
   `tests/reproductions/fixed/takeover_adds_npc_step.js`, which failed in 3 of 3 runs before and passed 14 of 14 after.
+- **Still open: two failures.** An independent model tester of the script fixes saw the extra step in 4 of 16 takeovers in which the leader
+  also failed, and in 5 of 28 in which the successor failed before its first step (`open/second_failure_adds_npc_step.js`). `StepTracker` is
+  only in the leader's memory, and `record_grant` omits `advanced_roots`. No fix was attempted: the first case needs the steps in the replicated state.
 - **Cost.** One field between servers.
