@@ -1,6 +1,7 @@
 #include "bench/checker/client_checks.h"
 
 #include <algorithm>
+#include <map>
 
 #include "bench/checker/frame_check.h"
 #include "bench/history/view_log.h"
@@ -110,21 +111,6 @@ class ClientChecker {
     findings_.add_violation(
         {seamless_city}, "action {} of client {} got RESULT_UNAVAILABLE after only {:.0f} ms",
         result.sequence, client_.character, to_milliseconds(result.time - sent->send_time));
-  }
-
-  void check_saved_inputs() {
-    if (character_ == no_object) return;
-    const std::vector<VersionRun>& runs = timeline_.objects[character_].runs;
-    std::uint64_t highest_move = VersionCursor(timeline_, character_).get_run().last_move_sequence;
-    for (const MoveInput& move : client_.moves)
-      highest_move = std::max(highest_move, move.sequence);
-    if (runs.back().last_move_sequence > highest_move) {
-      findings_.add_violation({exact_replay}, "the log has move {}, which client {} never sent",
-                              runs.back().last_move_sequence, client_.character);
-    }
-    const auto saved_actions = timeline_.actions.find(client_.character);
-    if (saved_actions == timeline_.actions.end()) return;
-    for (const SavedAction& saved : saved_actions->second) check_saved_action(saved);
   }
 
   void check_private_updates() {
@@ -270,23 +256,6 @@ class ClientChecker {
     pending_updates_.clear();
   }
 
-  void check_saved_action(const SavedAction& saved) {
-    const auto sent =
-        std::ranges::lower_bound(client_.actions, saved.sequence, {}, &ActionInput::sequence);
-    // The log omits the arguments of an action that is too large or above the rate limit.
-    const bool is_omitted =
-        saved.arguments.empty() &&
-        (saved.code == proto::RESULT_LIMIT_EXCEEDED || saved.code == proto::RESULT_RATE_LIMITED);
-    if (sent == client_.actions.end() || sent->sequence != saved.sequence ||
-        (sent->action != saved.arguments && !is_omitted)) {
-      findings_.add_violation({exact_replay}, "the log has an action {} that client {} never sent",
-                              saved.sequence, client_.character);
-    } else if (sent->is_intended_invalid && saved.code == proto::RESULT_OK) {
-      findings_.add_violation({exact_replay}, "invalid action {} of client {} succeeded",
-                              saved.sequence, client_.character);
-    }
-  }
-
   const ClientHistory& client_;
   const Timeline& timeline_;
   Findings& findings_;
@@ -295,6 +264,49 @@ class ClientChecker {
   std::vector<std::optional<VersionCursor>> view_cursors_;
   std::vector<std::pair<std::uint32_t, ObservedState>> pending_updates_;
 };
+
+using ClientList = std::vector<const ClientHistory*>;  // The clients of one character.
+
+void check_saved_action(const SavedAction& saved, const ClientList& clients, Findings& findings) {
+  // The log omits the arguments of an action that is too large or above the rate limit.
+  const bool is_omitted = saved.arguments.empty() && (saved.code == proto::RESULT_LIMIT_EXCEEDED ||
+                                                      saved.code == proto::RESULT_RATE_LIMITED);
+  for (const ClientHistory* client : clients) {
+    const auto sent =
+        std::ranges::lower_bound(client->actions, saved.sequence, {}, &ActionInput::sequence);
+    if (sent == client->actions.end() || sent->sequence != saved.sequence ||
+        (sent->action != saved.arguments && !is_omitted)) {
+      continue;
+    }
+    if (sent->is_intended_invalid && saved.code == proto::RESULT_OK) {
+      findings.add_violation({exact_replay}, "invalid action {} of client {} succeeded",
+                             saved.sequence, client->character);
+    }
+    return;
+  }
+  findings.add_violation({exact_replay}, "the log has an action {} that client {} never sent",
+                         saved.sequence, clients.front()->character);
+}
+
+void check_saved_inputs(const ClientList& clients, const Timeline& timeline, Findings& findings) {
+  const ObjectId id = clients.front()->character;
+  const ObjectNumber character = timeline.find_object(id);
+  if (character == no_object) return;
+  const std::uint64_t saved_move = timeline.objects[character].runs.back().last_move_sequence;
+  std::uint64_t highest_move = VersionCursor(timeline, character).get_run().last_move_sequence;
+  for (const ClientHistory* client : clients) {
+    for (const MoveInput& move : client->moves)
+      highest_move = std::max(highest_move, move.sequence);
+  }
+  if (saved_move > highest_move) {
+    findings.add_violation({exact_replay}, "the log has move {}, which client {} never sent",
+                           saved_move, id);
+  }
+  const auto saved_actions = timeline.actions.find(id);
+  if (saved_actions == timeline.actions.end()) return;
+  for (const SavedAction& saved : saved_actions->second)
+    check_saved_action(saved, clients, findings);
+}
 
 struct ItemTransfer {
   ObjectId item{};
@@ -415,12 +427,16 @@ void check_client(const ClientHistory& client, const Timeline& timeline, bool is
   checker.check_login_epochs();
   checker.check_view_updates();
   checker.check_results();
-  checker.check_saved_inputs();
   checker.check_private_updates();
   if (is_drained) checker.check_drained_state();
 }
 
 void check_shared_outcomes(const History& history, const Timeline& timeline, Findings& findings) {
+  std::map<ObjectId, ClientList> clients_by_character;
+  for (const ClientHistory& client : history.clients)
+    clients_by_character[client.character].push_back(&client);
+  for (const auto& [id, clients] : clients_by_character)
+    check_saved_inputs(clients, timeline, findings);
   check_transfer_order(history, timeline, findings);
   check_races(history, timeline, findings);
 }

@@ -11,7 +11,8 @@ namespace nimbara::bench {
 void check_client(const ClientHistory& client, const Timeline& timeline, bool is_drained,
                   Findings& findings);
 
-// The real-time order of each item's transfers, the outcome of races, and the final read.
+// The origin of each saved input, the real-time order of each item's transfers, the outcome of
+// races, and the final read.
 void check_shared_outcomes(const History& history, const Timeline& timeline, Findings& findings);
 
 // Returns each action's first result by sequence.

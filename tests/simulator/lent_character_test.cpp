@@ -112,7 +112,7 @@ TEST_P(LentCharacterTest, LoginStartsWithAnIncompleteInventory) {
 
   for (SimulatedHost* host : list_borrower_hosts()) host->resume();
   successor.host->post([&] { successor.get_process().send_move({}); });
-  city_.cluster.run_for(10s);  // The checker supports only one client per character.
+  EXPECT_THAT(city_.drain_and_check(), testing::IsEmpty());
   EXPECT_EQ(successor.get_process().find_result(1), proto::RESULT_OK);
   EXPECT_TRUE(state.is_inventory_complete);
   EXPECT_THAT(state.inventory, testing::ElementsAre(testing::Field(&HeldItem::id, item_)));

@@ -235,7 +235,10 @@ std::string SimulatedCity::describe_missing_progress(const std::vector<LogIndex>
     }
   }
   for (const Player& player : players) {
-    if (!player.get_process().is_active() || !player.get_process().has_all_results()) {
+    const bool has_active_client = std::ranges::any_of(players, [&](const Player& other) {
+      return other.character == player.character && other.get_process().is_active();
+    });
+    if (!has_active_client || !player.get_process().has_all_results()) {
       const Client& client = player.get_process().get_client();
       const ActionBacklog backlog = client.export_actions();
       return fmt::format("player {} (logged in: {}) awaits {} results from action {}: {}",
