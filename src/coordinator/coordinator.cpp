@@ -180,16 +180,18 @@ Coordinator::Roster Coordinator::make_roster() const {
 // An isolated node serves on if its areas would overload the others: it stalls only a border.
 void Coordinator::exclude_isolated_nodes(Roster& roster) const {
   const std::set<SessionId>& isolated = get_isolated_sessions();
-  std::vector<SessionId> receivers = roster.receivers;
-  std::erase_if(receivers, [&](SessionId session) { return isolated.contains(session); });
+  // Nodes with equal links report a common fault, and its end, at slightly different times.
+  const auto connected_count = std::ranges::count_if(roster.receivers, [&](SessionId session) {
+    return !isolated_nodes_.has_recent_report(session);
+  });
   double utilization = 0;
   for (const auto& partition : authority_.get_metadata().map.partitions()) {
     Leaf leaf;
     if (const proto::PartitionLoad* load = find_load(partition)) set_step_cost(*load, leaf);
     utilization += leaf.utilization;
   }
-  if (utilization >= overload_utilization * static_cast<double>(receivers.size())) return;
-  roster.receivers = std::move(receivers);
+  if (utilization >= overload_utilization * static_cast<double>(connected_count)) return;
+  std::erase_if(roster.receivers, [&](SessionId session) { return isolated.contains(session); });
   roster.departing.insert(isolated.begin(), isolated.end());
 }
 

@@ -14,6 +14,10 @@ class IsolatedNodeDetector {
  public:
   // Call it for each heartbeat, and with `lacks_shard` false when the session ends.
   void record_report(SessionId session, bool lacks_shard, Instant now) {
+    std::erase_if(report_times_, [&](const auto& entry) {
+      return now - entry.second >= reconnect_timeout && !start_times_.contains(entry.first);
+    });
+    if (lacks_shard) report_times_[session] = now;
     if (!lacks_shard) {
       start_times_.erase(session);
       isolated_sessions_.erase(session);
@@ -23,12 +27,17 @@ class IsolatedNodeDetector {
   }
 
   [[nodiscard]] const std::set<SessionId>& get_sessions() const { return isolated_sessions_; }
+  // Returns whether the session lacks a shard, or has within reconnect_timeout.
+  [[nodiscard]] bool has_recent_report(SessionId session) const {
+    return report_times_.contains(session);
+  }
 
  private:
   // After an outage of the other shard, the leader may reconnect before the nodes do.
   static constexpr Duration reconnect_timeout = 1s;
 
   std::map<SessionId, Instant> start_times_;
+  std::map<SessionId, Instant> report_times_;  // Of the latest report with `lacks_shard`.
   std::set<SessionId> isolated_sessions_;
 };
 

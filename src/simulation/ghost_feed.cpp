@@ -21,7 +21,7 @@ constexpr Duration max_confirmation_age = 500ms;
 // A neighbour whose copies stay older than max_confirmation_age for this long counts as silent.
 constexpr Duration max_stale_duration = 1s;
 // A link whose answers have been late for max_stale_duration counts as slow until none has been
-// late for this long. A varying round trip would otherwise move areas back and forth.
+// late for this long. A varying round trip would otherwise close the border in each cycle.
 constexpr Duration slow_link_retention = 30s;
 // By then a node with a faster link has taken over, if the district has one. Otherwise this node
 // reads copies up to max_slow_confirmation_age old, as long as answers keep arriving.
@@ -145,7 +145,7 @@ Instant GhostFeed::poll() {
   for (auto& [shard, neighbour] : neighbours_.get_links()) {
     measure_link(neighbour, interval);
     // The link outlives its use, so that the node gets no area back until the shard answers.
-    if (is_silent(neighbour)) neighbour.use_time = now;
+    if (is_silent(neighbour) || now < neighbour.slow_end_time) neighbour.use_time = now;
   }
   return neighbours_.poll();
 }
@@ -171,7 +171,7 @@ void GhostFeed::measure_link(Neighbour& neighbour, Duration interval) const {
 
 bool GhostFeed::is_silent(const Neighbour& neighbour) const {
   return neighbour.silence_duration >= silence_threshold_ ||
-         neighbour.stale_duration >= max_stale_duration || poll_time_ < neighbour.slow_end_time;
+         neighbour.stale_duration >= max_stale_duration;
 }
 
 bool GhostFeed::has_recent_copies(const Neighbour& neighbour) const {

@@ -27,6 +27,18 @@ TEST_F(IsolatedNodePlanningTest, LosesItsAreasToANodeWithCapacity) {
   EXPECT_EQ(count_isolated_partitions(30ms), 0U);
 }
 
+TEST_F(IsolatedNodePlanningTest, KeepsItsAreasIfTheOtherNodeReportsTheSameSlightlyLater) {
+  for (const ObjectId id : add_objects(ObjectType::npc, 200, {})) script_costs[id] = 150us;
+  const std::vector<SessionId> sessions = start_world(2);
+  run_for(5s);
+  for (int step = 0; step < 50; ++step) {
+    coordinator->record_shard_access(sessions[0], /*lacks_shard=*/step < 30, now);
+    coordinator->record_shard_access(sessions[1], /*lacks_shard=*/step >= 5 && step < 35, now);
+    run_for(100ms);
+    for (const SessionId session : sessions) ASSERT_GT(count_partitions(session), 0U) << step;
+  }
+}
+
 // Expected to fail: a known issue of README.md.
 TEST_F(IsolatedNodePlanningTest, KnownDefectKeepsItsAreasIfNoNodeHasCapacity) {
   const std::size_t partition_count = count_isolated_partitions(45ms);
