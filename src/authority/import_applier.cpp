@@ -10,6 +10,30 @@
 #include "protocol/districts.h"
 
 namespace nimbara {
+namespace {
+
+// A shard forwards a message again if a forced recovery has lost its routing. An item that `store`
+// has at a higher tick has been received since the message was sent, and must not be overwritten.
+// Its remaining contents go to the target. A stack with more units than the resident one stays.
+void remove_received_items(const ObjectStore& store, proto::Message& message) {
+  HashSet<std::uint64_t> received_ids;
+  for (const proto::Object& item : message.items()) {
+    const Object* resident = store.find(ObjectId{item.id()});
+    if (resident != nullptr && resident->tick > Tick{item.tick()} &&
+        resident->data->quantity() >= item.data().quantity())
+      received_ids.insert(item.id());
+  }
+  auto& items = *message.mutable_items();
+  const auto is_received = [&](const proto::Object& item) {
+    return received_ids.contains(item.id());
+  };
+  items.erase(std::ranges::remove_if(items, is_received).begin(), items.end());
+  for (proto::Object& item : items) {
+    if (received_ids.contains(item.holder())) item.clear_holder();
+  }
+}
+
+}  // namespace
 
 void ImportApplier::apply_import(const proto::Import& import) {
   check_other_shard(*metadata_.definition, import.source_shard());
@@ -107,7 +131,15 @@ void ImportApplier::import_message(ShardId source, const proto::ForwardedMessage
     metadata_.transfers.tombstones.put(id, {std::max(state_.locate_object(id).epoch, Epoch{1})});
     return KeyRegistrar(state_, result_).release_key(id);
   }
-  state_.insert_message(forwarded.message());
+  // A reconciliation may still discard a resident item with its root.
+  if (metadata_.rules_version >= 4 && !forwarded.message().has_loan() &&
+      !metadata_.transfers.needs_reconciliation) {
+    proto::Message message = forwarded.message();
+    remove_received_items(get_store(), message);
+    state_.insert_message(message);
+  } else {
+    state_.insert_message(forwarded.message());
+  }
   MessageRouter(state_, result_).route_message(MessageId{forwarded.message().id()});
 }
 

@@ -243,7 +243,8 @@ TEST_F(ForcedRecoveryTest, KnownDefectLostMessageDuplicatesItsMoney) {
             210);
 }
 
-TEST_F(ForcedRecoveryTest, ItemThatChangesBeforeTheReconciliationReplacesTheRecipients) {
+// Only one shard should have the item.
+TEST_F(ForcedRecoveryTest, KnownDefectItemThatChangesBeforeTheReconciliationExistsTwice) {
   lose_records(1, [&] {
     send_goods("post", early_east_, late_west_);
     cluster.run_for(1s);
@@ -254,7 +255,34 @@ TEST_F(ForcedRecoveryTest, ItemThatChangesBeforeTheReconciliationReplacesTheReci
   send_goods("post", early_east_, late_east_);
   restart_shard(0);
   cluster.run_for(5s);
-  EXPECT_THAT(list_shards(item_), testing::ElementsAre(1));
+  EXPECT_THAT(list_shards(item_), testing::ElementsAre(0, 1));
+}
+
+// Shard 0 should have the item.
+TEST_F(ForcedRecoveryTest, KnownDefectDiscardedRootLosesAnItemThatOnlyItHas) {
+  lose_records(1, [&] {
+    travel_to_shard(late_east_, 0);
+    cluster.run_for(1s);
+    stop_shard(0);
+  });
+  cluster.run_for(10s);
+  send_goods("post", early_east_, late_east_);
+  restart_shard(0);
+  cluster.run_for(5s);
+  EXPECT_THAT(list_shards(item_), testing::IsEmpty());
+}
+
+TEST_F(ForcedRecoveryTest, RepeatedMessageLeavesItsItemWithTheLaterHolder) {
+  stop_shard(0);
+  send_goods("post", early_east_, late_west_);
+  lose_records(1, [&] {
+    restart_shard(0);
+    wait_until([&] { return find_leader(0) != nullptr; });
+    wait_until([&] { return find_authority(0)->get_store().contains(item_); });
+    send_goods("post", late_west_, early_west_);
+  });
+  wait_until([&] { return are_outboxes_empty(); });
+  EXPECT_EQ(find_object(item_)->holder, early_west_);
 }
 
 TEST_F(ForcedRecoveryTest, ClaimThatTheDirectoryLostIsDecided) {

@@ -94,6 +94,8 @@ proto::ObjectListAnswer list_objects(const Authority& authority, ShardId request
     if (requester == directory_shard) add_keys(object, transit, answer);
     if (!can_replace) return;
     if (is_item) {
+      // This shard's own reconciliation may still discard the item with its root.
+      if (metadata.transfers.needs_reconciliation) return;
       proto::ItemTick& item = *answer.add_items();
       item.set_item(to_number(object.id));
       item.set_tick(to_number(object.tick));

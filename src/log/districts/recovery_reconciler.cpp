@@ -19,9 +19,6 @@ constexpr Duration pass_interval = 1s;
 
 void RecoveryReconciler::handle_query(ConnectionId connection, ShardId source,
                                       const proto::ObjectListQuery& query) {
-  proto::ObjectListAnswer later_copies;
-  *later_copies.mutable_items() = query.later_items();
-  discard_duplicates(source, later_copies);
   proto::ShardMessage message;
   *message.mutable_object_list_answer() = list_objects(authority_, source, query);
   links_.send_answer(connection, source, std::move(message));
@@ -40,14 +37,7 @@ void RecoveryReconciler::handle_answer(ShardId source, const proto::ObjectListAn
   proto::ObjectListQuery& query = listing->second.query;
   query.set_request_number(++last_request_number_);
   query.set_after_object(answer.last_object());
-  if (source != get_own_shard()) {
-    discard_duplicates(source, answer);
-    for (const proto::ItemTick& item : answer.items()) {
-      const Object* copy = authority_.get_store().find(ObjectId{item.item()});
-      if (copy != nullptr && copy->tick > Tick{item.tick()})
-        (*query.add_later_items() = item).set_tick(to_number(copy->tick));
-    }
-  }
+  if (source != get_own_shard()) discard_duplicates(source, answer);
   restore_references(source, answer);
 }
 
@@ -111,7 +101,11 @@ void RecoveryReconciler::discard_duplicates(ShardId source, const proto::ObjectL
   }
   for (const proto::ItemTick& item : answer.items()) {
     const Object* copy = authority_.get_store().find(ObjectId{item.item()});
-    if (copy != nullptr && copy->tick < Tick{item.tick()}) *duplicates.add_items() = item;
+    if (copy == nullptr || copy->tick >= Tick{item.tick()}) continue;
+    // The other copy may lack some of these units or this money.
+    if (copy->data->quantity() > 1 || copy->data->balance() != 0) continue;
+    // With this tick, the record keeps a copy that has changed since the proposal.
+    (*duplicates.add_items() = item).set_tick(to_number(get_successor(copy->tick)));
   }
   if (duplicates.objects().empty() && duplicates.items().empty()) return;
   spdlog::warn(
