@@ -6,4 +6,4 @@
 - **Fix.** A link counts as slow, and stays open, until 30 s after its last late answer. Only arriving answers count, so an
   outage of the neighbour starts no such period. A backoff in the coordinator would also have delayed the answer to a cut.
 - **Test.** `fixed/slow_links_move_areas_repeatedly.js`.
-- **Cost.** After one slow second, a node gets no area for 30 s, if the others can carry the load.
+- **Revised.** The node also reported the link for those 30 s, which [prevented a takeover](formerly-slow-node-cannot-take-over.md).

@@ -1,0 +1,10 @@
+# A lost routing repeated a message
+
+- **Found by** an independent model tester of the district fixes, as a regression of [the lookup of a message's target](message-through-down-shard.md).
+- **Symptom.** After a forced recovery, the recipient got the money again, and took the item from its later holder.
+- **Cause.** The recovery kept the send and lost `RecoverMessages`, so the second routing had a new outbox sequence.
+- **Partial fix.** The import removes the items that the shard has at a higher tick, with at least as many units.
+- **Open.** The money arrives twice, as does an item that has left the shard, and a stack that has shrunk is replaced. Detecting that needs saved
+  ids of consumed messages. The lookup stays: without it, any stopped district stalls the payments of others.
+- **Tests.** `ForcedRecoveryTest.RepeatedMessageLeavesItsItemWithTheLaterHolder`, `open/lost_routing_repeats_message.js`.
+- **Cost.** One more copy of each imported message other than a loan.
