@@ -1,6 +1,6 @@
 // A forced recovery of shard 1 loses the sending of a stack. The recipient adds 99 units to that stack, and a timer changes
 // the sender's copy before shard 0 answers. Shard 0 then discards the whole stack. --control omits the timer.
-import { Cluster, IS_CONTROL, callAction, expectEqual, sleep, teleportPlayer, waitUntil } from "../harness/index.js";
+import { Cluster, IS_CONTROL, callAction, expectEqual, teleportPlayer, waitUntil } from "../harness/index.js";
 import { forceRecovery } from "../harness/recovery.js";
 
 const cluster = await Cluster.start({ shardCount: 2, tables: '[types.ore]\nkind = "item"\nmax_stack_size = 1000', script: `
