@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "console/api_error.h"
+#include "history/fields_digest.h"
 #include "history/repayment_tracer.h"
 #include "history/substitute_tracer.h"
 #include "protocol/accounts.h"
@@ -15,6 +16,8 @@ namespace {
 
 using history::Entry;
 using nlohmann::json;
+
+using ItemStates = std::map<ObjectId, std::optional<history::ObjectState>>;
 
 // It leaves room in an action and in a message payload for the rest of the command.
 constexpr std::size_t max_content_list_byte_count = 15'000;
@@ -133,32 +136,64 @@ void wait_for_commit(const history::HistoryService& service) {
   }
 }
 
-// Sets ReturnSource::returned_goods.
+history::DigestLookup make_digest_lookup(const Backend& backend) {
+  return [&backend](ObjectId id) {
+    const auto item = backend.history.find_object(id);
+    return item ? history::digest_fields(item->object.data()) : 0;
+  };
+}
+
+// Returns the first entry that `state` lacks. It has those up to `applied_sequence`.
+std::uint64_t find_end_sequence(history::Database& database, const history::ObjectState& state,
+                                std::int64_t applied_sequence) {
+  history::Statement rows = database.prepare(
+      "SELECT sequence, shard, log_index FROM entries WHERE sequence > ? ORDER BY sequence");
+  for (rows.bind(applied_sequence); rows.step();) {
+    const auto shard = rows.get_integer<std::size_t>(1);
+    if (shard >= state.log_indexes.size() ||
+        rows.get_integer<LogIndex>(2) > state.log_indexes[shard]) {
+      return rows.get_integer<std::uint64_t>(0);
+    }
+  }
+  return history::max_index;
+}
+
+history::BagGoods list_present_goods(const ReturnSource& source) {
+  history::BagGoods goods;
+  const auto add_item = [&](const proto::Object& item) {
+    goods[ObjectId{item.id()}] = {ObjectId{item.holder()}, count_units(item),
+                                  item.data().balance()};
+  };
+  add_item(*source.item);
+  std::ranges::for_each(source.contents, add_item);
+  return goods;
+}
+
+// Sets ReturnSource::returned_goods. The snapshot `older_database` precedes `items`.
 void select_returned_goods(const Backend& backend, const Entry& transfer,
+                           history::Database& older_database, const ItemStates& items,
                            std::vector<ReturnSource>& sources) {
+  const std::int64_t applied_sequence =
+      older_database.query_integer("SELECT max(sequence) FROM entries");
   std::optional<history::UnitTracer> tracer;
   for (ReturnSource& source : sources) {
     const ObjectId bag{source.item->id()};
-    history::BagGoods& goods = source.returned_goods.emplace();
-    const auto add_item = [&](const proto::Object& item) {
-      goods[ObjectId{item.id()}] = {ObjectId{item.holder()}, count_units(item),
-                                    item.data().balance()};
-    };
-    add_item(*source.item);
+    history::BagGoods& goods = source.returned_goods.emplace(list_present_goods(source));
     if (source.contents.empty() && source.item->data().balance() == 0) continue;
-    std::ranges::for_each(source.contents, add_item);
     if (!tracer) {
       wait_for_commit(backend.history);
       tracer.emplace(backend.history.get_reader().get_file());
     }
-    goods = history::select_transferred_goods(*tracer, transfer, bag, goods);
+    goods = history::select_transferred_goods(
+        *tracer, transfer, bag, goods,
+        find_end_sequence(tracer->get_database(), *items.at(bag), applied_sequence));
   }
 }
 
 std::vector<ReturnSource> locate_items(const Backend& backend, history::UnitTracer& tracer,
                                        const Entry& transfer, ObjectId owner,
                                        const history::Repayments& repayments) {
-  std::map<ObjectId, std::optional<history::ObjectState>> items;
+  ItemStates items;
   const auto find_root = [&](ObjectId stack) {
     const auto [item, is_new] = items.try_emplace(stack);
     if (is_new) item->second = backend.history.find_object(stack);
@@ -195,7 +230,8 @@ std::vector<ReturnSource> locate_items(const Backend& backend, history::UnitTrac
          receiving_count + repayments.ledger.count_recovered_units(transfer.sequence)});
   }
   std::ranges::copy(history::substitute_repaid_units(tracer, transfer, owner, other_units,
-                                                     repayments.reassigned_count, find_root),
+                                                     repayments.reassigned_count, find_root,
+                                                     make_digest_lookup(backend)),
                     std::back_inserter(unit_sources));
   std::vector<ReturnSource> sources;
   for (const history::UnitSource& units : unit_sources) {
@@ -205,7 +241,7 @@ std::vector<ReturnSource> locate_items(const Backend& backend, history::UnitTrac
     source.count = std::min(source.count, units.count);
     source.repaid_transfer = units.repaid_transfer;
   }
-  select_returned_goods(backend, transfer, sources);
+  select_returned_goods(backend, transfer, tracer.get_database(), items, sources);
   return sources;
 }
 
@@ -310,12 +346,14 @@ void set_returned_goods(const ReturnSource& source, proto::StaffCommand::Restore
     contents.add_quantities(goods.unit_count);
     contents.add_balances(goods.balance);
   }
-  if (contents.ByteSizeLong() > max_content_list_byte_count) {
+  if (contents.ByteSizeLong() <= max_content_list_byte_count) return;
+  if (*source.returned_goods != list_present_goods(source)) {
     refuse_return(
         "the list of the {} contents of item id:{} exceeds {} bytes; return it by `item` without "
         "`transfer`",
         contents.id_deltas_size() - 1, restore.item(), max_content_list_byte_count);
   }
+  restore.clear_contents();
 }
 
 // The history lacks the effect of a pending return, so a trace that it affects would be wrong.
@@ -352,7 +390,7 @@ TransferTrace trace_transfer(const Backend& backend, std::uint64_t sequence, Obj
   Entry loss = *transfer;
   if (loss.depositors.empty()) loss.source_root.id = owner;
   const history::Repayments repayments =
-      history::trace_repayments(tracer.get_database(), loss, owner);
+      history::trace_repayments(tracer.get_database(), loss, owner, make_digest_lookup(backend));
   trace.passed_count = repayments.passed_count;
   trace.repaid_count = std::min(remaining_count, repayments.ledger.count_repaid_goods(sequence));
   trace.sources_if_unpaid =

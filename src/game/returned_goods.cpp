@@ -53,13 +53,15 @@ void remove_unlisted_goods(Transaction& transaction, ObjectId bag, const Restore
     const auto index = list_indexes.find(id);
     if (index == list_indexes.end()) continue;
     const Object item = transaction.get_object(id);
-    if (id != bag && !is_returned(item.holder)) transaction.move_item(id, item.holder, bag);
+    const bool leaves_holder = id != bag && !is_returned(item.holder);
+    if (leaves_holder) transaction.move_item(id, item.holder, bag);
     if (const std::int64_t cash = item.data->balance() - list.balances(index->second); cash > 0) {
       transaction.transfer_cash(id, transaction.get_actor_id(), cash);
     }
     const std::int64_t unit_count = get_unit_count(item) - list.quantities(index->second);
     if (id != bag && unit_count > 0) {
-      split_stack(transaction, id, unit_count, find_outer_holder(store, bag));
+      split_stack(transaction, id, unit_count,
+                  leaves_holder ? item.holder : find_outer_holder(store, bag));
     }
   }
 }

@@ -9,12 +9,21 @@ struct ItemGoods {
   ObjectId holder{};
   std::int64_t unit_count = 0;
   std::int64_t balance = 0;
+
+  bool operator==(const ItemGoods&) const = default;
 };
 using BagGoods = std::map<ObjectId, ItemGoods>;  // The bag and its contents, by item.
 
-// Returns the part of `present` that was in `bag` at `transfer`, wherever it has been since. The
-// tracer's snapshot must not be older than `present`. Throws std::invalid_argument past a limit.
+// Returns the part of `present` that was in `bag` at `transfer`, wherever it has been since.
+// `present` is the state before the entry `end_sequence`. Throws std::invalid_argument past a
+// limit, or if added units have replaced transferred ones in a stack.
 [[nodiscard]] BagGoods select_transferred_goods(UnitTracer& tracer, const Entry& transfer,
-                                                ObjectId bag, const BagGoods& present);
+                                                ObjectId bag, const BagGoods& present,
+                                                std::uint64_t end_sequence);
+
+// `split` belongs to a return of the bag of `transfer`. Returns the indexes in its item, before it,
+// of the units that were not in the bag at `transfer`.
+[[nodiscard]] Ranges select_added_units(UnitTracer& tracer, const Entry& transfer,
+                                        const Entry& split, int depth);
 
 }  // namespace nimbara::history

@@ -28,7 +28,7 @@ OriginTracer::Origins OriginTracer::trace_origins(std::uint64_t begin_sequence,
       throw std::invalid_argument(
           fmt::format("the trace exceeds {} steps; return the goods by item", max_step_count));
     }
-    if (entry.sequence != units.key()) entry = tracer_.read_traced_entry(units.key());
+    if (entry.sequence != units.key()) entry = tracer_.read_traced_entry(units.key(), depth_);
     undo_entry(entry, units.mapped(), visit_transfer);
   }
   Origins origins;
@@ -43,7 +43,7 @@ void OriginTracer::undo_entry(const Entry& entry, const Units& units,
   ObjectId source = units.stack;
   Ranges moved = units.ranges;  // All, if the entry moves a bag that contains the stack.
   if (units.stack == get_receiving_stack(entry) || units.stack == entry.item.id) {
-    const UnitTracer::Movement movement = tracer_.describe_movement(entry);
+    const UnitTracer::Movement movement = tracer_.describe_movement(entry, depth_);
     const Ranges added = units.stack == get_receiving_stack(entry) ? movement.added : Ranges();
     Ranges others = renumber_units(units.ranges, get_complement(added), 0);
     if (units.stack == entry.item.id) {

@@ -18,8 +18,9 @@ class OriginTracer {
   using Visitor = std::function<std::optional<Label>(const Entry&, Label, std::int64_t count)>;
 
   // Without `visits_bags`, the trace skips the transfers of bags that contain the units.
-  explicit OriginTracer(UnitTracer& tracer, bool visits_bags = true)
-      : tracer_(tracer), visits_bags_(visits_bags) {}
+  // `depth` is that of TraceOptions.
+  explicit OriginTracer(UnitTracer& tracer, bool visits_bags = true, int depth = 0)
+      : tracer_(tracer), visits_bags_(visits_bags), depth_(depth) {}
 
   // `units` are indexes in `stack` before the entry `end_sequence`.
   void add_units(ObjectId stack, Ranges units, std::uint64_t end_sequence, Label label);
@@ -38,6 +39,7 @@ class OriginTracer {
 
   UnitTracer& tracer_;
   bool visits_bags_;
+  int depth_;
   std::multimap<std::uint64_t, Units> pending_units_;  // By the previous entry of their stack.
   std::map<std::pair<ObjectId, std::uint64_t>, std::uint64_t> previous_sequences_;
 };

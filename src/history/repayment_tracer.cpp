@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "core/limits.h"
+#include "history/courier_debts.h"
 #include "history/fields_digest.h"
 #include "history/origin_tracer.h"
 
@@ -25,14 +26,17 @@ struct Payment {
   // The units that came from the receiver through other holders, by the entry in which they left
   // it.
   DebtLedger::Counts relayed_counts;
+  std::vector<ObjectId>
+      bags;  // The entry's item and its contents, if they may have held such units.
 };
 
 bool is_cash(const Entry& entry) { return entry.item.id == ObjectId{}; }
 
 class RepaymentTracer {
  public:
-  RepaymentTracer(Database& database, const Entry& transfer, ObjectId owner)
-      : database_(database), transfer_(transfer), owner_(owner) {}
+  RepaymentTracer(Database& database, const Entry& transfer, ObjectId owner,
+                  const DigestLookup& find_digest)
+      : database_(database), transfer_(transfer), owner_(owner), find_digest_(find_digest) {}
 
   [[nodiscard]] Repayments settle_payments() {
     Statement later_arrival = database_.prepare(
@@ -40,6 +44,10 @@ class RepaymentTracer {
         "sequence > ?2 AND destination_root = ?1 AND source_root != ?1 AND payload IS NULL");
     if (!later_arrival.bind(owner_, transfer_.sequence).step()) return {};
     add_direct_payments();
+    if (std::ranges::none_of(payments_,
+                             [&](const auto& payment) { return is_loss(payment.second); })) {
+      return {};
+    }
     // Each has a tracer with limits of its own. Past those, only the direct payments count.
     for (const auto refine_payments :
          {&RepaymentTracer::add_indirect_payments, &RepaymentTracer::trace_recoveries}) {
@@ -55,9 +63,8 @@ class RepaymentTracer {
         apply_return(payment, *mark);
       } else if (entry.destination_root.id == owner_) {
         apply_repayment(payment);
-      } else if (is_in_bag(payment)) {
-        lent_counts_[entry.item.id] = count_equal_goods(payment);
-      } else if (is_loss(payment) && (sequence == transfer_.sequence || !is_trade(entry))) {
+      } else if (!is_in_bag(payment) && is_loss(payment) &&
+                 (sequence == transfer_.sequence || !is_trade(entry))) {
         result_.ledger.add_loss(
             sequence, std::min(count_goods_from(payment, owner_), count_equal_goods(payment)));
       }
@@ -105,17 +112,12 @@ class RepaymentTracer {
     if (is_cash(transfer_)) return;
     UnitTracer tracer(database_);
     const std::uint64_t begin_sequence = payments_.begin()->first;
-    const auto add_payments = [&](const std::string& condition, std::uint64_t first_sequence) {
-      for (const std::uint64_t sequence :
-           select_transfers(condition + " AND item IS NOT NULL AND (name != 'transfer.units' OR "
-                                        "coalesce(item_name, '') = ?3)",
-                            first_sequence, max_indirect_transfer_count)) {
-        if (!payments_.contains(sequence)) add_payment(tracer, tracer.read_traced_entry(sequence));
-      }
-    };
-    add_payments("destination_root = ?2", 0);
-    add_payments("(destination_root = ?1 OR source_root = ?1 AND payload IS NOT NULL)",
-                 begin_sequence);
+    for (const std::uint64_t sequence : select_transfers(
+             "(destination_root = ?1 OR source_root = ?1 AND payload IS NOT NULL) AND "
+             "item IS NOT NULL AND (name != 'transfer.units' OR coalesce(item_name, '') = ?3)",
+             begin_sequence, max_indirect_transfer_count)) {
+      if (!payments_.contains(sequence)) add_payment(tracer, tracer.read_traced_entry(sequence));
+    }
     trace_routes(tracer, begin_sequence);
   }
 
@@ -135,10 +137,11 @@ class RepaymentTracer {
   void add_contents(UnitTracer& tracer, Payment& payment, ObjectId bag, std::size_t depth) {
     const std::uint64_t sequence = payment.entry.sequence;
     std::set<ObjectId> items;
-    for (select_insertions_.bind(bag, sequence); select_insertions_.step();) {
-      items.insert(
-          tracer.read_traced_entry(select_insertions_.get_integer<std::uint64_t>(0)).item.id);
+    for (const std::uint64_t insertion : list_insertions(bag)) {
+      if (insertion >= sequence) break;
+      items.insert(tracer.read_traced_entry(insertion).item.id);
     }
+    if (!items.empty()) payment.bags.push_back(bag);
     for (const ObjectId item : items) {
       if (tracer.find_holder(item, sequence) != bag) continue;
       const UnitTracer::StackState state = tracer.find_stack_state(item, sequence);
@@ -149,19 +152,77 @@ class RepaymentTracer {
     }
   }
 
+  // Returns the entries that put into `bag` an item with the transfer's name, or another bag.
+  [[nodiscard]] const std::vector<std::uint64_t>& list_insertions(ObjectId bag) {
+    const auto [sequences, is_new] = insertions_.try_emplace(bag);
+    if (is_new) {
+      for (select_insertions_.bind(bag, transfer_.item_name); select_insertions_.step();) {
+        sequences->second.push_back(select_insertions_.get_integer<std::uint64_t>(0));
+      }
+    }
+    return sequences->second;
+  }
+
+  // Returns the goods that the bags of `arrival` had when they last left the owner, by any route.
+  [[nodiscard]] std::int64_t count_lent_goods(const Payment& arrival) {
+    const auto find_departure = [&](ObjectId bag) -> std::optional<Entry> {
+      if (!select_departure_.bind(bag, arrival.entry.sequence, owner_).step()) return std::nullopt;
+      return tracer_.read_traced_entry(select_departure_.get_integer<std::uint64_t>(0));
+    };
+    if (is_cash(transfer_)) {
+      const std::optional<Entry> departure = find_departure(arrival.entry.item.id);
+      if (!departure) return 0;
+      // An entry lacks the balances of nested items.
+      return departure->item.id == arrival.entry.item.id ? departure->balance : arrival.count;
+    }
+    std::map<std::uint64_t, Payment> departures;  // By sequence.
+    for (const ObjectId bag : arrival.bags) {
+      if (const std::optional<Entry> entry = find_departure(bag)) {
+        departures[entry->sequence].entry = *entry;
+        add_contents(tracer_, departures[entry->sequence], bag, 1);
+      }
+    }
+    std::int64_t count = 0;
+    for (const auto& [sequence, departure] : departures) {
+      count += std::min(count_equal_goods(departure), max_index - count);
+    }
+    return count;
+  }
+
   // `description` is the latest entry with the fields of `units`.
-  void add_units(Payment& payment, ObjectId stack, const Entry& description,
-                 UnitRange units) const {
+  void add_units(Payment& payment, ObjectId stack, const Entry& description, UnitRange units) {
     if (!is_stack_transfer(description) && !is_stack_transfer(transfer_) &&
         payment.entry.sequence != transfer_.sequence) {
       return;
     }
     payment.count += std::min(count_units({units}), max_index - payment.count);
+    if (has_equal_fields(payment, stack, description)) payment.equal_units[stack] = {units};
+  }
+
+  [[nodiscard]] bool has_equal_fields(const Payment& payment, ObjectId stack,
+                                      const Entry& description) {
+    const ObjectId lost_stack = get_receiving_stack(transfer_);
     // Units from the stack that received the transfer are equal, even if fields have changed since.
-    if (description.item.id == get_receiving_stack(transfer_) ||
-        !have_different_fields(description.fields_digest, transfer_.fields_digest)) {
-      payment.equal_units[stack] = {units};
+    if (description.item.id == lost_stack) return true;
+    const std::uint64_t digest = description.fields_digest;
+    if (have_different_fields(digest, transfer_.fields_digest)) return false;
+    if (digest != 0 && digest == transfer_.fields_digest &&
+        (!is_in_bag(payment) || find_latest_digest(stack) == digest)) {
+      return true;
     }
+    // The digests are incomparable, or the fields may have changed in the bag before the payment.
+    return !have_different_fields(find_latest_digest(stack), find_latest_digest(lost_stack));
+  }
+
+  // Returns the digest of the present fields, or else that of the stack's last entry.
+  [[nodiscard]] std::uint64_t find_latest_digest(ObjectId stack) {
+    const auto [digest, is_new] = latest_digests_.try_emplace(stack);
+    if (!is_new) return digest->second;
+    digest->second = find_digest_(stack);
+    if (digest->second != 0) return digest->second;
+    const std::optional<Entry> entry = tracer_.find_entry(
+        tracer_.find_previous_sequence(stack, max_index, /*includes_bags=*/false));
+    return digest->second = entry ? entry->fields_digest : 0;
   }
 
   // Sets Payment::relayed_counts.
@@ -193,12 +254,16 @@ class RepaymentTracer {
           return routes.size() - 1;
         });
     DebtLedger::Counts gift_counts;  // What remains of each entry's count_gifted_units.
+    for (const auto& [route, count] : counts_by_route) {
+      for (const std::uint64_t sequence : route) gift_counts.try_emplace(sequence);
+    }
+    UnitTracer debt_tracer(database_);
+    CourierDebts debts(debt_tracer, transfer_.item_name);
+    for (auto& [sequence, count] : gift_counts) {
+      count = count_gifted_units(tracer.read_traced_entry(sequence), debts);
+    }
     for (auto [route, count] : counts_by_route) {
-      for (const std::uint64_t sequence : route) {
-        const auto [gift, is_new] = gift_counts.try_emplace(sequence);
-        if (is_new) gift->second = count_gifted_units(tracer.read_traced_entry(sequence));
-        count = std::min(count, gift->second);
-      }
+      for (const std::uint64_t sequence : route) count = std::min(count, gift_counts[sequence]);
       for (const std::uint64_t sequence : route) gift_counts[sequence] -= count;
       payments_.at(route.front()).relayed_counts[route.back()] += count;
     }
@@ -206,14 +271,17 @@ class RepaymentTracer {
 
   // Returns an upper bound of the units that `entry` passes neither in a trade, nor in exchange for
   // units that its source has recently got from its destination.
-  [[nodiscard]] std::int64_t count_gifted_units(const Entry& entry) {
+  [[nodiscard]] std::int64_t count_gifted_units(const Entry& entry, CourierDebts& debts) {
     if (is_trade(entry)) return 0;
-    if (!entry.depositors.empty()) return max_index;
-    std::int64_t debt = 0;
-    select_mutual_transfers_.bind(entry.source_root.id, entry.destination_root.id,
-                                  transfer_.item_name, entry.sequence);
-    while (select_mutual_transfers_.step()) {
-      debt += std::clamp(select_mutual_transfers_.get_integer(0), -debt, max_index - debt);
+    const auto count_debt = [&](const Party& debtor) {
+      return debts.count_debt(debtor.id, entry.destination_root.id, entry.sequence);
+    };
+    if (!entry.depositors.empty() && !is_withdrawal(entry)) return max_index;
+    std::int64_t debt = entry.depositors.empty() ? count_debt(entry.source_root) : 0;
+    for (const auto& [depositor, quantity] : entry.depositors) {
+      if (depositor.id == receiver_ && entry.destination_root.id == owner_) continue;
+      debt += std::min(count_debt(depositor),
+                       entry.item_name == transfer_.item_name ? quantity : max_index - debt);
     }
     const auto payment = payments_.find(entry.sequence);
     if (payment != payments_.end())
@@ -244,7 +312,9 @@ class RepaymentTracer {
     const std::uint64_t sequence = payment.entry.sequence;
     std::int64_t passed_count = count_goods_from(payment, receiver_);
     std::int64_t equal_count = count_equal_goods(payment);
-    if (is_in_bag(payment)) equal_count -= std::exchange(lent_counts_[payment.entry.item.id], 0);
+    if (is_in_bag(payment) && (passed_count > 0 || !payment.relayed_counts.empty())) {
+      equal_count -= std::min(equal_count, count_lent_goods(payment));
+    }
     const auto add_repayment = [&](std::int64_t count, std::uint64_t departure) {
       count = std::min(count, equal_count);
       equal_count -= count;
@@ -327,13 +397,14 @@ class RepaymentTracer {
   Database& database_;
   const Entry& transfer_;
   ObjectId owner_;
+  const DigestLookup& find_digest_;
   ObjectId receiver_ = transfer_.destination_root.id;
   UnitTracer tracer_{database_};
   std::map<std::uint64_t, Payment> payments_;  // By sequence.
   // By the sequence of an entry: how many units of each loss it recovers.
   std::map<std::uint64_t, DebtLedger::Counts> recoveries_;
-  // By bag: the goods that were in it when it left the owner. They repay nothing when it is back.
-  std::map<ObjectId, std::int64_t> lent_counts_;
+  std::map<ObjectId, std::vector<std::uint64_t>> insertions_;  // By bag.
+  std::map<ObjectId, std::uint64_t> latest_digests_;           // By stack.
   Repayments result_;
   Statement select_trade_ = database_.prepare(
       "SELECT 1 FROM entries AS payment JOIN entries AS other "
@@ -342,21 +413,23 @@ class RepaymentTracer {
       "AND other.destination_root = payment.source_root AND "
       "other.item_name IS NOT payment.item_name");
   Statement select_insertions_ = database_.prepare(
+      "SELECT sequence FROM participants JOIN entries AS insertion USING (sequence) WHERE "
+      "object = ?1 AND destination = ?1 AND name IN ('transfer.move', 'transfer.create') AND "
+      "EXISTS (SELECT 1 FROM participants JOIN entries USING (sequence) WHERE "
+      "object = insertion.item AND iif(item = object, coalesce(item_name, '') = ?2, "
+      "destination = object AND name IN ('transfer.move', 'transfer.create'))) ORDER BY sequence");
+  Statement select_departure_ = database_.prepare(
       "SELECT sequence FROM participants JOIN entries USING (sequence) WHERE object = ?1 AND "
-      "sequence < ?2 AND destination = ?1 AND name IN ('transfer.move', 'transfer.create')");
-  // The units that ?1 got from ?2, or gave to it if negative, among its latest 1,000 entries.
-  Statement select_mutual_transfers_ = database_.prepare(
-      "SELECT max(quantity, 1) * iif(source_root = ?2, 1, -1) FROM (SELECT sequence FROM "
-      "participants WHERE object = ?1 AND sequence < ?4 ORDER BY sequence DESC LIMIT 1000) "
-      "CROSS JOIN entries USING (sequence) WHERE (source_root, destination_root) IN "
-      "(VALUES (?1, ?2), (?2, ?1)) AND coalesce(item_name, '') = ?3 AND "
-      "name IN ('transfer.move', 'transfer.units', 'transfer.deliver') ORDER BY sequence");
+      "sequence < ?2 AND source_root = ?3 AND destination_root != ?3 AND item IS NOT NULL AND "
+      "?1 NOT IN (source, destination) AND name IN ('transfer.move', 'transfer.deliver') "
+      "ORDER BY sequence DESC LIMIT 1");
 };
 
 }  // namespace
 
-Repayments trace_repayments(Database& database, const Entry& transfer, ObjectId owner) {
-  return RepaymentTracer(database, transfer, owner).settle_payments();
+Repayments trace_repayments(Database& database, const Entry& transfer, ObjectId owner,
+                            const DigestLookup& find_digest) {
+  return RepaymentTracer(database, transfer, owner, find_digest).settle_payments();
 }
 
 }  // namespace nimbara::history

@@ -5,6 +5,8 @@
 // staff return undoes only the repayment that brought the goods that it takes.
 #pragma once
 
+#include <functional>
+
 #include "history/unit_tracer.h"
 
 namespace nimbara::history {
@@ -18,9 +20,12 @@ struct Repayments {
   DebtLedger ledger;
 };
 
+// Returns digest_fields of an item's present state, or 0 if it does not exist.
+using DigestLookup = std::function<std::uint64_t(ObjectId)>;
+
 // Settles the transfers of goods like those of `transfer` from `owner` to its receiver. `transfer`
 // need not be one of them. Throws std::invalid_argument past a limit.
-[[nodiscard]] Repayments trace_repayments(Database& database, const Entry& transfer,
-                                          ObjectId owner);
+[[nodiscard]] Repayments trace_repayments(Database& database, const Entry& transfer, ObjectId owner,
+                                          const DigestLookup& find_digest);
 
 }  // namespace nimbara::history

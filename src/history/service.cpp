@@ -60,6 +60,34 @@ std::optional<ObjectState> find_lent_object(const CityState& city, ObjectId id) 
   return state;
 }
 
+std::optional<ObjectState> find_object_state(const CityState& city, ObjectId id) {
+  if (const std::optional<ShardId> shard = city.locate_object(id)) {
+    const ObjectStore& store = city.get_shards()[to_number(*shard)].authority.get_store();
+    const Object* object = store.find(id);
+    ObjectState state{*shard, to_proto(*object)};
+    // A lent root has its present pose here, and its present data and contents in the loan.
+    if (auto lent = object->data->borrower() == 0 ? std::nullopt : find_lent_object(city, id)) {
+      *state.object.mutable_data() = lent->object.data();
+      state.contents = std::move(lent->contents);
+    }
+    for (ObjectId holder = object->holder; holder != ObjectId{};
+         holder = ObjectId{state.holders.back().holder()}) {
+      state.holders.push_back(to_proto(store.get(holder)));
+    }
+    for (const ObjectId content : store.collect_contents(id)) {
+      state.contents.push_back(to_proto(store.get(content)));
+    }
+    return state;
+  }
+  for (const proto::SealedGroup* group : city.list_groups_in_transit()) {
+    if (auto state =
+            find_listed_object(group->objects(), ShardId{group->destination_shard()}, id)) {
+      return state;
+    }
+  }
+  return find_lent_object(city, id);
+}
+
 }  // namespace
 
 class HistoryService::Implementation final : public FollowerProcess {
@@ -267,31 +295,12 @@ const HistoryReader& HistoryService::get_reader() const { return implementation_
 std::optional<ObjectState> HistoryService::find_object(ObjectId id) const {
   const std::lock_guard lock(implementation_->mutex_);
   const CityState& city = implementation_->get_present_state();
-  if (const std::optional<ShardId> shard = city.locate_object(id)) {
-    const ObjectStore& store = city.get_shards()[to_number(*shard)].authority.get_store();
-    const Object* object = store.find(id);
-    ObjectState state{*shard, to_proto(*object)};
-    // A lent root has its present pose here, and its present data and contents in the loan.
-    if (auto lent = object->data->borrower() == 0 ? std::nullopt : find_lent_object(city, id)) {
-      *state.object.mutable_data() = lent->object.data();
-      state.contents = std::move(lent->contents);
-    }
-    for (ObjectId holder = object->holder; holder != ObjectId{};
-         holder = ObjectId{state.holders.back().holder()}) {
-      state.holders.push_back(to_proto(store.get(holder)));
-    }
-    for (const ObjectId content : store.collect_contents(id)) {
-      state.contents.push_back(to_proto(store.get(content)));
-    }
-    return state;
+  std::optional<ObjectState> state = find_object_state(city, id);
+  if (!state) return state;
+  for (const CityState::Shard& shard : city.get_shards()) {
+    state->log_indexes.push_back(shard.get_index());
   }
-  for (const proto::SealedGroup* group : city.list_groups_in_transit()) {
-    if (auto state =
-            find_listed_object(group->objects(), ShardId{group->destination_shard()}, id)) {
-      return state;
-    }
-  }
-  return find_lent_object(city, id);
+  return state;
 }
 
 void HistoryService::read_state(const std::function<void(const CityState&)>& read) const {

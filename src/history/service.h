@@ -25,6 +25,7 @@ struct ObjectState {
   proto::Object object;
   std::vector<proto::Object> holders;   // From the direct holder to the root.
   std::vector<proto::Object> contents;  // Holders first.
+  std::vector<LogIndex> log_indexes;    // By shard: the last record that this state includes.
 };
 
 struct ServiceStatus {

@@ -5,7 +5,6 @@
 
 #include "history/entry_rows.h"
 #include "history/origin_tracer.h"
-#include "history/repayment_tracer.h"
 #include "protocol/accounts.h"
 
 namespace nimbara::history {
@@ -16,8 +15,13 @@ constexpr std::size_t max_repaid_holder_count = 32;
 class SubstituteTracer {
  public:
   SubstituteTracer(Database& database, const Entry& transfer, ObjectId owner,
-                   const std::function<ObjectId(ObjectId)>& find_root)
-      : tracer_(database), transfer_(transfer), owner_(owner), find_root_(find_root) {
+                   const std::function<ObjectId(ObjectId)>& find_root,
+                   const DigestLookup& find_digest)
+      : tracer_(database),
+        transfer_(transfer),
+        owner_(owner),
+        find_root_(find_root),
+        find_digest_(find_digest) {
     for (const Entry& entry : tracer_.list_returns(transfer, owner)) {
       if (const auto repaid = tracer_.resolve_mark(find_repaid_transfer(entry), entry)) {
         replaced_counts_[{repaid->recipient, repaid->sequence}] += get_unit_count(entry);
@@ -70,7 +74,7 @@ class SubstituteTracer {
     if (ledgers_.contains(holder)) return true;
     if (ledgers_.size() == max_repaid_holder_count) return false;
     Ledger& ledger = ledgers_[holder];
-    ledger.debts = trace_repayments(tracer_.get_database(), transfer_, holder).ledger;
+    ledger.debts = trace_repayments(tracer_.get_database(), transfer_, holder, find_digest_).ledger;
     ledger.settlements = ledger.debts.get_settlements();
     return true;
   }
@@ -137,6 +141,7 @@ class SubstituteTracer {
   const Entry& transfer_;
   ObjectId owner_;
   const std::function<ObjectId(ObjectId)>& find_root_;
+  const DigestLookup& find_digest_;
   std::map<ObjectId, Ledger> ledgers_;  // By holder.
   std::map<Loss, std::int64_t> replaced_counts_;
   std::map<Loss, std::vector<UnitSource>> surpluses_;
@@ -144,10 +149,13 @@ class SubstituteTracer {
 
 }  // namespace
 
-std::vector<UnitSource> substitute_repaid_units(
-    UnitTracer& tracer, const Entry& transfer, ObjectId owner, const Stacks& located,
-    std::int64_t reassigned_count, const std::function<ObjectId(ObjectId)>& find_root) {
-  SubstituteTracer substitute_tracer(tracer.get_database(), transfer, owner, find_root);
+std::vector<UnitSource> substitute_repaid_units(UnitTracer& tracer, const Entry& transfer,
+                                                ObjectId owner, const Stacks& located,
+                                                std::int64_t reassigned_count,
+                                                const std::function<ObjectId(ObjectId)>& find_root,
+                                                const DigestLookup& find_digest) {
+  SubstituteTracer substitute_tracer(tracer.get_database(), transfer, owner, find_root,
+                                     find_digest);
   std::vector<UnitSource> sources;
   std::vector<UnitSource> substitutes;
   const auto replace_units = [&](UnitSource source, const Ranges& units) {

@@ -6,7 +6,7 @@
 
 #include <functional>
 
-#include "history/unit_tracer.h"
+#include "history/repayment_tracer.h"
 
 namespace nimbara::history {
 
@@ -21,6 +21,7 @@ struct UnitSource {
 // `find_root` returns a stack's present root, or 0.
 [[nodiscard]] std::vector<UnitSource> substitute_repaid_units(
     UnitTracer& tracer, const Entry& transfer, ObjectId owner, const Stacks& located,
-    std::int64_t reassigned_count, const std::function<ObjectId(ObjectId)>& find_root);
+    std::int64_t reassigned_count, const std::function<ObjectId(ObjectId)>& find_root,
+    const DigestLookup& find_digest);
 
 }  // namespace nimbara::history

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "history/container_search.h"
+#include "history/content_tracer.h"
 #include "history/entry_rows.h"
 #include "history/schema.h"
 #include "protocol/accounts.h"
@@ -187,10 +188,14 @@ Stacks UnitTracer::trace_units(const Entry& transfer, ObjectId owner, const Trac
       next_entries.emplace(next, stack);
     }
   };
-  add_units(get_receiving_stack(transfer),
-            renumber_units({get_lost_units(transfer, owner)}, {{0, get_unit_count(transfer)}},
-                           transfer.stack_offset),
-            transfer.sequence);
+  if (options.contents != nullptr) {
+    for (const auto& [stack, units] : *options.contents) add_units(stack, units, transfer.sequence);
+  } else {
+    add_units(get_receiving_stack(transfer),
+              renumber_units({get_lost_units(transfer, owner)}, {{0, get_unit_count(transfer)}},
+                             transfer.stack_offset),
+              transfer.sequence);
+  }
   const Entry* other_transfer = options.sharing_transfer;
   const auto keep_shared_stack = [&] {
     const ObjectId shared_stack = get_receiving_stack(*std::exchange(other_transfer, nullptr));
@@ -238,14 +243,14 @@ Stacks UnitTracer::trace_units(const Entry& transfer, ObjectId owner, const Trac
   return stacks;
 }
 
-UnitTracer::Movement UnitTracer::describe_movement(const Entry& entry) {
+UnitTracer::Movement UnitTracer::describe_movement(const Entry& entry, int depth) {
   Movement movement;
   const bool is_creation = entry.name == "transfer.create";
   if (entry.name != "transfer.mint" || entry.quantity > 0) {
     movement.added = {{entry.stack_offset, entry.stack_offset + get_unit_count(entry)}};
   }
   if (removes_units(entry) || is_withdrawal(entry)) {
-    movement.removed = select_removed_units(entry, 0).units;
+    movement.removed = select_removed_units(entry, depth).units;
   } else if (!is_creation && !adds_units(entry)) {
     movement.removed = movement.added;
   }
@@ -349,11 +354,11 @@ UnitTracer::Removal UnitTracer::select_removed_units(const Entry& entry, int dep
                                {.end_sequence = entry.sequence, .depth = depth + 1});
     removal.units = get_first_units(std::exchange(other_stacks[entry.item.id], {}), quantity);
     if (entry.item.id != get_receiving_stack(*transfer)) other_stacks.clear();
-    // The return of a bag leaves the units that have joined a stack in it, which are its last.
-    if (removal.units.empty() && entry.item.id != get_receiving_stack(*transfer) &&
-        entry.item_name != transfer->item_name) {
-      const std::int64_t size = find_stack_state(entry.item.id, entry.sequence).unit_count;
-      if (size > quantity) removal.units = {{size - quantity, size}};
+    // The return of a bag splits off the units that have joined a stack in it.
+    if (removal.units.empty() && entry.name == "transfer.units" &&
+        entry.item.id != get_receiving_stack(*transfer) && entry.item_name != transfer->item_name) {
+      removal.units =
+          get_first_units(select_added_units(*this, *transfer, entry, depth + 1), quantity);
     }
   } else if (is_withdrawal(entry)) {
     const Deposits& deposits = replay_deposits(entry.item.id, entry.sequence, depth);

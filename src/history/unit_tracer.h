@@ -37,6 +37,8 @@ struct TraceOptions {
   DebtLedger::Counts* recovered_counts = nullptr;  // Gets the units whose loss each entry ends.
   // Limits the trace to the units that are in this entry's receiving stack after both transfers.
   const Entry* sharing_transfer = nullptr;
+  // Traces these contents of the transfer's item instead of that item.
+  const Stacks* contents = nullptr;
 };
 
 // Reads one snapshot of the database. Methods throw std::invalid_argument past a limit.
@@ -78,7 +80,7 @@ class UnitTracer {
   [[nodiscard]] std::uint64_t find_previous_sequence(ObjectId stack, std::uint64_t sequence,
                                                      bool includes_bags);
   // `entry` has an item.
-  [[nodiscard]] Movement describe_movement(const Entry& entry);
+  [[nodiscard]] Movement describe_movement(const Entry& entry, int depth);
   // Returns a mark of `entry` with the present sequence of its transfer, which a restore may raise.
   [[nodiscard]] std::optional<ReturnMark> resolve_mark(std::optional<ReturnMark> mark,
                                                        const Entry& entry);

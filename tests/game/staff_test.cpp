@@ -200,7 +200,8 @@ TEST_F(StaffTest, RestoreLeavesTheUnlistedContentsWithTheHolder) {
   EXPECT_EQ(run_command(alice, make_command("[10, 0]")), proto::RESULT_OK);
   EXPECT_EQ(get_holder(alice_item), bob);
   EXPECT_THAT(get_stack_sizes(alice_item, "bread"), ElementsAre(4));
-  EXPECT_THAT(get_stack_sizes(alice, "bread"), testing::UnorderedElementsAre(1, 2));
+  EXPECT_THAT(get_stack_sizes(alice, "bread"), ElementsAre(1));
+  EXPECT_THAT(get_stack_sizes(pouch, "bread"), ElementsAre(2));
   EXPECT_EQ(get_balance(alice_item), 10);
   EXPECT_EQ(get_balance(alice), 90);
 }

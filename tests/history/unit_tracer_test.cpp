@@ -84,7 +84,8 @@ class UnitTracerTest : public testing::Test {
   }
   std::int64_t count_repaid_units(std::uint64_t sequence, ObjectId owner) {
     const Entry transfer = read_entry(sequence);
-    return trace_repayments(UnitTracer(file).get_database(), transfer, owner)
+    return trace_repayments(UnitTracer(file).get_database(), transfer, owner,
+                            [](ObjectId) { return std::uint64_t{0}; })
         .ledger.count_repaid_goods(sequence);
   }
 

@@ -12,3 +12,7 @@ if (!IS_CONTROL) await requireOk(thief.actions.give(victim.self, bag));
 await cluster.waitForHistory(thief);
 const theft = await cluster.waitForEntry("victim", ({ action, item_name }) => action === "give" && item_name === "gold");
 expectEqual("the trace's repaid_count", (await cluster.requireApi(`trace?account=victim&transfer=${theft.sequence}`)).repaid_count, 0);
+await cluster.requireApi("return", { account: "victim", transfer: theft.sequence, reason: "theft" });
+await cluster.waitForHistory(victim);
+const { contents } = await cluster.requireApi("object?object=victim");
+expectEqual("the victim's unit count", contents.filter(({ type }) => type === "gold").reduce((sum, { quantity }) => sum + quantity, 0), 15);

@@ -27,7 +27,7 @@ const theft = await cluster.waitForEntry("victim", ({ action }) => action === "g
 const { status, body } = await cluster.callApi("return", { account: "victim", transfer: theft.sequence, reason: "theft" });
 expectEqual(`the status of the return (${body.error ?? `${body.result}: ${body.detail}`})`, status, 200);
 await cluster.waitForHistory(victim);
-expectEqual("the victim's items", (await cluster.requireApi("object?object=victim")).contents.map(({ type }) => type), ["bag"]);
+expectEqual("the victim's items and their cash", (await cluster.requireApi("object?object=victim")).contents.map((item) => [item.type, item.balance ?? 0]), [["bag", 0]]);
 await callAction(bystander, "ping");
 const { balance, inventory } = bystander.privateState;
 expectEqual("the bystander's cash and unit count", [balance, inventory.reduce((sum, { quantity }) => sum + quantity, 0)], [500, hasCash ? 0 : 8]);

@@ -22,3 +22,6 @@ const { status, body } = await cluster.callApi("return", { account: "victim", tr
 expectEqual(`the status of the return (${body.error})`, status, 200);
 await cluster.waitForHistory(victim);
 expectEqual("the victim's unit count", (await cluster.requireApi("object?object=victim")).contents.find(({ type }) => type === "gold")?.quantity, 3);
+const listTypes = async (account) => (await cluster.requireApi(`object?object=${account}`)).contents.map(({ type }) => type).sort();
+expectEqual("the items of the victim and of the thief", await Promise.all(["victim", "thief"].map(listTypes)),
+  IS_CONTROL ? [["bag", "gold", "pouch", "ring"], []] : [["bag", "gold", "ring"], ["pouch"]]);

@@ -22,3 +22,5 @@ const { status, body } = await cluster.callApi("return", { account: "victim", tr
 expectEqual(`the status of the return (${body.error})`, status, 200);
 await cluster.waitForHistory(victim);
 expectEqual("the victim's unit count", (await cluster.requireApi("object?object=victim")).contents.find(({ type }) => type === "gold")?.quantity, 10);
+await callAction(thief, "ping");
+expectEqual("the thief's cash and item count", [thief.privateState.balance, thief.privateState.inventory.length], [500, 0]);

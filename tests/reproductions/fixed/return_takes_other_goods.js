@@ -30,3 +30,5 @@ const theft = await cluster.waitForEntry("victim", ({ action }) => action === "g
 const { status } = await cluster.callApi("return", { account: "victim", transfer: theft.sequence, reason: "theft" });
 expectEqual("the status of the return", status, 200);
 expectEqual(`the number of ${isStack ? "the bystander's pizzas" : "the thief's own rings"}`, await countOtherGoods(), expectedCount);
+const countVictimUnits = (type) => callAction(victim, "count_units", type);
+expectEqual("the victim's counts of bags, rings and pizzas", await Promise.all(["bag", "ring", "pizza"].map(countVictimUnits)), isStack ? [0, 0, 1] : [1, 0, 0]);
