@@ -201,9 +201,9 @@ function nimbara.find_by_key(key) end
 ---@param key string
 function nimbara.claim_key(object, key) end
 
----Returns the visible objects within `radius`, at most 128, nearest first and without `origin`.
+---Returns the visible objects within `radius`, nearest first and without `origin`.
 ---@param origin Object|Position
----@param radius number
+---@param radius number In metres, at most 128.
 ---@param filter? NearbyFilter
 ---@return NearbyObject[]
 function nimbara.find_nearby(origin, radius, filter) end

@@ -91,6 +91,11 @@ void compile_script(lua_State* state, const proto::Script& script) {
   if (lua_getfield(state, 1, name.c_str()) != LUA_TNIL) {
     raise_error(state, fmt::format("another script also has the name '{}'", name));
   }
+  if (source.starts_with(LUA_SIGNATURE[0])) {
+    raise_error(state,
+                "the file starts with an escape character (0x1B), as Lua bytecode does; expected "
+                "source text");
+  }
   if (luaL_loadbufferx(state, source.data(), source.size(), ("@" + script.name()).c_str(), "t") !=
       LUA_OK) {
     lua_error(state);

@@ -47,7 +47,9 @@ TEST_F(LoaderTest, NamesFileLineAndCause) {
 }
 
 TEST_F(LoaderTest, RefusesBytecodeAndKeptIterators) {
-  EXPECT_THAT(format_errors(make_content("\x1bLua")), HasSubstr("binary chunk"));
+  EXPECT_THAT(format_errors(make_content("\x1bLua")), HasSubstr("bytecode"));
+  EXPECT_THAT(format_errors(make_content("\x1b[200~return 1")),
+              testing::ContainsRegex("^scripts/main.lua.*starts with an escape character"));
   EXPECT_THAT(format_errors(make_content("return ('a b'):gmatch('%a')")), HasSubstr("iterator"));
   EXPECT_THAT(format_errors(make_content("return pairs({1})")), HasSubstr("iterator"));
 }
