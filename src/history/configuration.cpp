@@ -11,6 +11,7 @@
 #include "history/time_text.h"
 #include "history/webhook_sender.h"
 #include "net/files.h"
+#include "net/secret_text.h"
 
 namespace nimbara::history {
 namespace {
@@ -49,10 +50,7 @@ std::int64_t read_size(const toml::node& node) {
 }
 
 std::string read_secret(const fs::path& file) {
-  constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
-  std::string secret = net::read_file(file);
-  if (secret.starts_with(byte_order_mark)) secret.erase(0, byte_order_mark.size());
-  secret = CLI::detail::trim_copy(secret);
+  std::string secret = net::parse_secret(net::read_file(file), file.string());
   if (secret.size() < min_secret_byte_count) {
     throw std::invalid_argument(fmt::format("{} has {} bytes; expected at least {}", file.string(),
                                             secret.size(), min_secret_byte_count));

@@ -4,12 +4,12 @@
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
-#include <boost/algorithm/string/trim.hpp>
 #include <regex>
 #include <stdexcept>
 
 #include "net/files.h"
 #include "net/openssl.h"
+#include "net/secret_text.h"
 
 namespace nimbara::net {
 namespace {
@@ -107,7 +107,7 @@ fs::path get_issued_file(const fs::path& directory, const std::string& name) {
 }
 
 std::string read_token_secret(const fs::path& role_directory) {
-  return boost::trim_copy(read_file(role_directory / token_secret_file_name));
+  return parse_secret(read_file(role_directory / token_secret_file_name), token_secret_file_name);
 }
 
 }  // namespace
@@ -175,6 +175,8 @@ Credentials check_credentials(Credentials credentials, Role expected_role) {
                                          get_role_name(expected_role)));
   }
   std::ignore = make_tls_context(credentials);  // Throws unless the key matches the certificate.
+  // A join token of an earlier release has the bytes of the file, including a byte order mark.
+  credentials.token_secret = parse_secret(credentials.token_secret, token_secret_file_name);
   constexpr std::size_t min_secret_byte_count = 32;
   if (has_token_secret(expected_role) && credentials.token_secret.size() < min_secret_byte_count) {
     throw std::runtime_error(fmt::format("{} is missing or shorter than {} bytes",

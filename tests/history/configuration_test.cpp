@@ -16,6 +16,7 @@ class ConfigurationTest : public testing::Test {
     std::ofstream(directory.get_path() / "secret") << "\xEF\xBB\xBF"
                                                    << "0123456789abcdef\r\n";
     std::ofstream(directory.get_path() / "short") << "0123\n";
+    std::ofstream(directory.get_path() / "utf16") << "\xFF\xFE" << std::string(32, '\x04');
     std::ofstream(directory.get_path() / "cluster.toml") << text;
     return load_configuration(directory.get_path() / "cluster.toml");
   }
@@ -46,6 +47,7 @@ TEST_F(ConfigurationTest, NamesTheLineAndTheCause) {
            {"[[webhooks]]\nname = 'a'", "needs name, url, secret_file and events"},
            {"[[webhooks]]\nurl = 'ftp://127.0.0.1/'", "line 2: webhooks.url: expected a URL"},
            {"[[webhooks]]\nsecret_file = 'short'", "has 4 bytes; expected at least 16"},
+           {"[[webhooks]]\nsecret_file = 'utf16'", "UTF-16 text; save it as UTF-8"},
            {"[[webhooks]]\nsecret_file = 'absent'", "absent"},
            {webhook + webhook, "line 6: two webhooks have the name"}}) {
     EXPECT_THAT([&] { load_text(text); }, throws_error_containing(cause));

@@ -1,5 +1,6 @@
 #include "net/credentials.h"
 
+#include <fstream>
 #include <set>
 
 #include "tests/support/error_matchers.h"
@@ -61,6 +62,39 @@ TEST_F(CredentialsTest, NamesAKeyOfAnotherCertificate) {
   fs::copy_file(get_directory(Role::gateway) / "private.key",
                 get_directory(Role::replica) / "private.key", fs::copy_options::overwrite_existing);
   EXPECT_THAT([&] { return load_role(Role::replica); }, throws_error_containing("private key"));
+}
+
+TEST_F(CredentialsTest, IgnoresAByteOrderMarkInTheTokenSecret) {
+  Credentials credentials = load_role(Role::gateway);
+  const std::string expected_secret = credentials.token_secret;
+  credentials.token_secret.insert(0, "\xEF\xBB\xBF");
+  std::ofstream(get_directory(Role::gateway) / "token_secret")
+      << credentials.token_secret << "\r\n";
+
+  EXPECT_EQ(load_role(Role::gateway).token_secret, expected_secret);
+  EXPECT_EQ(issue_credentials(directory_.get_path(), Role::gateway, "edge").token_secret,
+            expected_secret);
+  EXPECT_EQ(check_credentials(credentials, Role::gateway).token_secret, expected_secret);
+}
+
+TEST_F(CredentialsTest, RefusesAUtf16TokenSecret) {
+  for (const auto& [byte_order_mark, code_unit] :
+       std::vector<std::pair<std::string, std::string>>{{"\xFF\xFE", {'a', '\0'}},
+                                                        {"\xFE\xFF", "\x04\x16"},
+                                                        {"", {'a', '\0'}},
+                                                        {"", {'\0', 'a'}}}) {
+    std::string contents = byte_order_mark;
+    for (int index = 0; index < 32; ++index) contents += code_unit;
+    std::ofstream(get_directory(Role::gateway) / "token_secret") << contents;
+    EXPECT_THAT([&] { return load_role(Role::gateway); }, throws_error_containing("UTF-16"));
+  }
+}
+
+TEST_F(CredentialsTest, AcceptsABinaryTokenSecret) {
+  std::string secret(32, '\xFF');
+  secret[7] = '\0';
+  std::ofstream(get_directory(Role::gateway) / "token_secret") << secret;
+  EXPECT_EQ(load_role(Role::gateway).token_secret, secret);
 }
 
 TEST_F(CredentialsTest, RefusesAnEmptyTokenSecret) {
