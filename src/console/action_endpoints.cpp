@@ -31,6 +31,9 @@ std::int64_t submit_action(Backend& backend, const ApiRequest& request,
     throw std::invalid_argument(
         fmt::format("the action has {} bytes; the limit is {}", size, game::max_action_byte_count));
   }
+  // Unlike a staff command, such an action would block the later ones until its target answers.
+  if (!operation.action.has_staff() && operation.action.target() != 0)
+    backend.city.await_object_shard(ObjectId{operation.action.target()}, request.deadline);
   return backend.sender.submit_operation(operation, request.deadline);
 }
 

@@ -4,6 +4,7 @@
 
 #include <boost/algorithm/string/case_conv.hpp>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "console/api_error.h"
 #include "game/health.h"
@@ -20,6 +21,7 @@ using nlohmann::json;
 using ShardStatus = history::ServiceStatus::Shard;
 
 constexpr std::uint64_t max_lag_entry_count = 1'000;
+constexpr Duration reachability_poll_interval = 50ms;
 
 void require_reachable_shard(const history::ServiceStatus& status, std::size_t shard) {
   if (status.shards[shard].is_reachable) return;
@@ -90,6 +92,20 @@ void CityReader::require_reachable_city() const {
   const history::ServiceStatus status = service_->get_status();
   if (std::ranges::none_of(status.shards, &ShardStatus::is_reachable)) {
     require_reachable_shard(status, 0);
+  }
+}
+
+void CityReader::await_object_shard(ObjectId id, Instant deadline) const {
+  for (;; std::this_thread::sleep_for(reachability_poll_interval)) {
+    const history::ServiceStatus status = service_->get_status();
+    // A console that is cut off from every shard may still reach a gateway.
+    const auto reachable_count = std::ranges::count_if(status.shards, &ShardStatus::is_reachable);
+    if (reachable_count == 0 || reachable_count == std::ssize(status.shards)) return;
+    const auto located = service_->find_object(id);
+    if (!located) return;
+    const std::size_t shard = to_number(located->shard);
+    if (shard >= status.shards.size() || status.shards[shard].is_reachable) return;
+    if (Instant::clock::now() >= deadline) require_reachable_shard(status, shard);
   }
 }
 

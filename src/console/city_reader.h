@@ -30,6 +30,9 @@ class CityReader {
   void require_current_state() const;
   // Requires that the leader of some shard answers.
   void require_reachable_city() const;
+  // Waits while the shard that has `id` is unreachable and another shard is reachable. Throws
+  // ApiError at `deadline`.
+  void await_object_shard(ObjectId id, Instant deadline) const;
 
  private:
   // While the copy of a shard is behind, its objects are outdated, and an absent one may exist.

@@ -3,8 +3,10 @@
 #include <limits>
 
 #include "authority/group_extent.h"
+#include "protocol/accounts.h"
 #include "protocol/conversions.h"
 #include "protocol/districts.h"
+#include "protocol/game.pb.h"
 #include "protocol/partition_map.h"
 
 namespace nimbara::shard {
@@ -94,6 +96,16 @@ std::optional<proto::TargetResolution> order_colocation(const proto::WorldDefini
   return resolution;
 }
 
+// The only one-sided action of a hidden actor, such as a service character, is a staff command. It
+// needs only the target's kind, and no rule deletes an account's character, so the key directory
+// can answer for a shard that is down. A player's payment or attack still times out instead of
+// staying pending for the whole outage.
+bool can_answer_from_directory(const KeyIndex& keys, const proto::TargetQuery& query) {
+  const ObjectId target{query.request().target()};
+  return !query.request().needs_colocation() && !query.actor().has_extent() &&
+         keys.has_key(target) && keys.get_key(target).starts_with(account_key_prefix);
+}
+
 }  // namespace
 
 void TargetResolver::handle_request(SessionId requester, const proto::TargetRequest& request) {
@@ -149,8 +161,10 @@ bool TargetResolver::may_be_created(ObjectId id) const {
 void TargetResolver::route_query(proto::TargetQuery query) {
   const ObjectId id{query.request().target()};
   if (const Object* target = authority_.get_store().find(id)) return resolve_query(query, *target);
-  if (query.is_probe()) return;
   const ObjectLocation location = authority_.locate_object(id);
+  if (location.shard && can_answer_from_directory(authority_.get_state().keys, query))
+    return send_reply(query, proto::TargetReply::STATUS_FOUND, nullptr);
+  if (query.is_probe()) return;
   const bool is_deleted = !location.shard && location.epoch != Epoch{};
   // The tombstone that led here is newer than what this shard knows: the target is in transit.
   if (query.tombstone_epoch() != 0 && location.epoch <= Epoch{query.tombstone_epoch()} &&
@@ -292,6 +306,8 @@ void TargetResolver::send_reply(const proto::TargetQuery& query, proto::TargetRe
         query.actor().shard() != authority_.get_metadata().definition->shard()) {
       *reply.mutable_target_pose() = to_proto(target->pose);
     }
+  } else if (status == proto::TargetReply::STATUS_FOUND) {  // In the key directory.
+    reply.set_kind(proto::KIND_PLAYER_CHARACTER);
   }
   deliver_resolution(resolution);
 }
