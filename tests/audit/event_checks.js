@@ -129,10 +129,10 @@ export class EventChecks {
   }
 
   // An event from just before the join of a channel raises the flag too. A gateway that has
-  // subscribed to a restarted replica reports that restart to a client that switches to it later.
-  #hasGapCause(character, time, isSwitch) {
+  // subscribed to a restarted replica reports that restart at the switch of an earlier login.
+  #hasGapCause({ character, startTime }, time, isSwitch) {
     return (
-      (isSwitch && this.listFaults(0, time).some(({ role }) => role === "replica")) ||
+      (isSwitch && this.listFaults(startTime, time).some(({ role }) => role === "replica")) ||
       this.listFaults(time, time).some(({ role }) => role !== "simulation" && role !== "console") ||
       this.#listChangedChannels(character, "join_channel", time - MAX_DELIVERY_DELAY_MS, time).length > 0
     );
@@ -150,7 +150,7 @@ export class EventChecks {
     const gapTimes = frames.filter(({ frame }) => frame.has_event_gap).map(({ time }) => time);
     if (gapTimes.length > 0) this.count("login with an event gap");
     for (const { time, frame } of frames) {
-      if (frame.has_event_gap && !this.#hasGapCause(character, time, frame.welcome && frame !== frames[0].frame))
+      if (frame.has_event_gap && !this.#hasGapCause(session, time, frame.welcome && frame !== frames[0].frame))
         this.reportTiming("event gap", `${name} gets a gap without a cause`, time);
     }
     for (const saved of this.#savedEvents.values()) {

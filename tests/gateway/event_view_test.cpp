@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <google/protobuf/text_format.h>
 
+#include "protocol/event_index.h"
 #include "protocol/game.pb.h"
 
 namespace nimbara::gateway {
@@ -157,6 +158,42 @@ TEST_F(EventViewTest, ResumedSessionGetsWhatItMissedButNotWhatItSkipped) {
   resumed.resume_after(activate_);
   EXPECT_THAT(read_frame(resumed), ElementsAre(3, 4));
   EXPECT_FALSE(frame_.has_event_gap());
+}
+
+// Only the second gateway has subscribed to a replica that restarted at index 9.
+TEST_F(EventViewTest, SwitchReportsOnlyAGapFromAfterTheLogin) {
+  add_gap(get_area_stream(ShardId{}), 1s);
+  add_gap(get_city_stream(ShardId{}), 1s);
+  for (const std::uint64_t login_index : {8U, 9U}) {
+    activate_.Clear();
+    EventStore first_store;
+    proto::FeedUpdate update;
+    update.set_index(login_index);
+    first_store.apply_update(ShardId{}, update, now_);
+    EventView first_view(first_store, trails_, now_);
+    first_view.skip_events_before(now_);
+    read_frame(first_view);
+
+    EventView resumed(store_, trails_, now_);
+    resumed.resume_after(activate_);
+    read_frame(resumed);
+
+    EXPECT_EQ(frame_.has_event_gap(), login_index < 9) << login_index;
+  }
+}
+
+TEST_F(EventViewTest, LoginAtALostIndexSkipsNoEventAfterTheRecovery) {
+  const auto add_relayed_event = [&](LogIndex index) {
+    const std::uint64_t event_index = to_number(to_event_index(index, /*recovery_count=*/1));
+    store_.apply_update(ShardId{1}, make_update({{event_index, broadcast}}), now_);
+  };
+  add_events({{100, broadcast}});
+  add_relayed_event(LogIndex{5});
+  now_ += 1s;
+  view_.skip_events_before(now_);
+  add_relayed_event(LogIndex{6});
+
+  EXPECT_THAT(read_frame(view_), ElementsAre(6));
 }
 
 TEST_F(EventViewTest, RewindingClientGetsNothingFromBeforeItJoined) {

@@ -3,6 +3,20 @@
 #include "protocol/event_index.h"
 
 namespace nimbara::gateway {
+namespace {
+
+// The recovery count must come from the sender of update.index, and so not from the window, which
+// other feeds fill too. A count that is too low only lowers the result.
+LogIndex compute_saved_index(EventStream stream, LogIndex previous_index,
+                             const proto::FeedUpdate& update) {
+  LogIndex known_index = update.is_reset() ? LogIndex{} : previous_index;
+  for (const proto::EventBatch& batch : update.events()) {
+    if (EventStream{batch.stream()} == stream) known_index = LogIndex{batch.dropped_index()};
+  }
+  return to_event_index(LogIndex{update.index()}, get_recovery_count(known_index));
+}
+
+}  // namespace
 
 void EventStore::apply_update(ShardId shard, const proto::FeedUpdate& update, Instant now,
                               Instant confirmed_time) {
@@ -30,7 +44,16 @@ void EventStore::apply_update(ShardId shard, const proto::FeedUpdate& update, In
         to_event_index(complete_index, get_recovery_count(window.get_last_index()));
     window.merge_batch(batch, time, is_own ? complete_event_index : LogIndex{}, get_max_transit);
   }
+  for (const EventStream stream : {get_area_stream(shard), get_city_stream(shard)}) {
+    windows_.try_emplace(stream);
+    saved_indexes_[stream] = compute_saved_index(stream, saved_indexes_[stream], update);
+  }
   for (auto& [stream, window] : windows_) window.expire_events(time);
+}
+
+LogIndex EventStore::get_saved_index(EventStream stream) const {
+  const auto entry = saved_indexes_.find(stream);
+  return entry == saved_indexes_.end() ? LogIndex{} : entry->second;
 }
 
 bool EventStore::has_own_feed_reached(const proto::FeedEvent& event) const {

@@ -55,6 +55,18 @@ void EventView::resume_after(const proto::ToGateway::Activate& activate) {
   }
 }
 
+// The next gateway lacks `time`, and may know of a loss that this one doesn't. The positions tell
+// it which losses precede the login.
+void EventView::skip_events_before(Instant time) {
+  start_time_ = time;
+  for (const auto& [stream, window] : store_.get_windows()) {
+    const LogIndex index = store_.get_saved_index(stream);
+    if (index <= window.get_last_index()) continue;
+    cursors_[stream] = {.index = index, .is_reported = false};
+    position_deadline_ = time;
+  }
+}
+
 void EventView::start_round(Instant now) {
   recent_time_ =
       std::clamp(std::exchange(round_time_, now), now - max_round_interval, now) - max_recent_age;

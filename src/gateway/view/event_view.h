@@ -39,7 +39,7 @@ class EventView {
     loan_count_ = loan_count;
   }
   // For a new session whose login is requested after `time`.
-  void skip_events_before(Instant time) { start_time_ = time; }
+  void skip_events_before(Instant time);
   void report_gap() { is_gap_pending_ = true; }
   // Returns whether no stored event of `stream` up to `index` is left to send or skip.
   [[nodiscard]] bool has_read_stream(EventStream stream, LogIndex index) const;
