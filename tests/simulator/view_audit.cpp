@@ -165,9 +165,9 @@ std::string ViewAudit::check_removals(const Frame& previous, const Frame& frame,
   for (const auto& [id, tick] : previous.ticks) {
     if (frame.ticks.contains(id)) continue;
     // While the character's shard is silent, a member's copy from another shard leaves the view.
-    if (std::ranges::count(previous.own_group, id) > 0 &&
-        !are_shards_current(viewpoints, frame, times))
-      continue;
+    const bool is_member = std::ranges::count(previous.own_group, id) > 0 ||
+                           std::ranges::count(frame.own_group, id) > 0;
+    if (is_member && !are_shards_current(viewpoints, frame, times)) continue;
     if (is_required(list_versions_since_shown(id, previous.time), viewpoints))
       return fmt::format("removes object {} while it is in range", to_number(id));
   }
