@@ -113,14 +113,24 @@ class ClientChecker {
         result.sequence, client_.character, to_milliseconds(result.time - sent->send_time));
   }
 
+  // `update` is an element of client_.private_updates.
+  [[nodiscard]] bool is_first_of_login(const PrivateUpdate& update) const {
+    if (&update == &client_.private_updates.front()) return true;
+    return std::ranges::any_of(client_.connection_events, [&](const ConnectionEvent& event) {
+      return event.type == ConnectionEventType::login_scheduled &&
+             std::prev(&update)->time <= event.time && event.time <= update.time;
+    });
+  }
+
   void check_private_updates() {
     if (character_ == no_object) return;
     std::optional<VersionCursor> cursor;
     bool was_incomplete = false;
     for (const PrivateUpdate& update : client_.private_updates) {
       if (!seek_version(client_.character, update.tick, cursor)) continue;
-      const bool is_login_during_loan = &update == &client_.private_updates.front() && cursor &&
-                                        cursor->get_details().data.borrower() != 0;
+      const bool is_login_during_loan = update.is_incomplete && cursor &&
+                                        cursor->get_details().data.borrower() != 0 &&
+                                        is_first_of_login(update);
       if (!std::exchange(was_incomplete, update.is_incomplete) && update.is_incomplete && cursor &&
           !is_login_during_loan && !has_large_inventory(*cursor)) {
         findings_.add_violation(

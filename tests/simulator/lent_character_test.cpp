@@ -33,12 +33,13 @@ class LentCharacterTest : public testing::TestWithParam<std::uint64_t> {
   }
 
   // Lends the character, pauses the borrower's shard, and restarts the gateways.
-  void start_outage(const Player& player) {
+  void start_outage(const Player& player, const std::function<void()>& prepare_loan = {}) {
     const Player& borrower = city_.add_player(borrower_);
     ASSERT_TRUE(city_.cluster.run_until(
         [&] { return player.get_process().is_active() && borrower.get_process().is_active(); },
         10s));
     city_.cluster.run_for(3s);
+    if (prepare_loan) prepare_loan();
     borrower.host->post([&] {
       borrower.get_process().send_action(make_teleport_action(character_, make_pose(22, 22)));
     });
@@ -116,6 +117,29 @@ TEST_P(LentCharacterTest, LoginStartsWithAnIncompleteInventory) {
   EXPECT_EQ(successor.get_process().find_result(1), proto::RESULT_OK);
   EXPECT_TRUE(state.is_inventory_complete);
   EXPECT_THAT(state.inventory, testing::ElementsAre(testing::Field(&HeldItem::id, item_)));
+}
+
+TEST_P(LentCharacterTest, LoginReceivesTheUnreadResultsOfTheFormerSession) {
+  const Player& player = city_.add_player(character_);
+  SimulatedNetwork& network = city_.cluster.get_network();
+  ASSERT_NO_FATAL_FAILURE(start_outage(player, [&] {
+    for (const SimulatedHost* gateway : city_.gateways) network.block(*gateway, *player.host);
+    player.host->post(
+        [&] { player.get_process().send_action(make_teleport_action({}, make_pose(21, 21))); });
+    city_.cluster.run_for(200ms);
+    player.host->post([&] { player.get_process().abort_session(); });
+  }));
+  network.heal();
+  ASSERT_EQ(get_saved_character().data->input().last_action_sequence(), 1U);
+  ASSERT_FALSE(player.get_process().has_all_results());
+
+  player.host->post([&] { player.get_process().log_in(); });
+  city_.cluster.run_for(8s);
+
+  EXPECT_FALSE(player.get_process().get_client().get_private_state().is_inventory_complete);
+  EXPECT_EQ(player.get_process().find_result(1), proto::RESULT_OK);
+  for (SimulatedHost* host : list_borrower_hosts()) host->resume();
+  EXPECT_THAT(city_.drain_and_check(), testing::IsEmpty());
 }
 
 // A logout removes the character's links, which are in the loan.

@@ -213,6 +213,7 @@ void PrivateView::write_lent_character(const Object& character, proto::Frame& fr
   change.set_balance(character.data->balance());
   change.set_controller_state(character.data->controller_state());
   change.mutable_inventory()->set_is_incomplete(true);
+  *frame.mutable_results() = character.data->input().results();
   sent_action_sequence_ = character.data->input().last_action_sequence();
 }
 
