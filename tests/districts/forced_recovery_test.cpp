@@ -258,6 +258,27 @@ TEST_F(ForcedRecoveryTest, KnownDefectItemThatChangesBeforeTheReconciliationExis
   EXPECT_THAT(list_shards(item_), testing::ElementsAre(0, 1));
 }
 
+// Gateways use the copy with the higher epoch.
+TEST_F(ForcedRecoveryTest, DuplicatedRootWithTheHigherEpochKeepsItsItem) {
+  get_driver().log_in(early_west_);
+  lose_records(1, [&] {
+    travel_to_shard(early_east_, 0);
+    send_goods("post", early_east_, early_west_);
+    send_goods("post", early_west_, early_east_);
+    cluster.run_for(1s);
+    stop_shard(0);
+  });
+  for (int restart_count = 0; restart_count < 3; ++restart_count) {
+    nodes[1]->kill();
+    nodes[1]->restart();
+    cluster.run_for(5s);
+  }
+  restart_shard(0);
+  cluster.run_for(5s);
+  ASSERT_THAT(list_shards(early_east_), testing::Contains(1));
+  EXPECT_THAT(list_shards(item_), testing::Contains(1));
+}
+
 // Shard 0 should have the item.
 TEST_F(ForcedRecoveryTest, KnownDefectDiscardedRootLosesAnItemThatOnlyItHas) {
   lose_records(1, [&] {

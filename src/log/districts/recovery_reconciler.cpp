@@ -98,8 +98,14 @@ void RecoveryReconciler::discard_duplicates(ShardId source, const proto::ObjectL
     const Object* copy = authority_.get_store().find(ObjectId{root.object()});
     if (copy != nullptr && copy->is_root() && copy->epoch <= Epoch{root.epoch()})
       *duplicates.add_objects() = root;
+    has_outdated_root_ |=
+        authority_.locate_object(ObjectId{root.object()}).epoch > Epoch{root.epoch()};
   }
+  // The later copy of an item may be in an outdated root, which any page of the first pass may
+  // list.
+  const bool can_discard_items = started_pass_count_ > 1 && !has_outdated_root_;
   for (const proto::ItemTick& item : answer.items()) {
+    if (!can_discard_items) break;
     const Object* copy = authority_.get_store().find(ObjectId{item.item()});
     if (copy == nullptr || copy->tick >= Tick{item.tick()}) continue;
     // The other copy may lack some of these units or this money.

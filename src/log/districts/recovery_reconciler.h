@@ -32,6 +32,7 @@ class RecoveryReconciler {
   RecordProposer& proposer_;
   std::map<ShardId, Listing> listings_;  // The incomplete ones of the current pass.
   int started_pass_count_ = 0;
+  bool has_outdated_root_ = false;  // A shard has listed a root below its epoch in this one.
   bool is_finished_ = false;
   std::uint64_t last_request_number_ = 0;
 };
