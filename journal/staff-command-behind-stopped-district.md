@@ -17,3 +17,6 @@
 - **Test.** `tests/reproductions/fixed/staff_command_waits_behind_stopped_district.js`.
 - **Cost.** A command, also a kick, now runs when its district returns instead of ending as `UNAVAILABLE`. A console that
   is cut off from only some shards refuses `invoke` and `delete` there. No format changes.
+
+A model tester of the fix showed that a console that starts during the outage still sent such an `invoke`, since it lacks
+that shard's objects. An unknown target now waits too (`fixed/restarted_console_sends_blocking_invoke.js`).

@@ -102,8 +102,12 @@ void CityReader::await_object_shard(ObjectId id, Instant deadline) const {
     const auto reachable_count = std::ranges::count_if(status.shards, &ShardStatus::is_reachable);
     if (reachable_count == 0 || reachable_count == std::ssize(status.shards)) return;
     const auto located = service_->find_object(id);
-    if (!located) return;
-    const std::size_t shard = to_number(located->shard);
+    // A console that has started during the outage lacks that shard's objects.
+    const auto unreachable_shard =
+        std::ranges::find(status.shards, false, &ShardStatus::is_reachable);
+    const std::size_t shard =
+        located ? to_number(located->shard)
+                : static_cast<std::size_t>(unreachable_shard - status.shards.begin());
     if (shard >= status.shards.size() || status.shards[shard].is_reachable) return;
     if (Instant::clock::now() >= deadline) require_reachable_shard(status, shard);
   }

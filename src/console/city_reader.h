@@ -30,7 +30,7 @@ class CityReader {
   void require_current_state() const;
   // Requires that the leader of some shard answers.
   void require_reachable_city() const;
-  // Waits while the shard that has `id` is unreachable and another shard is reachable. Throws
+  // Waits while the shard that may have `id` is unreachable and another shard is reachable. Throws
   // ApiError at `deadline`.
   void await_object_shard(ObjectId id, Instant deadline) const;
 
