@@ -8,10 +8,12 @@
 among the next 16. Prefetching every target was rejected: a script that only sends its target a message would lock it for nothing.
 The requests are younger than the waiting action's, so wound-wait still excludes a deadlock.
 
-If the action waits for one of the first four objects in its arguments, those at the same index are requested instead.
+**Tried and undone.** 7133e9d also requested the objects in the queued actions' arguments. A model tester of that change showed that
+64 prefetched loans of large stashes starved the waiting action, which ended as `unavailable` without a fault. It also locked
+players that the handler never read (`fixed/prefetch_locks_unread_player.js`).
 
 **What remains.** An object that a handler computes, or finds in a field, is unknown until it runs, and may depend on the previous
-action's result. Those are fetched one at a time (`KnownDefectComputedObjectsAreFetchedSerially`).
+action's result. Those and the arguments are fetched one at a time (`DistantArgumentBacklogTest`).
 
 **Test.** `DistantBacklogTest`, for a script, a remote payment and a teleport.
 

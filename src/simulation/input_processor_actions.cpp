@@ -182,12 +182,9 @@ void InputProcessor::run_actions(ObjectId id, Controller& controller,
     scheduler_.record_spent_time(context_.environment.get_time() - start_time);
     if (!is_executed) {
       if (!scripts_.has_waiting_action(id)) return;
-      const std::vector<ObjectId> references = collect_references(parsed.action);
-      // A nearby target is not prefetched.
-      for (std::size_t index = parsed.parties.empty() ? 0 : 1; index < references.size(); ++index) {
-        if (scripts_.is_awaiting_party(id, references[index]))
-          prefetcher_.start_prefetch(id, parsed, index);
-      }
+      if (parsed.parties.empty() &&
+          scripts_.is_awaiting_party(id, ObjectId{parsed.action.target()}))
+        prefetcher_.start_prefetch(id, parsed);
       wait_tracker_.start_wait(id, action.sequence());
       if (wait_tracker_.has_timed_out(id)) continue;  // Under its former owners.
       return;

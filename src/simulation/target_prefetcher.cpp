@@ -7,30 +7,14 @@ namespace {
 constexpr Duration prefetch_delay = 15ms;
 constexpr Duration request_interval = 50ms;
 constexpr std::uint64_t max_prefetched_action_count = 16;
-constexpr std::size_t max_reference_count = 5;
-
-void append_references(const proto::Value& value, std::vector<ObjectId>& ids) {
-  if (ids.size() == max_reference_count) return;
-  if (value.has_object()) ids.push_back(ObjectId{value.object()});
-  for (const proto::Value& element : value.list().elements()) append_references(element, ids);
-  for (const proto::Field& field : value.table().fields()) append_references(field.value(), ids);
-}
 
 }  // namespace
 
-std::vector<ObjectId> collect_references(const proto::Action& action) {
-  std::vector ids{ObjectId{action.target()}};
-  append_references(action.script().arguments(), ids);
-  return ids;
-}
-
-void TargetPrefetcher::start_prefetch(ObjectId actor, const game::ParsedAction& parsed,
-                                      std::size_t reference_index) {
+void TargetPrefetcher::start_prefetch(ObjectId actor, const game::ParsedAction& parsed) {
   if (context_.definition.districts().empty()) return;
   const std::uint64_t sequence = controllers_.at(actor).actions.begin()->first;
   Prefetch& prefetch = prefetches_[actor];
-  if (std::exchange(prefetch.sequence, sequence) != sequence) prefetch.reference_indexes.clear();
-  if (!prefetch.reference_indexes.insert(reference_index).second) return;
+  if (std::exchange(prefetch.sequence, sequence) == sequence) return;
   prefetch.waiting_action = parsed;
   prefetch.has_selected_targets = false;
   prefetch.request_time = context_.environment.get_time() + prefetch_delay;
@@ -42,11 +26,10 @@ void TargetPrefetcher::finish_action(ObjectId actor, const game::ParsedAction& p
   if (entry == prefetches_.end()) return;
   if (controllers_.at(actor).actions.empty()) return release_actor(actor);
   Prefetch& prefetch = entry->second;
+  const ObjectId target{parsed.action.target()};
   prefetch.has_selected_targets = true;
-  for (const ObjectId id : collect_references(parsed.action)) {
-    prefetch.requests.erase(id);
-    std::erase(prefetch.pin.parties, id);
-  }
+  prefetch.requests.erase(target);
+  std::erase(prefetch.pin.parties, target);
 }
 
 bool TargetPrefetcher::handle_target_reply(const proto::TargetReply& reply) {
@@ -106,35 +89,28 @@ void TargetPrefetcher::select_targets(ObjectId actor, Prefetch& prefetch) {
     if (sequence == prefetch.sequence) continue;
     const game::ParsedAction later =
         game::parse_action(actor, input.action().action(), input.action().is_privileged());
-    if (later.refusal != proto::RESULT_OK ||
+    const ObjectId target{later.action.target()};
+    if (later.refusal != proto::RESULT_OK || target == ObjectId{} ||
         later.action.type_case() != waiting.action.type_case() ||
         later.action.script().name() != waiting.action.script().name()) {
       continue;
     }
-    for (std::size_t index = 0; const ObjectId target : collect_references(later.action)) {
-      if (!prefetch.reference_indexes.contains(index++) || target == ObjectId{}) continue;
-      if (needs_colocation) {
-        prefetch.pin.parties.push_back(target);
-      } else if (character_ids.contains(target)) {
-        prefetch.character_ids.insert(target);
-        continue;
-      }
-      add_request(actor, prefetch, target);
+    if (needs_colocation) {
+      prefetch.pin.parties.push_back(target);
+    } else if (character_ids.contains(target)) {
+      prefetch.character_ids.insert(target);
+      continue;
     }
+    proto::TargetRequest& request = prefetch.requests[target];
+    if (request.request_number() == 0) request.set_request_number(++context_.target_request_count);
+    request.set_actor(to_number(actor));
+    request.set_borrower(to_number(actor));
+    request.set_target(to_number(target));
+    request.set_needs_colocation(needs_colocation);
+    request.set_pulls_target(waiting.action.has_script());
+    request.set_priority(prefetch.pin.priority);
+    request.set_is_prefetch(true);
   }
-}
-
-void TargetPrefetcher::add_request(ObjectId actor, Prefetch& prefetch, ObjectId target) {
-  const game::ParsedAction& waiting = prefetch.waiting_action;
-  proto::TargetRequest& request = prefetch.requests[target];
-  if (request.request_number() == 0) request.set_request_number(++context_.target_request_count);
-  request.set_actor(to_number(actor));
-  request.set_borrower(to_number(actor));
-  request.set_target(to_number(target));
-  request.set_needs_colocation(waiting.reach != game::Reach::remote);
-  request.set_pulls_target(waiting.action.has_script());
-  request.set_priority(prefetch.pin.priority);
-  request.set_is_prefetch(true);
 }
 
 }  // namespace nimbara::simulation
