@@ -30,13 +30,15 @@ async function throttleServers() {
 }
 
 async function pingAsBystander() {
-  for (const endTime = performance.now() + 300_000; performance.now() < endTime; await sleep(100)) {
+  for (const endTime = performance.now() + 30_000; performance.now() < endTime; await sleep(100)) {
     expectEqual("the bystander's result within 5 s", await awaitResultCode(bystander.actions.call("ping"), 5000), "ok");
   }
 }
 
 async function readBalances() {
-  for (;; await sleep(500)) await awaitResultCode(reader.actions.call("read_balance", vehicle));
+  for (;; await sleep(500)) {
+    expectEqual("the result of the read", await awaitResultCode(reader.actions.call("read_balance", vehicle), 25_000), IS_CONTROL ? "ok" : "limit_exceeded");
+  }
 }
 
 await Promise.race([throttleServers(), readBalances(), pingAsBystander()]);
