@@ -21,3 +21,13 @@ lent character by its position after the restore: it would read what was said th
 
 **The checker** also had one position per batch, and reported these deliveries as outside their audience in the
 simulator. It now accepts the poses that hold during the event's transaction.
+
+**A regression**, found by an independent model tester of this fix: after an upgrade, the replay moved a stored event for a
+borrowed character into the city stream, and a resumed session got it twice. That choice of stream now needs rules version 4.
+Test: `EventsTest.AreaEventForABorrowedCharacterIsInTheCityStreamOnlyFromRulesVersion4`.
+
+**Still open**, from the same tester: `open/area_event_between_two_records_is_lost.js`. A loan can end a record between two
+teleports of one step, so the log names nobody and no frame samples the pose. Naming the final poses of each `BATCH_ACTIONS` was
+considered but not built: n logins with an area event each would add about n²/2 entries to the stream, and an event in the next
+record would still be lost. The checker can't detect this loss, because it requires no event at a transient pose. It also takes an
+object that a batch teleports and deletes for a borrowed one.

@@ -17,9 +17,22 @@ character are as old as the lend; the mirror counts loans, so that a series of t
 **Rejected.** The flag as soon as a feed stalls: a cut of 4 s would lose chat that can be delivered. Waiting until the
 event expires: the announcements behind it would expire too. Hence the timeout of 12 s.
 
-**Tests.** In `tests/reproductions/fixed/`: `cut_off_gateway_keeps_channel.js`, `lent_character_keeps_channel.js`,
+**Tests.** In `tests/reproductions/fixed/`: `lent_character_keeps_channel.js`,
 `area_event_misjudged_while_cut_off.js`, `area_event_lost_after_arrival.js`. `EventViewTest` has the relay, the timeout
 and consecutive loans.
 
 **Cost.** Another shard's area and channel events wait for a probe, which is sent every 40 ms. While a player's shard or
 its borrower's is down, its events are up to 12 s late, and the undecided ones then become a gap.
+
+**Partly undone.** An independent model tester of this fix found that cost too high. During a district's outage, chat in any
+channel delayed announcements by 12 s, and a gateway restart then lost them. A pause of 13 s lost 20 to 35 channel messages
+per player. A member that was removed during the wait lost earlier chat without the flag. Release 0.3.0 delivered all of these.
+
+A city stream now waits for 2 s, also behind its area stream, and the last known copy then decides. A join that shows later
+raises the flag. Area streams keep the 12 s. Tests: `foreign_channel_delays_announcement.js` and
+`waiting_chat_is_lost_at_removal.js` in `fixed/`, and `EventViewTest`.
+
+**Still open.** `open/cut_off_gateway_keeps_channel.js`: a removed member reads the channel while its gateway is cut off. The
+gateway can't distinguish that from an outage of the shard, during which members must get their chat. Skipping only the
+channels that the player has not joined would still have delayed and lost its own. A removal within the 2 s still drops the
+waiting chat, since its time is not saved; the memberships at the time of delivery count.

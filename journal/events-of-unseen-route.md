@@ -15,3 +15,14 @@ it. It skips no distant event until then. An incomplete trail raises the flag. T
 `ResumedSessionGetsTheChatOfADistrictThatItVisitedDuringTheOutage`.
 
 **Cost.** With several shards, one trail request per moving player and switch.
+
+**Two regressions**, found by an independent model tester of this fix. Their scripts are in `tests/reproductions/fixed/`.
+
+| Script | Cause | Fix |
+|---|---|---|
+| `route_search_fails_with_leading_tick.js` | Handoffs make ticks lead the slots. Above 15 s of lead the search started in the future, and lost chat or raised a false flag. | With over 1 s of lead it covers the last 15 s of slots. |
+| `route_search_waits_for_former_district.js` | An event shared the search's trail, and waited 3 s for a stopped former shard. | A trail serves the times that its replies so far cover. An event from after the request can still wait. |
+
+**Not reproduced.** The gateway estimates the lead from the character's last change, so the age of that change could hide
+the lead and start the search too late. With 6 s of lead and 6 s of idling the chat still arrived, in three runs with a gateway
+restart and three with a stalled client link.

@@ -139,7 +139,8 @@ class EventCheck::SessionCheck {
     if (context_ == nullptr) return Instant::max();
     const Instant time = timeline_.batches[saved.batch].time;
     Dependencies dependencies{{character_}, {saved.shard}};
-    if (!saved.event.has_area()) dependencies.shards.emplace_back();  // Shard 0 relays it.
+    const bool is_city_event = get_stream(timeline_, saved) % 2 == 1;
+    if (is_city_event) dependencies.shards.emplace_back();  // Shard 0 relays it.
     const Instant deadline = context_->get_deadline(time, dependencies);
     return deadline + context_->find_client(character_)->get_round_trip_delay({time, session_.end});
   }

@@ -405,17 +405,51 @@ TEST_F(EventViewTest, RelayedEventOfTheListenersShardWaitsForThatShardsFeed) {
   EXPECT_THAT(read_frame(view_), ElementsAre(1));
 }
 
-TEST_F(EventViewTest, WaitForAStalledFeedEndsWithAGapBeforeLaterEventsExpire) {
+TEST_F(EventViewTest, StalledFeedDelaysTheCityStreamBy2SecondsAndTheAreaStreamBy12) {
   view_.set_character_source({ShardId{1}, now_}, /*loan_count=*/0);
   view_.set_viewpoint_source({ShardId{1}, now_});
   now_ += 1ms;
-  add_events({{1, nearby}, {2, "channel: 'police'"}, {3, broadcast}});
-  now_ += 11s;
+  add_events({{1, nearby}, {2, "channel: 'police'"}, {3, "channel: 'mafia'"}, {4, broadcast}});
+  now_ += 1s;
+  EXPECT_THAT(read_frame(view_), IsEmpty());
+  now_ += 1s;
+  EXPECT_THAT(read_frame(view_), ElementsAre(2, 4));
+  EXPECT_FALSE(frame_.has_event_gap());
+  now_ += 9s;
   EXPECT_THAT(read_frame(view_), IsEmpty());
   EXPECT_FALSE(frame_.has_event_gap());
   now_ += 1s;
-  EXPECT_THAT(read_frame(view_), ElementsAre(3));
+  EXPECT_THAT(read_frame(view_), IsEmpty());
   EXPECT_TRUE(frame_.has_event_gap());
+}
+
+TEST_F(EventViewTest, AreaEventOfTheCityStreamIsJudgedByTheLastKnownPoseAfterTheTimeout) {
+  view_.set_viewpoint_source({ShardId{1}, now_});
+  now_ += 1ms;
+  proto::FeedUpdate update = make_update({{1, nearby}, {2, "area { radius: 4096 instance: 1 }"}});
+  update.mutable_events(1)->mutable_events()->Swap(update.mutable_events(0)->mutable_events());
+  store_.apply_update(ShardId{}, update, now_);
+  add_events({{3, broadcast}});
+  EXPECT_THAT(read_frame(view_), IsEmpty());
+  now_ += 2s;
+  EXPECT_THAT(read_frame(view_), ElementsAre(1, 3));
+  EXPECT_TRUE(frame_.has_event_gap());
+}
+
+TEST_F(EventViewTest, JoinThatAStalledFeedReportsAfterTheTimeoutRaisesTheGapFlag) {
+  view_.set_character_source({ShardId{1}, now_}, /*loan_count=*/0);
+  now_ += 1ms;
+  add_events({{1, "channel: 'mafia'"}});
+  now_ += 2s;
+  EXPECT_THAT(read_frame(view_), IsEmpty());
+  EXPECT_FALSE(frame_.has_event_gap());
+  view_.set_character_source({ShardId{1}, now_}, /*loan_count=*/0);
+  join_channel("mafia");
+  read_frame(view_);
+  EXPECT_TRUE(frame_.has_event_gap());
+  join_channel("radio");
+  read_frame(view_);
+  EXPECT_FALSE(frame_.has_event_gap());
 }
 
 TEST_F(EventViewTest, ChannelEventWaitsForTheCurrentLoanButNotForTheNextOne) {

@@ -67,6 +67,26 @@ TEST_F(EventsTest, TheGapOfACheckpointAgesNeitherWithTheWorldTimeNorWithItsJumps
   EXPECT_EQ(EventCursors().take_batches(events).at(0).dropped_age_ms(), 100U);
 }
 
+TEST_F(EventsTest, AreaEventForABorrowedCharacterIsInTheCityStreamOnlyFromRulesVersion4) {
+  const auto record = parse_text<proto::Record>(
+      "session_record { batch { transactions { loans: 1 events { area { radius: 1 } } "
+      "operations { update { object: 999999 pose {} } } } } }");
+  ApplyResult result;
+  result.verdict = proto::VERDICT_ACCEPTED;
+  for (const std::uint32_t rules_version : {3U, 4U}) {
+    reload_with_rules_version(rules_version);
+    Authority restarted(authority.take_snapshot().to_proto());
+    RecentEvents events(environment, restarted);
+    std::ignore = restarted.apply(get_successor(restarted.get_metadata().index), proto::Record{});
+    events.handle_applied(record, result);
+
+    for (const auto& [stream, window] : events.get_windows()) {
+      EXPECT_EQ(window.get_events_after({}).empty(),
+                is_city_stream(stream) == (rules_version == 3));
+    }
+  }
+}
+
 TEST_F(EventsTest, ARelayedBatchThatFollowsALostOneDoesNotHideItsRepetition) {
   RecentEvents events(environment, authority);
 

@@ -19,7 +19,11 @@ bool TrailStore::has_trail(ObjectId character, SaveTime time) const {
   const auto entry = trails_.find(character);
   if (entry == trails_.end()) return false;
   const Trail& trail = entry->second;
-  return !trail.pending_shard && time.time <= trail.request_time &&
+  const auto has_earlier_sample = [&](const Stay& stay) {
+    return !stay.samples.empty() && stay.samples.back().world_time_us() <= time.world_time_us;
+  };
+  return (!trail.pending_shard || std::ranges::any_of(trail.stays, has_earlier_sample)) &&
+         time.time <= trail.request_time &&
          time.world_time_us >= trail.request.start_world_time_us();
 }
 

@@ -26,7 +26,7 @@ class TrailStore {
     proto::ToReplica message;
   };
 
-  // Returns whether a completed request covers `time`.
+  // Returns whether the replies cover `time`, even if an earlier stay is still being fetched.
   [[nodiscard]] bool has_trail(ObjectId character, SaveTime time) const;
   // Requires has_trail. Returns each sample that may hold at `time`, latest first: several if the
   // shards' clocks disagree, and none if the log could not tell the position.

@@ -149,9 +149,11 @@ void FramePublisher::search_route() {
     // A tick is the slot of its change, or runs ahead of it.
     const Duration seen_time = to_time(std::min(*seen_tick, viewpoint_->tick));
     const Duration slot_time = to_time(context_.scheduler.get_slot());
-    const Duration latest_time = std::max(to_time(viewpoint_->tick), slot_time);
-    const Duration start_time = std::max(
-        seen_time - (latest_time - slot_time) - max_tick_time_error, latest_time - event_retention);
+    const Duration min_lead = std::max(to_time(viewpoint_->tick) - slot_time, Duration{});
+    // With a larger lead, `seen_time` is no estimate of a world time.
+    Duration start_time = slot_time - event_retention;
+    if (min_lead <= max_tick_time_error)
+      start_time = std::max(start_time, seen_time - min_lead - max_tick_time_error);
     route_start_time_ = {context_.environment.get_time(), to_microseconds(start_time)};
     // A spectator resumes with its own character's tick.
     seen_time_us_ = viewpoint_ == round_character_

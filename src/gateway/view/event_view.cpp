@@ -17,8 +17,10 @@ constexpr Duration max_recent_age = 200ms;
 constexpr Duration max_round_interval = 500ms;  // At the lowest clock rate.
 // From a character's arrival near a district until a round sees it, across a failover.
 constexpr Duration max_arrival_delay = 5s;
-// The events behind one that has waited this long must not expire.
+// In an area stream, the events behind one that has waited this long must not expire.
 constexpr Duration copy_timeout = event_retention - 3s;
+// Announcements and channel chat must also reach a player whose district is down.
+constexpr Duration city_stream_timeout = 2s;
 constexpr std::int64_t max_clock_offset_us = 250'000;  // Between the world clocks of two nodes.
 
 void write_event(const proto::FeedEvent& saved, proto::Frame::Event& event) {
@@ -107,7 +109,8 @@ void EventView::write_events(const Object& character, const Object& viewpoint,
     const LogIndex earlier_index = cursor.index;
     if (is_city_stream(stream) || std::ranges::count(shards, stream, get_area_stream) > 0) {
       if (!is_city_stream(stream) || stream != get_successor(waiting_stream)) waiting_index.reset();
-      waiting_index = write_stream(window, cursor, waiting_index, character, viewpoint, frame);
+      waiting_index =
+          write_stream(stream, window, cursor, waiting_index, character, viewpoint, frame);
       waiting_stream = stream;
     } else if (are_shards_complete) {
       skip_distant_stream(window, cursor);
@@ -130,8 +133,8 @@ void EventView::skip_distant_stream(const EventWindow& window, Cursor& cursor) c
     cursor.index = std::max(cursor.index, window.get_last_index());
 }
 
-std::optional<LogIndex> EventView::write_stream(const EventWindow& window, Cursor& cursor,
-                                                std::optional<LogIndex> end_index,
+std::optional<LogIndex> EventView::write_stream(EventStream stream, const EventWindow& window,
+                                                Cursor& cursor, std::optional<LogIndex> end_index,
                                                 const Object& character, const Object& viewpoint,
                                                 proto::Frame& frame) {
   if (cursor.index >= window.get_last_index()) return std::nullopt;
@@ -158,10 +161,11 @@ std::optional<LogIndex> EventView::write_stream(const EventWindow& window, Curso
       continue;
     }
     const Decision decision =
-        judge_event(entry, character, viewpoint, std::exchange(is_named, false));
+        judge_event(stream, entry, character, viewpoint, std::exchange(is_named, false));
     if (decision == Decision::wait) {
       cursor.index = complete_index;
       frame.mutable_events()->DeleteSubrange(complete_count, frame.events_size() - complete_count);
+      if (is_copy_overdue(viewpoint_source_, entry)) return std::nullopt;
       return index;
     }
     if (decision == Decision::report_gap) frame.set_has_event_gap(true);
@@ -188,17 +192,29 @@ bool EventView::is_copy_current(CopySource source, const EventWindow::Entry& ent
          (source.shard == ShardId{entry.event.shard()} && store_.has_own_feed_reached(entry.event));
 }
 
+bool EventView::is_copy_overdue(CopySource source, const EventWindow::Entry& entry) const {
+  return round_time_ - Instant{entry.time} >= city_stream_timeout &&
+         !is_copy_current(source, entry);
+}
+
 EventView::Decision EventView::wait_for_copy(const EventWindow::Entry& entry) const {
   return round_time_ - Instant{entry.time} < copy_timeout ? Decision::wait : Decision::report_gap;
 }
 
-EventView::Decision EventView::judge_event(const EventWindow::Entry& entry, const Object& character,
-                                           const Object& viewpoint, bool is_named) {
+EventView::Decision EventView::judge_event(EventStream stream, const EventWindow::Entry& entry,
+                                           const Object& character, const Object& viewpoint,
+                                           bool is_named) {
   const proto::Event& event = entry.event.event();
   if (Instant{entry.time} < start_time_) return Decision::skip;
   if (event.has_area()) {
     if (Instant{entry.time} < spectate_time_) return Decision::skip;
-    return is_named ? Decision::send : judge_area_event(entry, viewpoint);
+    if (is_named) return Decision::send;
+    if (is_city_stream(stream) && is_copy_overdue(viewpoint_source_, entry)) {
+      return is_in_area(viewpoint.pose.instance, viewpoint.pose.position, event.area())
+                 ? Decision::send
+                 : Decision::report_gap;
+    }
+    return judge_area_event(entry, viewpoint);
   }
   if (event.has_channel()) return judge_channel_event(entry);
   return ObjectId{event.character()} == character.id ? Decision::send : Decision::skip;
@@ -254,10 +270,13 @@ EventView::Decision EventView::judge_samples(const proto::Event::Area& area, Sav
 }
 
 // A client chooses the positions that it resumes from, so the present membership is not enough.
-EventView::Decision EventView::judge_channel_event(const EventWindow::Entry& entry) const {
+EventView::Decision EventView::judge_channel_event(const EventWindow::Entry& entry) {
   const proto::Event& event = entry.event.event();
   if (event.channel() == broadcast_channel) return Decision::send;
-  if (!is_copy_current(membership_source_, entry)) return wait_for_copy(entry);
+  if (!is_copy_current(membership_source_, entry)) {
+    if (!is_copy_overdue(membership_source_, entry)) return Decision::wait;
+    overdue_event_time_ = std::max(overdue_event_time_, Instant{entry.time});
+  }
   const auto membership = memberships_.find(event.channel());
   if (membership == memberships_.end()) return Decision::skip;
   // An outage of the log can delay the save by seconds, or set its clock back.
@@ -301,6 +320,7 @@ void EventView::update_memberships(const Object& character) {
     const auto earlier = earlier_memberships.find(state.channels(index));
     const bool is_unchanged =
         earlier != earlier_memberships.end() && earlier->second.join_world_time_us == join_time_us;
+    if (!is_unchanged && overdue_event_time_ > absence_time) report_gap();
     memberships_[state.channels(index)] =
         is_unchanged ? earlier->second : Membership{join_time_us, absence_time, round_time_};
   }

@@ -76,22 +76,26 @@ class EventView {
 
   enum class Decision : std::uint8_t { send, skip, wait, report_gap };
 
-  // Stops before `end_index`. Returns the index of the event that waits, if one does.
-  std::optional<LogIndex> write_stream(const EventWindow& window, Cursor& cursor,
-                                       std::optional<LogIndex> end_index, const Object& character,
-                                       const Object& viewpoint, proto::Frame& frame);
+  // Stops before `end_index`. Returns the index of a waiting event that blocks the city stream.
+  std::optional<LogIndex> write_stream(EventStream stream, const EventWindow& window,
+                                       Cursor& cursor, std::optional<LogIndex> end_index,
+                                       const Object& character, const Object& viewpoint,
+                                       proto::Frame& frame);
   void skip_distant_stream(const EventWindow& window, Cursor& cursor) const;
   [[nodiscard]] bool is_copy_current(CopySource source, const EventWindow::Entry& entry) const;
+  // Returns whether the copy is still older than `entry` after the timeout of a city stream.
+  [[nodiscard]] bool is_copy_overdue(CopySource source, const EventWindow::Entry& entry) const;
   [[nodiscard]] Decision wait_for_copy(const EventWindow::Entry& entry) const;
   // `is_named`: the log has named the viewpoint as a receiver of this area event.
-  [[nodiscard]] Decision judge_event(const EventWindow::Entry& entry, const Object& character,
-                                     const Object& viewpoint, bool is_named);
+  [[nodiscard]] Decision judge_event(EventStream stream, const EventWindow::Entry& entry,
+                                     const Object& character, const Object& viewpoint,
+                                     bool is_named);
   [[nodiscard]] Decision judge_area_event(const EventWindow::Entry& entry, const Object& viewpoint);
   [[nodiscard]] Decision judge_by_trail(const proto::Event::Area& area, SaveTime time,
                                         ObjectId character);
   [[nodiscard]] Decision judge_samples(const proto::Event::Area& area, SaveTime time,
                                        ObjectId character) const;
-  [[nodiscard]] Decision judge_channel_event(const EventWindow::Entry& entry) const;
+  [[nodiscard]] Decision judge_channel_event(const EventWindow::Entry& entry);
   void update_membership_source(const Object& character);
   void update_memberships(const Object& character);
 
@@ -106,6 +110,8 @@ class EventView {
   CopySource viewpoint_source_;
   CopySource character_source_;
   CopySource membership_source_{.confirmed_time = Instant::min()};
+  // Of the latest channel event that was judged by memberships older than itself.
+  Instant overdue_event_time_ = Instant::min();
   std::uint32_t loan_count_ = 0;
   // The character's loan count and confirmed time at the latest write_events.
   std::uint32_t checked_loan_count_ = 0;

@@ -45,8 +45,10 @@ void RecentEvents::handle_applied(const proto::Record& record, const ApplyResult
       const std::uint32_t position = event_count++;
       if (event.audience_case() == proto::Event::AUDIENCE_NOT_SET) continue;
       const std::vector<ObjectId> receivers = poses.find_receivers(event, transaction_index);
-      // The gateway of a borrowed character need not be linked to this shard.
-      const bool has_borrowed_receiver = std::ranges::any_of(receivers, is_borrowed);
+      // The gateway of a borrowed character need not be linked to this shard. Under older rules
+      // the event stays in the stream that a resuming client's positions refer to.
+      const bool has_borrowed_receiver =
+          metadata.rules_version >= 4 && std::ranges::any_of(receivers, is_borrowed);
       proto::EventBatch& batch =
           batches[has_borrowed_receiver ? get_city_stream(ShardId{metadata.definition->shard()})
                                         : select_stream(event, *metadata.definition)];

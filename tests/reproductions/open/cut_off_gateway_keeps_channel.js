@@ -1,5 +1,5 @@
-// A gateway that is cut off from a player's shard judges other shards' channel events by the last known memberships. A removed
-// member keeps receiving them. With --join, an added member loses them without the gap flag. --control omits the cut.
+// A gateway that is cut off from a player's shard judges other shards' channel events by the last known memberships after 2 s. A
+// removed member keeps receiving them. With --join, an added member gets the gap flag instead. --control omits the cut.
 // Variants: --join
 import { Cluster, IS_CONTROL, callAction, expectEqual, hasOption, recordChat, requireOk, sleep, teleportPlayer, waitUntil } from "../harness/index.js";
 
@@ -21,7 +21,7 @@ await callAction(chief, "set_membership", { officer: officer.self.id, is_member:
 await sleep(2000);
 await waitUntil("the officer's shard has the change", async () => (await callAction(chief, "is_member", officer.self.id)) === isJoin);
 await requireOk(chief.actions.chat("the new code is 4711", "police"));
-await sleep(2000);
+await sleep(4000);
 proxies.resumeTraffic();
 await waitUntil("the officer sees the change", () => officer.privateState.channels.includes("police") === isJoin);
 await requireOk(officer.actions.chat("marker"));
