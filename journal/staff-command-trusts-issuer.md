@@ -8,4 +8,4 @@
 - **Tests.** `fixed/staff_trusts_certificate_issuer.js`.
 - **Cost.** None.
 - **Found by a model tester of the fix.** It skipped a certificate with the label `TRUSTED CERTIFICATE`, which the
-  server accepts. Both now use one parser (`fixed/pin_skips_trusted_certificate.js`).
+  server accepts. Both now use one parser (variant `--trusted`).

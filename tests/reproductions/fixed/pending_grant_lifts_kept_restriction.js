@@ -3,23 +3,13 @@
 // Variants: --allowlist
 import assert from "node:assert/strict";
 import fs from "node:fs";
-import { Cluster, IS_CONTROL, expectEqual, hasOption, makeWorldFile, COMMON_SCRIPT, requireCommand, runCommand, sleep, teleportPlayer, waitUntil } from "../harness/index.js";
+import { awaitRestorableTime, startContinuousBackup } from "../harness/backup.js";
+import { Cluster, IS_CONTROL, expectEqual, hasOption, makeWorldFile, COMMON_SCRIPT, requireCommand, teleportPlayer, waitUntil } from "../harness/index.js";
 
 const cluster = await Cluster.start({ shardCount: 2, hasConsole: true,
   files: { "world.toml": `is_allowlist_required = true\n${makeWorldFile()}`, "scripts/common.lua": COMMON_SCRIPT } });
 const processNames = [...cluster.commandLines.keys()];
-const backupDirectory = `${cluster.directory}-backups`;
-process.on("exit", () => fs.rmSync(backupDirectory, { recursive: true, force: true, maxRetries: 20 }));
-cluster.commandLines.set("backup", ["backup", cluster.directory, "-o", backupDirectory, "--continuous", "--interval", "0.5s"]);
-cluster.startProcesses("backup");
-
-// Returns the present time once it is restorable.
-async function awaitRestorableTime() {
-  await sleep(1500);
-  const time = new Date();
-  await waitUntil("the time is restorable", async () => new Date((await runCommand("verify-backup", backupDirectory)).stdout.match(/(?<= to )\S+$/gm)?.at(-1)) > time);
-  return time.toISOString();
-}
+const backupDirectory = startContinuousBackup(cluster);
 
 function setAccess(enabled) {
   if (hasOption("--allowlist")) return cluster.requireApi("allowlist", { account: "ada", enabled });
@@ -36,14 +26,14 @@ await waitUntil("the backup has a full file", () => cluster.readLog("backup").in
 
 await cluster.stopProcesses("node-1"); // The command waits in ada's district.
 const grant = setAccess(true);
-const timeBeforeOutcome = await awaitRestorableTime();
+const timeBeforeOutcome = await awaitRestorableTime(backupDirectory);
 cluster.startProcesses("node-1");
 await grant;
-const timeAfterOutcome = await awaitRestorableTime();
+const timeAfterOutcome = await awaitRestorableTime(backupDirectory);
 await setAccess(false);
 const refusal = await attemptLogin();
 assert.notEqual(refusal, "accepted");
-await awaitRestorableTime();
+await awaitRestorableTime(backupDirectory);
 
 await cluster.stopProcesses([...processNames, "backup"]);
 fs.rmSync(cluster.directory, { recursive: true });

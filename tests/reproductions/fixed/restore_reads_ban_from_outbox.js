@@ -2,7 +2,8 @@
 // older copy. --control lets that shard release the entry.
 import assert from "node:assert/strict";
 import fs from "node:fs";
-import { Cluster, IS_CONTROL, expectEqual, makeWorldFile, COMMON_SCRIPT, requireCommand, runCommand, sleep, teleportPlayer, waitUntil } from "../harness/index.js";
+import { awaitRestorableTime, startContinuousBackup } from "../harness/backup.js";
+import { Cluster, IS_CONTROL, expectEqual, makeWorldFile, COMMON_SCRIPT, requireCommand, teleportPlayer, waitUntil } from "../harness/index.js";
 
 const links = [];
 async function configureProcesses(cluster) {
@@ -11,18 +12,7 @@ async function configureProcesses(cluster) {
 const cluster = await Cluster.start({ shardCount: 2, hasConsole: true, configureProcesses,
   files: { "world.toml": `is_allowlist_required = true\n${makeWorldFile()}`, "scripts/common.lua": COMMON_SCRIPT } });
 const processNames = [...cluster.commandLines.keys()];
-const backupDirectory = `${cluster.directory}-backups`;
-process.on("exit", () => fs.rmSync(backupDirectory, { recursive: true, force: true, maxRetries: 20 }));
-cluster.commandLines.set("backup", ["backup", cluster.directory, "-o", backupDirectory, "--continuous", "--interval", "0.5s"]);
-cluster.startProcesses("backup");
-
-// Returns the present time once it is restorable.
-async function awaitRestorableTime() {
-  await sleep(1500);
-  const time = new Date();
-  await waitUntil("the time is restorable", async () => new Date((await runCommand("verify-backup", backupDirectory)).stdout.match(/(?<= to )\S+$/gm)?.at(-1)) > time);
-  return time.toISOString();
-}
+const backupDirectory = startContinuousBackup(cluster);
 
 const attemptLogin = () => cluster.startClient("ada").ready.then(() => "accepted", (error) => error.reason);
 
@@ -30,7 +20,7 @@ await cluster.requireApi("allowlist", { account: "ada" });
 const ada = await cluster.connectClient("ada");
 await teleportPlayer(ada, 1900, 100);
 await waitUntil("the backup has a full file", () => cluster.readLog("backup").includes("wrote a full backup"));
-const timeBeforeBan = await awaitRestorableTime();
+const timeBeforeBan = await awaitRestorableTime(backupDirectory);
 
 // Shard 0 imports ada, but shard 1 gets no acknowledgement.
 if (!IS_CONTROL) for (const link of links) for (const address of link.addresses) link.stallDownlink(address);
@@ -38,7 +28,7 @@ await teleportPlayer(ada, 100, 100);
 await cluster.requireApi("ban", { account: "ada", reason: "cheating" });
 const refusal = await attemptLogin();
 assert.equal(refusal, "banned");
-await awaitRestorableTime();
+await awaitRestorableTime(backupDirectory);
 
 await cluster.stopProcesses([...processNames, "backup"]);
 fs.rmSync(cluster.directory, { recursive: true });

@@ -1,23 +1,13 @@
 // A 30-day ban and its `unban` are both pending at the restored time, and a 1-hour ban follows. The restore prints that it keeps
 // the 1-hour ban, but it replaces the `unban`, so the 30-day ban stays. --control restores a time after their outcomes.
 import fs from "node:fs";
-import { Cluster, IS_CONTROL, expectEqual, makeWorldFile, COMMON_SCRIPT, requireCommand, runCommand, sleep, teleportPlayer, waitUntil } from "../harness/index.js";
+import { awaitRestorableTime, startContinuousBackup } from "../harness/backup.js";
+import { Cluster, IS_CONTROL, expectEqual, makeWorldFile, COMMON_SCRIPT, requireCommand, teleportPlayer, waitUntil } from "../harness/index.js";
 
 const cluster = await Cluster.start({ shardCount: 2, hasConsole: true,
   files: { "world.toml": `is_allowlist_required = true\n${makeWorldFile()}`, "scripts/common.lua": COMMON_SCRIPT } });
 const processNames = [...cluster.commandLines.keys()];
-const backupDirectory = `${cluster.directory}-backups`;
-process.on("exit", () => fs.rmSync(backupDirectory, { recursive: true, force: true, maxRetries: 20 }));
-cluster.commandLines.set("backup", ["backup", cluster.directory, "-o", backupDirectory, "--continuous", "--interval", "0.5s"]);
-cluster.startProcesses("backup");
-
-// Returns the present time once it is restorable.
-async function awaitRestorableTime() {
-  await sleep(1500);
-  const time = new Date();
-  await waitUntil("the time is restorable", async () => new Date((await runCommand("verify-backup", backupDirectory)).stdout.match(/(?<= to )\S+$/gm)?.at(-1)) > time);
-  return time.toISOString();
-}
+const backupDirectory = startContinuousBackup(cluster);
 
 await cluster.requireApi("allowlist", { account: "ada" });
 const ada = await cluster.connectClient("ada");
@@ -29,13 +19,13 @@ const attemptLogin = () => cluster.startClient("ada").ready.then(() => "accepted
 await cluster.stopProcesses("node-1"); // The commands wait in ada's district.
 await cluster.callApi("ban", { account: "ada", duration: "30d", reason: "mistake" });
 await cluster.callApi("unban", { account: "ada", reason: "wrong account" });
-const timeBeforeOutcomes = await awaitRestorableTime();
+const timeBeforeOutcomes = await awaitRestorableTime(backupDirectory);
 cluster.startProcesses("node-1");
 await waitForOutcomes();
-const timeAfterOutcomes = await awaitRestorableTime();
+const timeAfterOutcomes = await awaitRestorableTime(backupDirectory);
 await cluster.requireApi("ban", { account: "ada", duration: "1h", reason: "spam" });
 const refusal = await attemptLogin();
-await awaitRestorableTime();
+await awaitRestorableTime(backupDirectory);
 
 await cluster.stopProcesses([...processNames, "backup"]);
 fs.rmSync(cluster.directory, { recursive: true });

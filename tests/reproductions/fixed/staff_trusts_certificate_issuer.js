@@ -1,10 +1,12 @@
 // `nimbara staff` sends its token to any server at the console's address whose certificate has the console's issuer.
-// --control omits the issuer from the chain file.
+// --control omits the issuer from the chain file. With --trusted, the console's certificate has the PEM label TRUSTED
+// CERTIFICATE; --trusted-alone also omits the issuer.
+// Variants: --trusted --trusted-alone
 import { execFileSync } from "node:child_process";
 import { once } from "node:events";
 import fs from "node:fs";
 import https from "node:https";
-import { Cluster, IS_CONTROL, expectEqual, requireCommand, runCommand, waitUntil } from "../harness/index.js";
+import { Cluster, IS_CONTROL, expectEqual, hasOption, requireCommand, runCommand, waitUntil } from "../harness/index.js";
 
 const cluster = await Cluster.start();
 const getPath = (name) => `${cluster.directory}/${name}`;
@@ -16,7 +18,10 @@ function createCertificate(name, ...options) {
 const issuer = createCertificate("issuer");
 const issuerOptions = ["-CA", getPath("issuer.pem"), "-CAkey", getPath("issuer.key")];
 createCertificate("console", ...issuerOptions);
-if (!IS_CONTROL) fs.appendFileSync(getPath("console.pem"), issuer.cert);
+if (hasOption("--trusted") || hasOption("--trusted-alone")) {
+  cluster.writeFiles({ "console.pem": execFileSync("openssl", ["x509", "-in", getPath("console.pem"), "-trustout"]) });
+}
+if (!IS_CONTROL && !hasOption("--trusted-alone")) fs.appendFileSync(getPath("console.pem"), issuer.cert);
 cluster.commandLines.set("console", ["console", cluster.directory, "--listen", cluster.consoleAddress,
   "--tls-certificate", getPath("console.pem"), "--tls-key", getPath("console.key")]);
 cluster.startProcesses("console");
