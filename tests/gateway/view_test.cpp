@@ -151,6 +151,22 @@ TEST_F(ViewTest, ReplacesDeletedObjectWhoseIndexIsReused) {
   EXPECT_EQ(player.get_client().find_object(created)->kind, proto::KIND_SHOP);
 }
 
+TEST_F(ViewTest, ObjectDoesNotFlickerAfterATeleportBackDuringTheUnsubscription) {
+  const ObjectId prop = get_log().add_object(proto::KIND_PROP, make_pose(1, 0));
+  Player& player = log_in("ada");
+  const Client& client = player.get_client();
+  log_host_.network_delay = {200ms, 200ms};
+  cluster_.run_for(1s);
+
+  set_pose(client.get_character(), make_pose(2'000, -900));
+  cluster_.run_for(150ms);
+  set_pose(client.get_character(), make_pose(0, 0));
+  cluster_.run_for(2s);
+
+  EXPECT_NE(client.find_object(prop), nullptr);
+  EXPECT_EQ(player.removal_counts[prop], 1);
+}
+
 TEST_F(ViewTest, FollowsTeleportToOtherInstance) {
   Pose destination = make_pose(2'000, -900);
   destination.instance = InstanceId{3};

@@ -156,19 +156,24 @@ void ViewAudit::update_current_times(const Frame& previous, const Frame& frame, 
 std::string ViewAudit::check_removals(const Frame& previous, const Frame& frame, ObjectId character,
                                       const CurrentTimes& times) const {
   if (frame.is_reset) return "";
-  const auto list_versions_since_shown = [&](ObjectId id, Instant latest_start_time) {
-    return list_versions(
-        id, std::min(latest_start_time, get_version_time(id, previous.ticks.at(id))), frame.time);
+  const auto list_versions_since_shown = [&](ObjectId id) {
+    const Tick tick = previous.ticks.at(id);
+    auto versions =
+        list_versions(id, std::min(previous.time, get_version_time(id, tick)), frame.time);
+    // One commit can save several versions at the same time.
+    while (!versions.empty() && versions.data() != versions_.at(id).data() &&
+           versions.front().object.tick > tick)
+      versions = {std::prev(versions.data()), versions.size() + 1};
+    return versions;
   };
-  // A view may follow a teleport of its character by max_view_age.
-  const auto viewpoints = list_versions_since_shown(character, previous.time - max_view_age);
+  const auto viewpoints = list_versions_since_shown(character);
   for (const auto& [id, tick] : previous.ticks) {
     if (frame.ticks.contains(id)) continue;
     // While the character's shard is silent, a member's copy from another shard leaves the view.
     const bool is_member = std::ranges::count(previous.own_group, id) > 0 ||
                            std::ranges::count(frame.own_group, id) > 0;
     if (is_member && !are_shards_current(viewpoints, frame, times)) continue;
-    if (is_required(list_versions_since_shown(id, previous.time), viewpoints))
+    if (is_required(list_versions_since_shown(id), viewpoints))
       return fmt::format("removes object {} while it is in range", to_number(id));
   }
   return "";

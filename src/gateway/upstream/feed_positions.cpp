@@ -33,12 +33,16 @@ bool FeedPositions::can_start_view(std::span<const ShardId> shards, Instant now)
 
 void FeedPositions::withhold_objects(ObjectId character, ClientView& view) {
   std::erase_if(minimum_indexes_, [&](const auto& entry) { return is_reached(entry.first); });
-  if (!links_.has_districts() && minimum_indexes_.empty()) return;
   for (ViewedBlock& viewed : view.get_blocks()) {
     visit_elements(viewed.selected & ~viewed.in_view, [&](std::uint32_t element) {
       const ObjectIndex index = viewed.block->indexes[element];
       const ObjectId id = mirror_.get_store().get_elements()[index].id;
-      if (!is_copy_recent(index) && id != character) viewed.selected &= ~to_mask(element);
+      // The answer to an earlier unsubscription may still remove it. A merging store retains it.
+      const bool may_be_removed = !links_.has_districts() &&
+                                  !mirror_.is_topic_ready(viewed.block->cell) &&
+                                  !mirror_.is_topic_ready({.holder = id});
+      if ((may_be_removed || !is_copy_recent(index)) && id != character)
+        viewed.selected &= ~to_mask(element);
     });
   }
 }
