@@ -172,6 +172,36 @@ TEST_F(DistrictTest, MemberThatUncouplesAndCrossesStaysInViewWhileTheOwnFeedIsLa
 }
 
 // Shard 1 reports only the character, because the trailer is beyond the subscribed cells by then.
+TEST_F(DistrictTest, LateUpdateOfAMemberComesWithItsUncoupledFormerPartner) {
+  const SimulatedHost& gateway = add_gateway();
+  const Player& player = log_in_at("a", make_pose(5, 0), 1);
+  const ObjectId vehicle = get_log().add_object(proto::KIND_PLAYER_VEHICLE, make_pose(-1, 0, 0, 1));
+  const ObjectId trailer = get_log().add_object(proto::KIND_PLAYER_VEHICLE, make_pose(-4, 0));
+  const ObjectId rider = get_log().add_object(proto::KIND_PROP, make_pose(-1, 0, 0, 1));
+  get_log().link_objects(rider, vehicle);
+  get_log().link_objects(vehicle, trailer);
+  cluster_.run_for(650ms);  // The vehicle's tier is then not due with the rider's update.
+  const auto clear_links = [](Object&, proto::ObjectData& data) { data.clear_links(); };
+  const Client& client = player.get_client();
+  cluster_.get_network().block(log_host_, gateway);
+  cluster_.run_for(200ms);
+  for (const ObjectId id : {rider, vehicle, trailer}) get_log().edit_object(id, clear_links);
+  get_log().link_objects(vehicle, trailer);
+  cluster_.run_for(60ms);
+  const Pose pose = make_pose(250, 0);
+  get_shard(1).import_group(get_log().teleport_group({vehicle, trailer}, pose, ShardId{1}));
+  ASSERT_TRUE(cluster_.run_until(
+      [&] { return client.find_object(vehicle)->position == pose.position; }, 2s));
+  for (const ObjectId id : {vehicle, trailer}) get_shard(1).edit_object(id, clear_links);
+  cluster_.run_for(60ms);
+  const Tick rider_tick = client.find_object(rider)->tick;
+
+  cluster_.get_network().heal();
+
+  ASSERT_TRUE(cluster_.run_until([&] { return client.find_object(rider)->tick > rider_tick; }, 2s));
+  EXPECT_THAT(client.find_object(vehicle)->details->links, IsEmpty());
+}
+
 TEST_F(DistrictTest, OwnMemberStaysInViewWhileItHasACopyFromALateFeed) {
   const SimulatedHost& gateway = add_gateway();
   Player& player = log_in_at("a", make_pose(-5, 0), 0);

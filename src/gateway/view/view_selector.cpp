@@ -266,11 +266,12 @@ void ViewSelector::withhold_divided_group(ClientView& view, const MirroredGroup&
     const std::uint64_t origin = merged.get_origin_key(member);
     for (const std::uint64_t link : store.get_elements()[member].data->links()) {
       const Object* other = store.find(ObjectId{link});
-      if (other == nullptr || !is_link_divided(merged, store.get_elements()[member], *other))
-        continue;
+      if (other == nullptr) continue;
       const auto [viewed, mask] = find_element(store.get_index(*other));
       if (viewed == nullptr || ((viewed->in_view | viewed->selected) & mask) == 0) continue;
-      if (is_own_group && origin == merged.get_origin_key(own_index)) {
+      if (!is_link_divided(merged, store.get_elements()[member], *other)) {
+        viewed->selected |= mask;  // `group` can lack a root that doesn't link back.
+      } else if (is_own_group && origin == merged.get_origin_key(own_index)) {
         view.remove_objects(*viewed, viewed->in_view & mask);
         viewed->selected &= ~mask;
       } else if (std::ranges::count(waiting_origins, origin) == 0) {
