@@ -118,6 +118,34 @@ TEST_F(SwitchInTransitTest, GroupStaysInViewDuringLongCrossingOfNewlySubscribedC
   EXPECT_THAT(player_->removal_counts, testing::IsEmpty());
 }
 
+// The standby's feed of shard 0 is 100 ms late, and so still has a link that has ended.
+TEST_F(SwitchInTransitTest, FirstFrameWaitsForAGroupWithCopiesFromTwoFeeds) {
+  const ObjectId vehicle = get_log().add_object(proto::KIND_PLAYER_VEHICLE, make_pose(-1, 0));
+  const ObjectId trailer = get_log().add_object(proto::KIND_CONTAINER, make_pose(-4, 0));
+  get_log().link_objects(root_, vehicle);
+  subscribe_standby_gateway();
+  log_host_.network_delay = {100ms, 100ms};
+  cluster_.run_for(1s);
+
+  get_active_gateway(*player_).kill();
+  cluster_.run_for(125ms);
+  for (const ObjectId id : {root_, vehicle}) {
+    get_log().edit_object(id, [](Object&, proto::ObjectData& data) { data.clear_links(); });
+  }
+  get_log().link_objects(vehicle, trailer);
+  ASSERT_TRUE(
+      cluster_.run_until([&] { return get_log().get_object(root_).data->links().empty(); }, 1s));
+  get_shard(1).import_group(
+      get_log().teleport_group({vehicle, trailer}, make_pose(20, 0), ShardId{1}));
+  const auto has_switched = [&] {
+    return player_->count_events(ConnectionEvent::Type::switched) > 0;
+  };
+  ASSERT_FALSE(has_switched());
+  ASSERT_TRUE(cluster_.run_until(has_switched, 2s));
+
+  EXPECT_NE(player_->get_client().find_object(root_), nullptr);
+}
+
 TEST_F(SwitchInTransitTest, UnreleasedCopyOfImportedRootIsWithheld) {
   import_and_delete_root();
   expect_no_update_after_switch();

@@ -5,6 +5,8 @@ namespace {
 
 // An import may take any time, as when the link between two running shards is cut.
 constexpr Duration member_transit_timeout = 1s;
+// A first frame waits this long for a late feed to agree with another on a group.
+constexpr Duration divided_group_timeout = 300ms;
 // The service must be able to act while its target's shard is down.
 constexpr Duration spectated_target_timeout = 3s;
 constexpr Duration max_tick_time_error = 1s;  // Between the slot of a change and its save.
@@ -96,13 +98,20 @@ void FramePublisher::publish_round(const std::optional<Round>& round, FrameWorke
   if (round_character_ == nullptr) return;
   if (!is_established_) {
     if (!can_send_welcome(*round_character_)) return;
+    constexpr LayerPlan all_work{true, true, true};
+    const FramePlan plan{.is_first_frame = true, .fine = all_work, .coarse = all_work};
+    worker.selector.select_objects(view_, *viewpoint_, plan);
+    group_deadline_ = std::min(group_deadline_, now + divided_group_timeout);
+    if (worker.selector.has_withheld_group() && now < group_deadline_) {
+      for (ViewedBlock& viewed : view_.get_blocks()) viewed.selected = 0;
+      return;
+    }
     is_established_ = true;
     view_phase_ = to_number(round_character_->id);
-    constexpr LayerPlan all_work{true, true, true};
-    send_frame({.is_first_frame = true, .fine = all_work, .coarse = all_work}, *round_character_,
-               worker, now);
+    send_frame(plan, *round_character_, worker, now);
   } else if (round) {
     if (const auto plan = plan_frame(*round, *round_character_, now)) {
+      worker.selector.select_objects(view_, *viewpoint_, *plan);
       send_frame(*plan, *round_character_, worker, now);
     }
   }
@@ -202,7 +211,6 @@ void FramePublisher::send_frame(const FramePlan& plan, const Object& character, 
       !plan.is_first_frame && context_.definition) {
     *frame.mutable_definition() = *context_.definition;
   }
-  worker.selector.select_objects(view_, *viewpoint_, plan);
   positions_.withhold_objects(character.id, view_);
   view_.write_frame(worker.workspace, frame);
   if (plan.is_first_frame && !is_resumed_ && !context_.world.has_private_state(character))

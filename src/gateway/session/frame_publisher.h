@@ -77,6 +77,7 @@ class FramePublisher {
   proto::Frame::Welcome welcome_;
   Instant target_deadline_ = Instant::max();   // Of the wait for a spectated character.
   Instant transit_deadline_ = Instant::max();  // Of the present MemberWait::transit.
+  Instant group_deadline_ = Instant::max();    // Of the first frame's wait for a withheld group.
 };
 
 }  // namespace nimbara::gateway

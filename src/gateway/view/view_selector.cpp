@@ -211,6 +211,7 @@ void ViewSelector::select_coupled_objects(ClientView& view, const Object& charac
   const GroupTable& groups = world_.get_groups();
   group_frame_numbers_.resize(groups.get_number_limit());
   ++frame_number_;
+  has_withheld_group_ = false;
   const auto select_group = [&](ObjectIndex index) {
     const GroupTable::GroupNumber number = groups.find_group_number(index);
     if (std::exchange(group_frame_numbers_[number], frame_number_) == frame_number_) return;
@@ -280,6 +281,7 @@ void ViewSelector::withhold_divided_group(ClientView& view, const MirroredGroup&
     }
   }
   if (waiting_origins.empty()) return;
+  has_withheld_group_ = true;
   for (const ObjectIndex member : group.indexes) {
     const auto [viewed, mask] = find_element(member);
     if (viewed != nullptr && member != own_index &&

@@ -54,6 +54,8 @@ class ViewSelector {
 
   // Sets ViewedBlock::selected. Call it between the view's read_changes and write_frame.
   void select_objects(ClientView& view, const Object& character, const FramePlan& plan);
+  // Returns whether the latest select_objects has withheld a group until its feeds agree.
+  [[nodiscard]] bool has_withheld_group() const { return has_withheld_group_; }
 
  private:
   struct NearBlock {
@@ -85,6 +87,7 @@ class ViewSelector {
   std::vector<NearBlock> near_blocks_;
   std::vector<std::uint64_t> group_frame_numbers_;  // Of the latest frame that has each group.
   std::uint64_t frame_number_ = 0;
+  bool has_withheld_group_ = false;
 };
 
 }  // namespace nimbara::gateway
