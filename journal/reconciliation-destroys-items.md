@@ -13,6 +13,5 @@
 - **Cost.** More duplicates remain, as before the reconciliation listed items.
 - **Open.** Random runs with two lossy recoveries kept 18 to 80 of 80 items before the reconciliation existed (13 runs), and 3 to 80 with this fix (6 runs).
   In the worst runs of both, 6 to 8 of 10 characters were in no shard.
-  A lost import loses a group, and a discarded or replaced root loses the items that only this copy has
-  (`KnownDefectDiscardedRootLosesAnItemThatOnlyItHas`). No fix was tried: it needs a search of all shards for each item.
+  [A replay of such runs](discarded-root-loses-items.md) attributes nearly all of these losses to lost imports.
 - **Wrong guess.** "imported object ... is in this shard already" does not block a link: the receiver discards its copy, and the source repeats the import.

@@ -7,6 +7,7 @@
 #include "authority/message_router.h"
 #include "authority/outbox_writer.h"
 #include "protocol/districts.h"
+#include "protocol/game.pb.h"
 
 namespace nimbara {
 namespace {
@@ -77,6 +78,7 @@ void RecoveryApplier::discard_duplicates(const proto::DiscardDuplicates& record)
     close_session(*item);
     discard_item(item->id);
   }
+  erase_empty_accounts();
   MessageRouter(state_, result_).forward_messages_of_departures();
 }
 
@@ -142,10 +144,42 @@ void RecoveryApplier::discard_root(const Object& root, ShardId other_shard) {
     member.data = std::move(data);
     store_.put(std::move(member));
   }
-  const std::vector<ObjectId> contents = store_.collect_contents(root.id);
-  for (auto id = contents.rbegin(); id != contents.rend(); ++id) erase_object(*id);
+  recover_contents(root.id);
   erase_object(root.id);
   DepartureRecorder(state_, result_).record_departure(root, other_shard);
+}
+
+// The other copy of `root` may lack some of its contents, so they go to a new recovery account.
+// With tick 0, they never count as later than another copy.
+void RecoveryApplier::recover_contents(ObjectId root) {
+  const std::vector<ObjectId> contents = store_.collect_contents(root);
+  if (contents.empty() || metadata_.last_counter == max_object_counter) {
+    for (auto id = contents.rbegin(); id != contents.rend(); ++id) erase_object(*id);
+    return;
+  }
+  proto::RecoverMessages recovery;
+  recovery.mutable_new_account()->set_kind(proto::KIND_ACCOUNT);
+  MessageRouter(state_, result_).recover_messages(recovery);
+  const ObjectId account = opened_accounts_.emplace_back(metadata_.recovery_accounts.back());
+  for (const ObjectId id : contents) record_change(id);
+  for (const ObjectId id : contents) {
+    Object item = store_.get(id);
+    if (item.holder == root) item.holder = account;
+    item.tick = {};
+    store_.put(std::move(item));
+  }
+}
+
+void RecoveryApplier::erase_empty_accounts() {
+  HashSet<ObjectId> erased_ids;
+  for (const ObjectId account : opened_accounts_) {
+    if (!get_store().get_held_ids(account).empty()) continue;
+    store_.erase(account);
+    erased_ids.insert(account);
+  }
+  std::erase_if(metadata_.recovery_accounts, [&](ObjectId id) { return erased_ids.contains(id); });
+  std::erase_if(result_.changes,
+                [&](const auto& change) { return erased_ids.contains(change.id); });
 }
 
 void RecoveryApplier::discard_item(ObjectId id) {

@@ -21,12 +21,15 @@ class RecoveryApplier : RecordApplier {
   [[nodiscard]] const Tombstone* find_departure(ObjectId id, Epoch epoch) const;
   void close_session(const Object& object);
   void discard_root(const Object& root, ShardId other_shard);
+  void recover_contents(ObjectId root);
+  void erase_empty_accounts();
   void discard_item(ObjectId id);
   // Call it before the object changes.
   void record_change(ObjectId id);
   void erase_object(ObjectId id);
 
   HashSet<ObjectId> changed_ids_;
+  std::vector<ObjectId> opened_accounts_;
 };
 
 }  // namespace nimbara

@@ -51,6 +51,12 @@ class ForcedRecoveryTest : public testing::Test, protected DistrictCity {
     }
     return shards;
   }
+  void expect_item_in_recovery_account(ObjectId item, std::uint32_t shard) {
+    ASSERT_THAT(list_shards(item), testing::ElementsAre(shard));
+    const Authority reloaded(find_authority(shard)->take_snapshot().to_packed_proto());
+    EXPECT_THAT(reloaded.get_metadata().recovery_accounts,
+                testing::ElementsAre(reloaded.get_store().get(item).holder));
+  }
   ObjectId register_account(const std::string& account) {
     proto::ToReplica request;
     request.mutable_account_request()->set_account(account);
@@ -93,6 +99,7 @@ TEST_F(ForcedRecoveryTest, LostExportLeavesOnlyTheExportedCopy) {
   lose_records(1, [&] { travel_to_shard(early_east_, 0); });
   EXPECT_THAT(list_shards(early_east_), testing::ElementsAre(0));
   EXPECT_THAT(list_shards(item_), testing::ElementsAre(0));
+  EXPECT_THAT(find_authority(1)->get_metadata().recovery_accounts, testing::IsEmpty());
   expect_payment_to_arrive(late_east_, early_east_);
   travel_to_shard(early_east_, 1);
 }
@@ -279,8 +286,16 @@ TEST_F(ForcedRecoveryTest, DuplicatedRootWithTheHigherEpochKeepsItsItem) {
   EXPECT_THAT(list_shards(item_), testing::Contains(1));
 }
 
-// Shard 0 should have the item.
-TEST_F(ForcedRecoveryTest, KnownDefectDiscardedRootLosesAnItemThatOnlyItHas) {
+TEST_F(ForcedRecoveryTest, ItemThatADiscardedRootSentInALostRecordIsRecovered) {
+  lose_records(1, [&] {
+    send_goods("post", early_east_, late_east_);
+    travel_to_shard(early_east_, 0);
+  });
+  EXPECT_THAT(list_shards(early_east_), testing::ElementsAre(0));
+  expect_item_in_recovery_account(item_, 1);
+}
+
+TEST_F(ForcedRecoveryTest, ItemThatADiscardedRootReceivedAfterTheLossIsRecovered) {
   lose_records(1, [&] {
     travel_to_shard(late_east_, 0);
     cluster.run_for(1s);
@@ -290,7 +305,17 @@ TEST_F(ForcedRecoveryTest, KnownDefectDiscardedRootLosesAnItemThatOnlyItHas) {
   send_goods("post", early_east_, late_east_);
   restart_shard(0);
   cluster.run_for(5s);
-  EXPECT_THAT(list_shards(item_), testing::IsEmpty());
+  expect_item_in_recovery_account(item_, 1);
+}
+
+// The right sum is 200.
+TEST_F(ForcedRecoveryTest, KnownDefectDiscardedRootLosesMoneyThatOnlyItHas) {
+  lose_records(1, [&] {
+    send_goods("remit", early_east_, late_east_);
+    travel_to_shard(early_east_, 0);
+  });
+  EXPECT_EQ(find_object(early_east_)->data->balance() + find_object(late_east_)->data->balance(),
+            190);
 }
 
 TEST_F(ForcedRecoveryTest, RepeatedMessageLeavesItsItemWithTheLaterHolder) {

@@ -94,20 +94,32 @@ void RecoveryReconciler::discard_duplicates(ShardId source, const proto::ObjectL
   proto::Record record;
   proto::DiscardDuplicates& duplicates = *record.mutable_discard_duplicates();
   duplicates.set_other_shard(to_number(source));
+  HashSet<ObjectId> discarded_roots;
   for (const proto::Fence& root : answer.roots()) {
     const Object* copy = authority_.get_store().find(ObjectId{root.object()});
-    if (copy != nullptr && copy->is_root() && copy->epoch <= Epoch{root.epoch()})
+    if (copy != nullptr && copy->is_root() && copy->epoch <= Epoch{root.epoch()}) {
       *duplicates.add_objects() = root;
+      discarded_roots.insert(copy->id);
+    }
     has_outdated_root_ |=
         authority_.locate_object(ObjectId{root.object()}).epoch > Epoch{root.epoch()};
   }
   // The later copy of an item may be in an outdated root, which any page of the first pass may
   // list.
   const bool can_discard_items = started_pass_count_ > 1 && !has_outdated_root_;
+  const std::vector<ObjectId>& accounts = authority_.get_metadata().recovery_accounts;
   for (const proto::ItemTick& item : answer.items()) {
-    if (!can_discard_items) break;
     const Object* copy = authority_.get_store().find(ObjectId{item.item()});
-    if (copy == nullptr || copy->tick >= Tick{item.tick()}) continue;
+    if (copy == nullptr) continue;
+    // The contents of a discarded root have tick 0 in a recovery account, which keeps only those
+    // that no other shard lists.
+    const ObjectId root = authority_.get_store().get_root(*copy).id;
+    if (discarded_roots.contains(root) ||
+        (copy->tick == Tick{} && std::ranges::count(accounts, root) > 0)) {
+      (*duplicates.add_items() = item).set_tick(1);
+      continue;
+    }
+    if (!can_discard_items || copy->tick >= Tick{item.tick()}) continue;
     // The other copy may lack some of these units or this money.
     if (copy->data->quantity() > 1 || copy->data->balance() != 0) continue;
     // With this tick, the record keeps a copy that has changed since the proposal.
