@@ -131,6 +131,20 @@ TEST_F(ForcedRecoveryTest, LostImportReturnsPaymentsAndFreesTheAccount) {
   EXPECT_NE(find_object(register_account("ada")), nullptr);
 }
 
+TEST_F(ForcedRecoveryTest, LostImportOfALentCharacterFreesTheAccount) {
+  get_driver().log_in(early_west_);
+  lose_records(1, [&] {
+    travel_to_shard(early_west_, 1);
+    start_loan(late_west_, early_west_);
+    nodes[0]->kill();
+    wait_until([&] { return !find_authority(0)->get_store().get_messages().empty(); });
+  });
+  nodes[0]->restart();
+  cluster.run_for(20s);
+  EXPECT_THAT(find_authority(0)->get_store().get_messages(), testing::IsEmpty());
+  EXPECT_NE(find_object(register_account("ada")), nullptr);
+}
+
 TEST_F(ForcedRecoveryTest, DelayedImportAfterARecoveryKeepsTheAccount) {
   get_driver().log_in(early_west_);
   lose_records(1, [] {});

@@ -124,6 +124,11 @@ bool ExistenceReporter::has_loan(ObjectId root) const {
 
 std::optional<ObjectId> ExistenceReporter::find_root_in_messages(ObjectId id) const {
   for (const auto& [message_id, message] : authority_.get_store().get_messages()) {
+    // A lent character's own shard reports it, unless a forced recovery has lost it.
+    const proto::Object* lent = find_copy(message->loan().roots(), id);
+    if (lent != nullptr && message->is_returned() &&
+        lent->data().kind() == proto::KIND_PLAYER_CHARACTER)
+      continue;
     if (const std::optional<ObjectId> root = find_root(*message, id)) return root;
   }
   return std::nullopt;
