@@ -20,8 +20,7 @@ std::uint64_t digest_fields(const proto::ObjectData& data) {
   if (data.kind() != proto::KIND_ITEM || !server_state.ParseFromString(data.server_state())) {
     return 0;
   }
-  server_state.clear_script();             // A split does not copy it.
-  server_state.clear_undeclared_fields();  // They prevent no merge.
+  server_state.clear_script();  // A split does not copy it.
   proto::ObjectData sections;
   sections.set_public_state(data.public_state());
   sections.set_controller_state(data.controller_state());
