@@ -173,6 +173,7 @@ void GatewayPair::handle_active_message(GatewayConnection& active, std::string_v
     resume_point_.record_frame(frame);
     if (frame.has_welcome()) {
       proof_ = frame.welcome().session();
+      policy_.record_welcome(active);
       failed_dial_count_ = 0;
       timeout_count_ = 0;
     }

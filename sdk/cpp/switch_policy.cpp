@@ -8,7 +8,7 @@ namespace {
 
 constexpr Duration probe_interval = 100ms;
 // A first frame has the whole view, in fragments of about this size.
-constexpr std::size_t first_frame_padding_byte_count = 8'000;
+constexpr std::size_t fragment_byte_count = 8'000;
 constexpr Duration max_healthy_log_silence = 50ms;
 // When the log fails, the gateways' last answers from it are less than this far apart.
 constexpr Duration min_standby_lead = 150ms;
@@ -71,6 +71,10 @@ void SwitchPolicy::record_timeout(const GatewayConnection& active, Instant now) 
   shared_fault_end_time_ = std::max(shared_fault_end_time_, now + gap_memory);
 }
 
+void SwitchPolicy::record_welcome(const GatewayConnection& active) {
+  welcome_byte_count_ = std::min(active.get_peak_byte_count(), fragment_byte_count);
+}
+
 void SwitchPolicy::record_heartbeat(const proto::FromGateway::Heartbeat& heartbeat,
                                     const GatewayConnection& standby, GatewayConnection& active,
                                     std::uint32_t shard) {
@@ -124,7 +128,7 @@ Instant SwitchPolicy::probe_standby(const GatewayConnection& active, GatewayConn
     // On a slow link, a short answer would overtake the message that the active gateway has sent.
     const bool is_silent = now - active.get_receive_time() >= min_standby_lead;
     const std::size_t byte_count =
-        active.has_welcome() ? active.get_peak_byte_count() : first_frame_padding_byte_count;
+        active.has_welcome() ? active.get_peak_byte_count() : welcome_byte_count_;
     standby.send_ping(shard, is_silent ? byte_count : 0);
   }
   return standby_.is_probe_pending ? Instant::max() : standby.get_ping_time(probe_interval);

@@ -26,6 +26,8 @@ class SwitchPolicy {
   void record_gap(Duration gap, Instant now);
   // Doubles the next timeout, so that overloaded gateways do not exchange their clients.
   void record_timeout(const GatewayConnection& active, Instant now);
+  // The size of a first frame is the estimate for that of the next connection.
+  void record_welcome(const GatewayConnection& active);
   void record_heartbeat(const proto::FromGateway::Heartbeat& heartbeat,
                         const GatewayConnection& standby, GatewayConnection& active,
                         std::uint32_t shard);
@@ -60,6 +62,7 @@ class SwitchPolicy {
   Duration silence_timeout_;
   Duration poll_interval_{};
   StandbyState standby_;
+  std::size_t welcome_byte_count_ = 0;
   Instant move_time_;
   Instant rebalancing_time_;  // Of the next decision.
   Instant departure_time_;    // No departure is planned earlier.

@@ -190,6 +190,7 @@ export class GatewayPair implements SocketListener {
       this.#resumePoint.recordFrame(message.value);
       if (welcome) {
         this.#proof = welcome.session;
+        this.#policy.recordWelcome(active);
         this.#redials.timeoutCount = 0;
         this.#redials.restartBackoff();
       }

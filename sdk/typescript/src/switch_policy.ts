@@ -6,7 +6,7 @@ import type * as proto from "./protocol.js";
 
 const PROBE_INTERVAL = 100;
 // A first frame has the whole view, in fragments of about this size.
-const FIRST_FRAME_PADDING_BYTE_COUNT = 8000;
+const FRAGMENT_BYTE_COUNT = 8000;
 // After the standby's answer the active connection gets this long to answer too, plus the standby's
 // round trip and three times its delay.
 const MIN_SWITCH_DELAY = 30;
@@ -53,6 +53,7 @@ export class SwitchPolicy {
   readonly #chooser: GatewayChooser;
   readonly #silenceTimeout: number;
   #standby: StandbyState = {};
+  #welcomeByteCount = 0;
   #rebalancingTime = 0;
   #departureTime = 0; // No departure is planned earlier.
   #departureInterval = 0;
@@ -84,6 +85,11 @@ export class SwitchPolicy {
   recordTimeout(active: GatewayConnection, now: number): void {
     this.recordGap(now - active.progressTime, now);
     this.#sharedFaultEndTime = Math.max(this.#sharedFaultEndTime, now + GAP_MEMORY);
+  }
+
+  /** The size of a first frame is the estimate for that of the next connection. */
+  recordWelcome(active: GatewayConnection): void {
+    this.#welcomeByteCount = Math.min(active.peakByteCount, FRAGMENT_BYTE_COUNT);
   }
 
   /** `shard` is the character's. */
@@ -157,7 +163,7 @@ export class SwitchPolicy {
       state.isProbePending = true;
       // On a slow link, a short answer would overtake the message that the active gateway has sent.
       const isSilent = now - active.receiveTime >= MIN_STANDBY_LEAD;
-      const byteCount = active.hasWelcome ? active.peakByteCount : FIRST_FRAME_PADDING_BYTE_COUNT;
+      const byteCount = active.hasWelcome ? active.peakByteCount : this.#welcomeByteCount;
       standby.sendPing(shard, isSilent ? byteCount : 0);
     }
     return state.isProbePending ? Infinity : standby.getPingTime(PROBE_INTERVAL);
