@@ -185,14 +185,25 @@ void Coordinator::exclude_isolated_nodes(Roster& roster) const {
     return !isolated_nodes_.has_recent_report(session);
   });
   double utilization = 0;
+  HashSet<SessionId> owners;
   for (const auto& partition : authority_.get_metadata().map.partitions()) {
+    owners.insert(SessionId{partition.session()});
     Leaf leaf;
     if (const proto::PartitionLoad* load = find_load(partition)) set_step_cost(*load, leaf);
     utilization += leaf.utilization;
   }
-  if (utilization >= overload_utilization * static_cast<double>(connected_count)) return;
-  std::erase_if(roster.receivers, [&](SessionId session) { return isolated.contains(session); });
-  roster.departing.insert(isolated.begin(), isolated.end());
+  const auto has_capacity = [&](std::ptrdiff_t node_count) {
+    return utilization < overload_utilization * static_cast<double>(node_count);
+  };
+  const auto remaining_count = std::ranges::count_if(
+      roster.receivers, [&](SessionId session) { return !isolated.contains(session); });
+  if (!has_capacity(remaining_count)) return;
+  for (const SessionId session : isolated) {
+    // A recent report of another node postpones a departure, but does not reverse one.
+    if (owners.contains(session) && !has_capacity(connected_count)) continue;
+    std::erase(roster.receivers, session);
+    roster.departing.insert(session);
+  }
 }
 
 // Returns a takeover, without its map, of a session that can't continue.

@@ -39,6 +39,19 @@ TEST_F(IsolatedNodePlanningTest, KeepsItsAreasIfTheOtherNodeReportsTheSameSlight
   }
 }
 
+TEST_F(IsolatedNodePlanningTest, GetsNoAreaBackAfterShortReportsOfTheOtherNode) {
+  for (const ObjectId id : add_objects(ObjectType::npc, 200, {})) script_costs[id] = 150us;
+  const std::vector<SessionId> sessions = start_world(2);
+  run_for(5s);
+  for (int step = 0; step < 200; ++step) {
+    coordinator->record_shard_access(sessions[0], /*lacks_shard=*/true, now);
+    coordinator->record_shard_access(sessions[1], /*lacks_shard=*/step >= 50 && step % 5 == 0, now);
+    run_for(100ms);
+    if (step < 50) continue;
+    ASSERT_EQ(count_partitions(sessions[0]), 0U) << step;
+  }
+}
+
 // Expected to fail: a known issue of README.md.
 TEST_F(IsolatedNodePlanningTest, KnownDefectKeepsItsAreasIfNoNodeHasCapacity) {
   const std::size_t partition_count = count_isolated_partitions(45ms);
