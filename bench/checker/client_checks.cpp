@@ -281,21 +281,31 @@ void check_saved_action(const SavedAction& saved, const ClientList& clients, Fin
   // The log omits the arguments of an action that is too large or above the rate limit.
   const bool is_omitted = saved.arguments.empty() && (saved.code == proto::RESULT_LIMIT_EXCEEDED ||
                                                       saved.code == proto::RESULT_RATE_LIMITED);
+  const ActionInput* source = nullptr;
+  bool has_misdirected_result = false;
   for (const ClientHistory* client : clients) {
     const auto sent =
         std::ranges::lower_bound(client->actions, saved.sequence, {}, &ActionInput::sequence);
-    if (sent == client->actions.end() || sent->sequence != saved.sequence ||
-        (sent->action != saved.arguments && !is_omitted)) {
-      continue;
+    if (sent == client->actions.end() || sent->sequence != saved.sequence) continue;
+    if (sent->action != saved.arguments && !is_omitted) {
+      has_misdirected_result |=
+          std::ranges::count(client->results, saved.sequence, &ReceivedResult::sequence) > 0;
+    } else if (source == nullptr) {
+      source = &*sent;
     }
-    if (sent->is_intended_invalid && saved.code == proto::RESULT_OK) {
-      findings.add_violation({exact_replay}, "invalid action {} of client {} succeeded",
-                             saved.sequence, client->character);
-    }
-    return;
   }
-  findings.add_violation({exact_replay}, "the log has an action {} that client {} never sent",
-                         saved.sequence, clients.front()->character);
+  const ObjectId character = clients.front()->character;
+  if (source == nullptr) {
+    findings.add_violation({exact_replay}, "the log has an action {} that client {} never sent",
+                           saved.sequence, character);
+  } else if (has_misdirected_result) {
+    findings.add_violation(
+        {exact_replay}, "client {} has a result of action {}, which has another client's arguments",
+        character, saved.sequence);
+  } else if (source->is_intended_invalid && saved.code == proto::RESULT_OK) {
+    findings.add_violation({exact_replay}, "invalid action {} of client {} succeeded",
+                           saved.sequence, character);
+  }
 }
 
 void check_saved_inputs(const ClientList& clients, const Timeline& timeline, Findings& findings) {

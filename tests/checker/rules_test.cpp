@@ -233,5 +233,16 @@ TEST(RulesTest, DetectsRefusalOfOtherArguments) {
   EXPECT_THAT(run.list_safety_violations(), ElementsAre(HasSubstr("never sent")));
 }
 
+TEST(RulesTest, DetectsResultOfAnotherClientsAction) {
+  GameRun run;
+  run.run_action(actor_id, distant_id, "give { item: 8 }");
+  ClientHistory second_client = run.get_client(actor_id);
+  second_client.actions[0].action += "x";
+  run.history.clients.push_back(std::move(second_client));
+  EXPECT_THAT(run.list_safety_violations(), ElementsAre(HasSubstr("another client's arguments")));
+  run.history.clients.back().results.clear();
+  EXPECT_THAT(run.list_safety_violations(), ElementsAre(HasSubstr("no result of action 1")));
+}
+
 }  // namespace
 }  // namespace nimbara::bench
