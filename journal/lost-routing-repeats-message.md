@@ -6,5 +6,6 @@
 - **Partial fix.** The import removes the items that the shard has at a higher tick, with at least as many units.
 - **Open.** The money arrives twice, as does an item that has left the shard, and a stack that has shrunk is replaced. Detecting that needs saved
   ids of consumed messages. The lookup stays: without it, any stopped district stalls the payments of others.
-- **Tests.** `ForcedRecoveryTest.RepeatedMessageLeavesItsItemWithTheLaterHolder`, `open/lost_routing_repeats_message.js`.
+- **Tests.** `ForcedRecoveryTest.RepeatedMessageLeavesItsItemWithTheLaterHolder`, `open/lost_routing_repeats_message.js`,
+  and for the shrunk stack `open/repeated_message_empties_later_holders_bag.js`, from an independent model tester of this fix. Release 0.3.0 passes that script.
 - **Cost.** One more copy of each imported message other than a loan.
