@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "core/limits.h"
+#include "history/fields_digest.h"
 #include "history/origin_tracer.h"
 #include "protocol/accounts.h"
 
@@ -17,6 +18,12 @@ ObjectId get_cash_owner(const Entry& entry, const Party& bag_root) {
     if (root->key.starts_with(account_key_prefix)) return root->id;
   }
   return entry.actor.id;
+}
+
+std::int64_t sum_cash(const std::map<ObjectId, std::int64_t>& amounts) {
+  std::int64_t sum = 0;
+  for (const auto& [id, amount] : amounts) sum += std::min(amount, max_index - sum);
+  return sum;
 }
 
 class ContentTracer {
@@ -53,11 +60,7 @@ class ContentTracer {
         remaining_counts[stack] += count_units(ranges);
       }
     }
-    for (const auto& [id, item] : present_) {
-      if (!goods.contains(id) || goods[id].unit_count < item.unit_count) {
-        check_no_replaced_units(id, remaining_counts[id]);
-      }
-    }
+    check_no_replaced_units(goods, remaining_counts);
     std::map<ObjectId, std::int64_t> added_cash = count_added_cash(goods);
     for (auto& [id, item] : goods) {
       item.holder = present_.at(id).holder;
@@ -67,17 +70,77 @@ class ContentTracer {
   }
 
  private:
-  // `stack` has added units. If others have left it since, only the queue order says which remain.
-  void check_no_replaced_units(ObjectId stack, std::int64_t remaining_count) {
-    if (was_in_bag(stack) &&
-        select_replacement_.bind(stack, transfer_.sequence, end_sequence_).step() &&
-        select_replacement_.get_integer(0) != 0 &&
-        remaining_count < tracer_.find_stack_state(stack, transfer_.sequence).unit_count) {
-      throw std::invalid_argument(fmt::format(
-          "equal units have both entered and left item id:{} in the bag since entry {}; return the "
-          "goods by `item` without `transfer`",
-          to_number(stack), transfer_.sequence));
+  [[noreturn]] void refuse_ambiguous_return(std::string_view goods) const {
+    throw std::invalid_argument(fmt::format(
+        "{} both entered and left item id:{} since entry {}, so the owner of its contents is "
+        "ambiguous; return the goods by `item` or `amount` without `transfer`",
+        goods, to_number(bag_), transfer_.sequence));
+  }
+
+  // If equal units have both entered and left the bag, only the queue order says which remain.
+  void check_no_replaced_units(const BagGoods& goods,
+                               const std::map<ObjectId, std::int64_t>& remaining_counts) {
+    std::map<std::string, std::set<std::uint64_t>> added_digests;  // By item name.
+    for (const auto& [id, item] : present_) {
+      if (id == bag_) continue;
+      const bool has_replacement =
+          select_replacement_.bind(id, transfer_.sequence, end_sequence_).step() &&
+          select_replacement_.get_integer(0) != 0;
+      // A withdrawal from a stash takes the deposits first, so no transferred unit may be missing.
+      if (has_replacement && select_replacement_.get_integer(1) != 0) {
+        refuse_ambiguous_return("equal units have");
+      }
+      if (has_replacement || !goods.contains(id) || goods.at(id).unit_count < item.unit_count) {
+        const Entry entry = tracer_.find_stack_state(id, end_sequence_).last_entry;
+        added_digests[entry.item_name].insert(entry.fields_digest);
+      }
     }
+    if (added_digests.empty()) return;
+    for (const ObjectId stack : list_changed_contents()) {
+      const std::int64_t former_count =
+          tracer_.find_stack_state(stack, transfer_.sequence).unit_count;
+      const auto remaining = remaining_counts.find(stack);
+      if (former_count > 0 && remaining != remaining_counts.end() &&
+          remaining->second >= former_count) {
+        continue;
+      }
+      const Entry entry = tracer_.find_stack_state(stack, end_sequence_).last_entry;
+      for (const std::uint64_t digest : added_digests[entry.item_name]) {
+        if (!have_different_fields(digest, entry.fields_digest)) {
+          refuse_ambiguous_return("equal units have");
+        }
+      }
+    }
+  }
+
+  // Returns the contents at the transfer that have left the bag or have a later entry.
+  [[nodiscard]] std::vector<ObjectId> list_changed_contents() {
+    Statement rows = tracer_.get_database().prepare(
+        "SELECT DISTINCT item FROM participants JOIN entries USING (sequence) WHERE object = ?1 "
+        "AND sequence > ?2 AND item IS NOT NULL AND ?1 IN (source, destination) AND "
+        "name NOT IN ('transfer.units', 'transfer.mint')");
+    std::set<ObjectId> visited_items;
+    for (const auto& [id, item] : present_) visited_items.insert(id);
+    std::vector<ObjectId> pending_items(visited_items.begin(), visited_items.end());
+    std::vector<ObjectId> contents;
+    while (!pending_items.empty()) {
+      const ObjectId id = pending_items.back();
+      pending_items.pop_back();
+      if (id != bag_) {
+        if (!was_in_bag(id)) continue;
+        if (!present_.contains(id) ||
+            tracer_.find_previous_sequence(id, end_sequence_, /*includes_bags=*/false) >
+                transfer_.sequence) {
+          contents.push_back(id);
+        }
+      }
+      // The contents of a removed bag may have only entries that precede the transfer.
+      for (rows.bind(id, present_.contains(id) ? transfer_.sequence : 0); rows.step();) {
+        const auto item = rows.get_integer<ObjectId>(0);
+        if (visited_items.insert(item).second) pending_items.push_back(item);
+      }
+    }
+    return contents;
   }
 
   [[nodiscard]] bool was_in_bag(ObjectId item) {
@@ -103,7 +166,8 @@ class ContentTracer {
   }
 
   // Cash has no order. A withdrawal takes added cash first, and a deposit first replaces the
-  // transferred cash that its owner has withdrawn.
+  // transferred cash that its owner has withdrawn. Throws unless the added cash equals the sum of
+  // the owners' net deposits.
   [[nodiscard]] std::map<ObjectId, std::int64_t> count_added_cash(const BagGoods& goods) {
     Statement rows = tracer_.get_database().prepare(
         "SELECT sequence FROM participants JOIN entries USING (sequence) WHERE object = ? AND "
@@ -115,8 +179,10 @@ class ContentTracer {
         sequences.insert(rows.get_integer<std::uint64_t>(0));
       }
     }
-    std::map<ObjectId, std::int64_t> added_cash;      // By item.
-    std::map<ObjectId, std::int64_t> withdrawn_cash;  // By get_cash_owner.
+    std::map<ObjectId, std::int64_t> added_cash;       // By item.
+    std::map<ObjectId, std::int64_t> withdrawn_cash;   // By get_cash_owner.
+    std::map<ObjectId, std::int64_t> net_deposits;     // By get_cash_owner.
+    std::map<ObjectId, std::int64_t> net_withdrawals;  // By get_cash_owner.
     const auto move_cash = [](std::int64_t amount, std::int64_t& reduced, std::int64_t& raised) {
       const std::int64_t reduction = std::min(amount, reduced);
       reduced -= reduction;
@@ -130,14 +196,17 @@ class ContentTracer {
       }
       const std::int64_t amount = std::abs(entry.balance);
       if (goods.contains(entry.source.id)) {
-        move_cash(amount, added_cash[entry.source.id],
-                  withdrawn_cash[get_cash_owner(entry, entry.source_root)]);
+        const ObjectId owner = get_cash_owner(entry, entry.source_root);
+        move_cash(amount, added_cash[entry.source.id], withdrawn_cash[owner]);
+        move_cash(amount, net_deposits[owner], net_withdrawals[owner]);
       }
       if (goods.contains(entry.destination.id)) {
-        move_cash(amount, withdrawn_cash[get_cash_owner(entry, entry.destination_root)],
-                  added_cash[entry.destination.id]);
+        const ObjectId owner = get_cash_owner(entry, entry.destination_root);
+        move_cash(amount, withdrawn_cash[owner], added_cash[entry.destination.id]);
+        move_cash(amount, net_withdrawals[owner], net_deposits[owner]);
       }
     }
+    if (sum_cash(added_cash) != sum_cash(net_deposits)) refuse_ambiguous_return("cash has");
     return added_cash;
   }
 
@@ -147,12 +216,14 @@ class ContentTracer {
   const BagGoods& present_;
   std::uint64_t end_sequence_;
   std::map<ObjectId, ObjectId> former_holders_;
-  // Whether units have left the stack after others joined it.
+  // Whether units have left the stack after others joined it, and whether deposits have.
   Statement select_replacement_ = tracer_.get_database().prepare(
-      "SELECT min(sequence) FILTER (WHERE destination = ?1 AND quantity > 0) < "
-      "max(sequence) FILTER (WHERE source = ?1 OR quantity < 0) "
+      "SELECT first_merge < last_removal, first_merge < last_withdrawal FROM (SELECT "
+      "min(sequence) FILTER (WHERE destination = ?1 AND quantity > 0 AND stack_offset > 0) "
+      "AS first_merge, max(sequence) FILTER (WHERE source = ?1 OR quantity < 0) AS last_removal, "
+      "max(sequence) FILTER (WHERE source = ?1 AND depositors IS NOT NULL) AS last_withdrawal "
       "FROM participants JOIN entries USING (sequence) WHERE object = ?1 AND sequence > ?2 AND "
-      "sequence < ?3 AND quantity != 0 AND name IN ('transfer.units', 'transfer.mint')");
+      "sequence < ?3 AND quantity != 0 AND name IN ('transfer.units', 'transfer.mint'))");
   // A root is never held, so its first entry as a root ends the scan.
   Statement select_next_source_ = tracer_.get_database().prepare(
       "SELECT iif(item = ?1 AND source != source_root, source, 0) "

@@ -16,7 +16,8 @@ using BagGoods = std::map<ObjectId, ItemGoods>;  // The bag and its contents, by
 
 // Returns the part of `present` that was in `bag` at `transfer`, wherever it has been since.
 // `present` is the state before the entry `end_sequence`. Throws std::invalid_argument past a
-// limit, or if added units have replaced transferred ones in a stack.
+// limit, or if equal units or cash have both entered and left the bag, so that the part is
+// ambiguous.
 [[nodiscard]] BagGoods select_transferred_goods(UnitTracer& tracer, const Entry& transfer,
                                                 ObjectId bag, const BagGoods& present,
                                                 std::uint64_t end_sequence);
