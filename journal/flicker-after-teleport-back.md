@@ -6,3 +6,4 @@
 - **Fix:** An object enters a view only while its cell or its holder topic is answered. The audit has no exemption for teleports; it compares by tick, since one commit can save several versions at the same time.
 - **Test:** `ViewTest.ObjectDoesNotFlickerAfterATeleportBackDuringTheUnsubscription`.
 - **Cost:** On one shard, a pass over the view's blocks per frame, and a lookup per entry. Not measured.
+- **Still open:** After a teleport, an object in an answered cell can enter the view, and then move into a cell that is still unanswered (seed 22229, `ViewTest.KnownDefectObjectFlickersIfItEntersAnUnansweredCellAfterATeleport`). Extending the fix to several shards did not help. Not tried: no entries until all cells of the new view are answered.

@@ -167,6 +167,22 @@ TEST_F(ViewTest, ObjectDoesNotFlickerAfterATeleportBackDuringTheUnsubscription) 
   EXPECT_EQ(player.removal_counts[prop], 1);
 }
 
+TEST_F(ViewTest, KnownDefectObjectFlickersIfItEntersAnUnansweredCellAfterATeleport) {
+  const ObjectId prop = get_log().add_object(proto::KIND_PROP, make_pose(120, 0));
+  Player& player = log_in("ada");
+  log_host_.network_delay = {250ms, 250ms};
+  cluster_.run_for(1s);
+  ASSERT_EQ(player.get_client().find_object(prop), nullptr);
+
+  set_pose(player.get_client().get_character(), make_pose(200, 0));
+  cluster_.run_for(350ms);
+  set_pose(prop, make_pose(270, 0));
+  cluster_.run_for(2s);
+
+  EXPECT_NE(player.get_client().find_object(prop), nullptr);
+  EXPECT_EQ(player.removal_counts[prop], 1);
+}
+
 TEST_F(ViewTest, FollowsTeleportToOtherInstance) {
   Pose destination = make_pose(2'000, -900);
   destination.instance = InstanceId{3};
