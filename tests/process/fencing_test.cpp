@@ -256,6 +256,7 @@ std::vector<std::string> encode_leader_messages(raft::wire::Envelope envelope,
   proto::ReplicaHello hello;
   hello.set_protocol_version(peer_protocol_version);
   hello.set_address(make_loopback_address(Role::replica));
+  hello.add_member_addresses(hello.address());
   envelope.set_sender_address(hello.address());
   envelope.set_sender_id(1);
   envelope.set_sender_incarnation(1);
