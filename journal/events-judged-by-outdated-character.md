@@ -36,3 +36,11 @@ raises the flag. Area streams keep the 12 s. Tests: `foreign_channel_delays_anno
 gateway can't distinguish that from an outage of the shard, during which members must get their chat. Skipping only the
 channels that the player has not joined would still have delayed and lost its own. A removal within the 2 s still drops the
 waiting chat, since its time is not saved; the memberships at the time of delivery count.
+
+**Also open**, found by an independent model tester of the events, without an attempt for lack of time:
+
+- `open/switch_drops_gap_of_late_join.js`: only the first gateway knows that it skipped an event after the 2 s, and the
+  client's position has passed that event.
+- `open/border_chat_is_lost_during_outage.js`: an area stream's wait ends with the flag after 12 s. Release 0.3.0 delivered the event.
+
+The same tester found that [a removal dropped waiting chat without the flag](removal-drops-waiting-chat.md).
