@@ -38,3 +38,27 @@ The servers' median CPU use is 3.6% higher, but so is that of the bots, by 2.7%.
 | Longest stall of any fault, ms | 310, 307, 318 | 359, 361, 311 |
 | Stall of the killed leader, ms | 68 to 99 | 111 to 114 |
 | CPU time of servers and bots, s | 774, 752, 741 | 756, 771, 754 |
+
+## At commit bcca279
+
+`scenarios/festival.toml` by the same method, with seeds 731 to 733. All six runs pass. Later fixes are not included.
+[speed-figures.md](speed-figures.md#the-festival-with-040) has the other measures.
+
+| Measure | 0.3.0 (0ecb57d) | bcca279 |
+|---|---|---|
+| Observer p99, steady, ms | 59.0, 61.8, 61.0 | 60.9, 64.0, 60.2 |
+| Observer p99, all samples, ms | 59.8, 62.5, 258.3 | 66.0, 63.9, 271.9 |
+| Longest stall of any fault, ms | 406, 401, 359 | 354, 332, 379 |
+| Stall of the killed leader, ms | 67, 110, 66 | 86, 116, 102 |
+| Servers' cores | 1.84, 2.01, 1.97 | 2.04, 2.17, 2.02 |
+| Servers' peak memory, MiB | 669, 659, 669 | 690, 680, 675 |
+| CPU time of servers and bots, s | 637, 662, 653 | 676, 703, 662 |
+| Wait of the vCPUs for the host, s | 1, 9, 6 | 1, 39, 1 |
+
+The servers' median CPU use is 3.5% higher and their median peak memory 1.7%. In both, every run exceeds every run of
+0.3.0, as with seeds 711 to 713. The size of the CPU cost is uncertain: the medians differ by 0.07 cores, the runs of
+0.3.0 span 0.18, and the bots' median is 1.8% higher too.
+
+The ranges of the latencies and stalls overlap, so no cost is established there. However, the p99 over all samples and
+the stall of the killed leader are higher with each seed, and the latter was also higher with 30 nodes. The outlier of
+seed 733 occurs in both commits, and was not traced.

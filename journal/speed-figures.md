@@ -1,5 +1,7 @@
 # Figures after the redesign of rows, feed and views
 
+The figures are those of 0.3.0 or earlier, except in [The festival with 0.4.0](#the-festival-with-040).
+
 Commit d90c5eb on an idle 32-vCPU EPYC VM, seeds 501 to 503 in turn. "Before" is from
 [starting-figures.md](starting-figures.md), on another such VM; the two commits did not alternate. The entry of each
 design has its own alternating runs. No run was left out.
@@ -43,3 +45,35 @@ killed 253, paused 579, partitioned 708. Its runs of a partitioned leader and ga
 The festival's peak ran for 30 minutes at 96a5762 on six machines. The replicas' logs show no takeover after the
 start, one term, and no slow node or replica. The checker did not run, because the history filled the disk. Both gateways
 shared one saturated machine, and the leader logged 14 times that clients had left one for the other.
+
+## The festival with 0.4.0
+
+`nimbara bench scenarios/festival.toml` on an otherwise idle 32-vCPU EPYC VM, alternating between the two commits
+without a warmup. Each cell lists seeds 731, 732 and 733. No run was left out.
+[cost-of-fixes.md](cost-of-fixes.md#at-commit-bcca279) compares them.
+
+| Measure | 0.3.0 (0ecb57d) | 0.4.0 (bcca279) |
+|---|---|---|
+| Verdict | Pass in each | Pass in each |
+| Observer p99, steady, ms | 59.0, 61.8, 61.0 | 60.9, 64.0, 60.2 |
+| Observer p99, all samples, ms | 59.8, 62.5, 258.3 | 66.0, 63.9, 271.9 |
+| Saved changes per second | 1.06M in each | 1.06M in each |
+| Lowest clock rate | 0.996 in each | 0.996 in each |
+| View completeness | 0.999996, 0.999989, 0.999992 | 0.999992, 0.999985, 0.999989 |
+| False takeovers | 0 in each | 0 in each |
+| Longest stall of any fault (always the paused node), ms | 406, 401, 359 | 354, 332, 379 |
+| Stall of the killed node, ms | 74, 110, 68 | 72, 147, 108 |
+| Stall of the killed leader, ms | 67, 110, 66 | 86, 116, 102 |
+| Stall of the killed gateway, ms | 152, 160, 161 | 172, 143, 139 |
+| Longest stall outside the fault windows, ms | 112, 114, 114 | 118, 121, 108 |
+| Servers' cores | 1.84, 2.01, 1.97 | 2.04, 2.17, 2.02 |
+| Servers' peak memory, MiB | 669, 659, 669 | 690, 680, 675 |
+| Mean downlink in the plaza, kB/s | 32.1, 31.7, 31.8 | 32.1, 31.6, 32.0 |
+| Login p99, ms | 442, 534, 450 | 466, 479, 432 |
+| `step` p99, ms | 2.1, 2.4, 1.9 | 2.2, 2.1, 1.9 |
+| `commit` p99, ms | 4.1, 5.8, 3.9 | 3.9, 4.9, 4.3 |
+| `frame_wait` p99, ms | 4.5, 4.9, 4.1 | 3.9, 4.1, 4.3 |
+| `frame_round` p99, ms | 10.6, 12.6, 11.1 | 10.6, 11.6, 11.6 |
+| Bots' cores | 1.69, 1.77, 1.77 | 1.80, 1.87, 1.74 |
+| Bots' lag p99, ms | 0.18, 0.25, 0.21 | 0.19, 0.57, 0.18 |
+| Wait of the vCPUs for the host, s | 1.2, 9.5, 5.7 | 1.0, 39.2, 1.0 |
