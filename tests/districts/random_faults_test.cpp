@@ -8,19 +8,11 @@ namespace {
 class RandomFaults : private DistrictCity {
  public:
   explicit RandomFaults(std::uint64_t seed) : DistrictCity(seed) {
-    proto::Route route;
-    route.set_speed_mm_per_s(30'000);
-    route.mutable_wander_center()->set_x(to_quanta(1000));
-    route.mutable_wander_center()->set_y(to_quanta(1000));
-    route.set_wander_radius(to_quanta(60));
     for (std::uint32_t index = 0; index < 8; ++index) {
       const Pose pose = make_pose(index % 2 == 0 ? 998 : 1002, index % 4 < 2 ? 998 : 1002);
       characters_.push_back(add_character(draw(4), pose));
       items_.push_back(add_item(characters_.back()));
-      route.set_wander_seed(seed + index);
-      add_object(index % 4, [&](ObjectId id) {
-        return game::make_npc(proto::KIND_NPC_VEHICLE, id, pose, route);
-      });
+      add_wandering_vehicle(index % 4, pose, seed + index);
     }
   }
 
@@ -49,6 +41,9 @@ class RandomFaults : private DistrictCity {
   // Blocks what each leader sends to each other one in turn, so that imports or their
   // acknowledgments are lost. Returns whether the totals are conserved.
   bool is_conserved_across_blocked_links() {
+    // With only the constructor's vehicles, most runs have no crossing on a blocked link.
+    for (std::uint32_t index = 0; index < 100; ++index)
+      add_wandering_vehicle(0, make_pose(998, 998), 100 + index);
     start_city(/*node_count_per_shard=*/2);
     const CityInventory expected = count_inventory();
     for (std::uint32_t source = 0; source < shard_count; ++source) {
@@ -76,6 +71,18 @@ class RandomFaults : private DistrictCity {
   }
 
  private:
+  void add_wandering_vehicle(std::uint32_t shard, const Pose& pose, std::uint64_t wander_seed) {
+    proto::Route route;
+    route.set_speed_mm_per_s(30'000);
+    route.mutable_wander_center()->set_x(to_quanta(1000));
+    route.mutable_wander_center()->set_y(to_quanta(1000));
+    route.set_wander_radius(to_quanta(60));
+    route.set_wander_seed(wander_seed);
+    add_object(shard, [&](ObjectId id) {
+      return game::make_npc(proto::KIND_NPC_VEHICLE, id, pose, route);
+    });
+  }
+
   std::uint32_t draw(std::size_t count) {
     return static_cast<std::uint32_t>(cluster.get_scheduler().draw_number() % count);
   }
