@@ -1,4 +1,4 @@
-# A removal from a channel dropped earlier chat without the gap flag
+# A removal from a channel drops earlier chat without the gap flag
 
 **Found by** an independent model tester of the events.
 
@@ -7,13 +7,10 @@ a fault, 16 of 40 texts arrived, and no flag. Release 0.3.0 delivered all.
 
 **Cause.** The chat [waits for a current copy](events-judged-by-outdated-character.md), which already lacked the membership.
 
-**Partial fix.** `EventView` keeps a time for each former channel, and raises the flag for its events up to that time: those
-that waited before the removing loan, or all so far if there were several loans. A single loan's events raise none, since
-its handler may have removed the member first.
+**Tried and undone.** 1f730e2 raised the flag for a former channel's events that may precede the removal. The chat stayed
+lost, and the four-shard audit then failed: a player who left a channel of its own accord got the flag without a fault.
 
 **Rejected.** Sending the chat, or undoing the wait: the time of a removal is not saved, so a removed member would read a
 closed channel again, without a fault.
 
-**Tests.** `fixed/removal_drops_chat_without_gap.js`. The chat is still lost: `open/chat_before_removal_is_lost.js`.
-
-**Cost.** A removed member can get the flag for chat from just after its removal.
+**Test.** `open/chat_before_removal_is_lost.js`.

@@ -96,7 +96,6 @@ void EventView::write_events(const Object& character, const Object& viewpoint,
   for (const ShardId shard : shards) cursors_.try_emplace(get_area_stream(shard), new_cursor);
   awaited_time_.reset();
   update_memberships(character);
-  if (!character.is_lent()) unlent_loan_count_ = loan_count_;
   const auto seen_tick = path_.add_pose(viewpoint, round_time_, viewpoint_source_.confirmed_time);
   if (!seen_tick_) seen_tick_ = seen_tick;
   const bool is_awaiting_target = spectated_id_ != ObjectId{} && spectated_id_ != viewpoint.id;
@@ -164,7 +163,6 @@ std::optional<LogIndex> EventView::write_stream(EventStream stream, const EventW
     const Decision decision =
         judge_event(stream, entry, character, viewpoint, std::exchange(is_named, false));
     if (decision == Decision::wait) {
-      if (!character.is_lent()) unlent_wait_time_ = round_time_;
       cursor.index = complete_index;
       frame.mutable_events()->DeleteSubrange(complete_count, frame.events_size() - complete_count);
       if (is_copy_overdue(viewpoint_source_, entry)) return std::nullopt;
@@ -280,12 +278,7 @@ EventView::Decision EventView::judge_channel_event(const EventWindow::Entry& ent
     overdue_event_time_ = std::max(overdue_event_time_, Instant{entry.time});
   }
   const auto membership = memberships_.find(event.channel());
-  if (membership == memberships_.end()) {
-    const auto removal = removal_times_.find(event.channel());
-    const bool may_precede_removal =
-        removal != removal_times_.end() && Instant{entry.time} <= removal->second;
-    return may_precede_removal ? Decision::report_gap : Decision::skip;
-  }
+  if (membership == memberships_.end()) return Decision::skip;
   // An outage of the log can delay the save by seconds, or set its clock back.
   const std::int64_t save_time_us = std::max(event.world_time_us(), entry.event.world_time_us());
   const std::int64_t join_time_us = membership->second.join_world_time_us;
@@ -330,16 +323,6 @@ void EventView::update_memberships(const Object& character) {
     if (!is_unchanged && overdue_event_time_ > absence_time) report_gap();
     memberships_[state.channels(index)] =
         is_unchanged ? earlier->second : Membership{join_time_us, absence_time, round_time_};
-  }
-  std::erase_if(removal_times_, [&](const auto& removal) {
-    return removal.second < round_time_ - event_retention;
-  });
-  // A removal's time is not saved. It counts from the start of its loan, which is unknown if there
-  // were several loans.
-  const Instant removal_time =
-      loan_count_ - unlent_loan_count_ > 1 ? round_time_ : unlent_wait_time_;
-  for (const auto& [channel, membership] : earlier_memberships) {
-    if (!memberships_.contains(channel)) removal_times_[channel] = removal_time;
   }
 }
 

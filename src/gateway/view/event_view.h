@@ -112,10 +112,7 @@ class EventView {
   CopySource membership_source_{.confirmed_time = Instant::min()};
   // Of the latest channel event that was judged by memberships older than itself.
   Instant overdue_event_time_ = Instant::min();
-  // The latest round in which an event waited while the character was not lent.
-  Instant unlent_wait_time_ = Instant::min();
   std::uint32_t loan_count_ = 0;
-  std::uint32_t unlent_loan_count_ = 0;  // At the latest write_events without a loan.
   // The character's loan count and confirmed time at the latest write_events.
   std::uint32_t checked_loan_count_ = 0;
   Instant character_check_time_ = Instant::min();
@@ -130,8 +127,6 @@ class EventView {
   Instant position_deadline_ = Instant::max();
   std::shared_ptr<const proto::ObjectData> channel_source_;
   std::map<std::string, Membership> memberships_;  // By channel.
-  // By former channel: its events up to this time may precede the character's removal.
-  std::map<std::string, Instant> removal_times_;
 };
 
 }  // namespace nimbara::gateway
