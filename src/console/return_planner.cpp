@@ -290,6 +290,12 @@ ReturnSource select_traced_source(const Backend& backend, const TransferTrace& t
   const std::vector<ReturnSource>& sources =
       arguments.value("ignore_repayments", false) ? trace.sources_if_unpaid : trace.sources;
   if (sources.empty() && !trace.sources_if_unpaid.empty()) {
+    if (trace.is_incomplete) {
+      refuse_return(
+          "the search for repayments of entry {} exceeds its limits, after finding {} of {}; if "
+          "the goods are unpaid, repeat the return with `ignore_repayments`",
+          sequence, trace.repaid_count, trace.lost_count);
+    }
     refuse_return(
         "the receiver of entry {} has since passed {} of {} back to this account; if "
         "that was an unrelated payment, repeat the return with `ignore_repayments`",
@@ -397,6 +403,8 @@ TransferTrace trace_transfer(const Backend& backend, std::uint64_t sequence, Obj
       limit_sources(is_cash ? locate_cash(backend, *transfer)
                             : locate_items(backend, tracer, *transfer, owner, repayments),
                     remaining_count);
+  trace.is_incomplete = repayments.is_incomplete && trace.repaid_count < remaining_count;
+  if (trace.is_incomplete) return trace;
   trace.sources = limit_sources(trace.sources_if_unpaid, remaining_count - trace.repaid_count);
   return trace;
 }
@@ -450,6 +458,7 @@ void to_json(json& json, const TransferTrace& trace) {
           {"returned_count", trace.returned_count},
           {"passed_count", trace.passed_count},
           {"repaid_count", trace.repaid_count},
+          {"is_incomplete", trace.is_incomplete},
           {"sources", trace.sources},
           {"sources_if_unpaid", trace.sources_if_unpaid}};
 }

@@ -27,6 +27,7 @@ struct TransferTrace {
   std::int64_t repaid_count = 0;
   std::vector<ReturnSource> sources;            // Together at most the rest of lost_count.
   std::vector<ReturnSource> sources_if_unpaid;  // As if repaid_count were 0.
+  bool is_incomplete = false;                   // See history::Repayments. `sources` is then empty.
 };
 
 // Finds the goods that `owner` has lost in the history entry `sequence`.

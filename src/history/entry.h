@@ -1,6 +1,7 @@
 // One row of the history: a transfer or an event. docs/history.md describes the names.
 #pragma once
 
+#include <map>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <string>
@@ -60,6 +61,8 @@ struct Entry {
   // Whose units enter or leave a stash or trunk; set by the database.
   std::vector<Deposit> depositors;
   std::uint64_t fields_digest = 0;  // Of the item at that time; see history/fields_digest.h.
+  // Those of its contents, if it changes its root with at most max_listed_content_count of them.
+  std::map<ObjectId, std::uint64_t> content_digests;
 
   // Queries don't set the following.
   std::vector<ObjectId>

@@ -1,7 +1,9 @@
 #include "history/entry_extractor.h"
 
 #include <nlohmann/json.hpp>
+#include <ranges>
 
+#include "history/container_search.h"
 #include "history/fields_digest.h"
 #include "history/value_json.h"
 #include "protocol/conversions.h"
@@ -109,6 +111,12 @@ void describe_stored_item(const ObjectStore& store, std::uint64_t id, Entry& ent
   entry.related_ids = store.collect_contents(ObjectId{id});
 }
 
+void describe_content(ObjectId id, const proto::ObjectData& data, Entry& entry) {
+  if (entry.related_ids.size() <= max_listed_content_count && changes_root(entry)) {
+    entry.content_digests[id] = digest_fields(data);
+  }
+}
+
 Entry describe_creation(const ObjectStore& store, const proto::Object& object) {
   Entry entry = make_transfer(store, "create", 0, object.holder());
   describe_item(ObjectId{object.id()}, object.data(), entry);
@@ -189,6 +197,10 @@ std::vector<Entry> describe_consumption(const ObjectStore& store,
       entries[index].related_ids.push_back(ObjectId{item.id()});
     }
   }
+  for (const proto::Object& item : message.items()) {
+    if (item.holder() == 0) continue;
+    describe_content(ObjectId{item.id()}, item.data(), entries[entry_indexes.at(item.id())]);
+  }
   return entries;
 }
 
@@ -215,6 +227,9 @@ std::vector<Entry> describe_operation(const ObjectStore& store, const Operation&
       const Operation::MoveItem& move = operation.move_item();
       Entry entry = make_transfer(store, "move", move.source(), move.destination());
       describe_stored_item(store, move.item(), entry);
+      for (const ObjectId id : entry.related_ids | std::views::take(max_listed_content_count)) {
+        describe_content(id, *store.get(id).data, entry);
+      }
       entry.is_deposit = is_deposit(store, entry);
       return {entry};
     }

@@ -41,9 +41,12 @@ std::vector<Entry> read_entries(Database& database, Statement& rows,
                        .balance = rows.get_integer(23),
                        .quantity = rows.get_integer(24),
                        .message = rows.get_integer<MessageId>(25)});
-    // Schema version 1 lacks the last three columns, and version 2 the last.
+    // Schema version 1 lacks the last four columns, and version 2 the last two.
     if (rows.get_column_count() > 28) {
       entries.back().fields_digest = rows.get_integer<std::uint64_t>(28);
+      if (!rows.is_null(29)) {
+        nlohmann::json::parse(rows.get_bytes(29)).get_to(entries.back().content_digests);
+      }
     }
     if (rows.get_column_count() > 26) {
       entries.back().stack_offset = rows.get_integer(26);
@@ -64,6 +67,11 @@ std::optional<std::string> format_depositors(const std::vector<Deposit>& deposit
   nlohmann::json pairs = nlohmann::json::array();
   for (const Deposit& deposit : deposits) pairs.push_back({deposit.depositor.id, deposit.quantity});
   return pairs.dump();
+}
+
+std::optional<std::string> format_content_digests(const Entry& entry) {
+  if (entry.content_digests.empty()) return std::nullopt;
+  return nlohmann::json(entry.content_digests).dump();
 }
 
 std::vector<Gap> read_gap_rows(Database& database) {

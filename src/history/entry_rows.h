@@ -23,6 +23,8 @@ class KeyLookup {
     Database& database, Statement& rows, const std::function<bool(const Entry&)>& has_room = {});
 // Returns the value of the column `depositors`: [[ID, QUANTITY], ...], or NULL for none.
 [[nodiscard]] std::optional<std::string> format_depositors(const std::vector<Deposit>& deposits);
+// Returns the value of the column `content_digests`: [[ID, DIGEST], ...], or NULL for none.
+[[nodiscard]] std::optional<std::string> format_content_digests(const Entry& entry);
 [[nodiscard]] std::vector<Gap> read_gap_rows(Database& database);
 
 }  // namespace nimbara::history

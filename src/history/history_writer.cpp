@@ -31,7 +31,7 @@ HistoryWriter::HistoryWriter(const std::filesystem::path& database_file)
     : database_(open_for_writing(database_file)),
       insert_entry_(
           database_.prepare("INSERT INTO entries VALUES "
-                            "(?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?)")),
+                            "(?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?)")),
       insert_participant_(database_.prepare("INSERT INTO participants VALUES (?,?,?)")),
       insert_key_(database_.prepare(
           "INSERT OR IGNORE INTO keys SELECT ?1, ?2, max(?3, coalesce(max(time_us) + 1, ?3)) "
@@ -70,7 +70,7 @@ void HistoryWriter::add_entry(const Entry& entry) {
       to_nullable(entry.source.id), to_nullable(entry.source_root.id),
       to_nullable(entry.destination.id), to_nullable(entry.destination_root.id), entry.balance,
       entry.quantity, to_nullable(entry.message), entry.stack_offset, format_depositors(deposits),
-      to_nullable(entry.fields_digest));
+      to_nullable(entry.fields_digest), format_content_digests(entry));
 
   HashSet<ObjectId> listed_ids{ObjectId{}};
   std::vector<ObjectId> ids;

@@ -9,6 +9,7 @@
 #include "core/limits.h"
 #include "history/courier_debts.h"
 #include "history/fields_digest.h"
+#include "history/item_balance.h"
 #include "history/origin_tracer.h"
 
 namespace nimbara::history {
@@ -26,8 +27,7 @@ struct Payment {
   // The units that came from the receiver through other holders, by the entry in which they left
   // it.
   DebtLedger::Counts relayed_counts;
-  std::vector<ObjectId>
-      bags;  // The entry's item and its contents, if they may have held such units.
+  std::set<ObjectId> bags;  // The entry's item and its contents, if they may have held such goods.
 };
 
 bool is_cash(const Entry& entry) { return entry.item.id == ObjectId{}; }
@@ -48,14 +48,15 @@ class RepaymentTracer {
                              [&](const auto& payment) { return is_loss(payment.second); })) {
       return {};
     }
-    // Each has a tracer with limits of its own. Past those, only the direct payments count.
-    for (const auto refine_payments :
-         {&RepaymentTracer::add_indirect_payments, &RepaymentTracer::trace_recoveries}) {
-      try {
-        (this->*refine_payments)();
-      } catch (const std::invalid_argument&) {
-        continue;
-      }
+    // Each has a tracer with limits of its own.
+    try {
+      add_indirect_payments();
+    } catch (const std::invalid_argument&) {
+      result_.is_incomplete = true;
+    }
+    try {
+      trace_recoveries();
+    } catch (const std::invalid_argument&) {  // NOLINT(bugprone-empty-catch): see its comment.
     }
     for (const auto& [sequence, payment] : payments_) {
       const Entry& entry = payment.entry;
@@ -107,16 +108,29 @@ class RepaymentTracer {
     add_payment(tracer_, transfer_);
   }
 
-  // Adds the units in bags, and those that the owner got from other roots.
+  // Adds the goods in bags, and the units that the owner got from other roots.
   void add_indirect_payments() {
-    if (is_cash(transfer_)) return;
     UnitTracer tracer(database_);
     const std::uint64_t begin_sequence = payments_.begin()->first;
-    for (const std::uint64_t sequence : select_transfers(
-             "(destination_root = ?1 OR source_root = ?1 AND payload IS NOT NULL) AND "
-             "item IS NOT NULL AND (name != 'transfer.units' OR coalesce(item_name, '') = ?3)",
-             begin_sequence, max_indirect_transfer_count)) {
-      if (!payments_.contains(sequence)) add_payment(tracer, tracer.read_traced_entry(sequence));
+    const std::vector<std::uint64_t> sequences = select_transfers(
+        fmt::format("(destination_root = ?1 OR source_root = ?1 AND payload IS NOT NULL) AND "
+                    "item IS NOT NULL AND ({})",
+                    is_cash(transfer_)
+                        ? "name != 'transfer.units' AND (source_root = ?2 OR "
+                          "coalesce(depositors, payload) IS NOT NULL)"
+                        : "name != 'transfer.units' OR coalesce(item_name, '') = ?3"),
+        begin_sequence, max_indirect_transfer_count + 1);
+    const auto is_later = [&](std::uint64_t sequence) { return sequence > transfer_.sequence; };
+    result_.is_incomplete =
+        std::ranges::count_if(sequences, is_later) > max_indirect_transfer_count;
+    for (const std::uint64_t sequence : sequences) {
+      if (is_cash(transfer_)) {
+        Payment payment{tracer.read_traced_entry(sequence)};
+        add_contents(tracer, payment, payment.entry.item.id, 1);
+        if (payment.count > 0) payments_[sequence] = std::move(payment);
+      } else if (!payments_.contains(sequence)) {
+        add_payment(tracer, tracer.read_traced_entry(sequence));
+      }
     }
     trace_routes(tracer, begin_sequence);
   }
@@ -125,6 +139,7 @@ class RepaymentTracer {
     Payment payment{entry};
     if (is_cash(transfer_)) {
       payment.count = entry.balance;
+      if (!is_cash(entry)) payment.bags = {entry.item.id};
     } else if (entry.item_name == transfer_.item_name) {
       add_units(payment, get_receiving_stack(entry), entry,
                 {entry.stack_offset, entry.stack_offset + get_unit_count(entry)});
@@ -141,52 +156,76 @@ class RepaymentTracer {
       if (insertion >= sequence) break;
       items.insert(tracer.read_traced_entry(insertion).item.id);
     }
-    if (!items.empty()) payment.bags.push_back(bag);
+    if (is_cash(transfer_) && payment.bags.insert(bag).second) {
+      // Only a lent wallet of the first world has no known balance. Its cash repays nothing.
+      payment.count += std::min(find_item_balance(tracer, bag, payment.entry).value_or(max_index),
+                                max_index - payment.count);
+    }
+    if (!items.empty()) payment.bags.insert(bag);
     for (const ObjectId item : items) {
       if (tracer.find_holder(item, sequence) != bag) continue;
-      const UnitTracer::StackState state = tracer.find_stack_state(item, sequence);
-      if (state.last_entry.item_name == transfer_.item_name) {
-        add_units(payment, item, state.last_entry, {0, state.unit_count});
+      if (!is_cash(transfer_)) {
+        const UnitTracer::StackState state = tracer.find_stack_state(item, sequence);
+        if (state.last_entry.item_name == transfer_.item_name) {
+          add_units(payment, item, state.last_entry, {0, state.unit_count});
+        }
       }
       if (depth < max_holder_depth) add_contents(tracer, payment, item, depth + 1);
     }
   }
 
-  // Returns the entries that put into `bag` an item with the transfer's name, or another bag.
+  // Returns the entries that put into `bag` an item with the transfer's name, a wallet if the
+  // transfer is of cash, or another bag.
   [[nodiscard]] const std::vector<std::uint64_t>& list_insertions(ObjectId bag) {
     const auto [sequences, is_new] = insertions_.try_emplace(bag);
     if (is_new) {
-      for (select_insertions_.bind(bag, transfer_.item_name); select_insertions_.step();) {
+      for (select_insertions_.bind(bag, transfer_.item_name, is_cash(transfer_));
+           select_insertions_.step();) {
         sequences->second.push_back(select_insertions_.get_integer<std::uint64_t>(0));
       }
     }
     return sequences->second;
   }
 
-  // Returns the goods that the bags of `arrival` had when they last left the owner, by any route.
+  // Returns the goods that the bags of `arrival` had when they last left the owner, by any route,
+  // without those that were removed before the receiver first accessed them.
   [[nodiscard]] std::int64_t count_lent_goods(const Payment& arrival) {
-    const auto find_departure = [&](ObjectId bag) -> std::optional<Entry> {
-      if (!select_departure_.bind(bag, arrival.entry.sequence, owner_).step()) return std::nullopt;
-      return tracer_.read_traced_entry(select_departure_.get_integer<std::uint64_t>(0));
-    };
-    if (is_cash(transfer_)) {
-      const std::optional<Entry> departure = find_departure(arrival.entry.item.id);
-      if (!departure) return 0;
-      // An entry lacks the balances of nested items.
-      return departure->item.id == arrival.entry.item.id ? departure->balance : arrival.count;
-    }
-    std::map<std::uint64_t, Payment> departures;  // By sequence.
+    std::map<std::uint64_t, std::vector<ObjectId>> bags_by_departure;
     for (const ObjectId bag : arrival.bags) {
-      if (const std::optional<Entry> entry = find_departure(bag)) {
-        departures[entry->sequence].entry = *entry;
-        add_contents(tracer_, departures[entry->sequence], bag, 1);
+      if (select_departure_.bind(bag, arrival.entry.sequence, owner_).step()) {
+        bags_by_departure[select_departure_.get_integer<std::uint64_t>(0)].push_back(bag);
       }
     }
+    const auto read_contents = [&](const auto& bags, std::uint64_t sequence) {
+      Payment contents{tracer_.read_traced_entry(sequence)};
+      for (const ObjectId bag : bags) add_contents(tracer_, contents, bag, 1);
+      return contents;
+    };
     std::int64_t count = 0;
-    for (const auto& [sequence, departure] : departures) {
-      count += std::min(count_equal_goods(departure), max_index - count);
+    for (const auto& [sequence, bags] : bags_by_departure) {
+      const Payment departure = read_contents(bags, sequence);
+      std::int64_t lent_count = count_equal_goods(departure);
+      const std::uint64_t access = find_receiver_access(departure, arrival.entry.sequence);
+      if (lent_count > 0 && access != sequence) {
+        lent_count = std::min(lent_count, count_equal_goods(read_contents(departure.bags, access)));
+      }
+      count += std::min(lent_count, max_index - count);
     }
     return count;
+  }
+
+  // Returns the first entry from `departure` on that involves both the receiver and one of its bags
+  // or stacks, or else `end_sequence`.
+  [[nodiscard]] std::uint64_t find_receiver_access(const Payment& departure,
+                                                   std::uint64_t end_sequence) {
+    const auto visit_item = [&](ObjectId item) {
+      if (select_access_.bind(item, departure.entry.sequence, end_sequence, receiver_).step()) {
+        end_sequence = select_access_.get_integer<std::uint64_t>(0);
+      }
+    };
+    std::ranges::for_each(departure.bags, visit_item);
+    std::ranges::for_each(departure.equal_units | std::views::keys, visit_item);
+    return end_sequence;
   }
 
   // `description` is the latest entry with the fields of `units`.
@@ -204,10 +243,12 @@ class RepaymentTracer {
     const ObjectId lost_stack = get_receiving_stack(transfer_);
     // Units from the stack that received the transfer are equal, even if fields have changed since.
     if (description.item.id == lost_stack) return true;
-    const std::uint64_t digest = description.fields_digest;
+    const auto recorded = payment.entry.content_digests.find(stack);
+    const bool is_recorded = recorded != payment.entry.content_digests.end();
+    const std::uint64_t digest = is_recorded ? recorded->second : description.fields_digest;
     if (have_different_fields(digest, transfer_.fields_digest)) return false;
     if (digest != 0 && digest == transfer_.fields_digest &&
-        (!is_in_bag(payment) || find_latest_digest(stack) == digest)) {
+        (is_recorded || !is_in_bag(payment) || find_latest_digest(stack) == digest)) {
       return true;
     }
     // The digests are incomparable, or the fields may have changed in the bag before the payment.
@@ -416,8 +457,13 @@ class RepaymentTracer {
       "SELECT sequence FROM participants JOIN entries AS insertion USING (sequence) WHERE "
       "object = ?1 AND destination = ?1 AND name IN ('transfer.move', 'transfer.create') AND "
       "EXISTS (SELECT 1 FROM participants JOIN entries USING (sequence) WHERE "
-      "object = insertion.item AND iif(item = object, coalesce(item_name, '') = ?2, "
-      "destination = object AND name IN ('transfer.move', 'transfer.create'))) ORDER BY sequence");
+      "object = insertion.item AND (?3 AND balance != 0 AND object IN (item, destination) OR "
+      "iif(item = object, coalesce(item_name, '') = ?2, "
+      "destination = object AND name IN ('transfer.move', 'transfer.create')))) ORDER BY sequence");
+  Statement select_access_ = database_.prepare(
+      "SELECT sequence FROM participants JOIN entries USING (sequence) WHERE object = ? AND "
+      "sequence >= ? AND sequence < ? AND ? IN (source_root, destination_root) "
+      "ORDER BY sequence LIMIT 1");
   Statement select_departure_ = database_.prepare(
       "SELECT sequence FROM participants JOIN entries USING (sequence) WHERE object = ?1 AND "
       "sequence < ?2 AND source_root = ?3 AND destination_root != ?3 AND item IS NOT NULL AND "

@@ -17,6 +17,8 @@ struct Repayments {
   std::int64_t passed_count = 0;
   // The transfer's own units that came back while it was settled, and so repaid other losses.
   std::int64_t reassigned_count = 0;
+  // The search for goods in bags and for relayed units has reached a limit, so more may be repaid.
+  bool is_incomplete = false;
   DebtLedger ledger;
 };
 

@@ -64,6 +64,7 @@ PRAGMA user_version = 2;
 
 constexpr auto version_3_changes = R"(
 ALTER TABLE entries ADD fields_digest INTEGER;
+ALTER TABLE entries ADD content_digests TEXT;
 PRAGMA user_version = 3;
 )";
 

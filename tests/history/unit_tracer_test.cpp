@@ -82,11 +82,13 @@ class UnitTracerTest : public testing::Test {
     }
     return counts;
   }
-  std::int64_t count_repaid_units(std::uint64_t sequence, ObjectId owner) {
+  Repayments find_repayments(std::uint64_t sequence, ObjectId owner) {
     const Entry transfer = read_entry(sequence);
     return trace_repayments(UnitTracer(file).get_database(), transfer, owner,
-                            [](ObjectId) { return std::uint64_t{0}; })
-        .ledger.count_repaid_goods(sequence);
+                            [](ObjectId) { return std::uint64_t{0}; });
+  }
+  std::int64_t count_repaid_units(std::uint64_t sequence, ObjectId owner) {
+    return find_repayments(sequence, owner).ledger.count_repaid_goods(sequence);
   }
 
   TemporaryDirectory directory;
@@ -228,6 +230,17 @@ TEST_F(UnitTracerTest, UnitsThatSettleACouriersOwnDebtRepayNoOtherTransfer) {
 
   EXPECT_EQ(count_repaid_units(loan, ada), 3);
   EXPECT_EQ(count_repaid_units(theft, ada), 2);
+}
+
+TEST_F(UnitTracerTest, ReportsARepaymentSearchThatExceedsItsTransferLimit) {
+  mint_units(ada, 5);
+  mint_units(bob, 10'001);
+  const std::uint64_t theft = give_units(ada, thief, 5);
+  for (int index = 0; index < 10'000; ++index) give_units(bob, ada, 1);
+  EXPECT_FALSE(find_repayments(theft, ada).is_incomplete);
+
+  give_units(bob, ada, 1);
+  EXPECT_TRUE(find_repayments(theft, ada).is_incomplete);
 }
 
 TEST_F(UnitTracerTest, OneTransferStaysUnpaidAndLocatedAfterManyRepaidLoans) {

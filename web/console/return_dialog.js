@@ -18,8 +18,8 @@ function showSource({ row, description }, label) {
   setChildren(row, label, createElement("b", createElement("bdi", description)));
 }
 
-function describeTrace({ lost_count, returned_count, passed_count, repaid_count }, sources, isUnpaid) {
-  const unpaidCount = lost_count - returned_count - (isUnpaid ? 0 : repaid_count);
+function describeTrace({ lost_count, returned_count, passed_count, repaid_count, is_incomplete }, sources, isUnpaid) {
+  const unpaidCount = is_incomplete && !isUnpaid ? 0 : lost_count - returned_count - (isUnpaid ? 0 : repaid_count);
   const missingCount = sources.reduce((count, source) => count - (source.quantity ?? source.amount), unpaidCount);
   for (const source of sources) {
     source.row = createElement("p");
@@ -29,6 +29,7 @@ function describeTrace({ lost_count, returned_count, passed_count, repaid_count 
     sources.map(({ row }) => row),
     returned_count > 0 && createElement("p.muted", `Returned earlier: ${returned_count} of ${lost_count}`),
     missingCount > 0 && createElement("p.warning", `Used up, in a message or given back: ${missingCount} of ${lost_count}`),
+    is_incomplete && createElement("p.warning", "The search for repayments exceeds its limits. Check the player's history for one."),
     passed_count > repaid_count && createElement("p.warning",
       `Passed by the receiver in a trade, with other fields or for another transfer, and not deducted: ${passed_count - repaid_count}`),
     repaid_count > 0 && createElement("p.warning",
@@ -74,7 +75,9 @@ async function openReturnDialog(account, transfer) {
     setChildren(summary, describeTrace(trace, getSources(), unpaidInput.checked));
   }
   async function confirmReturn(_endpoint, values, key) {
-    if (!unpaidInput.disabled && getSources().length === 0) throw new ApiError(400, "Nothing to take, unless the payment was unrelated.");
+    if (!unpaidInput.disabled && getSources().length === 0) {
+      throw new ApiError(400, `Nothing to take, unless ${trace.is_incomplete ? "nothing was repaid" : "the payment was unrelated"}.`);
+    }
     // `ignore_repayments` would also override a repayment that the dialog has not shown.
     if (unpaidInput.checked && (await fetchJson("trace", { account, transfer })).passed_count > trace.passed_count) {
       throw new ApiError(400, "The receiver has just passed goods back. Open this dialog again.");
@@ -86,7 +89,8 @@ async function openReturnDialog(account, transfer) {
   const fixed = { account, transfer, from: null, item: null, quantity: null, amount: null, ignore_repayments: null };
   openOperationDialog("return", `Return to ${account}`, fixed, {}, {
     description: createElement("div", summary,
-      trace.repaid_count > 0 && createElement("label", "It was unrelated: don't deduct it", unpaidInput)),
+      (trace.repaid_count > 0 || trace.is_incomplete) &&
+        createElement("label", trace.is_incomplete ? "Nothing was repaid" : "It was unrelated: don't deduct it", unpaidInput)),
     post: confirmReturn,
   });
 }
