@@ -11,7 +11,7 @@ class HttpConnection {
  public:
   virtual ~HttpConnection() = default;
 
-  // Whether a complete request waits for its response, or that is being written.
+  // Whether a complete request waits for its response, or the write of that has just begun.
   [[nodiscard]] virtual bool is_serving() const = 0;
   virtual void close_connection() = 0;
 };

@@ -27,6 +27,8 @@ using TlsStream = beast::ssl_stream<PlainStream>;
 
 constexpr Duration request_timeout = 30s;
 constexpr Duration close_timeout = 2s;
+// After this time, a full ConnectionTable may evict a client that has not read its response.
+constexpr Duration write_eviction_delay = 2s;
 constexpr std::size_t connection_count_per_worker = 4;
 constexpr std::size_t min_connection_limit = 64;
 constexpr std::uint64_t max_body_byte_count = 65'536;
@@ -122,7 +124,9 @@ class HttpSession : public HttpConnection,
   HttpSession(Stream stream, std::shared_ptr<const Site> site)
       : stream_(std::move(stream)), site_(std::move(site)) {}
 
-  [[nodiscard]] bool is_serving() const override { return is_serving_; }
+  [[nodiscard]] bool is_serving() const override {
+    return Instant::clock::now() < serving_end_time_;
+  }
   void close_connection() override { beast::get_lowest_layer(stream_).close(); }
 
   void accept_handshake() {
@@ -134,7 +138,7 @@ class HttpSession : public HttpConnection,
   }
 
   void read_request() {
-    is_serving_ = false;
+    serving_end_time_ = Instant::min();
     parser_.emplace().body_limit(max_body_byte_count);
     restart_timeout();
     http::async_read_header(stream_, buffer_, *parser_, bind_step(&HttpSession::accept_body));
@@ -169,7 +173,7 @@ class HttpSession : public HttpConnection,
   }
 
   void start_handler() {
-    is_serving_ = true;
+    serving_end_time_ = Instant::max();
     if (parser_->get().method() == http::verb::post) start_handler_timeout();
     net::asio::post(site_->workers, [self = shared_from_this(),
                                      executor = stream_.get_executor()]() mutable {
@@ -236,6 +240,7 @@ class HttpSession : public HttpConnection,
     response_.prepare_payload();
     if (method == http::verb::head) response_.body().clear();
     restart_timeout();
+    serving_end_time_ = std::min(serving_end_time_, Instant::clock::now() + write_eviction_delay);
     http::async_write(stream_, response_,
                       bind_step(response_.keep_alive() ? &HttpSession::read_request
                                                        : &HttpSession::start_closing));
@@ -243,7 +248,7 @@ class HttpSession : public HttpConnection,
 
   // Without close_notify, a client that reads to the end of a TLS stream reports a truncation.
   void start_closing() {
-    is_serving_ = false;
+    serving_end_time_ = Instant::min();
     beast::get_lowest_layer(stream_).expires_after(close_timeout);
     if constexpr (std::is_same_v<Stream, TlsStream>) {
       stream_.async_shutdown(
@@ -272,7 +277,7 @@ class HttpSession : public HttpConnection,
   std::optional<http::request_parser<http::string_body>> parser_;
   http::response<http::string_body> response_;
   net::asio::steady_timer handler_timer_{stream_.get_executor()};
-  bool is_serving_ = false;
+  Instant serving_end_time_ = Instant::min();
   bool has_timed_out_ = false;
 };
 

@@ -4,6 +4,7 @@
 
 #include <future>
 #include <latch>
+#include <thread>
 
 #include "tests/support/tcp_exchange.h"
 
@@ -115,6 +116,35 @@ TEST(HttpServerOptionsTest, WorkersOverlapAndAnyHostIsAccepted) {
   auto first_response = std::async(std::launch::async, send_request);
   EXPECT_THAT(send_request(), EndsWith("done"));
   EXPECT_THAT(first_response.get(), EndsWith("done"));
+}
+
+TEST(HttpServerLimitTest, EvictsAClientThatDoesNotReadItsResponse) {
+  using boost::asio::ip::tcp;
+  constexpr int connection_limit = 64;
+  const HttpServer server(":0", [](const HttpRequest& request) {
+    return HttpResponse{.body = request.path == "/large" ? std::string(8'000'000, 'x') : "done"};
+  });
+  const net::Address address = net::parse_address(server.get_address());
+  const Instant deadline = Instant::clock::now() + 25s;  // Before the first write's timeout.
+  boost::asio::io_context context;
+  std::vector<tcp::socket> sockets;
+  for (int index = 0; index < connection_limit; ++index) {
+    tcp::socket& socket =
+        sockets.emplace_back(context, tcp::endpoint(boost::asio::ip::make_address("127.0.0.2"), 0));
+    socket.connect({boost::asio::ip::make_address(address.host), address.port});
+    socket.send(
+        boost::asio::buffer(std::string_view("GET /large HTTP/1.1\r\nHost: localhost\r\n\r\n")));
+    socket.wait(tcp::socket::wait_read);
+  }
+
+  std::string status_line;
+  while (status_line.empty() && Instant::clock::now() < deadline) {
+    std::this_thread::sleep_for(100ms);
+    tcp::iostream stream(address.host, std::to_string(address.port));
+    stream << "GET / HTTP/1.0\r\nHost: localhost\r\n\r\n" << std::flush;
+    std::getline(stream, status_line);
+  }
+  EXPECT_THAT(status_line, StartsWith("HTTP/1.0 200"));
 }
 
 // Behind a plain HTTP proxy that replaces Host, a browser sends no Sec-Fetch-Site.
