@@ -2,7 +2,7 @@
 
 - **Found by:** an independent model tester of the return fixes.
 - **Symptom:** A victim stored a wallet and withdrew its cash in the stash. The thief later repaid in that wallet, and the return paid the victim again.
-- **Cause:** From reading the code: `count_lent_goods` deducts the contents at the last departure, even if the victim or a third player has removed them.
-- **Fix:** None was attempted: it changes the count of repayments, and no independent test of that change was possible before the release.
-- **Test:** `tests/reproductions/open/emptied_wallet_hides_repayment.js`.
-- **Cost and limits:** The thief pays twice.
+- **Cause:** `count_lent_goods` deducts the contents at the last departure, even if the victim or a third player has removed them.
+- **Fix:** The lent goods are at most those that the bag had when the receiver first accessed it or its contents.
+- **Test:** `tests/reproductions/fixed/emptied_wallet_hides_repayment.js`.
+- **Cost and limits:** One more reconstruction of each lent bag. A bag that the receiver never accessed counts as lent with its former contents, so it still hides relayed units.

@@ -2,7 +2,7 @@
 
 - **Found by:** an independent model tester of the return fixes.
 - **Symptom:** The courier of a repayment had once withdrawn the victim's units from a shared stash. The return paid the victim again.
-- **Cause:** From reading the code: `CourierDebts` counts every withdrawal as a debt to the depositor.
-- **Fix:** None was attempted: it changes the count of repayments, and no independent test of that change was possible before the release.
+- **Cause:** `CourierDebts` counts every withdrawal as a debt to the depositor.
+- **Fix:** None, and none was attempted in code. The courier owes the victim 10 units and passes it 5, which settle that debt. `fixed/one_repayment_settles_two_thieves.js` requires the same for a courier whose withdrawal was a theft, and the history can't tell the two withdrawals apart. A refusal would fail that test too.
 - **Test:** `tests/reproductions/open/shared_stash_hides_relayed_repayment.js`.
-- **Cost and limits:** The thief pays twice.
+- **Cost and limits:** The thief pays twice. The victim gets no more than it lost to both players.

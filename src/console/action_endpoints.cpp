@@ -3,6 +3,7 @@
 
 #include "console/api_error.h"
 #include "console/endpoint.h"
+#include "console/gateway_probe.h"
 #include "console/return_planner.h"
 #include "game/constants.h"
 #include "history/time_text.h"
@@ -32,8 +33,12 @@ std::int64_t submit_action(Backend& backend, const ApiRequest& request,
         fmt::format("the action has {} bytes; the limit is {}", size, game::max_action_byte_count));
   }
   // Unlike a staff command, such an action would block the later ones until its target answers.
-  if (!operation.action.has_staff() && operation.action.target() != 0)
-    backend.city.await_object_shard(ObjectId{operation.action.target()}, request.deadline);
+  if (!operation.action.has_staff() && operation.action.target() != 0) {
+    backend.city.await_object_shard(
+        ObjectId{operation.action.target()}, request.deadline, [&](ShardId shard) {
+          return probe_shard(backend.gateway_addresses, backend.read_token_secret(), shard);
+        });
+  }
   return backend.sender.submit_operation(operation, request.deadline);
 }
 
@@ -43,7 +48,10 @@ HttpResponse await_result(Backend& backend, const ApiRequest& request, std::int6
     throw ApiError(ErrorStatus::reused_key,
                    fmt::format("operation {} has this Idempotency-Key, with other arguments", id));
   }
-  return make_operation_response(backend.operations.wait_for_result(id, request.deadline));
+  const Operation operation = backend.operations.wait_for_result(id, request.deadline);
+  if (operation.result == success_result)
+    backend.city.expect_action(operation.actor, operation.action_sequence);
+  return make_operation_response(operation);
 }
 
 proto::Pose read_pose(const json& arguments) {

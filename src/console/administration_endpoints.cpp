@@ -138,6 +138,10 @@ HttpResponse report_status(Backend& backend, const ApiRequest& /*request*/) {
   json shards = json::array();
   const CityStatus statuses = backend.administrator.fetch_statuses();
   for (const std::optional<proto::Status>& status : statuses) {
+    if (status && std::ranges::all_of(status->nodes(), &proto::Status::Node::is_closed)) {
+      backend.city.expect_node_outage(static_cast<ShardId>(shards.size()),
+                                      LogIndex{status->applied_index()});
+    }
     shards.push_back(describe_shard(shards.size(), status, problems));
   }
   for (const std::string& name : list_failed_nodes(statuses)) {

@@ -43,6 +43,7 @@ HttpResponse fetch_snapshot(Backend& backend, const ApiRequest& /*request*/) {
 
 HttpResponse list_players(Backend& backend, const ApiRequest& /*request*/) {
   backend.city.require_reachable_city();
+  backend.city.require_complete_state();
   std::vector<Object> characters = backend.city.list_online_players();
   std::ranges::sort(
       characters, {}, [](const Object& object) -> auto& { return object.data->unique_key(); });

@@ -4,6 +4,7 @@
 
 #include <boost/algorithm/string/case_conv.hpp>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <thread>
 
 #include "console/api_error.h"
@@ -22,6 +23,7 @@ using ShardStatus = history::ServiceStatus::Shard;
 
 constexpr std::uint64_t max_lag_entry_count = 1'000;
 constexpr Duration reachability_poll_interval = 50ms;
+constexpr Duration shard_probe_interval = 1s;
 
 void require_reachable_shard(const history::ServiceStatus& status, std::size_t shard) {
   if (status.shards[shard].is_reachable) return;
@@ -88,6 +90,12 @@ void CityReader::require_current_state() const {
   }
 }
 
+void CityReader::require_complete_state() const {
+  for (const ShardStatus& shard : service_->get_status().shards) {
+    require_caught_up(shard, shard.present_index);
+  }
+}
+
 void CityReader::require_reachable_city() const {
   const history::ServiceStatus status = service_->get_status();
   if (std::ranges::none_of(status.shards, &ShardStatus::is_reachable)) {
@@ -95,22 +103,71 @@ void CityReader::require_reachable_city() const {
   }
 }
 
-void CityReader::await_object_shard(ObjectId id, Instant deadline) const {
-  for (;; std::this_thread::sleep_for(reachability_poll_interval)) {
-    const history::ServiceStatus status = service_->get_status();
-    // A console that is cut off from every shard may still reach a gateway.
-    const auto reachable_count = std::ranges::count_if(status.shards, &ShardStatus::is_reachable);
-    if (reachable_count == 0 || reachable_count == std::ssize(status.shards)) return;
-    const auto located = service_->find_object(id);
-    // A console that has started during the outage lacks that shard's objects.
-    const auto unreachable_shard =
-        std::ranges::find(status.shards, false, &ShardStatus::is_reachable);
-    const std::size_t shard =
-        located ? to_number(located->shard)
-                : static_cast<std::size_t>(unreachable_shard - status.shards.begin());
-    if (shard >= status.shards.size() || status.shards[shard].is_reachable) return;
-    if (Instant::clock::now() >= deadline) require_reachable_shard(status, shard);
+std::optional<ShardId> CityReader::find_unreachable_shard(ObjectId id) const {
+  const history::ServiceStatus status = service_->get_status();
+  // A console that is cut off from every shard may still reach a gateway.
+  const auto reachable_count = std::ranges::count_if(status.shards, &ShardStatus::is_reachable);
+  if (reachable_count == 0 || reachable_count == std::ssize(status.shards)) return std::nullopt;
+  const auto located = service_->find_object(id);
+  // A console that has started during the outage lacks that shard's objects.
+  const auto unreachable_shard =
+      std::ranges::find(status.shards, false, &ShardStatus::is_reachable);
+  const std::size_t shard =
+      located ? to_number(located->shard)
+              : static_cast<std::size_t>(unreachable_shard - status.shards.begin());
+  if (shard >= status.shards.size() || status.shards[shard].is_reachable) return std::nullopt;
+  return static_cast<ShardId>(shard);
+}
+
+std::optional<ShardId> CityReader::find_shard_without_node(ObjectId id) const {
+  const auto has_node = [](const history::CityState::Shard& shard) {
+    return std::ranges::any_of(shard.authority.get_metadata().sessions,
+                               [](const auto& session) { return !session.second.is_closed(); });
+  };
+  std::optional<ShardId> result;
+  service_->read_present_state([&](const history::CityState& state) {
+    const std::optional<ShardId> shard = state.locate_object(id);
+    if (shard && !has_node(state.get_shards().at(to_number(*shard))) &&
+        std::ranges::any_of(state.get_shards(), has_node)) {
+      result = shard;
+    }
+  });
+  return result;
+}
+
+void CityReader::await_object_shard(ObjectId id, Instant deadline,
+                                    const std::function<bool(ShardId)>& probe_shard) const {
+  outage_barrier_.await_conditions(*service_);
+  for (Instant next_probe_time;; std::this_thread::sleep_for(reachability_poll_interval)) {
+    const Instant now = Instant::clock::now();
+    if (const auto unreachable_shard = find_unreachable_shard(id)) {
+      if (now >= deadline)
+        require_reachable_shard(service_->get_status(), to_number(*unreachable_shard));
+      if (now < next_probe_time) continue;
+      if (probe_shard(*unreachable_shard)) return;
+      next_probe_time = now + shard_probe_interval;
+      continue;
+    }
+    const std::optional<ShardId> shard = find_shard_without_node(id);
+    if (!shard) return;
+    if (now >= deadline) {
+      throw ApiError(ErrorStatus::unavailable,
+                     fmt::format("shard {} has no simulation node", to_number(*shard)));
+    }
   }
+}
+
+void CityReader::expect_action(ObjectId actor, std::uint64_t action_sequence) const {
+  action_barrier_.add_condition([=](const history::CityState& state) {
+    return state.get_last_action_sequence(actor) >= action_sequence;
+  });
+}
+
+void CityReader::expect_node_outage(ShardId shard, LogIndex index) const {
+  outage_barrier_.add_condition([=](const history::CityState& state) {
+    return to_number(shard) >= state.get_shards().size() ||
+           state.get_shards()[to_number(shard)].get_index() >= index;
+  });
 }
 
 void CityReader::require_current_shard(ShardId shard) const {
@@ -148,6 +205,7 @@ ObjectId CityReader::resolve_object(const std::string& text) const {
 }
 
 history::ObjectState CityReader::get_object(const std::string& text) const {
+  action_barrier_.await_conditions(*service_);
   // The object is read after the check of its shard, which may have caught up just then.
   if (const auto located = service_->find_object(resolve_object(text))) {
     require_current_shard(located->shard);
@@ -190,8 +248,15 @@ std::vector<std::vector<std::string>> CityReader::list_replica_addresses() const
 
 std::vector<Object> CityReader::select_objects(
     const std::function<bool(const Object&)>& is_selected) const {
-  for (const ShardStatus& shard : service_->get_status().shards) {
-    require_caught_up(shard, shard.present_index);
+  // A shard that has been down since the console's start has only an outdated state, or none.
+  std::set<ShardId> omitted_shards;
+  for (ShardId id{}; const ShardStatus& shard : service_->get_status().shards) {
+    if (!shard.is_reachable && shard.is_before_start(shard.present_index)) {
+      omitted_shards.insert(id);
+    } else {
+      require_caught_up(shard, shard.present_index);
+    }
+    id = get_successor(id);
   }
   std::vector<Object> objects;
   const auto consider_object = [&](const Object& object) {
@@ -205,7 +270,7 @@ std::vector<Object> CityReader::select_objects(
       std::ranges::for_each(shard.authority.get_store().get_elements(), consider_object);
       // In a PresentState, a stopped shard may still have a root that has left it.
       const auto is_outdated = [&](const Object& object) {
-        return state.locate_object(object.id) != id;
+        return omitted_shards.contains(id) || state.locate_object(object.id) != id;
       };
       objects.erase(std::remove_if(objects.begin() + first_index, objects.end(), is_outdated),
                     objects.end());

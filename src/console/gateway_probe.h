@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "core/ids.h"
 #include "protocol/client.pb.h"
 
 namespace nimbara::console {
@@ -18,5 +19,8 @@ struct GatewayStatus {
 // Blocks until every gateway has answered, or for 2 s. It logs nobody in.
 [[nodiscard]] std::vector<GatewayStatus> probe_gateways(const std::vector<std::string>& addresses,
                                                         const std::string& token_secret);
+// Returns whether `shard` has steadily answered some gateway. Blocks as probe_gateways does.
+[[nodiscard]] bool probe_shard(const std::vector<std::string>& addresses,
+                               const std::string& token_secret, ShardId shard);
 
 }  // namespace nimbara::console

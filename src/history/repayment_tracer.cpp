@@ -54,6 +54,7 @@ class RepaymentTracer {
     } catch (const std::invalid_argument&) {
       result_.is_incomplete = true;
     }
+    result_.is_incomplete = result_.is_incomplete && has_receiver_passed_items();
     try {
       trace_recoveries();
     } catch (const std::invalid_argument&) {  // NOLINT(bugprone-empty-catch): see its comment.
@@ -94,6 +95,13 @@ class RepaymentTracer {
       while (rows.step()) sequences.push_back(rows.get_integer<std::uint64_t>(0));
     }
     return sequences;
+  }
+
+  [[nodiscard]] bool has_receiver_passed_items() {
+    Statement departure = database_.prepare(
+        "SELECT 1 FROM participants JOIN entries USING (sequence) WHERE object = ?1 AND "
+        "sequence > ?2 AND source_root = ?1 AND destination_root != ?1 AND item IS NOT NULL");
+    return departure.bind(receiver_, transfer_.sequence).step();
   }
 
   void add_direct_payments() {

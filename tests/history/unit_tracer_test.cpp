@@ -236,10 +236,10 @@ TEST_F(UnitTracerTest, ReportsARepaymentSearchThatExceedsItsTransferLimit) {
   mint_units(ada, 5);
   mint_units(bob, 10'001);
   const std::uint64_t theft = give_units(ada, thief, 5);
-  for (int index = 0; index < 10'000; ++index) give_units(bob, ada, 1);
-  EXPECT_FALSE(find_repayments(theft, ada).is_incomplete);
+  for (int index = 0; index < 10'001; ++index) give_units(bob, ada, 1);
+  EXPECT_FALSE(find_repayments(theft, ada).is_incomplete);  // No item has left the thief.
 
-  give_units(bob, ada, 1);
+  give_units(thief, bob, 1);
   EXPECT_TRUE(find_repayments(theft, ada).is_incomplete);
 }
 

@@ -19,10 +19,17 @@ function createInput({ name, type, description, is_required, default: defaultVal
   return input;
 }
 
+// A JavaScript number would round an integer above 2^53.
+function preserveInteger(_key, value, context) {
+  if (!Number.isInteger(value) || Number.isSafeInteger(value)) return value;
+  if (!JSON.rawJSON) throw new SyntaxError("This browser can't send an integer above 2^53 exactly. Use `nimbara staff invoke`.");
+  return JSON.rawJSON(context.source);
+}
+
 function readInput({ type }, input) {
   if (type === "boolean") return input.checked;
   if (input.value === "") return undefined;
-  return type === "text" ? input.value : type === "json" ? JSON.parse(input.value) : input.valueAsNumber;
+  return type === "text" ? input.value : type === "json" ? JSON.parse(input.value, preserveInteger) : input.valueAsNumber;
 }
 
 // crypto.randomUUID is missing on a private network's plain HTTP.

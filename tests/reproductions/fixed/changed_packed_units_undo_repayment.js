@@ -1,5 +1,5 @@
-// A thief repays 5 units in a bag, and a script then changes their field. The history lacks their fields on arrival, so they no
-// longer count as a repayment. --control omits the change.
+// A thief repays 5 units in a bag, and a script then changes their field. They arrived with the lost units' fields, so they
+// must still count as a repayment. --control omits the change.
 import { Cluster, IS_CONTROL, callAction, expectEqual, requireOk } from "../harness/index.js";
 
 const cluster = await Cluster.start({ hasConsole: true,
