@@ -230,7 +230,8 @@ void MergedStore::merge_removals(ShardId shard, const FeedSubscription& subscrip
     settle_taken_item(shard, id);
     const Object* object = find_object(id, shard);
     if (object == nullptr) continue;
-    const bool is_awaited = object->is_root() && has_pending_topic(subscription, *object);
+    const bool is_awaited = object->is_root() && (has_pending_topic(subscription, *object) ||
+                                                  listener_.should_retain_root(*object, shard));
     is_awaited ? detach_root(*object, {shard, shard}) : remove_object(*object);
   }
 }

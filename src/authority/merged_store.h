@@ -35,6 +35,10 @@ class MergedStore {
     // drop_object.
     virtual void handle_departure(ObjectId id, const Departure& departure) = 0;
     virtual void handle_removal(ObjectId id) = 0;
+    // Called before a removal by the feed of `shard`. If it returns true, `root` departs instead.
+    [[nodiscard]] virtual bool should_retain_root(const Object& /*root*/, ShardId /*shard*/) const {
+      return false;
+    }
   };
 
   MergedStore(MirrorObserver& observer, Listener& listener)

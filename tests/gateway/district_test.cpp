@@ -234,6 +234,36 @@ TEST_F(DistrictTest, CharacterStaysInViewIfItLeavesTheCellsBeforeItsHolderTopicI
   EXPECT_EQ(player.get_client().find_object(character)->position, make_pose(3'000, 0).position);
 }
 
+TEST_F(DistrictTest, OnlyADeletedObjectLeavesTheViewBesideAnUnansweredCell) {
+  const SimulatedHost& gateway = add_gateway();
+  const auto add_prop = [&] {
+    return place_object(get_log().add_object(proto::KIND_PROP, make_pose(1, 120)), 1);
+  };
+  const auto set_pose = [&](std::size_t shard, ObjectId id, const Pose& pose) {
+    get_shard(shard).edit_object(id,
+                                 [=](Object& object, proto::ObjectData&) { object.pose = pose; });
+  };
+  const ObjectId moved_prop = add_prop();
+  const ObjectId deleted_prop = add_prop();
+  Player& player = log_in_at("a", make_pose(-1, 0), 0);
+  const Client& client = player.get_client();
+  ASSERT_EQ(client.find_object(moved_prop), nullptr);
+
+  block_both_directions(gateway, *shard_hosts_[1]);
+  set_pose(0, client.get_character(), make_pose(-1, 200));
+  set_pose(1, moved_prop, make_pose(1, 270));
+  get_shard(1).delete_object(deleted_prop);
+  cluster_.run_for(1'500ms);
+  ASSERT_NE(client.find_object(moved_prop), nullptr);
+  cluster_.get_network().heal();
+  cluster_.run_for(3s);
+
+  EXPECT_EQ(player.removal_counts[moved_prop], 0);
+  ASSERT_NE(client.find_object(moved_prop), nullptr);
+  EXPECT_EQ(client.find_object(moved_prop)->position, make_pose(1, 270).position);
+  EXPECT_EQ(client.find_object(deleted_prop), nullptr);
+}
+
 TEST_F(DistrictTest, LinkToADistantRootArrivesWithThatRoot) {
   add_gateway();
   const ObjectId vehicle = get_log().add_object(proto::KIND_PLAYER_VEHICLE, make_pose(-1'000, 0));

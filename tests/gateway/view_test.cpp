@@ -167,7 +167,7 @@ TEST_F(ViewTest, ObjectDoesNotFlickerAfterATeleportBackDuringTheUnsubscription) 
   EXPECT_EQ(player.removal_counts[prop], 1);
 }
 
-TEST_F(ViewTest, KnownDefectObjectFlickersIfItEntersAnUnansweredCellAfterATeleport) {
+TEST_F(ViewTest, ObjectDoesNotFlickerIfItEntersAnUnansweredCellAfterATeleport) {
   const ObjectId prop = get_log().add_object(proto::KIND_PROP, make_pose(120, 0));
   Player& player = log_in("ada");
   log_host_.network_delay = {250ms, 250ms};
@@ -180,7 +180,7 @@ TEST_F(ViewTest, KnownDefectObjectFlickersIfItEntersAnUnansweredCellAfterATelepo
   cluster_.run_for(2s);
 
   EXPECT_NE(player.get_client().find_object(prop), nullptr);
-  EXPECT_EQ(player.removal_counts[prop], 1);
+  EXPECT_EQ(player.removal_counts[prop], 0);
 }
 
 TEST_F(ViewTest, FollowsTeleportToOtherInstance) {

@@ -140,6 +140,11 @@ void ObjectLocator::handle_removal(ObjectId id) {
   }
 }
 
+// A feed also reports a move into an unanswered cell as a removal.
+bool ObjectLocator::should_retain_root(const Object& root, ShardId shard) const {
+  return !router_.has_holder(root.id) && router_.is_next_to_unanswered_cell(root, shard);
+}
+
 void ObjectLocator::start_search(ObjectId id, const Search& search) {
   Search& stored = searches_[id] = search;
   if (!links_.has_shard(stored.shard)) stored.shard = ShardId{};

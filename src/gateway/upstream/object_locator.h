@@ -47,6 +47,7 @@ class ObjectLocator final : public MergedStore::Listener {
   void handle_arrival(ObjectId id, ShardId shard) override;
   void handle_departure(ObjectId id, const MergedStore::Departure& departure) override;
   void handle_removal(ObjectId id) override;
+  [[nodiscard]] bool should_retain_root(const Object& root, ShardId shard) const override;
 
   [[nodiscard]] const ObjectStore& get_store() const { return store_.get_store(); }
   void start_search(ObjectId id, const Search& search);

@@ -1,5 +1,6 @@
 #include "gateway/upstream/topic_router.h"
 
+#include "gateway/mirror/object_block.h"
 #include "protocol/districts.h"
 
 namespace nimbara::gateway {
@@ -76,6 +77,18 @@ bool TopicRouter::is_cell_subscribed(const Object& object, ShardId shard) const 
   };
   return has_cell(proto::LAYER_FINE, fine_cell_shift) ||
          has_cell(proto::LAYER_COARSE, coarse_cell_shift);
+}
+
+bool TopicRouter::is_next_to_unanswered_cell(const Object& root, ShardId shard) const {
+  const FeedSubscription& subscription = links_.find_feed(shard)->subscription;
+  const Topic home = get_home_cell(root);
+  for (const std::int32_t y : {home.cell.y - 1, home.cell.y, home.cell.y + 1}) {
+    for (const std::int32_t x : {home.cell.x - 1, home.cell.x, home.cell.x + 1}) {
+      const Topic topic{home.layer, {home.cell.instance, x, y}};
+      if (subscription.has_topic(topic) && !subscription.is_topic_ready(topic)) return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace nimbara::gateway

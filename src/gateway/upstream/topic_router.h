@@ -31,6 +31,8 @@ class TopicRouter {
   // These two return false in a city with one shard.
   [[nodiscard]] bool has_holder(ObjectId id) const { return holders_.contains(id); }
   [[nodiscard]] bool is_cell_subscribed(const Object& object, ShardId shard) const;
+  // Returns whether the linked `shard` has yet to answer one of the 3 x 3 cells around `root`.
+  [[nodiscard]] bool is_next_to_unanswered_cell(const Object& root, ShardId shard) const;
 
  private:
   struct CellRoute {
