@@ -45,7 +45,7 @@ export function describeFields(fields) {
 export function describeEntry(entry) {
   const { name, payload, actor } = entry;
   const subject = actor && [createObjectLink(actor), " "];
-  if (name.startsWith("transfer.")) return describeTransfer(entry);
+  if (name.startsWith("transfer.") && (entry.item || entry.source || entry.destination)) return describeTransfer(entry);
   if (name === "login" || name === "logout") return [subject, name === "login" ? "logged in" : "logged out"];
   if (name === "chat" && payload?.text) {
     const channel = entry.audience?.channel;
