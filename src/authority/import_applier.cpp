@@ -14,13 +14,16 @@ namespace {
 
 // A shard forwards a message again if a forced recovery has lost its routing. An item that `store`
 // has at a higher tick has been received since the message was sent, and must not be overwritten.
-// Its remaining contents go to the target. A stack with more units than the resident one stays.
+// Its remaining contents go to the target. A stack with more units than the resident one stays,
+// unless the resident one is in the same received container: it may be a duplicate with own units.
 void remove_received_items(const ObjectStore& store, proto::Message& message) {
   HashSet<std::uint64_t> received_ids;
   for (const proto::Object& item : message.items()) {
     const Object* resident = store.find(ObjectId{item.id()});
-    if (resident != nullptr && resident->tick > Tick{item.tick()} &&
-        resident->data->quantity() >= item.data().quantity())
+    if (resident == nullptr || resident->tick <= Tick{item.tick()}) continue;
+    const bool is_in_received_container =
+        received_ids.contains(item.holder()) && resident->holder == ObjectId{item.holder()};
+    if (is_in_received_container || resident->data->quantity() >= item.data().quantity())
       received_ids.insert(item.id());
   }
   auto& items = *message.mutable_items();

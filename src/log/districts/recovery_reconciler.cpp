@@ -30,7 +30,11 @@ void RecoveryReconciler::handle_answer(ShardId source, const proto::ObjectListAn
       listing->second.query.request_number() != answer.request_number())
     return;
   if (answer.last_object() == 0) {
+    const Instant repetition_time = listing->second.send_time + pass_interval;
     listings_.erase(listing);
+    // A stopped shard delays the second pass, so `source` repeats its listing in the meantime.
+    if (listed_shards_.insert(source).second && source != get_own_shard())
+      start_listing(source, repetition_time);
     return;
   }
   listing->second = {};
@@ -49,6 +53,10 @@ Instant RecoveryReconciler::poll(Instant now) {
       own != listings_.end() && now >= own->second.send_time) {
     handle_answer(own->first, list_objects(authority_, own->first, own->second.query));
   }
+  const auto is_repetition = [&](const auto& entry) {
+    return listed_shards_.contains(entry.first);
+  };
+  if (started_pass_count_ == 1 && std::ranges::all_of(listings_, is_repetition)) listings_.clear();
   if (listings_.empty() && started_pass_count_ < pass_count)
     start_pass(started_pass_count_ == 0 ? now : now + pass_interval);
   if (listings_.empty()) {
@@ -82,9 +90,13 @@ void RecoveryReconciler::start_pass(Instant send_time) {
   const std::size_t shard_count = get_shard_count(*authority_.get_metadata().definition);
   for (ShardId shard{}; to_number(shard) < shard_count; shard = get_successor(shard)) {
     if (shard == get_own_shard() && shard != directory_shard) continue;
-    listings_[shard].query.set_request_number(++last_request_number_);
-    listings_[shard].send_time = send_time;
+    start_listing(shard, send_time);
   }
+}
+
+void RecoveryReconciler::start_listing(ShardId shard, Instant send_time) {
+  listings_[shard].query.set_request_number(++last_request_number_);
+  listings_[shard].send_time = send_time;
 }
 
 // Without a loss, another shard has had a root only at lower epochs than its current one here, and
@@ -104,9 +116,9 @@ void RecoveryReconciler::discard_duplicates(ShardId source, const proto::ObjectL
     has_outdated_root_ |=
         authority_.locate_object(ObjectId{root.object()}).epoch > Epoch{root.epoch()};
   }
-  // The later copy of an item may be in an outdated root, which any page of the first pass may
-  // list.
-  const bool can_discard_items = started_pass_count_ > 1 && !has_outdated_root_;
+  // The later copy of an item may be in an outdated root, which may be on any page of the first
+  // listing of `source`.
+  const bool can_discard_items = listed_shards_.contains(source) && !has_outdated_root_;
   const std::vector<ObjectId>& accounts = authority_.get_metadata().recovery_accounts;
   for (const proto::ItemTick& item : answer.items()) {
     const Object* copy = authority_.get_store().find(ObjectId{item.item()});

@@ -2,6 +2,8 @@
 // duplicates, and restores lost tombstones, keys and key claims.
 #pragma once
 
+#include <set>
+
 #include "log/districts/shard_links.h"
 #include "log/leader/record_proposer.h"
 
@@ -23,6 +25,7 @@ class RecoveryReconciler {
   };
 
   void start_pass(Instant send_time);
+  void start_listing(ShardId shard, Instant send_time);
   void discard_duplicates(ShardId source, const proto::ObjectListAnswer& answer);
   void restore_references(ShardId source, const proto::ObjectListAnswer& answer);
   [[nodiscard]] ShardId get_own_shard() const;
@@ -31,6 +34,7 @@ class RecoveryReconciler {
   ShardLinks& links_;
   RecordProposer& proposer_;
   std::map<ShardId, Listing> listings_;  // The incomplete ones of the current pass.
+  std::set<ShardId> listed_shards_;      // Those that have completed a listing.
   int started_pass_count_ = 0;
   bool has_outdated_root_ = false;  // A shard has listed a root below its epoch in this one.
   bool is_finished_ = false;
