@@ -18,10 +18,12 @@ struct TransitIndex {
     bool can_replace = false;  // It may cause the requester to discard its own copy.
   };
 
-  void add_message(const proto::Message& message) {
+  void add_message(const proto::Message& message, ShardId requester) {
     // A lender that has lost the lend drops the loan, so it must keep its own copies.
+    const bool can_replace =
+        !message.has_loan() || ShardId{message.loan().lender_shard()} != requester;
     for (const proto::Object& item : message.items())
-      copies.emplace(ObjectId{item.id()}, Copy{&item, true, !message.has_loan()});
+      copies.emplace(ObjectId{item.id()}, Copy{&item, true, can_replace});
     for (const proto::Object& root : message.loan().roots())
       copies.emplace(ObjectId{root.id()}, Copy{&root});
   }
@@ -41,11 +43,11 @@ TransitIndex index_transit(const Authority& authority, ShardId requester) {
     }
   }
   for (const auto& [key, forwarded] : transfers.forwarded_messages) {
-    index.add_message(forwarded->message());
+    index.add_message(forwarded->message(), requester);
     if (forwarded->has_key_claim()) index.unsent_claims.insert(forwarded->key_claim().claim());
   }
   for (const auto& [id, message] : authority.get_store().get_messages())
-    index.add_message(*message);
+    index.add_message(*message, requester);
   return index;
 }
 
