@@ -11,3 +11,5 @@
 - **Tests.** `CredentialsTest.IgnoresAByteOrderMarkInTheTokenSecret`, `RefusesAUtf16TokenSecret` and
   `ConfigurationTest.NamesTheLineAndTheCause`.
 - **Cost.** Deployments with such files have an upgrade step. One in 32,768 binary secrets starts like UTF-16, and is refused.
+- **A regression**, found by an independent model tester. A file is parsed twice and an old join token once, so they disagreed on a
+  secret with two marks. `parse_secret` now removes every leading mark. Test: `FileAndJoinTokenAgreeOnASecretWithTwoByteOrderMarks`.

@@ -17,8 +17,11 @@ std::string parse_secret(std::string_view contents, std::string_view source_name
                     source_name));
   }
   constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
-  if (contents.starts_with(byte_order_mark)) contents.remove_prefix(byte_order_mark.size());
-  return boost::trim_copy(std::string(contents));
+  // The function must be idempotent: it parses a secret once or twice, depending on its source.
+  std::string secret = boost::trim_copy(std::string(contents));
+  while (secret.starts_with(byte_order_mark))
+    secret = boost::trim_left_copy(secret.substr(byte_order_mark.size()));
+  return secret;
 }
 
 }  // namespace nimbara::net

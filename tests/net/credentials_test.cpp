@@ -77,6 +77,15 @@ TEST_F(CredentialsTest, IgnoresAByteOrderMarkInTheTokenSecret) {
   EXPECT_EQ(check_credentials(credentials, Role::gateway).token_secret, expected_secret);
 }
 
+TEST_F(CredentialsTest, FileAndJoinTokenAgreeOnASecretWithTwoByteOrderMarks) {
+  Credentials credentials = load_role(Role::gateway);
+  credentials.token_secret.insert(0, "\xEF\xBB\xBF\xEF\xBB\xBF");
+  std::ofstream(get_directory(Role::gateway) / "token_secret") << credentials.token_secret;
+
+  EXPECT_EQ(check_credentials(credentials, Role::gateway).token_secret,
+            load_role(Role::gateway).token_secret);
+}
+
 TEST_F(CredentialsTest, RefusesAUtf16TokenSecret) {
   for (const auto& [byte_order_mark, code_unit] :
        std::vector<std::pair<std::string, std::string>>{{"\xFF\xFE", {'a', '\0'}},
