@@ -7,6 +7,6 @@
 - **Fix.** It forwards the logout once. The input timeout covers a lost one.
 - **Tests.** `fixed/allowlist_removal_leaves_character_online.js`.
 - **Cost.** None.
-- **Still open.** A failover loses that logout, since the session has ended and repeats nothing
-  (`open/single_logout_is_lost_in_failover.js`). Keeping the session open until the logout is saved would keep a denied
-  player connected.
+- **A failover lost that logout**, since the ended session repeated nothing. Keeping the session open would keep a denied
+  player connected, so `PendingLogouts` repeats it, and a client's immediate logout too, until the mirror shows another login epoch.
+  That costs a subscription to the character, for at most 60 s. Test: `fixed/single_logout_is_lost_in_failover.js`.

@@ -389,6 +389,7 @@ class Gateway::Server {
     if (now >= limit_check_time_) {
       check_limits(now);
       context_.trails.expire_trails(now);
+      context_.logouts.resend_logouts(now);
       report_stages();
       advise_sessions(now);
     }

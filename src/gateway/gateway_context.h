@@ -12,6 +12,7 @@
 #include "gateway/mirror/event_store.h"
 #include "gateway/mirror/trail_store.h"
 #include "gateway/session/action_quota.h"
+#include "gateway/session/pending_logouts.h"
 #include "gateway/upstream/shard_links.h"
 #include "gateway/view/view_selector.h"
 
@@ -55,6 +56,7 @@ struct GatewayContext {
   DelayMonitor delays{environment, links};
   RecoveryTimer recovery;
   ActionQuotaTable action_quotas;
+  PendingLogouts logouts{links, world};
   HashMap<std::uint64_t, Redundancy*> redundancy_offers;                     // By key.
   HashMap<std::string, std::vector<PlayerConnection*>> account_connections;  // Not redundant ones.
   GatewayAdvisor advisor{links, options.advertised_address};

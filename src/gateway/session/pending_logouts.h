@@ -1,0 +1,36 @@
+// Repeats the logouts of sessions that have ended, since a failover drops the inputs in flight.
+#pragma once
+
+#include <map>
+
+#include "gateway/mirror/mirrored_world.h"
+#include "gateway/view/subscriptions.h"
+
+namespace nimbara::gateway {
+
+class PendingLogouts {
+ public:
+  PendingLogouts(ShardLinks& links, MirroredWorld& world) : links_(links), world_(world) {}
+
+  // The caller has sent the logout at `now`.
+  void add_logout(ObjectId character, std::uint64_t login_epoch, Instant now);
+  // Call it periodically. It forgets each logout whose login has ended or whose deadline has
+  // passed.
+  void resend_logouts(Instant now);
+
+ private:
+  struct Logout {
+    explicit Logout(MirroredWorld& world) : topic(world.get_mirror()) {}
+
+    TopicSet topic;  // Keeps the character in the mirror.
+    std::uint64_t login_epoch = 0;
+    Instant resend_time;
+    Instant deadline;
+  };
+
+  ShardLinks& links_;
+  MirroredWorld& world_;
+  std::map<ObjectId, Logout> logouts_;  // By character.
+};
+
+}  // namespace nimbara::gateway
