@@ -23,8 +23,9 @@ it. It skips no distant event until then. An incomplete trail raises the flag. T
 | `route_search_fails_with_leading_tick.js` | Handoffs make ticks lead the slots. Above 15 s of lead the search started in the future, and lost chat or raised a false flag. | With over 1 s of lead it covers the last 15 s of slots. |
 | `route_search_waits_for_former_district.js` | An event shared the search's trail, and waited 3 s for a stopped former shard. | A trail serves the times that its replies so far cover. An event from after the request can still wait. |
 
-**Still open.** The gateway estimates the lead from the character's last change, so the age of that change could hide
+**A third regression.** The gateway estimates the lead from the character's last change, so the age of that change could hide
 the lead and start the search too late. With 6 s of lead and 6 s of idling the chat still arrived, in three runs with a gateway
 restart and three with a stalled client link.
 An independent model tester of the events then reproduced it with a switch to a gateway that was already running:
-`open/idle_time_hides_tick_lead.js`. There was no time for an attempt.
+`fixed/idle_time_hides_tick_lead.js`. The trail's latest sample has the time of that change. If it is over 1 s before the tick's
+time, the search now repeats over the last 15 s, at the cost of a second request. Always fetching 15 s would enlarge every mass switch.

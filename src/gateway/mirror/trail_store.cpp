@@ -66,6 +66,7 @@ TrailStore::Route TrailStore::get_route(ObjectId character, std::int64_t start_t
     for (const Sample& sample : stay.samples) {
       if (sample.has_position()) route.positions.push_back(from_proto(sample.position()));
       route.start_time_us = sample.world_time_us();
+      route.end_time_us = std::max(route.end_time_us, sample.world_time_us());
       if (route.start_time_us <= start_time_us) return route;
     }
   }

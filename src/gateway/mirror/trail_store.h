@@ -34,6 +34,7 @@ class TrailStore {
   struct Route {
     std::vector<Vector3> positions;
     std::int64_t start_time_us = INT64_MAX;  // Of the earliest sample.
+    std::int64_t end_time_us = 0;            // Of the latest sample.
   };
   // Requires has_trail. Returns the positions since `start_time_us` that the log has.
   [[nodiscard]] Route get_route(ObjectId character, std::int64_t start_time_us) const;

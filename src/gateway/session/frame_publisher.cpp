@@ -164,6 +164,8 @@ void FramePublisher::search_route() {
     if (min_lead <= max_tick_time_error)
       start_time = std::max(start_time, seen_time - min_lead - max_tick_time_error);
     route_start_time_ = {context_.environment.get_time(), to_microseconds(start_time)};
+    min_route_start_time_us_ = to_microseconds(slot_time - event_retention);
+    expected_route_end_time_us_ = to_microseconds(to_time(viewpoint_->tick) - max_tick_time_error);
     // A spectator resumes with its own character's tick.
     seen_time_us_ = viewpoint_ == round_character_
                         ? to_microseconds(seen_time + max_tick_time_error)
@@ -174,6 +176,12 @@ void FramePublisher::search_route() {
       return request_trail(*route_start_time_);
     const TrailStore::Route route =
         context_.trails.get_route(viewpoint_->id, route_start_time_->world_time_us);
+    // `min_lead` omits the time since the viewpoint's last move, which only the trail shows.
+    if (route.end_time_us < expected_route_end_time_us_ &&
+        route_start_time_->world_time_us > min_route_start_time_us_) {
+      route_start_time_->world_time_us = min_route_start_time_us_;
+      return request_trail(*route_start_time_);
+    }
     if (route.start_time_us > seen_time_us_) event_view_.report_gap();
     event_shards_.add_route(route.positions);
   }

@@ -73,6 +73,9 @@ class FramePublisher {
   EventShards event_shards_{context_.links, event_view_};
   std::optional<SaveTime> route_start_time_;  // Of the route whose trail is being fetched.
   std::int64_t seen_time_us_ = 0;  // A trail that starts after it lacks a part of that route.
+  std::int64_t min_route_start_time_us_ = 0;  // Earlier events have expired.
+  // A route that ends earlier means that the viewpoint's tick may lead the slots.
+  std::int64_t expected_route_end_time_us_ = 0;
   Spectator spectator_;
   proto::Frame::Welcome welcome_;
   Instant target_deadline_ = Instant::max();   // Of the wait for a spectated character.
