@@ -1,7 +1,9 @@
 #include "game/chat.h"
 
 #include <algorithm>
+#include <boost/locale/encoding_utf.hpp>
 #include <boost/locale/utf.hpp>
+#include <utility>
 
 #include "game/events.h"
 #include "game/objects.h"
@@ -17,6 +19,25 @@ constexpr std::string_view emote_prefix = "/me ";
 bool is_printable(boost::locale::utf::code_point code) {
   return boost::locale::utf::is_valid_codepoint(code) && code >= 0x20 &&
          (code < 0x7F || code > 0x9F);
+}
+
+// Returns whether `text` has only Unicode separators (general category Z).
+bool is_blank(const std::string& text) {
+  constexpr std::u32string_view separators =
+      U" \u00A0\u1680\u2000\u2001\u2002\u2003\u2004\u2005\u2006\u2007\u2008\u2009\u200A"
+      U"\u2028\u2029\u202F\u205F\u3000";
+  return boost::locale::conv::utf_to_utf<char32_t>(text).find_first_not_of(separators) ==
+         std::u32string::npos;
+}
+
+// Former memberships count toward max_membership_count, which bounds the controller section.
+void prune_former_memberships(proto::ControllerState& state, std::int64_t world_time_us) {
+  auto& former = *state.mutable_former_memberships();
+  while (!former.empty() &&
+         (std::cmp_greater(state.channels_size() + former.size(), max_membership_count) ||
+          former[0].removal_world_time_us() < world_time_us - to_microseconds(event_retention))) {
+    former.erase(former.begin());
+  }
 }
 
 }  // namespace
@@ -54,9 +75,17 @@ void set_channel_membership(Transaction& transaction, ObjectId character,
     std::rotate(channels.begin() + index, channels.end() - 1, channels.end());
     std::rotate(join_times.begin() + index, join_times.end() - 1, join_times.end());
   } else {
+    if (const std::int64_t join_time_us = *(join_times.begin() + index);
+        join_time_us < transaction.get_world_time_us()) {
+      proto::ControllerState::FormerMembership& former = *state.add_former_memberships();
+      former.set_channel(channel);
+      former.set_join_world_time_us(join_time_us);
+      former.set_removal_world_time_us(transaction.get_world_time_us());
+    }
     channels.erase(channels.begin() + index);
     join_times.erase(join_times.begin() + index);
   }
+  prune_former_memberships(state, transaction.get_world_time_us());
   transaction.set_state(character, state);
 }
 
@@ -65,6 +94,7 @@ void send_chat(Transaction& transaction, const proto::Action::Chat& chat) {
   const bool is_emote = chat.text().starts_with(emote_prefix);
   const std::string text = chat.text().substr(is_emote ? emote_prefix.size() : 0);
   require_text(text, max_chat_byte_count);
+  require(!is_blank(text), proto::RESULT_MALFORMED);
   require(chat.channel().empty() || is_channel_member(actor, chat.channel()),
           proto::RESULT_NOT_A_MEMBER);
   proto::ServerState state = get_server_state(*actor.data);

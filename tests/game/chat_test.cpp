@@ -37,6 +37,12 @@ TEST_F(ChatTest, RefusesBadText) {
   EXPECT_EQ(send_text(std::string(512, 'x')), proto::RESULT_OK);
 }
 
+TEST_F(ChatTest, RefusesTextOfOnlyUnicodeSpaces) {
+  for (const char* text : {"\u3000", "\u00A0 \u2003", "/me \u3000"})
+    EXPECT_EQ(send_text(text), proto::RESULT_MALFORMED) << text;
+  EXPECT_EQ(send_text("\u3000\u3042"), proto::RESULT_OK);
+}
+
 TEST_F(ChatTest, RateLimitHasABurstAndSurvivesAClockThatResumesEarlier) {
   world_time_ = 1h;
   for (int count = 0; count < chat_burst_count; ++count)
@@ -74,6 +80,24 @@ TEST_F(ChatTest, SavesTheTimeOfEachJoinAndOfEachChannelEvent) {
   EXPECT_THAT(state.join_world_times_us(), testing::ElementsAre(3'000'000, 1'000'000));
   ASSERT_EQ(send_text("hello", "b"), proto::RESULT_OK);
   EXPECT_EQ(events_[0].world_time_us(), 4'000'000);
+}
+
+TEST_F(ChatTest, LimitsTheCountAndAgeOfFormerMemberships) {
+  const auto set_membership = [&](bool is_member) {
+    world_time_ += 1ms;
+    Transaction transaction = begin_transaction(alice);
+    set_channel_membership(transaction, alice, "police", is_member);
+    return get_controller_state(*store_.get(alice).data).former_memberships();
+  };
+  set_membership(true);
+  const auto former = set_membership(false);
+  ASSERT_EQ(former.size(), 1);
+  EXPECT_EQ(former[0].join_world_time_us(), 1'000);
+  EXPECT_EQ(former[0].removal_world_time_us(), 2'000);
+  for (int index = 0; index < 100; ++index) set_membership(index % 2 == 0);
+  EXPECT_THAT(set_membership(true), testing::SizeIs(max_membership_count - 1));
+  world_time_ += 15s;
+  EXPECT_THAT(set_membership(false), testing::SizeIs(1));
 }
 
 TEST_F(ChatTest, LimitsMembershipsAndEventSizes) {
