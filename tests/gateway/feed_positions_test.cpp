@@ -55,6 +55,23 @@ TEST_F(FeedPositionsTest, ViewWaitsOnlyForItsOwnShards) {
   EXPECT_TRUE(positions.can_start_view(view_shards, environment_.now));
 }
 
+// Another session may add the cell before the flush, and then gets no snapshot of it.
+TEST_F(FeedPositionsTest, ViewHasARootThatWasSealedWhileItsCellHadNoReference) {
+  const Topic cell{proto::LAYER_FINE, {}};
+  world_.get_mirror().add_topic(cell, {});
+  for (const ShardId shard : view_shards) confirm_shard(shard);
+  apply_update(ShardId{0},
+               parse_text<proto::FeedUpdate>("upserts { id: 1 epoch: 1 pose {} layers: 1 }"));
+
+  world_.get_mirror().remove_topic(cell);
+  apply_update(ShardId{0},
+               parse_text<proto::FeedUpdate>(
+                   "departures { object: 1 epoch: 2 destination_shard: 1 sequence: 1 }"));
+  world_.get_mirror().add_topic(cell, {});
+
+  EXPECT_NE(world_.get_store().find(ObjectId{1}), nullptr);
+}
+
 TEST_F(FeedPositionsTest, ViewWaitsForProbesThatFollowItsSnapshots) {
   FeedPositions positions(links_, world_.get_mirror(), {}, environment_.now);
   for (const ShardId shard : view_shards) confirm_shard(shard);

@@ -69,11 +69,14 @@ std::vector<ObjectId> TopicRouter::collect_holders(ShardId shard) const {
   return ids;
 }
 
+// A removed cell counts until the flush, since it gets no new snapshot if it is added again by
+// then.
 bool TopicRouter::is_cell_subscribed(const Object& object, ShardId shard) const {
+  const ShardFeed* feed = links_.find_feed(shard);
+  if (!links_.has_districts() || feed == nullptr) return false;
   const auto has_cell = [&](proto::Layer layer, int shift) {
-    const auto route = cells_.find({layer, get_cell(object.pose, shift)});
-    return (object.layers & layer) != 0 && route != cells_.end() &&
-           std::ranges::binary_search(route->second.shards, shard);
+    return (object.layers & layer) != 0 &&
+           feed->subscription.has_topic({layer, get_cell(object.pose, shift)});
   };
   return has_cell(proto::LAYER_FINE, fine_cell_shift) ||
          has_cell(proto::LAYER_COARSE, coarse_cell_shift);
