@@ -202,6 +202,32 @@ TEST_F(DistrictTest, LateUpdateOfAMemberComesWithItsUncoupledFormerPartner) {
   EXPECT_THAT(client.find_object(vehicle)->details->links, IsEmpty());
 }
 
+// The trailer waits for the vehicle, whose copy from the late feed still links to the rider.
+TEST_F(DistrictTest, UncoupledRootDoesNotWaitWithAnotherMemberFromItsShard) {
+  const SimulatedHost& gateway = add_gateway();
+  const Client& client = log_in_at("a", make_pose(5, 0), 1).get_client();
+  const Pose pose = make_pose(-1, 0, 0, 1);
+  const ObjectId trailer = get_log().add_object(proto::KIND_PLAYER_VEHICLE, pose);
+  const ObjectId vehicle = get_log().add_object(proto::KIND_PLAYER_VEHICLE, pose);
+  const ObjectId rider = get_log().add_object(proto::KIND_PROP, pose);
+  get_log().link_objects(rider, vehicle);
+  cluster_.run_for(500ms);
+  cluster_.get_network().block(log_host_, gateway);
+  for (const ObjectId id : {rider, vehicle})
+    get_log().edit_object(id, [](Object&, proto::ObjectData& data) { data.clear_links(); });
+  get_log().link_objects(trailer, vehicle);
+  cluster_.run_for(60ms);
+
+  FakeTransit transit = get_log().seal_group(trailer, ShardId{1});
+  transit.objects.back().pose = make_pose(3'000, 0);
+  get_shard(1).import_group(transit);
+  place_object(rider, 1);
+  cluster_.run_for(500ms);
+
+  EXPECT_THAT(client.find_object(trailer)->details->links, IsEmpty());
+  EXPECT_THAT(client.find_object(rider)->details->links, IsEmpty());
+}
+
 TEST_F(DistrictTest, OwnMemberStaysInViewWhileItHasACopyFromALateFeed) {
   const SimulatedHost& gateway = add_gateway();
   Player& player = log_in_at("a", make_pose(-5, 0), 0);

@@ -282,9 +282,11 @@ void ViewSelector::withhold_divided_group(ClientView& view, const MirroredGroup&
   }
   if (waiting_origins.empty()) return;
   has_withheld_group_ = true;
+  // A root without links doesn't wait with its origin: a part that is sent may still link to it.
   for (const ObjectIndex member : group.indexes) {
     const auto [viewed, mask] = find_element(member);
     if (viewed != nullptr && member != own_index &&
+        !store.get_elements()[member].data->links().empty() &&
         std::ranges::count(waiting_origins, merged.get_origin_key(member)) > 0) {
       viewed->selected &= ~mask;
     }
