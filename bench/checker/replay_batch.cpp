@@ -163,6 +163,13 @@ void Replay::apply_transaction(const proto::Transaction& transaction) {
 void Replay::record_events(const proto::Batch& batch) {
   std::uint32_t event_count = 0;
   std::map<ObjectId, std::vector<proto::Pose>> poses;  // During the current transaction.
+  const auto is_deleted = [&](ObjectId id) {
+    return std::ranges::any_of(batch.transactions(), [&](const proto::Transaction& transaction) {
+      return std::ranges::any_of(transaction.operations(), [&](const Operation& operation) {
+        return ObjectId{operation.delete_object().object()} == id;
+      });
+    });
+  };
   for (const proto::Transaction& transaction : batch.transactions()) {
     for (const Operation& operation : transaction.operations()) {
       const Operation::Update& update = operation.update();
@@ -190,7 +197,8 @@ void Replay::record_events(const proto::Batch& batch) {
       for (const auto& [id, root_poses] : poses) {
         if (std::ranges::none_of(root_poses, is_inside)) continue;
         saved.placed_ids.push_back(id);
-        saved.has_borrowed_receiver |= find_present_object(to_number(id)) == no_object;
+        saved.has_borrowed_receiver |=
+            find_present_object(to_number(id)) == no_object && !is_deleted(id);
       }
     }
     for (const Operation& operation : transaction.operations()) {

@@ -1,4 +1,5 @@
 #include "log/feed/recent_events.h"
+#include "log/feed/transient_poses.h"
 #include "tests/shard/shard_fixture.h"
 
 namespace nimbara::shard {
@@ -85,6 +86,18 @@ TEST_F(EventsTest, AreaEventForABorrowedCharacterIsInTheCityStreamOnlyFromRulesV
                 is_city_stream(stream) == (rules_version == 3));
     }
   }
+}
+
+// As an absent receiver it would count as borrowed, and move the event to the city stream.
+TEST_F(EventsTest, RootThatItsBatchDeletesIsNoReceiver) {
+  const auto batch = parse_text<proto::Batch>(
+      "transactions { events { area { radius: 1 } } "
+      "operations { update { object: 999999 pose {} } } "
+      "operations { update { object: 999999 pose { position { x: 9 } } } } "
+      "operations { delete_object { object: 999999 } } }");
+  TransientPoses poses(batch, authority.get_store());
+
+  EXPECT_THAT(poses.find_receivers(batch.transactions(0).events(0), 0), ElementsAre());
 }
 
 TEST_F(EventsTest, ARelayedBatchThatFollowsALostOneDoesNotHideItsRepetition) {

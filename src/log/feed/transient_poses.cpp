@@ -30,6 +30,7 @@ std::vector<TransientPoses::Interval> TransientPoses::collect_intervals() const 
   const int end_index = batch_.transactions_size();
   std::vector<Interval> intervals;
   HashMap<ObjectId, std::size_t> latest_indexes;  // Into `intervals`.
+  HashSet<ObjectId> deleted_ids;
   const auto add_pose = [&](ObjectId id, const Pose& pose, int transaction_index) {
     const Object* object = store_.find(id);
     if (object != nullptr && !object->data->has_input()) return;
@@ -45,9 +46,12 @@ std::vector<TransientPoses::Interval> TransientPoses::collect_intervals() const 
     for (const proto::Operation& operation : batch_.transactions(index).operations()) {
       const proto::Operation::Update& update = operation.update();
       if (update.has_pose()) add_pose(ObjectId{update.object()}, from_proto(update.pose()), index);
+      if (operation.has_delete_object())
+        deleted_ids.insert(ObjectId{operation.delete_object().object()});
     }
   }
   std::erase_if(intervals, [&](const Interval& interval) {
+    if (deleted_ids.contains(interval.id)) return true;
     const bool is_borrowed = store_.find(interval.id) == nullptr &&
                              !batch_.transactions(interval.first_transaction_index).loans().empty();
     return interval.last_transaction_index == end_index && !is_borrowed;
