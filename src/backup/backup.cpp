@@ -150,6 +150,7 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
       case Phase::copying_history:
         if (is_copying_history()) break;
         if (history_ && history_->write_next_block(full_->writer)) return now;
+        if (history_) full_->manifest.set_is_history_behind(history_->is_behind());
         history_.reset();
         if (is_awaiting_console(now)) break;
         // The barrier also follows everything that the copied history has.

@@ -108,6 +108,21 @@ std::map<std::string, std::span<const storage::Path>> find_last_console_copies(
   return chains;
 }
 
+// Returns the nearest adjacent chain at or before `index` whose copy of the history reaches its
+// start, or else the nearest one with any copy.
+std::optional<std::size_t> find_history_chain(const std::vector<BackupChain>& chains,
+                                              std::size_t index) {
+  std::optional<std::size_t> nearest_index;
+  for (;; --index) {
+    const BackupReader& file = chains[index].files.front();
+    if (has_history(file)) {
+      if (!file.get_manifest().is_history_behind()) return index;
+      if (!nearest_index) nearest_index = index;
+    }
+    if (!is_adjacent_chain(chains, index)) return nearest_index;
+  }
+}
+
 }  // namespace
 
 std::vector<BackupChain> list_chains(storage::FileSystem& file_system, const storage::Path& source,
@@ -178,10 +193,9 @@ std::vector<BackupReader> extend_to_history(const std::vector<BackupChain>& chai
   std::size_t index = 0;
   while (chains.at(index).files.front().get_path() != full_path) ++index;
   try {
-    for (; !has_history(chains[index].files.front()); --index) {
-      if (!is_adjacent_chain(chains, index)) return files;
-    }
-    std::vector<BackupReader> extended_files = list_continued_files(chains, index);
+    const std::optional<std::size_t> history_index = find_history_chain(chains, index);
+    if (!history_index) return files;
+    std::vector<BackupReader> extended_files = list_continued_files(chains, *history_index);
     // Damage in the additional files must not prevent the restore of the world.
     for (const BackupReader& file : extended_files) {
       if (file.get_path() >= full_path) break;

@@ -29,8 +29,9 @@ struct BackupChain {
 [[nodiscard]] std::vector<BackupReader> select_files(const std::vector<BackupChain>& chains,
                                                      std::optional<std::int64_t> time_us);
 
-// Returns `files`, a result of select_files. If their full file has no copy of the history, the
-// result starts from the nearest adjacent chain that has one, unless a file in between is damaged.
+// Returns `files`, a result of select_files. If their full file has no current copy of the
+// history, the result starts from the nearest adjacent chain that has one, unless a file in between
+// is damaged.
 [[nodiscard]] std::vector<BackupReader> extend_to_history(const std::vector<BackupChain>& chains,
                                                           const std::vector<BackupReader>& files);
 

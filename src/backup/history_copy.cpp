@@ -37,12 +37,13 @@ Lag measure_lag(const storage::Path& database_file, const proto::BackupManifest&
   return lag;
 }
 
-void copy_history(const std::stop_token& stop, const storage::Path& database_file,
+// Returns whether the copy ends before the start of `manifest`.
+bool copy_history(const std::stop_token& stop, const storage::Path& database_file,
                   const storage::Path& destination, const proto::BackupManifest& manifest) {
   Lag lag = measure_lag(database_file, manifest);
   Instant deadline = Instant::clock::now() + history_progress_timeout;
   while (lag != Lag{} && Instant::clock::now() < deadline) {
-    if (stop.stop_requested()) return;
+    if (stop.stop_requested()) return true;
     std::this_thread::sleep_for(history_poll_interval);
     const Lag previous_lag = std::exchange(lag, measure_lag(database_file, manifest));
     if (lag != previous_lag) deadline = Instant::clock::now() + history_progress_timeout;
@@ -50,10 +51,11 @@ void copy_history(const std::stop_token& stop, const storage::Path& database_fil
   if (lag.entry_count != 0) {
     spdlog::warn(
         "{} is {} log entries behind and is not advancing; is `nimbara console` running? The world "
-        "is backed up in full, but a restored history will have a gap",
+        "is backed up in full, but a restored history may have a gap",
         database_file.string(), lag.entry_count);
   }
   history::open_for_reading(database_file).copy_to(destination);
+  return lag != Lag{};
 }
 
 }  // namespace
@@ -65,7 +67,7 @@ HistoryCopy::HistoryCopy(storage::FileSystem& file_system, const storage::Path& 
   file_ = file_system_.open_file(temporary_path_, storage::OpenMode::create);
   std::filesystem::permissions(temporary_path_, perms::owner_read | perms::owner_write);
   std::packaged_task task([this, database_file, manifest](const std::stop_token& stop) {
-    copy_history(stop, database_file, temporary_path_, manifest);
+    return copy_history(stop, database_file, temporary_path_, manifest);
   });
   result_ = task.get_future();
   thread_ = std::jthread(std::move(task));
@@ -79,7 +81,7 @@ HistoryCopy::~HistoryCopy() {
 
 bool HistoryCopy::is_copied() {
   if (result_.valid() && result_.wait_for(0s) == std::future_status::ready) {
-    result_.get();
+    is_behind_ = result_.get();
     file_ = file_system_.open_file(temporary_path_, storage::OpenMode::read);
   }
   return !result_.valid();

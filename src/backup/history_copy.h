@@ -18,13 +18,16 @@ class HistoryCopy {
 
   // Rethrows an error of the copy.
   [[nodiscard]] bool is_copied();
+  // Whether the database stopped advancing before the start of `manifest`. Requires is_copied().
+  [[nodiscard]] bool is_behind() const { return is_behind_; }
   // Adds one block of the copy to `writer`. Returns false after the last one.
   [[nodiscard]] bool write_next_block(BackupWriter& writer);
 
  private:
   storage::FileSystem& file_system_;
   storage::Path temporary_path_;
-  std::future<void> result_;
+  std::future<bool> result_;
+  bool is_behind_ = false;
   std::jthread thread_;
   std::unique_ptr<storage::File> file_;
   std::uint64_t offset_ = 0;
