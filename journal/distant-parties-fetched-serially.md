@@ -15,6 +15,11 @@ players that the handler never read (`fixed/prefetch_locks_unread_player.js`).
 **What remains.** An object that a handler computes, or finds in a field, is unknown until it runs, and may depend on the previous
 action's result. Those and the arguments are fetched one at a time (`DistantArgumentBacklogTest`).
 
+A teleport to another district ends its target's loan, so a later teleport of that target can't be prefetched (`TeleportBacklogTest`; consecutive
+teleports of one target, my first guess, are fast). The
+long audit on four shards showed this with seed 401, on six CPUs: after a 10 s outage, the operator's queue drained at about 14 teleports
+per second, and 28 actions waited 5 to 6 s. The cause is inferred from that rate and the test. No fix was attempted.
+
 **Test.** `DistantBacklogTest`, for a script, a remote payment and a teleport.
 
 **Cost.** A prefetched target is lent until its action has run, or for 1 s without progress.

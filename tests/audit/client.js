@@ -134,6 +134,7 @@ export class Client {
 
   logOut() {
     this.history.requestedEnd = "REASON_LOGGED_OUT";
+    this.history.logoutTime = getTime();
     this.#active?.send({ logout: {} });
   }
 
@@ -255,7 +256,9 @@ export class Client {
     if (this.#latestMove) this.#active.send(this.#latestMove);
     this.repeatPendingActions();
     if (this.#latestInspection) this.#active.send(this.#latestInspection);
-    if (this.history.requestedEnd === "REASON_LOGGED_OUT") this.#active.send({ logout: {} });
+    if (this.history.requestedEnd !== "REASON_LOGGED_OUT") return;
+    this.history.hasSwitchedDuringLogout = true;
+    this.#active.send({ logout: {} });
   }
 
   #handleLoss(connection, detail) {

@@ -79,8 +79,11 @@ export class LoginChecks {
   #checkConnections() {
     const { end, requestedEnd, isReplacementRequested, connectionLosses } = this.session;
     this.count(end.reason);
+    // The next gateway may see the saved logout before the repeated request. An input timeout takes 40 s.
+    const isRelayedLogout = this.session.hasSwitchedDuringLogout && end.time - this.session.logoutTime <= 5000;
     if (
       end.reason !== requestedEnd &&
+      !(end.reason === "REASON_EXPIRED" && isRelayedLogout) &&
       !(end.reason === "REASON_REPLACED" && isReplacementRequested)
     ) {
       const report = end.reason === "REASON_EXPIRED" ? this.reportTiming : this.report;

@@ -98,6 +98,24 @@ TEST_F(DistantArgumentBacklogTest, KnownDefectComputedObjectsAreFetchedSerially)
   EXPECT_THAT(get_driver().get_results(actor_), testing::Each(proto::RESULT_OK));
 }
 
+using TeleportBacklogTest = DistantBacklogTest;
+
+// Expected to fail: a known issue of README.md.
+TEST_F(TeleportBacklogTest, KnownDefectRepeatedTargetsAreFetchedSerially) {
+  proto::Action action;
+  for (std::size_t index = 0; index < target_count; ++index) {
+    action.set_target(to_number(targets_[index % 3]));
+    *action.mutable_teleport() = to_proto(make_pose(1500, index % 2 == 0 ? 500 : 1500));
+    get_driver().queue_action(actor_, action);
+  }
+
+  cluster.run_for(5s);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_driver().is_idle()), "is_idle");
+  wait_until([&] { return get_driver().is_idle(); }, 120s);
+  EXPECT_THAT(get_driver().get_results(actor_), testing::Each(proto::RESULT_OK));
+}
+
 INSTANTIATE_TEST_SUITE_P(Actions, DistantBacklogTest,
                          testing::Values("script { name: 'credit' }", "remote_pay { amount: 1 }",
                                          "teleport { position { x: 6200000 y: 6200000 } }"),
