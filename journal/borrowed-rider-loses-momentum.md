@@ -7,5 +7,5 @@
 - **Fix.** It also recognizes the replaced move.
 - **Tests.** `fixed/borrowed_rider_loses_momentum.js`.
 - **Cost.** None.
-- **Still open.** If the handler also reads the pose and teleports the rider, the group must stand still during the
-  loan, so the dismount sees no velocity (`open/stopped_loan_drops_momentum.js`).
+- **Second case.** If the handler also reads the pose and teleports the rider, the group stands still during the loan, so the
+  restore started the momentum with a velocity of 0. It now uses the velocity at the lend. `fixed/stopped_loan_drops_momentum.js` failed before.

@@ -64,7 +64,8 @@ bool has_started_momentum(const Object& lent, const Object& borrowed) {
 }
 
 // A root that the borrower has only turned keeps the position that it has reached meanwhile.
-void repeat_motion(Transaction& transaction, const Object& lent, const Object& borrowed) {
+void repeat_motion(Transaction& transaction, const Object& lent, const Object& borrowed,
+                   bool was_stopped) {
   if (borrowed.pose != lent.pose) {
     const Pose current_pose = transaction.get_object(lent.id).pose;
     Pose pose = is_same_location(borrowed.pose, lent.pose) ? current_pose : borrowed.pose;
@@ -73,6 +74,12 @@ void repeat_motion(Transaction& transaction, const Object& lent, const Object& b
     reposition_root(transaction, lent.id, pose);
   }
   if (get_kind(lent) == proto::KIND_PLAYER_CHARACTER && has_started_momentum(lent, borrowed)) {
+    // The momentum continues the velocity from before the stop.
+    if (was_stopped) {
+      Pose pose = transaction.get_object(lent.id).pose;
+      pose.velocity = lent.pose.velocity;
+      reposition_root(transaction, lent.id, pose);
+    }
     start_momentum(transaction, lent.id, get_server_state(*borrowed.data).momentum_mm_per_s());
   }
 }
@@ -145,13 +152,15 @@ void restore_loan(Transaction& transaction, const proto::Message& message) {
   for (const proto::Object& root : loan.roots()) {
     locked_roots.push_back(transaction.get_object(ObjectId{root.id()}));
   }
+  const bool was_stopped = std::ranges::any_of(
+      locked_roots, [](const Object& root) { return is_stopped_by_loan(*root.data); });
   transaction.consume_message(MessageId{message.id()}, /*is_refused=*/false);
 
   for (int index = 0; const Object& locked : locked_roots) {
     const Object lent = get_lent_root(loan, locked.id);
     merge_server_state(transaction, lent, locked);
     set_stopped_by_loan(transaction, lent.id, /*is_stopped=*/false);
-    repeat_motion(transaction, lent, from_proto(loan.roots(index++)));
+    repeat_motion(transaction, lent, from_proto(loan.roots(index++)), was_stopped);
   }
 }
 
