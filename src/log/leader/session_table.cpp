@@ -266,9 +266,13 @@ void SessionTable::queue_grants(const proto::Record& record, const ApplyResult& 
   const auto current_slot =
       static_cast<std::uint64_t>(std::chrono::microseconds{record.world_time_us()} /
                                  coordinator::get_step_duration(authority_.get_metadata()));
-  const auto [covered_slot, advanced_roots] = take_coverage(record, result, current_slot);
+  const StepTracker::Coverage coverage = take_coverage(record, result, current_slot);
+  const auto& [covered_slot, advanced_roots] = coverage;
   for (auto& [session, roots] : roots_by_session) {
-    if (session != SessionId{}) steps_.record_grant(session, roots, covered_slot, current_slot);
+    if (session != SessionId{}) {
+      steps_.record_grant(session, roots, covered_slot, current_slot);
+      steps_.record_advanced_roots(session, roots, coverage);
+    }
     if (!is_attached(session)) continue;
     const auto [queue, is_first_grant] = grant_queues_.try_emplace(session, store);
     queue->second.add_roots(std::move(roots), authority_.get_metadata().index, covered_slot,

@@ -18,7 +18,9 @@ class SessionTable {
  public:
   SessionTable(const Authority& authority, const RecentGrants& recent_grants, PeerTable& peers,
                RecordProposer& proposer)
-      : authority_(authority), recent_grants_(recent_grants), peers_(peers), proposer_(proposer) {}
+      : authority_(authority), recent_grants_(recent_grants), peers_(peers), proposer_(proposer) {
+    steps_.record_earlier_steps(authority.get_metadata().steps);
+  }
 
   void handle_attach(ConnectionId connection, const proto::Attach& attach);
   void handle_disconnect(ConnectionId connection);
