@@ -21,5 +21,7 @@ for colocation did not get before.
 
 **Still open.** At a fifth of a CPU on a machine with a load of 6 per CPU, a loan of 64,000 items also exceeded 5 s in its one run. That is [a lack of CPU](overload-loops.md), which no limit excludes.
 
-**Cost, found by a model tester of the change.** A rider of such a group can't be read either, and a call that fails for it is kept
-until a reload (`open/rider_of_large_vehicle_is_unreadable.js`). The limit stays: without it, that read stalls a whole district.
+**Cost, found by a model tester of the change.** A rider of such a group can't be read either, and a call that failed for it was kept
+until a reload. The limit stays: without it, that read stalls a whole district. The node now makes the root's kept calls due 5 s after such a
+failure, or at a handoff (`fixed/rider_of_large_vehicle_is_unreadable.js`). Waiting in the handler was rejected, since it blocks the root's other handlers.
+The root's other kept calls run again too, and it stays live. The retry time is not saved, so after a node failure the call waits for a reload.

@@ -57,24 +57,6 @@ void move_excess_calls(game::Transaction& transaction, proto::ScriptState& state
   state.mutable_failed_calls()->Swap(remaining.mutable_failed_calls());
 }
 
-// Makes the kept calls of `root` and of its items due. Those beyond max_byte_count of rewritten
-// state wait for the next reload, so that the transaction stays within its limits.
-void make_kept_calls_due(game::Transaction& transaction, ObjectId root) {
-  constexpr std::size_t max_byte_count = std::size_t{128} << 10U;
-  std::vector<ObjectId> ids = transaction.get_store().collect_contents(root);
-  ids.insert(ids.begin(), root);
-  std::size_t byte_count = 0;
-  for (const ObjectId id : ids) {
-    const Object object = transaction.get_object(id);
-    proto::ScriptState state = get_script_state(object);
-    if (state.failed_calls().empty()) continue;
-    for (Call& call : *state.mutable_failed_calls()) call.set_is_due(true);
-    set_script_state(transaction, id, std::move(state));
-    byte_count += object.data->server_state().size();
-    if (byte_count > max_byte_count) return;
-  }
-}
-
 Duration get_backoff(std::uint32_t previous_error_count) {
   constexpr std::uint32_t max_exponent = 20;
   return std::min(min_timer_backoff * (1 << std::min(previous_error_count, max_exponent)),
@@ -99,6 +81,22 @@ void keep_failed_call(game::Transaction& transaction, ObjectId id, Call call,
   *state.add_failed_calls() = std::move(call);
   move_excess_calls(transaction, state);
   set_script_state(transaction, id, std::move(state));
+}
+
+void make_kept_calls_due(game::Transaction& transaction, ObjectId root) {
+  constexpr std::size_t max_byte_count = std::size_t{128} << 10U;
+  std::vector<ObjectId> ids = transaction.get_store().collect_contents(root);
+  ids.insert(ids.begin(), root);
+  std::size_t byte_count = 0;
+  for (const ObjectId id : ids) {
+    const Object object = transaction.get_object(id);
+    proto::ScriptState state = get_script_state(object);
+    if (state.failed_calls().empty()) continue;
+    for (Call& call : *state.mutable_failed_calls()) call.set_is_due(true);
+    set_script_state(transaction, id, std::move(state));
+    byte_count += object.data->server_state().size();
+    if (byte_count > max_byte_count) return;
+  }
 }
 
 bool is_overflow_account(const proto::ScriptState& state) {

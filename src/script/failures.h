@@ -41,4 +41,8 @@ void queue_call(game::Transaction& transaction, Call call, std::uint64_t definit
 [[nodiscard]] const Timer* find_timer_to_retry(const proto::ScriptState& state,
                                                std::uint64_t definition_version);
 
+// Makes the kept calls of `root` and of its items due. Those beyond max_byte_count of rewritten
+// state wait for the next reload, so that the transaction stays within its limits.
+void make_kept_calls_due(game::Transaction& transaction, ObjectId root);
+
 }  // namespace nimbara::script

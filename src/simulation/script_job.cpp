@@ -80,6 +80,12 @@ bool ScriptJob::has_timed_out() const {
   return context_.environment.get_time() - start_time_ > timeout;
 }
 
+bool ScriptJob::has_refused_loan() const {
+  return std::ranges::any_of(reply_statuses_, [](const auto& entry) {
+    return entry.second == proto::TargetReply::STATUS_FOUND;
+  });
+}
+
 bool ScriptJob::handle_target_reply(const proto::TargetReply& reply) {
   const auto* target = std::get_if<ObjectId>(&request_);
   if (target == nullptr || reply.request_number() != request_number_) return false;

@@ -45,6 +45,8 @@ class ScriptJob final : public script::Host {
   [[nodiscard]] bool poll();
   [[nodiscard]] Instant get_poll_time() const { return poll_time_; }
   [[nodiscard]] bool has_timed_out() const;
+  // Returns whether it has requested an object whose group is too large for a loan.
+  [[nodiscard]] bool has_refused_loan() const;
 
   // Both return false for the answer to another request.
   bool handle_target_reply(const proto::TargetReply& reply);

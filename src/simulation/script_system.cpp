@@ -62,6 +62,7 @@ void ScriptSystem::release_root(ObjectId id) {
   action_id_counts_.erase(id);
   new_ids_.erase(id);
   reload_waiting_ids_.erase(id);
+  call_retry_times_.erase(id);
   costs_.remove_root(id);
   timers_.remove_root(id);
   zone_watches_.erase(id);
@@ -73,7 +74,21 @@ void ScriptSystem::release_root(ObjectId id) {
   }
 }
 
+void ScriptSystem::retry_kept_calls(ObjectId id) {
+  const Object* root = writer_.get_store().find(id);
+  if (root != nullptr && writer_.is_locked(*root)) return;
+  call_retry_times_.erase(id);
+  if (root == nullptr) return;
+  writer_.run_transaction(id, "script_retry", [&](game::Transaction& transaction) {
+    script::make_kept_calls_due(transaction, id);
+    if (transaction.get_record().operations().empty()) throw game::Refusal{};
+  });
+  fields_.queue_with_contents(id);
+  due_ids_.insert(id);
+}
+
 void ScriptSystem::save_timers(ObjectId id) {
+  if (call_retry_times_.contains(id)) retry_kept_calls(id);
   if (!timers_.has_timers(id)) return;
   proto::ScriptState state = script::get_script_state(writer_.get_store().get(id));
   timers_.refresh_root(id, state, context_.get_world_time());
@@ -112,10 +127,14 @@ bool ScriptSystem::queue_message(const proto::Message& message) {
 bool ScriptSystem::has_work(ObjectId id) const {
   return due_ids_.contains(id) || new_ids_.contains(id) || other_jobs_.contains(id) ||
          messages_.contains(id) || reload_waiting_ids_.contains(id) ||
-         writer_.get_key_claims().find_claim(id) || is_pinned({&id, 1});
+         call_retry_times_.contains(id) || writer_.get_key_claims().find_claim(id) ||
+         is_pinned({&id, 1});
 }
 
 void ScriptSystem::start_step(Slot slot) {
+  for (const auto& [id, retry_time] : std::map(call_retry_times_)) {
+    if (context_.environment.get_time() >= retry_time) retry_kept_calls(id);
+  }
   fields_.start_step();
   retry_item_ids_ = fields_.collect_items_to_retry();
   for (const auto& [root, item] : retry_item_ids_) due_ids_.insert(root);

@@ -118,6 +118,8 @@ class ScriptSystem {
   // Counts the time since `start_time` as spent in handlers, and returns it.
   Duration record_spent_time(Instant start_time);
   bool save_state(ObjectId id, const char* name, const proto::ScriptState& state);
+  // Makes the kept calls of a root in call_retry_times_ due, unless it is locked.
+  void retry_kept_calls(ObjectId id);
   // For a locked character.
   void defer_zone_change(const Object& character);
   // Saves the triggers for the unsaved_poses_ of a character, and then for its present state.
@@ -141,12 +143,15 @@ class ScriptSystem {
   std::set<ObjectId> new_ids_;
   std::set<ObjectId> reload_waiting_ids_;  // They have work for later scripts, so they stay live.
   std::multimap<ObjectId, ObjectId> retry_item_ids_;  // By root, as of start_step.
+  // By root: when its kept calls run again, after a handler failed to read too large a group.
+  std::map<ObjectId, Instant> call_retry_times_;
   TimerQueue timers_;
   Duration unsaved_skipped_time_{};      // Since postponed_ids_ was last filled.
   std::vector<ObjectId> postponed_ids_;  // The roots whose timers are to be saved next.
   HashMap<ObjectId, ZoneWatch> zone_watches_;
-  // Where a character may have changed zones while it was locked, oldest first.
-  std::map<ObjectId, std::vector<Pose>> unsaved_poses_;
+  // Copies of a character from when it may have changed zones while it was locked, oldest first.
+  // Their poses and login epochs give the order of its triggers.
+  std::map<ObjectId, std::vector<Object>> unsaved_poses_;
   HashMap<ObjectId, std::deque<proto::Message>> messages_;  // By target.
   std::set<MessageKey> message_keys_;
   Duration spent_time_{};

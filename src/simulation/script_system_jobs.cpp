@@ -12,6 +12,7 @@ constexpr Duration max_burst_duration = 50ms;
 // lets a request that has waited longer win.
 constexpr Duration handler_priority_advance = 1s;
 constexpr Duration account_priority_advance = 2s;
+constexpr Duration refused_loan_retry_interval = 5s;
 
 }  // namespace
 
@@ -192,6 +193,8 @@ bool ScriptSystem::run_job(Jobs& jobs, ObjectId id, const Handler& handler, cons
   if (outcome.must_rerun) {
     job.start_waiting(std::move(outcome.parties));
   } else {
+    if (&jobs == &other_jobs_ && outcome.has_failed() && job.has_refused_loan())
+      call_retry_times_.try_emplace(id, start_time + refused_loan_retry_interval);
     jobs.erase(id);
   }
   if (const std::uint32_t id_count = context_.last_counter - previous_counter; id_count != 0) {

@@ -12,10 +12,13 @@ namespace {
 constexpr std::size_t max_unsaved_pose_count = 4'096;  // Per character.
 constexpr int max_saved_pose_count = 256;              // In its server section.
 
-std::vector<Pose> get_saved_poses(const proto::ServerState& state) {
-  std::vector<Pose> poses;
-  for (const proto::Pose& pose : state.zone_change_poses()) poses.push_back(from_proto(pose));
-  return poses;
+// Login epochs are not saved, so each copy has the present one.
+std::vector<Object> copy_with_saved_poses(const Object& character,
+                                          const proto::ServerState& state) {
+  std::vector<Object> copies;
+  for (const proto::Pose& pose : state.zone_change_poses())
+    copies.emplace_back(character).pose = from_proto(pose);
+  return copies;
 }
 
 void save_server_state(PartitionWriter& writer, ObjectId id, const proto::ServerState& state) {
@@ -60,21 +63,17 @@ void ScriptSystem::record_zone_changes(std::span<const ObjectId> root_ids) {
 void ScriptSystem::defer_zone_change(const Object& character) {
   proto::ServerState state = game::get_server_state(*character.data);
   const auto [entry, is_new] = unsaved_poses_.try_emplace(character.id);
-  std::vector<Pose>& poses = entry->second;
-  if (is_new) poses = get_saved_poses(state);
+  std::vector<Object>& copies = entry->second;
+  if (is_new) copies = copy_with_saved_poses(character, state);
   const script::PresenceRules& rules = context_.scripts.get_runtime()->get_presence_rules();
   std::vector<std::string> previous_zones(state.script().zones().begin(),
                                           state.script().zones().end());
-  if (!poses.empty()) {
-    Object previous = character;
-    previous.pose = poses.back();
-    previous_zones = rules.find_zones(previous);
-  }
-  if (poses.size() >= max_unsaved_pose_count || rules.find_zones(character) == previous_zones) {
-    if (poses.empty()) unsaved_poses_.erase(entry);
+  if (!copies.empty()) previous_zones = rules.find_zones(copies.back());
+  if (copies.size() >= max_unsaved_pose_count || rules.find_zones(character) == previous_zones) {
+    if (copies.empty()) unsaved_poses_.erase(entry);
     return;
   }
-  poses.push_back(character.pose);
+  copies.push_back(character);
   if (state.zone_change_poses_size() >= max_saved_pose_count || character.session == SessionId{})
     return;
   *state.add_zone_change_poses() = to_proto(Pose{character.pose.instance, character.pose.position});
@@ -85,25 +84,26 @@ bool ScriptSystem::save_presence(ObjectId id) {
   const Object& root = writer_.get_store().get(id);
   if (game::get_kind(root) != proto::KIND_PLAYER_CHARACTER || writer_.is_locked(root)) return false;
   proto::ServerState server_state = game::get_server_state(*root.data);
-  std::vector<Pose> poses = get_saved_poses(server_state);
-  if (auto entry = unsaved_poses_.extract(id)) poses = std::move(entry.mapped());
-  poses.push_back(root.pose);
+  std::vector<Object> copies = copy_with_saved_poses(root, server_state);
+  if (auto entry = unsaved_poses_.extract(id)) copies = std::move(entry.mapped());
+  copies.push_back(root);
   if (!server_state.zone_change_poses().empty()) {
     server_state.clear_zone_change_poses();
     save_server_state(writer_, id, server_state);
   }
   const script::PresenceRules& rules = context_.scripts.get_runtime()->get_presence_rules();
-  const auto save_next_change = [&](const Pose& pose) {
+  const auto save_next_change = [&](const Object& copy) {
     Object character = writer_.get_store().get(id);
-    character.pose = pose;
     proto::ScriptState state = script::get_script_state(character);
+    character.pose = copy.pose;
+    character.data = copy.data;
     if (rules.update_state(character, state)) return save_state(id, "script_presence", state);
     return state.triggers_size() >= script::max_trigger_count &&
            writer_.run_transaction(id, "script_presence", script::defer_oldest_trigger);
   };
   bool has_saved = false;
-  for (const Pose& pose : poses) {
-    while (save_next_change(pose)) has_saved = true;
+  for (const Object& copy : copies) {
+    while (save_next_change(copy)) has_saved = true;
   }
   return has_saved;
 }

@@ -65,5 +65,23 @@ TEST_F(StepTrackerTest, ActionsAndGrantsAreNoStepOfOtherRoots) {
   EXPECT_THAT(take_advanced_roots(11), UnorderedElementsAre(first_npc, second_player));
 }
 
+TEST_F(StepTrackerTest, GrantedRootStaysAheadUntilItsPartitionHasStepped) {
+  record_batch(1, proto::BATCH_STEP, 11);
+  record_batch(2, proto::BATCH_STEP, 11);
+  tracker_.record_grant(session, result_.granted_roots, /*covered_slot=*/11, /*current_slot=*/12);
+  tracker_.record_advanced_roots(session, result_.granted_roots, {11, {second_npc}});
+  StepTracker stepped_tracker = tracker_;
+  EXPECT_THAT(take_advanced_roots(20), UnorderedElementsAre(second_npc));
+
+  proto::BatchHeader header;
+  header.set_type(proto::BATCH_STEP);
+  header.set_slot(12);
+  for (const std::uint32_t partition : {1U, 2U}) {
+    header.set_partition(partition);
+    stepped_tracker.record_batch(session, header);
+  }
+  EXPECT_TRUE(stepped_tracker.take_coverage(session, result_, 20).advanced_roots.empty());
+}
+
 }  // namespace
 }  // namespace nimbara::shard

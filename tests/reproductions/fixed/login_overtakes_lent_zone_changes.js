@@ -2,7 +2,7 @@
 // earlier zone handlers. --control resumes the borrower's node before the login.
 import assert from "node:assert";
 
-import { Cluster, IS_CONTROL, awaitResultCode, callAction, expectEqual, sleep, teleportPlayer, waitUntil } from "../harness/index.js";
+import { Cluster, IS_CONTROL, awaitResultCode, callAction, expectEqual, hasOption, sleep, teleportPlayer, waitUntil } from "../harness/index.js";
 
 const cluster = await Cluster.start({ shardCount: 2, tables: '[types.character.fields]\ntrace = { type = "text" }\n[zones.gate]\narea_m = [55, 0, 58, 900]', script: `
 local function make_tracer(text) return function(player) player.fields.trace = player.fields.trace .. text end end
@@ -31,5 +31,9 @@ lender.move({ x: 0, y: 0 });
 if (IS_CONTROL) cluster.sendSignal("node-1", "SIGCONT");
 await sleep(3000);
 const client = await cluster.connectClient("lender");
+if (hasOption("--takeover")) {
+  await cluster.stopProcesses("node-0");
+  cluster.startProcesses("node-0");
+}
 cluster.sendSignal("node-1", "SIGCONT");
 expectEqual("the order of the handlers", await callAction(client, "get_trace"), "login enter leave logout login ");
