@@ -53,6 +53,26 @@ bool is_within_allowance(proto::ObjectData data, const Operation::Update& update
   return measure_custom_state(data) / max_routine_growth_byte_count <= block_index;
 }
 
+std::size_t measure_without_failures(const std::string& server_state) {
+  proto::ServerState state;
+  if (!state.ParseFromString(server_state)) return server_state.size();
+  state.mutable_script()->clear_failed_calls();
+  auto& timers = *state.mutable_script()->mutable_timers();
+  timers.erase(std::remove_if(timers.begin(), timers.end(),
+                              [](const auto& timer) { return timer.error_count() > 0; }),
+               timers.end());
+  return state.ByteSizeLong();
+}
+
+// Returns whether `update` grows only by kept calls and failed timers, which have their own limits.
+// A refusal of it would lose the call, or block the root's other handlers.
+bool is_failure_record(const ObjectStore& store, const Operation::Update& update) {
+  const Object* object = store.find(ObjectId{update.object()});
+  return object != nullptr && !update.has_public_state() && !update.has_controller_state() &&
+         measure_without_failures(update.server_state()) <=
+             measure_without_failures(object->data->server_state());
+}
+
 }  // namespace
 
 std::size_t measure_with_contents(const ObjectStore& store, ObjectId id) {
@@ -72,7 +92,8 @@ bool GrowthGuard::admit_operation(const Operation& operation, bool is_in_action)
              reserve_bytes(ObjectId{object.holder()}, estimate_byte_count(object.data()));
     }
     case Operation::kUpdate:
-      return admit_update(operation.update(), is_in_action);
+      return admit_update(operation.update(), is_in_action) ||
+             (!is_in_action && is_failure_record(store_, operation.update()));
     case Operation::kMoveItem:
       return admit_move(operation.move_item());
     case Operation::kLink:

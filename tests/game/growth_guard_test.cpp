@@ -137,6 +137,21 @@ TEST_F(GrowthGuardTest, FullShardRefusesOnlyGrowth) {
       RESULT_OK);
 }
 
+TEST_F(GrowthGuardTest, FullShardKeepsFailedCallsAndTimers) {
+  restrictions_.set_is_state_full(true);
+  proto::ServerState state;
+  const auto save_state = [&](ObjectId id) {
+    return attempt_rule([&](Transaction& transaction) { transaction.set_state(id, state); });
+  };
+  state.mutable_script()->add_failed_calls()->set_name(std::string(2'000, 'x'));
+  EXPECT_EQ(save_state(chest), RESULT_OK);
+  EXPECT_EQ(save_state(chest_item), RESULT_OK);
+  state.mutable_script()->add_timers()->set_name(std::string(2'000, 'x'));
+  EXPECT_EQ(save_state(chest), RESULT_LIMIT_EXCEEDED);
+  state.mutable_script()->mutable_timers(0)->set_error_count(1);
+  EXPECT_EQ(save_state(chest), RESULT_OK);
+}
+
 // Expected to fail: a known issue of README.md.
 TEST_F(GrowthGuardTest, KnownDefectSmallChangesOutsideActionsGrowAFullShard) {
   restrictions_.set_is_state_full(true);
