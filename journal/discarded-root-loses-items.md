@@ -23,3 +23,7 @@
   a deleted one, or one that a replaced root has passed on.
 - **Open.** The discarded copy's money is lost (`KnownDefectDiscardedRootLosesMoneyThatOnlyItHas`), and so are the additional units
   of a stack that both copies have. A listing has neither balances nor quantities.
+  `open/arriving_stack_replaces_larger_copy.js` shows an arriving copy with 1 unit that replaces one with 100.
+- **Attempt, undone.** `recover_contents` also moved the discarded root's balance to the recovery account. That duplicates the whole balance
+  after every lost export, even if both copies are equal, and `LostExportLeavesOnlyTheExportedCopy` failed. The difference of the two
+  balances would need a new field in the listing and the record, and can't distinguish a lost payment from one that the other copy made later.

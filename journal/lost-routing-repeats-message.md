@@ -11,4 +11,6 @@
   `open/repeated_message_takes_used_stack.js` shows the stack without a container.
 - **Rejected**, by reasoning only: ignoring the quantity of every stack. A lost split leaves one id with 100 units in one shard and 1 in another.
   If the smaller copy changes while the larger one is in a new message, the import would destroy 99 units.
+- **Attempt, undone.** The import cleared the amount of a message of which it had removed a received item. `open/lost_routing_repeats_message.js` passed
+  (one run), but in the simulator a repeated message without items still paid twice. By reasoning, a new message with a duplicated item would lose its money.
 - **Cost.** One more copy of each imported message other than a loan.
