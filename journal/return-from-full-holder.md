@@ -6,4 +6,4 @@
 - **Fix:** The message of a return takes its item from any depth. A split uses any holder with a free slot, and is exempt from the size limits.
 - **Test:** `tests/reproductions/fixed/return_from_full_holder.js`, `StaffTest.RestoreNeedsNoFreeSlotInTheHolder`.
 - **Cost and limits:** The new record field `SendMessage.allows_nested_items`. Stored logs lack it, and replay as before.
-- **Open:** A full holder that adds an item to a stolen bag gets `LIMIT_EXCEEDED` (`tests/reproductions/open/full_holder_blocks_filled_bag_return.js`). The item must leave the bag before the bag frees its slot. The refusal was kept: release 0.3.0 returned the bag with the holder's item.
+- **Filled bag:** A full holder that added an item to a stolen bag got `LIMIT_EXCEEDED`, because the item left the bag before the bag freed its slot. The move now sets `is_exchange`, as a trade does (`tests/reproductions/fixed/full_holder_blocks_filled_bag_return.js`, `StaffTest.RestoreGivesTheSlotOfTheBagToOneUnlistedStack`). A return that would leave the holder with over 4,096 items is still refused.

@@ -204,7 +204,9 @@ std::vector<ReturnSource> locate_items(const Backend& backend, history::UnitTrac
   std::vector<history::UnitSource> unit_sources;
   history::Stacks other_units;
   std::int64_t receiving_count = 0;
-  for (const auto& [stack, units] : tracer.trace_units(transfer, owner)) {
+  history::DebtLedger::Counts recovered_counts;
+  for (const auto& [stack, units] :
+       tracer.trace_units(transfer, owner, {.recovered_counts = &recovered_counts})) {
     const ObjectId root = find_root(stack);
     if (root == receiver && stack == receiving_stack) {
       receiving_count = history::count_units(units);
@@ -229,10 +231,17 @@ std::vector<ReturnSource> locate_items(const Backend& backend, history::UnitTrac
         {receiving_stack,
          receiving_count + repayments.ledger.count_recovered_units(transfer.sequence)});
   }
-  std::ranges::copy(history::substitute_repaid_units(tracer, transfer, owner, other_units,
-                                                     repayments.reassigned_count, find_root,
-                                                     make_digest_lookup(backend)),
-                    std::back_inserter(unit_sources));
+  // Other returns may have taken the units as substitutes while the transfer was repaid.
+  std::int64_t reassigned_count = repayments.reassigned_count;
+  for (const auto& [sequence, count] : recovered_counts) {
+    if (count > 0 && history::find_repaid_transfer(*tracer.find_entry(sequence))) {
+      reassigned_count += count;
+    }
+  }
+  std::ranges::copy(
+      history::substitute_repaid_units(tracer, transfer, owner, other_units, reassigned_count,
+                                       find_root, make_digest_lookup(backend)),
+      std::back_inserter(unit_sources));
   std::vector<ReturnSource> sources;
   for (const history::UnitSource& units : unit_sources) {
     // After an exchange of identities, traced units may be among those that repaid another loss.

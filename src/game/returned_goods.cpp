@@ -33,6 +33,15 @@ ObjectId find_temporary_holder(const ObjectStore& store, ObjectId item) {
   return holder;
 }
 
+// If no holder of `bag` has a free slot, `item` gets the slot that sending `bag` frees.
+void move_out_of_bag(Transaction& transaction, ObjectId item, ObjectId bag) {
+  const ObjectStore& store = transaction.get_store();
+  const ObjectId holder = find_outer_holder(store, bag);
+  const bool is_exchange = !has_free_slot(store, holder);
+  transaction.move_item(item, store.get(item).holder, is_exchange ? store.get(bag).holder : holder,
+                        is_exchange);
+}
+
 void remove_unlisted_goods(Transaction& transaction, ObjectId bag, const Restore::Contents& list) {
   const ObjectStore& store = transaction.get_store();
   HashMap<ObjectId, int> list_indexes;
@@ -44,8 +53,8 @@ void remove_unlisted_goods(Transaction& transaction, ObjectId bag, const Restore
   const auto is_returned = [&](ObjectId id) { return id == bag || list_indexes.contains(id); };
   std::vector<ObjectId> items = store.collect_contents(bag);
   for (const ObjectId id : items) {
-    if (const ObjectId holder = store.get(id).holder; !is_returned(id) && is_returned(holder)) {
-      transaction.move_item(id, holder, find_outer_holder(store, bag));
+    if (!is_returned(id) && is_returned(store.get(id).holder)) {
+      move_out_of_bag(transaction, id, bag);
     }
   }
   items.push_back(bag);
@@ -59,9 +68,12 @@ void remove_unlisted_goods(Transaction& transaction, ObjectId bag, const Restore
       transaction.transfer_cash(id, transaction.get_actor_id(), cash);
     }
     const std::int64_t unit_count = get_unit_count(item) - list.quantities(index->second);
-    if (id != bag && unit_count > 0) {
-      split_stack(transaction, id, unit_count,
-                  leaves_holder ? item.holder : find_outer_holder(store, bag));
+    if (id == bag || unit_count <= 0) continue;
+    const ObjectId holder = leaves_holder ? item.holder : find_outer_holder(store, bag);
+    if (has_free_slot(store, holder)) {
+      split_stack(transaction, id, unit_count, holder);
+    } else {
+      move_out_of_bag(transaction, split_stack(transaction, id, unit_count, bag), bag);
     }
   }
 }

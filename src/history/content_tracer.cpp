@@ -60,6 +60,18 @@ class ContentTracer {
         remaining_counts[stack] += count_units(ranges);
       }
     }
+    for (const auto& [id, item] : present_) {
+      const std::int64_t added_count =
+          item.unit_count - (goods.contains(id) ? goods.at(id).unit_count : 0);
+      if (added_count <= 0 || !was_in_bag(id)) continue;
+      const std::int64_t former_count = tracer_.find_stack_state(id, transfer_.sequence).unit_count;
+      const std::int64_t missing_count = former_count - remaining_counts[id];
+      if (missing_count > 0 && missing_count <= added_count &&
+          can_exchange_units(id, former_count)) {
+        goods[id].unit_count += missing_count;
+        remaining_counts[id] = former_count;
+      }
+    }
     check_no_replaced_units(goods, remaining_counts);
     std::map<ObjectId, std::int64_t> added_cash = count_added_cash(goods);
     for (auto& [id, item] : goods) {
@@ -75,6 +87,41 @@ class ContentTracer {
         "{} both entered and left item id:{} since entry {}, so the owner of its contents is "
         "ambiguous; return the goods by `item` or `amount` without `transfer`",
         goods, to_number(bag_), transfer_.sequence));
+  }
+
+  // Returns whether the units that have joined `stack` may replace those of its `former_count` that
+  // have left. No entry records that exchange, so it must not affect another player's trace.
+  [[nodiscard]] bool can_exchange_units(ObjectId stack, std::int64_t former_count) {
+    if (!transfer_.source_root.key.starts_with(account_key_prefix) ||
+        !transfer_.destination_root.key.starts_with(account_key_prefix)) {
+      return false;
+    }
+    Statement other_root_entry = tracer_.get_database().prepare(
+        "SELECT 1 FROM participants JOIN entries USING (sequence) WHERE object = ?1 AND "
+        "sequence > ?2 AND sequence < ?3 AND (source_root != ?4 OR destination_root != ?4)");
+    other_root_entry.bind(stack, transfer_.sequence, end_sequence_, transfer_.destination_root.id);
+    if (other_root_entry.step()) return false;
+    // The trace omits the units that were repaid or destroyed.
+    const Stacks contents{{stack, {{0, former_count}}}};
+    std::int64_t traced_count = 0;
+    for (const auto& [id, units] :
+         tracer_.trace_units(transfer_, transfer_.source_root.id,
+                             {.end_sequence = end_sequence_, .contents = &contents})) {
+      traced_count += count_units(units);
+    }
+    return traced_count == former_count && !has_units_of_other_transfer(stack, former_count);
+  }
+
+  [[nodiscard]] bool has_units_of_other_transfer(ObjectId stack, std::int64_t former_count) {
+    bool has_other_transfer = false;
+    OriginTracer origin_tracer(tracer_);
+    origin_tracer.add_units(stack, {{0, former_count}}, transfer_.sequence, 0);
+    origin_tracer.add_units(stack, {{0, present_.at(stack).unit_count}}, end_sequence_, 0);
+    origin_tracer.trace_origins(0, [&](const Entry& entry, OriginTracer::Label, std::int64_t) {
+      has_other_transfer = has_other_transfer || entry.sequence != transfer_.sequence;
+      return std::nullopt;
+    });
+    return has_other_transfer;
   }
 
   // If equal units have both entered and left the bag, only the queue order says which remain.

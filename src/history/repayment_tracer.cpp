@@ -39,10 +39,6 @@ class RepaymentTracer {
       : database_(database), transfer_(transfer), owner_(owner), find_digest_(find_digest) {}
 
   [[nodiscard]] Repayments settle_payments() {
-    Statement later_arrival = database_.prepare(
-        "SELECT 1 FROM participants JOIN entries USING (sequence) WHERE object = ?1 AND "
-        "sequence > ?2 AND destination_root = ?1 AND source_root != ?1 AND payload IS NULL");
-    if (!later_arrival.bind(owner_, transfer_.sequence).step()) return {};
     add_direct_payments();
     if (std::ranges::none_of(payments_,
                              [&](const auto& payment) { return is_loss(payment.second); })) {
@@ -483,7 +479,16 @@ class RepaymentTracer {
 
 Repayments trace_repayments(Database& database, const Entry& transfer, ObjectId owner,
                             const DigestLookup& find_digest) {
+  Statement later_arrival = database.prepare(
+      "SELECT 1 FROM participants JOIN entries USING (sequence) WHERE object = ?1 AND "
+      "sequence > ?2 AND destination_root = ?1 AND source_root != ?1 AND payload IS NULL");
+  if (!later_arrival.bind(owner, transfer.sequence).step()) return {};
   return RepaymentTracer(database, transfer, owner, find_digest).settle_payments();
+}
+
+DebtLedger build_debt_ledger(Database& database, const Entry& transfer, ObjectId owner,
+                             const DigestLookup& find_digest) {
+  return RepaymentTracer(database, transfer, owner, find_digest).settle_payments().ledger;
 }
 
 }  // namespace nimbara::history

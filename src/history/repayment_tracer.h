@@ -29,5 +29,8 @@ using DigestLookup = std::function<std::uint64_t(ObjectId)>;
 // need not be one of them. Throws std::invalid_argument past a limit.
 [[nodiscard]] Repayments trace_repayments(Database& database, const Entry& transfer, ObjectId owner,
                                           const DigestLookup& find_digest);
+// Returns the ledger of trace_repayments, even if no goods have reached `owner` since `transfer`.
+[[nodiscard]] DebtLedger build_debt_ledger(Database& database, const Entry& transfer,
+                                           ObjectId owner, const DigestLookup& find_digest);
 
 }  // namespace nimbara::history

@@ -74,7 +74,11 @@ class SubstituteTracer {
     if (ledgers_.contains(holder)) return true;
     if (ledgers_.size() == max_repaid_holder_count) return false;
     Ledger& ledger = ledgers_[holder];
-    ledger.debts = trace_repayments(tracer_.get_database(), transfer_, holder, find_digest_).ledger;
+    Database& database = tracer_.get_database();
+    // After an exchange of identities, the owner may have got traced units before the transfer.
+    ledger.debts = holder == owner_
+                       ? build_debt_ledger(database, transfer_, holder, find_digest_)
+                       : trace_repayments(database, transfer_, holder, find_digest_).ledger;
     ledger.settlements = ledger.debts.get_settlements();
     return true;
   }

@@ -181,6 +181,33 @@ TEST_F(StaffTest, RestoreNeedsNoFreeSlotInTheHolder) {
   EXPECT_EQ(store_.collect_contents(alice).size(), max_held_object_count);
 }
 
+TEST_F(StaffTest, RestoreGivesTheSlotOfTheBagToOneUnlistedStack) {
+  const ObjectId bread = create_item(alice, "bread", 6);
+  proto::Object pebble;
+  pebble.mutable_data()->set_kind(proto::KIND_ITEM);
+  ObjectId nested_pebble{};
+  run_rule(alice, [&](Transaction& transaction) {
+    transaction.move_item(bread, alice, alice_item);
+    pebble.set_holder(to_number(alice_item));
+    nested_pebble = transaction.create_object(pebble);
+    pebble.set_holder(to_number(alice));
+    while (store_.get_held_ids(alice).size() < max_held_object_count)
+      transaction.create_object(pebble);
+  });
+  const std::string command = fmt::format(
+      "restore {{ recipient: {} item: {} contents {{ id_deltas: [{}, {}] quantities: [1, 4] "
+      "balances: [0, 0] }} }}",
+      to_number(bob), to_number(alice_item), to_number(alice_item),
+      to_number(bread) - to_number(alice_item));
+  EXPECT_EQ(run_command(alice, command), proto::RESULT_LIMIT_EXCEEDED);
+
+  run_rule(alice,
+           [&](Transaction& transaction) { transaction.delete_with_contents(nested_pebble); });
+  EXPECT_EQ(run_command(alice, command), proto::RESULT_OK);
+  EXPECT_THAT(get_stack_sizes(alice, "bread"), testing::ElementsAre(2));
+  EXPECT_EQ(store_.get_held_ids(alice).size(), max_held_object_count);
+}
+
 TEST_F(StaffTest, RestoreLeavesTheUnlistedContentsWithTheHolder) {
   const ObjectId pouch = create_item(alice, "bread", 1);
   const ObjectId bread = create_item(alice, "bread", 6);
