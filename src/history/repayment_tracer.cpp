@@ -30,6 +30,11 @@ struct Payment {
   std::set<ObjectId> bags;  // The entry's item and its contents, if they may have held such goods.
 };
 
+struct Insertion {
+  std::uint64_t sequence = 0;
+  std::uint64_t removal_sequence = 0;  // The item's next change of holder, or max_index.
+};
+
 bool is_cash(const Entry& entry) { return entry.item.id == ObjectId{}; }
 
 class RepaymentTracer {
@@ -156,9 +161,10 @@ class RepaymentTracer {
   void add_contents(UnitTracer& tracer, Payment& payment, ObjectId bag, std::size_t depth) {
     const std::uint64_t sequence = payment.entry.sequence;
     std::set<ObjectId> items;
-    for (const std::uint64_t insertion : list_insertions(bag)) {
-      if (insertion >= sequence) break;
-      items.insert(tracer.read_traced_entry(insertion).item.id);
+    for (const Insertion& insertion : list_insertions(bag)) {
+      if (insertion.sequence >= sequence) break;
+      if (insertion.removal_sequence < sequence) continue;
+      items.insert(tracer.read_traced_entry(insertion.sequence).item.id);
     }
     if (is_cash(transfer_) && payment.bags.insert(bag).second) {
       // Only a lent wallet of the first world has no known balance. Its cash repays nothing.
@@ -180,19 +186,20 @@ class RepaymentTracer {
 
   // Returns the entries that put into `bag` an item with the transfer's name, a wallet if the
   // transfer is of cash, or another bag.
-  [[nodiscard]] const std::vector<std::uint64_t>& list_insertions(ObjectId bag) {
-    const auto [sequences, is_new] = insertions_.try_emplace(bag);
+  [[nodiscard]] const std::vector<Insertion>& list_insertions(ObjectId bag) {
+    const auto [insertions, is_new] = insertions_.try_emplace(bag);
     if (is_new) {
-      for (select_insertions_.bind(bag, transfer_.item_name, is_cash(transfer_));
+      for (select_insertions_.bind(bag, transfer_.item_name, is_cash(transfer_), max_index);
            select_insertions_.step();) {
-        sequences->second.push_back(select_insertions_.get_integer<std::uint64_t>(0));
+        insertions->second.push_back({select_insertions_.get_integer<std::uint64_t>(0),
+                                      select_insertions_.get_integer<std::uint64_t>(1)});
       }
     }
-    return sequences->second;
+    return insertions->second;
   }
 
   // Returns the goods that the bags of `arrival` had when they last left the owner, by any route,
-  // without those that were removed before the receiver first accessed them.
+  // plus the owner's cash deposits and minus the removals before the receiver first accessed them.
   [[nodiscard]] std::int64_t count_lent_goods(const Payment& arrival) {
     std::map<std::uint64_t, std::vector<ObjectId>> bags_by_departure;
     for (const ObjectId bag : arrival.bags) {
@@ -210,12 +217,26 @@ class RepaymentTracer {
       const Payment departure = read_contents(bags, sequence);
       std::int64_t lent_count = count_equal_goods(departure);
       const std::uint64_t access = find_receiver_access(departure, arrival.entry.sequence);
+      if (is_cash(transfer_)) {
+        lent_count += std::min(sum_owner_deposits(departure, access), max_index - lent_count);
+      }
       if (lent_count > 0 && access != sequence) {
         lent_count = std::min(lent_count, count_equal_goods(read_contents(departure.bags, access)));
       }
       count += std::min(lent_count, max_index - count);
     }
     return count;
+  }
+
+  // Returns the cash that the owner paid into the bags of `departure` before `end_sequence`.
+  [[nodiscard]] std::int64_t sum_owner_deposits(const Payment& departure,
+                                                std::uint64_t end_sequence) {
+    std::int64_t amount = 0;
+    for (const ObjectId bag : departure.bags) {
+      Statement& rows = select_deposits_.bind(bag, departure.entry.sequence, end_sequence, owner_);
+      while (rows.step()) amount += std::min(rows.get_integer(0), max_index - amount);
+    }
+    return amount;
   }
 
   // Returns the first entry from `departure` on that involves both the receiver and one of its bags
@@ -448,8 +469,8 @@ class RepaymentTracer {
   std::map<std::uint64_t, Payment> payments_;  // By sequence.
   // By the sequence of an entry: how many units of each loss it recovers.
   std::map<std::uint64_t, DebtLedger::Counts> recoveries_;
-  std::map<ObjectId, std::vector<std::uint64_t>> insertions_;  // By bag.
-  std::map<ObjectId, std::uint64_t> latest_digests_;           // By stack.
+  std::map<ObjectId, std::vector<Insertion>> insertions_;  // By bag.
+  std::map<ObjectId, std::uint64_t> latest_digests_;       // By stack.
   Repayments result_;
   Statement select_trade_ = database_.prepare(
       "SELECT 1 FROM entries AS payment JOIN entries AS other "
@@ -458,7 +479,10 @@ class RepaymentTracer {
       "AND other.destination_root = payment.source_root AND "
       "other.item_name IS NOT payment.item_name");
   Statement select_insertions_ = database_.prepare(
-      "SELECT sequence FROM participants JOIN entries AS insertion USING (sequence) WHERE "
+      "SELECT sequence, coalesce((SELECT sequence FROM participants JOIN entries USING (sequence) "
+      "WHERE object = insertion.item AND sequence > insertion.sequence AND item = object AND "
+      "name NOT IN ('transfer.units', 'transfer.mint') ORDER BY sequence LIMIT 1), ?4) "
+      "FROM participants JOIN entries AS insertion USING (sequence) WHERE "
       "object = ?1 AND destination = ?1 AND name IN ('transfer.move', 'transfer.create') AND "
       "EXISTS (SELECT 1 FROM participants JOIN entries USING (sequence) WHERE "
       "object = insertion.item AND (?3 AND balance != 0 AND object IN (item, destination) OR "
@@ -468,6 +492,10 @@ class RepaymentTracer {
       "SELECT sequence FROM participants JOIN entries USING (sequence) WHERE object = ? AND "
       "sequence >= ? AND sequence < ? AND ? IN (source_root, destination_root) "
       "ORDER BY sequence LIMIT 1");
+  Statement select_deposits_ = database_.prepare(
+      "SELECT balance FROM participants JOIN entries USING (sequence) WHERE object = ?1 AND "
+      "sequence > ?2 AND sequence < ?3 AND source_root = ?4 AND destination = ?1 AND "
+      "name = 'transfer.cash'");
   Statement select_departure_ = database_.prepare(
       "SELECT sequence FROM participants JOIN entries USING (sequence) WHERE object = ?1 AND "
       "sequence < ?2 AND source_root = ?3 AND destination_root != ?3 AND item IS NOT NULL AND "
