@@ -3,6 +3,6 @@
 - **Found by:** an independent model tester.
 - **Symptom:** After 2,000 transfers, the Events page's Chat filter shows no entries.
 - **Cause:** The page counts its 2,000 entries before the name filter.
-- **Fix:** None, and not attempted. The feed reads only forwards, and names have no index.
-- **Test:** `tests/reproductions/open/chat_page_omits_latest_chat.js`.
-- **Cost and limits:** The player's history has the chat.
+- **Fix:** At its first load the page widens its search until it has 200 entries.
+- **Test:** `tests/reproductions/fixed/chat_page_omits_latest_chat.js`.
+- **Cost and limits:** Up to three more searches per load. Names have no index, so the search ends 128,000 entries back.

@@ -24,24 +24,28 @@ std::string format_bytes(const std::string& bytes) {
   return message.ParseFromString(bytes) ? format_json(message) : "{}";
 }
 
-std::string format_items(const std::vector<HeldItem>& items) {
-  std::vector<std::string> elements;
-  elements.reserve(items.size());
-  for (const HeldItem& item : items) {
-    elements.push_back(
-        fmt::format(R"({{"id":"{}","quantity":"{}","public_state":{},"controller_state":{}}})",
-                    to_number(item.id), item.quantity, format_json(item.public_state),
-                    format_json(item.controller_state)));
-  }
-  return fmt::format("[{}]", fmt::join(elements, ","));
-}
-
 nimbara_pose convert_pose(Vector3 position, std::uint16_t heading) {
   return {to_meters(position.x), to_meters(position.y), to_meters(position.z),
           heading * std::numbers::pi / 32'768};
 }
 
 }  // namespace
+
+std::vector<std::string_view> ItemFormatter::format_items(const std::vector<HeldItem>& items) {
+  auto former_texts = std::exchange(texts_, {});
+  std::vector<std::string_view> elements;
+  elements.reserve(items.size());
+  for (const HeldItem& item : items) {
+    std::string& text = texts_[item.revision] = std::move(former_texts[item.revision]);
+    if (text.empty()) {
+      text = fmt::format(R"({{"id":"{}","quantity":"{}","public_state":{},"controller_state":{}}})",
+                         to_number(item.id), item.quantity, format_json(item.public_state),
+                         format_json(item.controller_state));
+    }
+    elements.emplace_back(text);
+  }
+  return elements;
+}
 
 void UpdateCollector::begin_update() {
   events_.clear();
@@ -95,15 +99,16 @@ void UpdateCollector::handle_result(const proto::ActionResult& result) {
 
 void UpdateCollector::handle_private_state(const PrivateState& state) {
   add_event({.type = NIMBARA_EVENT_PRIVATE_STATE},
-            fmt::format(R"({{"inventory":{},"controller_state":{},"is_inventory_complete":{}}})",
-                        format_items(state.inventory), format_json(state.controller_state),
-                        state.is_inventory_complete));
+            fmt::format(R"({{"inventory":[{}],"controller_state":{},"is_inventory_complete":{}}})",
+                        fmt::join(inventory_formatter_.format_items(state.inventory), ","),
+                        format_json(state.controller_state), state.is_inventory_complete));
 }
 
 void UpdateCollector::handle_inspection(const Inspection& inspection) {
   add_event({.type = NIMBARA_EVENT_INSPECTION, .object = to_number(inspection.holder)},
-            fmt::format(R"({{"is_accessible":{},"contents":{},"is_complete":{}}})",
-                        inspection.is_accessible, format_items(inspection.contents),
+            fmt::format(R"({{"is_accessible":{},"contents":[{}],"is_complete":{}}})",
+                        inspection.is_accessible,
+                        fmt::join(inspection_formatter_.format_items(inspection.contents), ","),
                         inspection.is_complete));
 }
 

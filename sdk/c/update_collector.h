@@ -2,11 +2,22 @@
 #pragma once
 
 #include <deque>
+#include <unordered_map>
 
 #include "client.h"
 #include "nimbara.h"
 
 namespace nimbara::sdk {
+
+// Converts each revision of an item to JSON once, although large contents arrive in many frames.
+class ItemFormatter {
+ public:
+  // The result is valid until the next call.
+  [[nodiscard]] std::vector<std::string_view> format_items(const std::vector<HeldItem>& items);
+
+ private:
+  std::unordered_map<std::uint64_t, std::string> texts_;  // By HeldItem::revision.
+};
 
 class UpdateCollector final : public ClientObserver {
  public:
@@ -33,6 +44,8 @@ class UpdateCollector final : public ClientObserver {
   std::vector<nimbara_event> events_;
   std::deque<std::string> strings_;  // Of events_.
   std::vector<nimbara_object> objects_;
+  ItemFormatter inventory_formatter_;
+  ItemFormatter inspection_formatter_;
   nimbara_update update_{};
 };
 

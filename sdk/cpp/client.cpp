@@ -22,7 +22,8 @@ void check_action_size(const proto::Action& action) {
   }
 }
 
-void apply_item_changes(const proto::ItemChanges& changes, std::vector<HeldItem>& items) {
+void apply_item_changes(const proto::ItemChanges& changes, std::uint64_t& last_revision,
+                        std::vector<HeldItem>& items) {
   const auto find_position = [&](std::uint64_t id) {
     return std::ranges::lower_bound(items, ObjectId{id}, {}, &HeldItem::id);
   };
@@ -36,6 +37,7 @@ void apply_item_changes(const proto::ItemChanges& changes, std::vector<HeldItem>
       item = items.insert(item, {ObjectId{upsert.id()}});
     }
     item->kind = static_cast<proto::Kind>(upsert.kind());
+    item->revision = ++last_revision;
     item->quantity = upsert.quantity();
     if (!item->public_state.ParseFromString(upsert.public_state())) item->public_state.Clear();
     if (!item->controller_state.ParseFromString(upsert.controller_state())) {
@@ -51,6 +53,32 @@ GameEvent make_game_event(const proto::Frame::Event& message) {
                   message.channel()};
   if (!event.payload.ParseFromString(message.payload())) event.payload.Clear();
   return event;
+}
+
+std::vector<std::pair<ObjectId, std::int64_t>> list_units(const std::vector<HeldItem>& items) {
+  std::vector<std::pair<ObjectId, std::int64_t>> units;
+  units.reserve(items.size());
+  for (const HeldItem& item : items) units.emplace_back(item.id, item.quantity);
+  return units;
+}
+
+void insert_items(std::vector<HeldItem> new_items, std::vector<HeldItem>& items) {
+  for (HeldItem& item : new_items) {
+    const auto position = std::ranges::lower_bound(items, item.id, {}, &HeldItem::id);
+    items.insert(position, std::move(item));
+  }
+}
+
+// Removes and returns those of `items` whose ids are in `inventory`.
+std::vector<HeldItem> extract_items(const std::vector<HeldItem>& inventory,
+                                    std::vector<HeldItem>& items) {
+  const auto is_in_inventory = [&](const HeldItem& item) {
+    return std::ranges::binary_search(inventory, item.id, {}, &HeldItem::id);
+  };
+  std::vector<HeldItem> extracted_items;
+  std::ranges::copy_if(items, std::back_inserter(extracted_items), is_in_inventory);
+  std::erase_if(items, is_in_inventory);
+  return extracted_items;
 }
 
 }  // namespace
@@ -166,8 +194,7 @@ class Client::Session final : private sdk::GatewayPair::Listener {
       return;
     }
     const bool has_definition_changed = apply_definition(frame);
-    apply_private_state(frame);
-    const bool has_inspection_changed = apply_inspection(frame);
+    const bool has_inspection_changed = apply_private_state_and_inspection(frame);
     const std::vector<const proto::ActionResult*> results = accept_results(frame);
     if (is_login || !results.empty()) {
       send_new_actions();
@@ -237,11 +264,34 @@ class Client::Session final : private sdk::GatewayPair::Listener {
     if (!private_state_.controller_state.ParseFromString(change.controller_state())) {
       private_state_.controller_state.Clear();
     }
-    apply_item_changes(change.inventory(), private_state_.inventory);
+    apply_item_changes(change.inventory(), last_item_revision_, private_state_.inventory);
     private_state_.is_inventory_complete = !change.inventory().is_incomplete();
   }
 
   // Returns whether the inspection changed.
+  bool apply_private_state_and_inspection(const proto::Frame& frame) {
+    if (!frame.has_inspection_change() &&
+        !(frame.has_private_change() && inspection_.is_accessible)) {
+      apply_private_state(frame);
+      return false;
+    }
+    const auto former_inventory = list_units(private_state_.inventory);
+    const auto former_contents = list_units(inspection_.contents);
+    const bool was_complete = inspection_.is_complete;
+    apply_private_state(frame);
+    // The contents are still those from the former gateway.
+    if (is_inspection_pending_ && inspection_.is_accessible &&
+        list_units(private_state_.inventory) != former_inventory) {
+      inspection_.is_complete = false;
+    }
+    insert_items(std::move(hidden_items_), inspection_.contents);
+    const bool is_answer = apply_inspection(frame);
+    hidden_items_ = extract_items(private_state_.inventory, inspection_.contents);
+    return is_answer || inspection_.is_complete != was_complete ||
+           list_units(inspection_.contents) != former_contents;
+  }
+
+  // Returns whether the frame has a change for the current request.
   bool apply_inspection(const proto::Frame& frame) {
     const proto::Frame::InspectionChange& change = frame.inspection_change();
     if (!frame.has_inspection_change() || change.request() != inspection_request_) return false;
@@ -250,7 +300,7 @@ class Client::Session final : private sdk::GatewayPair::Listener {
     }
     inspection_.is_accessible = change.is_accessible();
     inspection_.index = LogIndex{frame.index()};
-    apply_item_changes(change.contents(), inspection_.contents);
+    apply_item_changes(change.contents(), last_item_revision_, inspection_.contents);
     inspection_.is_complete = !change.contents().is_incomplete();
     return true;
   }
@@ -290,7 +340,10 @@ class Client::Session final : private sdk::GatewayPair::Listener {
   std::uint64_t first_sequence_;
   std::uint64_t unsent_sequence_ = 0;
   std::uint64_t max_action_count_ = UINT64_MAX;
+  std::uint64_t last_item_revision_ = 0;
   Inspection inspection_;
+  // Inspected items that the inventory has too. They are kept since changes are only differences.
+  std::vector<HeldItem> hidden_items_;
   std::uint64_t inspection_request_ = 0;
   bool is_inspection_pending_ = false;
   std::optional<Instant> logout_deadline_;

@@ -69,6 +69,7 @@ struct HeldItem {
   std::int64_t quantity = 0;
   proto::PublicState public_state;          // Has the price.
   proto::ControllerState controller_state;  // Empty in an inspection.
+  std::uint64_t revision = 0;               // Distinct for each upsert that the client receives.
 };
 
 struct PrivateState {
@@ -87,8 +88,9 @@ struct Inspection {
   // False if the holder is unknown, of another kind, locked or out of range; the inspection ends.
   bool is_accessible = false;
   LogIndex index{};
-  std::vector<HeldItem> contents;  // Ascending ids.
-  bool is_complete = true;         // Like PrivateState::is_inventory_complete.
+  std::vector<HeldItem> contents;  // Ascending ids. Omits the items that the inventory has.
+  // False while the rest of large contents is on its way, or they are older than the inventory.
+  bool is_complete = true;
 };
 
 // A saved event for this player, such as a chat message.

@@ -71,6 +71,15 @@ void append_units(const ObjectStore& store, const Object& item, std::int64_t qua
   }
 }
 
+// 64-bit FNV-1a. Only world files set defaults, so no player can construct a collision.
+std::int64_t hash_default_value(const proto::Value& value) {
+  std::uint64_t hash = 0xcbf29ce484222325;
+  for (const char byte : value.SerializeAsString()) {
+    hash = (hash ^ static_cast<unsigned char>(byte)) * 0x100000001b3U;
+  }
+  return static_cast<std::int64_t>(hash);
+}
+
 }  // namespace
 
 proto::OfferedItem describe_goods(const Transaction& transaction, Goods goods,
@@ -94,13 +103,18 @@ void require_terms(const Transaction& transaction, const Object& item,
   const proto::PublicState state = get_public_state(*item.data);
   const proto::TypeDefinition* type = transaction.get_content().find_type(item);
   const auto is_unchanged = [&](const proto::Field& field) {
-    const proto::FieldDefinition* definition = find_public_field(type, field.name());
-    const auto saved = std::ranges::find(state.fields(), field.name(), &proto::Field::name);
+    constexpr std::string_view hash_prefix = "default:";
+    const bool is_hashed = field.name().starts_with(hash_prefix);
+    const std::string name = field.name().substr(is_hashed ? hash_prefix.size() : 0);
+    const proto::FieldDefinition* definition = find_public_field(type, name);
+    const auto saved = std::ranges::find(state.fields(), name, &proto::Field::name);
     // A field that is not public has no effect, so that no client can probe its value.
     if (definition == nullptr) return true;
     const proto::Value& value =
         saved == state.fields().end() ? definition->default_value() : saved->value();
-    return value.SerializeAsString() == field.value().SerializeAsString();
+    if (!is_hashed) return value.SerializeAsString() == field.value().SerializeAsString();
+    return value.SerializeAsString() == definition->default_value().SerializeAsString() &&
+           hash_default_value(value) == field.value().integer();
   };
   require(state.price() == expected.price() && std::ranges::all_of(expected.fields(), is_unchanged),
           proto::RESULT_TERMS_CHANGED);

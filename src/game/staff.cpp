@@ -18,19 +18,38 @@ namespace {
 using Command = proto::StaffCommand;
 using Staff = proto::MessagePayload::Staff;
 
+// Returns nothing for a command without a boolean argument.
+std::optional<bool> find_enabled_flag(const Command& command) {
+  if (command.has_freeze()) return command.freeze().is_enabled();
+  if (command.has_allowlist()) return command.allowlist().is_enabled();
+  if (command.has_set_membership()) return command.set_membership().is_member();
+  return std::nullopt;
+}
+
 void emit_staff_event(Transaction& transaction, const char* name, const Staff& staff,
                       proto::ResultCode result) {
   const Command& command = staff.command();
   const auto* type = Command::descriptor()->FindFieldByNumber(command.type_case());
   const auto sequence = static_cast<std::int64_t>(staff.action_sequence());
-  transaction.emit_event(
-      make_event(name, {{"action_sequence", make_integer_value(sequence)},
+  proto::Value payload =
+      make_table_value({{"action_sequence", make_integer_value(sequence)},
                         {"actor", make_object_value(ObjectId{staff.actor()})},
                         {"command", make_text_value(type == nullptr ? "unknown" : type->name())},
                         {"reason", make_text_value(command.reason())},
                         {"result", make_integer_value(result)},
                         {"staff_name", make_text_value(command.staff_name())},
-                        {"target", make_object_value(ObjectId{staff.target()})}}));
+                        {"target", make_object_value(ObjectId{staff.target()})}});
+  if (const std::optional<bool> is_enabled = find_enabled_flag(command)) {
+    auto& fields = *payload.mutable_table()->mutable_fields();
+    proto::Field& field = *fields.Add();
+    field.set_name("enabled");
+    field.mutable_value()->set_boolean(*is_enabled);
+    std::ranges::sort(fields, {}, &proto::Field::name);
+  }
+  proto::Event event;
+  event.set_name(name);
+  event.set_payload(payload.SerializeAsString());
+  transaction.emit_event(std::move(event));
 }
 
 void send_staff_message(Transaction& transaction, ObjectId target, const Staff& staff,

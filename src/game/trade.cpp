@@ -170,8 +170,13 @@ void exchange_goods(Transaction& transaction, const Offer& offer) {
       count_held(partner) >= max_held_object_count &&
       try_transfer_goods(transaction, requested, partner, offerer,
                          /*is_exchange=*/offerer_count == max_held_object_count);
-  transfer_goods(transaction, get_offered_goods(terms), offerer, partner);
+  // A partner near its size limit can receive only after it has given.
+  const Goods offered = get_offered_goods(terms);
+  const bool is_offerer_first =
+      !is_partner_first &&
+      try_transfer_goods(transaction, offered, offerer, partner, /*is_exchange=*/false);
   if (!is_partner_first) transfer_goods(transaction, requested, partner, offerer);
+  if (!is_offerer_first) transfer_goods(transaction, offered, offerer, partner);
   require(count_held(offerer) <= std::max(offerer_count, max_held_object_count),
           proto::RESULT_LIMIT_EXCEEDED);
   require_cash(transaction, offerer, terms.offered_cash());

@@ -152,7 +152,9 @@ class HttpSession : public HttpConnection,
     return [self = shared_from_this(), next_step](const ErrorCode& error, std::size_t) {
       if (!error) std::invoke(next_step, *self);
       if (error == http::error::body_limit) {
-        self->write_response({.status_code = 413, .body = "the body exceeds 65,536 bytes\n"});
+        self->write_response({.status_code = 413,
+                              .content_type = "application/json",
+                              .body = R"({"error":"the body exceeds 65,536 bytes"})"});
       }
     };
   }

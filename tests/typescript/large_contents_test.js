@@ -52,3 +52,12 @@ test("an inspection is complete with its last part", () => {
     assert.deepEqual([listIds(inspection.contents), inspection.isComplete], expected);
   }
 });
+
+test("an inspection omits an item only while the inventory has it", () => {
+  const inspector = new Inspector(() => undefined);
+  inspector.selectHolder(7n);
+  const inspectionChange = { request: 1n, isAccessible: true, contents: { upserts: [{ id: 1n }, { id: 2n }] } };
+  for (const [frame, inventory, expectedIds] of [[{ inspectionChange }, [], [1n, 2n]], [{}, [{ id: 1n }], [2n]], [{}, [], [1n, 2n]]]) {
+    assert.deepEqual(listIds(inspector.applyFrame(create(FrameSchema, frame), WORLD, inventory).contents), expectedIds);
+  }
+});

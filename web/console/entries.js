@@ -55,9 +55,9 @@ export function describeEntry(entry) {
     return [createElement("b", `${payload.staff_name} `), createElement("q", describeValue(payload.text))];
   }
   if (name.startsWith("staff_") && payload?.command) {
-    const { staff_name, command, target, reason, result } = payload;
+    const { staff_name, command, enabled, target, reason, result } = payload;
     const ending = name === "staff_action" ? "requested" : result === 0 ? "done" : "refused";
-    return [createElement("b", `${staff_name} `), `${command} `, target?.object !== "0" && describeValue(target), ` ${ending}: `, describeValue(reason)];
+    return [createElement("b", `${staff_name} `), `${command} `, enabled === false && "off ", target?.object !== "0" && describeValue(target), ` ${ending}: `, describeValue(reason)];
   }
   return [subject, describeFields(payload)];
 }

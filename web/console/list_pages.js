@@ -47,7 +47,7 @@ export async function showSearchPage(main, { text }) {
 export function showEventsPage(main, { names = "" }, signal) {
   const buttons = Object.entries(eventFilters).map(([label, filter]) =>
     createElement("a.button", { href: makeRoute("events", { names: filter }), ariaCurrent: filter === names ? "page" : null }, label));
-  followEvents(signal, { names, limit: 200 }, createListPage(main, "Latest events", buttons, createEntryTable));
+  followEvents(signal, { names, limit: 200, isBackfilled: true }, createListPage(main, "Latest events", buttons, createEntryTable));
 }
 
 function createOperationRow({ time, staff_name, command, arguments: { reason, ...values }, result, detail, object }) {

@@ -352,7 +352,7 @@ export class Client extends Emitter<ClientEvents> {
       Object.assign(character, { x, y, z, heading });
     }
     const isPrivateStateNew = this.#privateState.applyFrame(frame, world);
-    const inspection = this.#inspector.applyFrame(frame, world);
+    const inspection = this.#inspector.applyFrame(frame, world, this.privateState.inventory);
     const results = this.#queue.acceptResults(frame);
     if (!previous || results.length > 0) {
       this.#queue.sendActions();

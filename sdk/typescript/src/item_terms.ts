@@ -1,9 +1,12 @@
 // The price and public fields with which an Item was received. `buy` and `sell` send them back.
-import { create, equals } from "@bufbuild/protobuf";
+import { create, equals, toBinary } from "@bufbuild/protobuf";
 import { type Item, parseState } from "./objects.js";
 import * as proto from "./protocol.js";
 import { decodeValue, encodeValue, type Value } from "./values.js";
 import type { World } from "./world.js";
+
+// Leaves room for the rest of an action of 16,384 bytes.
+const MAX_UNHASHED_TERMS_BYTE_COUNT = 16_300;
 
 // A decoded value does not keep its exact type, so the terms come from the received bytes.
 const sources = new WeakMap<object, { publicState: Uint8Array; world: World }>();
@@ -42,8 +45,23 @@ function encodeShownValue(shown: Value, type: proto.FieldDefinition_Type, latest
  * the client's current Item with its id.
  */
 export function findTerms(item: Partial<Item>, latestItem: Item | undefined, world: World): proto.Action_ItemTerms | undefined {
-  const receivedTerms = findReceivedTerms(item);
-  if (receivedTerms) return receivedTerms;
+  const terms = findReceivedTerms(item) ?? findCopiedTerms(item, latestItem, world);
+  if (!terms || toBinary(proto.Action_ItemTermsSchema, terms).length <= MAX_UNHASHED_TERMS_BYTE_COUNT) return terms;
+  const definitions = listPublicFields(sources.get(item)?.world ?? world, item.typeName ?? latestItem?.typeName);
+  return { ...terms, fields: terms.fields.map((field) => compactField(field, definitions)) };
+}
+
+// Replaces a value that equals its default by its 64-bit FNV-1a hash, if that is shorter.
+function compactField(field: proto.Field, definitions: proto.FieldDefinition[]): proto.Field {
+  const defaultValue = definitions.find(({ name }) => name === field.name)?.defaultValue;
+  if (!field.value || !defaultValue || !equals(proto.ValueSchema, field.value, defaultValue)) return field;
+  const hash = toBinary(proto.ValueSchema, defaultValue)
+    .reduce((state, byte) => BigInt.asIntN(64, (state ^ BigInt(byte)) * 0x100000001b3n), 0xcbf29ce484222325n);
+  const hashedField = create(proto.FieldSchema, { name: `default:${field.name}`, value: { type: { case: "integer", value: hash } } });
+  return toBinary(proto.FieldSchema, hashedField).length < toBinary(proto.FieldSchema, field).length ? hashedField : field;
+}
+
+function findCopiedTerms(item: Partial<Item>, latestItem: Item | undefined, world: World): proto.Action_ItemTerms | undefined {
   const latestTerms = findReceivedTerms(latestItem);
   const price = item.price === undefined || item.price === latestItem?.price ? latestTerms?.price : BigInt(item.price);
   if (price === undefined) return undefined;

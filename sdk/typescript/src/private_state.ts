@@ -44,8 +44,9 @@ export interface Inspection {
   holder: ObjectId;
   /** False if the holder is unknown, locked or out of range; the inspection then ends. */
   isAccessible: boolean;
+  /** Omits the items that the inventory has. */
   contents: readonly Item[];
-  /** Like `PrivateState.isInventoryComplete`. */
+  /** False while the rest of large contents is on its way, or while they are older than the inventory. */
   isComplete: boolean;
 }
 
@@ -112,6 +113,11 @@ export class PrivateStateTracker {
   }
 }
 
+function haveEqualUnits(first: readonly Item[], second: readonly Item[]): boolean {
+  return first === second ||
+    (first.length === second.length && first.every(({ id, quantity }, index) => id === second[index]?.id && quantity === second[index].quantity));
+}
+
 export class Inspector {
   /** Undefined until the first answer for the holder. */
   inspection?: Inspection;
@@ -119,6 +125,7 @@ export class Inspector {
   #holder = 0n;
   #request = 0n;
   #contents = new ItemList(false);
+  #inventory: readonly Item[] = [];
   /** From a request until its first answer. */
   #isResetPending = false;
 
@@ -137,11 +144,16 @@ export class Inspector {
   }
 
   /** Returns the inspection if it is new. */
-  applyFrame(frame: proto.Frame, world: World): Inspection | undefined {
+  applyFrame(frame: proto.Frame, world: World, inventory = this.#inventory): Inspection | undefined {
     const change = frame.inspectionChange;
     const { definition } = frame; // A welcome is followed by a new answer.
     const isAnswer = this.#holder !== 0n && change?.request === this.#request;
-    if (!isAnswer && !(definition && this.inspection?.isAccessible)) return undefined;
+    const previous = this.inspection;
+    const hasInventoryChanged = !haveEqualUnits(this.#inventory, inventory);
+    this.#inventory = inventory;
+    if (!isAnswer && !((definition ?? hasInventoryChanged) && previous?.isAccessible)) return undefined;
+    // The contents are still those from the former gateway.
+    if (hasInventoryChanged && this.#isResetPending) this.#contents.isComplete = false;
     if (isAnswer && this.#isResetPending) {
       this.#contents = new ItemList(false);
       this.#isResetPending = false;
@@ -149,8 +161,11 @@ export class Inspector {
     if (definition) this.#contents.refreshDetails(world);
     if (isAnswer) this.#contents.applyChanges(change.contents, world);
     const isAccessible = !isAnswer || change.isAccessible;
-    const contents = isAccessible ? this.#contents.listItems() : [];
+    // Either list can be the older one. #contents keeps the item, since the gateway sends only differences.
+    const ownIds = new Set(inventory.map(({ id }) => id));
+    const contents = isAccessible ? this.#contents.listItems().filter(({ id }) => !ownIds.has(id)) : [];
     const { isComplete } = this.#contents;
+    if (!isAnswer && !definition && previous?.isComplete === isComplete && haveEqualUnits(previous.contents, contents)) return undefined;
     this.inspection = { holder: this.#holder, isAccessible, contents, isComplete };
     return this.inspection;
   }

@@ -227,7 +227,7 @@ void FramePublisher::send_frame(const FramePlan& plan, const Object& character, 
   private_view_.write_character(character, plan.is_throttled, frame);
   // An item that moves between the two must not show in both.
   if (!plan.is_throttled || frame.has_private_change())
-    private_view_.write_inspection(plan.is_throttled, frame);
+    private_view_.write_inspection(character, plan.is_throttled, frame);
   if (context_.world.has_controller_sections(character)) {
     event_view_.write_events(character, *viewpoint_, event_shards_.get_shards(), frame);
   }

@@ -217,24 +217,46 @@ void PrivateView::write_lent_character(const Object& character, proto::Frame& fr
   sent_action_sequence_ = character.data->input().last_action_sequence();
 }
 
-void PrivateView::write_inspection(bool is_throttled, proto::Frame& frame) {
+void PrivateView::write_inspection(const Object& character, bool is_throttled,
+                                   proto::Frame& frame) {
   if (!inspection_ || !inspection_->is_resolved) return;
   if (!inspection_->is_accessible) {
     frame.mutable_inspection_change()->set_request(inspection_->request);
     inspection_.reset();
     return;
   }
-  if (!inspection_topic_.is_ready() || (is_throttled && !inspection_->is_answered)) return;
-  const Object& holder = world_.get_store().get(inspection_->holder);
-  if (!world_.has_private_state(holder)) return;
+  // An action's change of the contents must not precede its change of the inventory.
+  const bool is_inventory_outdated =
+      has_unsent_results(character) && !character.data->input().results().empty();
+  if (inspection_->is_answered ? is_inventory_outdated : is_throttled) return;
   std::optional<proto::ItemChanges> changes =
-      inspection_->contents.take_changes(world_, holder, is_throttled);
-  if (!changes || (inspection_->is_answered && is_empty(*changes))) return;
+      take_inspection_changes(!is_empty(frame.private_change().inventory()), is_throttled);
+  if (!changes) return;
   inspection_->is_answered = true;
   proto::Frame::InspectionChange& change = *frame.mutable_inspection_change();
   change.set_request(inspection_->request);
   change.set_is_accessible(true);
   *change.mutable_contents() = std::move(*changes);
+}
+
+std::optional<proto::ItemChanges> PrivateView::take_inspection_changes(bool has_inventory_changed,
+                                                                       bool is_throttled) {
+  const Object* holder = world_.get_store().find(inspection_->holder);
+  if (!inspection_topic_.is_ready() || holder == nullptr || !world_.has_private_state(*holder)) {
+    // The inventory does not wait for the holder's shard, which may be down.
+    if (!inspection_->is_answered || !has_inventory_changed) return std::nullopt;
+    inspection_->is_outdated = true;
+    inspection_->contents.reset_revision();
+    proto::ItemChanges changes;
+    changes.set_is_incomplete(true);
+    return changes;
+  }
+  std::optional<proto::ItemChanges> changes =
+      inspection_->contents.take_changes(world_, *holder, is_throttled);
+  const bool was_outdated = std::exchange(inspection_->is_outdated, false);
+  if (changes && is_empty(*changes) && inspection_->is_answered && !was_outdated)
+    return std::nullopt;
+  return changes;
 }
 
 }  // namespace nimbara::gateway

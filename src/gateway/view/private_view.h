@@ -25,6 +25,8 @@ class SentContents {
   [[nodiscard]] std::optional<proto::ItemChanges> take_changes(const MirroredWorld& world,
                                                                const Object& holder,
                                                                bool is_throttled);
+  // Makes the next take_changes return a value.
+  void reset_revision() { holder_revision_ = 0; }
 
  private:
   using ItemData = std::shared_ptr<const proto::ObjectData>;
@@ -67,7 +69,8 @@ class PrivateView {
   void write_character(const Object& character, bool is_throttled, proto::Frame& frame);
   // For the first frame of a login: the state from before the loan, with an incomplete inventory.
   void write_lent_character(const Object& character, proto::Frame& frame);
-  void write_inspection(bool is_throttled, proto::Frame& frame);
+  // Call it after write_character.
+  void write_inspection(const Object& character, bool is_throttled, proto::Frame& frame);
 
  private:
   struct Inspection {
@@ -76,9 +79,13 @@ class PrivateView {
     bool is_accessible = true;  // Once false, the next frame ends the inspection.
     bool is_resolved = false;
     bool is_answered = false;
+    bool is_outdated = false;  // The client has a newer inventory, and was told to expect changes.
     SnapshotBarrier barrier;
     SentContents contents{/*is_controlled=*/false};
   };
+
+  [[nodiscard]] std::optional<proto::ItemChanges> take_inspection_changes(
+      bool has_inventory_changed, bool is_throttled);
 
   MirroredWorld& world_;
   std::optional<Tick> sent_tick_;
