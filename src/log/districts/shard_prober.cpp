@@ -168,8 +168,9 @@ Instant ShardProber::get_deadline() const {
     return round_->start_time +
            (round_->is_extended ? extended_follower_timeout : follower_timeout);
   }
+  // A slow dial to a distant follower must not count as a failed one.
   const bool needs_follower =
-      !has_both_roles(own_reply) &&
+      (!has_both_roles(own_reply) || !round_->has_reached_follower) &&
       std::ranges::any_of(targets_, [](const auto& entry) { return !entry.second.shard_index; }) &&
       std::ranges::none_of(round_->follower_replies, [&](const auto& entry) {
         return has_more_roles(entry.second, own_reply);

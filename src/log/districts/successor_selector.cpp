@@ -106,12 +106,15 @@ std::optional<std::string> SuccessorSelector::select_successor(
   const Rank own_rank =
       rank_member(result.request, result.leader_address, result.own_reply, unreachable_replicas);
   // Raft also runs on the connections that the followers dial, and a successor can probe again.
-  const bool is_unanswered = own_rank.missing_role_count > 0 && !result.has_reached_follower;
+  const bool reaches_no_shard = own_rank.unreached_shard_count > 0 &&
+                                own_rank.unreached_shard_count == result.request.shards_size();
+  const bool is_unanswered =
+      (own_rank.missing_role_count > 0 || reaches_no_shard) && !result.has_reached_follower;
   unanswered_round_count_ = is_unanswered ? unanswered_round_count_ + 1 : 0;
   if (unanswered_round_count_ >= confirmation_round_count && !exchange_backoff_.is_holding(now)) {
     spdlog::warn(
-        "this leader lacks gateways or simulation nodes and can't dial any follower; requesting a "
-        "leadership transfer");
+        "this leader lacks gateways, simulation nodes or other shards and can't dial any follower; "
+        "requesting a leadership transfer");
     exchange_backoff_.start_hold(now, exchange_backoff_.get_next_hold(now));
     unanswered_round_count_ = 0;
     return "";

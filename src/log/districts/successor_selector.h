@@ -57,7 +57,7 @@ class SuccessorSelector {
   int stalled_round_count_ = 0;  // Consecutive ones in a local minimum.
   Backoff random_backoff_{10s, 5min, 5min};
   std::map<std::string, int> round_counts_;  // Consecutive rounds in which a follower was better.
-  int unanswered_round_count_ = 0;  // Consecutive ones without a role and without a follower.
+  int unanswered_round_count_ = 0;  // Consecutive ones with missing peers and without a follower.
   // For transfers that exchange one broken link for another, which its other end may repair.
   Backoff exchange_backoff_{10s, 5min, 5min};
 };
