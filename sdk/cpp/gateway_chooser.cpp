@@ -76,10 +76,7 @@ bool GatewayChooser::has_alternative(const std::string& active) const {
 // spread over the rest. Avoided gateways get their turn too, because all others may be gone.
 std::string GatewayChooser::choose_address(const std::string& active, bool is_retry) {
   if (std::optional<std::string> address = find_advised_gateway(active)) return *std::move(address);
-  std::vector<std::string> addresses = configured_addresses_;
-  for (const std::string& address : advised_addresses_) {
-    if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
-  }
+  const std::vector<std::string> addresses = collect_addresses();
   const auto active_index =
       static_cast<std::size_t>(std::ranges::find(addresses, active) - addresses.begin());
   std::size_t index = next_index_ % addresses.size();
@@ -90,6 +87,24 @@ std::string GatewayChooser::choose_address(const std::string& active, bool is_re
   }
   next_index_ = (index + 1) % addresses.size();
   return addresses[index];
+}
+
+std::optional<std::string> GatewayChooser::choose_other_address(
+    const std::vector<std::string>& excluded_addresses) {
+  const std::vector<std::string> addresses = collect_addresses();
+  for (std::size_t count = 0; count < addresses.size(); ++count) {
+    const std::string& address = addresses[next_index_++ % addresses.size()];
+    if (std::ranges::count(excluded_addresses, address) == 0) return address;
+  }
+  return std::nullopt;
+}
+
+std::vector<std::string> GatewayChooser::collect_addresses() const {
+  std::vector<std::string> addresses = configured_addresses_;
+  for (const std::string& address : advised_addresses_) {
+    if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
+  }
+  return addresses;
 }
 
 Duration GatewayChooser::draw_delay(Duration limit) {

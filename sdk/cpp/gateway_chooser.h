@@ -29,10 +29,15 @@ class GatewayChooser {
   [[nodiscard]] bool has_alternative(const std::string& active) const;
   // Requires has_alternative, or an empty `active`. `is_retry` means that the last dial failed.
   [[nodiscard]] std::string choose_address(const std::string& active, bool is_retry);
+  // Returns the known gateways in turn, except those in `excluded_addresses`.
+  [[nodiscard]] std::optional<std::string> choose_other_address(
+      const std::vector<std::string>& excluded_addresses);
   // Returns a random duration below `limit`.
   [[nodiscard]] Duration draw_delay(Duration limit);
 
  private:
+  [[nodiscard]] std::vector<std::string> collect_addresses() const;
+
   Environment& environment_;
   const std::vector<std::string>& configured_addresses_;
   std::size_t next_index_;  // In the configured addresses followed by the advised ones.

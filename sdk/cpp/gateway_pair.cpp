@@ -215,6 +215,7 @@ void GatewayPair::handle_candidate_message(GatewayConnection& candidate, std::st
     environment_.close(candidate.get_id());
     return candidate_.reset();
   }
+  if (trial_end_time_ && !evaluate_trial(candidate)) return;
   if (standby_) environment_.close(standby_->get_id());
   standby_ = std::exchange(candidate_, std::nullopt);
   policy_.forget_standby();

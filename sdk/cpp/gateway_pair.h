@@ -73,6 +73,12 @@ class GatewayPair {
   [[nodiscard]] Instant check_active(Instant now);
   [[nodiscard]] Instant check_standby(Instant now);
   [[nodiscard]] Instant check_candidate(Instant now);
+  // Returns for how long neither the active gateway nor the standby has made progress.
+  [[nodiscard]] Duration get_stall_duration(Instant now) const;
+  // During a stall, dials the other gateways in turn, each as a trial candidate.
+  void start_trial_if_due(Instant now);
+  // Returns whether the trial candidate, whose heartbeat is in message_, may replace the standby.
+  [[nodiscard]] bool evaluate_trial(const GatewayConnection& candidate);
 
   Environment& environment_;
   const ClientOptions& options_;
@@ -85,8 +91,10 @@ class GatewayPair {
   RedundantConnection redundant_{environment_};
   bool is_closed_ = false;
   bool accepts_redirect_ = true;
-  bool is_redirected_ = false;  // The active gateway closes the connection next.
-  Instant candidate_time_;      // Of the next search for a better standby.
+  bool is_redirected_ = false;              // The active gateway closes the connection next.
+  Instant candidate_time_;                  // Of the next search for a better standby.
+  std::optional<Instant> next_trial_time_;  // Set during a stall.
+  std::optional<Instant> trial_end_time_;   // Set if the latest candidate is a trial candidate.
   Instant dial_time_;
   std::size_t failed_dial_count_ = 0;
   std::size_t timeout_count_ = 0;  // Of active connections, since the latest welcome.

@@ -13,6 +13,11 @@ constexpr Duration comparison_interval = 300ms;  // Of a standby's pings beside 
 constexpr Duration connect_timeout = 2s;
 constexpr Duration abandon_timeout = 15s;
 constexpr std::size_t max_timeout_doubling_count = 2;
+// Longer than an election. The spread and the growing interval limit the dials in a log outage.
+constexpr Duration min_trial_stall = 2s;
+constexpr Duration trial_spread = 1'500ms;
+constexpr Duration trial_timeout = 3s;
+constexpr Duration max_trial_interval = 15s;
 
 Duration get_timeout(const GatewayConnection& connection) {
   return connection.is_authenticated() ? abandon_timeout : connect_timeout;
@@ -69,17 +74,62 @@ Instant GatewayPair::check_standby(Instant now) {
 Instant GatewayPair::check_candidate(Instant now) {
   if (candidate_) {
     const Instant abandon_time = candidate_->get_receive_time() + connect_timeout;
-    if (now < abandon_time) return abandon_time;
-    drop_candidate();
+    if (now >= abandon_time) {
+      drop_candidate();
+    } else if (trial_end_time_ && now >= *trial_end_time_) {
+      environment_.close(candidate_->get_id());
+      candidate_.reset();
+    } else {
+      if (trial_end_time_ && now >= candidate_->get_ping_time(comparison_interval))
+        candidate_->send_ping(shard_);
+      return abandon_time;
+    }
   }
-  if (!chooser_.has_advice() || !active_ || !standby_ || now < policy_.get_move_time() ||
-      now < candidate_time_)
+  trial_end_time_.reset();
+  start_trial_if_due(now);
+  if (candidate_ || !chooser_.has_advice() || !active_ || !standby_ ||
+      now < policy_.get_move_time() || now < candidate_time_)
     return Instant::max();
   candidate_time_ = now + active_ping_interval;
   const auto address = chooser_.find_advised_gateway(active_->get_advertised_address());
   if (address && address != standby_->get_advertised_address())
     candidate_.emplace(environment_, *address);
   return Instant::max();
+}
+
+Duration GatewayPair::get_stall_duration(Instant now) const {
+  if (!active_ || !standby_ || !standby_->is_authenticated()) return {};
+  return now - std::max(active_->get_progress_time(), standby_->get_progress_time());
+}
+
+void GatewayPair::start_trial_if_due(Instant now) {
+  const Duration stall_duration = get_stall_duration(now);
+  if (!active_ || !standby_ || stall_duration < min_trial_stall) return next_trial_time_.reset();
+  if (!next_trial_time_) next_trial_time_ = now + chooser_.draw_delay(trial_spread);
+  if (now < *next_trial_time_) return;
+  const Duration interval = std::min(stall_duration, max_trial_interval);
+  next_trial_time_ = now + interval + chooser_.draw_delay(interval / 2);
+  const auto address =
+      chooser_.choose_other_address({active_->get_address(), active_->get_advertised_address(),
+                                     standby_->get_address(), standby_->get_advertised_address()});
+  if (!address) return;
+  candidate_.emplace(environment_, *address);
+  trial_end_time_ = now + trial_timeout;
+}
+
+bool GatewayPair::evaluate_trial(const GatewayConnection& candidate) {
+  const Instant now = candidate.get_receive_time();
+  const bool has_shard = candidate.get_shard() == shard_;
+  if (!standby_ || get_stall_duration(now) < min_trial_stall ||
+      (has_shard && candidate.get_log_silence() >= min_trial_stall)) {
+    trial_end_time_ = now;
+    return false;
+  }
+  if (!has_shard || !message_.heartbeat().is_log_stable()) return false;
+  // Otherwise the advice would restore the former standby before the switch.
+  chooser_.avoid_gateway(standby_->get_advertised_address(), failure_avoidance);
+  policy_.delay_move();
+  return true;
 }
 
 }  // namespace nimbara::sdk

@@ -97,7 +97,7 @@ export class GatewayChooser {
   chooseAddress(active: string, isRetry: boolean): string {
     const advisedAddress = this.findAdvisedGateway(active);
     if (advisedAddress) return advisedAddress;
-    const addresses = [...new Set([...this.#configuredAddresses, ...this.#advisedAddresses])];
+    const addresses = this.#collectAddresses();
     const activeIndex = addresses.indexOf(active);
     let index = this.#nextIndex % addresses.length;
     if (activeIndex >= 0 && (!isRetry || index === activeIndex)) {
@@ -106,5 +106,19 @@ export class GatewayChooser {
     }
     this.#nextIndex = index + 1;
     return addresses[index] ?? active;
+  }
+
+  /** Returns the known gateways in turn, except those in `excludedAddresses`. */
+  chooseOtherAddress(excludedAddresses: string[]): string | undefined {
+    const addresses = this.#collectAddresses();
+    for (let count = addresses.length; count > 0; --count) {
+      const address = addresses[this.#nextIndex++ % addresses.length];
+      if (address && !excludedAddresses.includes(address)) return address;
+    }
+    return undefined;
+  }
+
+  #collectAddresses(): string[] {
+    return [...new Set([...this.#configuredAddresses, ...this.#advisedAddresses])];
   }
 }

@@ -43,6 +43,11 @@ const ABANDON_TIMEOUT = 15_000;
 // After it the player waits for the missing standby, so that is dialled like an active connection.
 const STALL_TIMEOUT = 1000;
 const FAILURE_AVOIDANCE = 10_000;
+// Longer than an election. The spread and the growing interval limit the dials in a log outage.
+const MIN_TRIAL_STALL = 2000;
+const TRIAL_SPREAD = 1500;
+const TRIAL_TIMEOUT = 3000;
+const MAX_TRIAL_INTERVAL = 15_000;
 
 // In a hidden tab, Chromium runs a chain of timers only once per minute, and any other timer once
 // per second. A message task ends the chain. `callback` may therefore run after clearTimeout.
@@ -69,6 +74,8 @@ export class GatewayPair implements SocketListener {
   #active?: GatewayConnection;
   #standby?: GatewayConnection;
   #candidate?: GatewayConnection; // To an advised gateway; it becomes the standby once it answers.
+  #nextTrialTime?: number; // Set during a stall.
+  #trialEndTime?: number; // Set if the latest candidate is a trial candidate, which needs the log too.
   #isClosed = false;
   // Not a secret. The time keeps it unique in a game that seeds Math.random.
   readonly #loginId = (Math.random() * 2 ** 32 + Date.now()) >>> 0;
@@ -231,6 +238,7 @@ export class GatewayPair implements SocketListener {
       return;
     }
     if (standby === this.#candidate) {
+      if (this.#trialEndTime !== undefined && !this.#evaluateTrial(standby, message.value)) return;
       this.#candidate = undefined;
       // The former standby may have taken over meanwhile, at the same gateway.
       if (!this.#active || this.#active.advertisedAddress === standby.address)
@@ -377,11 +385,63 @@ export class GatewayPair implements SocketListener {
   // The active connection's pings cause enough calls.
   #checkCandidate(now: number): void {
     if (this.#candidate) {
-      if (now >= this.#getAbandonTime(this.#candidate)) this.#dropConnection(this.#candidate, "");
-    } else if (this.#active && this.#standby && now >= this.#policy.moveTime) {
+      if (now >= this.#getAbandonTime(this.#candidate)) {
+        this.#dropConnection(this.#candidate, "");
+      } else if (now >= (this.#trialEndTime ?? Infinity)) {
+        this.#candidate.close();
+        this.#candidate = undefined;
+      } else if (this.#trialEndTime && now >= this.#candidate.getPingTime(COMPARISON_INTERVAL)) {
+        this.#candidate.sendPing(this.#shard);
+      }
+      return;
+    }
+    this.#trialEndTime = undefined;
+    this.#startTrialIfDue(now);
+    if (!this.#candidate && this.#active && this.#standby && now >= this.#policy.moveTime) {
       const address = this.#chooser.findAdvisedGateway(this.#active.advertisedAddress);
       if (!address || address === this.#standby.advertisedAddress) return;
       this.#candidate = this.#dialGateway(address);
     }
+  }
+
+  // Returns for how long neither the active gateway nor the standby has made progress.
+  #getStallDuration(now: number): number {
+    if (!this.#active || !this.#standby?.isAuthenticated) return 0;
+    return now - Math.max(this.#active.progressTime, this.#standby.progressTime);
+  }
+
+  // During a stall, dials the other gateways in turn, each as a trial candidate.
+  #startTrialIfDue(now: number): void {
+    const stallDuration = this.#getStallDuration(now);
+    if (!this.#active || !this.#standby || stallDuration < MIN_TRIAL_STALL) {
+      this.#nextTrialTime = undefined;
+      return;
+    }
+    this.#nextTrialTime ??= now + Math.random() * TRIAL_SPREAD;
+    if (now < this.#nextTrialTime) return;
+    this.#nextTrialTime = now + Math.min(stallDuration, MAX_TRIAL_INTERVAL) * (1 + Math.random() / 2);
+    const address = this.#chooser.chooseOtherAddress([
+      ...[this.#active, this.#standby].flatMap((used) => [used.address, used.advertisedAddress]),
+      ...this.#refusedAddresses,
+    ]);
+    if (!address) return;
+    this.#candidate = this.#dialGateway(address);
+    if (this.#candidate) this.#trialEndTime = now + TRIAL_TIMEOUT;
+  }
+
+  // Returns whether the trial candidate may replace the standby.
+  #evaluateTrial(candidate: GatewayConnection, heartbeat: proto.FromGateway_Heartbeat): boolean {
+    const now = candidate.receiveTime;
+    const hasShard = candidate.shard === this.#shard;
+    const lacksLog = hasShard && candidate.logSilence >= MIN_TRIAL_STALL;
+    if (!this.#standby || this.#getStallDuration(now) < MIN_TRIAL_STALL || lacksLog) {
+      this.#trialEndTime = now;
+      return false;
+    }
+    if (!hasShard || !heartbeat.isLogStable) return false;
+    // Otherwise the advice would restore the former standby before the switch.
+    this.#chooser.avoidGateway(this.#standby.advertisedAddress, FAILURE_AVOIDANCE);
+    this.#policy.delayMove();
+    return true;
   }
 }
