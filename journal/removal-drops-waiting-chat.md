@@ -13,13 +13,9 @@ lost, and the four-shard audit then failed: a player who left a channel of its o
 **Rejected.** Sending the chat, or undoing the wait: the time of a removal is not saved, so a removed member would read a
 closed channel again, without a fault.
 
-**Fix.** A removal saves the membership's interval in `ControllerState.former_memberships`. A gateway sends an event that ran
-before the removal, unless it was certainly saved after that gateway had seen the removal. No state of the gateway could replace
-the saved time: during a stall it sees neither of two loans.
+**Second attempt, undone.** f3be4b6 saved each former membership's interval, and the gateway sent the events whose world time preceded
+the removal. The script passed. A model tester of that change then showed that a district's world clock lags after its outage, so a
+former member read chat that was sent 3 s after its confirmed removal (`fixed/removed_member_reads_chat_after_outage.js`). That leak is
+worse than the loss. A sound fix needs an order between the shards' logs that does not depend on clocks.
 
-**Tests.** `fixed/chat_before_removal_is_lost.js`, `EventViewTest.RemovedMemberGetsOnlyTheChatFromBeforeItsRemoval` and
-`ChatTest.LimitsTheCountAndAgeOfFormerMemberships`. The checker and the audit now accept an event from before a saved removal,
-since none of their versions has a membership that begins and ends within one batch.
-
-**Cost.** A stored field, of up to 32 entries. Only a later change of membership prunes them. A removed member can read an event
-that follows its removal by less than the offset between two nodes' clocks.
+**Test.** `open/chat_before_removal_is_lost.js`.

@@ -41,17 +41,6 @@ bool is_in_audience(const proto::Event& event, ObjectId character, const Version
           event.world_time_us() >= state.join_world_times_us(index) - max_join_delay_us);
 }
 
-// No version has a membership that began and ended within one batch.
-bool was_channel_member(const proto::Event& event, const VersionCursor& version) {
-  if (!event.has_channel()) return false;
-  const proto::ControllerState state = version.get_details().parse_controller_state();
-  return std::ranges::any_of(state.former_memberships(), [&](const auto& former) {
-    return former.channel() == event.channel() &&
-           event.world_time_us() >= former.join_world_time_us() - max_join_delay_us &&
-           event.world_time_us() < former.removal_world_time_us();
-  });
-}
-
 }  // namespace
 
 // `context` is null for the checks that hold under any timing.
@@ -109,7 +98,6 @@ class EventCheck::SessionCheck {
                           std::min(saved.batch, find_shown_batch(client_, timeline_, start_time)));
     for (; is_in_audience(saved.event, client_.character, version) != is_inside;
          version.advance()) {
-      if (is_inside && was_channel_member(saved.event, version)) return true;
       const BatchNumber next = version.get_next_batch();
       if (next == no_batch || (next > saved.batch && timeline_.batches[next].tick > last_tick))
         return false;

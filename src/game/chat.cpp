@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <boost/locale/encoding_utf.hpp>
 #include <boost/locale/utf.hpp>
-#include <utility>
 
 #include "game/events.h"
 #include "game/objects.h"
@@ -28,16 +27,6 @@ bool is_blank(const std::string& text) {
       U"\u2028\u2029\u202F\u205F\u3000";
   return boost::locale::conv::utf_to_utf<char32_t>(text).find_first_not_of(separators) ==
          std::u32string::npos;
-}
-
-// Former memberships count toward max_membership_count, which bounds the controller section.
-void prune_former_memberships(proto::ControllerState& state, std::int64_t world_time_us) {
-  auto& former = *state.mutable_former_memberships();
-  while (!former.empty() &&
-         (std::cmp_greater(state.channels_size() + former.size(), max_membership_count) ||
-          former[0].removal_world_time_us() < world_time_us - to_microseconds(event_retention))) {
-    former.erase(former.begin());
-  }
 }
 
 }  // namespace
@@ -75,17 +64,9 @@ void set_channel_membership(Transaction& transaction, ObjectId character,
     std::rotate(channels.begin() + index, channels.end() - 1, channels.end());
     std::rotate(join_times.begin() + index, join_times.end() - 1, join_times.end());
   } else {
-    if (const std::int64_t join_time_us = *(join_times.begin() + index);
-        join_time_us < transaction.get_world_time_us()) {
-      proto::ControllerState::FormerMembership& former = *state.add_former_memberships();
-      former.set_channel(channel);
-      former.set_join_world_time_us(join_time_us);
-      former.set_removal_world_time_us(transaction.get_world_time_us());
-    }
     channels.erase(channels.begin() + index);
     join_times.erase(join_times.begin() + index);
   }
-  prune_former_memberships(state, transaction.get_world_time_us());
   transaction.set_state(character, state);
 }
 

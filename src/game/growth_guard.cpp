@@ -33,12 +33,6 @@ std::size_t measure_custom_state(const proto::ObjectData& data) {
   proto::ControllerState state = get_controller_state(data);
   state.clear_access();
   state.clear_spectated();
-  // A former membership counts like a current one, so that a removal is no growth.
-  for (const proto::ControllerState::FormerMembership& former : state.former_memberships()) {
-    state.add_channels(former.channel());
-    state.add_join_world_times_us(former.join_world_time_us());
-  }
-  state.clear_former_memberships();
   state.mutable_fields()->MergeFrom(get_public_state(data).fields());
   state.mutable_fields()->MergeFrom(get_server_state(data).fields());
   return state.ByteSizeLong();

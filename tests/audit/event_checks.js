@@ -1,5 +1,5 @@
 // Checks the promises of docs/events.md, and that no client gets another's private text.
-import { listChannels, parseAction, wasChannelMember } from "./game_rules.js";
+import { listChannels, parseAction } from "./game_rules.js";
 import { getSessionName } from "./login_checks.js";
 import { getDistanceInMeters } from "./object_state.js";
 import { QUANTA_PER_METER, decodeValue } from "./schema.js";
@@ -69,7 +69,7 @@ export class EventChecks {
         receiveTimes.set(id, time);
         received.push({ order: saved.order, time });
         const versions = this.#listPossibleVersions(session, saved.time, time);
-        if (!versions.some((version) => this.#isEntitled(version, saved) || wasChannelMember(version, saved)))
+        if (!versions.some((version) => this.#isEntitled(version, saved)))
           report("event audience", "outside its audience");
       }
     }

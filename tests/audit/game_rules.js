@@ -36,14 +36,6 @@ export function findTargetRefusal(replay, actor, { target: id, type }) {
   return isFar && type !== "teleport" ? "RESULT_OUT_OF_RANGE" : undefined;
 }
 
-// Returns whether the character's removal from the event's channel followed the event.
-export function wasChannelMember({ controller_state }, { channel, world_time_us }) {
-  const { former_memberships = [] } = decodeMessage("ControllerState", controller_state);
-  return former_memberships.some(
-    (former) => former.channel === channel && Number(world_time_us) < Number(former.removal_world_time_us),
-  );
-}
-
 export function listChannels({ controller_state }) {
   return decodeMessage("ControllerState", controller_state).channels ?? [];
 }

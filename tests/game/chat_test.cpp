@@ -82,24 +82,6 @@ TEST_F(ChatTest, SavesTheTimeOfEachJoinAndOfEachChannelEvent) {
   EXPECT_EQ(events_[0].world_time_us(), 4'000'000);
 }
 
-TEST_F(ChatTest, LimitsTheCountAndAgeOfFormerMemberships) {
-  const auto set_membership = [&](bool is_member) {
-    world_time_ += 1ms;
-    Transaction transaction = begin_transaction(alice);
-    set_channel_membership(transaction, alice, "police", is_member);
-    return get_controller_state(*store_.get(alice).data).former_memberships();
-  };
-  set_membership(true);
-  const auto former = set_membership(false);
-  ASSERT_EQ(former.size(), 1);
-  EXPECT_EQ(former[0].join_world_time_us(), 1'000);
-  EXPECT_EQ(former[0].removal_world_time_us(), 2'000);
-  for (int index = 0; index < 100; ++index) set_membership(index % 2 == 0);
-  EXPECT_THAT(set_membership(true), testing::SizeIs(max_membership_count - 1));
-  world_time_ += 15s;
-  EXPECT_THAT(set_membership(false), testing::SizeIs(1));
-}
-
 TEST_F(ChatTest, LimitsMembershipsAndEventSizes) {
   Transaction transaction = begin_transaction(alice);
   for (std::size_t count = 0; count < max_membership_count; ++count) {

@@ -206,33 +206,6 @@ TEST_F(EventViewTest, RewindingClientGetsNothingFromBeforeItJoined) {
   EXPECT_THAT(read_frame(resumed), ElementsAre(2, 3));
 }
 
-TEST_F(EventViewTest, RemovedMemberGetsOnlyTheChatFromBeforeItsRemoval) {
-  const auto make_chat = [](std::int64_t time_us) {
-    return "channel: 'police' world_time_us: " + std::to_string(time_us);
-  };
-  read_frame(view_);
-  now_ += 1s;
-  const std::int64_t removal_time_us = get_world_time_us();
-  add_events({{1, make_chat(removal_time_us - 1)}, {2, make_chat(removal_time_us)}});
-  proto::ControllerState state;
-  proto::ControllerState::FormerMembership& former = *state.add_former_memberships();
-  former.set_channel("police");
-  former.set_removal_world_time_us(removal_time_us);
-  auto data = std::make_shared<proto::ObjectData>();
-  data->set_controller_state(state.SerializeAsString());
-  character_.data = data;
-  EventView resumed(store_, trails_, now_);
-  resumed.resume_after({});
-  for (EventView* view : {&view_, &resumed}) {
-    EXPECT_THAT(read_frame(*view), ElementsAre(1));
-    EXPECT_FALSE(frame_.has_event_gap());
-  }
-
-  now_ += 1s;
-  add_events({{3, make_chat(removal_time_us - 1)}});  // Its shard's world clock is behind.
-  EXPECT_THAT(read_frame(view_), IsEmpty());
-}
-
 TEST_F(EventViewTest, SendsChatThatRanBeforeTheJoinAndWasSavedAfterIt) {
   const std::int64_t run_time_us = get_world_time_us();
   now_ += 1s;

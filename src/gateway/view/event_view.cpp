@@ -277,33 +277,18 @@ EventView::Decision EventView::judge_channel_event(const EventWindow::Entry& ent
     if (!is_copy_overdue(membership_source_, entry)) return Decision::wait;
     overdue_event_time_ = std::max(overdue_event_time_, Instant{entry.time});
   }
-  bool has_gap = false;
-  for (const Membership& membership : memberships_) {
-    if (membership.channel != event.channel()) continue;
-    const Decision decision = judge_membership(entry, membership);
-    if (decision == Decision::send) return decision;
-    has_gap |= decision == Decision::report_gap;
-  }
-  return has_gap ? Decision::report_gap : Decision::skip;
-}
-
-EventView::Decision EventView::judge_membership(const EventWindow::Entry& entry,
-                                                const Membership& membership) {
-  const proto::Event& event = entry.event.event();
-  // The second condition holds even if the world clock of the event's shard is behind.
-  if (event.world_time_us() >= membership.removal_world_time_us ||
-      Instant{entry.earliest_time} > membership.removal_time) {
-    return Decision::skip;
-  }
+  const auto membership = memberships_.find(event.channel());
+  if (membership == memberships_.end()) return Decision::skip;
   // An outage of the log can delay the save by seconds, or set its clock back.
   const std::int64_t save_time_us = std::max(event.world_time_us(), entry.event.world_time_us());
-  const std::int64_t join_time_us = membership.join_world_time_us;
+  const std::int64_t join_time_us = membership->second.join_world_time_us;
   // The offset between two clocks excuses only an event that provably follows the join.
-  const bool is_after_join = Instant{entry.earliest_time} > membership.presence_time;
+  const bool is_after_join = Instant{entry.earliest_time} > membership->second.presence_time;
   if (save_time_us >= join_time_us - (is_after_join ? max_clock_offset_us : 0))
     return Decision::send;
   // After an outage of a whole shard, both times are too early until it hears of another shard.
-  return Instant{entry.time} >= membership.absence_time ? Decision::report_gap : Decision::skip;
+  return Instant{entry.time} >= membership->second.absence_time ? Decision::report_gap
+                                                                : Decision::skip;
 }
 
 // A borrower may change the memberships, so those of a lent character are as old as the lend.
@@ -330,26 +315,14 @@ void EventView::update_memberships(const Object& character) {
   if (std::exchange(spectated_id_, spectated_id) != spectated_id) spectate_time_ = absence_time;
   state.mutable_join_world_times_us()->Resize(state.channels_size(), 0);
   const auto earlier_memberships = std::exchange(memberships_, {});
-  const auto add_membership = [&](const std::string& channel,
-                                  std::int64_t join_time_us) -> Membership& {
-    for (const Membership& earlier : earlier_memberships) {
-      if (earlier.channel == channel && earlier.join_world_time_us == join_time_us)
-        return memberships_.emplace_back(earlier);
-    }
-    if (overdue_event_time_ > absence_time) report_gap();
-    return memberships_.emplace_back(Membership{channel, join_time_us, absence_time, round_time_});
-  };
   for (int index = 0; index < state.channels_size(); ++index) {
-    Membership& membership =
-        add_membership(state.channels(index), state.join_world_times_us(index));
-    // A forced recovery can undo a removal.
-    membership.removal_world_time_us = INT64_MAX;
-    membership.removal_time = Instant::max();
-  }
-  for (const proto::ControllerState::FormerMembership& former : state.former_memberships()) {
-    Membership& membership = add_membership(former.channel(), former.join_world_time_us());
-    membership.removal_world_time_us = former.removal_world_time_us();
-    membership.removal_time = std::min(membership.removal_time, round_time_);
+    const std::int64_t join_time_us = state.join_world_times_us(index);
+    const auto earlier = earlier_memberships.find(state.channels(index));
+    const bool is_unchanged =
+        earlier != earlier_memberships.end() && earlier->second.join_world_time_us == join_time_us;
+    if (!is_unchanged && overdue_event_time_ > absence_time) report_gap();
+    memberships_[state.channels(index)] =
+        is_unchanged ? earlier->second : Membership{join_time_us, absence_time, round_time_};
   }
 }
 

@@ -4,7 +4,6 @@
 #include <map>
 #include <optional>
 #include <span>
-#include <vector>
 
 #include "authority/object.h"
 #include "gateway/mirror/event_store.h"
@@ -70,12 +69,9 @@ class EventView {
   };
 
   struct Membership {
-    std::string channel;
     std::int64_t join_world_time_us = 0;
     Instant absence_time;   // The latest at which this view lacked the membership.
     Instant presence_time;  // The earliest at which it had it.
-    std::int64_t removal_world_time_us = INT64_MAX;
-    Instant removal_time = Instant::max();  // The earliest at which this view had the removal.
   };
 
   enum class Decision : std::uint8_t { send, skip, wait, report_gap };
@@ -100,8 +96,6 @@ class EventView {
   [[nodiscard]] Decision judge_samples(const proto::Event::Area& area, SaveTime time,
                                        ObjectId character) const;
   [[nodiscard]] Decision judge_channel_event(const EventWindow::Entry& entry);
-  [[nodiscard]] static Decision judge_membership(const EventWindow::Entry& entry,
-                                                 const Membership& membership);
   void update_membership_source(const Object& character);
   void update_memberships(const Object& character);
 
@@ -132,7 +126,7 @@ class EventView {
   std::map<EventStream, Cursor> cursors_;
   Instant position_deadline_ = Instant::max();
   std::shared_ptr<const proto::ObjectData> channel_source_;
-  std::vector<Membership> memberships_;  // Includes the former ones.
+  std::map<std::string, Membership> memberships_;  // By channel.
 };
 
 }  // namespace nimbara::gateway

@@ -1,5 +1,5 @@
 // While the gateway's link to a member's shard stalls for 1 s, an action borrows the member and emits to its channel. A second action
-// removes the member 0.5 s later. The member misses the chat. --control omits the removal.
+// removes the member 0.5 s later. The member gets the gap flag instead of the chat. --control omits the removal.
 import { Cluster, IS_CONTROL, callAction, expectEqual, recordChat, sleep, teleportPlayer } from "../harness/index.js";
 
 let proxies;
