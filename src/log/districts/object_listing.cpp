@@ -18,12 +18,10 @@ struct TransitIndex {
     bool can_replace = false;  // It may cause the requester to discard its own copy.
   };
 
-  void add_message(const proto::Message& message, ShardId requester) {
+  void add_message(const proto::Message& message) {
     // A lender that has lost the lend drops the loan, so it must keep its own copies.
-    const bool can_replace =
-        !message.has_loan() || ShardId{message.loan().lender_shard()} != requester;
     for (const proto::Object& item : message.items())
-      copies.emplace(ObjectId{item.id()}, Copy{&item, true, can_replace});
+      copies.emplace(ObjectId{item.id()}, Copy{&item, true, !message.has_loan()});
     for (const proto::Object& root : message.loan().roots())
       copies.emplace(ObjectId{root.id()}, Copy{&root});
   }
@@ -43,11 +41,11 @@ TransitIndex index_transit(const Authority& authority, ShardId requester) {
     }
   }
   for (const auto& [key, forwarded] : transfers.forwarded_messages) {
-    index.add_message(forwarded->message(), requester);
+    index.add_message(forwarded->message());
     if (forwarded->has_key_claim()) index.unsent_claims.insert(forwarded->key_claim().claim());
   }
   for (const auto& [id, message] : authority.get_store().get_messages())
-    index.add_message(*message, requester);
+    index.add_message(*message);
   return index;
 }
 
