@@ -1,9 +1,12 @@
-# A hung standby delays the switch to a third gateway
+# A client with two stalled gateways did not try a third
 
-- **Found by** an independent model tester of the latest fixes. Release 0.3.0 has the bug too.
-- **Symptom.** If the active gateway and the standby hang together, an action waits about 15 s.
-- **Cause.** A pending probe has no timeout other than the connection's.
-- **Open.** Two fixes were only reasoned about. A probe timeout that meets 5 s would also close a healthy standby during an outage of
-  the client's own link, or while 8,000 bytes of padding cross a slow one. Dialling a third gateway beside the standby avoids the former,
-  but adds a connection for each client when all gateways are overloaded, and needs load tests.
-- **Test.** `open/hung_standby_delays_switch.js`.
+- **Found by** two independent model testers. Release 0.3.0 has the bug too.
+- **Symptom.** If the active gateway and the standby hung together, an action waited about 15 s. If both were cut off from the leader,
+  it waited for the whole cut, and the session expired after 46 s.
+- **Cause.** A standby was abandoned only for silence, and a gateway without a log still sends heartbeats.
+- **Rejected.** A probe timeout that meets 5 s would also close a healthy standby during an outage of the client's own link, or while
+  8,000 bytes of padding cross a slow one.
+- **Fix.** After both have stalled for 2 s, the TypeScript and C++ clients dial the other gateways in turn. Only one with a stable log
+  replaces the standby.
+- **Tests.** `fixed/hung_standby_delays_switch.js` and `fixed/leader_cut_from_two_gateways_stalls_client.js`. The C++ client's path has none.
+- **Cost.** In a long outage each client opens a short extra connection, at intervals that grow to 15 to 22 s. Not tested under load.
