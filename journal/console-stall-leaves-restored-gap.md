@@ -7,3 +7,4 @@
 - **Rejected:** Treating the lagging copy as a failed one. `--keep` retains the last chain with a history, and each retry writes a full file, so a city whose console is off for good would pay for that for ever.
 - **Test:** `tests/reproductions/fixed/console_stall_leaves_restored_gap.js`.
 - **Cost:** One more field in backup format 1. Such a restore replays the earlier chain too. Once `--keep` has removed that chain, the marked chain's times have the gap again.
+- **Read by a model tester, not run:** `--at` with exactly the marked file's time keeps the gap. If the earlier chain is damaged, a later full file without a history does not fall back to the marked copy.

@@ -1,6 +1,7 @@
 // A member is removed while the speaker's district is down. Chat that is sent 3 s after the confirmed removal runs with that
 // district's lagging world clock, and the former member receives it when it reconnects. --control omits the outage.
-import { Cluster, IS_CONTROL, callAction, expectEqual, hasOption, recordChat, requireOk, sleep, teleportPlayer, waitUntil } from "../harness/index.js";
+// Variants: --partition
+import { Cluster, IS_CONTROL, callAction, expectEqual, hasOption, recordChat, requireOk, sleep, teleportPlayer } from "../harness/index.js";
 
 const shardProxies = [];
 const cluster = await Cluster.start({ shardCount: 2, gatewayCount: 2, tables: "[channels.police]", async configureProcesses(cluster) {
@@ -13,7 +14,7 @@ await teleportPlayer(speaker, 1800, 1800);
 for (const client of [member, speaker]) await callAction(client, "set_membership", true);
 const chat = recordChat(member);
 await sleep(1000);
-const names = [...cluster.listReplicaNames(1), ...(hasOption("--node") ? ["node-1"] : [])];
+const names = cluster.listReplicaNames(1);
 if (!IS_CONTROL) await cluster.stopProcesses(names);
 await sleep(8000);
 await callAction(member, "set_membership", false);
