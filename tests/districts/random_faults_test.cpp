@@ -152,7 +152,11 @@ TEST(BlockedLinkTest, DetectsThePlantedBugs) {
   if (!can_plant_bugs) GTEST_SKIP() << "needs NIMBARA_PLANTED_BUGS";
   for (const char* bug : {"unseal_on_timeout", "outbox_dropped_before_import"}) {
     const raft::PlantedBugScope scope(bug);
-    EXPECT_FALSE(RandomFaults(1).is_conserved_across_blocked_links()) << bug;
+    // A planted bug shows only if a transfer meets the blocked link, which depends on the timing.
+    bool is_conserved = true;
+    for (std::uint64_t seed = 1; is_conserved && seed <= 7; ++seed)
+      is_conserved = RandomFaults(seed).is_conserved_across_blocked_links();
+    EXPECT_FALSE(is_conserved) << bug;
   }
 }
 
