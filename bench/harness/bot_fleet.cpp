@@ -52,7 +52,8 @@ BotFleet::BotFleet(Workload& workload, const FleetOptions& options)
                             needs_privilege(workload, player_index));
     BotThread& thread = threads_[index % threads_.size()];
     net::Host& host =
-        thread.add_host({.dial_overrides = add_downlink_routes(
+        thread.add_host({.gateway_authority_file = options.gateway_authority_file,
+                         .dial_overrides = add_downlink_routes(
                              downlink_proxy_, workload, player_index, options.gateway_addresses)});
     bots_.push_back(std::make_unique<Bot>(
         host, workload, player_index,

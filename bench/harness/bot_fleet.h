@@ -15,6 +15,7 @@ namespace nimbara::bench {
 struct FleetOptions {
   std::vector<std::size_t> player_indexes;
   std::vector<std::string> gateway_addresses;
+  std::filesystem::path gateway_authority_file;  // As in net::HostOptions.
   TokenIssuer issue_token;
   bool records_history = true;
   bool is_talkative = false;

@@ -10,10 +10,12 @@
 #include "bench/harness/core_plan.h"
 #include "bench/harness/dump_processes.h"
 #include "bench/harness/fault_injector.h"
+#include "bench/harness/gateway_certificate.h"
 #include "bench/harness/interruption.h"
 #include "bench/harness/operations_load.h"
 #include "bench/harness/progress.h"
 #include "bench/harness/resource_sampler.h"
+#include "net/address.h"
 
 namespace nimbara::bench {
 namespace {
@@ -55,6 +57,7 @@ class ClusterRun {
     initial_executable_.clear();
     monitor_.wait_for_nodes();
     FleetOptions options = monitor_.make_fleet_options(cluster_.get_deployment().gateway_addresses);
+    options.gateway_authority_file = find_gateway_authority_file(cluster_.get_directory());
     options.cpus = cores_.get_generator_cpus();
     BotFleet fleet(workload_, options);
     monitor_.wait_for_bots(fleet);
@@ -153,11 +156,15 @@ RunOutcome run_on_cluster(Workload& workload, const std::filesystem::path& execu
                           const std::filesystem::path& initial_executable,
                           const ClusterDirectory& directory) {
   const Deployment& counts = workload.get_scenario().deployment;
-  initialize_cluster(
-      directory.get_root(),
-      make_loopback_deployment(counts.log_replica_count, counts.simulation_node_count,
-                               counts.gateway_count, counts.shard_count),
-      workload.get_world().world);
+  auto deployment = make_loopback_deployment(counts.log_replica_count, counts.simulation_node_count,
+                                             counts.gateway_count, counts.shard_count);
+  for (std::string& text : deployment.gateway_addresses) {
+    net::Address address = net::parse_address(text);
+    address.is_secure_websocket = counts.has_player_tls;
+    text = net::format_address(address);
+  }
+  initialize_cluster(directory.get_root(), deployment, workload.get_world().world);
+  write_gateway_certificate(directory);
   return ClusterRun(workload, executable, initial_executable, directory).run();
 }
 

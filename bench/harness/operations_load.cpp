@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "bench/harness/dump_processes.h"
+#include "bench/harness/gateway_certificate.h"
 #include "bench/harness/resource_sampler.h"
 #include "history/configuration.h"
 #include "history/queries.h"
@@ -71,8 +72,11 @@ std::vector<std::string> OperationsLoad::finish_load(std::span<const proto::Stat
 
 void OperationsLoad::start_child(Child& child, std::vector<std::string> arguments) {
   arguments.insert(arguments.begin(), executable_);
-  child.pid = spawner_.spawn_process(
-      {std::move(arguments), {}, cpus_, directory_.get_log_file(child.identity.name)});
+  child.pid =
+      spawner_.spawn_process({std::move(arguments),
+                              {{"SSL_CERT_FILE", find_gateway_authority_file(directory_).string()}},
+                              cpus_,
+                              directory_.get_log_file(child.identity.name)});
 }
 
 void OperationsLoad::collect_exit(Child& child, int wait_options) {

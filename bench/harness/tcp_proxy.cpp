@@ -132,7 +132,8 @@ std::string TcpProxy::add_route(ProxyRoute route) {
   const tcp::endpoint endpoint =
       *tcp::resolver(thread_->pool).resolve(target.host, std::to_string(target.port)).begin();
   tcp::acceptor acceptor(thread_->pool, {asio::ip::address_v4::loopback(), 0});
-  const net::Address address{target.is_websocket, "127.0.0.1", acceptor.local_endpoint().port()};
+  const net::Address address{target.is_websocket, "127.0.0.1", acceptor.local_endpoint().port(),
+                             target.is_secure_websocket};
   asio::co_spawn(thread_->pool,
                  accept_connections(std::move(acceptor), endpoint,
                                     std::make_shared<ProxyRoute>(std::move(route))),

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "bench/harness/cluster_monitor.h"
+#include "bench/harness/gateway_certificate.h"
 #include "bench/harness/interruption.h"
 #include "bench/harness/progress.h"
 #include "bench/harness/target_resolver.h"
@@ -127,6 +128,7 @@ History run_bots(Workload& workload, const ClusterDirectory& directory,
                          directory.load_credentials(Role::administrator));
   monitor.wait_for_nodes();
   FleetOptions options = monitor.make_fleet_options(deployment.gateway_addresses);
+  options.gateway_authority_file = find_gateway_authority_file(directory);
   workload.set_local_players(player_indexes);
   options.player_indexes = std::move(player_indexes);
   const ScopedAffinity affinity(

@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "bench/harness/gateway_certificate.h"
 #include "bench/harness/interruption.h"
 #include "bench/harness/process_timings.h"
 #include "bench/harness/run_report.h"
@@ -117,6 +118,7 @@ void prepare_rehearsal(const PrepareOptions& options) {
        .simulation_node_count = static_cast<std::size_t>(counts.simulation_node_count),
        .shard_count = static_cast<std::size_t>(counts.shard_count)},
       generate_world(scenario).world);
+  write_gateway_certificate(ClusterDirectory(options.cluster_directory));
 }
 
 void record_rehearsal(const BotRunOptions& options) {

@@ -45,15 +45,17 @@ void read_run(const TableReader& root, RunSettings& run) {
 }
 
 void read_deployment(const TableReader& root, Deployment& deployment) {
-  const TableReader table = root.get_table(
-      "deployment", {"simulation_node_count", "log_replica_count", "gateway_count", "shard_count",
-                     "system_core_count", "generator_core_count", "cores_per_simulation_node"});
+  const TableReader table =
+      root.get_table("deployment", {"simulation_node_count", "log_replica_count", "gateway_count",
+                                    "shard_count", "player_tls", "system_core_count",
+                                    "generator_core_count", "cores_per_simulation_node"});
   table.require_keys({"simulation_node_count", "log_replica_count", "gateway_count"});
   constexpr Bounds count_bounds{1, 1'024};
   table.read("simulation_node_count", deployment.simulation_node_count, count_bounds);
   table.read("log_replica_count", deployment.log_replica_count, {1, 9});
   table.read("gateway_count", deployment.gateway_count, count_bounds);
   table.read("shard_count", deployment.shard_count, {1, max_shard_count});
+  table.read("player_tls", deployment.has_player_tls);
   table.read("system_core_count", deployment.system_core_count, count_bounds);
   table.read("generator_core_count", deployment.generator_core_count, count_bounds);
   table.read("cores_per_simulation_node", deployment.cores_per_simulation_node, count_bounds);

@@ -39,6 +39,7 @@ struct Deployment {
   int log_replica_count = 0;
   int gateway_count = 0;
   int shard_count = 1;
+  bool has_player_tls = true;
   std::optional<int> system_core_count;
   std::optional<int> generator_core_count;
   std::optional<int> cores_per_simulation_node;

@@ -81,7 +81,7 @@ function listServers(options) {
     "gateway",
     options.gateways,
     options["first-port"] + 1 + replicas.length,
-    "ws://",
+    "wss://",
   );
   const shardCount = options["shard-count"];
   const shardSize = replicas.length / shardCount;
@@ -98,7 +98,6 @@ function listServers(options) {
     gateway: ({ address }) => [
       "gateway",
       `--listen=${address}`,
-      "--allow-plaintext",
       ...(shardCount > 1 || gateways.length > 2 ? [`--advertise=${address}`] : []),
       formatShardOption(0),
     ],

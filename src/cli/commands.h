@@ -139,10 +139,4 @@ void run_map(const MapArguments& arguments);
 void run_token(const TokenArguments& arguments);
 void run_dump(const DumpArguments& arguments);
 
-[[nodiscard]] inline net::ServerCertificate get_default_certificate(
-    const std::filesystem::path& credentials_directory) {
-  const std::filesystem::path directory = credentials_directory / "tls";
-  return {directory / "fullchain.pem", directory / "privkey.pem"};
-}
-
 }  // namespace nimbara::cli

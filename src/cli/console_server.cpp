@@ -21,7 +21,7 @@ net::ServerCertificate find_certificate(const AdministratorAccess& cluster,
   if (directory.empty()) {
     directory = ClusterDirectory(cluster.directory).get_credentials_directory(Role::administrator);
   }
-  const net::ServerCertificate files = get_default_certificate(directory);
+  const net::ServerCertificate files = net::get_default_certificate(directory);
   return fs::exists(files.chain_file.parent_path()) ? files : net::ServerCertificate();
 }
 

@@ -94,7 +94,7 @@ void run_process(Role role, const LogAccess& access, const std::filesystem::path
 
 net::ServerCertificate get_server_certificate(const GatewayArguments& arguments) {
   if (!arguments.certificate.chain_file.empty()) return arguments.certificate;
-  return get_default_certificate(arguments.access.credentials_directory);
+  return net::get_default_certificate(arguments.access.credentials_directory);
 }
 
 std::string make_process_name() {

@@ -1,9 +1,10 @@
 #include "net/credentials.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
+#include <boost/asio/ip/address.hpp>
 #include <regex>
 #include <stdexcept>
 
@@ -44,9 +45,11 @@ bool add_extension(X509* certificate, int extension_id, const char* value) {
   return extension != nullptr && X509_add_ext(certificate, extension.get(), -1) == 1;
 }
 
-// Without an `issuer`, the result is a self-signed authority.
+// Without an `issuer`, the result is a self-signed authority. `alternative_names` has OpenSSL's
+// syntax.
 CertifiedKey issue_certificate(const std::string& unit, const std::string& name,
-                               const CertifiedKey* issuer) {
+                               const CertifiedKey* issuer,
+                               const std::string& alternative_names = "") {
   const std::uint64_t serial_number = std::stoull(draw_random_hex(8), nullptr, 16);
   CertifiedKey subject{OpenSslPointer<EVP_PKEY>(EVP_EC_gen("P-256")),
                        OpenSslPointer<X509>(X509_new())};
@@ -66,6 +69,8 @@ CertifiedKey issue_certificate(const std::string& unit, const std::string& name,
           X509_set_pubkey(certificate, subject.key.get()) == 1 &&
           add_extension(certificate, NID_basic_constraints,
                         issuer == nullptr ? "critical,CA:TRUE,pathlen:0" : "critical,CA:FALSE") &&
+          (alternative_names.empty() ||
+           add_extension(certificate, NID_subject_alt_name, alternative_names.c_str())) &&
           X509_sign(certificate, signer.key.get(), EVP_sha256()) > 0,
       "issue the certificate of " + unit);
   return subject;
@@ -119,6 +124,25 @@ std::string get_role_name(Role role) {
 
 fs::path get_role_directory(const fs::path& directory, Role role) {
   return directory / get_role_name(role);
+}
+
+ServerCertificate get_default_certificate(const fs::path& role_directory) {
+  const fs::path directory = role_directory / "tls";
+  return {directory / "fullchain.pem", directory / "privkey.pem"};
+}
+
+void write_self_signed_certificate(const ServerCertificate& files,
+                                   const std::set<std::string>& hosts) {
+  std::vector<std::string> names;
+  for (const std::string& host : hosts) {
+    boost::system::error_code error;
+    std::ignore = boost::asio::ip::make_address(host, error);
+    names.push_back((error ? "DNS:" : "IP:") + host);
+  }
+  const CertifiedKey subject =
+      issue_certificate("server", "self-signed", nullptr, fmt::to_string(fmt::join(names, ",")));
+  write_new_file(files.chain_file, encode_certificate(subject), public_mode);
+  write_new_file(files.key_file, encode_key(subject), private_mode);
 }
 
 void generate_credentials(const fs::path& directory) {

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <filesystem>
+#include <set>
 #include <string>
 
 #include "core/process.h"
@@ -27,6 +28,15 @@ struct ServerCertificate {
   std::filesystem::path chain_file;
   std::filesystem::path key_file;
 };
+
+// Returns the files that a server uses without --tls-certificate.
+[[nodiscard]] ServerCertificate get_default_certificate(
+    const std::filesystem::path& role_directory);
+
+// Writes a certificate for `hosts`, which are names or IP addresses. A client accepts it only if it
+// trusts files.chain_file. Throws std::runtime_error if one of `files` exists.
+void write_self_signed_certificate(const ServerCertificate& files,
+                                   const std::set<std::string>& hosts);
 
 // Returns "replica", "simulation", "gateway", "administrator" or "player".
 [[nodiscard]] std::string get_role_name(Role role);

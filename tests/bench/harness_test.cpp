@@ -9,6 +9,7 @@
 #include "bench/harness/downlink_limiter.h"
 #include "bench/harness/link_proxy.h"
 #include "bench/harness/target_resolver.h"
+#include "launcher/deployment.h"
 #include "tests/bench/smoke_report.h"
 #include "tests/bench/test_scenario.h"
 #include "tests/support/error_matchers.h"
@@ -157,10 +158,13 @@ TEST(BenchCommandTest, SmokeScenarioViolatesNoSafetyPromise) {
   const std::filesystem::path report_file = directory.get_path() / "report.json";
   const int exit_code = run_bench({.scenario_file = SCENARIO_DIRECTORY "/smoke.toml",
                                    .report_file = report_file,
+                                   .output_directory = directory.get_path() / "output",
                                    .executable = NIMBARA_EXECUTABLE});
   const nlohmann::json report = nlohmann::json::parse(std::ifstream(report_file));
   expect_correct_smoke_run(report, exit_code);
   EXPECT_EQ(report.at("promises").at("P8"), "held");
+  const ClusterDirectory cluster(directory.get_path() / "output/cluster");
+  EXPECT_THAT(cluster.load_deployment().gateway_addresses.at(0), testing::StartsWith("wss://"));
   for (const char* metric :
        {"client_to_node_move_p50_ms", "client_to_node_action_p50_ms", "gateway_to_client_p50_ms"}) {
     EXPECT_GT(report.at("metrics").at(metric), 0) << metric;
