@@ -183,7 +183,8 @@ TEST_P(DataDirectoryFixtureTest, ReplicaRecoversTheRecordedState) {
 INSTANTIATE_TEST_SUITE_P(Releases, DataDirectoryFixtureTest,
                          testing::Values(std::pair{"0.1.0", 0}, std::pair{"0.2.0", 0},
                                          std::pair{"0.2.0", 1}, std::pair{"0.3.0", 0},
-                                         std::pair{"0.3.0", 1}));
+                                         std::pair{"0.3.0", 1}, std::pair{"0.4.0", 0},
+                                         std::pair{"0.4.0", 1}));
 
 class OperationsFixtureTest : public testing::TestWithParam<std::string> {
  protected:
@@ -235,16 +236,19 @@ TEST_P(OperationsFixtureTest, BackupRestoresTheRecordedStateAndHistory) {
   for (const int shard : {0, 1}) {
     const auto expected = get_state(fixture_.load_dump(fmt::format("restored-{}", shard)));
     proto::ShardState actual = get_state(dump_directory(restored.get_data_directory(shard)));
-    // It also skips ids.
-    EXPECT_GT(actual.last_counter(), expected.last_counter());
-    EXPECT_GT(actual.last_session(), expected.last_session());
+    // It also skips a random number of ids, past those that the city used after the backup.
+    const proto::ShardState last_state =
+        get_last_checkpoint(fixture_.load_dump(fmt::format("replica-{}.recovered", shard)));
+    EXPECT_GT(actual.last_counter(), last_state.last_counter());
+    EXPECT_GT(actual.last_session(), last_state.last_session());
     actual.set_last_counter(expected.last_counter());
     actual.set_last_session(expected.last_session());
-    // These releases listed the messages by id.
-    std::ranges::sort(*actual.mutable_messages(), {}, &proto::Message::id);
+    // Earlier releases listed the messages by id.
+    if (GetParam() < "0.4.0")
+      std::ranges::sort(*actual.mutable_messages(), {}, &proto::Message::id);
     expect_equal_messages(expected, actual);
   }
-  // These releases saved no later sequences, and their restores reused those of other entries.
+  // A restore chooses new sequences for the entries that the backup's history lacks.
   const std::int64_t last_saved_sequence = fixture_.read_last_saved_sequence();
   fixture_.expect_history(restored.get_root(), "restored-history.json",
                           [&](nlohmann::json& expected, const nlohmann::json& actual) {
@@ -254,7 +258,8 @@ TEST_P(OperationsFixtureTest, BackupRestoresTheRecordedStateAndHistory) {
                           });
 }
 
-INSTANTIATE_TEST_SUITE_P(Releases, OperationsFixtureTest, testing::Values("0.2.0", "0.3.0"));
+INSTANTIATE_TEST_SUITE_P(Releases, OperationsFixtureTest,
+                         testing::Values("0.2.0", "0.3.0", "0.4.0"));
 
 // In entry 86 character 98 stores item 137, and in entry 148 character 99 takes it.
 TEST(MigrationTest, HistoryKeepsItsEntriesAndGainsTheVictimsOfThefts) {
