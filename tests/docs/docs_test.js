@@ -43,8 +43,8 @@ await test("every table has a header", () => {
   assert.deepEqual(tables.filter(([, table]) => !/^.*\n\| ?:?-/.test(table)), []);
 });
 
-await test("the README links to the test of each open bug", () => {
-  const readme = readProse(new URL("../../README.md", import.meta.url));
+await test("the known issues or the limits link to the test of each open bug", () => {
+  const text = ["known-issues", "limits"].map((name) => readProse(new URL(`../../docs/${name}.md`, import.meta.url))).join("");
   const scripts = fs.readdirSync(new URL("../reproductions/open", import.meta.url));
-  assert.deepEqual(scripts.filter((name) => !readme.includes(`(tests/reproductions/open/${name})`)), []);
+  assert.deepEqual(scripts.filter((name) => !text.includes(`(../tests/reproductions/open/${name})`)), []);
 });
