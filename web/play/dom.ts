@@ -15,19 +15,11 @@ export function createElement(tag: string, className: string, ...children: (Node
   return element;
 }
 
-let firstClickTarget = "";
-
-/**
- * `subject` identifies the button's row. Rows may move during a double click, so its later clicks
- * count only on the button of the first.
- */
+/** `subject` identifies the button's row: updateChildren never gives a button another subject. */
 export function createButton(label: string, subject: string | bigint, run: () => void): HTMLElement {
   const button = createElement("button", "", label);
-  const target = `${subject} ${label}`;
-  button.addEventListener("click", ({ detail: clickCount }) => {
-    if (clickCount <= 1) firstClickTarget = target;
-    if (firstClickTarget === target) run();
-  });
+  button.dataset.target = `${subject} ${label}`;
+  button.onclick = run;
   return button;
 }
 
@@ -36,13 +28,29 @@ export function setText(id: string, text: string): void {
   if (element.textContent !== text) element.textContent = text;
 }
 
+// Keeps each node whose attributes, except the class, equal those of its successor.
+function patchChildren(parent: Node, children: readonly Node[]): void {
+  const previousChildren = [...parent.childNodes];
+  for (const previous of previousChildren.slice(children.length)) previous.remove();
+  children.forEach((child, index) => {
+    const previous = previousChildren[index];
+    if (previous instanceof HTMLElement && child instanceof HTMLElement) {
+      previous.className = child.className;
+      previous.onclick = child.onclick;
+    }
+    if (!previous) parent.appendChild(child);
+    else if (previous.cloneNode().isEqualNode(child.cloneNode())) patchChildren(previous, [...child.childNodes]);
+    else previous.replaceWith(child);
+  });
+}
+
 const signatures = new Map<string, string>();
 
-/** Rebuilds the children only if `signature` has changed, so that a button survives its click. */
+/** Updates the children if `signature` has changed. An unchanged button survives, also during a click. */
 export function updateChildren(id: string, signature: string, createChildren: () => Node[]): void {
   if (signatures.get(id) === signature) return;
   signatures.set(id, signature);
-  getElement(id).replaceChildren(...createChildren());
+  patchChildren(getElement(id), createChildren());
 }
 
 export function showToast(text: string, tone: Tone = ""): void {

@@ -11,6 +11,7 @@ import { createLayout } from "./layout.js";
 import { drawMinimap } from "./minimap.js";
 import { Offers } from "./offers.js";
 import { Panels } from "./panels.js";
+import { startPointerAnchor } from "./pointer_anchor.js";
 import { Scene } from "./scene.js";
 
 const PANEL_INTERVAL_MS = 50;
@@ -43,6 +44,7 @@ function runPage(client: Client, loginEvents: readonly GameEvent[]): void {
   const availability = new Availability(client);
   const offers = new Offers(client, availability);
   const interactions = new Interactions(client, availability, offers);
+  startPointerAnchor();
   const panels = new Panels(client, availability);
   const failover = new Failover(client, availability);
   const chat = new Chat(client, scene, availability);

@@ -1,8 +1,10 @@
-// The trade offers that the player has received, oldest first.
+// The trade offers that the player has received.
 import type { Client, OfferedItem, TradeOffer } from "@nimbara/client";
 import { describeFields, formatCash, getName } from "./appearance.js";
 import type { Availability } from "./availability.js";
 import { createButton, createElement, getElement, updateChildren } from "./dom.js";
+import { findHoveredIndex } from "./pointer_anchor.js";
+import { assignSlots, type Slot } from "./row_slots.js";
 
 // A click or a key that was meant for a vanished offer must not accept the next one.
 const ACCEPTANCE_DELAY_MS = 1000;
@@ -34,7 +36,8 @@ function describeSide(item: string | undefined, cash: number): string {
 export class Offers {
   readonly #client: Client;
   readonly #availability: Availability;
-  #offers: readonly TradeOffer[] = []; // As displayed.
+  #offers: readonly TradeOffer[] = []; // Not declined; oldest first.
+  #slots: readonly Slot<TradeOffer>[] = [];
   #declinedKeys = new Set(sessionStorage.getItem(DECLINED_STORAGE_KEY)?.split(","));
   #acceptanceTime = 0;
 
@@ -84,17 +87,22 @@ export class Offers {
     }
     this.#offers = offers;
     const disabled = this.findFirstOffer() === undefined;
-    getElement("offer-card").hidden = offers.length === 0;
-    updateChildren("offers", `${disabled} ${keys.join()}`, () =>
-      offers.map((offer) =>
-        createElement(
-          "li",
-          "",
-          createElement("span", "", this.describeOffer(offer)),
-          Object.assign(createButton("Accept", getKey(offer), () => this.acceptOffer(offer)), { disabled }),
-          createButton("Decline", getKey(offer), () => this.#declineOffer(offer)),
-        ),
+    this.#slots = assignSlots(this.#slots, offers, getKey, findHoveredIndex(getElement("offers")));
+    getElement("offer-card").hidden = this.#slots.length === 0;
+    updateChildren("offers", `${disabled} ${this.#slots.length} ${keys.join()}`, () =>
+      this.#slots.map(({ value: offer, reuseTime }) =>
+        reuseTime === undefined ? this.#createRow(offer, disabled) : createElement("li", "muted", "Closed"),
       ),
+    );
+  }
+
+  #createRow(offer: TradeOffer, disabled: boolean): HTMLElement {
+    return createElement(
+      "li",
+      "",
+      createElement("span", "", this.describeOffer(offer)),
+      Object.assign(createButton("Accept", getKey(offer), () => this.acceptOffer(offer)), { disabled }),
+      createButton("Decline", getKey(offer), () => this.#declineOffer(offer)),
     );
   }
 }

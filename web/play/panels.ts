@@ -2,30 +2,31 @@
 import type { ActionResult, Client, Item, PrivateState, WorldObject } from "@nimbara/client";
 import { describeFields, formatCash, formatValue, getName, getTextColor } from "./appearance.js";
 import type { Availability } from "./availability.js";
-import { assignSlots, type Slot } from "./content_slots.js";
 import { isShortcut } from "./controls.js";
 import { createButton, createElement, getElement, setText, showToast, updateChildren } from "./dom.js";
 import { findNearest, findNearestWhere, offerItem, toggleLock } from "./interactions.js";
+import { findHoveredIndex } from "./pointer_anchor.js";
+import { assignSlots, type Slot } from "./row_slots.js";
 
 const MAX_ROW_COUNT = 200;
 const INSPECTION_RETRY_MS = 500;
 
 function createRows(
-  slots: readonly Slot[],
+  slots: readonly Slot<Item>[],
   createControls: (item: Item, index: number) => HTMLElement[],
 ) {
   if (slots.length === 0) return [createElement("li", "muted", "Empty")];
-  const rows = slots.slice(0, MAX_ROW_COUNT).map(({ item, removalTime }, index) => {
+  const rows = slots.slice(0, MAX_ROW_COUNT).map(({ value: item, reuseTime }, index) => {
     const name = getName(item);
     const icon = createElement("span", "icon", [...name][0] ?? "");
     icon.style.background = getTextColor(name);
     const quantity = createElement("span", "muted", item.quantity > 1 ? ` ×${item.quantity}` : "");
     return createElement(
       "li",
-      removalTime === undefined ? "" : "muted",
+      reuseTime === undefined ? "" : "muted",
       icon,
       createElement("span", "name", name, createElement("small", "muted", describeFields(item))),
-      ...(removalTime === undefined ? [quantity, ...createControls(item, index)] : ["Gone"]),
+      ...(reuseTime === undefined ? [quantity, ...createControls(item, index)] : ["Gone"]),
     );
   });
   const hiddenCount = slots.length - rows.length;
@@ -43,9 +44,15 @@ function listContents({ inspection, world }: Client): Item[] {
   );
 }
 
-function summarizeItems(items: readonly Item[]): string {
-  return items
-    .map((item) => [item.id, item.quantity, item.price, item.name, item.lockName, describeFields(item)])
+function assignItemSlots(listId: string, previous: readonly Slot<Item>[], items: readonly Item[]): Slot<Item>[] {
+  return assignSlots(previous.slice(0, MAX_ROW_COUNT), items, ({ id }) => id, findHoveredIndex(getElement(listId)));
+}
+
+function summarizeSlots(slots: readonly Slot<Item>[]): string {
+  return slots
+    .map(({ value: item, reuseTime }) =>
+      reuseTime === undefined ? [item.id, item.quantity, item.price, item.name, item.lockName, describeFields(item)] : "removed",
+    )
     .join();
 }
 
@@ -72,7 +79,8 @@ export class Panels {
   readonly #client: Client;
   readonly #availability: Availability;
   #holder?: WorldObject;
-  #contents: readonly Slot[] = []; // As displayed.
+  #contents: readonly Slot<Item>[] = []; // As displayed.
+  #inventory: readonly Slot<Item>[] = [];
   #inspectionTime = 0;
 
   constructor(client: Client, availability: Availability) {
@@ -87,8 +95,8 @@ export class Panels {
       const index = Number(/^Digit([1-9])$/.exec(event.code)?.[1]) - 1;
       const slot = this.#contents[index];
       if (!slot || !isShortcut(event) || event.repeat) return;
-      if (slot.removalTime === undefined) this.#acquireItem(slot.item);
-      else showToast(`${getName(slot.item)} is gone`, "failure");
+      if (slot.reuseTime === undefined) this.#acquireItem(slot.value);
+      else showToast(`${getName(slot.value)} is gone`, "failure");
     });
   }
 
@@ -106,11 +114,10 @@ export class Panels {
     const openHolder = client.inspection?.isAccessible ? holder : undefined;
     this.#updateInventory(openHolder);
     getElement("holder").hidden = !openHolder;
-    const contents = (this.#contents = openHolder ? assignSlots(this.#contents.slice(0, MAX_ROW_COUNT), listContents(client), now) : []);
+    const contents = (this.#contents = openHolder ? assignItemSlots("contents", this.#contents, listContents(client)) : []);
     if (!openHolder) return;
     setText("holder-name", getName(openHolder));
-    const signature = contents.map(({ item, removalTime }) => removalTime ?? summarizeItems([item])).join();
-    updateChildren("contents", `${openHolder.id} ${signature}`, () =>
+    updateChildren("contents", `${openHolder.id} ${summarizeSlots(contents)}`, () =>
       createRows(contents, (item, index) => [
         ...(index < 9 ? [createElement("kbd", "", String(index + 1))] : []),
         createButton(openHolder.kind === "shop" ? `Buy ${formatCash(item.price)}` : "Take", item.id, () =>
@@ -145,11 +152,12 @@ export class Panels {
     };
     setText("balance", formatCash(privateState.balance));
     Object.assign(getElement("health"), { max: self.maxHealth, value: self.health });
+    this.#inventory = assignItemSlots("items", this.#inventory, privateState.inventory);
     updateChildren(
       "items",
-      `${holder?.id ?? hasPartner} ${summarizeItems(privateState.inventory)}`,
+      `${holder?.id ?? hasPartner} ${summarizeSlots(this.#inventory)}`,
       () =>
-        createRows(privateState.inventory.map((item) => ({ item })), (item) => [
+        createRows(this.#inventory, (item) => [
           ...createTransferButton(item),
           item.lockName
             ? createButton("Use", item.id, () => this.#useKey(item))

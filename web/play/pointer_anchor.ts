@@ -1,0 +1,41 @@
+// Keeps the element under the pointer at its position, so that a repeated click hits the same row.
+// Its row and everything above it in its column keep their heights until the pointer moves elsewhere.
+
+const heightLocks = new Map<Element, Animation>();
+let hoveredPath: EventTarget[] = [];
+
+function listElementsAbove(target: Element): Element[] {
+  const parent = target.parentElement;
+  if (!parent?.closest(".column")) return [];
+  const siblings = [...parent.children];
+  const isBlock = target.matches(".card, .items, .items > li");
+  return [...(isBlock ? siblings.slice(0, siblings.indexOf(target)) : []), ...listElementsAbove(parent)];
+}
+
+// An animation changes no attribute, so updateChildren keeps the element.
+function lockHeight(element: Element): Animation {
+  const height = getComputedStyle(element).height;
+  return element.animate({ minHeight: height, maxHeight: height }, { fill: "forwards" });
+}
+
+export function startPointerAnchor(): void {
+  document.addEventListener("pointerover", (event) => {
+    hoveredPath = event.composedPath();
+    const target = event.target as Element;
+    const row = target.closest(".items > li");
+    const elements = new Set([...listElementsAbove(target), ...(row ? [row] : [])]);
+    for (const element of elements) {
+      if (!heightLocks.has(element)) heightLocks.set(element, lockHeight(element));
+    }
+    for (const [element, lock] of heightLocks) {
+      if (elements.has(element)) continue;
+      lock.cancel();
+      heightLocks.delete(element);
+    }
+  });
+}
+
+/** Returns the index of the child of `list` that the pointer or the latest touch is on, or -1. */
+export function findHoveredIndex(list: Element): number {
+  return [...list.children].findIndex((row) => hoveredPath.includes(row));
+}
