@@ -106,13 +106,16 @@ TokenVerdict verify_token(std::string_view token, const std::string& secret,
     return TokenError{"the token is not a JSON Web Token"};
   }
   if (secret.empty() || !has_valid_signature(token, secret)) {
-    return TokenError{"the token has no valid HS256 signature"};
+    return TokenError{"the token has no valid HS256 signature", /*is_signature_mismatch=*/true};
   }
   try {
     // jwt::decode would refuse any `typ` but "JWT", such as the "at+jwt" of RFC 9068.
     const std::size_t header_size = token.find('.');
-    if (decode_json(token.substr(0, header_size)).at("alg") != "HS256") {
-      return TokenError{"the token's algorithm is not HS256"};
+    const nlohmann::json header = decode_json(token.substr(0, header_size));
+    if (header.at("alg") != "HS256") return TokenError{"the token's algorithm is not HS256"};
+    // RFC 7515, section 4.1.11: a recipient must implement each extension that `crit` lists.
+    if (header.contains("crit")) {
+      return TokenError{"the token's header has 'crit', but no extension is supported"};
     }
     return read_claims(decode_json(token.substr(0, token.rfind('.')).substr(header_size + 1)), now);
   } catch (const std::exception& error) {

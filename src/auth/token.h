@@ -21,6 +21,7 @@ struct TokenClaims {
 
 struct TokenError {
   std::string reason;
+  bool is_signature_mismatch = false;  // The token may be valid under another secret.
 };
 
 using TokenVerdict = std::variant<TokenClaims, TokenError>;

@@ -58,6 +58,13 @@ TEST(TokenTest, ChecksTheAlgorithmButNotTheTypeOfTheHeader) {
   EXPECT_THAT(get_header_error("{"), HasSubstr("malformed"));
 }
 
+TEST(TokenTest, RejectsACriticalHeaderExtension) {
+  EXPECT_EQ(get_header_error(R"({"alg":"HS256","region":"eu"})"), "");
+  EXPECT_THAT(get_header_error(R"({"alg":"HS256","crit":["region"],"region":"eu"})"),
+              HasSubstr("'crit'"));
+  EXPECT_THAT(get_header_error(R"({"alg":"HS256","crit":[]})"), HasSubstr("'crit'"));
+}
+
 TEST(TokenTest, RequiresExpiryTime) {
   jwt::jwt_object token{jwt::params::algorithm("HS256"), jwt::params::secret(secret)};
   token.add_claim("sub", "ada");

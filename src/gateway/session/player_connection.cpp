@@ -4,6 +4,7 @@
 
 #include "core/limits.h"
 #include "gateway/session/session_proof.h"
+#include "protocol/accounts.h"
 
 namespace nimbara::gateway {
 namespace {
@@ -24,6 +25,11 @@ RateLimiter make_message_limiter(double factor, Instant now) {
   RateLimiter limiter(rate, rate * to_seconds(idle_timeout + initial_burst_duration), now);
   limiter.consume_units(rate * to_seconds(idle_timeout));
   return limiter;
+}
+
+bool has_log_contact(ShardLinks& links) {
+  return std::ranges::any_of(links.get_feeds(),
+                             [](const auto& entry) { return !entry.second.monitor.is_stalled(); });
 }
 
 }  // namespace
@@ -153,8 +159,15 @@ std::optional<TokenClaims> PlayerConnection::authenticate_hello(
   const TokenVerdict verdict =
       verify_token(hello.token(), secret, context_.environment.get_wall_time());
   if (const auto* claims = std::get_if<TokenClaims>(&verdict)) return *claims;
-  channel_.close_connection(CloseMessage::REASON_TOKEN_REJECTED,
-                            std::get<TokenError>(verdict).reason);
+  const auto& error = std::get<TokenError>(verdict);
+  // Only the log tells a gateway that it is revoked, after which `secret` may have been rotated.
+  if (error.is_signature_mismatch && !has_log_contact(context_.links)) {
+    channel_.close_connection(
+        CloseMessage::REASON_UNAVAILABLE,
+        error.reason + ", but this gateway can't reach the log, so its secret may be outdated");
+  } else {
+    channel_.close_connection(CloseMessage::REASON_TOKEN_REJECTED, error.reason);
+  }
   return std::nullopt;
 }
 
@@ -210,6 +223,12 @@ void PlayerConnection::forward_copy(const proto::ToGateway& message, Instant now
 
 void PlayerConnection::start_session(const TokenClaims& claims,
                                      const proto::ToGateway::Activate& activation, Instant now) {
+  if (claims.account.starts_with(console_account_prefix) && !claims.is_service) {
+    return channel_.close_connection(
+        CloseMessage::REASON_TOKEN_REJECTED,
+        fmt::format("an account with the prefix '{}' needs a token with claim 'service'",
+                    console_account_prefix));
+  }
   PlayerSession& session =
       session_.emplace(context_, channel_, claims, proof_, login_id_, activation, advice_mode_);
   redundancy_.emplace(context_, channel_, session);

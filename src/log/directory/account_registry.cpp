@@ -1,16 +1,12 @@
 #include "log/directory/account_registry.h"
 
 #include "core/limits.h"
+#include "protocol/accounts.h"
 #include "protocol/districts.h"
 
 namespace nimbara::shard {
-namespace {
 
 // A console registers in a full city too, since staff need it to free capacity.
-constexpr std::string_view console_account_prefix = "console:";
-
-}  // namespace
-
 void AccountRegistry::handle_request(ConnectionId connection, const std::string& account,
                                      bool is_city_full) {
   if (ShardId{authority_.get_metadata().definition->shard()} != directory_shard) {
