@@ -11,6 +11,23 @@ const RETENTION_MS = 15_000;
 const MAX_DELIVERY_DELAY_MS = 5000;
 // A gateway's copy of a character may lag its last frame's by this much.
 const MAX_STATE_LAG_MS = 1000;
+// An event for everybody or for one character overtakes a channel event that has waited this long.
+const ORDERING_TIMEOUT_MS = 2000;
+
+function isUnconditional({ channel, character }) {
+  return channel === "*" || character !== undefined;
+}
+
+// Returns when the first event arrived that must follow `saved`, or Infinity. `lanes` has the
+// receipts of each lane of each stream, in ascending order.
+function findSuccessorTime(lanes, saved) {
+  const [conditionalTime, unconditionalTime] = ["conditional", "unconditional"].map((lane) => {
+    const received = lanes.get(`${saved.stream}:${lane}`) ?? [];
+    return received[countLeading(received, ({ order }) => order <= saved.order)]?.time ?? Infinity;
+  });
+  const mayBeOvertaken = !isUnconditional(saved) && unconditionalTime - saved.time >= ORDERING_TIMEOUT_MS;
+  return mayBeOvertaken ? conditionalTime : Math.min(conditionalTime, unconditionalTime);
+}
 
 export class EventChecks {
   #savedEvents = new Map(); // By id.
@@ -51,7 +68,7 @@ export class EventChecks {
   checkSession(session) {
     const name = getSessionName(session);
     const receiveTimes = new Map();
-    const streams = new Map();
+    const lanes = new Map();
     for (const { time, frame } of session.frames) {
       for (const event of frame.events ?? []) {
         const id = `${event.shard ?? 0}:${event.index}:${event.position ?? 0}`;
@@ -62,9 +79,10 @@ export class EventChecks {
           report("event content", "with unsaved contents");
           continue;
         }
-        const received = getOrInsert(streams, saved.stream, () => []);
+        const lane = isUnconditional(saved) ? "unconditional" : "conditional";
+        const received = getOrInsert(lanes, `${saved.stream}:${lane}`, () => []);
         if (receiveTimes.has(id)) report("event once", "twice");
-        else if (saved.order < received.at(-1)?.order)
+        else if (findSuccessorTime(lanes, saved) < Infinity)
           report("event order", "after a later event of its stream");
         receiveTimes.set(id, time);
         received.push({ order: saved.order, time });
@@ -73,7 +91,7 @@ export class EventChecks {
           report("event audience", "outside its audience");
       }
     }
-    this.#checkCompleteness(session, receiveTimes, streams);
+    this.#checkCompleteness(session, receiveTimes, lanes);
     for (const secret of session.secrets) {
       if (secret === `secret-controller-${session.character}`) this.count("own controller field");
       else this.report("privacy", `${name} gets the text ${secret}`);
@@ -144,7 +162,7 @@ export class EventChecks {
 
   // An event is required if the character is in its audience from its save until a later event of
   // its stream arrives, or else for the whole retention time, and no frame reports a gap.
-  #checkCompleteness(session, receiveTimes, streams) {
+  #checkCompleteness(session, receiveTimes, lanes) {
     const { frames, character, end } = session;
     const name = getSessionName(session);
     const gapTimes = frames.filter(({ frame }) => frame.has_event_gap).map(({ time }) => time);
@@ -157,9 +175,8 @@ export class EventChecks {
       if (!(saved.time > frames[0]?.time + MAX_STATE_LAG_MS / 10 && saved.time < end.time))
         continue;
       if (!saved.area && !saved.channel && saved.character !== character) continue;
-      const received = streams.get(saved.stream) ?? [];
-      const nextTime = received[countLeading(received, ({ order }) => order < saved.order)]?.time;
-      const endTime = nextTime ?? saved.time + RETENTION_MS + MAX_DELIVERY_DELAY_MS;
+      const nextTime = receiveTimes.get(saved.id) ?? findSuccessorTime(lanes, saved);
+      const endTime = nextTime < Infinity ? nextTime : saved.time + RETENTION_MS + MAX_DELIVERY_DELAY_MS;
       if (endTime > end.time) continue;
       // No version shows a leave that a join of the same batch undoes.
       if (this.#listChangedChannels(character, "leave_channel", saved.time - MAX_STATE_LAG_MS, endTime).includes(saved.channel)) continue;
