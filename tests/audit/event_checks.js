@@ -146,14 +146,25 @@ export class EventChecks {
       .map(({ channel }) => channel);
   }
 
-  // An event from just before the join of a channel raises the flag too. A gateway that has
-  // subscribed to a restarted replica reports that restart at the switch of an earlier login.
-  #hasGapCause({ character, startTime }, time, isSwitch) {
+  // An event that is concurrent with a join or a removal raises the flag too. After a switch, every
+  // removal of the retention time counts as concurrent. A gateway that has subscribed to a restarted
+  // replica reports that restart at the switch of an earlier login.
+  #hasGapCause({ character, startTime, frames }, time, isSwitch) {
+    const hasChange = (actionName, durationMs) =>
+      this.#listChangedChannels(character, actionName, time - durationMs, time).length > 0;
+    const followsSwitch = frames
+      .slice(1)
+      .some((other) => other.frame.welcome && other.time <= time && time - other.time <= MAX_STATE_LAG_MS);
     return (
       (isSwitch && this.listFaults(startTime, time).some(({ role }) => role === "replica")) ||
-      this.listFaults(time, time).some(({ role }) => role !== "simulation" && role !== "console") ||
-      this.#listChangedChannels(character, "join_channel", time - MAX_DELIVERY_DELAY_MS, time).length > 0
+      this.#hasFeedFault(time) ||
+      hasChange("join_channel", MAX_DELIVERY_DELAY_MS) ||
+      hasChange("leave_channel", MAX_DELIVERY_DELAY_MS + (followsSwitch ? RETENTION_MS : 0))
     );
+  }
+
+  #hasFeedFault(startTime, endTime = startTime) {
+    return this.listFaults(startTime, endTime).some(({ role }) => role !== "simulation" && role !== "console");
   }
 
   #hasOutage(startTime, endTime) {
@@ -161,7 +172,8 @@ export class EventChecks {
   }
 
   // An event is required if the character is in its audience from its save until a later event of
-  // its stream arrives, or else for the whole retention time, and no frame reports a gap.
+  // its stream arrives, or else for the whole retention time, and no frame reports a gap. A removal
+  // after the save excuses no silent loss of a channel event, unless a fault can have delayed the save.
   #checkCompleteness(session, receiveTimes, lanes) {
     const { frames, character, end } = session;
     const name = getSessionName(session);
@@ -178,10 +190,14 @@ export class EventChecks {
       const nextTime = receiveTimes.get(saved.id) ?? findSuccessorTime(lanes, saved);
       const endTime = nextTime < Infinity ? nextTime : saved.time + RETENTION_MS + MAX_DELIVERY_DELAY_MS;
       if (endTime > end.time) continue;
+      const isSaveTimeExact = saved.channel && !this.#hasFeedFault(saved.time, saved.time + MAX_STATE_LAG_MS);
+      const audienceEndTime = isSaveTimeExact ? saved.time + MAX_STATE_LAG_MS / 10 : endTime;
+      const hasRemovalUntil = (time) =>
+        this.#listChangedChannels(character, "leave_channel", saved.time - MAX_STATE_LAG_MS, time).includes(saved.channel);
       // No version shows a leave that a join of the same batch undoes.
-      if (this.#listChangedChannels(character, "leave_channel", saved.time - MAX_STATE_LAG_MS, endTime).includes(saved.channel)) continue;
+      if (hasRemovalUntil(audienceEndTime)) continue;
       if (
-        !this.#listPossibleVersions(session, saved.time, endTime).every((version) =>
+        !this.#listPossibleVersions(session, saved.time, audienceEndTime).every((version) =>
           this.#isEntitled(version, saved),
         )
       )
@@ -192,7 +208,8 @@ export class EventChecks {
         );
       } else if (gapTimes.some((time) => time >= saved.time && time <= endTime)) {
         this.count("event lost in a reported gap");
-        if (!this.#hasOutage(saved.time, saved.time + MAX_DELIVERY_DELAY_MS))
+        const deadline = saved.time + MAX_DELIVERY_DELAY_MS;
+        if (!this.#hasOutage(saved.time, deadline) && !hasRemovalUntil(Math.min(deadline, endTime)))
           this.reportTiming("event loss", `${name} gets a gap instead of ${saved.name} ${saved.id}`, saved.time);
       } else {
         this.report(

@@ -13,6 +13,8 @@ const MOVING_FRAME_COUNT = 10;
 const DOOR_DISTANCE_M = 300; // From the corner, along the border.
 // Exceeds the time for which the checks accept a door's former state.
 const DOOR_DELAY_MS = 1100;
+// Exceeds the time within which the checks treat a removal and an event as concurrent.
+const REMOVAL_DELAY_MS = 300;
 
 async function runAction(client, action, expectedCode = ResultCode.RESULT_OK) {
   const result = await completeAction(client, action);
@@ -62,10 +64,12 @@ export class Scenario {
     for (const { character } of [this.#actor, this.#partner])
       await this.#teleportObject(character, this.#poses[0]);
     if (isScripted) await runAction(this.#actor, { join_channel: { name: "market" } });
+    if (isScripted) await runAction(this.#partner, { join_channel: { name: "radio" } });
     await waitForFrames(this.#actor, STATIONARY_FRAME_COUNT);
     await this.#exchangeItems();
     if (isScripted) await this.#exchangeStacks();
     if (isScripted) await this.#emitEvents();
+    if (isScripted) await this.#leaveChannel();
     await this.#moveGroups();
     await this.#switchGateway();
     if (isScripted) await this.#payDistantPartner();
@@ -158,6 +162,12 @@ export class Scenario {
     await waitForEvent(actor, "timer_fired");
     await this.#runScript("mail", { is_refused: { boolean: true } });
     await waitForEvent(actor, "mail_returned");
+  }
+
+  async #leaveChannel() {
+    await runAction(this.#partner, { chat: { text: "before the removal", channel: "radio" } });
+    await sleep(REMOVAL_DELAY_MS);
+    await runAction(this.#partner, { leave_channel: { name: "radio" } });
   }
 
   // Leaves the actor at the last venue, in another district than the first if there are several.

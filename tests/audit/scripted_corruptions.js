@@ -200,6 +200,18 @@ export const SCRIPTED_CORRUPTIONS = [
     },
   ],
   [
+    "lose a channel's last chat before a removal, without a gap",
+    "event loss",
+    (evidence) => {
+      const { frames, character } = findScenarioSession(evidence, SCENARIO_ACCOUNTS[1]);
+      for (const { frame } of frames) {
+        frame.events = frame.events?.filter(({ actor, channel }) => actor !== character || channel !== "radio");
+        delete frame.has_event_gap;
+      }
+    },
+    /never gets chat/,
+  ],
+  [
     "replace the events by gaps without an outage",
     "event loss|event gap",
     (evidence) => {
