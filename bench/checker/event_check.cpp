@@ -13,6 +13,14 @@ constexpr std::int64_t max_join_delay_us = 250'000;
 constexpr std::int64_t district_margin = std::int64_t{256} * quanta_per_meter;
 // Outside fault windows a gateway decides on an event's audience within this time of its save.
 constexpr Duration max_steady_decision_delay = 1s;
+// An event for everybody or for one character overtakes an event that has waited this long.
+constexpr Duration ordering_timeout = 2s;
+// A gateway may decide by the present position of a character that walks across an area's edge.
+constexpr double max_step_distance = 4 * quanta_per_meter;
+
+bool is_unconditional(const proto::Event& event) {
+  return event.has_character() || event.channel() == broadcast_channel_name;
+}
 
 // Each shard has a stream for the areas in and near its district, and one for all other events.
 std::size_t get_stream(const Timeline& timeline, const SavedEvent& saved) {
@@ -78,6 +86,43 @@ class EventCheck::SessionCheck {
     std::size_t event_number = 0;
     Instant time;
   };
+  // Each list is in ascending event order.
+  struct StreamDeliveries {
+    std::vector<Delivery> conditional;
+    std::vector<Delivery> unconditional;
+  };
+
+  // Returns when the first event arrived that must follow `event_number`, or Instant::max().
+  [[nodiscard]] Instant find_successor_time(std::size_t event_number) const {
+    const auto find_time = [&](const std::vector<Delivery>& deliveries) {
+      const auto next =
+          std::ranges::upper_bound(deliveries, event_number, {}, &Delivery::event_number);
+      return next == deliveries.end() ? Instant::max() : next->time;
+    };
+    const StreamDeliveries& stream = streams_[check_.facts_[event_number].stream];
+    const Instant unconditional_time = find_time(stream.unconditional);
+    const bool may_be_overtaken =
+        !is_unconditional(timeline_.events[event_number].event) &&
+        unconditional_time - ordering_timeout >= get_earliest_save_time(event_number);
+    return std::min(find_time(stream.conditional),
+                    may_be_overtaken ? Instant::max() : unconditional_time);
+  }
+
+  // Returns whether the event's batch has put the character into the area, and no step within
+  // max_steady_decision_delay has taken it out.
+  [[nodiscard]] bool is_required_at_placed_pose(const SavedEvent& saved) const {
+    if (std::ranges::count(saved.placed_ids, client_.character) == 0) return false;
+    const proto::Event::Area& area = saved.event.area();
+    const Instant end_time = timeline_.batches[saved.batch].time + max_steady_decision_delay;
+    VersionCursor version(timeline_, character_, saved.batch);
+    for (; is_in_audience(saved.event, client_.character, version); version.advance()) {
+      const BatchNumber next = version.get_next_batch();
+      if (next == no_batch || timeline_.batches[next].time > end_time) return true;
+    }
+    return version.get_details().instance != InstanceId{area.instance()} ||
+           get_distance(version.get_position(), read_vector(area.center())) >
+               area.radius() + max_step_distance;
+  }
 
   void report(Promise promise, const ReceivedEvent& event, std::string_view problem) const {
     check_.findings_.add_violation({promise}, "client {}: event {} at index {} of shard {} {}",
@@ -127,11 +172,12 @@ class EventCheck::SessionCheck {
         !has_version(number, event.time, /*is_inside=*/true)) {
       report(complete_log, event, "arrived outside its audience");
     }
-    std::vector<Delivery>& stream = streams_[check_.facts_[number].stream];
-    if (!stream.empty() && stream.back().event_number > number) {
+    if (find_successor_time(number) != Instant::max()) {
       return report(tick_order, event, "arrived after a later one of its stream");
     }
-    stream.push_back({number, event.time});
+    StreamDeliveries& stream = streams_[check_.facts_[number].stream];
+    (is_unconditional(timeline_.events[number].event) ? stream.unconditional : stream.conditional)
+        .push_back({number, event.time});
   }
 
   // Returns when the event must have arrived, or Instant::max().
@@ -162,10 +208,8 @@ class EventCheck::SessionCheck {
       if (receipt->second > wait.end) report(seamless_city, id, "arrived over 5 s late");
       return;
     }
-    const std::vector<Delivery>& stream = streams_[facts.stream];
-    if (const auto next = std::ranges::upper_bound(stream, number, {}, &Delivery::event_number);
-        next != stream.end()) {
-      wait.end = next->time;
+    if (const Instant time = find_successor_time(number); time != Instant::max()) {
+      wait.end = time;
     } else if (wait.end > session_.end ||
                (context_ == nullptr && (!is_drained || facts.save_period.end == Instant::max()))) {
       return;
@@ -179,7 +223,7 @@ class EventCheck::SessionCheck {
                                    [&](Instant time) { return wait.contains(time); })) {
       return;
     }
-    if (!has_version(number, wait.end, /*is_inside=*/false)) {
+    if (is_required_at_placed_pose(saved) || !has_version(number, wait.end, /*is_inside=*/false)) {
       report(seamless_city, id, "is lost without a gap flag that a fault explains");
     }
   }
@@ -190,7 +234,10 @@ class EventCheck::SessionCheck {
       if (!session_.contains(get_earliest_save_time(number))) continue;
       const SavedEvent& saved = timeline_.events[number];
       version.seek_batch(saved.batch);
-      if (is_in_audience(saved.event, client_.character, version)) check_loss(number, is_drained);
+      if (is_in_audience(saved.event, client_.character, version) ||
+          is_required_at_placed_pose(saved)) {
+        check_loss(number, is_drained);
+      }
     }
   }
 
@@ -200,7 +247,7 @@ class EventCheck::SessionCheck {
   const RunContext* context_;
   ObjectNumber character_;
   Period session_;
-  std::vector<std::vector<Delivery>> streams_;   // Each in ascending event order.
+  std::vector<StreamDeliveries> streams_;
   HashMap<std::size_t, Instant> receipt_times_;  // By event number.
 };
 

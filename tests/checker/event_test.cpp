@@ -109,5 +109,38 @@ TEST_F(EventTest, RequiresNoEventFromListenerThatLeaves) {
   expect_no_violation();
 }
 
+TEST_F(EventTest, RequiresAnEventAtAPoseThatItsBatchReplaces) {
+  proto::Transaction& chat = run_.run_action(actor_id, {}, "chat { text: 'four' }");
+  for (const ObjectId id : {actor_id, neighbor_id, incapacitated_id})
+    get_events(id).push_back(run_.make_received_event());
+  const auto add_teleport = [](proto::Transaction& transaction, double x_m) {
+    proto::Operation::Update& update = *transaction.add_operations()->mutable_update();
+    update.set_object(to_number(distant_id));
+    update.mutable_pose()->mutable_position()->set_x(to_quanta(x_m));
+    update.mutable_pose()->mutable_position()->set_y(to_quanta(100));
+  };
+  add_teleport(chat, 100);
+  add_teleport(*run_.get_last_batch().add_transactions(), 500);
+
+  const auto has_loss = testing::Contains(ContainsRegex("P23: .* is lost"));
+  EXPECT_THAT(run_.list_safety_violations(), has_loss);
+  get_events(distant_id).push_back(run_.make_received_event());
+  EXPECT_THAT(run_.list_safety_violations(), testing::Not(has_loss));
+}
+
+TEST_F(EventTest, PrivateEventOvertakesChannelChatOnlyAfter2Seconds) {
+  run_.run_action(actor_id, {}, "chat { text: 'four' }")
+      .mutable_events(0)
+      ->set_character(to_number(distant_id));
+  std::deque<ReceivedEvent>& events = get_events(distant_id);
+  events.push_front(run_.make_received_event());
+  events.back().time = events.front().time;
+
+  const auto has_reordering = testing::Contains(ContainsRegex("P7: .* after a later one"));
+  EXPECT_THAT(run_.list_safety_violations(), has_reordering);
+  for (ReceivedEvent& event : events) event.time += 2s;
+  EXPECT_THAT(run_.list_safety_violations(), testing::Not(has_reordering));
+}
+
 }  // namespace
 }  // namespace nimbara::bench
