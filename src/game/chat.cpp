@@ -66,6 +66,7 @@ void set_channel_membership(Transaction& transaction, ObjectId character,
   } else {
     channels.erase(channels.begin() + index);
     join_times.erase(join_times.begin() + index);
+    state.set_channel_removal_count(state.channel_removal_count() + 1);
   }
   transaction.set_state(character, state);
 }

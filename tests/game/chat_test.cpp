@@ -78,6 +78,7 @@ TEST_F(ChatTest, SavesTheTimeOfEachJoinAndOfEachChannelEvent) {
   const proto::ControllerState state = get_controller_state(*store_.get(alice).data);
   EXPECT_THAT(state.channels(), testing::ElementsAre("b", "c"));
   EXPECT_THAT(state.join_world_times_us(), testing::ElementsAre(3'000'000, 1'000'000));
+  EXPECT_EQ(state.channel_removal_count(), 1U);
   ASSERT_EQ(send_text("hello", "b"), proto::RESULT_OK);
   EXPECT_EQ(events_[0].world_time_us(), 4'000'000);
 }

@@ -43,11 +43,9 @@ TEST_F(LoginRefusalTest, ConsoleAccountNeedsTheServiceClaim) {
     EXPECT_THAT(close.detail(), HasSubstr("prefix 'console:'"));
   }
   get_log().add_account("console:ada", make_pose(0, 0));
-  const TokenClaims claims{
-      .account = "console:ada", .expiry_time = expiry_time_, .is_service = true};
-  const Player& service = start_player({.token = sign_token(claims, secret)});
-  wait_for_login(service);
-  EXPECT_TRUE(service.get_client().is_logged_in());
+  send_hello({.account = "console:ada", .expiry_time = expiry_time_, .is_service = true});
+  cluster_.run_for(1s);
+  EXPECT_TRUE(std::ranges::any_of(get_log().received_inputs, &proto::Input::has_login));
 }
 
 }  // namespace

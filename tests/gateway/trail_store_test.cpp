@@ -34,7 +34,7 @@ class TrailStoreTest : public testing::Test {
   [[nodiscard]] std::vector<int> find_coordinates(SaveTime time) const {
     EXPECT_TRUE(store_.has_trail(character, time));
     std::vector<int> coordinates;
-    for (const TrailStore::Sample* sample : store_.find_samples(character, time))
+    for (const TrailStore::Sample* sample : store_.find_candidates(character, time).samples)
       coordinates.push_back(sample->position().x());
     return coordinates;
   }

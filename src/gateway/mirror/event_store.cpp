@@ -32,12 +32,12 @@ void EventStore::apply_update(ShardId shard, const proto::FeedUpdate& update, In
   };
   const Duration time = now.time_since_epoch();
   const LogIndex complete_index = std::exchange(feed_indexes_[shard], LogIndex{update.index()});
+  LogIndex& reached_index = reached_indexes_[shard];
   for (const proto::EventBatch& batch : update.events()) {
     const EventStream stream{batch.stream()};
     const bool is_own = stream == get_area_stream(shard) || stream == get_city_stream(shard);
     if (is_own && !batch.events().empty()) {
-      LogIndex& index = own_event_indexes_[shard];
-      index = std::max(index, LogIndex{batch.events().rbegin()->index()});
+      reached_index = std::max(reached_index, LogIndex{batch.events().rbegin()->index()});
     }
     EventWindow& window = windows_[stream];
     const LogIndex complete_event_index =
@@ -47,6 +47,7 @@ void EventStore::apply_update(ShardId shard, const proto::FeedUpdate& update, In
   for (const EventStream stream : {get_area_stream(shard), get_city_stream(shard)}) {
     windows_.try_emplace(stream);
     saved_indexes_[stream] = compute_saved_index(stream, saved_indexes_[stream], update);
+    reached_index = std::max(reached_index, saved_indexes_[stream]);
   }
   for (auto& [stream, window] : windows_) window.expire_events(time);
 }
@@ -56,9 +57,9 @@ LogIndex EventStore::get_saved_index(EventStream stream) const {
   return entry == saved_indexes_.end() ? LogIndex{} : entry->second;
 }
 
-bool EventStore::has_own_feed_reached(const proto::FeedEvent& event) const {
-  const auto entry = own_event_indexes_.find(ShardId{event.shard()});
-  return entry != own_event_indexes_.end() && entry->second >= LogIndex{event.index()};
+LogIndex EventStore::get_reached_index(ShardId shard) const {
+  const auto entry = reached_indexes_.find(shard);
+  return entry == reached_indexes_.end() ? LogIndex{} : entry->second;
 }
 
 }  // namespace nimbara::gateway

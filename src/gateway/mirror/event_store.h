@@ -14,16 +14,17 @@ class EventStore {
                     Instant confirmed_time = Instant::max());
   // Their clock is the time since the epoch of Instant.
   [[nodiscard]] const EventWindows& get_windows() const { return windows_; }
-  // Returns false for an event that has so far only come through another shard's feed.
-  [[nodiscard]] bool has_own_feed_reached(const proto::FeedEvent& event) const;
+  // Returns the highest event index that the own feed of `shard` has passed. A later event has only
+  // come through another shard's feed.
+  [[nodiscard]] LogIndex get_reached_index(ShardId shard) const;
   // Returns an event index that the own feed of `stream` has passed, or 0 without that feed.
   [[nodiscard]] LogIndex get_saved_index(EventStream stream) const;
 
  private:
   EventWindows windows_;
   std::map<EventStream, LogIndex> saved_indexes_;
-  std::map<ShardId, LogIndex> feed_indexes_;       // A shard's own streams are complete up to it.
-  std::map<ShardId, LogIndex> own_event_indexes_;  // Of each shard's latest event in its own feed.
+  std::map<ShardId, LogIndex> feed_indexes_;  // A shard's own streams are complete up to it.
+  std::map<ShardId, LogIndex> reached_indexes_;
 };
 
 }  // namespace nimbara::gateway

@@ -75,6 +75,10 @@ void MirroredWorld::handle_upsert(ObjectIndex index, const Object* before) {
     groups_.invalidate_object(index);
   }
   if (object.is_lent() && (before == nullptr || !before->is_lent())) ++objects_[index].loan_count;
+  if (before != nullptr && (before->pose.position != object.pose.position ||
+                            before->pose.instance != object.pose.instance)) {
+    ++objects_[index].teleport_count;
+  }
   doors_.update_object(object);
   holder_revisions_[index] = ++last_holder_revision_;
   mark_holder_changed(object.holder);

@@ -50,11 +50,16 @@ class MirroredWorld final : private MirrorObserver {
   [[nodiscard]] std::uint32_t get_loan_count(const Object& root) const {
     return objects_[get_store().get_index(root)].loan_count;
   }
+  // Increases whenever the root's position or instance changes other than by a movement row.
+  [[nodiscard]] std::uint32_t get_teleport_count(const Object& root) const {
+    return objects_[get_store().get_index(root)].teleport_count;
+  }
 
  private:
   struct TrackedObject {
     std::uint64_t counter_high_bits = 0;  // Of the tick and the move sequence.
     std::uint32_t loan_count = 0;
+    std::uint32_t teleport_count = 0;
     bool is_unassigned = false;
   };
 

@@ -27,10 +27,11 @@ bool TrailStore::has_trail(ObjectId character, SaveTime time) const {
          time.world_time_us >= trail.request.start_world_time_us();
 }
 
-std::vector<const TrailStore::Sample*> TrailStore::find_samples(ObjectId character,
-                                                                SaveTime time) const {
+// A trail doesn't order the moves and the events of one world time, so each sample at that time is
+// a candidate, and so is the one before it.
+TrailStore::Candidates TrailStore::find_candidates(ObjectId character, SaveTime time) const {
   const Trail& trail = trails_.at(character);
-  std::vector<const Sample*> candidates;
+  Candidates candidates;
   // If the event's shard saved a move at that time or later, every later stay follows the event.
   auto first_stay = trail.stays.begin();
   for (auto stay = first_stay; stay != trail.stays.end(); ++stay) {
@@ -53,11 +54,13 @@ std::vector<const TrailStore::Sample*> TrailStore::find_samples(ObjectId charact
     // After an outage of the event's shard, either its world time or its age is too low.
     for (const Sample& sample : samples) {
       if (sample.world_time_us() > time_us) continue;
-      candidates.push_back(&sample);
-      if (sample.world_time_us() <= time.world_time_us + max_clock_lag_us) return candidates;
+      candidates.samples.push_back(&sample);
+      candidates.is_time_precise &= time_us <= time.world_time_us + max_clock_lag_us;
+      candidates.is_complete = sample.world_time_us() <= time.world_time_us;
+      if (sample.world_time_us() < time.world_time_us) return candidates;
     }
   }
-  return {};
+  return candidates;
 }
 
 TrailStore::Route TrailStore::get_route(ObjectId character, std::int64_t start_time_us) const {

@@ -1,4 +1,4 @@
-// Characters' past positions, which a gateway fetches from the log to judge delayed area events.
+// Characters' past positions, which a gateway fetches from the log to decide delayed area events.
 #pragma once
 
 #include <optional>
@@ -28,9 +28,14 @@ class TrailStore {
 
   // Returns whether the replies cover `time`, even if an earlier stay is still being fetched.
   [[nodiscard]] bool has_trail(ObjectId character, SaveTime time) const;
-  // Requires has_trail. Returns each sample that may hold at `time`, latest first: several if the
-  // shards' clocks disagree, and none if the log could not tell the position.
-  [[nodiscard]] std::vector<const Sample*> find_samples(ObjectId character, SaveTime time) const;
+  // The samples that may have been current at the time of an event.
+  struct Candidates {
+    std::vector<const Sample*> samples;  // Latest first.
+    bool is_complete = false;            // False if the log lacks an earlier candidate.
+    bool is_time_precise = true;         // The event's time is known to within 0.25 s.
+  };
+  // Requires has_trail.
+  [[nodiscard]] Candidates find_candidates(ObjectId character, SaveTime time) const;
   struct Route {
     std::vector<Vector3> positions;
     std::int64_t start_time_us = INT64_MAX;  // Of the earliest sample.

@@ -9,7 +9,6 @@ constexpr Duration member_transit_timeout = 1s;
 constexpr Duration divided_group_timeout = 300ms;
 // The service must be able to act while its target's shard is down.
 constexpr Duration spectated_target_timeout = 3s;
-constexpr Duration max_tick_time_error = 1s;  // Between the slot of a change and its save.
 
 bool has_content(const proto::Frame& frame) {
   return !frame.rows().empty() || !frame.records().empty() || !frame.vacated_handles().empty() ||
@@ -32,14 +31,13 @@ FramePublisher::FramePublisher(GatewayContext& context, PlayerChannel& channel,
                     context.options.limits.max_topic_count),
       view_(context.world),
       private_view_(context.world),
-      event_view_(context.events, context.trails, context.environment.get_time()),
       spectator_(context.world) {}
 
 void FramePublisher::follow_character(const Object& character) {
   const Object& viewpoint = can_spectate_ ? spectator_.follow_target(character) : character;
   // The first call precedes the login's request, and follows any backlog of the character's feed.
   if (std::exchange(viewpoint_, &viewpoint) == nullptr && !is_resumed_)
-    event_view_.skip_events_before(context_.environment.get_time());
+    events_.get_delivery().skip_events_before(context_.environment.get_time());
   const GroupTable& groups = context_.world.get_groups();
   const GroupTable::GroupNumber number =
       groups.find_group_number(context_.world.get_store().get_index(viewpoint));
@@ -56,7 +54,7 @@ bool FramePublisher::can_start_view(Instant now) {
   if (spectator_.is_awaiting_target()) {
     target_deadline_ = std::min(target_deadline_, now + spectated_target_timeout);
     if (now < target_deadline_) return false;
-    event_view_.report_gap();
+    events_.get_delivery().report_gap();
   }
   return subscription_.is_ready() && positions_.can_start_view(subscription_.get_shards(), now);
 }
@@ -71,7 +69,7 @@ void FramePublisher::prepare_round(const Object* character) {
   round_character_ = character;
   if (round_character_ == nullptr || !context_.definition) return;
   follow_character(*round_character_);
-  prepare_events();
+  events_.prepare_round(*round_character_, *viewpoint_, subscription_.get_shards());
   if (auto cells = subscription_.take_view_cells()) view_.replace_cells(std::move(*cells));
   if (private_view_.resolve_inspected_holder(subscription_, context_.links,
                                              round_character_->pose.position,
@@ -94,7 +92,7 @@ void FramePublisher::prepare_round(const Object* character) {
 void FramePublisher::publish_round(const std::optional<Round>& round, FrameWorker& worker,
                                    Instant now) {
   view_.read_changes(worker.workspace);
-  event_view_.start_round(now);
+  events_.get_delivery().start_round(now, context_.policy.slot_duration);
   if (round_character_ == nullptr) return;
   if (!is_established_) {
     if (!can_send_welcome(*round_character_)) return;
@@ -122,79 +120,6 @@ bool FramePublisher::can_send_welcome(const Object& character) const {
   return is_resumed_ || allows_incomplete_inventory_
              ? context_.world.has_controller_sections(character)
              : context_.world.has_private_state(character);
-}
-
-// A sealed copy is current for as long as its destination has not imported it.
-CopySource FramePublisher::find_copy_source(const Object& root) const {
-  const MergedStore& store = context_.world.get_mirror().get_merged_store();
-  const ObjectIndex index = store.get_store().get_index(root);
-  const std::optional<ShardId> shard = store.get_source(index);
-  if (shard) return {shard, context_.links.find_feed(*shard)->monitor.get_confirmed_time()};
-  const MergedStore::Departure& departure = store.get_departure(index);
-  const ShardFeed* feed = context_.links.find_feed(departure.destination);
-  const bool is_sealed =
-      feed != nullptr && feed->lacks_import(departure.source, departure.sequence);
-  return {.confirmed_time = is_sealed ? feed->monitor.get_confirmed_time() : Instant::min()};
-}
-
-void FramePublisher::prepare_events() {
-  event_view_.set_viewpoint_source(find_copy_source(*viewpoint_));
-  event_view_.set_character_source(find_copy_source(*round_character_),
-                                   context_.world.get_loan_count(*round_character_));
-  search_route();
-  event_shards_.update_shards(subscription_.get_shards());
-  if (const auto& time = event_view_.get_awaited_time()) request_trail(*time);
-}
-
-// During a switch or a stall, the viewpoint may have been near districts that it has left again.
-void FramePublisher::search_route() {
-  const bool has_route = context_.links.has_districts() && viewpoint_->layers != 0;
-  if (!route_start_time_) {
-    const std::optional<Tick> seen_tick = event_view_.start_route_search();
-    if (!seen_tick || *seen_tick == viewpoint_->tick) return event_view_.finish_route_search();
-    const auto to_time = [&](auto slot) {
-      return context_.policy.slot_duration * static_cast<std::int64_t>(to_number(slot));
-    };
-    // A tick is the slot of its change, or runs ahead of it.
-    const Duration seen_time = to_time(std::min(*seen_tick, viewpoint_->tick));
-    const Duration slot_time = to_time(context_.scheduler.get_slot());
-    const Duration min_lead = std::max(to_time(viewpoint_->tick) - slot_time, Duration{});
-    // With a larger lead, `seen_time` is no estimate of a world time.
-    Duration start_time = slot_time - event_retention;
-    if (min_lead <= max_tick_time_error)
-      start_time = std::max(start_time, seen_time - min_lead - max_tick_time_error);
-    route_start_time_ = {context_.environment.get_time(), to_microseconds(start_time)};
-    min_route_start_time_us_ = to_microseconds(slot_time - event_retention);
-    expected_route_end_time_us_ = to_microseconds(to_time(viewpoint_->tick) - max_tick_time_error);
-    // A spectator resumes with its own character's tick.
-    seen_time_us_ = viewpoint_ == round_character_
-                        ? to_microseconds(seen_time + max_tick_time_error)
-                        : INT64_MAX;
-  }
-  if (has_route) {
-    if (!context_.trails.has_trail(viewpoint_->id, *route_start_time_))
-      return request_trail(*route_start_time_);
-    const TrailStore::Route route =
-        context_.trails.get_route(viewpoint_->id, route_start_time_->world_time_us);
-    // `min_lead` omits the time since the viewpoint's last move, which only the trail shows.
-    if (route.end_time_us < expected_route_end_time_us_ &&
-        route_start_time_->world_time_us > min_route_start_time_us_) {
-      route_start_time_->world_time_us = min_route_start_time_us_;
-      return request_trail(*route_start_time_);
-    }
-    if (route.start_time_us > seen_time_us_) event_view_.report_gap();
-    event_shards_.add_route(route.positions);
-  }
-  route_start_time_.reset();
-  event_view_.finish_route_search();
-}
-
-void FramePublisher::request_trail(SaveTime time) {
-  const MergedStore& store = context_.world.get_mirror().get_merged_store();
-  const std::optional<ShardId> shard = store.get_source(store.get_store().get_index(*viewpoint_));
-  if (!shard) return;
-  context_.send_trail_request(
-      context_.trails.request_trail(viewpoint_->id, *shard, time, context_.environment.get_time()));
 }
 
 std::optional<FramePlan> FramePublisher::plan_frame(const Round& round, const Object& character,
@@ -228,17 +153,15 @@ void FramePublisher::send_frame(const FramePlan& plan, const Object& character, 
   // An item that moves between the two must not show in both.
   if (!plan.is_throttled || frame.has_private_change())
     private_view_.write_inspection(character, plan.is_throttled, frame);
-  if (context_.world.has_controller_sections(character)) {
-    event_view_.write_events(character, *viewpoint_, event_shards_.get_shards(), frame);
-  }
+  events_.write_events(character, *viewpoint_, frame);
   const ShardId shard = lookup_.get_shard();
   const std::uint32_t rate =
       context_.scheduler.get_clock_rate_permille(shard, character.pose.position);
   if (std::exchange(sent_clock_rate_permille_, rate) == rate && !has_content(frame) &&
-      !event_view_.are_positions_due(now)) {
+      !events_.get_delivery().are_positions_due(now)) {
     return;
   }
-  event_view_.write_positions(frame);
+  events_.get_delivery().write_positions(frame);
   positions_.write_positions(subscription_.get_shards(), frame);
   frame.set_shard(to_number(shard));
   frame.set_slot(to_number(context_.scheduler.get_slot()));

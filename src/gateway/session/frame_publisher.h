@@ -5,7 +5,7 @@
 
 #include "gateway/session/character_lookup.h"
 #include "gateway/session/player_channel.h"
-#include "gateway/view/event_shards.h"
+#include "gateway/session/session_events.h"
 #include "gateway/view/private_view.h"
 #include "gateway/view/spectator.h"
 
@@ -25,10 +25,9 @@ class FramePublisher {
 
   void resume_session(const proto::ToGateway::Activate& activation) {
     is_resumed_ = true;
-    event_view_.resume_after(activation);
-    event_shards_.resume_after(activation);
+    events_.resume_after(activation);
   }
-  void report_event_gap() { event_view_.report_gap(); }
+  void report_event_gap() { events_.get_delivery().report_gap(); }
   // Returns whether the mirror has enough of `character` for a login or a resumption.
   [[nodiscard]] bool can_send_welcome(const Object& character) const;
   void allow_incomplete_inventory() { allows_incomplete_inventory_ = true; }
@@ -44,10 +43,6 @@ class FramePublisher {
   void publish_round(const std::optional<Round>& round, FrameWorker& worker, Instant now);
 
  private:
-  void prepare_events();
-  [[nodiscard]] CopySource find_copy_source(const Object& root) const;
-  void search_route();
-  void request_trail(SaveTime time);
   [[nodiscard]] std::optional<FramePlan> plan_frame(const Round& round, const Object& character,
                                                     Instant now);
   void send_frame(const FramePlan& plan, const Object& character, FrameWorker& worker, Instant now);
@@ -69,13 +64,7 @@ class FramePublisher {
   ViewSubscription subscription_;
   ClientView view_;
   PrivateView private_view_;
-  EventView event_view_;
-  EventShards event_shards_{context_.links, event_view_};
-  std::optional<SaveTime> route_start_time_;  // Of the route whose trail is being fetched.
-  std::int64_t seen_time_us_ = 0;  // A trail that starts after it lacks a part of that route.
-  std::int64_t min_route_start_time_us_ = 0;  // Earlier events have expired.
-  // A route that ends earlier means that the viewpoint's tick may lead the slots.
-  std::int64_t expected_route_end_time_us_ = 0;
+  SessionEvents events_{context_};
   Spectator spectator_;
   proto::Frame::Welcome welcome_;
   Instant target_deadline_ = Instant::max();   // Of the wait for a spectated character.

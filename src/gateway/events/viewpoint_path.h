@@ -6,8 +6,7 @@
 #include <deque>
 #include <optional>
 
-#include "authority/object.h"
-#include "protocol/event_window.h"
+#include "gateway/events/audience.h"
 
 namespace nimbara::gateway {
 
@@ -20,9 +19,8 @@ class ViewpointPath {
     unknown,
   };
 
-  // The viewpoint's feed has reported every change up to `confirmed_time`. Returns the previous
-  // call's tick if the path lacks the steps after it.
-  std::optional<Tick> add_pose(const Object& viewpoint, Instant now, Instant confirmed_time);
+  // Returns the previous call's tick if the path lacks poses after it.
+  std::optional<Tick> add_pose(const RootCopy& viewpoint, Instant now, Duration slot_duration);
   // Returns where the viewpoint has been from `start_time` on.
   [[nodiscard]] Relation get_relation(const proto::Event::Area& area, Instant start_time) const;
 
@@ -35,13 +33,17 @@ class ViewpointPath {
     bool is_jump = false;
   };
 
+  // Returns infinity without a sample in the instance of `pose`.
+  [[nodiscard]] double measure_distance_from_last_sample(const Pose& pose) const;
   void add_sample(const Pose& pose, Instant now);
 
   std::deque<Sample> samples_;
-  // Of the latest add_pose.
+  // The state at the latest add_pose.
   Instant pose_time_;
   ObjectId id_{};
   Tick tick_{};
+  std::optional<ShardId> shard_;
+  std::uint32_t teleport_count_ = 0;
   bool is_feed_late_ = false;
 };
 

@@ -5,14 +5,14 @@
 #include <map>
 #include <vector>
 
+#include "gateway/events/event_delivery.h"
 #include "gateway/upstream/shard_links.h"
-#include "gateway/view/event_view.h"
 
 namespace nimbara::gateway {
 
 class EventShards {
  public:
-  EventShards(ShardLinks& links, EventView& view) : links_(links), view_(view) {}
+  EventShards(ShardLinks& links, EventDelivery& delivery) : links_(links), delivery_(delivery) {}
 
   // The character may have been teleported since the client's last frame.
   void resume_after(const proto::ToGateway::Activate& activate);
@@ -21,6 +21,7 @@ class EventShards {
   // Call it before each round. It keeps the links to the former shards open.
   void update_shards(std::span<const ShardId> nearby_shards);
   [[nodiscard]] std::span<const ShardId> get_shards() const { return shards_; }
+  [[nodiscard]] bool has_former_shards() const { return !former_shards_.empty(); }
 
  private:
   struct FormerShard {
@@ -31,7 +32,7 @@ class EventShards {
   [[nodiscard]] bool check_completion(ShardId shard, FormerShard& former);
 
   ShardLinks& links_;
-  EventView& view_;
+  EventDelivery& delivery_;
   std::optional<ShardId> resumed_shard_;  // Until the first update_shards.
   std::vector<ShardId> nearby_shards_;
   std::map<ShardId, FormerShard> former_shards_;

@@ -1,4 +1,4 @@
-#include "gateway/view/event_shards.h"
+#include "gateway/events/event_shards.h"
 
 #include <algorithm>
 
@@ -54,13 +54,13 @@ void EventShards::update_shards(std::span<const ShardId> nearby_shards) {
 }
 
 bool EventShards::check_completion(ShardId shard, FormerShard& former) {
-  if (former.end_index) return view_.has_read_stream(get_area_stream(shard), *former.end_index);
+  if (former.end_index) return delivery_.has_read_stream(get_area_stream(shard), *former.end_index);
   const ShardFeed& feed = links_.open_feed(shard);
   if (feed.subscription.is_synchronized() &&
       feed.monitor.get_confirmed_time() >= former.departure_time) {
     former.end_index = feed.subscription.get_index();
   } else if (links_.get_time() - former.departure_time >= event_retention) {
-    view_.report_gap();
+    delivery_.report_gap();
     return true;
   }
   return false;

@@ -1,8 +1,9 @@
-#include "gateway/view/viewpoint_path.h"
+#include "gateway/events/viewpoint_path.h"
 
 #include <algorithm>
 #include <limits>
 
+#include "core/planted_bugs.h"
 #include "protocol/conversions.h"
 
 namespace nimbara::gateway {
@@ -10,7 +11,7 @@ namespace {
 
 constexpr double max_sample_radius = quanta_per_meter;
 constexpr double min_jump_distance = 4 * quanta_per_meter;
-// Twice the interval of the frames at the lowest clock rate.
+// A longer interval between two poses ends the path, unless it is at most two slots.
 constexpr Duration max_pose_interval = 1s;
 // A backlog or a reset of a late feed applies many steps between two frames.
 constexpr Duration max_feed_lag = 250ms;
@@ -18,27 +19,43 @@ constexpr std::uint64_t max_tick_increase = 4;
 
 }  // namespace
 
-std::optional<Tick> ViewpointPath::add_pose(const Object& viewpoint, Instant now,
-                                            Instant confirmed_time) {
-  const bool was_feed_late = std::exchange(is_feed_late_, confirmed_time < now - max_feed_lag);
-  const bool has_skipped_steps = (was_feed_late || is_feed_late_) &&
-                                 to_number(viewpoint.tick) - to_number(tick_) > max_tick_increase;
+std::optional<Tick> ViewpointPath::add_pose(const RootCopy& viewpoint, Instant now,
+                                            Duration slot_duration) {
+  const Object& object = viewpoint.object;
+  const FeedPoint& point = viewpoint.confirmed_point;
+  const bool was_feed_late = std::exchange(is_feed_late_, point.time < now - max_feed_lag);
+  const bool has_skipped_steps =
+      now - pose_time_ > std::max(max_pose_interval, 2 * slot_duration) ||
+      ((was_feed_late || is_feed_late_) &&
+       to_number(object.tick) - to_number(tick_) > max_tick_increase);
+  // After a jump to another shard, the mirror counts no teleport until it has subscribed there.
+  const bool has_skipped_teleport =
+      viewpoint.teleport_count - teleport_count_ > 1 ||
+      (point.shard != shard_ &&
+       measure_distance_from_last_sample(object.pose) >= min_jump_distance);
   std::optional<Tick> seen_tick;
-  if (has_skipped_steps || viewpoint.id != id_ || now - pose_time_ > max_pose_interval) {
+  if (object.id != id_ || has_skipped_steps ||
+      (has_skipped_teleport && !is_bug_planted("path_omits_teleport"))) {
     samples_.clear();
-    if (viewpoint.id == id_ && viewpoint.tick != tick_) seen_tick = tick_;
+    if (object.id == id_ && object.tick != tick_) seen_tick = tick_;
   }
   pose_time_ = now;
-  id_ = viewpoint.id;
-  tick_ = viewpoint.tick;
-  add_sample(viewpoint.pose, now);
+  id_ = object.id;
+  tick_ = object.tick;
+  shard_ = point.shard;
+  teleport_count_ = viewpoint.teleport_count;
+  add_sample(object.pose, now);
   return seen_tick;
 }
 
+double ViewpointPath::measure_distance_from_last_sample(const Pose& pose) const {
+  return samples_.empty() || samples_.back().instance != pose.instance
+             ? std::numeric_limits<double>::infinity()
+             : get_distance(samples_.back().position, pose.position);
+}
+
 void ViewpointPath::add_sample(const Pose& pose, Instant now) {
-  const double distance = samples_.empty() || samples_.back().instance != pose.instance
-                              ? std::numeric_limits<double>::infinity()
-                              : get_distance(samples_.back().position, pose.position);
+  const double distance = measure_distance_from_last_sample(pose);
   if (distance <= max_sample_radius) {
     samples_.back().radius = std::max(samples_.back().radius, distance);
     return;

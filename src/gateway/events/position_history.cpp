@@ -1,0 +1,79 @@
+#include "gateway/events/position_history.h"
+
+#include <algorithm>
+
+#include "protocol/conversions.h"
+
+namespace nimbara::gateway {
+namespace {
+
+using enum AudienceRelation;
+
+// How far a moving viewpoint's pose may be from the time of an area event that it decides.
+constexpr Duration max_recent_age = 200ms;
+constexpr int max_slots_per_round = 10;  // At the lowest clock rate.
+
+bool is_in_area(InstanceId instance, const Vector3& position, const proto::Event::Area& area) {
+  return instance == InstanceId{area.instance()} &&
+         get_distance(position, from_proto(area.center())) <= area.radius();
+}
+
+}  // namespace
+
+void PositionHistory::start_round(Instant now, Duration slot_duration) {
+  slot_duration_ = slot_duration;
+  const Instant previous_time = std::exchange(round_time_, now);
+  recent_time_ =
+      std::clamp(previous_time, now - max_slots_per_round * slot_duration, now) - max_recent_age;
+}
+
+std::optional<Tick> PositionHistory::observe_viewpoint(const RootCopy& viewpoint) {
+  awaited_time_.reset();
+  return path_.add_pose(viewpoint, round_time_, slot_duration_);
+}
+
+// A client can delay an event, by not reading or by resuming from an old position, and move in the
+// meantime. The log has no trail of a hidden viewpoint, which only staff have.
+AudienceRelation PositionHistory::find_relation(const EventWindow::Entry& entry,
+                                                const RootCopy& viewpoint) {
+  using PathRelation = ViewpointPath::Relation;
+  const proto::Event::Area& area = entry.event.event().area();
+  const bool is_hidden = viewpoint.object.layers == 0;
+  if (!is_hidden && !viewpoint.confirmed_point.includes_event(entry)) return pending;
+  const Instant earliest_time{entry.earliest_time};
+  const PathRelation relation = path_.get_relation(area, earliest_time);
+  if (relation == PathRelation::inside) return inside;
+  if (relation == PathRelation::outside) return outside;
+  if (is_hidden || (relation == PathRelation::at_edge && earliest_time >= recent_time_)) {
+    const Pose& pose = viewpoint.object.pose;
+    return is_in_area(pose.instance, pose.position, area) ? inside : outside;
+  }
+  return find_trail_relation(entry, viewpoint.object.id);
+}
+
+AudienceRelation PositionHistory::find_trail_relation(const EventWindow::Entry& entry,
+                                                      ObjectId character) {
+  const auto make_save_time = [&](std::int64_t offset_us) {
+    return SaveTime{Instant{entry.time}, entry.event.world_time_us() + offset_us,
+                    ShardId{entry.event.shard()}};
+  };
+  // The margin includes a stay in the event's shard that another shard's clock puts too early.
+  const SaveTime start_time = make_save_time(-max_clock_offset_us);
+  if (!trails_.has_trail(character, start_time)) {
+    if (!awaited_time_ || start_time.world_time_us < awaited_time_->world_time_us)
+      awaited_time_ = start_time;
+    return pending;
+  }
+  const auto is_inside = [&](const TrailStore::Sample* sample) {
+    return sample->has_position() &&
+           is_in_area(InstanceId{sample->instance()}, from_proto(sample->position()),
+                      entry.event.event().area());
+  };
+  const auto [samples, is_complete, is_time_precise] =
+      trails_.find_candidates(character, make_save_time(0));
+  if (std::ranges::none_of(samples, is_inside)) return is_complete ? outside : unknown;
+  return is_time_precise || (is_complete && std::ranges::all_of(samples, is_inside)) ? inside
+                                                                                     : unknown;
+}
+
+}  // namespace nimbara::gateway

@@ -1,0 +1,37 @@
+// Where one session's viewpoint was at the time of an area event: from the poses that the session
+// has observed, or else from the log's trail.
+#pragma once
+
+#include "gateway/events/viewpoint_path.h"
+#include "gateway/mirror/trail_store.h"
+
+namespace nimbara::gateway {
+
+class PositionHistory {
+ public:
+  explicit PositionHistory(const TrailStore& trails) : trails_(trails) {}
+
+  // Call it in every round, also if the client gets no frame.
+  void start_round(Instant now, Duration slot_duration);
+  // Returns the tick after which the session has missed poses of `viewpoint`, if it has.
+  [[nodiscard]] std::optional<Tick> observe_viewpoint(const RootCopy& viewpoint);
+
+  // `entry` is an area event, and `viewpoint` is the argument of the latest observe_viewpoint.
+  [[nodiscard]] AudienceRelation find_relation(const EventWindow::Entry& entry,
+                                               const RootCopy& viewpoint);
+  // Returns the start of the trail that find_relation has lacked since observe_viewpoint.
+  [[nodiscard]] const std::optional<SaveTime>& get_awaited_time() const { return awaited_time_; }
+
+ private:
+  [[nodiscard]] AudienceRelation find_trail_relation(const EventWindow::Entry& entry,
+                                                     ObjectId character);
+
+  const TrailStore& trails_;
+  ViewpointPath path_;
+  Instant round_time_ = Instant::max();
+  Duration slot_duration_{};
+  Instant recent_time_;  // At an area's edge, the present position decides the events after it.
+  std::optional<SaveTime> awaited_time_;
+};
+
+}  // namespace nimbara::gateway
