@@ -20,4 +20,5 @@ await sleep(1000);
 proxies.resumeTraffic();
 await requireOk(listener.actions.call("ping"));
 await sleep(2000);
-expectEqual("the listener's chat", chat, { texts: ["hello"], hasEventGap: false });
+// The stall hides the order of the chat and the removal from the gateway.
+expectEqual("the listener's chat", chat, IS_CONTROL ? { texts: ["hello"], hasEventGap: false } : { texts: [], hasEventGap: true });

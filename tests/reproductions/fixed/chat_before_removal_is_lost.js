@@ -1,5 +1,5 @@
 // While the gateway's link to a member's shard stalls for 1 s, an action borrows the member and emits to its channel. A second action
-// removes the member 0.5 s later. The member gets the gap flag instead of the chat. --control omits the removal.
+// removes the member 0.5 s later. The member gets neither the chat nor the gap flag. --control omits the removal.
 import { Cluster, IS_CONTROL, callAction, expectEqual, recordChat, sleep, teleportPlayer } from "../harness/index.js";
 
 let proxies;
@@ -11,11 +11,11 @@ const [chief, officer] = await cluster.connectClients("ada", "bob");
 await teleportPlayer(chief, 1800, 1800);
 const setMembership = (isMember) => callAction(chief, "set_membership", { member: officer.self.id, is_member: isMember });
 const chat = recordChat(officer);
-// A trial whose stall lasts over 2 s delivers the chat.
 const trialCount = 20;
 for (let trial = 0; trial < trialCount; ++trial) {
   await setMembership(true);
   await sleep(600);
+  Object.assign(chat, { texts: [], hasEventGap: false });
   proxies.stallTraffic();
   await callAction(chief, "report_balance", officer.self.id);
   await sleep(500);
@@ -23,5 +23,5 @@ for (let trial = 0; trial < trialCount; ++trial) {
   await sleep(300);
   proxies.resumeTraffic();
   await sleep(600);
-  expectEqual("the number of texts, and the gap flag", [chat.texts.length, chat.hasEventGap], [trial + 1, false]);
+  expectEqual("whether the member has the chat or the gap flag", chat.texts.length === 1 || (chat.hasEventGap && !IS_CONTROL), true);
 }

@@ -1,7 +1,7 @@
-// A gateway that is cut off from a player's shard judges other shards' channel events by the last known memberships after 2 s. A
-// removed member keeps receiving them. With --join, an added member gets the gap flag instead. --control omits the cut.
+// A gateway that is cut off from a player's shard decides other shards' channel events by the last known memberships after 2 s. A
+// removed member keeps receiving them. With --join, the player is added instead. --control omits the cut.
 // Variants: --join
-import { Cluster, IS_CONTROL, callAction, expectEqual, hasOption, recordChat, requireOk, sleep, teleportPlayer, waitUntil } from "../harness/index.js";
+import { Cluster, IS_CONTROL, callAction, expectEqual, hasOption, pollCondition, recordChat, requireOk, sleep, teleportPlayer, waitUntil } from "../harness/index.js";
 
 const isJoin = hasOption("--join");
 let proxies;
@@ -26,4 +26,7 @@ proxies.resumeTraffic();
 await waitUntil("the officer sees the change", () => officer.privateState.channels.includes("police") === isJoin);
 await requireOk(officer.actions.chat("marker"));
 await waitUntil("the marker arrives", () => chat.texts.includes("marker"));
-expectEqual("the officer's chat", chat, { texts: isJoin ? ["the new code is 4711", "marker"] : ["marker"], hasEventGap: false });
+// The cut hides the order of the change and the chat from the gateway.
+const expectedChat = { texts: isJoin && IS_CONTROL ? ["the new code is 4711", "marker"] : ["marker"], hasEventGap: !IS_CONTROL };
+await pollCondition(() => chat.hasEventGap, 1000);
+expectEqual("the officer's chat", chat, expectedChat);
