@@ -28,7 +28,7 @@
 ---table keys. Reading anything but `id` brings the object to the handler.
 ---@class Object
 ---@field id integer
----@field exists boolean The other properties of an object that doesn't exist refuse the handler.
+---@field is_accessible boolean False for a deleted object, an item in a message, and an item whose top holder the handler has not read. Every other property but `id` then refuses the handler.
 ---@field kind Kind
 ---@field type string? The name of its type in the world's files.
 ---@field fields table<string, any> The custom fields of its type. Writable.

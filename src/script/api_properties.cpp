@@ -9,6 +9,7 @@
 #include "game/objects.h"
 #include "game/stacks.h"
 #include "script/api.h"
+#include "script/source_checks.h"
 
 namespace nimbara::script {
 namespace {
@@ -108,8 +109,11 @@ int get_property(lua_State* state, Invocation& invocation) {
   const std::string_view name = get_string(state, 2);
   if (name == "id") {
     lua_pushinteger(state, static_cast<lua_Integer>(to_number(id)));
-  } else if (name == "exists") {
+  } else if (name == "is_accessible") {
     lua_pushboolean(state, invocation.find_object(id) != nullptr);
+  } else if (name == "exists") {
+    // A pcall around an ownership check would otherwise take the error for a missing object.
+    Sandbox::get(state).abort(renamed_property_message);
   } else if (!push_property(state, invocation.get_transaction().get_store(),
                             invocation.get_object(id), name)) {
     raise_error(

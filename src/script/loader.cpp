@@ -10,6 +10,7 @@
 #include "script/api.h"
 #include "script/freezing.h"
 #include "script/libraries.h"
+#include "script/source_checks.h"
 
 namespace nimbara::script {
 namespace {
@@ -82,10 +83,15 @@ void open_environment(lua_State* state, HandlerTable& handlers, const game::Cont
   freeze_reachable(state, global_write_message);
 }
 
-void compile_script(lua_State* state, const proto::Script& script) {
+std::string_view get_source(const proto::Script& script) {
   constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
   std::string_view source = script.source();
   if (source.starts_with(byte_order_mark)) source.remove_prefix(byte_order_mark.size());
+  return source;
+}
+
+void compile_script(lua_State* state, const proto::Script& script) {
+  const std::string_view source = get_source(script);
   const std::string name = get_module_name(script.name());
   lua_getfield(state, LUA_REGISTRYINDEX, chunks_key);
   if (lua_getfield(state, 1, name.c_str()) != LUA_TNIL) {
@@ -133,7 +139,11 @@ std::vector<LoadError> load_scripts(Sandbox& sandbox, HandlerTable& handlers,
   run("", [&](lua_State* state) { open_environment(state, handlers, content); });
   for (const proto::Script& script : content.get_message().scripts()) {
     if (sandbox.is_aborted()) break;
-    run(script.name(), [&](lua_State* state) { compile_script(state, script); });
+    const auto failure = sandbox.run([&](lua_State* state) { compile_script(state, script); });
+    if (!failure) continue;
+    errors.push_back(make_load_error(*failure, script.name()));
+    std::string cause = describe_unexpected_character(get_source(script), failure->message);
+    if (!cause.empty()) errors.back().message = std::move(cause);
   }
   for (const proto::Script& script : content.get_message().scripts()) {
     if (!errors.empty()) return errors;

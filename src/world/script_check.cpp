@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/algorithm/string/replace.hpp>
 
+#include "script/source_checks.h"
 #include "script/validation.h"
 
 namespace nimbara::world {
@@ -33,7 +34,9 @@ std::set<std::string> add_scripts(const SourceFiles& files, proto::Content& cont
   // After another mistake, types and zones that the scripts name may be absent.
   if (!mistakes.empty()) return {};
   std::set<std::string> initialized_types;
-  for (const script::LoadError& error : script::validate_scripts(content, &initialized_types)) {
+  std::vector<script::LoadError> errors = script::validate_scripts(content, &initialized_types);
+  if (errors.empty()) errors = script::find_renamed_properties(content);
+  for (const script::LoadError& error : errors) {
     mistakes.push_back({error.file.empty() ? "scripts" : error.file,
                         static_cast<std::size_t>(error.line), error.message});
   }

@@ -6,14 +6,14 @@ namespace nimbara {
 namespace {
 
 constexpr const char* source = R"(
-  nimbara.define_action('expect_absent', function(_, object) assert(not object.exists) end)
+  nimbara.define_action('expect_absent', function(_, object) assert(not object.is_accessible) end)
   nimbara.define_action('burn', function(actor, item) nimbara.burn_item(item, actor) end)
   nimbara.define_action('delete', function(_, object) nimbara.delete_object(object) end)
   nimbara.define_action('create_distant', function(actor)
     actor.name = tostring(nimbara.create_object('container', {position = {x = 1500, y = 1500}}).id)
   end)
   nimbara.define_action('expect_created', function(actor)
-    assert(nimbara.get_object(tonumber(actor.name)).exists)
+    assert(nimbara.get_object(tonumber(actor.name)).is_accessible)
   end)
   nimbara.define_action('start_relay', function(actor, other)
     nimbara.send_message(actor, other, 'relay', {items = actor.items})

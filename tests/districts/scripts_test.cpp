@@ -50,7 +50,7 @@ constexpr const char* source = R"(
   end)
   nimbara.on_timer('mint', function(bank) nimbara.mint_money(bank, 1000000) end)
   nimbara.on_timer('audit', function(_, founder) founder.fields.count = founder.fields.count + 1 end)
-  nimbara.define_action('expect_absent', function(actor) assert(not actor.fields.partner.exists) end)
+  nimbara.define_action('expect_absent', function(actor) assert(not actor.fields.partner.is_accessible) end)
   nimbara.define_action('expect_nearby', function(actor, count)
     assert(#nimbara.find_nearby(actor, 30, {kind = 'character'}) == count)
   end))";

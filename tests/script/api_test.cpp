@@ -59,7 +59,7 @@ TEST_F(ApiTest, OnlyMintingAndBurningChangeTotals) {
     assert(nimbara.digest_item(given, bob) ~= digest)
     given.price = given.price - 1
     nimbara.merge_stacks(half, water)
-    assert(not half.exists and water.quantity == 7)
+    assert(not half.is_accessible and water.quantity == 7)
     nimbara.burn_item(water, alice, 2)
     assert(not pcall(nimbara.transfer_item, water, bob, shop))
     assert(not pcall(nimbara.transfer_item, water, alice, bob, 6))
@@ -67,7 +67,7 @@ TEST_F(ApiTest, OnlyMintingAndBurningChangeTotals) {
     assert(water.quantity == 5)
     nimbara.burn_money(alice, 30)
     nimbara.send_message(alice, bob, 'gift', {money = 20, items = {water}})
-    assert(alice.balance == 50 and not water.exists))"),
+    assert(alice.balance == 50 and not water.is_accessible))"),
             "RESULT_OK");
   EXPECT_EQ(store_.get_messages().begin()->second->amount(), 20);
   EXPECT_THAT(describe_run("nimbara.create_object('water')"), HasSubstr("mint_item"));
@@ -78,7 +78,7 @@ TEST_F(ApiTest, BindsTheBuiltInRules) {
     local sign = nimbara.create_object('sign', {position = {x = 1, y = 2}, name = 'Exit', fields = {text = 'left'}})
     assert(sign.kind == 'prop' and sign.name == 'Exit' and sign.fields.text == 'left')
     nimbara.delete_object(sign)
-    assert(not sign.exists and nimbara.create_object('bank').position == nil)
+    assert(not sign.is_accessible and nimbara.create_object('bank').position == nil)
     nimbara.couple(bob, alice)
     nimbara.teleport(alice, {x = 5, y = 6, heading = 90, instance = 'cellar'})
     assert(bob.parent == alice and bob.position.instance == 7 and bob.position.heading == 90)

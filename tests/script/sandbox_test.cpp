@@ -107,7 +107,8 @@ TEST_F(SandboxTest, EndsRunawayHandlersEvenInsidePcall) {
        "true do end",
        "instructions"},
       {"for i = 1, 1000 do nimbara.emit_event('e') end", "256 events"},
-      {"for i = 100, 1000 do local _ = nimbara.get_object(i).exists end", "more than 64 objects"},
+      {"for i = 100, 1000 do local _ = nimbara.get_object(i).is_accessible end",
+       "more than 64 objects"},
   };
   for (const auto& [body, message] : cases) {
     EXPECT_THAT(describe_run("pcall(function() " + body + " end) return 1"), HasSubstr(message))

@@ -147,7 +147,7 @@ TEST_F(TableFieldTest, ObjectOfAFailedPcallSharesNothingWithTheNextOne) {
     local undone
     pcall(function() undone = nimbara.mint_item(alice, 'water') undone.fields.notes[1] = 'a' error() end)
     local kept = nimbara.mint_item(alice, 'water')
-    assert(#kept.fields.notes == 0 and kept ~= undone and not undone.exists))");
+    assert(#kept.fields.notes == 0 and kept ~= undone and not undone.is_accessible))");
 }
 
 TEST_F(TableFieldTest, PcallCatchesNoLimitOfAValue) {

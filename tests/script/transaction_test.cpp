@@ -75,7 +75,7 @@ TEST_F(TransactionTest, RemoteObjectCausesARerunThatPcallCannotCatch) {
 TEST_F(TransactionTest, ItemIsFoundOnlyThroughItsRoot) {
   EXPECT_EQ(describe_run(R"(
     local item = nimbara.get_object(11)
-    assert(not item.exists)
+    assert(not item.is_accessible)
     assert(bob.items[1] == item and item.holder == bob))"),
             "RESULT_OK");
   EXPECT_EQ(describe_run("return nimbara.get_object(999).name"), "RESULT_UNKNOWN_TARGET");

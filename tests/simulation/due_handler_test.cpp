@@ -78,7 +78,7 @@ TEST_F(DueHandlerTest, ActionWaitsForTheActorsOnCreate) {
   get_leader().withholds_target_replies = true;
   reload_script(R"(
     nimbara.on_create('character', function(player)
-      if player.id == 1 and not nimbara.get_object(999).exists then nimbara.emit_event('create') end
+      if player.id == 1 and not nimbara.get_object(999).is_accessible then nimbara.emit_event('create') end
     end)
     nimbara.define_action('act', function() nimbara.emit_event('action') end))");
   send_input(make_action_input(alice_, 1, make_script_action("act")));

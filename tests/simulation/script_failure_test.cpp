@@ -167,7 +167,7 @@ TEST_F(ScriptFailureTest, KeepsMoreFailedCallsThanFitInTheirObject) {
     nimbara.on_message('order', function() nimbara.refuse() end)
     nimbara.on_message_return('order', function(_, message)
       check()
-      assert(message.items[1].exists and #message.arguments == 4000)
+      assert(message.items[1].is_accessible and #message.arguments == 4000)
       nimbara.emit_event('returned')
     end)
     nimbara.define_action('send', function(actor)

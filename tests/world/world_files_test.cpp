@@ -115,6 +115,8 @@ TEST(WorldFilesTest, ListsEveryMistakeOnce) {
 }
 
 TEST(WorldFilesTest, ReportsScriptMistakes) {
+  EXPECT_THAT(describe_mistakes("return function(item) return item.exists end", "scripts/x.lua"),
+              HasSubstr("`is_accessible`"));
   EXPECT_THAT(describe_mistakes("\n-- caf\xE9", "scripts/x.lua"),
               HasSubstr("scripts/x.lua:2: the file or its name is not UTF-8"));
 }

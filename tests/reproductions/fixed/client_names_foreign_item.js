@@ -4,7 +4,7 @@ import { Cluster, IS_CONTROL, callAction, expectEqual, teleportPlayer } from "..
 
 const cluster = await Cluster.start({ tables: '[types.ring]\nkind = "item"', script: `
 nimbara.define_action("pawn", function(player, item)
-  if not item.exists or item.type ~= "ring" then nimbara.refuse("you have no such ring") end
+  if not item.is_accessible or item.type ~= "ring" then nimbara.refuse("you have no such ring") end
   nimbara.burn_item(item, item.holder) -- The holder is the player, or one of its bags.
   nimbara.mint_money(player, 100)
 end)` });

@@ -9,7 +9,7 @@ nimbara.define_action("send_parcel", function(player, receiver)
   nimbara.send_message(player, receiver, "notice", {arguments = parcel, money = 10})
   if ${!IS_CONTROL} then nimbara.send_message(player, receiver, "parcel", {items = {parcel}, money = 1}) end
 end)
-nimbara.on_message("notice", function(player, message) player.name = message.arguments.exists and "arrived" or "in transit" end)` });
+nimbara.on_message("notice", function(player, message) player.name = message.arguments.is_accessible and "arrived" or "in transit" end)` });
 const [sender, receiver] = await cluster.connectClients("sender", "receiver");
 await callAction(sender, "send_parcel", receiver.self.id);
 const startTime = performance.now();

@@ -10,7 +10,7 @@ nimbara.define_action("send_parcel", function(player, receiver)
 end)
 nimbara.on_message("parcel", function() if ${!IS_CONTROL} then nimbara.refuse() end end)
 nimbara.on_timer("pay_fee", function(player, parcel)
-  player.name = tostring(parcel.exists)
+  player.name = tostring(parcel.is_accessible)
   nimbara.mint_money(player, 1)
 end)` });
 const [sender, receiver] = await cluster.connectClients("sender", "receiver");

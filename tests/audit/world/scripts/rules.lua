@@ -25,7 +25,7 @@ end)
 
 nimbara.define_action("barter", function(player, arguments, partner)
   local stack = arguments.item
-  if not stack.exists or stack.holder ~= player then nimbara.refuse("item is not held") end
+  if not stack.is_accessible or stack.holder ~= player then nimbara.refuse("item is not held") end
   nimbara.transfer_item(stack, player, partner, arguments.quantity)
   nimbara.transfer_money(partner, player, arguments.amount)
   record_run(partner, "barter", arguments.token, {near = player, radius = 15})
