@@ -225,9 +225,14 @@ void set_field(Transaction& transaction, ObjectId id, const FieldDefinition& fie
       continue;
     if (is_saved) {
       insert_value(fields, field.name(), *resolved);
-      require(
-          count_bytes(fields) <= max_byte_count && sections.count_field_bytes() <= total_byte_limit,
-          proto::RESULT_LIMIT_EXCEEDED);
+      const std::size_t byte_count = count_bytes(fields);
+      require_within_limit(byte_count <= max_byte_count,
+                           "field '{}': the fields of its visibility in object {} would have {} "
+                           "bytes; the limit is {}",
+                           field.name(), to_number(id), byte_count, max_byte_count);
+      require_within_limit(sections.count_field_bytes() <= total_byte_limit,
+                           "field '{}': the fields of object {} would exceed the limit of {} bytes",
+                           field.name(), to_number(id), total_byte_limit);
     }
     sections.save(transaction, id, visibility);
   }

@@ -1,5 +1,7 @@
 #include "game/growth_guard.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "game/objects.h"
@@ -99,6 +101,19 @@ bool GrowthGuard::admit_operation(const Operation& operation, bool is_in_action)
     default:
       return true;
   }
+}
+
+std::string GrowthGuard::describe_limit(const Operation& operation) const {
+  if (operation.has_send_message()) {
+    return fmt::format("the {} has reached its limit of pending messages",
+                       restrictions_->is_message_backlog_full() ? "shard" : "sender");
+  }
+  if (is_state_full() && (operation.has_create() || operation.has_update()))
+    return "the shard has reached the limit of its total size";
+  return fmt::format(
+      "an object with its contents would exceed the limit of {} bytes, or its coupled group that "
+      "of {} bytes",
+      max_root_byte_count, max_group_byte_count);
 }
 
 void GrowthGuard::discard_measurements() {

@@ -29,6 +29,8 @@ class GrowthGuard {
   }
   // Call it before the operation is applied. It may admit an invalid one.
   [[nodiscard]] bool admit_operation(const proto::Operation& operation, bool is_in_action);
+  // Names the limit for which admit_operation has refused `operation`.
+  [[nodiscard]] std::string describe_limit(const proto::Operation& operation) const;
   // Call it after operations are undone.
   void discard_measurements();
 

@@ -20,9 +20,11 @@ proto::Route validate_route(const Transaction& transaction, proto::Kind kind, pr
   require(is_npc(kind), proto::RESULT_WRONG_KIND);
   const std::uint32_t max_speed =
       kind == proto::KIND_NPC_VEHICLE ? max_driving_speed_mm_per_s : max_walking_speed_mm_per_s;
-  require(route.speed_mm_per_s() <= max_speed && route.weave_degrees() <= max_weave_degrees &&
-              static_cast<std::size_t>(route.waypoints_size()) <= max_waypoint_count,
-          proto::RESULT_LIMIT_EXCEEDED);
+  require_within_limit(route.speed_mm_per_s() <= max_speed &&
+                           route.weave_degrees() <= max_weave_degrees &&
+                           static_cast<std::size_t>(route.waypoints_size()) <= max_waypoint_count,
+                       "a route exceeds the limit of {} mm/s, {} degrees of weave or {} waypoints",
+                       max_speed, max_weave_degrees, max_waypoint_count);
   for (const proto::Vector3& waypoint : route.waypoints()) {
     require_in_bounds(transaction, from_proto(waypoint));
   }
@@ -39,9 +41,11 @@ proto::PublicState make_public_state(const Transaction& transaction, const Creat
   state.MergeFrom(request.public_state());
   state.set_type_name(type.name());
   require(state.riders().empty() && state.parent() == 0, proto::RESULT_MALFORMED);
-  require(state.seat_count() <= max_seat_count && state.name().size() <= max_name_byte_count &&
-              state.lock_name().size() <= max_name_byte_count,
-          proto::RESULT_LIMIT_EXCEEDED);
+  require_within_limit(state.seat_count() <= max_seat_count &&
+                           state.name().size() <= max_name_byte_count &&
+                           state.lock_name().size() <= max_name_byte_count,
+                       "an object exceeds the limit of {} seats, or of {} bytes for a name",
+                       max_seat_count, max_name_byte_count);
   require_valid_amount(state.price());
   if (state.has_destination()) {
     require_in_bounds(transaction, from_proto(state.destination().position()));
@@ -60,8 +64,10 @@ proto::Object make_held_item(const Object& holder, const CreateObject& request,
   require(!request.has_pose() && request.quantity() >= 0, proto::RESULT_MALFORMED);
   require(!is_npc(get_kind(holder)) && get_kind(holder) != proto::KIND_DOOR,
           proto::RESULT_WRONG_KIND);
-  require(request.quantity() <= std::max<std::int64_t>(type.max_stack_size(), 1),
-          proto::RESULT_LIMIT_EXCEEDED);
+  const std::int64_t max_stack_size = std::max<std::int64_t>(type.max_stack_size(), 1);
+  require_within_limit(request.quantity() <= max_stack_size,
+                       "quantity {} exceeds the max_stack_size {} of type '{}'", request.quantity(),
+                       max_stack_size, type.name());
   proto::Object item = make_item(ObjectId{}, holder.id, 0);
   item.mutable_data()->set_quantity(std::max<std::int64_t>(request.quantity(), 1));
   return item;
@@ -96,7 +102,8 @@ void require_instance(const Transaction& transaction, InstanceId instance, Objec
 
 void require_valid_amount(std::int64_t amount) {
   require(amount >= 0, proto::RESULT_MALFORMED);
-  require(amount <= max_cash_amount, proto::RESULT_LIMIT_EXCEEDED);
+  require_within_limit(amount <= max_cash_amount, "amount {} exceeds the limit of {}", amount,
+                       max_cash_amount);
 }
 
 void teleport(Transaction& transaction, const Object& target, const Pose& destination) {

@@ -110,8 +110,10 @@ void merge_stacks(Transaction& transaction, ObjectId source, ObjectId destinatio
   require(!from.is_root() && !to.is_root() && have_equal_state(from, to) &&
               is_fungible(store, from) && is_fungible(store, to),
           proto::RESULT_WRONG_KIND);
-  const std::int64_t free_count = get_max_stack_size(transaction, to) - to.data->quantity();
-  require(free_count > 0, proto::RESULT_LIMIT_EXCEEDED);
+  const std::int64_t max_stack_size = get_max_stack_size(transaction, to);
+  const std::int64_t free_count = max_stack_size - to.data->quantity();
+  require_within_limit(free_count > 0, "stack {} has reached its max_stack_size of {}",
+                       to_number(to.id), max_stack_size);
   move_quantity(transaction, from, destination, std::min(free_count, from.data->quantity()));
 }
 

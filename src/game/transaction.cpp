@@ -185,7 +185,10 @@ void Transaction::finish_key_claim(ObjectId id, bool is_granted) {
 }
 
 void Transaction::emit_event(proto::Event event) {
-  require(is_within_limits(event), proto::RESULT_LIMIT_EXCEEDED);
+  require_within_limit(is_within_limits(event),
+                       "an event exceeds the limit of {} bytes for its name or channel, or of {} "
+                       "bytes for its payload",
+                       max_event_name_byte_count, max_event_payload_byte_count);
   if (event.has_channel()) event.set_world_time_us(world_time_us_);
   *record_.add_events() = std::move(event);
 }
@@ -224,15 +227,15 @@ void Transaction::record_result(const proto::ActionResult& result,
 }
 
 void Transaction::apply_operation(proto::Operation operation) {
-  require(growth_guard_.admit_operation(operation, record_.action_sequence() != 0),
-          proto::RESULT_LIMIT_EXCEEDED);
+  if (!growth_guard_.admit_operation(operation, record_.action_sequence() != 0))
+    throw Refusal{proto::RESULT_LIMIT_EXCEEDED, growth_guard_.describe_limit(operation)};
   apply_admitted_operation(std::move(operation));
 }
 
 void Transaction::apply_admitted_operation(proto::Operation operation) {
-  if (editor_->apply(operation)) {
+  if (const auto rejection = editor_->apply(operation)) {
     roll_back(get_savepoint());  // The editor may have applied a part of the operation.
-    throw Refusal{proto::RESULT_LIMIT_EXCEEDED};
+    throw Refusal{proto::RESULT_LIMIT_EXCEEDED, rejection->detail};
   }
   *record_.add_operations() = std::move(operation);
 }
@@ -249,7 +252,8 @@ std::uint32_t Transaction::get_last_counter() const {
 }
 
 ObjectId Transaction::get_next_id() const {
-  require(get_last_counter() < max_object_counter, proto::RESULT_LIMIT_EXCEEDED);
+  require_within_limit(get_last_counter() < max_object_counter,
+                       "all {} object ids of the node's session are used", max_object_counter);
   return make_object_id(writer_.shard, writer_.session, get_last_counter() + 1);
 }
 

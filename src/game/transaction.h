@@ -1,6 +1,8 @@
 // The only interface through which game rules read and change the world.
 #pragma once
 
+#include <fmt/core.h>
+
 #include <memory>
 #include <set>
 
@@ -18,10 +20,19 @@ inline constexpr std::size_t max_transaction_byte_count = std::size_t{2} << 20U;
 // Thrown by a rule or a Transaction method; Transaction::attempt catches it.
 struct Refusal {
   proto::ResultCode code = proto::RESULT_MALFORMED;
+  std::string cause{};  // With RESULT_LIMIT_EXCEEDED: the limit, for the author of a script.
 };
 
 inline void require(bool condition, proto::ResultCode code) {
   if (!condition) throw Refusal{code};
+}
+
+template <typename... Arguments>
+void require_within_limit(bool condition, fmt::format_string<Arguments...> cause,
+                          Arguments&&... arguments) {
+  if (condition) return;
+  throw Refusal{proto::RESULT_LIMIT_EXCEEDED,
+                fmt::format(cause, std::forward<Arguments>(arguments)...)};
 }
 
 // Applies each change to the store at once and records it as a proto::Operation. A change that the
