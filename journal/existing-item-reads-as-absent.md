@@ -1,7 +1,7 @@
 # An existing item reads as absent
 
 **Found** in the documents, and reproduced by an independent model tester of the known bugs. Another player's item has
-`exists == false` until the handler has read its holder. **Open:** the fix was reverted.
+`exists == false` until the handler has read its holder. The behaviour stays, and the property is now named `is_accessible`.
 
 **Cause.** Items leave no tombstones, so the log can't locate one.
 
@@ -18,6 +18,10 @@ message. An independent model tester of that change found four regressions:
 Any fix that changes `exists` has the third regression. Finding any item needs a new function, which scripts opt into.
 Tombstones for items were rejected: they multiply the cost of each crossing, and stored items have none.
 
-**Tests.** `open/existing_item_reads_as_absent.js` shows the bug. Against the regressions: `TransactionTest.ItemIsFoundOnlyThroughItsRoot`,
+**The rename.** The name promised more than the engine knows. `validate` finds `.exists` among a script's tokens, and a read at run time
+is an error that `pcall` can't catch. A node doesn't make the first check: after an upgrade it would refuse every action of a city
+whose saved scripts have the former name in one handler.
+
+**Tests.** `SourceChecksTest` covers the rename. Against the regressions: `TransactionTest.ItemIsFoundOnlyThroughItsRoot`,
 `ExistenceTest.ItemOfAnUnreadRoot...` and `AbsenceNeedsNoUnrelatedShard...`, `fixed/client_names_foreign_item.js` and
 `fixed/message_waits_for_later_message.js`.

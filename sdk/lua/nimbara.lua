@@ -31,7 +31,7 @@
 ---@field is_accessible boolean False for a deleted object, an item in a message, and an item whose top holder the handler has not read. Every other property but `id` then refuses the handler.
 ---@field kind Kind
 ---@field type string? The name of its type in the world's files.
----@field fields table<string, any> The custom fields of its type. Writable.
+---@field fields table<string, any> The custom fields of its type. Writable. An assignment saves a copy of a table; see `nimbara.copy_table`.
 ---@field name string Writable.
 ---@field position Position? Nil for an item or an account.
 ---@field balance integer
@@ -175,6 +175,13 @@ function nimbara.on_key_claim(handler) end
 ---@param version integer
 ---@param migrate fun(fields: table<string, any>)
 function nimbara.define_migration(type, version, migrate) end
+
+---Returns a deep, writable copy of a table that could be saved. A handler must not change a table
+---after it has assigned that table to a field, so assign a copy to keep changing the original.
+---@generic T: table
+---@param source T
+---@return T
+function nimbara.copy_table(source) end
 
 -- Everything below works only inside a handler.
 

@@ -40,7 +40,6 @@ int send_message(lua_State* state, Invocation& invocation) {
   const std::vector<ObjectId> items =
       read_sent_items(state, contents + 2, transaction.get_store(), sender.id);
   invocation.save_bound_tables();
-  for (const ObjectId item : items) invocation.save_item_tables(item);
   transaction.send_message(sender.id, target, amount, items, payload);
   return 0;
 }

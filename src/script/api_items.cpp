@@ -26,7 +26,6 @@ Object read_held_item(lua_State* state, Invocation& invocation, int index, Objec
   const ObjectId id = item->id;
   static_cast<void>(invocation.migrate_object(id));
   invocation.save_bound_tables();
-  invocation.save_item_tables(id);
   return invocation.get_object(id);
 }
 
@@ -45,8 +44,7 @@ int transfer_money(lua_State* state, Invocation& invocation) {
 
 int mint_money(lua_State* state, Invocation& invocation) {
   const lua_Integer amount = luaL_checkinteger(state, 2);
-  game::require(amount >= 0, proto::RESULT_MALFORMED);
-  game::require(amount <= game::max_cash_amount, proto::RESULT_LIMIT_EXCEEDED);
+  game::require_valid_amount(amount);
   invocation.get_transaction().mint(invocation.read_object(1).id, amount, 0);
   return 0;
 }

@@ -8,6 +8,7 @@
 #include "game/privileged_actions.h"
 #include "protocol/conversions.h"
 #include "script/api.h"
+#include "script/freezing.h"
 
 namespace nimbara::script {
 namespace {
@@ -19,6 +20,12 @@ int refuse(lua_State* state, Invocation& /*invocation*/) {
   result.set_code(proto::RESULT_REFUSED);
   result.set_detail(read_value(state, 1).SerializeAsString());
   raise_refusal(state, result);
+}
+
+int copy_table(lua_State* state) {
+  luaL_checktype(state, 1, LUA_TTABLE);
+  push_value(state, read_value(state, 1));
+  return 1;
 }
 
 int get_object(lua_State* state, Invocation& /*invocation*/) {
@@ -130,7 +137,8 @@ int call_first_argument(lua_State* state) {
   if (status == exception_status) Sandbox::get(state).abort(exception_message);
   const bool has_overflowed = status != LUA_OK && lua_type(state, -1) == LUA_TSTRING &&
                               get_string(state, -1).ends_with("C stack overflow");
-  if (has_overflowed) Sandbox::get(state).abort("the calls nest too deeply");
+  if (has_overflowed)
+    Sandbox::get(state).abort("the calls nest too deeply; the limit is about 200 levels");
   Sandbox::get(state).charge(1);  // Passes an abort on.
   luaL_checkstack(state, LUA_MINSTACK, nullptr);
   lua_pushboolean(state, status == LUA_OK);
@@ -143,6 +151,7 @@ int call_first_argument(lua_State* state) {
 void open_object_functions(lua_State* state) {
   const luaL_Reg functions[] = {
       {"refuse", bind<refuse>},
+      {"copy_table", copy_table},
       {"get_object", bind<get_object>},
       {"find_by_key", bind<find_by_key>},
       {"claim_key", bind<claim_key>},
@@ -182,9 +191,11 @@ void apply_object_options(lua_State* state, ObjectId id, int index) {
     raise_error(state, "`fields` must be a table with string keys");
   }
   for (const proto::Field& field : fields.table().fields()) {
-    push_value(state, field.value());
+    push_contents(state, index + 1);
+    push_string(state, field.name());
+    lua_rawget(state, -2);
     Invocation::get(state).write_field(id, field.name(), lua_gettop(state));
-    lua_pop(state, 1);
+    lua_pop(state, 2);
   }
 }
 

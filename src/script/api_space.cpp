@@ -86,8 +86,9 @@ int set_route(lua_State* state, Invocation& invocation) {
       mm_per_m * read_number(state, 2, "speed", 0, game::max_driving_speed_mm_per_s / mm_per_m)));
   luaL_checktype(state, 3, LUA_TTABLE);
   for (; lua_geti(state, 3, route.waypoints_size() + 1) != LUA_TNIL; lua_pop(state, 1)) {
-    game::require(route.waypoints_size() < static_cast<int>(game::max_waypoint_count),
-                  proto::RESULT_LIMIT_EXCEEDED);
+    game::require_within_limit(route.waypoints_size() < static_cast<int>(game::max_waypoint_count),
+                               "a route exceeds the limit of {} waypoints",
+                               game::max_waypoint_count);
     *route.add_waypoints() = to_proto(read_pose(state, lua_gettop(state)).position);
   }
   game::set_route(invocation.get_transaction(), invocation.read_root(1), route);

@@ -138,7 +138,7 @@ BoundTables::Binding BoundTables::make_binding(const FieldKey& key, proto::Value
   lua_pushvalue(state_, -2);
   const int reference = luaL_ref(state_, -2);
   lua_pop(state_, 1);
-  return {key, reference, value.SerializeAsString()};
+  return {key, reference, value.SerializeAsString(), Sandbox::get(state_).get_position()};
 }
 
 }  // namespace nimbara::script

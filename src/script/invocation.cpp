@@ -55,6 +55,12 @@ int Invocation::call_guarded(const std::function<int()>& function) {
     return result_count;
   } catch (const game::Refusal& refusal) {
     result.set_code(refusal.code);
+    if (refusal.code == proto::RESULT_LIMIT_EXCEEDED) {
+      proto::Value message;
+      message.set_text(sandbox_.add_position(refusal.cause.empty() ? "the change exceeds a limit"
+                                                                   : refusal.cause));
+      result.set_detail(message.SerializeAsString());
+    }
   }
   // The transaction has applied its operations again, to undo the refused one.
   if (result.code() == proto::RESULT_LIMIT_EXCEEDED)
@@ -62,14 +68,23 @@ int Invocation::call_guarded(const std::function<int()>& function) {
   raise_refusal(state_, result);
 }
 
+void Invocation::push_handler(const Handler& handler) {
+  lua_rawgeti(state_, LUA_REGISTRYINDEX, handler.reference);
+  lua_pushvalue(state_, -1);
+  lua_Debug function;
+  lua_getinfo(state_, ">S", &function);
+  if (function.source[0] == '@')
+    sandbox_.default_position = {function.source + 1, function.linedefined};
+}
+
 void Invocation::call_handlers(std::span<const Handler> handlers, int argument_count) {
   const int first_argument = lua_gettop(state_) - argument_count + 1;
   for (const Handler& handler : handlers) {
-    lua_rawgeti(state_, LUA_REGISTRYINDEX, handler.reference);
+    push_handler(handler);
     for (int index = 0; index < argument_count; ++index)
       lua_pushvalue(state_, first_argument + index);
     lua_call(state_, argument_count, 0);
-    if (assigned_tables_.get_size() > 0) finish_handler();
+    if (assignment_log_.get_size() > 0) finish_handler();
   }
   lua_pop(state_, argument_count);
 }
@@ -152,9 +167,9 @@ void Invocation::attempt_call(const std::function<bool()>& call) {
   save_bound_tables();
   const game::Transaction::Savepoint savepoint = transaction_.get_savepoint();
   const BoundTables::Savepoint table_savepoint = bound_tables_.create_savepoint();
-  const AssignedTables::Savepoint assignment_savepoint = assigned_tables_.create_savepoint();
+  const std::size_t assignment_count = assignment_log_.get_size();
   if (!call()) {
-    assigned_tables_.roll_back(assignment_savepoint);
+    assignment_log_.truncate_to(assignment_count);
     roll_back(savepoint);
     bound_tables_.roll_back(table_savepoint);
   }

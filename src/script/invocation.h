@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "script/assigned_tables.h"
+#include "script/assignment_log.h"
 #include "script/bound_tables.h"
 #include "script/handler_table.h"
 #include "script/host.h"
@@ -26,6 +26,8 @@ class Invocation {
   [[nodiscard]] static Invocation& get(lua_State* state);
   // Runs `function`, raises its game::Refusal as a Lua error, and charges for its changes.
   int call_guarded(const std::function<int()>& function);
+  // Pushes the function. Errors without a position of their own get that of its definition.
+  void push_handler(const Handler& handler);
   // Calls each handler with the `argument_count` values at the top of the stack, and pops them.
   void call_handlers(std::span<const Handler> handlers, int argument_count);
 
@@ -67,9 +69,8 @@ class Invocation {
   [[nodiscard]] bool is_migrating() const { return is_migrating_; }
   // Call it before a rule reads or copies whole objects.
   void save_bound_tables();
-  // Call it next, if that object is an item. Saves the AssignedTables of it and of its contents.
-  void save_item_tables(ObjectId item);
-  // Saves every table. Call it when a handler has returned.
+  // Saves the bound tables, and raises an error if a write to an assigned table is not saved. Call
+  // it when a handler has returned.
   void finish_handler();
   // Undoes the changes of `call`, also those to bound tables, if it returns false.
   void attempt_call(const std::function<bool()>& call);
@@ -78,9 +79,6 @@ class Invocation {
   void add_party(ObjectId id);
   [[nodiscard]] const proto::FieldDefinition& get_field_definition(ObjectId id,
                                                                    const std::string& name);
-  // Returns the fields that it has changed.
-  std::vector<BoundTables::FieldKey> save_assigned_tables(
-      const std::function<bool(ObjectId)>& is_selected);
   void roll_back(game::Transaction::Savepoint savepoint);
 
   Sandbox& sandbox_;
@@ -97,7 +95,7 @@ class Invocation {
   std::vector<ObjectId> parties_;
   std::set<ObjectId> migrated_ids_;
   BoundTables bound_tables_{state_};
-  AssignedTables assigned_tables_{state_};
+  AssignmentLog assignment_log_{state_};
   int charged_operation_count_ = 0;
 };
 

@@ -11,12 +11,13 @@ namespace nimbara::script {
 
 void Invocation::push_field(ObjectId id, const std::string& name) {
   const proto::FieldDefinition& field = get_field_definition(id, name);
-  if (const BoundTables::Binding* binding = bound_tables_.find_binding({id, &field}))
+  if (BoundTables::Binding* binding = bound_tables_.find_binding({id, &field})) {
+    binding->position = sandbox_.get_position();
     return bound_tables_.push_table(*binding);
+  }
   proto::Value value = game::get_field(*transaction_.get_object(id).data, field);
   push_value(state_, value);
   if (!lua_istable(state_, -1)) return;
-  assigned_tables_.exclude_reachable(lua_gettop(state_));
   bound_tables_.bind_first_read({id, &field}, std::move(value));
 }
 
@@ -26,7 +27,7 @@ void Invocation::write_field(ObjectId id, const std::string& name, int index) {
   require_writable(id);
   game::set_field(transaction_, id, field, value);
   if (field.type() != proto::FieldDefinition::TYPE_TABLE) return;
-  assigned_tables_.record_assignment({id, &field}, lua_absindex(state_, index), value);
+  assignment_log_.record_assignment(field, lua_absindex(state_, index));
   bound_tables_.record_assignment({id, &field}, lua_absindex(state_, index), value);
 }
 
@@ -50,13 +51,13 @@ void Invocation::save_bound_tables() {
   std::erase_if(bound_tables_.get_bindings(), [&](const BoundTables::Binding& binding) {
     return !transaction_.get_store().contains(binding.key.first);
   });
+  const ScriptPosition handler_position = sandbox_.default_position;
   for (BoundTables::Binding& binding : bound_tables_.get_bindings()) {
     const auto& [id, field] = binding.key;
+    sandbox_.default_position = binding.position;
     bound_tables_.push_table(binding);
-    const proto::Value value = read_value(state_, -1);
+    const proto::Value value = read_field_value(state_, *field, -1);
     std::string bytes = value.SerializeAsString();
-    if (bytes != binding.saved_value || assigned_tables_.get_size() > 0)
-      assigned_tables_.exclude_reachable(lua_gettop(state_));
     lua_pop(state_, 1);
     if (bytes == binding.saved_value) continue;
     static_cast<void>(migrate_object(id));  // A rollback may have undone the migration.
@@ -64,55 +65,21 @@ void Invocation::save_bound_tables() {
     game::set_field(transaction_, id, *field, value);
     binding.saved_value = std::move(bytes);
   }
+  sandbox_.default_position = handler_position;
 }
 
-void Invocation::save_item_tables(ObjectId item) {
-  const ObjectStore& store = transaction_.get_store();
-  save_assigned_tables([&](ObjectId id) {
-    while (id != item && id != ObjectId{} && store.contains(id)) id = store.get(id).holder;
-    return id == item;
-  });
-}
-
-// A later handler of the transaction must not read the outdated copy.
 void Invocation::finish_handler() {
   save_bound_tables();
-  for (const BoundTables::FieldKey& key :
-       save_assigned_tables([&](ObjectId id) { return transaction_.get_store().contains(id); })) {
-    std::erase_if(bound_tables_.get_bindings(),
-                  [&](const BoundTables::Binding& binding) { return binding.key == key; });
+  if (const auto* assignment = assignment_log_.find_unsaved_write(bound_tables_)) {
+    sandbox_.default_position = assignment->position;
+    raise_error(
+        state_,
+        fmt::format("the table that this line assigned to field '{0}' was changed afterwards, but "
+                    "the field has a copy; assign the table after its last change, change "
+                    "`fields.{0}` instead, or assign `nimbara.copy_table(...)`",
+                    assignment->field->name()));
   }
-  assigned_tables_.clear_assignments();
-}
-
-std::vector<BoundTables::FieldKey> Invocation::save_assigned_tables(
-    const std::function<bool(ObjectId)>& is_selected) {
-  std::vector<BoundTables::FieldKey> changed_keys;
-  for (const AssignedTables::Assignment& assignment :
-       assigned_tables_.collect_assignments(is_selected)) {
-    if (!assigned_tables_.push_table(assignment)) continue;
-    const proto::Value value = read_value(state_, -1);
-    lua_pop(state_, 1);
-    const bool is_empty = value.has_list() && value.list().elements().empty();
-    if (is_empty || value.SerializeAsString() == assignment.saved_value) continue;
-    const auto& [id, field] = assignment.key;
-    const proto::Value saved = game::get_field(*transaction_.get_object(id).data, *field);
-    if (game::are_equal(value, saved)) continue;
-    if (saved.SerializeAsString() != assignment.saved_value ||
-        assigned_tables_.may_have_failed_write(assignment)) {
-      raise_error(
-          state_,
-          fmt::format(
-              "a table was changed after it was assigned to field '{}', and "
-              "that field was changed too or a failed pcall may have changed the table; assign "
-              "the table after its last change",
-              field->name()));
-    }
-    game::set_field(transaction_, id, *field, value);
-    assigned_tables_.record_save(assignment, value);
-    changed_keys.push_back(assignment.key);
-  }
-  return changed_keys;
+  assignment_log_.truncate_to(0);
 }
 
 const proto::FieldDefinition& Invocation::get_field_definition(ObjectId id,

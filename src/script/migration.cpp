@@ -7,6 +7,7 @@
 
 #include "game/custom_fields.h"
 #include "game/objects.h"
+#include "script/invocation.h"
 #include "script/value_checks.h"
 #include "script/values.h"
 
@@ -96,7 +97,7 @@ void call_migration(lua_State* state, const Handler& migration,
                      ? field.definition.changed_default()
                      : game::get_implicit_value(field.definition));
   }
-  lua_rawgeti(state, LUA_REGISTRYINDEX, migration.reference);
+  Sandbox::get(state).invocation->push_handler(migration);
   lua_pushvalue(state, -2);
   lua_call(state, 1, 0);
 }
@@ -110,14 +111,17 @@ bool save_values(lua_State* state, game::Transaction& transaction, const Object&
     if (!field.is_in_version(version)) continue;
     push_string(state, field.definition.name());
     const bool is_nil = lua_rawget(state, -2) == LUA_TNIL;
-    proto::Value value =
-        is_required ? read_field_value(state, field.definition, -1) : read_value(state, -1);
+    proto::Value value = is_required ? read_field_value(state, field.definition, -1)
+                                     : read_value(state, -1, describe_field(field.definition));
     lua_pop(state, 1);
     if (!is_nil && !game::convert_to_field_type(field.definition, value)) return false;
     assignments.push_back({&field.definition, std::move(value)});
   }
   if (!game::fits_section_limits(*object.data, assignments)) {
-    game::require(!is_required, proto::RESULT_LIMIT_EXCEEDED);
+    game::require_within_limit(!is_required,
+                               "after its migration to version {}, the fields of one visibility of "
+                               "object {} exceed the limit of {} bytes",
+                               version, to_number(object.id), game::max_field_byte_count);
     return false;
   }
   transaction.set_state_version(object.id, version);

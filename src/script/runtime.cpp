@@ -73,8 +73,9 @@ Outcome Runtime::run_action(game::Transaction& transaction, Host& host,
                             const game::ParsedAction& parsed, bool is_privileged) {
   Outcome outcome = parsed.action.has_script() ? run_script_action(transaction, host, parsed)
                                                : run_hooked_action(transaction, host, parsed);
-  if (is_privileged && !outcome.error.empty())
-    outcome.result.set_detail(game::make_text_value(outcome.error).SerializeAsString());
+  if (is_privileged && !outcome.get_failure_message().empty())
+    outcome.result.set_detail(
+        game::make_text_value(outcome.get_failure_message()).SerializeAsString());
   transaction.get_record().set_action(parsed.name);
   transaction.get_record().set_result(outcome.result.code());
   return outcome;
@@ -141,6 +142,12 @@ Outcome Runtime::invoke(game::Transaction& transaction, Host* host, HandlerType 
     const auto refusal =
         sandbox_->is_aborted() ? std::nullopt : find_refusal(sandbox_->get_state(), 1);
     if (refusal) outcome.result = *refusal;
+    if (outcome.result.code() == proto::RESULT_LIMIT_EXCEEDED) {
+      proto::Value message;
+      message.ParseFromString(outcome.result.detail());
+      outcome.exceeded_limit = message.text();
+      outcome.result.clear_detail();  // It may name a hidden field.
+    }
     if (!refusal)
       outcome.error =
           failure->message + (failure->traceback.empty() ? "" : "\n") + failure->traceback;
@@ -209,12 +216,12 @@ Outcome Runtime::run_script_action(game::Transaction& transaction, Host& host,
                       game::require_unlocked(transaction.get_object(target));
                     invocation.get_parties().push_back(target);
                   }
-                  lua_rawgeti(state, LUA_REGISTRYINDEX, handler.reference);
+                  invocation.push_handler(handler);
                   push_object(state, transaction.get_actor_id());
                   push_value(state, parsed.action.script().arguments());
                   push_object(state, ObjectId{parsed.action.target()});
                   lua_call(state, 3, 1);
-                  result.set_detail(read_value(state, -1).SerializeAsString());
+                  result.set_detail(read_value(state, -1, "the return value").SerializeAsString());
                 });
 }
 

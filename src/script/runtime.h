@@ -24,12 +24,17 @@ struct Outcome {
   std::vector<ObjectId> parties;  // The roots that it has read or asked for.
   proto::ActionResult result;     // Without a sequence.
   std::string error;              // With RESULT_SCRIPT_ERROR: the message and the stack trace.
+  std::string exceeded_limit;     // With RESULT_LIMIT_EXCEEDED: the script, the line and the limit.
   std::int64_t instruction_count = 0;
   std::set<ObjectId> migrated_ids;  // If it has exceeded a limit: the objects that it migrated.
 
   // Unlike other refusals, a limit is no decision of the script.
   [[nodiscard]] bool has_failed() const {
     return !error.empty() || result.code() == proto::RESULT_LIMIT_EXCEEDED;
+  }
+  // For the node's log and privileged tokens. It is empty unless the handler has failed.
+  [[nodiscard]] const std::string& get_failure_message() const {
+    return error.empty() ? exceeded_limit : error;
   }
 };
 

@@ -33,10 +33,18 @@ bool find_script_frame(lua_State* state, lua_Debug& frame) {
   return false;
 }
 
-std::string add_position(lua_State* state, std::string_view message) {
+std::string format_message(ScriptPosition position, std::string_view message) {
+  if (position.file == nullptr) return std::string(message);
+  return fmt::format("{}:{}: {}", position.file, position.line, message);
+}
+
+// Names the running library or API function if it is charged for many instructions at once.
+std::string describe_charge(lua_State* state, std::int64_t instruction_count) {
   lua_Debug frame;
-  if (!find_script_frame(state, frame)) return std::string(message);
-  return fmt::format("{}:{}: {}", frame.source + 1, frame.currentline, message);
+  if (instruction_count <= hook_instruction_count || lua_getstack(state, 0, &frame) == 0) return "";
+  lua_getinfo(state, "n", &frame);
+  if (frame.name == nullptr || std::string_view(frame.namewhat) == "metamethod") return "";
+  return fmt::format("; this call of '{}' counts as {}", frame.name, instruction_count);
 }
 
 [[noreturn]] void raise_text(lua_State* state, std::string_view text) {
@@ -68,6 +76,7 @@ void Sandbox::reset_budget(const Budget& budget) {
   budget_ = budget;
   remaining_ = budget;
   abort_message_.clear();
+  default_position = {};
   interval_start_time_ = std::chrono::steady_clock::now();
   cpu_deadline_.reset();
   unchecked_instruction_count_ = 0;
@@ -107,7 +116,7 @@ std::optional<Failure> Sandbox::run(const std::function<void(lua_State*)>& body)
   if (status == exception_status && !is_aborted()) abort_message_ = exception_message;
   // Lua calls no message handler for a failed allocation.
   if (failure_.message.empty()) {
-    failure_.message = is_aborted() ? abort_message_ : "the stack overflowed";
+    failure_.message = is_aborted() ? abort_message_ : add_position("the stack overflowed");
   }
   return std::move(failure_);
 }
@@ -115,8 +124,8 @@ std::optional<Failure> Sandbox::run(const std::function<void(lua_State*)>& body)
 void Sandbox::charge(std::int64_t instruction_count) {
   if (is_aborted()) raise_abort();
   if (instruction_count > remaining_.instruction_count) {
-    abort(
-        fmt::format("the script exceeds the limit of {} instructions", budget_.instruction_count));
+    abort(fmt::format("the script exceeds the limit of {} instructions{}",
+                      budget_.instruction_count, describe_charge(state_, instruction_count)));
   }
   if (instruction_count <= 0) return;
   remaining_.instruction_count -= instruction_count;
@@ -125,11 +134,27 @@ void Sandbox::charge(std::int64_t instruction_count) {
 }
 
 void Sandbox::abort(std::string_view message) {
-  if (!is_aborted()) abort_message_ = add_position(state_, message);
+  if (!is_aborted()) abort_message_ = add_position(message);
   raise_abort();
 }
 
 void Sandbox::raise_abort() { raise_text(state_, abort_message_); }
+
+ScriptPosition Sandbox::get_position() const {
+  lua_Debug frame;
+  if (!find_script_frame(state_, frame)) return default_position;
+  return {frame.source + 1, frame.currentline};
+}
+
+std::string Sandbox::add_position(std::string_view message) const {
+  return format_message(get_position(), message);
+}
+
+// An existing `block` may be Lua's stack, whose frames are invalid while it is resized.
+void Sandbox::refuse_allocation(const void* block, std::string_view message) {
+  if (is_aborted()) return;
+  abort_message_ = format_message(block == nullptr ? get_position() : default_position, message);
+}
 
 // For a new block, `old_size` is the type of the Lua value.
 void* Sandbox::allocate(void* context, void* block, std::size_t old_size, std::size_t new_size) {
@@ -142,14 +167,15 @@ void* Sandbox::allocate(void* context, void* block, std::size_t old_size, std::s
   if (sandbox.is_running_ && new_size > previous_size) {
     if (block == nullptr && old_size == LUA_TSTRING &&
         new_size > max_string_byte_count + string_overhead_byte_count) {
-      sandbox.abort_message_ =
-          fmt::format("a string exceeds the limit of {} bytes", max_string_byte_count);
+      sandbox.refuse_allocation(
+          block, fmt::format("a string exceeds the limit of {} bytes", max_string_byte_count));
       return nullptr;
     }
     if (new_size - previous_size >
         static_cast<std::size_t>(sandbox.remaining_.allocated_byte_count)) {
-      sandbox.abort_message_ = fmt::format("the script exceeds the limit of {} allocated bytes",
-                                           sandbox.budget_.allocated_byte_count);
+      sandbox.refuse_allocation(block,
+                                fmt::format("the script exceeds the limit of {} allocated bytes",
+                                            sandbox.budget_.allocated_byte_count));
       return nullptr;
     }
     sandbox.remaining_.allocated_byte_count -= static_cast<std::int64_t>(new_size - previous_size);
@@ -188,7 +214,7 @@ void push_run_table(lua_State* state, RunTable table) {
 }
 
 void raise_error(lua_State* state, std::string_view message) {
-  raise_text(state, add_position(state, message));
+  raise_text(state, Sandbox::get(state).add_position(message));
 }
 
 }  // namespace nimbara::script

@@ -26,6 +26,11 @@ struct Failure {
   int line = 0;
 };
 
+struct ScriptPosition {
+  const char* file = nullptr;  // Null if it is unknown. It lives as long as the script's functions.
+  int line = 0;
+};
+
 class Sandbox {
  public:
   Sandbox();
@@ -54,13 +59,21 @@ class Sandbox {
   [[noreturn]] void abort(std::string_view message);
   [[nodiscard]] bool is_aborted() const { return !abort_message_.empty(); }
 
+  // Returns the position of the innermost frame of a script, or else `default_position`.
+  [[nodiscard]] ScriptPosition get_position() const;
+  // Returns "FILE:LINE: message" for that position.
+  [[nodiscard]] std::string add_position(std::string_view message) const;
+
   Invocation* invocation = nullptr;  // Null while the scripts load.
+  // The code that the engine works for before and after a handler's call. reset_budget clears it.
+  ScriptPosition default_position;
 
  private:
   static void* allocate(void* context, void* block, std::size_t old_size, std::size_t new_size);
   static int describe_error(lua_State* state);
   static void count_instructions(lua_State* state, lua_Debug* frame);
   [[noreturn]] void raise_abort();
+  void refuse_allocation(const void* block, std::string_view message);
 
   Budget budget_;
   Budget remaining_;

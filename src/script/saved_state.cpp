@@ -35,8 +35,9 @@ void add_trigger(proto::ScriptState& state, Trigger::Type type, const std::strin
 void add_timer(proto::ScriptState& state, Timer timer) {
   erase_timer(state, timer.name(), timer.key());
   *state.add_timers() = std::move(timer);
-  game::require(game::count_bytes(state.timers()) <= max_timer_byte_count,
-                proto::RESULT_LIMIT_EXCEEDED);
+  game::require_within_limit(game::count_bytes(state.timers()) <= max_timer_byte_count,
+                             "the timers of an object exceed the limit of {} bytes",
+                             max_timer_byte_count);
 }
 
 bool erase_timer(proto::ScriptState& state, const std::string& name, const std::string& key) {

@@ -16,6 +16,7 @@ namespace nimbara::script {
 namespace {
 
 constexpr const char* refusal_type_name = "Refusal";
+constexpr const char* invalid_text_message = "a string that is saved or sent must be UTF-8";
 constexpr std::int64_t cost_per_element = 4;
 
 class ValueReader {
@@ -23,8 +24,8 @@ class ValueReader {
   struct InvalidValue {};
 
   // Unless `raises_errors`, it throws InvalidValue instead.
-  explicit ValueReader(lua_State* state, bool raises_errors = true)
-      : state_(state), raises_errors_(raises_errors) {}
+  ValueReader(lua_State* state, std::string_view subject, bool raises_errors = true)
+      : state_(state), subject_(subject), raises_errors_(raises_errors) {}
 
   void read(int index, int depth, proto::Value& value) {
     Sandbox::get(state_).charge(cost_per_element);
@@ -64,9 +65,10 @@ class ValueReader {
   void add_bytes(std::size_t count) { check_size(byte_count_ += count); }
 
   std::string read_string(int index) {
-    add_bytes(get_string(state_, index).size());
-    if (!raises_errors_ && !is_utf8(get_string(state_, index))) throw InvalidValue{};
-    return read_text(state_, index, max_value_byte_count);
+    const std::string_view text = get_string(state_, index);
+    add_bytes(text.size());
+    if (!is_utf8(text)) reject_value(invalid_text_message);
+    return std::string(text);
   }
 
   void read_table(int index, int depth, proto::Value& value) {
@@ -107,13 +109,15 @@ class ValueReader {
         "a table that is saved or sent must be a sequence without gaps, or have only string keys");
   }
 
-  [[noreturn]] void reject_value(const std::string& message, bool is_limit = false) {
+  [[noreturn]] void reject_value(const std::string& cause, bool is_limit = false) {
     if (!raises_errors_) throw InvalidValue{};
+    const std::string message = subject_.empty() ? cause : fmt::format("{}: {}", subject_, cause);
     if (is_limit) Sandbox::get(state_).abort(message);
     raise_error(state_, message);
   }
 
   lua_State* state_;
+  std::string_view subject_;
   bool raises_errors_;
   std::size_t byte_count_ = 0;
 };
@@ -133,7 +137,8 @@ int index_refusal(lua_State* state) {
   const proto::ActionResult result = find_refusal(state, 1).value();
   proto::Value value;
   if (get_string(state, 2) == "code") value.set_text(get_code_name(result));
-  if (get_string(state, 2) == "reason") value.ParseFromString(result.detail());
+  const char* detail_name = result.code() == proto::RESULT_LIMIT_EXCEEDED ? "message" : "reason";
+  if (get_string(state, 2) == detail_name) value.ParseFromString(result.detail());
   push_value(state, value);
   return 1;
 }
@@ -179,9 +184,9 @@ void push_value(lua_State* state, const proto::Value& value) {
   }
 }
 
-proto::Value read_value(lua_State* state, int index) {
+proto::Value read_value(lua_State* state, int index, std::string_view subject) {
   proto::Value value;
-  ValueReader reader(state);
+  ValueReader reader(state, subject);
   reader.read(lua_absindex(state, index), 0, value);
   reader.check_size(value.ByteSizeLong());
   return value;
@@ -191,7 +196,7 @@ std::optional<proto::Value> try_read_value(lua_State* state, int index) {
   const int top = lua_gettop(state);
   try {
     proto::Value value;
-    ValueReader reader(state, /*raises_errors=*/false);
+    ValueReader reader(state, {}, /*raises_errors=*/false);
     reader.read(lua_absindex(state, index), 0, value);
     reader.check_size(value.ByteSizeLong());
     return value;
@@ -201,8 +206,12 @@ std::optional<proto::Value> try_read_value(lua_State* state, int index) {
   }
 }
 
+std::string describe_field(const proto::FieldDefinition& field) {
+  return fmt::format("field '{}'", field.name());
+}
+
 proto::Value read_field_value(lua_State* state, const proto::FieldDefinition& field, int index) {
-  proto::Value value = read_value(state, index);
+  proto::Value value = read_value(state, index, describe_field(field));
   if (lua_isnil(state, index) || game::convert_to_field_type(field, value)) return value;
   raise_error(state, fmt::format("field '{}' needs {}, not this {}", field.name(),
                                  describe_type(field.type()),
@@ -225,7 +234,7 @@ std::string read_text(lua_State* state, int index, std::size_t max_byte_count) {
     raise_error(state,
                 fmt::format("a string has {} bytes; the limit is {}", text.size(), max_byte_count));
   }
-  if (!is_utf8(text)) raise_error(state, "a string that is saved or sent must be UTF-8");
+  if (!is_utf8(text)) raise_error(state, invalid_text_message);
   return std::string(text);
 }
 

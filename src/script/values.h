@@ -11,9 +11,11 @@ namespace nimbara::script {
 
 void push_value(lua_State* state, const proto::Value& value);
 // The result is within max_value_depth and max_value_byte_count, and parses after serialization.
-[[nodiscard]] proto::Value read_value(lua_State* state, int index);
+// An error starts with `subject`, such as "field 'bills'".
+[[nodiscard]] proto::Value read_value(lua_State* state, int index, std::string_view subject = {});
 // Returns no value where read_value raises an error or exceeds a limit of values.
 [[nodiscard]] std::optional<proto::Value> try_read_value(lua_State* state, int index);
+[[nodiscard]] std::string describe_field(const proto::FieldDefinition& field);
 // Like read_value, and requires nil or the type of `field`.
 [[nodiscard]] proto::Value read_field_value(lua_State* state, const proto::FieldDefinition& field,
                                             int index);

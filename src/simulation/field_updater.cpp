@@ -83,8 +83,9 @@ bool FieldUpdater::update_object(ObjectId id, bool may_migrate) {
     if (is_migrated_now) {
       const script::Outcome outcome = runtime->run_migration(transaction, id);
       context_.environment.record_script_instructions(outcome.instruction_count);
-      if (!outcome.error.empty())
-        context_.scripts.report_error(outcome.error, context_.environment.get_time());
+      if (!outcome.get_failure_message().empty())
+        context_.scripts.report_error(outcome.get_failure_message(),
+                                      context_.environment.get_time());
     }
     game::relocate_fields(transaction, id);
     const proto::Transaction& record = transaction.get_record();

@@ -172,6 +172,7 @@ bool ScriptSystem::run_job(Jobs& jobs, ObjectId id, const Handler& handler, cons
       job.request_condition([this, count] { return fields_.get_dequeued_count() >= *count; });
       outcome.must_rerun = true;
       outcome.error.clear();
+      outcome.exceeded_limit.clear();
     }
     if (outcome.must_rerun) throw game::Refusal{};
     std::set<ObjectId> root_ids = writer_.collect_roots_to_stop(transaction);
@@ -200,7 +201,8 @@ bool ScriptSystem::run_job(Jobs& jobs, ObjectId id, const Handler& handler, cons
   if (const std::uint32_t id_count = context_.last_counter - previous_counter; id_count != 0) {
     (&jobs == &action_jobs_ ? action_id_counts_[id] : handler_id_count_) += id_count;
   }
-  if (!outcome.error.empty()) context_.scripts.report_error(outcome.error, start_time);
+  if (!outcome.get_failure_message().empty())
+    context_.scripts.report_error(outcome.get_failure_message(), start_time);
   context_.environment.record_script_instructions(outcome.instruction_count);
   costs_.add_duration(id, record_spent_time(start_time));
   return is_committed;

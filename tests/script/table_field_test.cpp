@@ -1,4 +1,5 @@
 // The tables of fields within one handler, with and without pcall.
+#include "tests/raft/planted_bug_scope.h"
 #include "tests/script/runtime_fixture.h"
 
 namespace nimbara::script {
@@ -43,31 +44,35 @@ TEST_F(TableFieldTest, AssignmentCopiesTheTable) {
   EXPECT_EQ(format_history(), "{1=paid}");
 }
 
-TEST_F(TableFieldTest, TableThatIsFilledAfterItsAssignmentIsSaved) {
+TEST_F(TableFieldTest, WriteToAnAssignedTableIsAnError) {
   for (const std::string statements :
-       {"list[1] = 10", "assert(#alice.fields.history == 0) list[1] = 10",
-        "assert(pcall(table.insert, list, 10))",
-        "table.insert(list, 10) table.insert(alice.fields.history, 10)"}) {
-    evaluate_text("pcall(error) local list = {} alice.fields.history = list " + statements);
-    EXPECT_EQ(format_history(), "{1=10}") << statements;
+       {"list[3] = 10", "list[2] = nil", "list[2] = 2.0", "list[1].is_paid = true",
+        "list[7] = print", "list[1][1] = list", "list[3] = 1 alice.fields.history[3] = 2",
+        "pcall(function() list[3] = 1 error() end)",
+        "list[3] = 1 pcall(function() alice.fields.history = list error() end)",
+        "list[3] = 1 alice.fields.history = {table.unpack(alice.fields.history)}"}) {
+    EXPECT_THAT(describe_run("local list = {{}, 2}\nalice.fields.history = list\n" + statements),
+                HasSubstr("main.lua:2: the table that this line assigned to field 'history'"))
+        << statements;
   }
 }
 
-TEST_F(TableFieldTest, FilledTableIsSavedBeforeItsItemIsMergedOrSent) {
-  const std::string prefix = R"(
-    local item, notes = nimbara.mint_item(alice, 'water'), {}
-    item.fields.notes = notes notes[1] = 'poisoned' )";
-  evaluate_text(prefix + "nimbara.mint_item(bob, 'water') nimbara.transfer_item(item, alice, bob)");
-  EXPECT_EQ(evaluate_text("return format_value(bob.items[#bob.items - 1].fields.notes)"),
-            "{1=poisoned}");
-  evaluate_text(prefix + "nimbara.send_message(alice, bob, 'gift', {items = {item}})");
-  EXPECT_THAT(record_.SerializeAsString(), HasSubstr("poisoned"));
+TEST_F(TableFieldTest, WriteToTheTableOfAMintedMergedOrSentItemIsAnError) {
+  for (const std::string statements :
+       {"", "nimbara.mint_item(bob, 'water') nimbara.transfer_item(item, alice, bob)",
+        "nimbara.send_message(alice, bob, 'gift', {items = {item}})"}) {
+    EXPECT_THAT(describe_run(R"(
+      local notes = {}
+      local item = nimbara.mint_item(alice, 'water', 1, {fields = {notes = notes}})
+      notes[1] = 'poisoned' )" +
+                             statements),
+                HasSubstr("assigned to field 'notes'"))
+        << statements;
+  }
 }
 
-TEST_F(TableFieldTest, FilledTableOverwritesNoOtherValue) {
+TEST_F(TableFieldTest, WriteThatAFieldSavesOrThatFollowsACopyIsNoError) {
   const std::pair<std::string, std::string> cases[] = {
-      {"alice.fields.history = {1} list[1] = 2", "{1=1}"},
-      {"alice.fields.history = nil list[1] = 2", "{}"},
       {"list[1] = 2 bob.fields.history = list", "{}"},
       {"list[1] = 2 bob.fields.history = {list}", "{}"},
       {"list[1] = 2 bob.fields.history[1] = list", "{}"},
@@ -75,32 +80,133 @@ TEST_F(TableFieldTest, FilledTableOverwritesNoOtherValue) {
       {"pcall(function() list[1] = 1 error() end) alice.fields.history = list", "{1=1}"},
       {"list[2] = 2 pcall(type, 1) list[1] = 1 alice.fields.history = list", "{1=1,2=2}"},
       {"list = {} pcall(function() alice.fields.history = list error() end) list[1] = 1", "{}"},
-      {"bob.fields.history = {{}} list = bob.fields.history[1] bob.fields.history = nil "
-       "alice.fields.history = list list[1] = 1",
-       "{}"}};
+      {"list = bob.fields.history alice.fields.history = {list} list[1] = 1", "{1={}}"},
+      {"list = {{1}} alice.fields.history = nimbara.copy_table(list) list[1][1] = nil",
+       "{1={1=1}}"}};
   for (const auto& [statements, expected] : cases) {
-    evaluate_text("local list = {} alice.fields.history = list " + statements);
+    evaluate_text("bob.fields.history = nil local list = {} alice.fields.history = list " +
+                  statements);
     EXPECT_EQ(format_history(), expected) << statements;
   }
 }
 
-TEST_F(TableFieldTest, AmbiguousWriteAfterAnAssignmentIsAnError) {
-  for (const std::string statements :
-       {"list[1] = 1 alice.fields.history[1] = 2", "pcall(function() list[1] = 1 error() end)"}) {
-    EXPECT_THAT(describe_run("local list = {} alice.fields.history = list " + statements),
-                HasSubstr("assigned to field 'history'"));
+// Runs each program on two models, in which an assignment copies or keeps a reference, and then on
+// fields. It may fail only if it writes to a table that it has assigned. Otherwise it has the
+// result of both models, or of the first alone if it relies on the copy: it assigns a table twice
+// or from a field, or it changes the field's copy and then reads the original or removes a key from
+// it.
+class RandomAssignmentTest : public TableFieldTest {
+ protected:
+  static constexpr int seed_count = 1'500;
+  static constexpr const char* source = R"(
+    local function format_fields(owners) return format_value({owners[1].history, owners[2].history}) end
+    local function mark_tables(value, marks)
+      if type(value) ~= 'table' then return false end
+      local was_marked = marks[value]
+      marks[value] = true
+      for _, element in pairs(value) do was_marked = mark_tables(element, marks) or was_marked end
+      return was_marked
+    end
+    local function copy_value(value, originals)
+      if type(value) ~= 'table' then return value end
+      local copy = {}
+      for key, element in pairs(value) do copy[key] = copy_value(element, originals) end
+      if originals then originals[copy] = value end
+      return copy
+    end
+    local function contains_marked_table(value, marks)
+      if type(value) ~= 'table' then return false end
+      for _, element in pairs(value) do if contains_marked_table(element, marks) then return true end end
+      return marks[value]
+    end
+    local function run_program(seed, owners, mode)
+      local function draw(count) seed = (seed * 1103515245 + 12345) % (1 << 31) return (seed >> 16) % count + 1 end
+      local registers, assigned, related = {{}, {k1 = 0}, {}}, {}, {}
+      local originals, outdated = {}, {}
+      local has_alias, has_later_write, uses_outdated = false, false, false
+      for step = 1, 4 + draw(10) do
+        local kind, index, other, key, owner = draw(12), draw(3), draw(3), 'k' .. draw(2), owners[draw(2)]
+        local target = registers[index]
+        if kind == 6 and outdated[target] or kind == 10 and contains_marked_table(target, outdated) then uses_outdated = true end
+        if kind <= 6 then
+          if originals[target] then outdated[originals[target]] = true end
+          has_later_write = has_later_write or assigned[target]
+          target[key] = kind <= 2 and step or kind <= 5 and {} or nil
+          if type(target[key]) == 'table' then registers[other] = target[key] end
+          if related[target] then mark_tables(target, related) end
+        elseif kind <= 8 then
+          has_alias = mark_tables(target, related) or has_alias
+          mark_tables(target, assigned)
+          if mode == 'copy' and target ~= owner.history then target = copy_value(target, originals) end
+          if kind == 7 then owner.history = target else assert(pcall(function() owner.history = target end)) end
+        elseif kind == 9 then
+          registers[index] = owner.history
+          mark_tables(owner.history, related)
+        elseif kind == 10 then owner.history = (mode == 'fields' and nimbara.copy_table or copy_value)(target)
+        elseif kind == 11 then owner.history = mode ~= 'fields' and {} or nil
+        elseif mode == 'fields' then
+          pcall(function() owner.history[key] = -1 owner.history = target error() end)
+        end
+      end
+      return format_fields(owners), has_alias or false, has_later_write or false, uses_outdated
+    end
+    nimbara.define_action('run_models', function(alice, seed)
+      alice.fields.history, nimbara.get_object(2).fields.history = nil, nil
+      local copy_result, _, has_later_write, uses_outdated = run_program(seed, {{history = {}}, {history = {}}}, 'copy')
+      local reference_result, has_alias = run_program(seed, {{history = {}}, {history = {}}}, 'reference')
+      return {copy_result, has_later_write, has_alias or uses_outdated or copy_result == reference_result}
+    end)
+    nimbara.define_action('run_program', function(alice, seed)
+      run_program(seed, {alice.fields, nimbara.get_object(2).fields}, 'fields')
+    end)
+    nimbara.define_action('format_fields', function(alice)
+      return format_fields({alice.fields, nimbara.get_object(2).fields})
+    end))";
+
+  Outcome call_action(const std::string& name, int seed) {
+    return perform_action(make_script_action(name, {}, fmt::format("integer: {}", seed)));
   }
+
+  proto::Value evaluate_action(const std::string& name, int seed) {
+    const Outcome outcome = call_action(name, seed);
+    if (!outcome.error.empty()) throw std::runtime_error(outcome.error);
+    proto::Value value;
+    value.ParseFromString(outcome.result.detail());
+    return value;
+  }
+
+  std::vector<int> find_violating_seeds() {
+    load_script(std::string(formatter_source) + source);
+    std::vector<int> seeds;
+    for (int seed = 1; seed <= seed_count; ++seed) {
+      const proto::Value::List models = evaluate_action("run_models", seed).list();
+      const bool may_fail = models.elements(1).boolean();
+      const bool may_commit = models.elements(2).boolean();
+      const std::string error = call_action("run_program", seed).error;
+      const std::string saved = evaluate_action("format_fields", seed).text();
+      if (!error.empty()) ++error_count_;
+      const bool is_valid =
+          error.empty() ? may_commit && saved == models.elements(0).text()
+                        : may_fail && saved == "{1={},2={}}" &&
+                              error.find("assigned to field 'history'") != std::string::npos;
+      if (!is_valid) seeds.push_back(seed);
+    }
+    return seeds;
+  }
+
+  int error_count_ = 0;
+};
+
+TEST_F(RandomAssignmentTest, LosesNoWriteSilently) {
+  EXPECT_THAT(find_violating_seeds(), testing::IsEmpty());
+  EXPECT_GT(error_count_, seed_count / 10);
+  EXPECT_LT(error_count_, seed_count / 2);
 }
 
-TEST_F(TableFieldTest, FilledTableIsSavedAfterFailedCallsThatLeftItUnchanged) {
-  evaluate_text(R"(
-    local list = {}
-    alice.fields.history = list
-    for index = 1, 300 do pcall(function() assert(index % 2 == 0) list[#list + 1] = {index} end) end)");
-  evaluate_text("assert(#alice.fields.history == 150)");
-  EXPECT_THAT(describe_run("local list = {} alice.fields.history = list list[1] = {1} "
-                           "pcall(function() list[1][1] = 2 error() end)"),
-              HasSubstr("assigned to field 'history'"));
+TEST_F(RandomAssignmentTest, DetectsThePlantedBug) {
+  if (!can_plant_bugs) GTEST_SKIP() << "needs NIMBARA_PLANTED_BUGS";
+  const raft::PlantedBugScope scope("ignore_nested_assigned_table");
+  EXPECT_THAT(find_violating_seeds(), testing::Not(testing::IsEmpty()));
 }
 
 TEST_F(TableFieldTest, TableStaysBoundWhenAssignedToItsOwnField) {
