@@ -4,10 +4,10 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/trim.hpp>
-#include <charconv>
 #include <sstream>
 
 #include "core/limits.h"
+#include "history/value_json.h"
 #include "protocol/accounts.h"
 
 namespace nimbara::console {
@@ -16,7 +16,7 @@ namespace {
 using nlohmann::json;
 using Type = Parameter::Type;
 
-constexpr int max_json_depth = 16;
+constexpr int max_json_depth = 17;  // A request's body around the deepest value of a script.
 constexpr double max_coordinate_m = 500'000;
 constexpr std::array type_names{"text", "integer", "number", "boolean", "json"};
 
@@ -46,14 +46,6 @@ bool is_valid(const Parameter& parameter, const json& value) {
       "true or false", "JSON"};
   throw std::invalid_argument(fmt::format(
       "{} must be {}", parameter.name, expectations.at(static_cast<std::size_t>(parameter.type))));
-}
-
-std::optional<std::uint64_t> find_object_id(const json& value) {
-  if (value.size() != 1 || !value.contains("object") || !value["object"].is_string()) return {};
-  const std::string_view text = value["object"].get_ref<const std::string&>();
-  std::uint64_t id = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), id);
-  return error == std::errc() && end == text.end() ? std::optional(id) : std::nullopt;
 }
 
 }  // namespace
@@ -185,7 +177,7 @@ proto::Value convert_to_value(const json& json) {
   } else if (json.is_array()) {
     auto& elements = *value.mutable_list()->mutable_elements();
     for (const auto& element : json) elements.Add(convert_to_value(element));
-  } else if (const auto id = find_object_id(json)) {
+  } else if (const auto id = history::find_object_id(json)) {
     value.set_object(*id);
   } else if (json.is_object()) {
     proto::Value::Table& table = *value.mutable_table();

@@ -2,6 +2,7 @@
 
 #include <google/protobuf/util/json_util.h>
 
+#include <charconv>
 #include <nlohmann/json.hpp>
 
 #include "history/entry.h"
@@ -37,6 +38,8 @@ nlohmann::json make_json(const proto::Value& value, std::vector<ObjectId>& objec
       for (const proto::Field& field : value.table().fields()) {
         json[field.name()] = make_json(field.value(), object_ids);
       }
+      // Tells the table from an object. A null member is absent when the JSON is read as a value.
+      if (find_object_id(json)) json["table"] = nullptr;
       break;
     case proto::Value::TYPE_NOT_SET:
       break;
@@ -45,6 +48,14 @@ nlohmann::json make_json(const proto::Value& value, std::vector<ObjectId>& objec
 }
 
 }  // namespace
+
+std::optional<std::uint64_t> find_object_id(const nlohmann::json& value) {
+  if (value.size() != 1 || !value.contains("object") || !value["object"].is_string()) return {};
+  const std::string_view text = value["object"].get_ref<const std::string&>();
+  std::uint64_t id = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), id);
+  return error == std::errc() && end == text.end() ? std::optional(id) : std::nullopt;
+}
 
 JsonText convert_value(const std::string& bytes) {
   JsonText result;

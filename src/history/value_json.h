@@ -2,6 +2,7 @@
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -14,7 +15,10 @@ struct JsonText {
   std::vector<ObjectId> object_ids;  // Those that the value mentions.
 };
 
-// `bytes` is a serialized proto::Value. An object id becomes {"object": "ID"}.
+// Returns the id if `value` is {"object": "ID"}.
+[[nodiscard]] std::optional<std::uint64_t> find_object_id(const nlohmann::json& value);
+// `bytes` is a serialized proto::Value. An object id becomes {"object": "ID"}, and a table of that
+// form gets the further member "table": null.
 [[nodiscard]] JsonText convert_value(const std::string& bytes);
 // `bytes` is a serialized proto::Action, which gets Protobuf's JSON form apart from the arguments
 // of a script. If that exceeds `max_byte_count`, the result has only the target, a script's name,

@@ -103,7 +103,7 @@ await test("access to the API", (context) => runInCity({}, async (city) => {
       [city.post("announce", { txt: "a" }), 400, /unknown parameter "txt"/],
       [city.post("announce", { text: "a".repeat(66_000) }), 413, /65,536 bytes/],
       [city.post("kick", { account: "ada" }), 400, /reason is required/],
-      [city.post("invoke", `{"arguments": ${"[".repeat(30_000)}`), 400, /deeper than 16 levels/],
+      [city.post("invoke", `{"arguments": ${"[".repeat(30_000)}`), 400, /deeper than 17 levels/],
       [city.post("invoke", { action: "echo", arguments: "a".repeat(20_000) }, { key: "1" }), 400, /the limit is 16384/],
       [city.post("invoke", '{"action": "echo", "arguments": 18446744073709551615}', { key: "2" }), 400, /64-bit/],
       [city.post("invoke", { action: "echo" }, { key: "k".repeat(257) }), 400, /1 to 256 bytes/],

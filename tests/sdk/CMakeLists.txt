@@ -6,3 +6,15 @@ add_test(NAME SdkTest.InstallsForAnotherProject
          COMMAND node ${CMAKE_CURRENT_SOURCE_DIR}/install_test.js ${CMAKE_BINARY_DIR} ${NIMBARA_SANITIZERS})
 set_tests_properties(SdkTest.InstallsForAnotherProject PROPERTIES LABELS sdk TIMEOUT 900 PROCESSORS 2
                      ENVIRONMENT NIMBARA_EXECUTABLE=$<TARGET_FILE:nimbara>)
+
+add_executable(cpp_echo_client values/cpp_echo_client.cpp)
+target_link_libraries(cpp_echo_client PRIVATE nimbara_client)
+add_executable(c_echo_client values/c_echo_client.cpp)
+target_link_libraries(c_echo_client PRIVATE nimbara_c)
+target_include_directories(c_echo_client PRIVATE ${CMAKE_SOURCE_DIR})
+add_dependencies(sdk_tests cpp_echo_client c_echo_client nimbara_typescript)
+add_test(NAME SdkTest.ValuesSurviveARoundTrip
+         COMMAND node ${CMAKE_CURRENT_SOURCE_DIR}/values/round_trip_test.js
+                 $<TARGET_FILE:cpp_echo_client> $<TARGET_FILE:c_echo_client>)
+set_tests_properties(SdkTest.ValuesSurviveARoundTrip PROPERTIES LABELS sdk TIMEOUT 900 PROCESSORS 2
+                     ENVIRONMENT NIMBARA_EXECUTABLE=$<TARGET_FILE:nimbara>)

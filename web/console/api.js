@@ -46,9 +46,31 @@ async function sendRequest(path, { timeoutMs = requestTimeoutMs, ...options } = 
   throw error;
 }
 
+/**
+ * Keeps the digits of an integer above 2^53, which a JavaScript number would round.
+ * @param {string} _key
+ * @param {unknown} value
+ * @param {{source?: string}} [context]
+ * @returns {unknown}
+ */
+function reviveLargeInteger(_key, value, context) {
+  if (!Number.isInteger(value) || Number.isSafeInteger(value) || !JSON.rawJSON) return value;
+  return Object.assign(Object(value), { toJSON: () => JSON.rawJSON(context.source), toString: () => context.source });
+}
+
+/**
+ * @param {Response} response
+ * @returns {Promise<any>}
+ */
+async function readJson(response) {
+  const text = await response.text();
+  // A reviver is slow, and few responses need it.
+  return JSON.parse(text, /[:,[]-?(9|\d\d)\d{15}/.test(text) ? reviveLargeInteger : undefined);
+}
+
 export async function fetchJson(endpoint, values = {}) {
   const query = new URLSearchParams(Object.entries(values).filter(([, value]) => (value ?? "") !== ""));
-  return (await sendRequest(`${endpoint}?${query}`)).json();
+  return readJson(await sendRequest(`${endpoint}?${query}`));
 }
 
 // Without an answer, an earlier status must not stay on the page.
@@ -66,7 +88,7 @@ export async function fetchSnapshot() {
 
 export async function postOperation(endpoint, values, idempotencyKey) {
   const headers = { "Content-Type": "application/json", "Idempotency-Key": idempotencyKey };
-  return (await sendRequest(endpoint, { method: "POST", headers, body: JSON.stringify(values) })).json();
+  return readJson(await sendRequest(endpoint, { method: "POST", headers, body: JSON.stringify(values) }));
 }
 
 // Calls `update` now, and then while the page is visible until `signal` aborts. Shows its errors.

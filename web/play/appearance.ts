@@ -38,9 +38,9 @@ export function formatCash(amount: number): string {
 }
 
 export function formatValue(value: Value | undefined): string {
-  if (typeof value === "string") return value;
+  if (typeof value === "string" || value instanceof BigInt) return value.toString();
   return JSON.stringify(value, (_, element: unknown) =>
-    typeof element === "bigint" ? `#${element}` : element,
+    typeof element === "bigint" ? `#${element}` : element instanceof BigInt ? element.toString() : element,
   );
 }
 

@@ -7,6 +7,6 @@ export type { Location, LocationInput, Pose, Rectangle, Vector3, VectorInput } f
 export type { Details, Item, WorldObject } from "./objects.js";
 export type { Inspection, OfferedItem, PrivateState, TradeOffer, TradeSide } from "./private_state.js";
 export { SessionEndedError, type SessionEndReason } from "./session_end.js";
-export type { Fields, ObjectId, Value } from "./values.js";
+export { type Fields, type LargeInteger, makeLargeInteger, type ObjectId, type Value } from "./values.js";
 export type { WebSocketConstructor, WebSocketLike } from "./web_socket.js";
 export type { Building, Kind, ObjectType, World, Zone } from "./world.js";

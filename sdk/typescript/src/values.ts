@@ -6,14 +6,37 @@ import * as proto from "./protocol.js";
 /** Ids have 64 bits. Two ids compare with `===`. */
 export type ObjectId = bigint;
 
-/** A bigint is an object id, or a received integer that a number can't hold exactly. */
-export type Value = null | boolean | number | string | bigint | Value[] | Fields;
+/**
+ * An integer that a number can't hold exactly: a boxed bigint, because a bare one is an object id.
+ * Test for it with `instanceof BigInt`. Unlike an instance of a class, it survives structuredClone.
+ */
+// eslint-disable-next-line @typescript-eslint/no-wrapper-object-types
+export type LargeInteger = BigInt & Fields;
+
+/** A LargeInteger has the type of Fields without members. */
+export type Value = null | boolean | number | string | ObjectId | Value[] | Fields;
 
 export interface Fields {
   [name: string]: Value | undefined;
 }
 
 const MAX_NESTING_DEPTH = 32;
+
+const largeIntegers = new Map<bigint, WeakRef<LargeInteger>>();
+const largeIntegerRegistry = new FinalizationRegistry<bigint>((value) => {
+  if (!largeIntegers.get(value)?.deref()) largeIntegers.delete(value);
+});
+
+/** Equal values give the same instance, so the results compare with `===` and work as keys of a Map. */
+export function makeLargeInteger(value: bigint): LargeInteger {
+  let integer = largeIntegers.get(value)?.deref();
+  if (!integer) {
+    integer = Object.freeze(Object(value)) as LargeInteger;
+    largeIntegers.set(value, new WeakRef(integer));
+    largeIntegerRegistry.register(integer, value);
+  }
+  return integer;
+}
 
 /** By default, Protobuf's TextDecoder drops a leading U+FEFF, so that two texts would look equal. */
 export function configureTextDecoding(): void {
@@ -27,7 +50,7 @@ export function decodeValue(value: proto.Value | undefined): Value {
       return null;
     case "integer": {
       const number = Number(value.type.value);
-      return Number.isSafeInteger(number) ? number : value.type.value;
+      return Number.isSafeInteger(number) ? number : makeLargeInteger(value.type.value);
     }
     case "list":
       return value.type.value.elements.map(decodeValue);
@@ -43,7 +66,7 @@ export function decodeFields(fields: proto.Field[]): Fields {
   return Object.fromEntries(fields.map(({ name, value }) => [name, decodeValue(value)]));
 }
 
-/** Throws TypeError for anything but a Value, and RangeError for a cycle. */
+/** Throws TypeError for anything but a Value, and RangeError for a cycle, or an id or integer beyond 64 bits. */
 export function encodeValue(value: Value | undefined, depth = 0): proto.Value {
   return create(proto.ValueSchema, { type: encodeType(value, depth) });
 }
@@ -55,7 +78,15 @@ function encodeType(value: Value | undefined, depth: number): proto.Value["type"
   if (value === null || value === undefined) return { case: undefined };
   if (typeof value === "boolean") return { case: "boolean", value };
   if (typeof value === "string") return { case: "text", value };
-  if (typeof value === "bigint") return { case: "object", value };
+  if (value instanceof BigInt) {
+    const integer = BigInt.prototype.valueOf.call(value);
+    if (BigInt.asIntN(64, integer) === integer) return { case: "integer", value: integer };
+    throw new RangeError(`${integer} exceeds a signed 64-bit integer`);
+  }
+  if (typeof value === "bigint") {
+    if (BigInt.asUintN(64, value) === value) return { case: "object", value };
+    throw new RangeError(`the bigint ${value} is not an object id; send an integer as a number or with makeLargeInteger`);
+  }
   if (typeof value === "number") {
     return Number.isSafeInteger(value)
       ? { case: "integer", value: BigInt(value) }

@@ -4,7 +4,7 @@ import { Cluster, IS_CONTROL, callAction, expectEqual, requireCommand } from "..
 import { createPage } from "../harness/pages.js";
 
 const cluster = await Cluster.start({ hasConsole: true, tables: '[types.character.fields]\ndiscord_id = { type = "integer" }', script: `
-nimbara.define_action("link", function(_, values, player) player.fields.discord_id = values.discord_id end, {is_privileged = true, allows_remote_target = true})
+nimbara.define_action("link", function(_, values, player) player.fields.discord_id = values.discord_id return values.discord_id end, {is_privileged = true, allows_remote_target = true})
 nimbara.define_action("get_link", function(player) return tostring(player.fields.discord_id) end)` });
 const ada = await cluster.connectClient("ada");
 const discordId = "803511102246789123";
@@ -18,6 +18,6 @@ if (IS_CONTROL) {
   await page.getByRole("button", { name: "Invoke a script action…" }).click();
   for (const [name, value] of Object.entries({ action: "link", account: "ada", arguments: argumentText })) await page.fill(`dialog [name=${name}]`, value);
   await page.getByRole("button", { name: "Confirm" }).click();
-  await page.locator("#toasts .good").waitFor();
+  expectEqual("the returned integer on the page", (await page.locator("#toasts .good").textContent()).match(/\d+/)[0], discordId);
 }
 expectEqual("the saved discord_id", await callAction(ada, "get_link"), discordId);
