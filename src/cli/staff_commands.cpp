@@ -180,6 +180,9 @@ std::string format_operation(const json& operation) {
   if (operation.contains("token")) return format_cell(operation["token"]);
   std::string text = fmt::format("{}: {}", format_cell(operation.at("command")),
                                  format_cell(operation.at("result")));
+  // An earlier ban that ends later stays.
+  if (operation.contains("until") && operation["result"] == "OK")
+    text += ", until at least " + format_cell(operation["until"]);
   if (operation.contains("object")) text += ", object " + format_cell(operation["object"]);
   if (operation.contains("detail")) text += ", " + format_cell(operation["detail"]);
   return make_printable(text);

@@ -18,6 +18,8 @@ void to_json(nlohmann::json& json, const Operation& operation) {
           {"command", operation.command},
           {"arguments", nlohmann::json::parse(operation.arguments)},
           {"result", operation.result.empty() ? "PENDING" : operation.result}};
+  if (operation.action.staff().has_ban())
+    json["until"] = history::format_time(operation.action.staff().ban().expiry_wall_time_us());
   if (!operation.detail.empty()) json["detail"] = nlohmann::json::parse(operation.detail);
   if (operation.object != ObjectId{}) json["object"] = std::to_string(to_number(operation.object));
 }

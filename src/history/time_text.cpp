@@ -14,6 +14,12 @@ std::optional<Duration> match_duration(const std::string& text) {
   constexpr std::size_t max_text_byte_count = 32;
   std::smatch match;
   if (text.size() > max_text_byte_count || !std::regex_match(text, match, pattern)) return {};
+  if (match[2] == "M") {
+    throw std::invalid_argument(
+        fmt::format("the unit of \"{}\" could mean minutes or months; write {}m for minutes, or a "
+                    "number of days, like 30d",
+                    text, match.str(1)));
+  }
   constexpr std::string_view units = "smhd";
   constexpr std::array unit_seconds{1.0, 60.0, 3'600.0, 86'400.0};
   const auto unit = static_cast<char>(std::tolower(*match[2].first));

@@ -22,7 +22,8 @@ namespace nimbara::history {
 [[nodiscard]] std::string format_time(std::int64_t time_us);
 
 // Both throw std::invalid_argument that shows the accepted forms.
-// Accepts a number with the unit s, m, h or d, such as "90s" or "1.5h".
+// Accepts a number with the unit s, m, h or d, such as "90s" or "1.5h". The unit may be upper case,
+// except for the ambiguous M.
 [[nodiscard]] Duration parse_duration(const std::string& text);
 // Accepts an RFC 3339 time, whose seconds are optional, or a duration before `now`. Returns
 // microseconds since 1970.

@@ -16,11 +16,14 @@ async function testModeration(context, city) {
     assert.equal((await city.finishOperation("kick", { account: "carl", reason })).result, "UNKNOWN_TARGET");
 
     const second = await city.connectPlayer("carl");
-    await city.runOperation("ban", { account: "carl", duration: "2h", reason: "cheating" });
+    const banFor = (duration) => city.runStaffCommand("ban", "carl", "--duration", duration, "--reason", "cheating");
+    assert.match((await banFor("1M")).stderr, /minutes or months/);
+    const { stdout } = await banFor("2h");
     assert.equal((await second.ended).reason, "banned");
     await assert.rejects(city.connectPlayer("carl"), /cheating/);
     const { ban } = (await city.get("object", { object: "carl" })).body;
     assert.ok(Math.abs(Date.parse(ban.until) - Date.now() - 7_200_000) < 600_000, ban.until);
+    assert.equal(stdout, `ban: OK, until at least ${ban.until}`);
 
     await city.runOperation("unban", { account: "carl" });
     await city.connectPlayer("carl");

@@ -1,6 +1,8 @@
 // The history's settings, times and durations as operators write them.
 #include "history/configuration.h"
 
+#include <gmock/gmock.h>
+
 #include <fstream>
 
 #include "history/time_text.h"
@@ -52,6 +54,17 @@ TEST_F(ConfigurationTest, NamesTheLineAndTheCause) {
            {webhook + webhook, "line 6: two webhooks have the name"}}) {
     EXPECT_THAT([&] { load_text(text); }, throws_error_containing(cause));
   }
+}
+
+TEST(TimeTextTest, RefusesOnlyTheAmbiguousUpperCaseUnit) {
+  const auto names_both_units =
+      testing::ThrowsMessage<std::invalid_argument>(testing::HasSubstr("minutes or months"));
+  for (const char* text : {"1M", "1.5 M"}) {
+    EXPECT_THAT([&] { return parse_duration(text); }, names_both_units);
+    EXPECT_THAT([&] { return parse_time(text, {}); }, names_both_units);
+  }
+  EXPECT_EQ(parse_duration("1m"), 1min);
+  EXPECT_EQ(parse_duration("2D"), 48h);
 }
 
 TEST(TimeTextTest, AcceptsATimeWithItsZoneOrAnAge) {
