@@ -32,7 +32,8 @@ bool is_blank(const std::string& text) {
 }  // namespace
 
 void require_text(const std::string& text, std::size_t max_byte_count) {
-  require(text.size() <= max_byte_count, proto::RESULT_LIMIT_EXCEEDED);
+  require_within_limit(text.size() <= max_byte_count, "a text has {} bytes; the limit is {}",
+                       text.size(), max_byte_count);
   require(text.find_first_not_of(' ') != std::string::npos, proto::RESULT_MALFORMED);
   for (auto position = text.begin(); position != text.end();) {
     require(is_printable(boost::locale::utf::utf_traits<char>::decode(position, text.end())),
@@ -57,8 +58,8 @@ void set_channel_membership(Transaction& transaction, ObjectId character,
   join_times.Resize(channels.size(), 0);
   const auto index = std::lower_bound(channels.begin(), channels.end(), channel) - channels.begin();
   if (is_member) {
-    require(static_cast<std::size_t>(channels.size()) < max_membership_count,
-            proto::RESULT_LIMIT_EXCEEDED);
+    require_within_limit(static_cast<std::size_t>(channels.size()) < max_membership_count,
+                         "a character would exceed the limit of {} channels", max_membership_count);
     *channels.Add() = channel;
     join_times.Add(transaction.get_world_time_us());
     std::rotate(channels.begin() + index, channels.end() - 1, channels.end());

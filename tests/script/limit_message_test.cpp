@@ -29,6 +29,8 @@ TEST_F(LimitMessageTest, NamesPositionAndLimit) {
       {"nimbara.mint_money(alice, math.maxinteger)",
        "2: amount [0-9]+ exceeds the limit of [0-9]+"},
       {"for index = 1, 17 do nimbara.claim_key(shop, 'key' .. index) end", "2: .*claim"},
+      {"for index = 1, 99 do nimbara.set_channel_membership(alice, 'radio' .. index, true) end",
+       "2: .* limit of [0-9]+ channels"},
       {"nimbara.set_timer(alice, 'bell', 1, {arguments = ('x'):rep(5000)})",
        "2: the timers .* 4096 bytes"}};
   for (const auto& [body, expected] : cases) {
