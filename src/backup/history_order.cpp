@@ -138,6 +138,8 @@ void OrderImporter::write_entry(const history::Entry& entry) {
   } else if (is_ordered && !entry.is_transfer) {
     // The original history had dropped the event before the export.
     return writer_.add_dropped_event(entry);
+  } else if (entry.is_created_by_log && (is_ordered || writer_.is_migrated())) {
+    return;  // A history before schema version 4 has no sequence for it.
   } else if (!has_skipped_sequences_ && (is_ordered || !is_order_implied_)) {
     skip_original_sequences();
   }

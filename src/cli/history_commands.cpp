@@ -57,6 +57,10 @@ std::string describe_contents(const Entry& entry) {
   if (!entry.item_name.empty()) parts.push_back(entry.item_name);
   if (entry.item.id != ObjectId{}) parts.push_back("[" + describe_party(entry.item) + "]");
   if (entry.balance != 0) parts.push_back(fmt::format("{} cash", entry.balance));
+  if (entry.return_state != history::ReturnState::none) {
+    parts.emplace_back(entry.return_state == history::ReturnState::partial ? "(partly returned)"
+                                                                           : "(returned)");
+  }
   return fmt::to_string(fmt::join(parts, " "));
 }
 

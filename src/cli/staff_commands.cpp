@@ -9,6 +9,7 @@
 #include <regex>
 
 #include "cli/options.h"
+#include "cli/return_preview_text.h"
 #include "cli/text_table.h"
 #include "console/api_client.h"
 #include "console/endpoint.h"
@@ -196,6 +197,9 @@ void call_endpoint(const CallArguments& arguments) {
   if (body.contains("error")) throw std::runtime_error(make_printable(format_cell(body["error"])));
   if (!arguments.is_json && endpoint.is_post()) {
     if (status_code == 200) std::cout << format_operation(body) << '\n';
+    if (body.contains("preview")) std::cout << format_return_preview(body["preview"]);
+  } else if (!arguments.is_json && endpoint.name == "trace") {
+    std::cout << format_return_preview(body);
   } else if (!arguments.is_json && body.size() == 1 && body.front().is_array()) {
     std::cout << format_list(body.front());
   } else {

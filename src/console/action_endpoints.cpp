@@ -4,7 +4,7 @@
 #include "console/api_error.h"
 #include "console/endpoint.h"
 #include "console/gateway_probe.h"
-#include "console/return_planner.h"
+#include "console/return_requests.h"
 #include "game/constants.h"
 #include "history/time_text.h"
 #include "protocol/conversions.h"
@@ -164,18 +164,17 @@ HttpResponse run_return(Backend& backend, const ApiRequest& request) {
   std::unique_lock lock(backend.return_mutex, request.deadline);
   if (!lock)
     throw ApiError(ErrorStatus::unavailable, "earlier returns are waiting; nothing was sent");
-  const std::int64_t id = submit_action(backend, request, [&](Operation& operation) {
-    operation.action = make_command(request, {});
-    plan_return(backend, request.arguments, operation);
-  });
-  lock.unlock();
-  return await_result(backend, request, id);
-}
-
-HttpResponse show_trace(Backend& backend, const ApiRequest& request) {
-  return make_json_response(
-      trace_transfer(backend, request.arguments["transfer"],
-                     backend.city.resolve_account(request.arguments["account"])));
+  try {
+    const std::int64_t id = submit_action(backend, request, [&](Operation& operation) {
+      operation.action = make_command(request, {});
+      plan_requested_return(backend, request, operation);
+    });
+    lock.unlock();
+    return await_result(backend, request, id);
+  } catch (const ReturnConflict& conflict) {
+    lock.unlock();
+    return make_conflict_response(backend, request, conflict);
+  }
 }
 
 proto::Action build_mint(Backend& backend, const ApiRequest& request) {
@@ -277,22 +276,26 @@ std::vector<Endpoint> list_action_endpoints() {
       {make_object_name("object", "What moves"), x.make_optional(), y.make_optional(), z,
        make_instance(), make_object_name("to", "Instead of x and y").make_optional(),
        optional_reason});
-  const Parameter transfer = make_sequence("transfer", "The sequence of a history entry");
+  const Parameter transfer =
+      make_sequence("transfer", "The sequence of a history entry").make_optional();
+  const Parameter item = make_object_name("item", "The item").make_optional();
+  const Parameter from = make_object_name("from", "The holder, required for cash").make_optional();
   endpoints.push_back({"trace",
                        Endpoint::Type::query,
                        viewer,
-                       "Show who holds the goods that a player lost in a transfer",
-                       {account, transfer},
+                       "Preview a return: who holds the goods, and what has happened since",
+                       {account, transfer, item, from},
                        show_trace});
   endpoints.push_back(
       {"return",
        Endpoint::Type::action,
        moderator,
        "Take an item or cash from its holder, for a player",
-       {account, transfer.make_optional(), make_object_name("item", "The item").make_optional(),
-        quantity, amount, make_object_name("from", "The holder, required for cash").make_optional(),
-        Parameter{"ignore_repayments", Parameter::Type::boolean,
-                  "true also takes what the transfer's receiver has passed back"}
+       {account, transfer, item, quantity, amount, from,
+        make_integer("as_of_sequence", "Confirms the preview that has this value", 0, max_sequence)
+            .make_optional(),
+        Parameter{"with_contents", Parameter::Type::boolean,
+                  "With transfer: false leaves the item's contents with its holder"}
             .make_optional(),
         reason},
        run_return});

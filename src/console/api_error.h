@@ -21,6 +21,7 @@ class ApiError : public std::runtime_error {
   ApiError(ErrorStatus status, const std::string& message)
       : std::runtime_error(message), status_(status) {}
 
+  [[nodiscard]] ErrorStatus get_status() const { return status_; }
   [[nodiscard]] unsigned get_status_code() const { return static_cast<unsigned>(status_); }
 
  private:

@@ -23,6 +23,7 @@ HttpResponse read_history(Backend& backend, const ApiRequest& request) {
   history::ObjectQuery query{.object = backend.city.resolve_object(request.arguments["object"]),
                              .limit = limit + 1};
   query.before_sequence = request.arguments.value("before", query.before_sequence);
+  query.includes_stash_withdrawals = request.arguments["with_stashes"];
   if (request.arguments.contains("since")) query.since_us = parse_time_argument(request, "since");
   std::vector<history::Entry> entries = reader.read_object_history(query);
   const bool has_more = entries.size() > limit;
@@ -87,7 +88,9 @@ std::vector<Endpoint> list_history_endpoints() {
        "List the latest transfers and events of a player or object",
        {make_object_name("object", "The player or object"),
         make_text("since", "The earliest time" + time_forms, max_time_byte_count).make_optional(),
-        make_sequence("before", "Only entries before this sequence").make_optional(), limit},
+        make_sequence("before", "Only entries before this sequence").make_optional(), limit,
+        make_boolean("with_stashes", "false omits others' withdrawals from the player's stashes",
+                     true)},
        read_history},
       {"events",
        query,

@@ -1,44 +1,49 @@
-// Decides what a return takes, and from whom. The functions throw ApiError or
-// std::invalid_argument.
+// Turns a request for a return into a staff command. The command moves exactly the goods that staff
+// have confirmed, from the holder shown, or nothing; and the returns of one transfer together move
+// no more than it did.
 #pragma once
 
-#include "console/endpoint.h"
-#include "history/content_tracer.h"
+#include "console/operation_log.h"
+#include "console/return_preview.h"
 
 namespace nimbara::console {
 
-// What one staff command takes.
-struct ReturnSource {
-  proto::Object root;
-  std::optional<proto::Object> item;    // Absent for cash.
-  std::vector<proto::Object> contents;  // Of the item.
-  std::int64_t count = 0;               // Units or cash.
-  // What moves of the item and its contents; the rest stays with `root`. If absent, all moves.
-  std::optional<history::BagGoods> returned_goods;
-  std::optional<history::ReturnMark> repaid_transfer;  // See history::UnitSource.
+// The parameters of the endpoint `return`.
+struct ReturnRequest {
+  ObjectId recipient{};
+  std::optional<std::uint64_t> transfer;
+  std::optional<std::uint64_t> as_of_sequence;  // Confirms the preview that had it.
+  // These two are read before the history.
+  std::optional<history::ObjectState> from;
+  std::optional<history::ObjectState> item;
+  std::optional<std::int64_t> quantity;
+  std::optional<std::int64_t> amount;
+  bool has_contents = true;
 };
 
-// The counts are units or cash.
-struct TransferTrace {
-  history::Entry transfer;
-  std::int64_t lost_count = 0;
-  std::int64_t returned_count = 0;
-  std::int64_t passed_count = 0;  // See history::Repayments.
-  std::int64_t repaid_count = 0;
-  std::vector<ReturnSource> sources;            // Together at most the rest of lost_count.
-  std::vector<ReturnSource> sources_if_unpaid;  // As if repaid_count were 0.
-  bool is_incomplete = false;                   // See history::Repayments. `sources` is then empty.
+// Staff must confirm a current preview.
+class ReturnConflict : public std::runtime_error {
+ public:
+  enum class Cause : std::uint8_t { unconfirmed, outdated };
+
+  ReturnConflict(Cause cause, const std::string& detail)
+      : std::runtime_error(detail), cause_(cause) {}
+
+  [[nodiscard]] Cause get_cause() const { return cause_; }
+
+ private:
+  Cause cause_;
 };
 
-// Finds the goods that `owner` has lost in the history entry `sequence`.
-[[nodiscard]] TransferTrace trace_transfer(const Backend& backend, std::uint64_t sequence,
-                                           ObjectId owner);
+// Both throw ApiError or std::invalid_argument.
+
+[[nodiscard]] ReturnPreview preview_return(const ReturnInputs& inputs,
+                                           const ReturnRequest& request);
 
 // Sets the target and the Restore of operation.action, and a detail that names the goods and their
-// holder. The caller must save the operation before the next call.
-void plan_return(Backend& backend, const nlohmann::json& arguments, Operation& operation);
-
-void to_json(nlohmann::json& json, const ReturnSource& source);
-void to_json(nlohmann::json& json, const TransferTrace& trace);
+// holder. `pending` was listed before `request` was read. The caller must save the operation before
+// the next call. Also throws ReturnConflict.
+void plan_return(const ReturnInputs& inputs, const ReturnRequest& request,
+                 const std::vector<Operation>& pending, Operation& operation);
 
 }  // namespace nimbara::console

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/limits.h"
+#include "core/planted_bugs.h"
 #include "game/stacks.h"
 
 namespace nimbara::game {
@@ -42,14 +43,40 @@ void move_out_of_bag(Transaction& transaction, ObjectId item, ObjectId bag) {
                         is_exchange);
 }
 
-void remove_unlisted_goods(Transaction& transaction, ObjectId bag, const Restore::Contents& list) {
-  const ObjectStore& store = transaction.get_store();
+HashMap<ObjectId, int> index_contents(const Restore::Contents& list) {
   HashMap<ObjectId, int> list_indexes;
   std::uint64_t listed_id = 0;
   for (int index = 0; index < list.id_deltas_size(); ++index) {
     listed_id += list.id_deltas(index);
     list_indexes[ObjectId{listed_id}] = index;
   }
+  return list_indexes;
+}
+
+bool is_inside(const ObjectStore& store, ObjectId item, ObjectId bag) {
+  const Object* object = store.find(item);
+  while (object != nullptr && object->id != bag) {
+    object = object->is_root() ? nullptr : &store.get(object->holder);
+  }
+  return object != nullptr;
+}
+
+// A split moves neither the contents nor the cash of `bag`.
+void require_listed_goods(const ObjectStore& store, ObjectId bag, const Restore::Contents& list,
+                          bool is_split) {
+  if (is_bug_planted("return_moves_incomplete_bag")) return;
+  for (const auto& [id, index] : index_contents(list)) {
+    require(is_split ? id == bag && list.balances(index) == 0
+                     : is_inside(store, id, bag) &&
+                           (id == bag || get_unit_count(store.get(id)) >= list.quantities(index)) &&
+                           store.get(id).data->balance() >= list.balances(index),
+            proto::RESULT_ITEM_NOT_HELD);
+  }
+}
+
+void remove_unlisted_goods(Transaction& transaction, ObjectId bag, const Restore::Contents& list) {
+  const ObjectStore& store = transaction.get_store();
+  const HashMap<ObjectId, int> list_indexes = index_contents(list);
   const auto is_returned = [&](ObjectId id) { return id == bag || list_indexes.contains(id); };
   std::vector<ObjectId> items = store.collect_contents(bag);
   for (const ObjectId id : items) {
@@ -98,7 +125,9 @@ ObjectId isolate_returned_goods(Transaction& transaction, const Restore& restore
   require(restore.quantity() != 0 || get_unit_count(*item) == 1, proto::RESULT_MALFORMED);
   const std::int64_t quantity = std::max<std::int64_t>(restore.quantity(), 1);
   require_units(transaction, id, quantity, item->holder);
-  if (quantity < get_unit_count(*item)) {
+  const bool is_split = quantity < get_unit_count(*item);
+  require_listed_goods(store, id, restore.contents(), is_split);
+  if (is_split) {
     return split_stack(transaction, id, quantity, find_temporary_holder(store, id));
   }
   if (restore.has_contents()) remove_unlisted_goods(transaction, id, restore.contents());

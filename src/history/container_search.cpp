@@ -23,8 +23,8 @@ class ContainerSearch {
         // A root is never held, so its first entry as a root ends the scan.
         select_transfer_(database.prepare(
             "SELECT iif(item = ?1, sequence, 0), entries.time_us, "
-            "iif(name IN ('transfer.create', 'transfer.move') AND item = ?1 AND "
-            "destination != destination_root, destination, 0) "
+            "iif(name IN ('transfer.create', 'transfer.split', 'transfer.move') AND "
+            "item = ?1 AND destination != destination_root, destination, 0) "
             "FROM participants JOIN entries USING (sequence) WHERE object = ?1 AND sequence < ?2 "
             "AND (?1 IN (actor, source_root, destination_root) OR "
             "item = ?1 AND name NOT IN ('transfer.units', 'transfer.mint')) "

@@ -13,24 +13,9 @@ std::string get_entry_id(const Entry& entry) {
                      entry.ordinal < 0 ? 'o' : 'e', std::abs(entry.ordinal));
 }
 
-std::string format_return_mark(const ReturnMark& mark,
-                               const std::optional<ReturnMark>& repaid_transfer) {
-  nlohmann::json payload{{"returned_transfer", {{"id", mark.id}, {"sequence", mark.sequence}}},
-                         {"recipient", std::to_string(to_number(mark.recipient))}};
-  if (repaid_transfer) {
-    payload["repaid_transfer"] = {{"id", repaid_transfer->id},
-                                  {"sequence", repaid_transfer->sequence},
-                                  {"owner", std::to_string(to_number(repaid_transfer->recipient))}};
-  }
-  return format_json(payload);
-}
-
-std::optional<ReturnMark> find_repaid_transfer(const Entry& entry) {
-  if (!entry.is_transfer || entry.payload.empty()) return std::nullopt;
-  const nlohmann::json transfer = nlohmann::json::parse(entry.payload)["repaid_transfer"];
-  if (transfer.is_null()) return std::nullopt;
-  return ReturnMark{transfer.at("id"), transfer.at("sequence"),
-                    ObjectId{std::stoull(transfer.at("owner").get<std::string>())}};
+std::string format_return_mark(const ReturnMark& mark) {
+  return format_json({{"returned_transfer", {{"id", mark.id}, {"sequence", mark.sequence}}},
+                      {"recipient", std::to_string(to_number(mark.recipient))}});
 }
 
 std::optional<ReturnMark> find_return_mark(const Entry& entry) {
@@ -56,14 +41,48 @@ ObjectId get_receiving_stack(const Entry& transfer) {
   return transfer.name == "transfer.units" ? transfer.destination.id : transfer.item.id;
 }
 
+std::vector<ItemGoods> list_moved_items(const Entry& transfer) {
+  if (transfer.item.id == ObjectId{}) return {};
+  std::vector<ItemGoods> items{{get_receiving_stack(transfer), transfer.item_name,
+                                transfer.item_type, get_unit_count(transfer), transfer.balance}};
+  if (transfer.contents) std::ranges::copy(*transfer.contents, std::back_inserter(items));
+  return items;
+}
+
+std::int64_t count_moved_cash(const Entry& transfer) {
+  std::int64_t cash = transfer.balance;
+  if (!transfer.contents) return cash;
+  for (const ItemGoods& item : *transfer.contents) cash = add_counts(cash, item.balance);
+  return cash;
+}
+
+bool has_unrecorded_contents(const Entry& transfer) {
+  return !transfer.contents && transfer.item.id != ObjectId{} && changes_root(transfer) &&
+         transfer.name != "transfer.units";
+}
+
+std::int64_t add_counts(std::int64_t first, std::int64_t second) {
+  return std::min(first, std::numeric_limits<std::int64_t>::max() - second) + second;
+}
+
 void to_json(nlohmann::json& json, const Party& party) {
   json = {{"id", std::to_string(to_number(party.id))}};
   if (!party.key.empty()) json["key"] = party.key;
 }
 
-void to_json(nlohmann::json& json, const Deposit& deposit) {
-  json = deposit.depositor;
-  json["quantity"] = deposit.quantity;
+void to_json(nlohmann::json& json, const ItemGoods& item) {
+  json = {{"id", std::to_string(to_number(item.id))},
+          {"name", item.name},
+          {"type", item.type},
+          {"quantity", item.unit_count},
+          {"balance", item.balance}};
+}
+
+void to_json(nlohmann::json& json, const StashTotal& total) {
+  json = {{"player", total.player},
+          {"stored_count", total.stored_count},
+          {"taken_count", total.taken_count},
+          {"returned_count", total.returned_count}};
 }
 
 void to_json(nlohmann::json& json, const Entry& entry) {
@@ -95,7 +114,11 @@ void to_json(nlohmann::json& json, const Entry& entry) {
   if (!entry.action.empty()) json["action"] = entry.action;
   if (!entry.item_name.empty()) json["item_name"] = entry.item_name;
   if (entry.message != MessageId{}) json["message"] = std::to_string(to_number(entry.message));
-  if (!entry.depositors.empty()) json["depositors"] = entry.depositors;
+  if (entry.contents && !entry.contents->empty()) json["contents"] = *entry.contents;
+  if (!entry.stash_totals.empty()) json["stash_totals"] = entry.stash_totals;
+  if (entry.return_state != ReturnState::none) {
+    json["return_state"] = entry.return_state == ReturnState::partial ? "partial" : "complete";
+  }
   if (entry.is_transfer) {
     json["balance"] = entry.balance;
     json["quantity"] = entry.quantity;

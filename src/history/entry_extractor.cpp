@@ -1,10 +1,9 @@
 #include "history/entry_extractor.h"
 
 #include <nlohmann/json.hpp>
-#include <ranges>
 
+#include "authority/dormant_group.h"
 #include "history/container_search.h"
-#include "history/fields_digest.h"
 #include "history/value_json.h"
 #include "protocol/conversions.h"
 #include "protocol/game.pb.h"
@@ -55,10 +54,9 @@ bool is_player(const ObjectStore& store, ObjectId id) {
          !state.access().is_service();
 }
 
-bool is_deposit(const ObjectStore& store, const Entry& entry) {
-  const std::uint32_t kind = get_kind(store, entry.destination_root.id);
-  return (kind == proto::KIND_CONTAINER || kind == proto::KIND_PLAYER_VEHICLE) &&
-         get_kind(store, entry.source_root.id) == proto::KIND_PLAYER_CHARACTER;
+bool is_stash(const ObjectStore& store, ObjectId root) {
+  const std::uint32_t kind = get_kind(store, root);
+  return kind == proto::KIND_CONTAINER || kind == proto::KIND_PLAYER_VEHICLE;
 }
 
 // Returns "" unless the message is a staff command that returns a transfer.
@@ -71,13 +69,8 @@ std::string make_return_mark(const ObjectStore& store, MessageId id) {
   }
   const proto::StaffCommand::Restore& restore = payload.staff().command().restore();
   if (restore.transfer_id().empty()) return {};
-  std::optional<ReturnMark> repaid_transfer;
-  if (const auto& repaid = restore.repaid_transfer(); restore.has_repaid_transfer()) {
-    repaid_transfer = {repaid.id(), repaid.sequence(), ObjectId{repaid.owner()}};
-  }
   return format_return_mark(
-      {restore.transfer_id(), restore.transfer_sequence(), ObjectId{restore.recipient()}},
-      repaid_transfer);
+      {restore.transfer_id(), restore.transfer_sequence(), ObjectId{restore.recipient()}});
 }
 
 Entry make_transfer(const ObjectStore& store, const std::string& type, std::uint64_t source,
@@ -87,6 +80,8 @@ Entry make_transfer(const ObjectStore& store, const std::string& type, std::uint
   entry.source_root.id = get_root_id(store, entry.source.id);
   entry.destination.id = ObjectId{destination};
   entry.destination_root.id = get_root_id(store, entry.destination.id);
+  entry.is_source_stash = is_stash(store, entry.source_root.id);
+  entry.is_destination_stash = is_stash(store, entry.destination_root.id);
   locate_entry(store, entry.source.id, entry);
   locate_entry(store, entry.destination.id, entry);
   return entry;
@@ -96,11 +91,9 @@ void describe_item(ObjectId id, const proto::ObjectData& data, Entry& entry) {
   entry.item.id = id;
   entry.balance = data.balance();
   entry.quantity = data.quantity();
-  entry.fields_digest = digest_fields(data);
-  proto::PublicState state;
-  if (state.ParseFromString(data.public_state())) {
-    entry.item_name = state.name().empty() ? state.type_name() : state.name();
-  }
+  ItemGoods goods = make_item_goods(id, data);
+  entry.item_name = std::move(goods.name);
+  entry.item_type = std::move(goods.type);
 }
 
 // The contents of an item move with it, so their histories list the entry too.
@@ -111,9 +104,14 @@ void describe_stored_item(const ObjectStore& store, std::uint64_t id, Entry& ent
   entry.related_ids = store.collect_contents(ObjectId{id});
 }
 
-void describe_content(ObjectId id, const proto::ObjectData& data, Entry& entry) {
-  if (entry.related_ids.size() <= max_listed_content_count && changes_root(entry)) {
-    entry.content_digests[id] = digest_fields(data);
+// `get_data` returns the data of an element of entry.related_ids.
+template <typename Lookup>
+void record_contents(Entry& entry, const Lookup& get_data) {
+  if (entry.related_ids.size() > max_listed_content_count || !has_unrecorded_contents(entry))
+    return;
+  entry.contents.emplace();
+  for (const ObjectId id : entry.related_ids) {
+    entry.contents->push_back(make_item_goods(id, *get_data(id)));
   }
 }
 
@@ -151,9 +149,7 @@ Entry describe_transfer(const ObjectStore& store, const Operation::Transfer& tra
                             make_transfer(store, transfer.quantity() == 0 ? "cash" : "units",
                                           transfer.source(), transfer.destination()));
   const Object* stack = transfer.quantity() == 0 ? nullptr : store.find(entry.destination.id);
-  if (stack == nullptr) return entry;
-  entry.stack_offset = stack->data->quantity();
-  entry.is_deposit = is_deposit(store, entry);
+  if (stack != nullptr) entry.stack_offset = stack->data->quantity();
   return entry;
 }
 
@@ -187,7 +183,9 @@ std::vector<Entry> describe_consumption(const ObjectStore& store,
   std::vector<Entry> entries;
   if (message.amount() != 0) entries.emplace_back(entry).balance = message.amount();
   HashMap<std::uint64_t, std::size_t> entry_indexes;  // By item, nested ones included.
+  HashMap<ObjectId, const proto::ObjectData*> item_data;
   for (const proto::Object& item : message.items()) {
+    item_data[ObjectId{item.id()}] = &item.data();
     if (item.holder() == 0) {
       entry_indexes[item.id()] = entries.size();
       describe_item(ObjectId{item.id()}, item.data(), entries.emplace_back(entry));
@@ -197,9 +195,8 @@ std::vector<Entry> describe_consumption(const ObjectStore& store,
       entries[index].related_ids.push_back(ObjectId{item.id()});
     }
   }
-  for (const proto::Object& item : message.items()) {
-    if (item.holder() == 0) continue;
-    describe_content(ObjectId{item.id()}, item.data(), entries[entry_indexes.at(item.id())]);
+  for (Entry& delivery : entries) {
+    record_contents(delivery, [&](ObjectId id) { return item_data.at(id); });
   }
   return entries;
 }
@@ -227,10 +224,7 @@ std::vector<Entry> describe_operation(const ObjectStore& store, const Operation&
       const Operation::MoveItem& move = operation.move_item();
       Entry entry = make_transfer(store, "move", move.source(), move.destination());
       describe_stored_item(store, move.item(), entry);
-      for (const ObjectId id : entry.related_ids | std::views::take(max_listed_content_count)) {
-        describe_content(id, *store.get(id).data, entry);
-      }
-      entry.is_deposit = is_deposit(store, entry);
+      record_contents(entry, [&](ObjectId id) { return store.get(id).data; });
       return {entry};
     }
     case Operation::kSendMessage:
@@ -265,7 +259,46 @@ Entry describe_event(const proto::Event& event) {
   return entry;
 }
 
+// The log splits a stack by creating an empty one for the units, and ends a merge by deleting the
+// emptied one. Neither changes a total. Both entries are of one transaction.
+void name_split_or_merge(Entry& previous, Entry& next) {
+  const auto is_empty = [](const Entry& entry) {
+    return entry.quantity == 0 && entry.balance == 0;
+  };
+  if (previous.name == "transfer.create" && is_empty(previous) && next.name == "transfer.units" &&
+      next.destination.id == previous.item.id) {
+    previous.name = "transfer.split";
+  } else if (next.name == "transfer.delete" && is_empty(next) &&
+             previous.name == "transfer.units" && previous.source.id == next.item.id) {
+    next.name = "transfer.merge";
+  }
+}
+
 }  // namespace
+
+void visit_log_creations(const proto::Record& record, const ApplyResult& result,
+                         const ObjectStore& store, const std::function<void(Entry)>& visit) {
+  std::int64_t ordinal = 0;
+  const auto visit_object = [&](const ObjectStore& holders, const proto::Object& object) {
+    if (object.holder() == 0 && object.data().balance() == 0) return;
+    Entry entry = describe_creation(holders, object);
+    entry.ordinal = --ordinal;
+    entry.action = record.has_claim_key() ? "registration" : "placement";
+    entry.is_created_by_log = true;
+    visit(std::move(entry));
+  };
+  for (const proto::Object& object : record.create_world().objects()) visit_object(store, object);
+  for (const std::string& group : record.create_world().dormant_groups()) {
+    ObjectStore members;  // Lookups in `store` would cache every group at once.
+    const std::vector<Object> objects = unpack_group(group);
+    for (const Object& object : objects) members.put(object);
+    for (const Object& object : objects) visit_object(members, to_proto(object));
+  }
+  if (!record.has_claim_key() && !record.has_change_definition()) return;
+  for (const ApplyResult::Change& change : result.changes) {
+    if (!change.before) visit_object(store, to_proto(store.get(change.id)));
+  }
+}
 
 void EntryExtractor::observe_operation(const proto::Transaction& transaction,
                                        const proto::Operation& operation,
@@ -278,6 +311,9 @@ void EntryExtractor::observe_operation(const proto::Transaction& transaction,
   for (Entry& entry : describe_operation(store, operation)) {
     if (entry.is_transfer && mark != return_marks_.end()) entry.payload = mark->second;
     locate_entry(store, ObjectId{transaction.actor()}, entry);
+    if (!entries_.empty() && entries_.back().transaction == &transaction) {
+      name_split_or_merge(entries_.back().entry, entry);
+    }
     entries_.push_back({&transaction, std::move(entry)});
   }
 }
@@ -287,7 +323,8 @@ std::vector<Entry> EntryExtractor::take_entries(const proto::Batch& batch,
   std::vector<Entry> entries;
   std::int64_t derived_count = 0;
   std::int64_t event_count = 0;
-  for (const proto::Transaction& transaction : batch.transactions()) {
+  for (int index = 0; index < batch.transactions_size(); ++index) {
+    const proto::Transaction& transaction = batch.transactions(index);
     const std::size_t first_index = entries.size();
     while (derived_count < std::ssize(entries_) &&
            entries_[derived_count].transaction == &transaction) {
@@ -304,6 +341,7 @@ std::vector<Entry> EntryExtractor::take_entries(const proto::Batch& batch,
     const bool is_actor_player = is_player(store, ObjectId{transaction.actor()});
     std::array<std::optional<std::string>, 2> arguments;  // Of the events, and of the transfers.
     for (Entry& entry : std::span(entries).subspan(first_index)) {
+      entry.transaction_index = index;
       entry.actor.id = ObjectId{transaction.actor()};
       entry.action = transaction.action();
       entry.causing_player = causing_player;

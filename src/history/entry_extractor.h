@@ -1,10 +1,15 @@
-// Derives the history's entries from a batch.
+// Derives the history's entries from a record.
 #pragma once
 
 #include "authority/authority.h"
 #include "history/entry.h"
 
 namespace nimbara::history {
+
+// Visits a `transfer.create` for each item, and each other object with cash, that the log itself
+// has created in the accepted `record`. `store` is the state after it.
+void visit_log_creations(const proto::Record& record, const ApplyResult& result,
+                         const ObjectStore& store, const std::function<void(Entry)>& visit);
 
 // Holders, amounts and positions are those at the moment of each operation.
 class EntryExtractor {

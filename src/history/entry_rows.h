@@ -17,14 +17,15 @@ class KeyLookup {
   Statement statement_;
 };
 
-// Reads the remaining rows of a statement that selects every column of `entries`. It stops once
+// `row` has every column of `entries`.
+[[nodiscard]] Entry read_entry(const Statement& row, KeyLookup& keys);
+// Reads the remaining rows of such a statement. It stops once
 // `has_room`, which gets each entry that is read, returns false.
 [[nodiscard]] std::vector<Entry> read_entries(
     Database& database, Statement& rows, const std::function<bool(const Entry&)>& has_room = {});
-// Returns the value of the column `depositors`: [[ID, QUANTITY], ...], or NULL for none.
-[[nodiscard]] std::optional<std::string> format_depositors(const std::vector<Deposit>& deposits);
-// Returns the value of the column `content_digests`: [[ID, DIGEST], ...], or NULL for none.
-[[nodiscard]] std::optional<std::string> format_content_digests(const Entry& entry);
+// Returns the value of the column `contents`: [[ID, NAME, TYPE, QUANTITY, BALANCE], ...].
+[[nodiscard]] std::optional<std::string> format_contents(const Entry& entry);
+[[nodiscard]] std::uint64_t read_last_sequence(Database& database);
 [[nodiscard]] std::vector<Gap> read_gap_rows(Database& database);
 
 }  // namespace nimbara::history

@@ -28,16 +28,17 @@ std::optional<std::string_view> to_nullable(const std::string& text) {
 }  // namespace
 
 HistoryWriter::HistoryWriter(const std::filesystem::path& database_file)
-    : database_(open_for_writing(database_file)),
-      insert_entry_(
-          database_.prepare("INSERT INTO entries VALUES "
-                            "(?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?)")),
+    : is_migrated_(needs_migration(database_file)),
+      database_(open_for_writing(database_file)),
+      insert_entry_(database_.prepare("INSERT INTO entries VALUES "
+                                      "(?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,"
+                                      "NULL,NULL,NULL,?,?,?)")),
       insert_participant_(database_.prepare("INSERT INTO participants VALUES (?,?,?)")),
       insert_key_(database_.prepare(
           "INSERT OR IGNORE INTO keys SELECT ?1, ?2, max(?3, coalesce(max(time_us) + 1, ?3)) "
           "FROM keys WHERE key = ?2")),
       insert_movement_(database_.prepare("INSERT INTO movement VALUES (NULL,?,?,?,?,?)")),
-      deposits_(database_),
+      stashes_(database_),
       budget_(database_),
       movement_byte_count_(database_.query_integer("SELECT byte_count FROM movement_size")),
       last_sequence_(database_.query_integer("SELECT sequence FROM last_sequence")) {}
@@ -59,7 +60,6 @@ void HistoryWriter::add_entry(const Entry& entry) {
   const auto get_column = [&]<typename Value>(Value Location::*member) {
     return entry.location ? std::optional<Value>(*entry.location.*member) : std::nullopt;
   };
-  const std::vector<Deposit> deposits = deposits_.apply_entry(entry);
   const std::uint64_t sequence = ++last_sequence_;
   insert_entry_.run(
       sequence, entry.shard, entry.log_id, entry.log_index, entry.ordinal, entry.time_us,
@@ -69,8 +69,9 @@ void HistoryWriter::add_entry(const Entry& entry) {
       to_nullable(entry.audience), to_nullable(entry.item.id), to_nullable(entry.item_name),
       to_nullable(entry.source.id), to_nullable(entry.source_root.id),
       to_nullable(entry.destination.id), to_nullable(entry.destination_root.id), entry.balance,
-      entry.quantity, to_nullable(entry.message), entry.stack_offset, format_depositors(deposits),
-      to_nullable(entry.fields_digest), format_content_digests(entry));
+      entry.quantity, to_nullable(entry.message), entry.stack_offset, to_nullable(entry.item_type),
+      format_contents(entry), entry.transaction_index);
+  stashes_.apply_entry(entry, sequence);
 
   HashSet<ObjectId> listed_ids{ObjectId{}};
   std::vector<ObjectId> ids;
@@ -83,7 +84,6 @@ void HistoryWriter::add_entry(const Entry& entry) {
                              &entry.destination, &entry.destination_root}) {
     add_participant(party->id);
   }
-  for (const Deposit& deposit : deposits) add_participant(deposit.depositor.id);
   if (entry.is_transfer) ids.clear();  // Its parties list it for good.
   if (entry.is_transfer && entry.related_ids.size() > max_listed_content_count) {
     insert_participant_.run(unlisted_contents_marker, sequence, entry.time_us);

@@ -4,10 +4,10 @@
 #include <map>
 
 #include "history/configuration.h"
-#include "history/deposit_ledger.h"
 #include "history/event_budget.h"
 #include "history/queries.h"
 #include "history/sqlite.h"
+#include "history/stash_ledger.h"
 
 namespace nimbara::history {
 
@@ -44,18 +44,21 @@ class HistoryWriter {
   [[nodiscard]] std::uint64_t register_webhook(const std::string& name);
   void set_webhook_cursor(const std::string& name, std::uint64_t sequence);
 
+  // Whether the file had an older schema version when this writer opened it.
+  [[nodiscard]] bool is_migrated() const { return is_migrated_; }
   [[nodiscard]] bool has_changes() const { return is_in_transaction_; }
   void commit(const std::map<ShardId, ShardCursor>& cursors);
 
  private:
   void begin_transaction();
 
+  bool is_migrated_;
   Database database_;
   Statement insert_entry_;
   Statement insert_participant_;
   Statement insert_key_;
   Statement insert_movement_;
-  DepositLedger deposits_;
+  StashLedger stashes_;
   EventBudget budget_;
   std::int64_t movement_byte_count_;
   std::uint64_t last_sequence_;

@@ -143,7 +143,7 @@ void Indexer::consume_entry(ShardId shard, const StreamElement& element,
     cursor.log_id = state.log_id;
     cursor.log_index = element.index;
     if (record.wall_time_us() != 0) cursor.time_us = record.wall_time_us();
-    if (result.verdict == proto::VERDICT_ACCEPTED) write_entries(shard, record);
+    if (result.verdict == proto::VERDICT_ACCEPTED) write_entries(shard, record, result);
     extractor_.drop_entries();
     for (const ShardId other : dependent_shards)
       writer_.extend_last_gap(other, read_min_gap_end_us());
@@ -244,16 +244,20 @@ void Indexer::require_gap_at_cursor(ShardId shard) {
   throw_lost_entry(cursor.log_index);
 }
 
-void Indexer::write_entries(ShardId shard, const proto::Record& record) {
+void Indexer::write_entries(ShardId shard, const proto::Record& record, const ApplyResult& result) {
   const CityState::Shard& state = state_.get_shard(shard);
   write_keys(record, state.authority);
-  for (Entry& entry :
-       extractor_.take_entries(record.session_record().batch(), state.authority.get_store())) {
+  const auto write_entry = [&](Entry entry) {
     entry.shard = shard;
     entry.log_id = state.log_id;
     entry.log_index = state.get_index();
     entry.time_us = record.wall_time_us();
     write_entry_ ? write_entry_(entry) : writer_.add_entry(entry);
+  };
+  const ObjectStore& store = state.authority.get_store();
+  visit_log_creations(record, result, store, write_entry);
+  for (Entry& entry : extractor_.take_entries(record.session_record().batch(), store)) {
+    write_entry(std::move(entry));
   }
 }
 

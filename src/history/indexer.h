@@ -59,7 +59,7 @@ class Indexer final : public LogConsumer {
   [[nodiscard]] std::int64_t get_latest_time_us() const;  // Of all cursors.
   [[nodiscard]] std::int64_t read_min_gap_end_us();
   void require_gap_at_cursor(ShardId shard);
-  void write_entries(ShardId shard, const proto::Record& record);
+  void write_entries(ShardId shard, const proto::Record& record, const ApplyResult& result);
   void write_keys(const proto::Record& record, const Authority& authority);
   void write_gap(const Gap& gap);
   // Writes the open window, which has the samples up to `index`.

@@ -11,6 +11,8 @@
 #include "history/container_search.h"
 #include "history/entry_rows.h"
 #include "history/schema.h"
+#include "history/stash_ledger.h"
+#include "history/transfer_facts.h"
 
 namespace nimbara::history {
 namespace {
@@ -126,6 +128,9 @@ std::vector<Entry> HistoryReader::read_object_history(const ObjectQuery& query) 
   std::set<std::uint64_t> page;
   while (rows.step()) page.insert(rows.get_integer<std::uint64_t>(0));
   add_container_transfers(database, query, page);
+  const bool is_current_schema = database.query_integer("PRAGMA user_version") == schema_version;
+  if (is_current_schema && query.includes_stash_withdrawals)
+    add_stash_withdrawals(database, query, page);
   const std::vector<std::uint64_t> sequences(page.begin(), page.end());
 
   const std::size_t part_size =
@@ -142,6 +147,7 @@ std::vector<Entry> HistoryReader::read_object_history(const ObjectQuery& query) 
   }
   std::vector<Entry> entries = read_entries_by_sequence(database, get_part(0));
   for (auto& part : other_parts) std::ranges::move(part.get(), std::back_inserter(entries));
+  if (is_current_schema) annotate_entries(database, entries, query.object);
   return entries;
 }
 
@@ -167,7 +173,7 @@ std::uint64_t HistoryReader::read_tail_cursor(std::uint64_t entry_count) const {
 FeedPage HistoryReader::read_feed(const FeedQuery& query) const {
   check_limit(query.limit);
   Database database = open_for_reading(database_file_);
-  const std::uint64_t last_sequence = database.query_integer("SELECT sequence FROM last_sequence");
+  const std::uint64_t last_sequence = read_last_sequence(database);
   if (query.after_sequence > last_sequence) {
     throw std::invalid_argument(
         fmt::format("the cursor is {}, but the history ends at sequence {}; it may be a new one",

@@ -22,6 +22,8 @@ struct ObjectQuery {
   // Continues a query, with the sequence of the first entry of its result.
   std::uint64_t before_sequence = std::numeric_limits<std::int64_t>::max();
   std::size_t limit = 100;
+  // Those from each stash or trunk after the first deposit of `object` there.
+  bool includes_stash_withdrawals = true;
 };
 
 struct FeedQuery {

@@ -3,8 +3,8 @@
 #include <fmt/core.h>
 
 #include "core/containers.h"
-#include "history/deposit_ledger.h"
 #include "history/entry_rows.h"
+#include "history/stash_ledger.h"
 
 namespace nimbara::history {
 namespace {
@@ -68,17 +68,33 @@ ALTER TABLE entries ADD content_digests TEXT;
 PRAGMA user_version = 3;
 )";
 
-// Computes stack_offset and depositors. Version 1 has no kinds, so only `store` counts as a
-// deposit, and a placed stack counts as empty until an entry shows its size.
-void fill_version_2_columns(Database& database) {
-  DepositLedger ledger(database);
+// The columns `depositors`, `fields_digest` and `content_digests` stay, unused: dropping one would
+// rewrite every entry.
+constexpr auto version_4_changes = R"(
+ALTER TABLE entries ADD item_type TEXT;
+ALTER TABLE entries ADD contents TEXT;
+ALTER TABLE entries ADD transaction_index INTEGER;
+DROP TABLE deposits;
+CREATE TABLE stash_totals (
+  stash INTEGER NOT NULL, is_cash INTEGER NOT NULL, item_name TEXT NOT NULL,
+  player INTEGER NOT NULL,
+  stored_count INTEGER NOT NULL, taken_count INTEGER NOT NULL, returned_count INTEGER NOT NULL,
+  first_deposit_sequence INTEGER, last_sequence INTEGER NOT NULL,
+  PRIMARY KEY (stash, is_cash, item_name, player)) WITHOUT ROWID;
+CREATE INDEX stash_totals_by_player ON stash_totals (player, stash, first_deposit_sequence);
+CREATE INDEX stash_totals_by_sequence ON stash_totals (stash, is_cash, item_name, last_sequence);
+CREATE TABLE stash_withdrawals (
+  stash INTEGER NOT NULL, sequence INTEGER NOT NULL, time_us INTEGER NOT NULL,
+  PRIMARY KEY (stash, sequence)) WITHOUT ROWID;
+PRAGMA user_version = 4;
+)";
+
+// A placed stack counts as empty until an entry shows its size.
+void fill_stack_offsets(Database& database) {
   HashMap<ObjectId, std::int64_t> stack_sizes;
   Statement page = database.prepare(
       "SELECT * FROM entries WHERE sequence > ? AND item IS NOT NULL ORDER BY sequence LIMIT 1000");
-  Statement update =
-      database.prepare("UPDATE entries SET stack_offset = ?, depositors = ? WHERE sequence = ?");
-  Statement insert_participant =
-      database.prepare("INSERT OR IGNORE INTO participants VALUES (?, ?, ?)");
+  Statement update = database.prepare("UPDATE entries SET stack_offset = ? WHERE sequence = ?");
   for (std::vector<Entry> entries = read_entries(database, page.bind(0)); !entries.empty();
        entries = read_entries(database, page.bind(entries.back().sequence))) {
     for (Entry& entry : entries) {
@@ -93,16 +109,26 @@ void fill_version_2_columns(Database& database) {
         size =
             std::max<std::int64_t>(0, entry.quantity + (entry.name == "transfer.mint" ? size : 0));
       }
-      entry.is_deposit = entry.action == "store" && entry.source_root.id == entry.actor.id &&
-                         (entry.name == "transfer.units" || entry.name == "transfer.move");
-      const std::vector<Deposit> deposits = ledger.apply_entry(entry);
-      if (entry.stack_offset != 0 || !deposits.empty()) {
-        update.run(entry.stack_offset, format_depositors(deposits), entry.sequence);
-      }
-      for (const Deposit& deposit : deposits) {
-        insert_participant.run(deposit.depositor.id, entry.sequence, entry.time_us);
-      }
+      if (entry.stack_offset != 0) update.run(entry.stack_offset, entry.sequence);
     }
+  }
+}
+
+// Entries have no kinds, so a stash is a root that has received a `store` or a recorded deposit.
+void fill_stash_tables(Database& database) {
+  Statement rows = database.prepare(
+      "WITH stashes AS MATERIALIZED (SELECT DISTINCT destination_root FROM entries WHERE "
+      "is_transfer AND destination_root != source_root AND "
+      "(action = 'store' AND source_root = actor OR depositors ->> '$[0][0]' = source_root)) "
+      "SELECT *, source_root IN stashes, destination_root IN stashes FROM entries WHERE "
+      "source_root IN stashes OR destination_root IN stashes ORDER BY sequence");
+  StashLedger ledger(database);
+  KeyLookup keys(database);
+  while (rows.step()) {
+    Entry entry = read_entry(rows, keys);
+    entry.is_source_stash = rows.get_integer<bool>(rows.get_column_count() - 2);
+    entry.is_destination_stash = rows.get_integer<bool>(rows.get_column_count() - 1);
+    ledger.apply_entry(entry, entry.sequence);
   }
 }
 
@@ -117,6 +143,13 @@ std::int64_t read_version(Database& database, const std::filesystem::path& file)
 
 }  // namespace
 
+bool needs_migration(const std::filesystem::path& file) {
+  if (!std::filesystem::exists(file)) return false;
+  const std::int64_t version =
+      Database(file, Database::Access::create).query_integer("PRAGMA user_version");
+  return version > 0 && version < schema_version;
+}
+
 Database open_for_writing(const std::filesystem::path& file) {
   Database database(file, Database::Access::create);
   if (database.query_integer("SELECT count(*) FROM sqlite_schema") == 0) {
@@ -130,10 +163,15 @@ Database open_for_writing(const std::filesystem::path& file) {
       "PRAGMA wal_autocheckpoint = 8192; PRAGMA journal_size_limit = 67108864");
   if (version == 1) {
     database.execute(fmt::format("BEGIN IMMEDIATE; {}", version_2_changes));
-    fill_version_2_columns(database);
+    fill_stack_offsets(database);
     database.execute("COMMIT");
   }
   if (version <= 2) database.execute(fmt::format("BEGIN IMMEDIATE; {} COMMIT", version_3_changes));
+  if (version <= 3) {
+    database.execute(fmt::format("BEGIN IMMEDIATE; {}", version_4_changes));
+    fill_stash_tables(database);
+    database.execute("COMMIT");
+  }
   return database;
 }
 

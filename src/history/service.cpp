@@ -294,13 +294,7 @@ const HistoryReader& HistoryService::get_reader() const { return implementation_
 
 std::optional<ObjectState> HistoryService::find_object(ObjectId id) const {
   const std::lock_guard lock(implementation_->mutex_);
-  const CityState& city = implementation_->get_present_state();
-  std::optional<ObjectState> state = find_object_state(city, id);
-  if (!state) return state;
-  for (const CityState::Shard& shard : city.get_shards()) {
-    state->log_indexes.push_back(shard.get_index());
-  }
-  return state;
+  return find_object_state(implementation_->get_present_state(), id);
 }
 
 void HistoryService::read_state(const std::function<void(const CityState&)>& read) const {
@@ -336,6 +330,7 @@ ServiceStatus HistoryService::get_status() const {
                              service.follower_.get_replica_addresses(shard)});
   }
   status.is_stalled = service.present_.has_value();
+  status.last_sequence = service.indexer_.get_writer().get_last_sequence();
   return status;
 }
 

@@ -25,7 +25,6 @@ struct ObjectState {
   proto::Object object;
   std::vector<proto::Object> holders;   // From the direct holder to the root.
   std::vector<proto::Object> contents;  // Holders first.
-  std::vector<LogIndex> log_indexes;    // By shard: the last record that this state includes.
 };
 
 struct ServiceStatus {
@@ -49,6 +48,7 @@ struct ServiceStatus {
   std::vector<Shard> shards;
   // The database awaits a record of an unreachable shard, or has not caught up since.
   bool is_stalled = false;
+  std::uint64_t last_sequence = 0;  // The database has this entry after its next commit.
   std::vector<WebhookStatus> webhooks;
 };
 

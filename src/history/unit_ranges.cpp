@@ -1,7 +1,6 @@
 #include "history/unit_ranges.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace nimbara::history {
 
@@ -46,24 +45,6 @@ Ranges renumber_units(const Ranges& traced, const Ranges& selected, std::int64_t
 
 void append_units(Ranges& ranges, const Ranges& added) {
   ranges.insert(ranges.end(), added.begin(), added.end());
-}
-
-Ranges subtract_units(const Ranges& ranges, const Ranges& removed) {
-  Ranges result;
-  for (const UnitRange& kept : get_complement(removed)) {
-    append_units(result, renumber_units(ranges, {kept}, kept.begin));
-  }
-  return result;
-}
-
-Ranges restore_indexes(const Ranges& traced, const Ranges& selected) {
-  Ranges result;
-  std::int64_t offset = 0;
-  for (const UnitRange& selection : selected) {
-    const std::int64_t begin = std::exchange(offset, offset + (selection.end - selection.begin));
-    append_units(result, renumber_units(traced, {{begin, offset}}, selection.begin));
-  }
-  return result;
 }
 
 }  // namespace nimbara::history

@@ -19,14 +19,11 @@ using Ranges = std::vector<UnitRange>;  // Disjoint.
 // The result ascends, and may have empty ranges.
 [[nodiscard]] Ranges get_complement(Ranges ranges);
 [[nodiscard]] Ranges get_first_units(const Ranges& ranges, std::int64_t count);
-[[nodiscard]] Ranges subtract_units(const Ranges& ranges, const Ranges& removed);
 void append_units(Ranges& ranges, const Ranges& added);
 
 // The `selected` units become consecutive from `offset`. Returns the new indexes of the traced
 // ones.
 [[nodiscard]] Ranges renumber_units(const Ranges& traced, const Ranges& selected,
                                     std::int64_t offset);
-// The inverse of renumber_units with offset 0.
-[[nodiscard]] Ranges restore_indexes(const Ranges& traced, const Ranges& selected);
 
 }  // namespace nimbara::history

@@ -1,33 +1,13 @@
 // History entries as sentences with links.
 
 import { createBadge, createElement, createTable } from "./dom.js";
-import { createObjectLink, createTime, formatCash, formatPosition, getObjectName, isServiceCharacter, makeReplayRoute } from "./format.js";
+import { createObjectLink, createTime, formatPosition, isServiceCharacter, makeReplayRoute } from "./format.js";
 import { createReturnButtons } from "./return_dialog.js";
-
-const transferVerbs = { send: "sent", deliver: "delivered", refuse: "refused", return: "returned", create: "created", delete: "deleted", mint: "minted" };
+import { describeTransfer } from "./transfers.js";
 
 // The hidden service character has a position too, but nothing happens there.
 export function hasScene({ name, position, actor }) {
   return position !== undefined && (name.startsWith("transfer.") || !isServiceCharacter(actor));
-}
-
-export function formatGoods({ item, item_name, quantity, balance }) {
-  const name = item && `${quantity > 1 ? `${quantity} × ` : ""}${item_name ?? getObjectName(item)}`;
-  return [name, balance !== 0 && formatCash(balance)].filter(Boolean).join(" with ") || "nothing";
-}
-
-function describeTransfer(entry) {
-  const { item, source_root, destination_root, depositors = [], payload } = entry;
-  const verb = transferVerbs[entry.name.slice("transfer.".length)];
-  return [
-    item ? createObjectLink(item, formatGoods(entry)) : createElement("b", formatGoods(entry)),
-    verb && ` ${verb}`,
-    source_root && [" from ", createObjectLink(source_root)],
-    destination_root && [verb === "created" || verb === "minted" ? " for " : " to ", createObjectLink(destination_root)],
-    depositors.filter(({ id }) => id !== source_root?.id).map((depositor) =>
-      [`, ${depositor.quantity === Math.max(entry.quantity, 1) ? "" : `${depositor.quantity} `}stored by `, createObjectLink(depositor)]),
-    source_root && payload?.returned_transfer && [" ", createBadge("staff return", "warning")],
-  ];
 }
 
 function describeValue(value) {
@@ -68,7 +48,8 @@ export function createEntryBadge({ name }) {
   return createBadge(family === "transfer" ? "transfer" : name.replaceAll("_", " "), typeof className === "string" ? className : "muted");
 }
 
-export function createEntryTable(entries) {
+// `objectId` is the object whose history the entries are, if any.
+export function createEntryTable(entries, objectId) {
   return createTable(["Time", "Type", "What happened", "Cause", "Scene", ""], entries.map((entry) => [
     createTime(entry.time),
     createEntryBadge(entry),
@@ -76,7 +57,7 @@ export function createEntryTable(entries) {
     createElement("span.muted", entry.arguments?.script?.name ?? entry.action),
     hasScene(entry) && createElement("a.scene", { href: makeReplayRoute(entry.position, entry.time_us / 1000, entry.actor?.id), title: "Replay this scene" },
       `▶ ${formatPosition(entry.position)}`),
-    createReturnButtons(entry),
+    createReturnButtons(entry, objectId),
   ]), "No entries.");
 }
 

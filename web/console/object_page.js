@@ -5,6 +5,7 @@ import { bindContent, createBadge, createButton, createCard, createElement, crea
 import { createDroppedEventWarning, createEntryTable, createGapWarning, describeFields } from "./entries.js";
 import { createObjectLink, createTime, formatCash, formatPosition, getObjectName, makeRecentReplayRoute, makeRoute } from "./format.js";
 import { createOperationButton } from "./operations.js";
+import { createNamedReturnButton } from "./return_dialog.js";
 
 const pageEntryCount = 50;
 const refreshIntervalMs = 1000;
@@ -16,7 +17,7 @@ function createPlayerButtons({ account, is_online, is_frozen, is_allowlisted, ba
     create("Revive", "revive"),
     create(is_allowlisted ? "Remove from allowlist" : "Allowlist", "allowlist", { enabled: !is_allowlisted }),
     create("Channel…", "membership"),
-    create("Return goods…", "return", { transfer: null, ignore_repayments: null }),
+    createNamedReturnButton("Return goods", `to ${account}`, { account }),
     create("Mint…", "mint"),
     is_online && create("Kick", "kick"),
     ban ? create("Unban", "unban") : create("Ban", "ban"),
@@ -30,10 +31,8 @@ function createButtons(object) {
       createElement("a.button", { href: makeRoute("spectate", { id: object.id }) }, "Spectate"),
     object.hasPosition && createOperationButton("Teleport", "teleport", options),
     object.account && createPlayerButtons(object),
-    object.holder && createOperationButton("Return…", "return", {
-      subject: `${options.subject} from ${getObjectName(object.holders.at(-1))}`,
-      fixed: { transfer: null, ignore_repayments: null, item: `id:${object.id}`, amount: null, from: `id:${object.holders.at(-1).id}` },
-    }),
+    object.holder && createNamedReturnButton("Return", `${options.subject} from ${getObjectName(object.holders.at(-1))}`,
+      { item: `id:${object.id}`, amount: null, from: `id:${object.holders.at(-1).id}` }),
     object.hasPosition && object.kind !== "player" && createOperationButton("Delete", "delete", options),
   ];
 }
@@ -79,7 +78,9 @@ function createContentsTable({ id, contents }) {
 export function showObjectPage(main, { id }, signal) {
   const [heading, facts, contents, history] = ["div.heading", "div", "div.scroller", "div"].map((selector) => createElement(selector));
   const stateCards = createElement("div.columns", createCard("State", facts), createCard("Inventory", contents));
-  setChildren(main, createElement("div.page", heading, stateCards, createCard("History", history)));
+  const stashInput = createElement("input", { type: "checkbox", checked: true, onchange: () => updateHistory() });
+  const stashFilter = createElement("div", { hidden: true }, createElement("label.inline.filter", stashInput, "Withdrawals from stashes that this player has stored goods in"));
+  setChildren(main, createElement("div.page", heading, stateCards, createCard("History", stashFilter, history)));
   const showHeading = bindContent(heading, (object) => object.error
     ? [createElement("h1", `Object ${id}`), createElement("p.muted", object.error)]
     : createHeading(object));
@@ -93,6 +94,7 @@ export function showObjectPage(main, { id }, signal) {
     // The heading omits what changes often, so that its buttons stay.
     const holders = object.holders?.map((holder) => ({ ...holder, position: null }));
     showHeading({ ...object, holders, hasPosition: "position" in object, position: null, balance: null, health: null, contents: null, fields: null });
+    stashFilter.hidden = !object.account;
     stateCards.hidden = "error" in object;
     if (stateCards.hidden) return;
     showFacts(object);
@@ -103,12 +105,12 @@ export function showObjectPage(main, { id }, signal) {
   const showHistory = bindContent(history, ({ entries, has_more, gaps, dropped_events }) => [
     createGapWarning(gaps),
     createDroppedEventWarning(dropped_events),
-    createEntryTable(entries.toReversed()),
+    createEntryTable(entries.toReversed(), id),
     createElement("div.buttons",
       cursors.length > 0 && createButton("Newer", () => (cursors.pop(), updateHistory())),
       has_more && createButton("Older", () => (cursors.push(entries[0].sequence), updateHistory()))),
   ]);
   const updateHistory = async () =>
-    showHistory(await fetchJson("history", { object: `id:${id}`, limit: pageEntryCount, before: cursors.at(-1) }));
+    showHistory(await fetchJson("history", { object: `id:${id}`, limit: pageEntryCount, before: cursors.at(-1), with_stashes: stashInput.checked }));
   pollServer(signal, refreshIntervalMs, updateHistory);
 }

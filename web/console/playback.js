@@ -1,6 +1,6 @@
 // The state of a recorded scene at one time. Times are in microseconds since 1970.
 
-import { formatGoods } from "./entries.js";
+import { formatGoods } from "./transfers.js";
 import { getObjectName } from "./format.js";
 
 const trailDurationUs = 8e6;

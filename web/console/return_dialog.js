@@ -1,102 +1,136 @@
-// Undoes a transfer of the history. The dialog names each holder before anything is taken.
+// The dialogs of a return. Each request confirms the preview that its dialog shows.
 
 import { ApiError, fetchJson, postOperation, session } from "./api.js";
 import { createButton, createElement, setChildren, showToast } from "./dom.js";
 import { getAccountName } from "./format.js";
 import { openOperationDialog } from "./operations.js";
+import { describeFacts, describeSource } from "./return_preview.js";
+
+/**
+ * @typedef {import("./transfers.js").Transfer} Transfer
+ * @typedef {import("./return_preview.js").Preview} Preview
+ * @typedef {import("./return_preview.js").Source} Source
+ */
 
 const returnableNames = new Set(["transfer.move", "transfer.units", "transfer.cash", "transfer.deliver"]);
 
-// Returns the accounts that lost goods. Storing goods loses none, and taking them out does.
-function listVictims({ name, source_root, destination_root, depositors, payload }) {
-  if (!returnableNames.has(name) || !source_root || !destination_root || payload?.returned_transfer) return [];
-  const owners = depositors?.filter(({ id }) => id !== source_root.id) ?? [source_root];
-  return owners.filter(({ id }) => id !== destination_root.id).map(getAccountName).filter(Boolean);
+/**
+ * Returns the accounts that may have lost the goods: their source, or those that have stored such
+ * goods in that stash. The page of one of them, `objectId`, offers only that one.
+ * @type {(entry: Transfer, objectId?: string) => string[]}
+ */
+function listRecipients({ name, source_root, destination_root, stash_totals, return_state, payload }, objectId) {
+  if (!returnableNames.has(name) || !source_root || !destination_root || payload?.returned_transfer || return_state === "complete") return [];
+  const players = (stash_totals?.filter(({ stored_count }) => stored_count > 0).map(({ player }) => player) ?? [source_root])
+    .filter(({ id }) => id !== destination_root.id);
+  const shownPlayer = players.find(({ id }) => id === objectId);
+  return (shownPlayer ? [shownPlayer] : players).map(getAccountName).filter(Boolean);
 }
 
-function showSource({ row, description }, label) {
-  setChildren(row, label, createElement("b", createElement("bdi", description)));
+// The choice of one source of a preview, and of how much to take from it.
+class SourceSelector {
+  element = createElement("div.preview");
+  #countInput = createElement("input", { type: "number", name: "count", min: 1, required: true });
+  #countTitle = createElement("span", "Units *");
+  #contentsInput = createElement("input", { type: "checkbox", name: "with_contents", checked: true });
+  #contentsRow = createElement("div");
+  /** @type {Preview} */
+  #preview;
+  /** @type {Source | undefined} */
+  #source;
+
+  /** @param {Preview} preview */
+  showPreview(preview) {
+    this.#preview = preview;
+    this.#source = undefined;
+    const rows = preview.sources.map((source) => createElement("label.source",
+      createElement("input", { type: "radio", name: "source", required: true, onchange: () => this.#selectSource(source) }),
+      describeSource(source, preview)));
+    setChildren(this.element, describeFacts(preview), rows.length === 0
+      ? createElement("p", "No holder has these goods: they are used up, in a message, or were given back.")
+      : [createElement("h3", "Take at most"), rows, createElement("label", this.#countTitle, this.#countInput), this.#contentsRow]);
+  }
+
+  // Staff must choose any other holder themselves, and a receiver that took no more than it had stored.
+  selectReceiver() {
+    const { transfer, sources: [source] } = this.#preview;
+    const receiverId = transfer.destination_root.id;
+    if (source?.from.id !== receiverId || source.traced_count === 0) return;
+    if (transfer.stash_totals?.some(({ player, stored_count, taken_count }) => player.id === receiverId && taken_count <= stored_count)) return;
+    this.element.querySelector("[name=source]").checked = true;
+    this.#selectSource(source);
+  }
+
+  /** @returns {object} The arguments of `return` that confirm the choice. */
+  getArguments() {
+    if (!this.#source) throw new ApiError(400, "No source is selected.");
+    const { from, item, has_contents } = this.#source;
+    return {
+      as_of_sequence: this.#preview.as_of_sequence,
+      from: `id:${from.id}`,
+      item: item && `id:${item.id}`,
+      [item ? "quantity" : "amount"]: this.#countInput.valueAsNumber,
+      with_contents: has_contents ? this.#contentsInput.checked : null,
+    };
+  }
+
+  /** @param {Source} source */
+  #selectSource(source) {
+    this.#source = source;
+    this.#countTitle.textContent = source.item ? "Units *" : "Cash *";
+    this.#countInput.max = source.quantity ?? source.amount;
+    this.#countInput.value = source.traced_count || "";
+    setChildren(this.#contentsRow, source.has_contents && createElement("label.inline", this.#contentsInput, "With the listed contents"));
+  }
 }
 
-function describeTrace({ lost_count, returned_count, passed_count, repaid_count, is_incomplete }, sources, isUnpaid) {
-  const unpaidCount = is_incomplete && !isUnpaid ? 0 : lost_count - returned_count - (isUnpaid ? 0 : repaid_count);
-  const missingCount = sources.reduce((count, source) => count - (source.quantity ?? source.amount), unpaidCount);
-  for (const source of sources) {
-    source.row = createElement("p");
-    showSource(source, "Takes ");
+/** @type {(account: string, transfer: number) => Promise<void>} */
+async function openTransferDialog(account, transfer) {
+  const selector = new SourceSelector();
+  selector.showPreview(await fetchJson("trace", { account, transfer }));
+  selector.selectReceiver();
+  async function postReturn(endpoint, values, key) {
+    const operation = await postOperation(endpoint, { ...values, ...selector.getArguments() }, key);
+    if (operation.preview) selector.showPreview(operation.preview);
+    return operation;
   }
-  return createElement("div",
-    sources.map(({ row }) => row),
-    returned_count > 0 && createElement("p.muted", `Returned earlier: ${returned_count} of ${lost_count}`),
-    missingCount > 0 && createElement("p.warning", `Used up, in a message or given back: ${missingCount} of ${lost_count}`),
-    is_incomplete && createElement("p.warning", "The search for repayments exceeds its limits. Check the player's history for one."),
-    passed_count > repaid_count && createElement("p.warning",
-      `Passed by the receiver in a trade, with other fields or for another transfer, and not deducted: ${passed_count - repaid_count}`),
-    repaid_count > 0 && createElement("p.warning",
-      `Passed back by the receiver since: ${repaid_count} of ${lost_count}. The history can't tell a repayment from an unrelated payment.`));
+  const fixed = { account, transfer, from: null, item: null, quantity: null, amount: null, as_of_sequence: null, with_contents: null };
+  openOperationDialog("return", `Return to ${account}`, fixed, {}, { description: selector.element, post: postReturn });
 }
 
-// Each request names what the dialog has shown, so it fails if the goods have moved on since. A
-// source that is done leaves `sources`, so that a second attempt continues with the others.
-async function postReturns(sources, operations, values, key) {
-  const describeGoods = ({ detail }) => detail.replace(/; \d+ of \d+ not returned$/, "");
-  const describeProgress = () => operations.map((operation) => `${operation.result === "OK" ? "Returned" : "Pending"}: ${describeGoods(operation)}`).join(". ");
-  for (; sources.length > 0; sources.shift()) {
-    const { from, item, quantity, amount, description } = sources[0];
-    const selection = { from: `id:${from.id}`, item: item && `id:${item.id}`, quantity, amount };
-    const operation = await postOperation("return", { ...values, ...selection }, `${key}-${sources.length}`).catch((error) => {
-      if (operations.length === 0) throw error;
-      const message = `${description}: ${error.message}. ${describeProgress()}`;
-      throw error instanceof ApiError ? new ApiError(error.status, message) : new Error(message);
-    });
-    if (operation.result !== "OK" && operation.result !== "PENDING") {
-      return operations.length === 0 ? operation : { ...operation, detail: `${description}. ${describeProgress()}` };
-    }
-    showSource(sources[0], operation.result === "OK" ? "Returned " : "Pending: ");
-    operations.push(operation);
+/**
+ * If the goods need a confirmation, the dialog shows their preview, and the next request for the
+ * same `item` and `from` confirms it.
+ * @type {(title: string, fixed: object) => void}
+ */
+function openNamedGoodsDialog(title, fixed) {
+  const description = createElement("div", createElement("p.muted", session.endpoints.return.summary));
+  let shown = {};
+  async function postReturn(endpoint, values, key) {
+    const isShown = shown.preview && shown.item === values.item && shown.from === values.from;
+    const confirmation = isShown && { as_of_sequence: shown.preview.as_of_sequence, from: `id:${shown.preview.sources[0].from.id}` };
+    const operation = await postOperation(endpoint, { ...values, ...confirmation }, key);
+    const { preview } = operation;
+    if (!preview) return operation;
+    shown = { preview, item: values.item, from: values.from };
+    setChildren(description, createElement("div.preview", describeSource(preview.sources[0], preview),
+      createElement("p", "Check these totals, and confirm again to take the goods.")));
+    return operation;
   }
-  const isPending = operations.some(({ result }) => result === "PENDING");
-  return { result: isPending ? "PENDING" : "OK", detail: operations.map(describeGoods).join(", ") };
+  openOperationDialog("return", title, { transfer: null, as_of_sequence: null, with_contents: null, ...fixed }, {}, { description, post: postReturn });
 }
 
-async function openReturnDialog(account, transfer) {
-  const trace = await fetchJson("trace", { account, transfer });
-  if (trace.sources_if_unpaid.length === 0) {
-    if (trace.repaid_count > 0) throw new Error(`Nothing to take: the receiver has since passed back ${trace.repaid_count} of ${trace.lost_count}.`);
-    throw new Error(trace.returned_count >= trace.lost_count
-      ? "These goods have been returned already."
-      : "No other holder has these goods: they are used up, in a message, or were given back.");
-  }
-  const operations = [];
-  const summary = createElement("div");
-  const unpaidInput = createElement("input", { type: "checkbox", onchange: showTrace });
-  const getSources = () => (unpaidInput.checked ? trace.sources_if_unpaid : trace.sources);
-  function showTrace() {
-    setChildren(summary, describeTrace(trace, getSources(), unpaidInput.checked));
-  }
-  async function confirmReturn(_endpoint, values, key) {
-    if (!unpaidInput.disabled && getSources().length === 0) {
-      throw new ApiError(400, `Nothing to take, unless ${trace.is_incomplete ? "nothing was repaid" : "the payment was unrelated"}.`);
-    }
-    // `ignore_repayments` would also override a repayment that the dialog has not shown.
-    if (unpaidInput.checked && (await fetchJson("trace", { account, transfer })).passed_count > trace.passed_count) {
-      throw new ApiError(400, "The receiver has just passed goods back. Open this dialog again.");
-    }
-    unpaidInput.disabled = true; // A retry must repeat the same requests.
-    return postReturns(getSources(), operations, { ...values, ignore_repayments: unpaidInput.checked || null }, key);
-  }
-  showTrace();
-  const fixed = { account, transfer, from: null, item: null, quantity: null, amount: null, ignore_repayments: null };
-  openOperationDialog("return", `Return to ${account}`, fixed, {}, {
-    description: createElement("div", summary,
-      (trace.repaid_count > 0 || trace.is_incomplete) &&
-        createElement("label", trace.is_incomplete ? "Nothing was repaid" : "It was unrelated: don't deduct it", unpaidInput)),
-    post: confirmReturn,
-  });
-}
-
-export function createReturnButtons(entry) {
-  const accounts = "return" in session.endpoints ? listVictims(entry) : [];
+/** @type {(entry: Transfer, objectId?: string) => HTMLElement[]} */
+export function createReturnButtons(entry, objectId) {
+  const accounts = "return" in session.endpoints ? listRecipients(entry, objectId) : [];
   return accounts.map((account) => createButton(accounts.length > 1 ? `Return to ${account}…` : "Return…",
-    () => openReturnDialog(account, entry.sequence).catch((error) => showToast(error.message, "failure"))));
+    () => openTransferDialog(account, entry.sequence).catch((error) => showToast(error.message, "failure"))));
+}
+
+/**
+ * For a return without a transfer. Returns false if the member's role may not return goods.
+ * @type {(label: string, subject: string, fixed: object) => HTMLElement | false}
+ */
+export function createNamedReturnButton(label, subject, fixed) {
+  return "return" in session.endpoints && createButton(`${label}…`, () => openNamedGoodsDialog(`${label} ${subject}`, fixed));
 }
