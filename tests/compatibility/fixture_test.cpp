@@ -11,6 +11,7 @@
 #include "console/members.h"
 #include "console/operation_log.h"
 #include "history/indexer.h"
+#include "history/schema.h"
 #include "history/unit_tracer.h"
 #include "launcher/deployment.h"
 #include "log/export/dump.h"
@@ -195,16 +196,34 @@ TEST_P(OperationsFixtureTest, HistoryHasTheRecordedEntries) {
   fixture_.expect_history(fixture_.get_path(""), "history.json");
 }
 
-TEST_P(OperationsFixtureTest, MigratedHistoryKeepsItsEntriesAndSavesDigests) {
+TEST_P(OperationsFixtureTest, MigratedHistoryKeepsItsEntriesAndSavesItemTypes) {
   const fs::path file = history::get_database_file(fixture_.get_path("history"));
   const history::HistoryReader reader(file);
   history::HistoryWriter writer(file);
-  writer.add_entry({.name = "new", .fields_digest = 7});
+  writer.add_entry({.name = "new", .item_type = "bag"});
   writer.commit({});
 
   fixture_.expect_history(fixture_.get_path(""), "history.json");
   EXPECT_THAT(reader.read_feed({0, {"new"}}).entries,
-              testing::ElementsAre(testing::Field(&history::Entry::fields_digest, 7)));
+              testing::ElementsAre(testing::Field(&history::Entry::item_type, "bag")));
+}
+
+TEST_P(OperationsFixtureTest, MigratedHistoryHasTheTotalsOfEachStash) {
+  const fs::path file = history::get_database_file(fixture_.get_path("history"));
+  history::Database database = history::open_for_writing(file);
+  const auto sum_units = [&](const std::string& condition) {
+    return database.query_integer(
+        "SELECT sum(max(quantity, 1)) FROM entries WHERE name IN ('transfer.move', "
+        "'transfer.units') AND " +
+        condition);
+  };
+
+  EXPECT_EQ(database.query_integer("PRAGMA user_version"), history::schema_version);
+  EXPECT_GT(sum_units("action = 'store'"), 0);
+  EXPECT_EQ(database.query_integer("SELECT sum(stored_count) FROM stash_totals WHERE NOT is_cash"),
+            sum_units("action = 'store'"));
+  EXPECT_EQ(database.query_integer("SELECT sum(taken_count) FROM stash_totals WHERE NOT is_cash"),
+            sum_units("action = 'take' AND source_root IN (SELECT stash FROM stash_totals)"));
 }
 
 TEST_P(OperationsFixtureTest, IndexerLoadsItsSavedStates) {
@@ -262,7 +281,7 @@ INSTANTIATE_TEST_SUITE_P(Releases, OperationsFixtureTest,
                          testing::Values("0.2.0", "0.3.0", "0.4.0"));
 
 // In entry 86 character 98 stores item 137, and in entry 148 character 99 takes it.
-TEST(MigrationTest, HistoryKeepsItsEntriesAndGainsTheVictimsOfThefts) {
+TEST(MigrationTest, HistoryKeepsItsEntriesAndGainsTheWithdrawalsFromStashes) {
   Fixture fixture("0.2.0");
   const fs::path file = history::get_database_file(fixture.get_path("history"));
 
@@ -279,9 +298,9 @@ TEST(MigrationTest, HistoryKeepsItsEntriesAndGainsTheVictimsOfThefts) {
   EXPECT_EQ(
       reader.read_object_history({.object = ObjectId{98}, .before_sequence = 149}).back().sequence,
       148);
-  EXPECT_THAT(history::UnitTracer(file).trace_units(entries[147], ObjectId{98}),
-              testing::ElementsAre(
-                  testing::Pair(ObjectId{137}, testing::ResultOf(history::count_units, 1))));
+  history::Database database = history::open_for_reading(file);
+  EXPECT_THAT(history::trace_units(database, entries[147], ObjectId{98}).unit_counts,
+              testing::ElementsAre(testing::Pair(ObjectId{137}, 1)));
 }
 
 TEST(MigrationTest, ConsoleKeepsItsKeysAndAnIntegrationTheActionsThatItHasRun) {

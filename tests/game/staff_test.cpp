@@ -224,6 +224,8 @@ TEST_F(StaffTest, RestoreLeavesTheUnlistedContentsWithTheHolder) {
         to_number(bread) - to_number(alice_item), balances);
   };
   EXPECT_EQ(issue_command(alice, make_command("[10]")), proto::RESULT_MALFORMED);
+  EXPECT_EQ(run_command(alice, make_command("[31, 0]")), proto::RESULT_ITEM_NOT_HELD);
+  EXPECT_EQ(run_command(alice, make_command("[10, 1]")), proto::RESULT_ITEM_NOT_HELD);
   EXPECT_EQ(run_command(alice, make_command("[10, 0]")), proto::RESULT_OK);
   EXPECT_EQ(get_holder(alice_item), bob);
   EXPECT_THAT(get_stack_sizes(alice_item, "bread"), ElementsAre(4));

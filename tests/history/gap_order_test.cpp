@@ -2,8 +2,9 @@
 #include <gtest/gtest.h>
 
 #include "history/indexer.h"
+#include "history/schema.h"
 #include "history/time_text.h"
-#include "history/unit_tracer.h"
+#include "history/transfer_facts.h"
 #include "storage/posix_file_system.h"
 #include "tests/authority/authority_fixture.h"
 #include "tests/support/temporary_directory.h"
@@ -38,8 +39,8 @@ class GapOrderTest : public AuthorityTest {
   }
   bool has_gap_after_transfer() {
     indexer_.commit();
-    UnitTracer tracer(get_database_file(directory_.get_path()));
-    return tracer.has_gap_after(tracer.find_entry(1).value());
+    Database database = open_for_reading(get_database_file(directory_.get_path()));
+    return has_gap_after(database, find_entry(database, 1).value());
   }
 
  private:

@@ -107,6 +107,22 @@ TEST_F(IndexerTest, FollowsANestedItemWithTheHoldersOfEachMoment) {
               testing::IsSupersetOf({"transfer.send 0 1>5 9/0", "transfer.mint 0 0>1 -4/0"}));
 }
 
+TEST_F(IndexerTest, RecordsTheContentsOfAMovedOrDeliveredBag) {
+  const std::uint64_t message = make_id(2, 1);
+  save_batch(2,
+             {"mint { object: 12 balance: 6 quantity: 2 }",
+              "move_item { item: 11 source: 1 destination: 2 }", "mint { object: 12 balance: 1 }",
+              fmt::format("send_message {{ id: {} sender: 2 target: 5 items: 11 }}", message)});
+  save_batch(3, {fmt::format("consume_message {{ id: {} }}", message)});
+
+  const auto has_content = [](std::int64_t balance) {
+    return testing::Field(&Entry::contents,
+                          std::vector{ItemGoods{ObjectId{12}, "", "", 3, balance}});
+  };
+  EXPECT_THAT(commit_and_read().read_feed({0, {"transfer.move", "transfer.deliver"}}).entries,
+              ElementsAre(has_content(6), has_content(7)));
+}
+
 TEST_F(IndexerTest, OmitsRejectedAndDuplicateBatches) {
   const proto::Record record = make_batch(2, {"transfer { source: 1 destination: 2 balance: 1 }"});
   EXPECT_EQ(save_record(record), proto::VERDICT_ACCEPTED);
@@ -260,8 +276,8 @@ TEST_F(IndexerTest, RefusesASecondWriterAnotherSchemaAndAnOversizedScene) {
   EXPECT_THROW(std::ignore = reader.read_scene({{}, 1'001, 0, 1}), std::invalid_argument);
   EXPECT_THROW(std::ignore = reader.read_scene({{}, 1, 0, start_us}), std::invalid_argument);
   const std::filesystem::path file = get_database_file(directory.get_path());
-  Database(file, Database::Access::create).execute("PRAGMA user_version = 4");
-  EXPECT_THAT([&] { HistoryReader{file}; }, throws_error_containing("has schema version 4"));
+  Database(file, Database::Access::create).execute("PRAGMA user_version = 5");
+  EXPECT_THAT([&] { HistoryReader{file}; }, throws_error_containing("has schema version 5"));
 }
 
 }  // namespace
