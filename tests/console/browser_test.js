@@ -61,6 +61,66 @@ class ConsolePage {
   }
 }
 
+// Ada and Bob each store 2 sandwiches, the suspect takes 2, and Ada takes her 2.
+async function testSharedStash(context, city, staff, [ada, suspect]) {
+  const bob = await city.connectPlayer("bob");
+  const { object } = await city.runOperation("spawn", { type: "container", name: "Locker", x: ada.location.x, y: ada.location.y });
+  const stash = BigInt(object);
+  const findSandwiches = (player) => waitUntil("the player has sandwiches", () => player.privateState.inventory.find(({ typeName }) => typeName === "sandwich"));
+  async function storeSandwiches(account, player) {
+    await city.runOperation("mint", { account, type: "sandwich", quantity: 2, reason: "a test" });
+    const stack = await findSandwiches(player);
+    assert.ok((await player.actions.store(stash, stack, 2)).isOk);
+    return stack;
+  }
+
+  await context.test("a depositor's history has each withdrawal from its stash, with the totals", async () => {
+    const stack = await storeSandwiches("ada", ada);
+    await storeSandwiches("bob", bob);
+    for (const player of [suspect, ada]) assert.ok((await player.actions.take(stash, stack, 2)).isOk);
+    await staff.openObject("bob");
+    await staff.expectText("tr", /from Locker to ada.*ada stored 2, took 2/);
+    await staff.expectText("tr", /from Locker to <img.*é stored 0, took 2.*bob stored 2, took 0/);
+    await staff.page.uncheck(".filter input");
+    await staff.find("tr", "from Locker to").waitFor({ state: "detached" });
+    await staff.page.check(".filter input");
+    await staff.find("tr", "from Locker to ada").locator("button").click();
+    await staff.expectText("dialog", "has taken no more of these goods from the stash than it has stored");
+    assert.equal(await staff.page.locator("dialog [name=source]:checked").count(), 0);
+    await staff.find("dialog button", "Cancel").click();
+  });
+
+  await context.test("an outdated preview is replaced, and the returned entry is marked", async () => {
+    const row = staff.find("tr", `from Locker to ${MARKUP_NAME}`);
+    await row.locator("button").click();
+    await staff.expectText("dialog .source", `2 x Sandwich from ${MARKUP_NAME}`);
+    assert.ok((await suspect.actions.give(bob.self, await findSandwiches(suspect), 1)).isOk);
+    await staff.expectText("main tr", `Sandwich from ${MARKUP_NAME} to bob`);
+    await staff.page.fill("dialog [name=reason]", "theft");
+    await staff.find("dialog button", "Confirm").click();
+    await staff.expectText("dialog", "PREVIEW_OUTDATED");
+    await staff.expectText("dialog .receipts", `Sandwich from ${MARKUP_NAME} to bob`);
+    await staff.find("dialog .source", `1 x Sandwich from ${MARKUP_NAME}`).locator("input").check();
+    await staff.saveScreenshot("return");
+    await staff.find("dialog button", "Confirm").click();
+    await staff.expectText("tr", "done: theft");
+    await row.locator(".badge", { hasText: "partly returned" }).waitFor();
+    assert.equal((await findSandwiches(ada)).quantity, 2);
+    await staff.saveScreenshot("returned");
+  });
+
+  await context.test("a return by item from a shared stash shows the totals first", async () => {
+    const stack = await findSandwiches(ada);
+    assert.ok((await ada.actions.store(stash, stack, 2)).isOk);
+    await staff.expectText("tr", "ada stored 4");
+    await staff.confirmDialog(staff.find("button", "Return goods"), { item: `id:${stack.id}`, quantity: "1", reason: "by item" });
+    await staff.expectText("dialog", /ada stored 4, took 2.*CONFIRMATION_REQUIRED/);
+    await staff.saveScreenshot("return_by_item");
+    await staff.find("dialog button", "Confirm").click();
+    await staff.expectText("tr", "done: by item");
+  });
+}
+
 async function testModerator(context, city, browser) {
   const ada = await city.connectPlayer("ada");
   const suspect = await city.connectPlayer(MARKUP_NAME);
@@ -104,31 +164,12 @@ async function testModerator(context, city, browser) {
     assert.ok((await ada.actions.give(suspect.self, ada.privateState.inventory[0])).isOk);
     const countUnits = (player) => player.privateState.inventory.map(({ quantity }) => quantity).join();
     await waitUntil("the stacks are merged", () => countUnits(suspect) === "5");
-    await staff.expectText("tr", "Coffee deleted from ada");
+    await staff.expectText("tr", "Coffee of ada merged into another stack");
     await staff.confirmDialog(staff.find("tr", "Coffee from ada to").locator("button"), { reason: "a test" });
     await waitUntil("ada has one unit again", () => countUnits(ada) === "1" && countUnits(suspect) === "4");
   });
 
-  await context.test("a theft from a stash is in the victim's history, and its return names the thief", async () => {
-    const { object } = await city.runOperation("spawn", { type: "container", name: "Locker", x: ada.location.x, y: ada.location.y });
-    const stash = await waitUntil("both see the stash", () => suspect.objects.has(BigInt(object)) && ada.objects.get(BigInt(object)));
-    const [coffee] = ada.privateState.inventory;
-    assert.ok((await ada.actions.store(stash, coffee)).isOk);
-    assert.ok((await suspect.actions.take(stash, coffee)).isOk);
-    await staff.openObject("ada");
-    const button = staff.find("tr", `Coffee from Locker to ${MARKUP_NAME}, stored by ada`).locator("button");
-    await button.click();
-    await staff.expectText("dialog", `Takes 1 x Coffee from ${MARKUP_NAME}`);
-    assert.equal(await staff.find("tr", "Coffee from ada to Locker").locator("button").count(), 0);
-    await staff.saveScreenshot("return");
-    await staff.page.fill("dialog [name=reason]", "theft");
-    await staff.find("dialog button", "Confirm").click();
-    await staff.expectText("tr", "Coffee delivered from");
-    await staff.expectText("tr", "done: theft");
-    await button.click();
-    await staff.expectText("#toasts", "returned already");
-    await staff.saveScreenshot("returned");
-  });
+  await testSharedStash(context, city, staff, [ada, suspect]);
 
   await context.test("spectating follows the player and shows nearby chat", async () => {
     await staff.openObject("ada");

@@ -66,6 +66,7 @@ async function checkTrades(city) {
     });
     const { entries } = (await city.get("history", { object: account, limit: 10_000 })).body;
     const countEntries = (name, side) => entries.filter((entry) => entry.name === name && entry[side].id === trader.id).length;
+    assert.equal(entries.find(({ action }) => action === "registration").balance, INITIAL_BALANCE);
     const receipts = listItems(trader, "receipt");
     const purchaseCount = countGems(trader) - INITIAL_GEM_COUNT + receipts.length;
     assert.equal(countEntries("transfer.units", "source_root"), receipts.length);

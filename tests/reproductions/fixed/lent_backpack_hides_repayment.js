@@ -22,4 +22,4 @@ await callAction(thief, "add_gold", pouch);
 await requireOk(thief.actions.give(victim.self, pouch));
 await cluster.waitForHistory(thief);
 const { status, body } = await cluster.callApi("return", { account: "victim", transfer: theft.sequence, reason: "theft" });
-expectEqual(`the status of the return (${body.error ?? body.detail})`, status, 400);
+expectEqual(`the status of the return (${body.error ?? body.detail})`, status, 409);

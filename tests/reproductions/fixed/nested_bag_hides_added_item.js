@@ -1,6 +1,7 @@
 // A bystander puts its pouch into a stolen bag, moves its ring from the pouch to the bag, and removes the pouch. The return takes
 // the ring. --control moves the ring while the pouch is outside the bag.
 import { Cluster, IS_CONTROL, callAction, expectEqual, requireOk } from "../harness/index.js";
+import { confirmReturn } from "../harness/returns.js";
 
 const cluster = await Cluster.start({ hasConsole: true, tables: ["bag", "pouch", "ring"].map((type) => `[types.${type}]\nkind = "item"`).join("\n"), script: `
 nimbara.define_action("mint_ring", function(_, pouch) return nimbara.mint_item(pouch, "ring") end)
@@ -18,6 +19,6 @@ await requireOk(thief.actions.give(bystander.self, bag));
 await callAction(bystander, "move_ring", !IS_CONTROL);
 await cluster.waitForHistory(thief);
 const theft = await cluster.waitForEntry("victim", ({ action }) => action === "give");
-await cluster.callApi("return", { account: "victim", transfer: theft.sequence, reason: "theft" });
+await confirmReturn(cluster, "victim", theft.sequence);
 await cluster.waitForHistory(victim);
 expectEqual("the ring's holder", (await cluster.requireApi(`object?object=id:${ring.id ?? ring}`)).holders.at(-1).account, "bystander");

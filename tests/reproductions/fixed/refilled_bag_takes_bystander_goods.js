@@ -2,6 +2,7 @@
 // The return takes those. With --cash the bag holds cash. --control steals an empty bag.
 // Variants: --cash
 import { Cluster, IS_CONTROL, callAction, expectEqual, hasOption, requireOk } from "../harness/index.js";
+import { confirmReturn } from "../harness/returns.js";
 
 const hasCash = hasOption("--cash");
 const cluster = await Cluster.start({ hasConsole: true,
@@ -24,7 +25,8 @@ await requireOk(thief.actions.give(bystander.self, bag));
 await callAction(bystander, "fill", { count: 8, purity: "pure" });
 await cluster.waitForHistory(thief);
 const theft = await cluster.waitForEntry("victim", ({ action }) => action === "give");
-const { status, body } = await cluster.callApi("return", { account: "victim", transfer: theft.sequence, reason: "theft" });
+// Cash has no identity, so staff must exclude it.
+const { status, body } = await confirmReturn(cluster, "victim", theft.sequence, { with_contents: !hasCash });
 expectEqual(`the status of the return (${body.error ?? `${body.result}: ${body.detail}`})`, status, 200);
 await cluster.waitForHistory(victim);
 expectEqual("the victim's items and their cash", (await cluster.requireApi("object?object=victim")).contents.map((item) => [item.type, item.balance ?? 0]), [["bag", 0]]);

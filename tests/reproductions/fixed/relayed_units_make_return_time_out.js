@@ -2,6 +2,7 @@
 // a POST. --control omits the relayed units.
 // Needs an idle machine.
 import { Cluster, IS_CONTROL, callAction, expectEqual, requireOk, sleep } from "../harness/index.js";
+import { confirmReturn } from "../harness/returns.js";
 
 const HOLDER_COUNT = 1;
 const RELAY_COUNT = 9000;
@@ -23,14 +24,8 @@ await Promise.all(holders.map(async (holder) => {
 }));
 for (const holder of holders) await relayUnits([thief, holder], 1);
 await cluster.waitForHistory(victim);
-async function measureRequest(endpoint, values) {
-  const startMs = performance.now();
-  const { status, body } = await cluster.callApi(endpoint, values);
-  console.log(`${endpoint}: status ${status} after ${Math.round(performance.now() - startMs)} ms`, body.error ?? "");
-  return status;
-}
-const statuses = await Promise.all([
-  measureRequest("return", { account: "victim", transfer: theft.sequence, from: "holder0", reason: "theft" }),
-  sleep(500).then(() => measureRequest("ban", { account: "courier", reason: "theft" })),
+const responses = await Promise.all([
+  confirmReturn(cluster, "victim", theft.sequence),
+  sleep(500).then(() => cluster.callApi("ban", { account: "courier", reason: "theft" })),
 ]);
-expectEqual("the statuses of the return and of a concurrent ban", statuses, [200, 200]);
+expectEqual("the statuses of the return and of a concurrent ban", responses.map(({ status }) => status), [200, 200]);

@@ -1,6 +1,7 @@
 // A thief takes a pouch with 3 stolen units out of a stolen bag, and puts the units back. They count as added, so the return
 // is refused. --control omits those moves.
 import { Cluster, IS_CONTROL, callAction, expectEqual, requireOk } from "../harness/index.js";
+import { confirmReturn } from "../harness/returns.js";
 
 const cluster = await Cluster.start({ hasConsole: true,
   tables: `${["bag", "pouch", "ring", "gold"].map((type) => `[types.${type}]\nkind = "item"\n`).join("")}max_stack_size = 100`, script: `
@@ -18,7 +19,7 @@ await requireOk(victim.actions.give(thief.self, bag));
 if (!IS_CONTROL) await callAction(thief, "unpack", bag);
 await cluster.waitForHistory(thief);
 const theft = await cluster.waitForEntry("victim", ({ action }) => action === "give");
-const { status, body } = await cluster.callApi("return", { account: "victim", transfer: theft.sequence, reason: "theft" });
+const { status, body } = await confirmReturn(cluster, "victim", theft.sequence);
 expectEqual(`the status of the return (${body.error})`, status, 200);
 await cluster.waitForHistory(victim);
 expectEqual("the victim's unit count", (await cluster.requireApi("object?object=victim")).contents.find(({ type }) => type === "gold")?.quantity, 3);

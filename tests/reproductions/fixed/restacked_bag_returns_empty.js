@@ -1,7 +1,8 @@
 // A thief with 10 units of its own adds them to a stolen bag's 10 equal units, and takes 10 out again. The bag is as it was at the
-// transfer, but returns empty, and the transfer counts as returned. A refusal followed by a return by item passes.
+// transfer, but returns empty, and the transfer counts as returned.
 // --control omits both moves.
 import { Cluster, IS_CONTROL, callAction, expectEqual, requireOk } from "../harness/index.js";
+import { confirmReturn } from "../harness/returns.js";
 
 const cluster = await Cluster.start({ hasConsole: true, tables: '[types.bag]\nkind = "item"\n[types.gold]\nkind = "item"\nmax_stack_size = 100', script: `
 nimbara.define_action("pack_gold", function(player, bag) nimbara.transfer_item(nimbara.mint_item(player, "gold", 10), player, bag, 10) end)
@@ -14,7 +15,6 @@ await requireOk(victim.actions.give(thief.self, bag));
 if (!IS_CONTROL) for (const name of ["pack_gold", "unpack_gold"]) await callAction(thief, name, bag);
 await cluster.waitForHistory(thief);
 const theft = await cluster.waitForEntry("victim", ({ action }) => action === "give");
-const { status, body } = await cluster.callApi("return", { account: "victim", transfer: theft.sequence, reason: "theft" });
-if (!IS_CONTROL && status === 400) await cluster.requireApi("return", { account: "victim", item: `id:${bag}`, reason: "theft" });
-else expectEqual(`the status of the return (${body.error})`, status, 200);
+const { status, body } = await confirmReturn(cluster, "victim", theft.sequence);
+expectEqual(`the status of the return (${body.error})`, status, 200);
 expectEqual("the bag's unit count", await callAction(victim, "count_gold", bag), 10);

@@ -16,4 +16,5 @@ if (!IS_CONTROL) await callAction(thief, "pack");
 await giveItem(thief, owner);
 await giveItem(owner, buyer);
 await cluster.waitForHistory(owner);
-expectEqual("the status of the return", (await cluster.callApi("return", { account: "owner", transfer: theft.sequence, reason: "theft" })).status, 400);
+expectEqual("the status of the return", (await cluster.callApi("return", { account: "owner", transfer: theft.sequence, reason: "theft" })).status, 409);
+expectEqual("the traced counts", (await cluster.requireApi(`trace?account=owner&transfer=${theft.sequence}`)).sources.map(({ traced_count }) => traced_count), [0]);

@@ -3,6 +3,7 @@
 // Variants: --stall
 // Needs an idle machine.
 import { Cluster, IS_CONTROL, callAction, expectAtMost, expectEqual, findObject, hasOption, requireOk, sleep } from "../harness/index.js";
+import { confirmReturn } from "../harness/returns.js";
 
 const cluster = await Cluster.start({ hasConsole: true,
   tables: '[types.gold]\nkind = "item"\nmax_stack_size = 1000000\n[placements.stash]\ntype = "container"\nposition_m = [52, 50]', script: `
@@ -19,7 +20,7 @@ await requireOk(thief.actions.store(stash, await callAction(thief, "get_stack"),
 if (!hasOption("--stall")) await requireOk(roommate.actions.take(stash, await callAction(roommate, "get_stack", stash.id), 1));
 await cluster.waitForHistory(thief);
 const theft = await cluster.waitForEntry("victim", ({ action }) => action === "give");
-const response = cluster.callApi("return", { account: "victim", transfer: theft.sequence, reason: "theft" });
+const response = confirmReturn(cluster, "victim", theft.sequence);
 await sleep(300);
 const startTime = performance.now();
 await cluster.waitForHistory(victim);

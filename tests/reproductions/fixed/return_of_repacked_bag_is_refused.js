@@ -2,6 +2,7 @@
 // with --cash it adds and removes 1 cash. --control omits that step.
 // Variants: --cash
 import { Cluster, IS_CONTROL, callAction, expectEqual, hasOption, requireOk } from "../harness/index.js";
+import { confirmReturn } from "../harness/returns.js";
 
 const cluster = await Cluster.start({ hasConsole: true, tables: '[types.bag]\nkind = "item"\n[types.gold]\nkind = "item"\nmax_stack_size = 100', script: `
 local function define_step(name, run_step) nimbara.define_action(name, function(player) run_step(player, nimbara.find_item(player, "bag")) end) end
@@ -18,7 +19,7 @@ const steps = hasOption("--cash") ? ["add_cash", "remove_cash"] : ["unpack", "pa
 for (const step of IS_CONTROL ? [] : steps) await callAction(thief, step);
 await cluster.waitForHistory(thief);
 const theft = await cluster.waitForEntry("victim", ({ action }) => action === "give");
-const { status, body } = await cluster.callApi("return", { account: "victim", transfer: theft.sequence, reason: "theft" });
+const { status, body } = await confirmReturn(cluster, "victim", theft.sequence);
 expectEqual(`the status of the return (${body.error})`, status, 200);
 await cluster.waitForHistory(victim);
 expectEqual("the victim's unit count", (await cluster.requireApi("object?object=victim")).contents.find(({ type }) => type === "gold")?.quantity, 10);

@@ -20,10 +20,5 @@ await waitUntil("the return has a final result", async () => {
 await callAction(victim, "ping");
 const { balance, inventory } = victim.privateState;
 expectEqual("the victim's total", hasUnits ? inventory.reduce((sum, { quantity }) => sum + quantity, 0) : balance, 500);
-const { passed_count } = await cluster.requireApi(`trace?account=victim&transfer=${theft.sequence}`);
-expectEqual("the trace's passed_count", passed_count, IS_CONTROL ? 0 : 200);
-// `ignore_repayments` overrides a repayment, but not an earlier return.
-for (const expectedStatus of [IS_CONTROL ? 400 : 200, 400]) {
-  const { status } = await cluster.callApi("return", { account: "victim", transfer: theft.sequence, [hasUnits ? "quantity" : "amount"]: 200, ignore_repayments: true, reason: "theft" });
-  expectEqual("the status of a return with ignore_repayments", status, expectedStatus);
-}
+const { receipts } = await cluster.requireApi(`trace?account=victim&transfer=${theft.sequence}`);
+expectEqual("the goods of the receipts", receipts.map(({ balance, quantity }) => balance + quantity), [200]);

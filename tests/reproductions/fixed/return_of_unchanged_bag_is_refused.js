@@ -2,6 +2,7 @@
 // it moves both parts into a pouch in the bag, where they merge. --control omits that step.
 // Variants: --merged
 import { Cluster, IS_CONTROL, callAction, expectEqual, hasOption, requireOk } from "../harness/index.js";
+import { confirmReturn } from "../harness/returns.js";
 
 const cluster = await Cluster.start({ hasConsole: true, tables: '[types.bag]\nkind = "item"\n[types.pouch]\nkind = "item"\n[types.gold]\nkind = "item"\nmax_stack_size = 100', script: `
 local function define_step(name, run_step) nimbara.define_action(name, function(player) run_step(player, nimbara.find_item(player, "bag")) end) end
@@ -16,5 +17,5 @@ const steps = hasOption("--merged") ? ["split", "move", "move"] : ["split"];
 for (const step of IS_CONTROL ? [] : steps) await callAction(thief, step);
 await cluster.waitForHistory(thief);
 const theft = await cluster.waitForEntry("victim", ({ action }) => action === "give");
-const { status, body } = await cluster.callApi("return", { account: "victim", transfer: theft.sequence, reason: "theft" });
+const { status, body } = await confirmReturn(cluster, "victim", theft.sequence);
 expectEqual(`the status of the return (${body.error})`, status, 200);

@@ -2,6 +2,7 @@
 // takes it from a third party, although the thief has four. --control omits the storing or the gift.
 // Variants: --stack
 import { Cluster, IS_CONTROL, callAction, expectEqual, hasOption, requireOk } from "../harness/index.js";
+import { confirmReturn } from "../harness/returns.js";
 
 const isStack = hasOption("--stack");
 const cluster = await Cluster.start({ hasConsole: true,
@@ -27,7 +28,7 @@ const countOtherGoods = () => (isStack ? callAction(bystander, "count_units", "p
 const expectedCount = await countOtherGoods();
 await cluster.waitForHistory(thief);
 const theft = await cluster.waitForEntry("victim", ({ action }) => action === "give");
-const { status } = await cluster.callApi("return", { account: "victim", transfer: theft.sequence, reason: "theft" });
+const { status } = await confirmReturn(cluster, "victim", theft.sequence);
 expectEqual("the status of the return", status, 200);
 expectEqual(`the number of ${isStack ? "the bystander's pizzas" : "the thief's own rings"}`, await countOtherGoods(), expectedCount);
 const countVictimUnits = (type) => callAction(victim, "count_units", type);

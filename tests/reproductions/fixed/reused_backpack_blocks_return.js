@@ -2,6 +2,7 @@
 // The history has under 2,000 entries and nothing was repaid, but the return is refused for exceeding the search's limit of 100,000
 // entries. --control has 50 such cycles.
 import { Cluster, IS_CONTROL, callAction, expectEqual, requireOk } from "../harness/index.js";
+import { confirmReturn } from "../harness/returns.js";
 
 const cluster = await Cluster.start({ hasConsole: true, tables: '[types.locker]\nkind = "container"\n[types.bag]\nkind = "item"\n[types.book]\nkind = "item"\n[types.gold]\nkind = "item"\nmax_stack_size = 100', script: `
 nimbara.define_action("create_stash", function(player) return nimbara.create_object("locker", { position = player }) end)
@@ -21,5 +22,5 @@ const bag = await callAction(victim, "mint", { type: "bag" });
 await callAction(victim, "add_gold", bag);
 for (let index = 0; index < (IS_CONTROL ? 50 : 450); ++index) await callAction(victim, "use_backpack", { bag, stash });
 await cluster.waitForHistory(thief);
-const { status, body } = await cluster.callApi("return", { account: "victim", transfer: theft.sequence, reason: "theft" });
+const { status, body } = await confirmReturn(cluster, "victim", theft.sequence);
 expectEqual(`the status of the return (${body.error ?? body.detail})`, status, 200);

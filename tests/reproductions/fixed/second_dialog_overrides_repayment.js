@@ -1,5 +1,5 @@
-// A thief takes 200 cash and repays 100. Two dialogs show the remaining 100, and both confirmations succeed, although
-// nobody has checked "It was unrelated". --control omits the repayment.
+// A thief takes 200 cash and repays 100. Two moderators each confirm the remaining 100, and both confirmations succeed.
+// --control omits the repayment.
 import { Cluster, IS_CONTROL, callAction, expectEqual, sleep } from "../harness/index.js";
 import { createPage } from "../harness/pages.js";
 import { requireCommand } from "../harness/cluster.js";
@@ -18,6 +18,7 @@ for (const member of ["alex", "sam"]) {
   await page.goto(`http://${cluster.consoleAddress}/#/object?id=${victim.self.id}`);
   await page.locator("tr", { hasText: "rob" }).getByRole("button", { name: "Return…" }).click();
   await page.fill("dialog [name=reason]", "theft");
+  if (!IS_CONTROL) await page.fill("dialog [name=count]", "100");
   pages.push(page);
 }
 for (const page of pages) {

@@ -1,6 +1,7 @@
 // A victim gets an item in 10,050 transfers, and then a repayment in a bag. The search for repayments ends before that bag, and the
 // return pays again. --control omits those transfers.
 import { Cluster, IS_CONTROL, callAction, expectEqual, requireOk } from "../harness/index.js";
+import { confirmReturn } from "../harness/returns.js";
 
 const cluster = await Cluster.start({ hasConsole: true, tables: '[types.bag]\nkind = "item"\n[types.gold]\nkind = "item"\nmax_stack_size = 100', script: `
 nimbara.define_action("add_gold", function(_, bag) nimbara.mint_item(bag, "gold", 5) end)
@@ -20,5 +21,5 @@ await requireOk(thief.actions.give(victim.self, bag));
 await cluster.waitForHistory(thief);
 const request = { account: "victim", transfer: theft.sequence, reason: "theft" };
 const { status, body } = await cluster.callApi("return", request);
-expectEqual(`the status of the return (${body.error ?? body.detail})`, status, 400);
-expectEqual("the status with ignore_repayments", (await cluster.callApi("return", { ...request, ignore_repayments: true })).status, 200);
+expectEqual(`the status of the return (${body.error ?? body.detail})`, status, 409);
+expectEqual("the status with a confirmation", (await confirmReturn(cluster, "victim", theft.sequence)).status, 200);
