@@ -1,6 +1,7 @@
 #include "log/districts/target_locator.h"
 
 #include "log/districts/query_interval.h"
+#include "protocol/conversions.h"
 #include "protocol/districts.h"
 #include "protocol/partition_map.h"
 
@@ -41,6 +42,10 @@ proto::LocateReply TargetLocator::describe_location(ObjectId id) const {
   reply.set_object(to_number(id));
   if (location.shard) reply.set_shard(to_number(*location.shard));
   reply.set_epoch(to_number(location.epoch));
+  if (const Object* root = authority_.get_store().find(id); root != nullptr && root->layers != 0) {
+    *reply.mutable_pose() = to_proto(root->pose);
+    reply.set_layers(root->layers);
+  }
   return reply;
 }
 

@@ -275,6 +275,8 @@ void FakeLog::handle_locate_request(ConnectionId connection, ObjectId id) {
   if (objects_.contains(id)) {
     reply.set_shard(definition.shard());
     reply.set_epoch(to_number(objects_.at(id).epoch));
+    *reply.mutable_pose() = to_proto(objects_.at(id).pose);
+    reply.set_layers(objects_.at(id).layers);
   } else if (tombstones_.contains(id)) {
     reply.set_shard(tombstones_.at(id).destination_shard());
     reply.set_epoch(tombstones_.at(id).epoch());
