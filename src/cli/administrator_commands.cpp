@@ -48,9 +48,11 @@ ShardId find_member_shard(const RemoveReplicaArguments& arguments, const ShardAd
 
 void run_apply(const ApplyArguments& arguments) {
   const world::World world = world::load_world(arguments.cluster.directory);
-  WorldUpdater(find_shard_addresses(arguments.cluster, arguments.timeout_s),
-               load_credentials(arguments.cluster))
-      .update_world(world, from_seconds(arguments.timeout_s));
+  const Duration timeout = from_seconds(arguments.timeout_s);
+  WorldUpdater updater(find_shard_addresses(arguments.cluster, arguments.timeout_s),
+                       load_credentials(arguments.cluster));
+  world::EditBarrier barrier = updater.save_world(world, timeout);
+  if (!arguments.skips_wait) updater.wait_for_completion(barrier, timeout);
 }
 
 void run_status(const StatusArguments& arguments) {

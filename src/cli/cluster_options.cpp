@@ -43,7 +43,9 @@ void add_apply_command(CLI::App& app) {
   add_administrator_options(parser, arguments.cluster);
   add_replicas_option(parser, arguments.cluster.access);
   add_number_option(parser, "--timeout", arguments.timeout_s, 0.001, 3'600,
-                    "Seconds to wait for each answer of the log");
+                    "Seconds to wait for each answer of the log, and then for the nodes");
+  parser.add_flag("--no-wait", arguments.skips_wait,
+                  "Exit once every shard has saved the files, before they are in effect");
 }
 
 }  // namespace

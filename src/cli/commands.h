@@ -130,6 +130,7 @@ struct DumpArguments {
 struct ApplyArguments {
   AdministratorAccess cluster;
   double timeout_s = 30;
+  bool skips_wait = false;
 };
 
 void run_apply(const ApplyArguments& arguments);

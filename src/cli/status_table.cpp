@@ -45,12 +45,20 @@ std::string format_replicas(const proto::Status& status) {
   return format_rows(rows);
 }
 
+std::string format_loaded_version(const proto::Status::Node& node, std::uint64_t saved_version) {
+  if (!node.has_loaded_version()) return "none";
+  if (node.loaded_version() == saved_version) return to_string(saved_version);
+  return fmt::format("{} of {}", node.loaded_version(), saved_version);
+}
+
 std::string format_nodes(const proto::Status& status) {
-  std::vector<Row> rows{{"NODE", "SESSION", "STATE", "OBJECTS", "MOVING", "ROUND TRIP"}};
+  std::vector<Row> rows{
+      {"NODE", "SESSION", "STATE", "OBJECTS", "MOVING", "ROUND TRIP", "WORLD VERSION"}};
   for (const auto& node : status.nodes()) {
     rows.push_back({node.node_name(), to_string(node.session()), describe_state(node),
                     to_string(node.object_count()), to_string(node.moving_object_count()),
-                    fmt::format("{:.1f} ms", node.round_trip_us() / 1e3)});
+                    fmt::format("{:.1f} ms", node.round_trip_us() / 1e3),
+                    format_loaded_version(node, status.definition_version())});
   }
   return format_rows(rows);
 }

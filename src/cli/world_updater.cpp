@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <iostream>
+#include <thread>
 
 #include "protocol/districts.h"
 #include "protocol/type_lineage.h"
@@ -10,12 +11,21 @@
 namespace nimbara::cli {
 namespace {
 
+constexpr Duration status_interval = 25ms;
+
 void print_change(const world::PlannedChange& plan) {
   for (const std::string& key : plan.edited_keys) {
     std::cout << fmt::format(
         "placements.{} was edited, but its object exists already and stays as it is. A new key "
         "creates another.\n",
         key);
+  }
+  for (const std::string& name : plan.types_with_added_on_create) {
+    std::cout << fmt::format(
+        "Warning: the type {} has an additional on_create, which its existing objects will not "
+        "run. "
+        "Update them in a migration, or characters in on_login.\n",
+        name);
   }
   std::cout << fmt::format("Applied the world files as version {}; new placements: {}.\n",
                            plan.change.definition().version(), plan.created_keys.size())
@@ -29,12 +39,12 @@ void print_change(const world::PlannedChange& plan) {
 
 }  // namespace
 
-void WorldUpdater::update_world(const world::World& world, Duration timeout) {
+world::EditBarrier WorldUpdater::save_world(const world::World& world, Duration timeout) {
   proto::WorldDefinition definition = update_first_shard(world, /*merges_history=*/false, timeout);
   // Each repetition follows a saved change of shard 0.
   while (true) {
     const CopyResult result = update_other_shards(definition, timeout);
-    if (result == CopyResult::equal) return;
+    if (result == CopyResult::equal) return {definition.version(), shard_count_};
     const std::uint64_t version = definition.version();
     definition = fetch_definition(ShardId{}, timeout);
     if (definition.version() != version) continue;  // A concurrent change may be the cause.
@@ -54,6 +64,23 @@ void WorldUpdater::update_world(const world::World& world, Duration timeout) {
     }
     definition = fetch_definition(ShardId{}, timeout);
   }
+}
+
+void WorldUpdater::wait_for_completion(world::EditBarrier& barrier, Duration timeout) {
+  const Instant deadline = Instant::clock::now() + timeout;
+  while (true) {
+    const std::vector<std::string> delays =
+        barrier.process_statuses(clients_.fetch_statuses({}, timeout));
+    if (delays.empty()) break;
+    if (Instant::clock::now() >= deadline) {
+      throw LogUnavailable(fmt::format("version {} is saved, but not yet in effect everywhere: {}",
+                                       barrier.get_definition_version(), fmt::join(delays, "; ")));
+    }
+    std::this_thread::sleep_for(status_interval);
+  }
+  std::cout << fmt::format("Version {} is in effect everywhere.\n",
+                           barrier.get_definition_version())
+            << std::flush;
 }
 
 WorldUpdater::CopyResult WorldUpdater::update_other_shards(const proto::WorldDefinition& definition,

@@ -3,10 +3,11 @@
 
 #include "launcher/city_status.h"
 #include "world/change_planner.h"
+#include "world/edit_barrier.h"
 
 namespace nimbara::cli {
 
-// The log could not take the change in time. Repeating the update is safe.
+// The log or a node could not take the change in time. Repeating the update is safe.
 class LogUnavailable : public std::runtime_error {
  public:
   using runtime_error::runtime_error;
@@ -19,9 +20,12 @@ class WorldUpdater {
   WorldUpdater(const ShardAddresses& addresses, const net::Credentials& credentials)
       : shard_count_(addresses.size()), clients_(addresses, credentials) {}
 
-  // Prints what it changes. `timeout` applies to each step. Throws LogUnavailable, or
-  // std::runtime_error if the log refuses the change.
-  void update_world(const world::World& world, Duration timeout);
+  // Saves `world` in every shard, and prints what it changes. `timeout` applies to each step.
+  // Throws LogUnavailable, or std::runtime_error if the log refuses the change.
+  [[nodiscard]] world::EditBarrier save_world(const world::World& world, Duration timeout);
+  // Returns when the saved edit is in effect everywhere. After `timeout` it throws LogUnavailable,
+  // which names the districts; a further call continues the wait.
+  void wait_for_completion(world::EditBarrier& barrier, Duration timeout);
 
  private:
   // In ascending severity.

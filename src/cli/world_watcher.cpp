@@ -1,5 +1,7 @@
 #include "cli/world_watcher.h"
 
+#include <fmt/format.h>
+
 #include <fstream>
 #include <iostream>
 
@@ -26,6 +28,7 @@ WorldWatcher::WorldWatcher(const LocalCluster& cluster, const net::Credentials& 
 
 void WorldWatcher::poll() {
   apply_saved_files();
+  wait_for_completion();
   print_script_output();
   std::cout.flush();
 }
@@ -38,8 +41,10 @@ void WorldWatcher::apply_saved_files() {
   try {
     const world::SourceFiles files = world::read_source_files(directory_);
     if (world::get_source_fingerprint(directory_) != fingerprint) return;
-    updater_.update_world(world::parse_world(files), update_timeout);
+    warn_of_undetectable_writers(files);
+    barrier_ = updater_.save_world(world::parse_world(files), update_timeout);
   } catch (const LogUnavailable& error) {
+    barrier_.reset();  // That of the repeated update replaces it.
     return print_delay(error.what());
   } catch (const world::IncompleteSave& error) {
     return print_delay(error.what());
@@ -48,6 +53,31 @@ void WorldWatcher::apply_saved_files() {
   }
   handled_fingerprint_ = fingerprint;
   last_unavailability_.clear();
+}
+
+void WorldWatcher::wait_for_completion() {
+  if (!barrier_) return;
+  try {
+    updater_.wait_for_completion(*barrier_, update_timeout);
+  } catch (const LogUnavailable& error) {
+    return print_delay(error.what());
+  }
+  barrier_.reset();
+  last_unavailability_.clear();
+}
+
+void WorldWatcher::warn_of_undetectable_writers(const world::SourceFiles& files) {
+  std::vector<std::string> paths;
+  for (const auto& [path, contents] : files) {
+    if (world::has_undetectable_writers(directory_ / path) && warned_paths_.insert(path).second)
+      paths.push_back(path);
+  }
+  if (paths.empty()) return;
+  std::cout << fmt::format(
+      "Warning: writers can't be detected for files of another user or on a network file system: "
+      "{}. "
+      "A save that stalls for 2 s is applied in part, so replace these files by a rename.\n",
+      fmt::join(paths, ", "));
 }
 
 void WorldWatcher::print_delay(const std::string& cause) {

@@ -17,13 +17,17 @@ class WorldWatcher {
 
  private:
   void apply_saved_files();
+  void wait_for_completion();
+  void warn_of_undetectable_writers(const world::SourceFiles& files);
   void print_delay(const std::string& cause);
   void print_script_output();
 
   std::filesystem::path directory_;
   WorldUpdater updater_;
-  std::string seen_fingerprint_;     // At the previous poll.
-  std::string handled_fingerprint_;  // Applied or refused.
+  std::string seen_fingerprint_;               // At the previous poll.
+  std::string handled_fingerprint_;            // Applied or refused.
+  std::optional<world::EditBarrier> barrier_;  // Of a saved edit that is not in effect yet.
+  std::set<std::string> warned_paths_;
   std::string last_unavailability_;
   std::map<std::filesystem::path, std::uintmax_t> log_offsets_;
 };

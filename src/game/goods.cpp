@@ -27,12 +27,7 @@ proto::OfferedItem describe_units(const Transaction& transaction, const Object& 
   description.set_quantity(quantity);
   *description.mutable_public_state() = get_public_state(*item.data);
   // A field that is no longer public may not have left its section yet.
-  const proto::TypeDefinition* type = transaction.get_content().find_type(item);
-  auto& fields = *description.mutable_public_state()->mutable_fields();
-  const auto is_private = [&](const proto::Field& field) {
-    return find_public_field(type, field.name()) == nullptr;
-  };
-  fields.erase(std::remove_if(fields.begin(), fields.end(), is_private), fields.end());
+  remove_hidden_fields(transaction.get_content(), description);
   const std::size_t byte_count = description.ByteSizeLong();
   require(byte_count <= remaining_byte_count, proto::RESULT_LIMIT_EXCEEDED);
   remaining_byte_count -= byte_count;
@@ -86,6 +81,21 @@ proto::OfferedItem describe_goods(const Transaction& transaction, Goods goods,
                                   std::size_t max_byte_count) {
   return describe_units(transaction, transaction.get_object(goods.item), goods.quantity,
                         max_byte_count);
+}
+
+bool remove_hidden_fields(const Content& content, proto::OfferedItem& item) {
+  const proto::TypeDefinition* type = content.find_type(item.public_state().type_name());
+  const auto is_hidden = [&](const proto::Field& field) {
+    return find_public_field(type, field.name()) == nullptr;
+  };
+  bool has_changed = std::ranges::any_of(item.public_state().fields(), is_hidden);
+  if (has_changed) {
+    auto& fields = *item.mutable_public_state()->mutable_fields();
+    fields.erase(std::remove_if(fields.begin(), fields.end(), is_hidden), fields.end());
+  }
+  for (proto::OfferedItem& held : *item.mutable_contents())
+    has_changed = remove_hidden_fields(content, held) || has_changed;
+  return has_changed;
 }
 
 std::uint64_t digest_goods(const ObjectStore& store, std::span<const Goods> goods) {

@@ -15,6 +15,9 @@ struct Goods {
 // max_byte_count bytes.
 [[nodiscard]] proto::OfferedItem describe_goods(const Transaction& transaction, Goods goods,
                                                 std::size_t max_byte_count);
+// Removes the fields that `content` does not define as public from `item` and its contents. Returns
+// whether there were any.
+bool remove_hidden_fields(const Content& content, proto::OfferedItem& item);
 // Changes with any state of the goods or their contents, so no client may see it.
 [[nodiscard]] std::uint64_t digest_goods(const ObjectStore& store, std::span<const Goods> goods);
 

@@ -185,6 +185,11 @@ void exchange_goods(Transaction& transaction, const Offer& offer) {
   transaction.transfer_cash(partner, offerer, terms.requested_cash());
 }
 
+// Returns whether `offer` has changed.
+bool redact_offer(const Content& content, proto::ControllerState::TradeOffer& offer) {
+  return offer.has_offered_item() && remove_hidden_fields(content, *offer.mutable_offered_item());
+}
+
 }  // namespace
 
 void offer_trade(Transaction& transaction, const Object& partner, const proto::TradeTerms& terms) {
@@ -242,6 +247,22 @@ Duration find_offer_expiry(const Object& character) {
 void remove_expired_offers(Transaction& transaction) {
   save_offers(transaction, transaction.get_actor_id(),
               read_current_offers(transaction, transaction.get_actor()));
+}
+
+bool has_outdated_offers(const Content& content, const Object& object) {
+  if (get_kind(object) != proto::KIND_PLAYER_CHARACTER) return false;
+  proto::ControllerState state = get_controller_state(*object.data);
+  return std::ranges::any_of(*state.mutable_trade_offers(),
+                             [&](auto& offer) { return redact_offer(content, offer); });
+}
+
+void redact_outdated_offers(Transaction& transaction) {
+  std::vector<Offer> offers = read_current_offers(transaction, transaction.get_actor());
+  for (Offer& offer : offers) {
+    // The offer no longer describes the goods, even if a later edit restores the field.
+    if (redact_offer(transaction.get_content(), offer.shown)) offer.digest = 0;
+  }
+  save_offers(transaction, transaction.get_actor_id(), std::move(offers));
 }
 
 }  // namespace nimbara::game

@@ -20,4 +20,9 @@ void accept_trade(Transaction& transaction, ObjectId offerer, std::uint64_t offe
 // Removes the actor's expired offers.
 void remove_expired_offers(Transaction& transaction);
 
+// Returns whether an offer to `object` shows a field that `content` does not define as public.
+[[nodiscard]] bool has_outdated_offers(const Content& content, const Object& object);
+// Removes those fields from the actor's offers. Accepting such an offer is RESULT_TERMS_CHANGED.
+void redact_outdated_offers(Transaction& transaction);
+
 }  // namespace nimbara::game

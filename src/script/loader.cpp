@@ -163,14 +163,15 @@ std::vector<LoadError> load_scripts(Sandbox& sandbox, HandlerTable& handlers,
 }
 
 std::vector<LoadError> validate_scripts(proto::Content& content,
-                                        std::set<std::string>* initialized_types) {
+                                        HandlerCounts* create_handler_counts) {
   Sandbox sandbox;
   HandlerTable handlers;
   std::vector<LoadError> errors =
       load_scripts(sandbox, handlers, game::Content(content), load_budget);
   for (proto::TypeDefinition& type : *content.mutable_types()) {
-    if (initialized_types != nullptr && !handlers.find(HandlerType::create, type.name()).empty())
-      initialized_types->insert(type.name());
+    if (create_handler_counts != nullptr)
+      create_handler_counts->emplace(type.name(),
+                                     handlers.find(HandlerType::create, type.name()).size());
     std::set<std::uint32_t> versions;
     for (const Handler& migration : handlers.find(HandlerType::migration, type.name()))
       versions.insert(migration.version);

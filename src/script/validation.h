@@ -2,6 +2,7 @@
 // verdict.
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -16,10 +17,12 @@ struct LoadError {
   std::string message;
 };
 
+using HandlerCounts = std::map<std::string, std::size_t>;  // By type name.
+
 // Returns the first syntax error of each script or, without any, the first error of their
-// execution. Sets each type's migration_versions. `initialized_types` gets the names of the types
-// with an on_create handler.
+// execution. Sets each type's migration_versions. `create_handler_counts` gets the number of
+// on_create handlers of each type.
 [[nodiscard]] std::vector<LoadError> validate_scripts(
-    proto::Content& content, std::set<std::string>* initialized_types = nullptr);
+    proto::Content& content, HandlerCounts* create_handler_counts = nullptr);
 
 }  // namespace nimbara::script

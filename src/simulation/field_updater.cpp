@@ -1,11 +1,18 @@
 #include "simulation/field_updater.h"
 
+#include "core/planted_bugs.h"
 #include "game/custom_fields.h"
+#include "game/trade.h"
 
 namespace nimbara::simulation {
 namespace {
 
 constexpr int max_slice_object_count = 4'096;
+
+// A service character has no layer, but its client receives its state.
+bool has_viewers(const Object& root) {
+  return root.layers != 0 || root.data->input().login_nonce() != 0;
+}
 
 }  // namespace
 
@@ -53,6 +60,30 @@ void FieldUpdater::update_with_contents(ObjectId root, Instant deadline) {
   std::ranges::for_each(writer_.get_store().collect_contents(root), update_fully);
 }
 
+bool FieldUpdater::has_pending_updates() {
+  std::erase_if(locked_root_ids_, [&](ObjectId id) {
+    const Object* root = writer_.get_store().find(id);
+    return root == nullptr || !writer_.is_locked(*root) || is_bug_planted("apply_ignores_loans");
+  });
+  return has_queued_objects() || writer_.has_outdated_items() || !locked_root_ids_.empty();
+}
+
+bool FieldUpdater::is_visibly_outdated(const Object& root) const {
+  if (!has_viewers(root) ||
+      !(has_queued_objects() || writer_.has_outdated_items() || locked_root_ids_.contains(root.id)))
+    return false;
+  const ObjectStore& store = writer_.get_store();
+  return is_outdated(root) ||
+         std::ranges::any_of(store.collect_contents(root.id),
+                             [&](ObjectId id) { return is_outdated(store.get(id)); });
+}
+
+// It excludes a migration that has failed, which would otherwise count for ever.
+bool FieldUpdater::is_outdated(const Object& object) const {
+  return game::needs_field_relocation(context_.content, object) ||
+         game::has_outdated_offers(context_.content, object);
+}
+
 std::multimap<ObjectId, ObjectId> FieldUpdater::collect_items_to_retry() {
   std::erase_if(retry_item_ids_, [&](ObjectId id) { return !needs_retry(id); });
   const ObjectStore& store = writer_.get_store();
@@ -75,9 +106,12 @@ bool FieldUpdater::update_object(ObjectId id, bool may_migrate) {
   script::Runtime* runtime = context_.scripts.get_runtime();
   const bool is_migrated_now =
       may_migrate && runtime != nullptr && game::needs_migration(context_.content, *object);
-  if (!is_migrated_now && !game::needs_field_relocation(context_.content, *object)) return true;
+  if (!is_migrated_now && !is_outdated(*object)) return true;
   const Object& root = writer_.get_store().get_root(*object);
-  if (writer_.is_locked(root)) return true;  // It is queued again when it is unlocked.
+  if (writer_.is_locked(root)) {
+    if (has_viewers(root)) locked_root_ids_.insert(root.id);
+    return true;  // It is queued again when it is unlocked.
+  }
   const std::uint32_t previous_version = object->data->state_version();
   writer_.run_transaction(root.id, "update_fields", [&](game::Transaction& transaction) {
     if (is_migrated_now) {
@@ -88,6 +122,8 @@ bool FieldUpdater::update_object(ObjectId id, bool may_migrate) {
                                       context_.environment.get_time());
     }
     game::relocate_fields(transaction, id);
+    if (game::has_outdated_offers(context_.content, transaction.get_actor()))
+      game::redact_outdated_offers(transaction);
     const proto::Transaction& record = transaction.get_record();
     if (record.operations().empty() && record.events().empty()) throw game::Refusal{};
   });

@@ -1,5 +1,6 @@
 // Brings the custom fields of a partition's objects up to the running definition, whether or not a
-// script reads them: it runs their migrations, and moves values whose visibility has changed.
+// script reads them: it runs their migrations, moves values whose visibility has changed, and
+// removes hidden values from trade offers.
 #pragma once
 
 #include <deque>
@@ -36,14 +37,20 @@ class FieldUpdater {
   // Call it before a client can see `root`. Migrations that would start after `deadline` stay
   // queued.
   void update_with_contents(ObjectId root, Instant deadline);
+  // Returns whether an object awaits its examination, or a visible root its unlock.
+  [[nodiscard]] bool has_pending_updates();
+  // Returns whether clients see `root`, and it or its contents await an update.
+  [[nodiscard]] bool is_visibly_outdated(const Object& root) const;
 
  private:
+  [[nodiscard]] bool is_outdated(const Object& object) const;
   // Returns false if it has run the migrations of one edit, and those of another remain.
   [[nodiscard]] bool update_object(ObjectId id, bool may_migrate);
 
   SessionContext& context_;
   PartitionWriter& writer_;
   std::deque<ObjectId> queued_ids_;
+  std::set<ObjectId> locked_root_ids_;  // Visible ones whose update waits for their unlock.
   std::set<ObjectId> retry_item_ids_;
   std::uint64_t dequeued_count_ = 0;
 };

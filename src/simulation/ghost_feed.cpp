@@ -59,6 +59,7 @@ GhostFeed::GhostFeed(Environment& environment, LogLink& link)
     : environment_(environment), own_feed_(link), neighbours_(environment, link_timeouts) {}
 
 void GhostFeed::set_districts(const proto::WorldDefinition& definition) {
+  definition_time_ = environment_.get_time();
   if (definition.districts().empty()) return;
   own_shard_ = ShardId{definition.shard()};
   own_area_ = get_own_area(definition);
@@ -96,12 +97,13 @@ bool GhostFeed::request_door_topics(InstanceId instance, const Rectangle& area,
   return is_ready;
 }
 
-bool GhostFeed::request_ghosts(const Cell& fine_cell, Instant now) {
+bool GhostFeed::request_ghosts(const Cell& fine_cell, Instant now, bool includes_new_placements) {
   constexpr std::int32_t max_offset = (1 << fine_cell_shift) - 1;
   const std::int32_t x = fine_cell.x << fine_cell_shift;
   const std::int32_t y = fine_cell.y << fine_cell_shift;
-  const bool is_ready = request_topic({proto::LAYER_FINE, fine_cell},
-                                      {x, y, x + max_offset, y + max_offset}, district_margin, now);
+  const bool is_ready =
+      request_topic({proto::LAYER_FINE, fine_cell}, {x, y, x + max_offset, y + max_offset},
+                    district_margin, now, includes_new_placements);
   if (!is_ready) send_requests();
   return is_ready;
 }
@@ -190,21 +192,26 @@ void GhostFeed::add_silent_shards(proto::Heartbeat& heartbeat) const {
 }
 
 bool GhostFeed::request_topic(const Topic& topic, const Rectangle& area, std::int32_t shard_margin,
-                              Instant now) {
+                              Instant now, bool includes_new_placements) {
   Instant snapshot_time = own_feed_.request_topic(topic, now).value_or(Instant::max());
   boost::container::small_vector<Neighbour*, 3> neighbours;
+  const auto request_from_shard = [&](ShardId shard) {
+    if (shard == own_shard_) return;
+    ShardFeed& feed = neighbours.emplace_back(&neighbours_.open_link(shard))->feed;
+    snapshot_time =
+        std::max(snapshot_time, feed.request_topic(topic, now).value_or(Instant::max()));
+  };
   if (!neighbours_.get_layout().districts().empty() &&
       !is_within_margin(area, own_area_, -shard_margin)) {
-    for (const ShardId shard :
-         find_nearby_districts(neighbours_.get_layout(), area, shard_margin)) {
-      if (shard == own_shard_) continue;
-      ShardFeed& feed = neighbours.emplace_back(&neighbours_.open_link(shard))->feed;
-      snapshot_time =
-          std::max(snapshot_time, feed.request_topic(topic, now).value_or(Instant::max()));
-    }
+    std::ranges::for_each(find_nearby_districts(neighbours_.get_layout(), area, shard_margin),
+                          request_from_shard);
+  }
+  if (includes_new_placements) {
+    request_from_shard(directory_shard);
+    snapshot_time = std::max(snapshot_time, definition_time_);
   }
   if (snapshot_time == Instant::max()) return false;
-  if (neighbours.empty()) return true;
+  if (neighbours.empty() && !includes_new_placements) return true;
   const auto confirm_feed = [&](ShardFeed& feed) {
     feed.request_confirmation(snapshot_time, now);
     return feed.get_confirmed_time() >= snapshot_time;

@@ -20,6 +20,7 @@ class GhostFeed final : private MirrorObserver, private MergedStore::Listener {
  public:
   GhostFeed(Environment& environment, LogLink& link);
 
+  // Call it for each new definition.
   void set_districts(const proto::WorldDefinition& definition);
 
   // Keeps the doors around `pose` subscribed for some seconds.
@@ -28,8 +29,9 @@ class GhostFeed final : private MirrorObserver, private MergedStore::Listener {
   // Otherwise it subscribes to them at once.
   [[nodiscard]] bool load_doors(const Pose& pose, Vector3 end);
   // Keeps the visible roots of `fine_cell` subscribed for some seconds. Returns whether get_ghosts
-  // has them.
-  bool request_ghosts(const Cell& fine_cell, Instant now);
+  // has them. With `includes_new_placements` it also waits for the placements of the latest
+  // definition, which shard 0 creates wherever they are.
+  bool request_ghosts(const Cell& fine_cell, Instant now, bool includes_new_placements = false);
   // Sends the new subscriptions, and ends those that were not requested recently.
   void flush_subscriptions(Instant now);
 
@@ -76,7 +78,7 @@ class GhostFeed final : private MirrorObserver, private MergedStore::Listener {
   bool request_door_topics(InstanceId instance, const Rectangle& area, std::int32_t shard_margin,
                            Instant now);
   bool request_topic(const Topic& topic, const Rectangle& area, std::int32_t shard_margin,
-                     Instant now);
+                     Instant now, bool includes_new_placements = false);
   void merge_update(ShardId shard, ShardFeed& feed, const proto::FeedUpdate& update);
   void send_requests();
   [[nodiscard]] const FeedSubscription* find_subscription(ShardId shard);
@@ -100,6 +102,7 @@ class GhostFeed final : private MirrorObserver, private MergedStore::Listener {
   MergedStore ghosts_{*this, *this};
   std::set<ObjectId> departed_ids_;  // The ghosts that have no source.
   Duration silence_threshold_{};
+  Instant definition_time_;  // Of the latest set_districts.
   Instant poll_time_;
   Instant forget_time_;
   game::ObstacleGrid doors_;

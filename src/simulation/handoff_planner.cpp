@@ -60,6 +60,13 @@ void HandoffPlanner::adopt_root(const Object& root) {
   adoption_times_[root.id] = context_.environment.get_time();
 }
 
+bool HandoffPlanner::has_distant_roots() const {
+  return std::ranges::any_of(outside_ids_, [&](ObjectId id) {
+    const Object* root = store_.find(id);
+    return root != nullptr && is_distant(*root);
+  });
+}
+
 bool HandoffPlanner::is_near_district(std::span<const ObjectId> members, ShardId shard,
                                       std::int32_t margin) const {
   const Rectangle area = get_district_area(context_.definition, shard);
@@ -108,8 +115,7 @@ std::vector<PlannedHandoff> HandoffPlanner::plan_departures(std::size_t max_root
     const Object* root = store_.find(id);
     if ((departed_root_count_ >= max_root_count ||
          departed_byte_count_ >= max_departure_byte_count_per_step) &&
-        (root == nullptr || root->layers == 0 ||
-         own_area_.contains(root->pose.position, eviction_margin))) {
+        (root == nullptr || !is_distant(*root))) {
       continue;
     }
     if (outside_ids_.erase(id) == 0 || root == nullptr) continue;
@@ -143,7 +149,16 @@ std::vector<PlannedHandoff> HandoffPlanner::plan_seals(std::span<const ObjectId>
   return handoffs;
 }
 
+bool HandoffPlanner::is_loan_before_creation(const proto::HandoffOrder& order) const {
+  const CreationGate& gate = writer_.get_creation_gate();
+  if (gate.is_empty() || order.borrower() == 0 || order.is_for_on_create()) return false;
+  const Object* root = store_.find(ObjectId{order.object()});
+  return root != nullptr && std::ranges::any_of(store_.collect_group(*root),
+                                                [&](ObjectId id) { return gate.has_root(id); });
+}
+
 void HandoffPlanner::add_order(const proto::HandoffOrder& order) {
+  if (is_loan_before_creation(order)) return;  // It must not displace the order of an on_create.
   const PendingOrder pending{
       order, context_.environment.get_time() + context_.step_duration * max_deferral_slot_count};
   proto::HandoffOrder& stored =
@@ -194,7 +209,8 @@ bool HandoffPlanner::can_obey(const proto::HandoffOrder& order, const Object& ro
                               std::span<const ObjectId> members) const {
   if (is_in_map_ && scripts_.is_pinned(members, &order)) return false;
   if (order.borrower() != 0) {
-    return order.borrower() != root.data->borrower() && !inputs_.is_pinned(members, order);
+    return order.borrower() != root.data->borrower() && !is_loan_before_creation(order) &&
+           !inputs_.is_pinned(members, order);
   }
   if (order.priority() != pending_link_priority && has_pending_link(writer_, members)) return false;
   return !order.has_destination_shard() ||

@@ -33,6 +33,12 @@ class HandoffPlanner {
     }
   }
   void adopt_root(const Object& root);
+  // Returns whether `root` is visible and too far outside the district to stay, as a new placement
+  // may be.
+  [[nodiscard]] bool is_distant(const Object& root) const {
+    return root.layers != 0 && !own_area_.contains(root.pose.position, eviction_margin);
+  }
+  [[nodiscard]] bool has_distant_roots() const;
   // Call it once per step. Returns the first few groups whose anchor has left the area.
   [[nodiscard]] std::vector<PlannedHandoff> plan_first_departures(Slot slot);
   // Call it at get_bulk_departure_time. Returns more of them, up to the limits of that step.
@@ -65,6 +71,9 @@ class HandoffPlanner {
   [[nodiscard]] bool is_near_district(std::span<const ObjectId> members, ShardId shard,
                                       std::int32_t margin) const;
   [[nodiscard]] bool can_postpone_departure(std::span<const ObjectId> members) const;
+  // Returns whether `order` would lend a root of the CreationGate to a borrower that must wait for
+  // it.
+  [[nodiscard]] bool is_loan_before_creation(const proto::HandoffOrder& order) const;
   [[nodiscard]] bool can_obey(const proto::HandoffOrder& order, const Object& root,
                               std::span<const ObjectId> members) const;
 

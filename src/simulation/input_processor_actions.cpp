@@ -250,7 +250,8 @@ bool InputProcessor::is_party_missing(ObjectId id, const game::ParsedAction& par
   const auto wait = waits_.find(id);
   if (wait != waits_.end() && wait->second.pin.is_loan_unusable(writer_.get_loans(), party))
     return true;
-  if (parsed.reach != game::Reach::remote) return !writer_.is_available(party);
+  if (parsed.reach != game::Reach::remote)
+    return !writer_.is_available(party) || writer_.get_creation_gate().blocks_access(party, id);
   const Object* object = writer_.get_store().find(party);
   return object == nullptr || !is_existence_certain(game::get_kind(*object), object->is_lent());
 }

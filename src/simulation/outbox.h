@@ -26,6 +26,7 @@ class Outbox {
   void raise_saved_sequence(Sequence sequence);
   [[nodiscard]] bool is_attached() const { return is_attached_; }
   [[nodiscard]] Sequence get_saved_sequence() const { return saved_sequence_; }
+  [[nodiscard]] Sequence get_last_sequence() const { return last_sequence_; }
 
   // Assigns the session and the next sequence. `consumed_messages` were marked as consumed.
   Sequence send_record(proto::SessionRecord record, std::vector<MessageKey> consumed_messages = {});

@@ -46,6 +46,11 @@ proto::PartitionLoad Partition::get_load() const {
   return load;
 }
 
+bool Partition::has_edit_work() {
+  return fields_.has_pending_updates() || !writer_.get_creation_gate().is_empty() ||
+         planner_.has_distant_roots();
+}
+
 std::vector<Pose> Partition::collect_player_poses() {
   std::vector<Pose> poses;
   for (const auto& [id, controller] : inputs_.get_controllers()) {
@@ -58,7 +63,8 @@ std::vector<Pose> Partition::collect_player_poses() {
 void Partition::handle_scripts() {
   scripts_.handle_reload();
   for (const Object& object : store_.get_elements()) {
-    if (object.id != ObjectId{} && object.is_root()) refresh_scripts(object);
+    if (object.id != ObjectId{} && object.is_root())
+      refresh_scripts(object, CreationGate::Cause::reload);
   }
 }
 
@@ -83,7 +89,7 @@ void Partition::adopt_objects(std::vector<Object> objects, Slot covered_slot, Mo
     const bool is_advanced = std::ranges::binary_search(advanced_roots, to_number(id));
     movement_.adopt_root(root, is_advanced ? advanced_slot : skipped_slot);
     planner_.adopt_root(root);
-    refresh_scripts(root);
+    refresh_scripts(root, CreationGate::Cause::adoption);
     scripts_.adopt_root(id);
     script_costs_.update_cost(id);
     if (auto move = moves.extract(id)) inputs_.handle_input(move.mapped());
@@ -205,6 +211,8 @@ void Partition::resume_unlocked_roots() {
   refresh_changed_roots();
   for (const ObjectId id : loans_.take_unlocked_roots()) {
     if (!has_object(id)) continue;
+    // A borrower with an earlier definition may have returned values that are hidden by now.
+    fields_.update_with_contents(id, /*deadline=*/Instant::min());
     movement_.refresh_root(store_.get(id));
     refresh_scripts(store_.get(id));
     const bool has_new_login = script::has_unreported_login(store_.get(id));
@@ -236,7 +244,8 @@ void Partition::refresh_changed_roots() {
   }
 }
 
-void Partition::refresh_scripts(const Object& root) {
+void Partition::refresh_scripts(const Object& root, CreationGate::Cause cause) {
+  writer_.get_creation_gate().refresh_root(root, cause);
   scripts_.refresh_root(root);
   dormancy_.refresh_root(root);
 }
@@ -334,6 +343,8 @@ void Partition::seal_groups(std::span<const ObjectId> root_ids) {
 }
 
 void Partition::remove_root(ObjectId id) {
+  if (writer_.get_creation_gate().has_root(id) || fields_.is_visibly_outdated(store_.get(id)))
+    ++context_.outdated_departure_count;
   std::vector<ObjectId> contents = store_.collect_contents(id);
   std::ranges::reverse(contents);
   for (const ObjectId held_id : contents) store_.erase(held_id);
@@ -343,6 +354,7 @@ void Partition::remove_root(ObjectId id) {
 }
 
 void Partition::release_root(ObjectId id) {
+  writer_.get_creation_gate().release_root(id);
   movement_.release_root(id);
   scripts_.release_root(id);
   loans_.release_root(id);

@@ -20,6 +20,11 @@ class Partition {
   // True when it is empty, outside the map, and has nothing to send.
   [[nodiscard]] bool is_obsolete() const;
   [[nodiscard]] proto::PartitionLoad get_load() const;
+  // Returns whether the running definition has yet to take effect on one of its objects.
+  [[nodiscard]] bool has_edit_work();
+  [[nodiscard]] bool has_flushed_since(Sequence sequence) const {
+    return writer_.has_flushed_since(sequence);
+  }
   // Returns the poses of the online characters.
   [[nodiscard]] std::vector<Pose> collect_player_poses();
 
@@ -47,7 +52,7 @@ class Partition {
   void run_login_handlers(ObjectId character);
   void retry_handlers();
   void refresh_changed_roots();
-  void refresh_scripts(const Object& root);
+  void refresh_scripts(const Object& root, CreationGate::Cause cause = CreationGate::Cause::change);
   void catch_up(std::span<const ObjectId> root_ids, Slot covered_slot);
   [[nodiscard]] bool can_start_step();
   // Returns Instant::max() if no early step is outstanding or allowed.
@@ -67,6 +72,7 @@ class Partition {
   PartitionWriter writer_{context_, id_, std::bind_front(&Partition::seal_groups, this)};
   ObjectStore& store_ = writer_.get_store();
   ScriptSystem scripts_{context_, writer_};
+  FieldUpdater& fields_ = scripts_.get_field_updater();
   InputProcessor inputs_{context_, writer_, scripts_};
   LoanSystem loans_{context_, writer_, inputs_, scripts_};
   HandoffPlanner planner_{context_, id_, writer_, inputs_, scripts_};

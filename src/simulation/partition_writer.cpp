@@ -116,8 +116,9 @@ Sequence PartitionWriter::send_batch(proto::BatchType type, Slot slot) {
   read_roots_.clear();
   const bool is_overdue = std::exchange(flush_time_, Instant::max()) != Instant::max();
   batch_.mutable_header()->set_has_overdue_action(is_overdue && type == proto::BATCH_ACTIONS);
-  return context_.outbox.send_record(take_record(type, slot, highest_tick_),
-                                     std::exchange(consumed_messages_, {}));
+  last_batch_sequence_ = context_.outbox.send_record(take_record(type, slot, highest_tick_),
+                                                     std::exchange(consumed_messages_, {}));
+  return last_batch_sequence_;
 }
 
 void PartitionWriter::send_early_batch(Slot slot, const std::function<void(Tick)>& add_changes) {

@@ -6,6 +6,7 @@
 #include "game/obstacle_map.h"
 #include "game/transaction.h"
 #include "protocol/districts.h"
+#include "simulation/creation_gate.h"
 #include "simulation/key_claim_tracker.h"
 #include "simulation/loan_table.h"
 #include "simulation/session_context.h"
@@ -33,6 +34,8 @@ class PartitionWriter {
   [[nodiscard]] const ObjectStore& get_store() const { return store_; }
   [[nodiscard]] KeyClaimTracker& get_key_claims() { return key_claims_; }
   [[nodiscard]] game::ObstacleMap& get_obstacles() { return obstacles_; }
+  [[nodiscard]] CreationGate& get_creation_gate() { return creation_gate_; }
+  [[nodiscard]] const CreationGate& get_creation_gate() const { return creation_gate_; }
   void adopt_object(Object object);
 
   // No transaction may read a root that is lent or sealed, or whose group has a pending link.
@@ -81,8 +84,13 @@ class PartitionWriter {
   [[nodiscard]] std::vector<ObjectId> take_outdated_items() {
     return std::exchange(outdated_items_, {});
   }
+  [[nodiscard]] bool has_outdated_items() const { return !outdated_items_.empty(); }
 
   [[nodiscard]] bool has_unsent_changes() const { return !batch_.transactions().empty(); }
+  // Returns whether it has sent the changes that it had when `sequence` was the session's latest.
+  [[nodiscard]] bool has_flushed_since(Sequence sequence) const {
+    return !has_unsent_changes() || last_batch_sequence_ > sequence;
+  }
   [[nodiscard]] proto::Batch& get_batch() { return batch_; }
   void set_clock_rate(std::uint32_t permille) { clock_rate_permille_ = permille; }
   Sequence send_batch(proto::BatchType type, Slot slot);
@@ -132,12 +140,14 @@ class PartitionWriter {
   std::vector<ObjectId> outdated_items_;
 
   LoanTable loans_;
+  CreationGate creation_gate_{context_, loans_};
   std::set<ObjectId> joining_ids_;
   // From run_with_loans until the commit.
   std::optional<StoreEditor> loan_editor_;
   std::vector<std::uint64_t> open_loan_ids_;
 
   proto::Batch batch_;
+  Sequence last_batch_sequence_{};  // Of send_batch.
   Instant flush_time_ = Instant::max();
   std::size_t transaction_byte_count_ = 0;
   HashSet<ObjectId> unsent_roots_;  // Fenced or created by batch_.

@@ -106,10 +106,11 @@ bool ScriptJob::are_ghosts_ready(const GhostRequest& request) {
   const Cell first = get_cell({center.instance, center.position - extent}, fine_cell_shift);
   const Cell last = get_cell({center.instance, center.position + extent}, fine_cell_shift);
   const Instant now = context_.environment.get_time();
+  const bool includes_new_placements = writer_.get_creation_gate().has_root(pin_.root);
   bool is_ready = true;
   for (Cell cell = first; cell.y <= last.y; ++cell.y) {
     for (cell.x = first.x; cell.x <= last.x; ++cell.x) {
-      if (!context_.ghost_feed.request_ghosts(cell, now)) is_ready = false;
+      if (!context_.ghost_feed.request_ghosts(cell, now, includes_new_placements)) is_ready = false;
     }
   }
   return is_ready;
@@ -129,7 +130,9 @@ bool ScriptJob::is_answered() {
     return key_owners_.contains(*request);
   const ObjectId target = std::get<ObjectId>(request_);
   return reply_statuses_.contains(target) ||
-         (writer_.is_available(target) && !pin_.is_loan_unusable(writer_.get_loans(), target));
+         (writer_.is_available(target) &&
+          !writer_.get_creation_gate().blocks_access(target, pin_.root) &&
+          !pin_.is_loan_unusable(writer_.get_loans(), target));
 }
 
 void ScriptJob::send_request() {
@@ -146,6 +149,7 @@ void ScriptJob::send_request() {
     request.set_needs_colocation(true);
     request.set_pulls_target(true);
     request.set_needs_stopped_loan(pin_.stopped_root_ids.contains(*target));
+    request.set_is_for_on_create(writer_.get_creation_gate().has_root(pin_.root));
     request.set_priority(pin_.priority);
     request_time_ = poll_time_;
   } else {

@@ -19,7 +19,7 @@ class ScriptJob final : public script::Host {
             Duration priority_advance);
 
   [[nodiscard]] bool is_locked(const Object& root) const override {
-    return writer_.is_locked(root);
+    return writer_.is_locked(root) || writer_.get_creation_gate().blocks_access(root.id, pin_.root);
   }
   bool request_object(ObjectId id) override;
   std::optional<ObjectId> request_key_owner(const std::string& key) override;

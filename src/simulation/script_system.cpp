@@ -195,7 +195,7 @@ bool ScriptSystem::run_next_handler(ObjectId id) {
     const std::uint64_t version = context_.scripts.get_definition_version();
     const bool is_up_to_date = state.definition_version() <= version;
     if (runtime->needs_initialization(*root, state)) {
-      return is_up_to_date &&
+      return is_up_to_date && !context_.has_partial_edit() &&
              run_transaction(id, "script_create",
                              std::bind_front(&script::Runtime::run_initialization, runtime));
     }

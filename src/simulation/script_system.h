@@ -23,6 +23,7 @@ class ScriptSystem {
   void adopt_root(ObjectId id);
   void release_root(ObjectId id);
   void handle_reload() { fields_.queue_all_objects(); }
+  [[nodiscard]] FieldUpdater& get_field_updater() { return fields_; }
   // Call it before the login, after which the client receives the character's state.
   void prepare_login(ObjectId character);
   // Call it before the handoff of a root.

@@ -52,6 +52,7 @@ void Session::dispatch_message(proto::FromReplica& message) {
       break;
     case proto::FromReplica::kHeartbeatReply:
       context_.outbox.handle_saved(Sequence{message.heartbeat_reply().saved_sequence()});
+      edit_progress_.handle_heartbeat_reply(message.heartbeat_reply());
       break;
     case proto::FromReplica::kGrant:
       handle_grant(message.grant());
@@ -98,6 +99,7 @@ Instant Session::poll() {
   Instant deadline = inbox_.has_backlog() ? context_.environment.get_time() : Instant::max();
   for (auto& [id, partition] : partitions_) deadline = std::min(deadline, partition.poll());
   std::erase_if(partitions_, [](const auto& entry) { return entry.second.is_obsolete(); });
+  edit_progress_.poll();
   context_.outbox.flush_returned_inputs();
   run_script_slice();
   return deadline;
@@ -105,6 +107,11 @@ Instant Session::poll() {
 
 void Session::add_loads(proto::Heartbeat& heartbeat) const {
   for (const auto& [id, partition] : partitions_) *heartbeat.add_loads() = partition.get_load();
+}
+
+void Session::add_edit_progress(proto::Heartbeat& heartbeat) const {
+  heartbeat.set_loaded_version(context_.scripts.get_definition_version());
+  *heartbeat.mutable_edit_progress() = edit_progress_.get_progress();
 }
 
 void Session::request_doors() {

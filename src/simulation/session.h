@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "simulation/edit_progress_tracker.h"
 #include "simulation/ghost_feed.h"
 #include "simulation/grant_receiver.h"
 #include "simulation/inbox.h"
@@ -32,6 +33,7 @@ class Session {
   // The coordinator gives the node no partition meanwhile.
   [[nodiscard]] bool is_loading() const { return context_.scripts.is_first_load_pending(); }
   void add_loads(proto::Heartbeat& heartbeat) const;
+  void add_edit_progress(proto::Heartbeat& heartbeat) const;
   // Subscribes to the doors that the characters may reach soon.
   void request_doors();
 
@@ -50,6 +52,7 @@ class Session {
   SessionContext context_;
   GhostFeed& ghost_feed_;
   std::map<PartitionId, Partition> partitions_;
+  EditProgressTracker edit_progress_{context_, partitions_};
   Inbox inbox_{context_.environment, std::bind_front(&Session::dispatch_message, this),
                std::bind_front(&Session::handle_input, this)};
   GrantReceiver grants_;

@@ -1,6 +1,7 @@
 // The state that the partitions of one session share.
 #pragma once
 
+#include "core/planted_bugs.h"
 #include "game/content.h"
 #include "game/terrain.h"
 #include "simulation/outbox.h"
@@ -30,7 +31,13 @@ struct SessionContext {
   std::uint32_t last_counter = 0;  // Of object and message ids.
   // The log accepts ids only in ascending order, so at most one partition has unsent new ids.
   PartitionWriter* writer_with_unsent_ids = nullptr;
+  std::uint64_t outdated_departure_count = 0;  // As in EditProgress.
 
+  // Returns whether later records create more placements of the running scripts' edit.
+  [[nodiscard]] bool has_partial_edit() const {
+    return content.get_message().final_version() != 0 &&
+           !is_bug_planted("on_create_sees_partial_edit");
+  }
   [[nodiscard]] Duration get_world_time() const {
     return clock.get_world_time(environment.get_time());
   }

@@ -308,6 +308,7 @@ void SimulationNode::send_heartbeat(Instant now) {
   heartbeat.set_is_draining(is_draining_ || next_assignment_);
   heartbeat.set_is_loading(session_->is_loading());
   session_->add_loads(heartbeat);
+  session_->add_edit_progress(heartbeat);
   shard_->ghost_feed.add_silent_shards(heartbeat);
   shard_->link.send(message);
 }

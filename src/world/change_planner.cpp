@@ -6,7 +6,6 @@
 
 #include "core/limits.h"
 #include "game/objects.h"
-#include "protocol/conversions.h"
 #include "script/validation.h"
 #include "world/edit_checks.h"
 #include "world/type_history.h"
@@ -14,8 +13,6 @@
 namespace nimbara::world {
 namespace {
 
-// A change stops taking placements at this size, which bounds the pause of the log.
-constexpr std::size_t new_object_byte_budget = 512U << 10U;
 constexpr std::size_t max_change_byte_count = max_session_record_byte_count - 1'024;
 
 proto::Content parse_content(const proto::WorldDefinition& definition) {
@@ -83,71 +80,44 @@ bool has_unique_key(const Placement& placement) {
   });
 }
 
-// New placements are created in this order, so that on_create finds as many of them as possible.
-enum class PlacementRank : std::uint8_t {
-  keyed,
-  near_keyed_handler,
-  without_handler,
-  with_handler
-};
-
-std::vector<std::pair<PlacementRank, const std::string*>> rank_new_placements(
-    const World& world, const PlacementDigests& digests) {
-  const auto has_handler = [&](const Placement& placement) {
-    return !world.initialized_types.empty() &&
-           world.initialized_types.contains(
-               game::get_public_state(placement.objects.front().data()).type_name());
-  };
-  const auto get_placement_cell = [](const Placement& placement) {
-    return get_cell(from_proto(placement.objects.front().pose()), fine_cell_shift);
-  };
-  std::vector<std::pair<PlacementRank, const std::string*>> ranks;
-  std::vector<const std::pair<const std::string, Placement>*> unkeyed_entries;
-  std::set<Cell> searched_cells;  // The largest radius of find_nearby is one cell.
-  for (const auto& entry : world.placements) {
-    const auto& [key, placement] = entry;
-    if (digests.contains(key)) continue;
-    if (!has_unique_key(placement)) {
-      unkeyed_entries.push_back(&entry);
-      continue;
-    }
-    ranks.emplace_back(PlacementRank::keyed, &key);
-    if (!placement.objects.front().has_pose() || !has_handler(placement)) continue;
-    const Cell cell = get_placement_cell(placement);
-    for (const int x : {cell.x - 1, cell.x, cell.x + 1}) {
-      for (const int y : {cell.y - 1, cell.y, cell.y + 1})
-        searched_cells.insert({cell.instance, x, y});
-    }
-  }
-  for (const auto* entry : unkeyed_entries) {
-    PlacementRank rank =
-        has_handler(entry->second) ? PlacementRank::with_handler : PlacementRank::without_handler;
-    if (rank == PlacementRank::without_handler &&
-        searched_cells.contains(get_placement_cell(entry->second)))
-      rank = PlacementRank::near_keyed_handler;
-    ranks.emplace_back(rank, &entry->first);
-  }
-  std::ranges::stable_sort(ranks, {}, [](const auto& entry) { return entry.first; });
-  return ranks;
-}
-
-// Returns the keys of the new placements of each change.
+// Returns the keys of the new placements of each change. Those with a unique key come first.
 std::vector<std::vector<std::string>> divide_placements(const World& world,
                                                         const PlacementDigests& digests,
+                                                        std::size_t byte_budget,
                                                         bool joins_unique_keys) {
   std::vector<std::vector<std::string>> batches(1);
   std::size_t byte_count = 0;
-  for (const auto& [rank, key] : rank_new_placements(world, digests)) {
-    if (byte_count >= new_object_byte_budget &&
-        !(rank == PlacementRank::keyed && joins_unique_keys)) {
-      batches.emplace_back();
-      byte_count = 0;
+  for (const bool is_keyed : {true, false}) {
+    for (const auto& [key, placement] : world.placements) {
+      if (digests.contains(key) || has_unique_key(placement) != is_keyed) continue;
+      if (byte_count >= byte_budget && !(is_keyed && joins_unique_keys)) {
+        batches.emplace_back();
+        byte_count = 0;
+      }
+      byte_count += get_byte_count(placement);
+      batches.back().push_back(key);
     }
-    byte_count += get_byte_count(world.placements.at(*key));
-    batches.back().push_back(*key);
   }
   std::ranges::sort(batches.front());
   return batches;
+}
+
+std::vector<std::string> list_types_with_added_on_create(const World& world,
+                                                         proto::Content current) {
+  const auto has_several = [](const auto& entry) { return entry.second > 1; };
+  const auto get_source = [](const proto::Script& script) -> const std::string& {
+    return script.source();
+  };
+  script::HandlerCounts current_counts;
+  if (std::ranges::none_of(world.create_handler_counts, has_several) ||
+      std::ranges::equal(world.content.scripts(), current.scripts(), {}, get_source, get_source) ||
+      !script::validate_scripts(current, &current_counts).empty())
+    return {};
+  std::vector<std::string> names;
+  for (const auto& [name, count] : world.create_handler_counts) {
+    if (current_counts[name] > 0 && count > current_counts[name]) names.push_back(name);
+  }
+  return names;
 }
 
 // Earlier scripts then don't run the object's on_create.
@@ -158,9 +128,8 @@ void require_definition_version(proto::ObjectData& data, std::uint64_t version) 
   data.set_server_state(state.SerializeAsString());
 }
 
-// A node gets the new objects before it has loaded their scripts. They await no later change,
-// because actions can write to them at once. New characters wait only for the last edit of
-// new_character.
+// A node gets the new objects before it has loaded their scripts. New characters wait only for the
+// last edit of new_character.
 void require_edited_scripts(const proto::WorldDefinition& current,
                             proto::ChangeDefinition& change) {
   for (proto::Object& object : *change.mutable_new_objects()) {
@@ -176,6 +145,7 @@ void require_edited_scripts(const proto::WorldDefinition& current,
 
 std::optional<PlannedChange> make_change(const World& world, const proto::WorldDefinition& current,
                                          std::span<const proto::WorldDefinition> other_definitions,
+                                         std::size_t placement_byte_budget,
                                          bool joins_unique_keys) {
   proto::Content current_content = parse_content(current);
   derive_migration_versions(current_content);
@@ -192,7 +162,8 @@ std::optional<PlannedChange> make_change(const World& world, const proto::WorldD
     created->second = placement.digest;
   }
   const bool is_continuation = current_content.final_version() > current.version();
-  const auto batches = divide_placements(world, digests, joins_unique_keys && !is_continuation);
+  const auto batches = divide_placements(world, digests, placement_byte_budget,
+                                         joins_unique_keys && !is_continuation);
   plan.created_keys = batches.front();
   for (const std::string& key : plan.created_keys) {
     add_objects(world.placements.at(key), plan.change);
@@ -217,17 +188,20 @@ std::optional<PlannedChange> make_change(const World& world, const proto::WorldD
       definition.SerializeAsString() == current.SerializeAsString())
     return std::nullopt;
   definition.set_version(current.version() + 1);
+  plan.types_with_added_on_create =
+      list_types_with_added_on_create(world, std::move(current_content));
   return plan;
 }
 
 }  // namespace
 
 // If the first change can have every unique key, a taken key refuses the whole edit.
-std::optional<PlannedChange> plan_change(
-    const World& world, const proto::WorldDefinition& current,
-    std::span<const proto::WorldDefinition> other_definitions) {
+std::optional<PlannedChange> plan_change(const World& world, const proto::WorldDefinition& current,
+                                         std::span<const proto::WorldDefinition> other_definitions,
+                                         std::size_t placement_byte_budget) {
   for (const bool joins_unique_keys : {true, false}) {
-    auto plan = make_change(world, current, other_definitions, joins_unique_keys);
+    auto plan =
+        make_change(world, current, other_definitions, placement_byte_budget, joins_unique_keys);
     if (!plan || plan->change.ByteSizeLong() <= max_change_byte_count) return plan;
   }
   throw std::runtime_error(

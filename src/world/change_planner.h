@@ -9,12 +9,16 @@
 
 namespace nimbara::world {
 
+// A change stops taking placements at this size, which bounds the pause of the log.
+inline constexpr std::size_t default_placement_byte_budget = 512U << 10U;
+
 struct PlannedChange {
   proto::ChangeDefinition change;
   std::vector<std::string> created_keys;
   std::vector<std::string> edited_keys;  // Created earlier; their objects don't change.
-  bool has_remaining_placements =
-      false;  // They, or the objects of an interrupted apply, need another change.
+  // The types that had an on_create and now have more. Their existing objects run none of them.
+  std::vector<std::string> types_with_added_on_create;
+  bool has_remaining_placements = false;  // They need another change.
 };
 
 // Returns the next change for shard 0, whose definition is `current`, or no value if it is up to
@@ -23,6 +27,7 @@ struct PlannedChange {
 // It also keeps the type history of `other_definitions`, those of the other shards.
 [[nodiscard]] std::optional<PlannedChange> plan_change(
     const World& world, const proto::WorldDefinition& current,
-    std::span<const proto::WorldDefinition> other_definitions = {});
+    std::span<const proto::WorldDefinition> other_definitions = {},
+    std::size_t placement_byte_budget = default_placement_byte_budget);
 
 }  // namespace nimbara::world

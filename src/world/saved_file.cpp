@@ -31,28 +31,41 @@ bool is_local_file(int descriptor) {
          std::ranges::count(remote_types, static_cast<std::uint32_t>(status.f_type)) == 0;
 }
 
-// Returns false if `path` has a writer. The kernel then refuses a read lease; otherwise the lease
-// delays new writers until `descriptor` is closed. A lease needs the file's owner or CAP_LEASE.
-bool exclude_writers(int descriptor, const fs::path& path) {
+enum class Lease : std::uint8_t { granted, blocked_by_writer, unsupported };
+
+// A granted read lease delays new writers until `descriptor` is closed. A lease needs the file's
+// owner or CAP_LEASE.
+Lease request_lease(int descriptor) {
   // A new writer signals the lease's holder. Unlike SIGIO, SIGURG is ignored by default.
-  if (is_local_file(descriptor) && ::fcntl(descriptor, F_SETSIG, SIGURG) == 0) {
-    if (::fcntl(descriptor, F_SETLEASE, F_RDLCK) == 0) return true;
-    if (errno == EAGAIN) return false;
-  }
+  if (!is_local_file(descriptor) || ::fcntl(descriptor, F_SETSIG, SIGURG) != 0)
+    return Lease::unsupported;
+  if (::fcntl(descriptor, F_SETLEASE, F_RDLCK) == 0) return Lease::granted;
+  return errno == EAGAIN ? Lease::blocked_by_writer : Lease::unsupported;
+}
+
+bool has_recent_write(const fs::path& path) {
   const auto age = fs::file_time_type::clock::now() - fs::last_write_time(path);
-  return std::chrono::abs(age) >= min_unleased_file_age;
+  return std::chrono::abs(age) < min_unleased_file_age;
+}
+
+std::unique_ptr<std::FILE, int (*)(std::FILE*)> open_file(const fs::path& path) {
+  return {std::fopen(path.c_str(), "re"), std::fclose};
 }
 
 }  // namespace
 
 std::string read_saved_file(const fs::path& path) {
-  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(std::fopen(path.c_str(), "re"),
-                                                             std::fclose);
+  const auto file = open_file(path);
   if (!file) throw std::system_error(errno, std::generic_category(), path.string());
-  if (!exclude_writers(::fileno(file.get()), path)) {
+  const Lease lease = request_lease(::fileno(file.get()));
+  if (lease == Lease::blocked_by_writer || (lease == Lease::unsupported && has_recent_write(path)))
     throw IncompleteSave(path.string() + " is still being written");
-  }
   return net::read_file(path);
+}
+
+bool has_undetectable_writers(const fs::path& path) {
+  const auto file = open_file(path);
+  return file && request_lease(::fileno(file.get())) == Lease::unsupported;
 }
 
 }  // namespace nimbara::world

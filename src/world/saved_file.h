@@ -15,5 +15,8 @@ class IncompleteSave : public std::runtime_error {
 
 // Throws IncompleteSave while a process has `path` open for writing, or std::system_error.
 [[nodiscard]] std::string read_saved_file(const std::filesystem::path& path);
+// Returns whether `path` is readable, but read_saved_file can judge it only by the time of its last
+// write.
+[[nodiscard]] bool has_undetectable_writers(const std::filesystem::path& path);
 
 }  // namespace nimbara::world

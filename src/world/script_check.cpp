@@ -6,11 +6,10 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "script/source_checks.h"
-#include "script/validation.h"
 
 namespace nimbara::world {
 
-std::set<std::string> add_scripts(const SourceFiles& files, proto::Content& content,
+script::HandlerCounts add_scripts(const SourceFiles& files, proto::Content& content,
                                   std::vector<Mistake>& mistakes) {
   constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
   for (const auto& [path, text] : files) {
@@ -33,14 +32,14 @@ std::set<std::string> add_scripts(const SourceFiles& files, proto::Content& cont
   }
   // After another mistake, types and zones that the scripts name may be absent.
   if (!mistakes.empty()) return {};
-  std::set<std::string> initialized_types;
-  std::vector<script::LoadError> errors = script::validate_scripts(content, &initialized_types);
+  script::HandlerCounts create_handler_counts;
+  std::vector<script::LoadError> errors = script::validate_scripts(content, &create_handler_counts);
   if (errors.empty()) errors = script::find_renamed_properties(content);
   for (const script::LoadError& error : errors) {
     mistakes.push_back({error.file.empty() ? "scripts" : error.file,
                         static_cast<std::size_t>(error.line), error.message});
   }
-  return initialized_types;
+  return create_handler_counts;
 }
 
 }  // namespace nimbara::world

@@ -1,17 +1,15 @@
 // The scripts of a world directory.
 #pragma once
 
-#include <set>
-
-#include "protocol/content.pb.h"
+#include "script/validation.h"
 #include "world/mistake.h"
 #include "world/source_files.h"
 
 namespace nimbara::world {
 
 // Adds the scripts among `files` to `content`, in the order of their paths, and loads them as a
-// simulation node would. `content` has its types and zones. Returns World::initialized_types.
-std::set<std::string> add_scripts(const SourceFiles& files, proto::Content& content,
+// simulation node would. `content` has its types and zones. Returns World::create_handler_counts.
+script::HandlerCounts add_scripts(const SourceFiles& files, proto::Content& content,
                                   std::vector<Mistake>& mistakes);
 
 }  // namespace nimbara::world

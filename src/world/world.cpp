@@ -55,7 +55,7 @@ class WorldParser {
     read_objects();
     read_removed_placements();
     for (Section& root : roots_) root.report_unknown_keys();
-    world_.initialized_types = add_scripts(files, world_.content, mistakes_);
+    world_.create_handler_counts = add_scripts(files, world_.content, mistakes_);
     check_definition_size();
     if (!mistakes_.empty()) throw InvalidWorld(std::move(mistakes_));
     return std::move(world_);

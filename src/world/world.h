@@ -6,6 +6,7 @@
 
 #include "protocol/content.pb.h"
 #include "protocol/object.pb.h"
+#include "script/validation.h"
 #include "world/source_files.h"
 
 namespace nimbara::world {
@@ -25,7 +26,7 @@ struct World {
   proto::Content content;             // Without placement keys.
   std::map<std::string, Placement> placements;
   std::set<std::string> retired_placement_keys;  // Declared as renamed or removed.
-  std::set<std::string> initialized_types;       // Those with an on_create handler.
+  script::HandlerCounts create_handler_counts;
 
   // The definition of a new cluster, in which no placement has been created.
   [[nodiscard]] proto::WorldDefinition make_initial_definition() const;

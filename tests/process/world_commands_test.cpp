@@ -181,6 +181,25 @@ TEST_F(WorldCommandsTest, ApplyReplacesADefinitionThatShard0NeverHad) {
   stop_cluster(pid);
 }
 
+TEST_F(WorldCommandsTest, UpReportsTheCompletionOfAnEditAndAFurtherOnCreate) {
+  const std::string handler = "nimbara.on_create('car', function() end)\n";
+  run_init("2");
+  save_file("[types.car]\nkind = 'vehicle'");
+  fs::create_directories(path_ / "scripts");
+  std::ofstream(path_ / "scripts/car.lua") << handler;
+  const pid_t pid = start_cluster("Version 1 is in effect everywhere");
+
+  std::ofstream(path_ / "scripts/car.lua") << handler << handler;
+
+  commands_.wait_for_output(pid, "Warning: the type car has an additional on_create");
+  commands_.wait_for_output(pid, "Version 2 is in effect everywhere");
+  for (const std::uint32_t shard : {0U, 1U}) {
+    EXPECT_THAT(fetch_shard_status(shard).nodes(),
+                testing::Contains(testing::Property(&proto::Status::Node::loaded_version, 2U)));
+  }
+  stop_cluster(pid);
+}
+
 TEST_F(WorldCommandsTest, UpWaitsUntilTheWriterClosesAFile) {
   run_init("1");
   const pid_t pid = start_cluster("as version 1");

@@ -200,6 +200,20 @@ TEST_F(ChangePlannerTest, NewObjectsAwaitNoLaterChange) {
             authority.get_metadata().definition->version());
 }
 
+TEST_F(ChangePlannerTest, NamesATypeThatGetsAFurtherOnCreate) {
+  const std::string handler = "nimbara.on_create('car', function() end)\n";
+  files["world/more.toml"] = "[types.car]\nkind = 'vehicle'";
+  apply_files();
+  std::string& script = files["scripts/car.lua"] = handler + handler;
+  EXPECT_THAT(apply_files().types_with_added_on_create, IsEmpty());
+  script += "-- A comment\n";
+  EXPECT_THAT(apply_files().types_with_added_on_create, IsEmpty());
+
+  script += handler;
+
+  EXPECT_THAT(apply_files().types_with_added_on_create, ElementsAre("car"));
+}
+
 // Release 0.2.0 saved definitions without migration_versions.
 TEST_F(ChangePlannerTest, MigrationsOfADefinitionWithoutTheirListCannotBeRemoved) {
   files["world/more.toml"] = "[types.car]\nkind = 'vehicle'\nversion = 3";

@@ -167,6 +167,9 @@ void LeaderService::handle_heartbeat(ConnectionId connection, const proto::Heart
   message.mutable_heartbeat_reply()->set_saved_sequence(
       to_number(sessions_.take_unreported_sequence(session)));
   message.mutable_heartbeat_reply()->set_world_time_us(proposer_.get_world_time_us());
+  if (!sessions_.has_unsent_grants(session))
+    message.mutable_heartbeat_reply()->set_granted_index(
+        to_number(authority_.get_metadata().index));
   peers_.send(connection, message);
 }
 

@@ -19,6 +19,9 @@ void add_nodes(const ShardMetadata& metadata, const coordinator::Coordinator* co
     if (const auto* health = coordinator != nullptr ? coordinator->find_health(id) : nullptr) {
       node.set_is_draining(health->is_draining());
       node.set_round_trip_us(to_microseconds(health->get_round_trip()));
+      if (!health->is_ready()) continue;
+      node.set_loaded_version(health->heartbeat->loaded_version());
+      *node.mutable_edit_progress() = health->heartbeat->edit_progress();
     }
   }
 }
@@ -80,6 +83,9 @@ void describe_shard(const Authority& authority, const coordinator::Coordinator* 
   status.set_outbox_entry_count(metadata.transfers.sealed_groups.size() +
                                 metadata.transfers.forwarded_messages.size());
   status.set_pending_message_count(authority.get_store().get_messages().size());
+  if (metadata.definition) status.set_definition_version(metadata.definition->version());
+  for (const auto& [shard, sequences] : metadata.transfers.sequences)
+    *status.add_shard_sequences() = sequences;
   describe_recovery_accounts(authority, status);
   add_nodes(metadata, coordinator, status);
   add_partitions(metadata, coordinator, status);
