@@ -84,7 +84,7 @@ class Player {
 
 // Saves a script with another value of one constant, and waits for the reload.
 async function setConstant(city, scriptName, name, value) {
-  const countReloads = () => city.output.split("Applied the world files").length;
+  const countReloads = () => city.output.split("is in effect everywhere").length;
   const reloadCount = countReloads();
   const file = path.join(city.directory, "scripts", scriptName);
   fs.writeFileSync(file, fs.readFileSync(file, "utf8").replace(RegExp(`${name} = \\d+`), `${name} = ${value}`));

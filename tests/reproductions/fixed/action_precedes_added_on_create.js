@@ -16,7 +16,7 @@ position_m = [1900, 500]` });
 const client = await cluster.connectClient("ada");
 await callAction(client, "ping");
 if (!IS_CONTROL) await cluster.stopProcesses("node-1");
-await cluster.applyFiles({ "scripts/jobs.lua": `
+await cluster.saveFiles({ "scripts/jobs.lua": `
 nimbara.on_create("character", function(player)
   assert(nimbara.find_by_key("office").position)
   player.fields.job, player.fields.is_created = "unemployed", true

@@ -1,6 +1,6 @@
 // A player who registers while the scripts of an edit of new_character load can act before on_create and
 // on_login. --control registers after the load.
-import { Cluster, IS_CONTROL, callAction, expectEqual, makeWorldFile, requireCommand, waitUntil } from "../harness/index.js";
+import { Cluster, IS_CONTROL, callAction, expectEqual, makeWorldFile, waitUntil } from "../harness/index.js";
 
 const tables = '[types.character.fields]\ncalls = { type = "text" }';
 const makeScript = (version) => `
@@ -13,11 +13,10 @@ nimbara.define_action("get_version", function() return ${version} end)`;
 const cluster = await Cluster.start({ tables, script: makeScript(0) });
 const observer = await cluster.connectClient("observer");
 for (let version = 1; version <= 10; ++version) {
-  cluster.writeFiles({
+  await cluster.saveFiles({
     "world.toml": makeWorldFile(tables).replace("balance = 500", `balance = ${version}`),
     "scripts/main.lua": makeScript(version),
   });
-  await requireCommand("apply", cluster.directory);
   const waitForLoad = () => waitUntil("the scripts have loaded", async () => (await callAction(observer, "get_version")) === version);
   if (IS_CONTROL) await waitForLoad();
   const client = await cluster.connectClient(`player${version}`);

@@ -7,7 +7,7 @@ const moderator = await cluster.connectClient("sam", { claims: { privileged: tru
 const player = await cluster.connectClient("ada");
 await waitUntil("the moderator sees the player", () => moderator.objects.has(player.self.id));
 if (!IS_CONTROL) cluster.sendSignal("node-0", "SIGSTOP");
-await cluster.applyFiles({ "world.toml": `is_allowlist_required = true\n${makeWorldFile()}` });
+await cluster.saveFiles({ "world.toml": `is_allowlist_required = true\n${makeWorldFile()}` });
 await player.ended;
 await cluster.stopProcesses("node-0");
 cluster.startProcesses("node-0");

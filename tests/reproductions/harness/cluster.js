@@ -78,7 +78,19 @@ export class Cluster extends ProcessGroup {
   async applyFiles(files = {}) {
     this.writeFiles(files);
     await requireCommand("apply", this.directory);
-    await sleep(1500); // Nodes load the scripts in the background, and no interface reports the end.
+  }
+
+  // Unlike applyFiles, it waits for no node.
+  async saveFiles(files = {}) {
+    this.writeFiles(files);
+    await requireCommand("apply", this.directory, "--no-wait");
+  }
+
+  waitForReload(shard = 0) {
+    return waitUntil(`the nodes of shard ${shard} have loaded its definition`, async () => {
+      const status = await this.fetchStatus(shard);
+      return status.nodes.every((node) => node.loaded_version === status.definition_version);
+    });
   }
 
   // Returns one status per shard, or none unless every shard has a leader.
