@@ -20,12 +20,12 @@ function isUnconditional({ channel, character }) {
 
 // Returns when the first event arrived that must follow `saved`, or Infinity. `lanes` has the
 // receipts of each lane of each stream, in ascending order.
-function findSuccessorTime(lanes, saved) {
+function findSuccessorTime(lanes, saved, orderingTimeoutMs = ORDERING_TIMEOUT_MS) {
   const [conditionalTime, unconditionalTime] = ["conditional", "unconditional"].map((lane) => {
     const received = lanes.get(`${saved.stream}:${lane}`) ?? [];
     return received[countLeading(received, ({ order }) => order <= saved.order)]?.time ?? Infinity;
   });
-  const mayBeOvertaken = !isUnconditional(saved) && unconditionalTime - saved.time >= ORDERING_TIMEOUT_MS;
+  const mayBeOvertaken = !isUnconditional(saved) && unconditionalTime - saved.time >= orderingTimeoutMs;
   return mayBeOvertaken ? conditionalTime : Math.min(conditionalTime, unconditionalTime);
 }
 
@@ -157,14 +157,14 @@ export class EventChecks {
       .some((other) => other.frame.welcome && other.time <= time && time - other.time <= MAX_STATE_LAG_MS);
     return (
       (isSwitch && this.listFaults(startTime, time).some(({ role }) => role === "replica")) ||
-      this.#hasFeedFault(time) ||
+      this.listFaults(time, time).some(({ role }) => role !== "simulation" && role !== "console") ||
       hasChange("join_channel", MAX_DELIVERY_DELAY_MS) ||
       hasChange("leave_channel", MAX_DELIVERY_DELAY_MS + (followsSwitch ? RETENTION_MS : 0))
     );
   }
 
-  #hasFeedFault(startTime, endTime = startTime) {
-    return this.listFaults(startTime, endTime).some(({ role }) => role !== "simulation" && role !== "console");
+  #isFaultActive(time) {
+    return this.listFaults(time, time + MAX_STATE_LAG_MS).some(({ endTime }) => time <= endTime + MAX_STATE_LAG_MS);
   }
 
   #hasOutage(startTime, endTime) {
@@ -187,10 +187,12 @@ export class EventChecks {
       if (!(saved.time > frames[0]?.time + MAX_STATE_LAG_MS / 10 && saved.time < end.time))
         continue;
       if (!saved.area && !saved.channel && saved.character !== character) continue;
-      const nextTime = receiveTimes.get(saved.id) ?? findSuccessorTime(lanes, saved);
+      const canWait = this.listFaults(saved.time, saved.time + ORDERING_TIMEOUT_MS).length > 0;
+      const nextTime =
+        receiveTimes.get(saved.id) ?? findSuccessorTime(lanes, saved, canWait ? ORDERING_TIMEOUT_MS : Infinity);
       const endTime = nextTime < Infinity ? nextTime : saved.time + RETENTION_MS + MAX_DELIVERY_DELAY_MS;
       if (endTime > end.time) continue;
-      const isSaveTimeExact = saved.channel && !this.#hasFeedFault(saved.time, saved.time + MAX_STATE_LAG_MS);
+      const isSaveTimeExact = saved.channel && !this.#isFaultActive(saved.time);
       const audienceEndTime = isSaveTimeExact ? saved.time + MAX_STATE_LAG_MS / 10 : endTime;
       const hasRemovalUntil = (time) =>
         this.#listChangedChannels(character, "leave_channel", saved.time - MAX_STATE_LAG_MS, time).includes(saved.channel);

@@ -168,6 +168,9 @@ export class Scenario {
     await runAction(this.#partner, { chat: { text: "before the removal", channel: "radio" } });
     await sleep(REMOVAL_DELAY_MS);
     await runAction(this.#partner, { leave_channel: { name: "radio" } });
+    // A later event of the channel shows that the first one is no longer waiting.
+    await runAction(this.#partner, { join_channel: { name: "radio" } });
+    await runAction(this.#partner, { chat: { text: "after the removal", channel: "radio" } });
   }
 
   // Leaves the actor at the last venue, in another district than the first if there are several.

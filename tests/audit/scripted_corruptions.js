@@ -204,8 +204,11 @@ export const SCRIPTED_CORRUPTIONS = [
     "event loss",
     (evidence) => {
       const { frames, character } = findScenarioSession(evidence, SCENARIO_ACCOUNTS[1]);
+      const chat = frames
+        .flatMap(({ frame }) => frame.events ?? [])
+        .find(({ actor, channel }) => actor === character && channel === "radio");
       for (const { frame } of frames) {
-        frame.events = frame.events?.filter(({ actor, channel }) => actor !== character || channel !== "radio");
+        frame.events = frame.events?.filter((event) => event !== chat);
         delete frame.has_event_gap;
       }
     },
