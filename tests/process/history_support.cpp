@@ -80,6 +80,10 @@ std::vector<std::string> describe_expected_entries(const std::vector<proto::Dump
   std::vector<std::string> lines;
   for (const proto::DumpEntry& entry : dump) {
     if (entry.index() > last_index || entry.verdict() != proto::VERDICT_ACCEPTED) continue;
+    for (const proto::Object& object : entry.record().create_world().objects()) {
+      if (object.holder() == 0 && object.data().balance() == 0) continue;
+      lines.push_back(fmt::format("{} transfer.create 0", entry.index()));
+    }
     for (const auto& transaction : entry.record().session_record().batch().transactions()) {
       const auto add_line = [&](const std::string& name) {
         if (name.empty()) return;

@@ -140,7 +140,9 @@ TEST_F(HistoryTest, PrintsAnItemAndReplaysItsScene) {
   const CommandResult json = city.commands.run_nimbara(
       {"history", get_account_name(receiver), city.root.get_path(), "--json"});
   EXPECT_THAT(json.output, HasSubstr("merci, Zoé"));
-  EXPECT_EQ(nlohmann::json::parse(json.output).at("entries").at(0).at("name"), "login");
+  const nlohmann::json entries = nlohmann::json::parse(json.output).at("entries");
+  EXPECT_EQ(entries.at(0).at("action"), "placement");
+  EXPECT_EQ(entries.at(1).at("name"), "login");
   const CommandResult unknown =
       city.commands.run_nimbara({"history", "nobody", city.root.get_path()});
   EXPECT_EQ(unknown.exit_code, 1);
@@ -308,7 +310,8 @@ TEST_F(HistoryTest, DeliversOverHttpsOnlyToATrustedCertificate) {
   append_configuration(city.directory, "authority_file = 'tls/fullchain.pem'\n");
   console.start_process();
   wait_for_new_receipts();
-  EXPECT_EQ(read_received_ids().front(), get_entry_id(read_all_entries(console.get_reader())[0]));
+  EXPECT_EQ(read_received_ids().front(),
+            get_entry_id(console.get_reader().read_feed({0, {"login"}}).entries.at(0)));
 }
 
 }  // namespace
