@@ -22,7 +22,9 @@ ScriptJob::ScriptJob(SessionContext& context, PartitionWriter& writer, ObjectId 
 
 bool ScriptJob::request_object(ObjectId id) {
   if (const auto entry = reply_statuses_.find(id); entry != reply_statuses_.end()) {
-    game::require(entry->second != proto::TargetReply::STATUS_FOUND, proto::RESULT_LIMIT_EXCEEDED);
+    game::require_within_limit(entry->second != proto::TargetReply::STATUS_FOUND,
+                               "the group of object {} exceeds the size limit of a loan",
+                               to_number(id));
     return false;
   }
   request_ = id;
