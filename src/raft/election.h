@@ -25,9 +25,9 @@ class Election {
   void handle_resignation();
   void handle_connection_established(const std::string& address);
   void handle_vote_request(const wire::Envelope& envelope);
-  // Records the log position of a vote request of any term, for a forced recovery.
-  void record_candidate(const wire::Envelope& envelope) {
-    recovery_filter_.record_candidate(envelope);
+  // For a forced recovery. `position` may be from a message of any term.
+  void record_log_position(const std::string& address, const wire::VoteRequest& position) {
+    recovery_filter_.record_log_position(address, position);
   }
   void handle_vote_grant(const wire::Envelope& envelope);
   void start_candidacy();

@@ -47,9 +47,14 @@ struct Node::Roles {
   std::string route_message(Message& message) {
     const wire::Envelope& envelope = message.envelope;
     const Term term{envelope.term()};
-    if (envelope.has_vote_request()) election.record_candidate(envelope);
+    if (envelope.has_vote_request()) record_log_position(envelope, envelope.vote_request());
+    if (envelope.has_log_position()) {
+      record_log_position(envelope, envelope.log_position());
+      return "";
+    }
     if (term > context.term) adopt_term(term);
     if (envelope.has_join_request()) {
+      if (envelope.is_sender_recovery_forced()) send_log_position(envelope.sender_address());
       answer_join_request(envelope);
       return "";
     }
@@ -103,7 +108,21 @@ struct Node::Roles {
     return "";
   }
 
-  // Returns false while a forced recovery has not reached a peer, which may have the newest log.
+  void send_log_position(const std::string& address) {
+    const LogIndex last_index = context.log.get_last_index();
+    wire::Envelope envelope;
+    envelope.mutable_log_position()->set_last_index(to_number(last_index));
+    envelope.mutable_log_position()->set_last_term(to_number(context.log.get_term(last_index)));
+    context.send_message(address, std::move(envelope));
+  }
+
+  void record_log_position(const wire::Envelope& envelope, const wire::VoteRequest& position) {
+    election.record_log_position(envelope.sender_address(), position);
+    std::erase(unreached_addresses, envelope.sender_address());
+  }
+
+  // Returns false while a forced recovery lacks the position of a peer's log, which may be the
+  // newest.
   bool check_recovery_peers() {
     if (unreached_addresses.empty() || context.is_verified) return true;
     if (context.now >= recovery_warning_time) {
@@ -281,7 +300,6 @@ void Node::handle_connection_established(const std::string& address) {
   }
   roles_->election.handle_connection_established(address);
   roles_->join_time = {};
-  std::erase(roles_->unreached_addresses, address);
 }
 
 void Node::handle_connection_lost(const std::string& address, Instant now) {

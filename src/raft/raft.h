@@ -70,7 +70,7 @@ class Node {
   // The operator's recovery; call it at the start. On a member's disk it declares that disk
   // current: if it is an old copy, saved data is lost. On a new disk it declares the disk of the
   // member at this address lost, and a leader is then elected once every voter's address answers.
-  // An empty replica votes only once it has been connected to each of `peer_addresses`.
+  // An empty replica votes only once it has the log position of each of `peer_addresses`.
   void force_verification(std::vector<std::string> peer_addresses = {});
 
   [[nodiscard]] Effects take_effects(Instant now);

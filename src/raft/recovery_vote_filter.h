@@ -1,5 +1,5 @@
 // An empty replica with a forced recovery has no log to compare a candidate's with, so it compares
-// the candidates with each other. That covers a survivor that a lagging one's membership lacks.
+// its peers' logs with each other. That covers a survivor that a lagging one's membership lacks.
 #pragma once
 
 #include <spdlog/spdlog.h>
@@ -12,20 +12,19 @@ namespace nimbara::raft {
 
 class RecoveryVoteFilter {
  public:
-  // Returns whether the vote request in `envelope` has the newest log among all candidates so far.
-  bool record_candidate(const wire::Envelope& envelope) {
-    const wire::VoteRequest& request = envelope.vote_request();
+  // Returns whether `request` has the newest log position so far.
+  bool record_log_position(const std::string& address, const wire::VoteRequest& request) {
     const std::pair position{request.last_term(), request.last_index()};
     if (position < newest_position_) return false;
     newest_position_ = position;
-    newest_address_ = envelope.sender_address();
+    newest_address_ = address;
     return true;
   }
 
-  // Like record_candidate, but false for collection_duration from the first call.
+  // Like record_log_position, but false for collection_duration from the first call.
   [[nodiscard]] bool accept_request(const wire::Envelope& envelope, Duration now) {
     if (!first_request_time_) first_request_time_ = now;
-    if (record_candidate(envelope)) {
+    if (record_log_position(envelope.sender_address(), envelope.vote_request())) {
       warning_time_ = now + warning_interval;
       return now - *first_request_time_ >= collection_duration;
     }

@@ -79,6 +79,30 @@ TEST(RaftIdentityTest, ForcedRecoveryPrefersASurvivorThatTheLaggingOneDoesNotKno
   EXPECT_EQ(scenario.find_leader(), 3);
 }
 
+TEST(RaftIdentityTest, ForcedRecoveryWaitsForASurvivorThatStallsAfterItsHandshake) {
+  Scenario scenario({.spare_count = 2});
+  scenario.crash_replica(1);
+  for (const int index : {3, 4}) scenario.start_replica(index);
+  scenario.run_for(1s);
+  ASSERT_EQ(count_voters(scenario, 3), 5);
+
+  scenario.isolate_replica(3);
+  for (const int index : {1, 3}) scenario.restart_replica(index);
+  for (const int index : {0, 2, 4}) {
+    start_forced_replica(scenario, index);
+    scenario.call_node(index, [](Node& node) {
+      node.force_verification({"0", "1", "2", "3", "4"});
+      for (const char* address : {"0", "1", "2", "3", "4"})
+        node.handle_connection_established(address);
+    });
+  }
+  EXPECT_FALSE(scenario.run_until([&] { return scenario.find_leader() >= 0; }));
+
+  scenario.unblock_links();
+  scenario.wait_for_convergence();
+  EXPECT_EQ(scenario.find_leader(), 3);
+}
+
 TEST(RaftIdentityTest, OnlyTheElectionOfAForcedRecoverySkipsTheLostTerms) {
   for (const bool are_disks_empty : {true, false}) {
     Scenario scenario;
