@@ -32,6 +32,9 @@ groups:
         expr: nimbara_log_outbox_wait_seconds > 10
       - alert: NimbaraGrowthRestricted
         expr: avg_over_time(nimbara_log_growth_restricted[5m]) > 0.2
+      - alert: NimbaraShardFenced
+        expr: nimbara_log_is_fenced > 0
+        for: 15s
       - alert: NimbaraUndeliverableGoods
         expr: nimbara_log_recovery_accounts > 0
       - alert: NimbaraClockSlow

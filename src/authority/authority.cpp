@@ -9,6 +9,7 @@
 #include "authority/log_lineage.h"
 #include "authority/message_router.h"
 #include "authority/outbox_writer.h"
+#include "authority/reconciliation_applier.h"
 #include "authority/recovery_applier.h"
 #include "authority/world_installer.h"
 #include "core/limits.h"
@@ -46,7 +47,6 @@ ApplyResult Authority::apply(LogIndex index, const proto::Record& record) {
   state_.metadata.index = index;
   state_.metadata.world_time_us =
       std::clamp(record.world_time_us(), state_.metadata.world_time_us, max_world_time_us);
-  extend_lineage(index, record, state_.metadata.lineage);
   if (record.is_leader_start()) {
     auto& starts = state_.metadata.leader_starts;
     starts[index] = record.wall_time_us();
@@ -65,6 +65,7 @@ ApplyResult Authority::apply(LogIndex index, const proto::Record& record) {
       result.closed_session = session;
     }
   }
+  extend_lineage(index, record, state_.metadata.lineage);
   pack_dormant_groups(result, state_.store);
   if (record.has_create_world()) tally_ = ObjectTally(state_.store);
   tally_.count_changes(state_.store, result);
@@ -133,20 +134,24 @@ void Authority::dispatch(const proto::Record& record, ApplyResult& result) {
     case proto::Record::kRecoverMessages:
       return MessageRouter(state_, result).recover_messages(record.recover_messages());
     case proto::Record::kFenceLostRecords:
-      return RecoveryApplier(state_, result).fence_lost_records(record.wall_time_us());
+      return RecoveryApplier(state_, result)
+          .fence_lost_records(record.fence_lost_records(), record.wall_time_us());
+    case proto::Record::kFenceShard:
+      return RecoveryApplier(state_, result).fence_shard(record.fence_shard());
+    case proto::Record::kObserveShard:
+      return RecoveryApplier(state_, result).observe_shard(record.observe_shard());
     case proto::Record::kRetireLostRoot:
-      return RecoveryApplier(state_, result).retire_lost_root(record.retire_lost_root());
+      return ReconciliationApplier(state_, result).retire_lost_root(record.retire_lost_root());
     case proto::Record::kDiscardDuplicates:
-      return RecoveryApplier(state_, result).discard_duplicates(record.discard_duplicates());
+      return ReconciliationApplier(state_, result).discard_duplicates(record.discard_duplicates());
     case proto::Record::kRedirectTombstone:
-      return RecoveryApplier(state_, result).redirect_tombstone(record.redirect_tombstone());
+      return ReconciliationApplier(state_, result).redirect_tombstone(record.redirect_tombstone());
     case proto::Record::kRestoreReferences:
-      return RecoveryApplier(state_, result).restore_references(record.restore_references());
+      return ReconciliationApplier(state_, result).restore_references(record.restore_references());
     case proto::Record::kCancelLostLoan:
-      return RecoveryApplier(state_, result).cancel_lost_loan(record.cancel_lost_loan());
+      return ReconciliationApplier(state_, result).cancel_lost_loan(record.cancel_lost_loan());
     case proto::Record::kFinishReconciliation:
-      state_.metadata.transfers.needs_reconciliation = false;
-      return;
+      return RecoveryApplier(state_, result).lift_fence();
     case proto::Record::kRevokeCredential:
       state_.metadata.revoked_credentials.insert(record.revoke_credential().name());
       return;

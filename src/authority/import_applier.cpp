@@ -12,7 +12,8 @@
 namespace nimbara {
 namespace {
 
-// A shard forwards a message again if a forced recovery has lost its routing. An item that `store`
+// In rules version 4, a forced recovery that had lost a message's routing repeated it.
+// An item that `store`
 // has at a higher tick has been received since the message was sent, and must not be overwritten.
 // Its remaining contents go to the target. A stack with more units than the resident one stays,
 // unless the resident one is in the same received container: it may be a duplicate with own units.
@@ -134,9 +135,8 @@ void ImportApplier::import_message(ShardId source, const proto::ForwardedMessage
     metadata_.transfers.tombstones.put(id, {std::max(state_.locate_object(id).epoch, Epoch{1})});
     return KeyRegistrar(state_, result_).release_key(id);
   }
-  // A reconciliation may still discard a resident item with its root.
-  if (metadata_.rules_version >= 4 && !forwarded.message().has_loan() &&
-      !metadata_.transfers.needs_reconciliation) {
+  if (metadata_.rules_version == 4 && !forwarded.message().has_loan() &&
+      !metadata_.transfers.is_fenced) {
     proto::Message message = forwarded.message();
     remove_received_items(get_store(), message);
     state_.insert_message(message);

@@ -15,7 +15,7 @@ void KeyRegistrar::claim_key(const proto::ClaimKey& claim) {
     throw_rejection(proto::VERDICT_LIMIT_EXCEEDED, "a key has {} bytes; expected 1 to {}",
                     claim.key().size(), max_unique_key_byte_count);
   }
-  if (metadata_.transfers.needs_reconciliation) {
+  if (metadata_.transfers.is_fenced) {
     throw_rejection(proto::VERDICT_KEY_TAKEN,
                     "key '{}' may be taken in records that a forced recovery has lost",
                     claim.key());
@@ -77,7 +77,7 @@ void KeyRegistrar::apply_claim_notice(const proto::KeyClaimNotice& notice) {
     return earlier.key() == notice.key() || earlier.object() == notice.object();
   };
   if (metadata_.rules_version >= 4 &&
-      (metadata_.transfers.needs_reconciliation || keys_.is_taken(notice.key()) ||
+      (metadata_.transfers.is_fenced || keys_.is_taken(notice.key()) ||
        std::ranges::any_of(contested, must_precede))) {
     return contested.push_back(notice);
   }

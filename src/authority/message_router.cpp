@@ -57,16 +57,13 @@ std::optional<ShardId> find_next_shard(const AuthorityState& state, const proto:
   return state.locate_object(ObjectId{message.target()}).shard;
 }
 
-// Returns whether the roots of a returned loan are still locked for it. After a forced recovery,
-// the lender's shard may lack the lend, or the borrower's may return the loan again.
+// Returns whether the roots of a returned loan are still locked for it. After a forced recovery
+// of rules version 4, the lender's shard may lack the lend, or the borrower's may return the loan
+// again.
 bool is_loan_awaited(const ObjectStore& store, const proto::Message& message) {
   const auto is_locked = [&](const proto::Object& lent) {
     const Object* root = store.find(ObjectId{lent.id()});
-    return root != nullptr && root->data->borrower() == message.sender() &&
-           root->data->balance() == lent.data().balance() &&
-           root->data->public_state() == lent.data().public_state() &&
-           root->data->controller_state() == lent.data().controller_state() &&
-           std::ranges::equal(root->data->links(), lent.data().links());
+    return root != nullptr && is_locked_for_loan(*root->data, lent.data(), message);
   };
   const auto is_other_return = [&](const MessageTable::QueuedMessage& queued) {
     const proto::Message& other = *store.get_messages().at(queued.id);
@@ -80,6 +77,14 @@ bool is_loan_awaited(const ObjectStore& store, const proto::Message& message) {
 }
 
 }  // namespace
+
+bool is_locked_for_loan(const proto::ObjectData& root, const proto::ObjectData& lent,
+                        const proto::Message& message) {
+  return root.borrower() == (message.is_returned() ? message.sender() : message.target()) &&
+         root.balance() == lent.balance() && root.public_state() == lent.public_state() &&
+         root.controller_state() == lent.controller_state() &&
+         std::ranges::equal(root.links(), lent.links());
+}
 
 bool is_undeliverable(const AuthorityState& state, const proto::Message& message) {
   return message.is_returned() && !find_next_shard(state, message);

@@ -6,6 +6,10 @@
 
 namespace nimbara {
 
+// Returns whether `root` is locked for the loan of `message`, whose Loan.lent_roots has `lent`.
+[[nodiscard]] bool is_locked_for_loan(const proto::ObjectData& root, const proto::ObjectData& lent,
+                                      const proto::Message& message);
+
 class MessageRouter : RecordApplier {
  public:
   using RecordApplier::RecordApplier;

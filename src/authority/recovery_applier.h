@@ -1,4 +1,4 @@
-// Applies the records that follow a forced recovery.
+// Applies the records that fence a shard after a forced recovery, and that its verification needs.
 #pragma once
 
 #include "authority/record_applier.h"
@@ -9,27 +9,10 @@ class RecoveryApplier : RecordApplier {
  public:
   using RecordApplier::RecordApplier;
 
-  void fence_lost_records(std::int64_t wall_time_us);
-  void retire_lost_root(const proto::RetireLostRoot& record);
-  void discard_duplicates(const proto::DiscardDuplicates& record);
-  void redirect_tombstone(const proto::Tombstone& record);
-  void restore_references(const proto::RestoreReferences& record);
-  void cancel_lost_loan(const proto::CancelLostLoan& record);
-
- private:
-  // Returns null unless the root has left this shard at `epoch`.
-  [[nodiscard]] const Tombstone* find_departure(ObjectId id, Epoch epoch) const;
-  void close_session(const Object& object);
-  void discard_root(const Object& root, ShardId other_shard);
-  void recover_contents(ObjectId root);
-  void erase_empty_accounts();
-  void discard_item(ObjectId id);
-  // Call it before the object changes.
-  void record_change(ObjectId id);
-  void erase_object(ObjectId id);
-
-  HashSet<ObjectId> changed_ids_;
-  std::vector<ObjectId> opened_accounts_;
+  void fence_lost_records(const proto::FenceLostRecords& record, std::int64_t wall_time_us);
+  void fence_shard(const proto::FenceShard& record);
+  void observe_shard(const proto::ObserveShard& record);
+  void lift_fence();
 };
 
 }  // namespace nimbara

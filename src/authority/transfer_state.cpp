@@ -57,9 +57,13 @@ void advance_imported_groups(std::uint64_t sequence, proto::ShardSequences& entr
 
 }  // namespace
 
+const proto::ShardSequences& TransferState::get_sequences(ShardId shard) const {
+  const auto entry = sequences.find(shard);
+  return entry == sequences.end() ? proto::ShardSequences::default_instance() : entry->second;
+}
+
 std::uint64_t TransferState::get_last_imported_sequence(ShardId source) const {
-  const auto entry = sequences.find(source);
-  return entry == sequences.end() ? 0 : entry->second.last_imported();
+  return get_sequences(source).last_imported();
 }
 
 proto::ShardSequences& TransferState::edit_sequences(ShardId shard) {
@@ -190,13 +194,18 @@ TransferState load_transfer_state(const proto::ShardState& state) {
   for (const proto::ClaimKey& claim : state.remote_keys()) {
     transfers.remote_keys.put(ObjectId{claim.object()}, claim.key());
   }
-  transfers.needs_reconciliation = state.needs_reconciliation();
+  transfers.is_fenced = state.is_fenced();
+  transfers.surviving_index = LogIndex{state.surviving_index()};
+  transfers.recovery_ids.assign(state.recovery_ids().begin(), state.recovery_ids().end());
   load_outbox(state, transfers);
   return transfers;
 }
 
 void store_transfer_state(const TransferState& transfers, proto::ShardState& state) {
-  state.set_needs_reconciliation(transfers.needs_reconciliation);
+  state.set_is_fenced(transfers.is_fenced);
+  state.set_surviving_index(to_number(transfers.surviving_index));
+  state.mutable_recovery_ids()->Assign(transfers.recovery_ids.begin(),
+                                       transfers.recovery_ids.end());
   for (const auto& [key, group] : transfers.sealed_groups) *state.add_sealed_groups() = *group;
   for (const auto& [key, forwarded] : transfers.forwarded_messages) {
     *state.add_forwarded_messages() = *forwarded;

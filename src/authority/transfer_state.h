@@ -47,8 +47,12 @@ struct TransferState {
   SharedIdMap<std::string> remote_keys;     // ShardState.remote_keys.
   std::set<std::uint64_t> open_key_claims;  // ShardState.open_key_claims.
   std::vector<proto::KeyClaimNotice> contested_key_claims;
-  bool needs_reconciliation = false;
+  // These three are as in ShardState.
+  bool is_fenced = false;
+  LogIndex surviving_index{};
+  std::vector<std::uint64_t> recovery_ids;
 
+  [[nodiscard]] const proto::ShardSequences& get_sequences(ShardId shard) const;
   [[nodiscard]] std::uint64_t get_last_imported_sequence(ShardId source) const;
   // Creates the entry, which the caller must advance.
   [[nodiscard]] proto::ShardSequences& edit_sequences(ShardId shard);

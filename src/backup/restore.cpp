@@ -1,11 +1,16 @@
 #include "backup/restore.h"
 
+#include <spdlog/spdlog.h>
+
 #include <random>
 
+#include "authority/cut_repair.h"
 #include "authority/state_codec.h"
 #include "backup/chain_replay.h"
 #include "backup/record_times.h"
+#include "backup/replica_reader.h"
 #include "console/database.h"
+#include "core/recovery_term.h"
 #include "history/indexer.h"
 #include "history/time_text.h"
 #include "log/replica/bootstrap.h"
@@ -77,6 +82,9 @@ std::string make_restored_state(const history::CityState::Shard& shard, const Au
     district.mutable_replica_addresses()->Assign(replicas.begin(), replicas.end());
   }
   state.clear_revoked_credentials();  // Of the former certificate authority.
+  // The new log's terms start again, and its first forced recovery must be recognized.
+  if (has_recovery_between(0, state.lineage().leader_term()))
+    state.mutable_lineage()->set_leader_term(1);
   state.clear_cursors();
   proto::LogCursor& cursor = *state.add_cursors();
   cursor.set_reader(history::log_reader_name);
@@ -110,6 +118,36 @@ RestoreResult replay_chain(const std::vector<BackupReader>& chain,
           .latest_time_us = std::ranges::max(replay.get_times_us())};
 }
 
+// No copy of the console's database knows the revocations that follow it.
+std::vector<console::Member> invalidate_member_tokens(const storage::Path& console_directory) {
+  console::MemberTable members(console_directory);
+  members.invalidate_tokens();
+  return members.list_members();
+}
+
+// Also sets the indexes and history_gap_count of `result`.
+void write_replicas(storage::FileSystem& file_system, const RestoreOptions& options,
+                    const ClusterDirectory& directory, const Deployment& deployment,
+                    const AccessRestrictions& restrictions, history::CityState& state,
+                    history::Indexer& indexer, RestoreResult& result) {
+  const storage::Path history_directory = history::get_history_directory(directory.get_root());
+  const ShardAddresses addresses = deployment.list_shard_addresses();
+  std::random_device device;
+  for (ShardId shard{}; to_number(shard) < addresses.size(); shard = get_successor(shard)) {
+    if (options.check_interruption) options.check_interruption();
+    const LogIndex index = result.indexes.emplace_back(state.get_shard(shard).get_index());
+    const std::string bytes =
+        make_restored_state(state.get_shard(shard), state.get_shard({}).authority, addresses,
+                            restrictions, result.latest_time_us);
+    const std::uint64_t log_id = bootstrap_restored_shard(
+        list_initial_replicas(file_system, directory, deployment, shard), index, bytes,
+        [&] { return std::uniform_int_distribution<std::uint64_t>()(device); });
+    indexer.switch_log(shard, log_id, bytes);
+  }
+  result.history_gap_count =
+      history::HistoryReader(history::get_database_file(history_directory)).read_gaps().size();
+}
+
 RestoreResult write_cluster_data(storage::FileSystem& file_system,
                                  const std::vector<BackupReader>& chain,
                                  const std::vector<BackupChain>& chains,
@@ -130,10 +168,7 @@ RestoreResult write_cluster_data(storage::FileSystem& file_system,
       result.later_member_changes =
           restrict_members(file_system, chains, manifest, console_directory);
     }
-    // No backup knows the revocations that follow it.
-    console::MemberTable members(console_directory);
-    members.invalidate_tokens();
-    result.members = members.list_members();
+    result.members = invalidate_member_tokens(console_directory);
   }
   if (time_us) {
     result.later_restrictions =
@@ -143,21 +178,53 @@ RestoreResult write_cluster_data(storage::FileSystem& file_system,
   const AccessRestrictions restrictions =
       options.lifts_later_restrictions ? AccessRestrictions() : result.later_restrictions;
   register_accounts(restrictions, state, indexer);
-  const ShardAddresses addresses = deployment.list_shard_addresses();
-  std::random_device device;
-  for (ShardId shard{}; to_number(shard) < addresses.size(); shard = get_successor(shard)) {
-    if (options.check_interruption) options.check_interruption();
-    const LogIndex index = result.indexes.emplace_back(state.get_shard(shard).get_index());
-    const std::string bytes =
-        make_restored_state(state.get_shard(shard), state.get_shard({}).authority, addresses,
-                            restrictions, result.latest_time_us);
-    const std::uint64_t log_id = bootstrap_restored_shard(
-        list_initial_replicas(file_system, directory, deployment, shard), index, bytes,
-        [&] { return std::uniform_int_distribution<std::uint64_t>()(device); });
-    indexer.switch_log(shard, log_id, bytes);
+  write_replicas(file_system, options, directory, deployment, restrictions, state, indexer, result);
+  return result;
+}
+
+std::vector<console::Member> copy_console(storage::FileSystem& file_system,
+                                          const storage::Path& source_root,
+                                          const storage::Path& root,
+                                          const history::CityState& state) {
+  const storage::Path source =
+      console::get_database_file(console::get_console_directory(source_root));
+  if (!std::filesystem::exists(source)) {
+    spdlog::warn("{} does not exist, so the new city has no staff members or idempotency keys",
+                 source.string());
+    return {};
   }
-  result.history_gap_count =
-      history::HistoryReader(history::get_database_file(history_directory)).read_gaps().size();
+  const storage::Path console_directory = console::get_console_directory(root);
+  file_system.create_directory(console_directory);
+  std::filesystem::permissions(console_directory, std::filesystem::perms::owner_all);
+  history::Database(source, history::Database::Access::read)
+      .copy_to(console::get_database_file(console_directory));
+  std::vector<console::Member> members = invalidate_member_tokens(console_directory);
+  ConsoleImporter console(file_system, console_directory);
+  console.roll_back_operations(state);
+  console.skip_operation_ids();
+  return members;
+}
+
+RestoreResult write_repaired_data(storage::FileSystem& file_system, RepairedCut cut,
+                                  const RestoreOptions& options, const ClusterDirectory& directory,
+                                  const Deployment& deployment) {
+  history::CityState state;
+  history::Indexer indexer(file_system, history::get_history_directory(directory.get_root()),
+                           unlimited_retention, state);
+  // A city makes less than one entry per microsecond.
+  indexer.get_writer().skip_sequences(history::to_time_us(WallTime::clock::now()));
+  RestoreResult result;
+  for (ShardId shard{}; proto::ShardState & repaired : cut.states) {
+    result.time_us = std::max(result.time_us, repaired.lineage().last_record().wall_time_us());
+    history::StreamElement element{LogIndex{repaired.index()}, {}, true};
+    append_encoded_state(std::move(repaired), element.bytes);
+    indexer.consume_state(shard, element);
+    skip_original_ids(state.get_shard(shard));
+    shard = get_successor(shard);
+  }
+  result.latest_time_us = result.time_us;
+  result.members = copy_console(file_system, options.source, directory.get_root(), state);
+  write_replicas(file_system, options, directory, deployment, {}, state, indexer, result);
   return result;
 }
 
@@ -169,6 +236,8 @@ RestoreResult restore_cluster(const RestoreOptions& options) {
       list_chains(file_system, options.source, options.check_interruption);
   const auto chain = select_files(chains, options.time_us);
   const Deployment deployment = options.make_deployment(chain.front().get_manifest().shards_size());
+  options.report_losses(
+      {.cut_time_us = options.time_us ? *options.time_us : read_complete_time_us(chain)});
   RestoreResult result;
   create_cluster_directory(options.directory, deployment, [&](const ClusterDirectory& directory) {
     // A full file that is restored whole may end after the time, which a replay would not reach.
@@ -177,6 +246,21 @@ RestoreResult restore_cluster(const RestoreOptions& options) {
     result =
         write_cluster_data(file_system, is_whole_file ? chain : extend_to_history(chains, chain),
                            chains, options, directory, deployment);
+  });
+  return result;
+}
+
+RestoreResult restore_from_replicas(const RestoreOptions& options) {
+  storage::PosixFileSystem file_system;
+  const storage::Path data_root =
+      ClusterDirectory(options.source).get_data_directory(0).parent_path();
+  RepairedCut cut =
+      repair_cut(read_stopped_shards(file_system, data_root, options.check_interruption));
+  const Deployment deployment = options.make_deployment(cut.states.size());
+  options.report_losses({.gaps = cut.gaps, .repairs = cut.losses});
+  RestoreResult result;
+  create_cluster_directory(options.directory, deployment, [&](const ClusterDirectory& directory) {
+    result = write_repaired_data(file_system, std::move(cut), options, directory, deployment);
   });
   return result;
 }

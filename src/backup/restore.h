@@ -1,4 +1,4 @@
-// Creates a new cluster directory from a backup.
+// Creates a new cluster directory from a backup, or from the replicas of a stopped cluster.
 #pragma once
 
 #include <optional>
@@ -8,6 +8,13 @@
 
 namespace nimbara::backup {
 
+// What a restore is going to lose.
+struct RestoreLosses {
+  std::optional<std::int64_t> cut_time_us;  // From a backup: every shard's changes after it.
+  std::vector<std::string> gaps;            // From replicas: as in RepairedCut.
+  std::vector<std::string> repairs;         // RepairedCut::losses.
+};
+
 struct RestoreOptions {
   std::filesystem::path source;         // A full file, or the directory of a continuous backup.
   std::filesystem::path directory;      // Absent or empty.
@@ -16,6 +23,8 @@ struct RestoreOptions {
   std::function<Deployment(std::size_t shard_count)> make_deployment;
   bool lifts_later_restrictions = false;
   InterruptionCheck check_interruption;
+  // Called before the first file is written.
+  std::function<void(const RestoreLosses&)> report_losses = [](const RestoreLosses&) {};
 };
 
 struct RestoreResult {
@@ -31,5 +40,8 @@ struct RestoreResult {
 // The cluster has new log ids and credentials, and its sessions are closed. Throws
 // std::runtime_error, and then leaves `directory` without files.
 RestoreResult restore_cluster(const RestoreOptions& options);
+// The same, for a cluster directory as options.source, whose shards it repairs with repair_cut. The
+// history starts anew, because the former one may have entries of lost records.
+RestoreResult restore_from_replicas(const RestoreOptions& options);
 
 }  // namespace nimbara::backup

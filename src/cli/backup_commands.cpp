@@ -34,6 +34,23 @@ void print_restored_members(const backup::RestoreResult& result,
   }
 }
 
+void print_losses(const backup::RestoreLosses& losses) {
+  if (losses.cut_time_us) {
+    std::cout << fmt::format("The new city may lack any change after {}, in every district\n",
+                             history::format_time(*losses.cut_time_us));
+  } else if (losses.gaps.empty() && losses.repairs.empty()) {
+    std::cout << "The replicas form a consistent cut, so the new city lacks only the history\n";
+  } else {
+    std::cout << "The new city lacks the history. These gaps may have lost or duplicated money and "
+                 "the units of stacks:\n";
+  }
+  for (const std::string& gap : losses.gaps) std::cout << "  " << gap << '\n';
+  if (!losses.repairs.empty()) std::cout << "The repair has these effects:\n";
+  for (const std::string& repair : losses.repairs)
+    std::cout << "  " << make_printable(repair) << '\n';
+  std::cout << std::flush;
+}
+
 }  // namespace
 
 void run_backup(const BackupArguments& arguments) {
@@ -80,14 +97,16 @@ void run_restore(const RestoreArguments& arguments) {
       throw std::runtime_error("the restore was interrupted; no file was written");
     }
   };
+  const auto restore =
+      arguments.is_from_replicas ? backup::restore_from_replicas : backup::restore_cluster;
   const backup::RestoreResult result =
-      backup::restore_cluster({arguments.source, arguments.directory, arguments.time_us,
-                               [&](std::size_t shard_count) {
-                                 DeploymentArguments deployment = arguments;
-                                 deployment.deployment.shard_count = shard_count;
-                                 return make_deployment(deployment);
-                               },
-                               arguments.lifts_later_bans, check_interruption});
+      restore({arguments.source, arguments.directory, arguments.time_us,
+               [&](std::size_t shard_count) {
+                 DeploymentArguments deployment = arguments;
+                 deployment.deployment.shard_count = shard_count;
+                 return make_deployment(deployment);
+               },
+               arguments.lifts_later_bans, check_interruption, print_losses});
   std::cout << fmt::format("Restored the city as of {}\n", history::format_time(result.time_us));
   for (std::size_t shard = 0; shard < result.indexes.size(); ++shard) {
     std::cout << fmt::format("  shard {}: log index {}\n", shard, to_number(result.indexes[shard]));

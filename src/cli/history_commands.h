@@ -50,6 +50,7 @@ struct RestoreArguments : DeploymentArguments {
   std::filesystem::path directory;
   std::optional<std::int64_t> time_us;
   bool lifts_later_bans = false;
+  bool is_from_replicas = false;  // `source` is a cluster directory.
 };
 
 void run_backup(const BackupArguments& arguments);

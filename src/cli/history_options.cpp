@@ -116,6 +116,10 @@ void add_restore_command(CLI::App& app) {
       .add_flag("--lift-later-bans", arguments.lifts_later_bans,
                 "Also undo the bans and allowlist removals after that time")
       ->needs("--at");
+  parser
+      .add_flag("--from-replicas", arguments.is_from_replicas,
+                "Read the stopped replicas of a cluster directory instead of a backup")
+      ->excludes("--at");
   add_deployment_options(parser, arguments);
 }
 

@@ -145,6 +145,20 @@ std::string format_slow_machines(const proto::Status& status) {
   return text;
 }
 
+std::string format_recovery_fence(const proto::Status& status) {
+  if (!status.has_recovery_fence()) return "";
+  const proto::Status::RecoveryFence& fence = status.recovery_fence();
+  std::string text = "Fenced: this shard serves nothing after a forced recovery\n";
+  for (const std::uint32_t shard : fence.awaited_shards())
+    text += fmt::format("  Waiting for the leader of shard {}\n", shard);
+  for (const std::string& gap : fence.gaps()) text += fmt::format("  Gap: {}\n", gap);
+  if (fence.gaps().empty()) return text;
+  return text +
+         "  It can't resume. Stop the city, and create a new one with either command:\n"
+         "    nimbara restore BACKUP NEW_DIRECTORY                      # Exact, as of the backup\n"
+         "    nimbara restore --from-replicas DIRECTORY NEW_DIRECTORY   # Money may be wrong\n";
+}
+
 std::string format_outbox(const proto::Status& status) {
   if (status.outbox_entry_count() == 0) return "";
   return fmt::format("Outbox: {} entries for other shards, waiting for {} ms\n",
@@ -157,9 +171,10 @@ std::string format_status_table(const proto::Status& status) {
   return fmt::format("Term {}, applied index {}, {} objects, rules version {}\n", status.term(),
                      status.applied_index(), status.object_count(),
                      std::max(1U, status.rules_version())) +
-         format_slow_machines(status) + format_quarantine(status) + format_outbox(status) +
-         format_messages(status) + format_replicas(status) + format_nodes(status) +
-         format_partitions(status) + format_stages(status) + format_events(status);
+         format_recovery_fence(status) + format_slow_machines(status) + format_quarantine(status) +
+         format_outbox(status) + format_messages(status) + format_replicas(status) +
+         format_nodes(status) + format_partitions(status) + format_stages(status) +
+         format_events(status);
 }
 
 }  // namespace nimbara::cli

@@ -9,6 +9,10 @@ namespace nimbara::console {
 std::vector<std::string> list_leader_problems(std::size_t shard, const proto::Status& status) {
   constexpr std::uint64_t max_outbox_wait_ms = 10'000;
   std::vector<std::string> problems;
+  if (status.has_recovery_fence()) {
+    problems.push_back(fmt::format(
+        "shard {} is fenced after a forced recovery; `nimbara status` shows the cause", shard));
+  }
   if (status.outbox_wait_ms() > max_outbox_wait_ms) {
     problems.push_back(
         fmt::format("shard {} can't pass groups and messages to another shard", shard));

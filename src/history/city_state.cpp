@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "authority/cut_verification.h"
 #include "core/recovery_term.h"
 #include "log/replica/checkpointer.h"
 #include "log/replica/replica_storage.h"
@@ -105,6 +106,21 @@ bool CityState::has_dependencies_applied(ShardId shard, const proto::Record& rec
     return original != nullptr &&
            original->version() >= record.change_definition().definition().version();
   }
+  if (record.has_observe_shard()) {
+    const proto::ObserveShard& observation = record.observe_shard();
+    return observation.shard() < shards_.size() &&
+           get_last_served_index(shards_[observation.shard()].authority.get_metadata()) >=
+               LogIndex{observation.index()};
+  }
+  if (record.has_fence_shard()) {
+    const proto::FenceShard& fence = record.fence_shard();
+    if (fence.shard() >= shards_.size()) return false;
+    const auto& applied_ids =
+        shards_[fence.shard()].authority.get_metadata().transfers.recovery_ids;
+    return std::ranges::all_of(fence.recovery_ids(), [&](std::uint64_t id) {
+      return std::ranges::count(applied_ids, id) > 0;
+    });
+  }
   if (record.has_import_entries()) {
     const proto::Import& import = record.import_entries();
     const auto is_sealed = [&](const proto::SealedGroup& group) {
@@ -123,12 +139,14 @@ bool CityState::has_dependencies_applied(ShardId shard, const proto::Record& rec
   }
   if (!record.has_release_entries()) return true;
   const proto::Release& release = record.release_entries();
-  // An import that does not precede the destination's next forced recovery is lost.
-  if (release.destination_term() != 0 && release.destination_shard() < shards_.size() &&
-      has_recovery_between(
-          release.destination_term(),
-          shards_[release.destination_shard()].authority.get_metadata().lineage.leader_term())) {
-    return true;
+  // A forced recovery of release 0.4.0, which has no id, resumed its shard without lost imports.
+  if (release.destination_term() != 0 && release.destination_shard() < shards_.size()) {
+    const ShardMetadata& destination =
+        shards_[release.destination_shard()].authority.get_metadata();
+    if (destination.transfers.recovery_ids.empty() &&
+        has_recovery_between(release.destination_term(), destination.lineage.leader_term())) {
+      return true;
+    }
   }
   const auto is_imported = [&](const proto::Fence& group) {
     if (to_number(shard) >= shards_.size()) return false;
@@ -181,9 +199,7 @@ Epoch CityState::get_recorded_epoch(std::uint32_t shard, std::uint64_t root) con
 
 proto::ShardSequences CityState::get_sequences(std::uint32_t shard, ShardId other) const {
   if (shard >= shards_.size()) return {};
-  const auto& sequences = shards_[shard].authority.get_metadata().transfers.sequences;
-  const auto entry = sequences.find(other);
-  return entry == sequences.end() ? proto::ShardSequences() : entry->second;
+  return shards_[shard].authority.get_metadata().transfers.get_sequences(other);
 }
 
 }  // namespace nimbara::history

@@ -3,6 +3,7 @@
 #include <spdlog/cfg/env.h>
 #include <spdlog/spdlog.h>
 
+#include "authority/state_codec.h"
 #include "log/replica/bootstrap.h"
 #include "protocol/districts.h"
 #include "protocol/partition_map.h"
@@ -169,6 +170,34 @@ void DistrictCity::lose_records(std::uint32_t shard, const std::function<void()>
   restart_shard(shard);
   wait_until([&] { return find_leader(shard) != nullptr; });
   cluster.run_for(3s);
+}
+
+void DistrictCity::restore_shards(std::vector<proto::ShardState> states) {
+  std::vector<SimulatedHost*> hosts = nodes;
+  hosts.push_back(driver_host_);
+  for (const Replica& replica : replicas) hosts.push_back(replica.host);
+  for (SimulatedHost* host : hosts) host->kill();
+  std::array<std::vector<InitialReplica>, shard_count> voters;
+  for (Replica& replica : replicas) {
+    replica.disk = std::make_unique<storage::MemoryFileSystem>();
+    replica.options.is_recovery_forced = false;
+    voters[replica.shard].push_back({replica.disk.get(), "/data", replica.options.address});
+  }
+  for (std::uint32_t shard = 0; shard < shard_count; ++shard) {
+    for (proto::Session& session : *states[shard].mutable_sessions()) session.set_is_closed(true);
+    const LogIndex index = observed_indexes_[shard] = LogIndex{states[shard].index()};
+    std::string bytes;
+    append_encoded_state(std::move(states[shard]), bytes);
+    bootstrap_restored_shard(voters[shard], index, bytes,
+                             [&] { return cluster.get_scheduler().draw_number(); });
+  }
+  for (SimulatedHost* host : hosts) host->restart();
+  cluster.run_for(3s);
+  for (const ObjectId id : characters_) {
+    get_driver().log_in(id);
+    get_driver().forget_results(id);
+  }
+  wait_until([&] { return get_driver().is_idle(); });
 }
 
 DistrictCity::Replica* DistrictCity::find_leader(std::uint32_t shard) {

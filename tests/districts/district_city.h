@@ -55,6 +55,8 @@ class DistrictCity {
   void restart_shard(std::uint32_t shard);
   // Forces a recovery of `shard` from a survivor that lacks the records of `run_workload`.
   void lose_records(std::uint32_t shard, const std::function<void()>& run_workload);
+  // Restarts every process, with new logs that continue `states`, and logs the characters in.
+  void restore_shards(std::vector<proto::ShardState> states);
   // Blocks the connections that the replicas of `source` dial to those of `destination`.
   void block_shard_dials(std::uint32_t source, std::uint32_t destination);
   // Returns null while no replica leads.

@@ -22,6 +22,11 @@ InputDriver::InputDriver(Environment& environment, const proto::WorldDefinition&
   }
 }
 
+void InputDriver::forget_results(ObjectId character) {
+  const auto [object, shard] = find_character_(character);
+  players_.at(character).results.resize(object->data->input().last_action_sequence());
+}
+
 void InputDriver::set_velocity(ObjectId character, Vector3 velocity_mm_per_s) {
   proto::Input::Move& move = players_.at(character).move;
   move.set_sequence(move.sequence() + 1);

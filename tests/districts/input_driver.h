@@ -23,8 +23,8 @@ class InputDriver final : public Process {
               std::function<Sighting(ObjectId)> find_character);
 
   void log_in(ObjectId character) { players_[character]; }
-  // For a character all of whose actions a forced recovery has lost.
-  void forget_results(ObjectId character) { players_.at(character).results.clear(); }
+  // Continues after the character's last saved action, as after a forced recovery or a restore.
+  void forget_results(ObjectId character);
   void set_velocity(ObjectId character, Vector3 velocity_mm_per_s);
   void queue_action(ObjectId character, const proto::Action& action);
   // Returns whether every character is online and has the results of its actions.

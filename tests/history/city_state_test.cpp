@@ -54,6 +54,19 @@ TEST_F(CityStateTest, ReleaseWaitsForItsImport) {
   EXPECT_TRUE(is_ready(0, message));
 }
 
+TEST_F(CityStateTest, NoRecordPassesALossOfAFencedShard) {
+  set_state(0,
+            "is_fenced: true surviving_index: 7 recovery_ids: 1 "
+            "lineage { leader_term: 1000004 last_record { index: 9 } }");
+  set_state(1, "");
+  EXPECT_TRUE(is_ready(1, "observe_shard { shard: 0 index: 7 }"));
+  EXPECT_FALSE(is_ready(1, "observe_shard { shard: 0 index: 8 }"));
+  EXPECT_TRUE(is_ready(1, "fence_shard { shard: 0 recovery_ids: 1 }"));
+  EXPECT_FALSE(is_ready(1, "fence_shard { shard: 0 recovery_ids: [1, 2] }"));
+  EXPECT_FALSE(is_ready(
+      1, "release_entries { destination_shard: 0 message_sequence: 3 destination_term: 4 }"));
+}
+
 TEST_F(CityStateTest, ReleaseOfALostImportWaitsOnlyForTheRecovery) {
   const std::string release =
       "release_entries { destination_shard: 1 message_sequence: 3 destination_term: 4 }";

@@ -19,8 +19,6 @@ void AccountRegistry::handle_request(ConnectionId connection, const std::string&
     send_reply(connection, account, character);
     return;
   }
-  // The gateway repeats the request.
-  if (authority_.get_metadata().transfers.needs_reconciliation) return;
   std::set<ConnectionId>& connections = requesters_[key];
   if (connections.empty()) {
     proto::Record record;
@@ -34,7 +32,6 @@ void AccountRegistry::handle_applied(const proto::Record& record) {
   if (!record.has_claim_key()) return;
   const std::string& key = record.claim_key().key();
   if (const auto entry = requesters_.extract(key)) {
-    if (authority_.get_metadata().transfers.needs_reconciliation) return;
     for (const ConnectionId connection : entry.mapped()) {
       send_reply(connection, key.substr(account_key_prefix.size()), authority_.find_key_owner(key));
     }

@@ -18,11 +18,9 @@ DistrictService::DistrictService(Environment& environment, const Authority& auth
       outbox_(authority, links_, proposer),
       searcher_(environment, authority, links_, proposer),
       targets_(authority, sessions, waker, router, links_, proposer),
-      keys_(authority, peers, links_),
+      keys_(authority, peers, links_, proposer),
       claims_(authority, searcher_, proposer),
-      lost_roots_(authority, searcher_, proposer),
-      lost_loans_(authority, searcher_, proposer),
-      reconciler_(authority, links_, proposer),
+      fences_(authority, links_, proposer),
       pool_(environment, authority, peers, links_, sessions, coordinator),
       relay_(authority, events, links_),
       imports_(authority, peers, links_, proposer) {}
@@ -62,12 +60,8 @@ void DistrictService::handle_link_message(ConnectionId connection, std::string_v
     keys_.handle_answer(answer->key_answer());
   } else if (answer->has_location_answer()) {
     locator_.handle_answer(ShardId{answer->source_shard()}, answer->location_answer());
-    for (const proto::LocateReply& reply : answer->location_answer().locations())
-      lost_roots_.record_lookup(ObjectId{reply.object()}, environment_.get_time());
   } else if (answer->has_existence_answer()) {
     searcher_.handle_answer(ShardId{answer->source_shard()}, answer->existence_answer());
-  } else if (answer->has_object_list_answer()) {
-    reconciler_.handle_answer(ShardId{answer->source_shard()}, answer->object_list_answer());
   } else if (answer->has_placement() || answer->has_node_moves()) {
     pool_.handle_answer(*answer);
   }
@@ -81,8 +75,7 @@ void DistrictService::handle_applied(const proto::Record& record, const ApplyRes
   pool_.handle_applied(record, result);
   searcher_.handle_applied(record, result);
   claims_.handle_applied(record);
-  if (get_shard_count(*authority_.get_metadata().definition) > 1)
-    lost_loans_.handle_applied(record, result, environment_.get_time());
+  keys_.handle_applied(record);
   targets_.handle_applied();
 }
 
@@ -92,9 +85,7 @@ Instant DistrictService::poll() {
   const Instant claim_deadline = claims_.poll(now);
   if (get_shard_count(*authority_.get_metadata().definition) == 1) return claim_deadline;
   relay_.poll();
-  const Instant deadline =
-      std::min({outbox_.poll(now), pool_.poll(), definitions_.poll(now), lost_roots_.poll(now),
-                lost_loans_.poll(now), reconciler_.poll(now)});
+  const Instant deadline = std::min({outbox_.poll(now), pool_.poll(), definitions_.poll(now)});
   return std::min({claim_deadline, deadline, links_.poll()});
 }
 
@@ -115,12 +106,12 @@ void DistrictService::handle_shard_request(ConnectionId connection, proto::Shard
     keys_.handle_request({connection, source}, request.key_request());
   } else if (request.has_location_query()) {
     locator_.handle_query(connection, source, request.location_query());
-    for (const std::uint64_t id : request.location_query().objects())
-      lost_roots_.record_lookup(ObjectId{id}, environment_.get_time());
   } else if (request.has_existence_query()) {
     searcher_.handle_query(connection, source, request.existence_query());
-  } else if (request.has_object_list_query()) {
-    reconciler_.handle_query(connection, source, request.object_list_query());
+  } else if (request.has_fence_request()) {
+    if (!fences_.handle_request(connection, source, request.fence_request())) return;
+    outbox_.discard_acknowledgments(source);
+    searcher_.restart_searches();
   } else if (request.has_definition_report()) {
     definitions_.handle_report(connection, source, request.definition_report());
   } else if (request.has_district_report() || request.has_placement_request()) {
@@ -129,7 +120,6 @@ void DistrictService::handle_shard_request(ConnectionId connection, proto::Shard
 }
 
 void DistrictService::send_location(ConnectionId connection, ObjectId id) {
-  lost_roots_.record_lookup(id, environment_.get_time());
   proto::FromReplica message;
   *message.mutable_locate_reply() = locator_.describe_location(id);
   peers_.send(connection, message);

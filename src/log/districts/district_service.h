@@ -4,11 +4,9 @@
 #include "log/directory/pool_agent.h"
 #include "log/districts/definition_sync.h"
 #include "log/districts/event_relay.h"
+#include "log/districts/fence_responder.h"
 #include "log/districts/import_receiver.h"
-#include "log/districts/lost_loan_detector.h"
-#include "log/districts/lost_root_detector.h"
 #include "log/districts/outbox_sender.h"
-#include "log/districts/recovery_reconciler.h"
 #include "log/districts/restriction_relay.h"
 #include "log/districts/target_locator.h"
 #include "log/leader/key_claim_decider.h"
@@ -54,9 +52,7 @@ class DistrictService {
   TargetResolver targets_;
   KeyDirectory keys_;
   KeyClaimDecider claims_;
-  LostRootDetector lost_roots_;
-  LostLoanDetector lost_loans_;
-  RecoveryReconciler reconciler_;
+  FenceResponder fences_;
   PoolAgent pool_;
   EventRelay relay_;
   RestrictionRelay restrictions_{authority_, links_};

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "core/recovery_term.h"
+#include "authority/cut_verification.h"
 #include "protocol/game.pb.h"
 
 namespace nimbara::shard {
@@ -27,18 +27,6 @@ std::optional<ObjectId> find_root(const proto::Message& message, ObjectId id) {
 
 }  // namespace
 
-std::vector<ObjectId> collect_lent_roots(const proto::Record& record, const ObjectStore& store) {
-  std::vector<ObjectId> ids;
-  for (const proto::Transaction& transaction : record.session_record().batch().transactions()) {
-    for (const proto::Operation& operation : transaction.operations()) {
-      const Object* root =
-          operation.has_lend() ? store.find(ObjectId{operation.lend().root()}) : nullptr;
-      if (root != nullptr) std::ranges::copy(store.collect_group(*root), std::back_inserter(ids));
-    }
-  }
-  return ids;
-}
-
 std::optional<proto::ExistenceAnswer> ExistenceReporter::answer_query(
     const proto::ExistenceQuery& query) {
   const ObjectStore& store = authority_.get_store();
@@ -46,13 +34,10 @@ std::optional<proto::ExistenceAnswer> ExistenceReporter::answer_query(
   const Object* object = store.find(id);
   proto::ExistenceAnswer answer;
   *answer.mutable_query() = query;
-  answer.set_has_forced_recovery(has_forced_recovery());
-  if (query.is_loan()) {
-    answer_loan_query(id, answer);
-  } else if (object != nullptr &&
-             (!object->is_lent() || object->data->kind() == proto::KIND_PLAYER_CHARACTER)) {
+  answer.set_index(to_number(get_last_served_index(authority_.get_metadata())));
+  if (object != nullptr &&
+      (!object->is_lent() || object->data->kind() == proto::KIND_PLAYER_CHARACTER)) {
     answer.set_root(to_number(store.get_root(*object).id));
-    answer.set_is_resident(true);
   } else if (deleted_ids_.contains(id)) {
     answer.set_is_deleted(true);
   } else if (const auto absence = absences_.find(id);
@@ -69,12 +54,6 @@ std::optional<proto::ExistenceAnswer> ExistenceReporter::answer_query(
   return answer;
 }
 
-// A restore lowers the term, and a log of release 0.3.0 lists no recoveries.
-bool ExistenceReporter::has_forced_recovery() const {
-  const proto::LogLineage& lineage = authority_.get_metadata().lineage;
-  return !lineage.recoveries().empty() || has_recovery_between(0, lineage.leader_term());
-}
-
 void ExistenceReporter::handle_applied(const proto::Record& record, const ApplyResult& result) {
   if (result.verdict != proto::VERDICT_ACCEPTED) return;
   for (const proto::Transaction& transaction : record.session_record().batch().transactions()) {
@@ -84,47 +63,23 @@ void ExistenceReporter::handle_applied(const proto::Record& record, const ApplyR
         remember_deletion(ObjectId{operation.delete_object().object()});
     }
   }
-  if (absences_.empty() && loan_absences_.empty()) return;
-  for (const ObjectId id : collect_lent_roots(record, authority_.get_store()))
-    loan_absences_.erase(id);
+  if (absences_.empty()) return;
   for (const proto::SealedGroup& group : record.import_entries().groups())
     end_absences(group.objects());
   for (const proto::ForwardedMessage& forwarded : record.import_entries().messages()) {
     end_absences(forwarded.message().items());
     end_absences(forwarded.message().loan().roots());
-    for (const proto::Object& root : forwarded.message().loan().lent_roots())
-      loan_absences_.erase(ObjectId{root.id()});
   }
 }
 
 void ExistenceReporter::erase_unused_absences() {
-  for (auto* absences : {&absences_, &loan_absences_}) {
-    std::erase_if(*absences, [](const auto& entry) { return !entry.second.is_used; });
-    for (auto& [id, absence] : *absences) absence.is_used = false;
-  }
-}
-
-void ExistenceReporter::answer_loan_query(ObjectId root, proto::ExistenceAnswer& answer) {
-  if (!loan_absences_.contains(root) && has_loan(root)) return answer.set_root(to_number(root));
-  Absence& absence =
-      loan_absences_.try_emplace(root, Absence{proposer_.get_world_time_us()}).first->second;
-  absence.is_used = true;
-  answer.set_absent_since_us(absence.start_time_us);
-}
-
-bool ExistenceReporter::has_loan(ObjectId root) const {
-  const auto is_loan = [&](const proto::Message& message) {
-    return find_copy(message.loan().lent_roots(), root) != nullptr;
-  };
-  return std::ranges::any_of(authority_.get_store().get_messages(),
-                             [&](const auto& entry) { return is_loan(*entry.second); }) ||
-         std::ranges::any_of(authority_.get_metadata().transfers.forwarded_messages,
-                             [&](const auto& entry) { return is_loan(entry.second->message()); });
+  std::erase_if(absences_, [](const auto& entry) { return !entry.second.is_used; });
+  for (auto& [id, absence] : absences_) absence.is_used = false;
 }
 
 std::optional<ObjectId> ExistenceReporter::find_root_in_messages(ObjectId id) const {
   for (const auto& [message_id, message] : authority_.get_store().get_messages()) {
-    // A lent character's own shard reports it, unless a forced recovery has lost it.
+    // A lent character's own shard reports it.
     const proto::Object* lent = find_copy(message->loan().roots(), id);
     if (lent != nullptr && message->is_returned() &&
         lent->data().kind() == proto::KIND_PLAYER_CHARACTER)

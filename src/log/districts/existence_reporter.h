@@ -9,10 +9,6 @@
 
 namespace nimbara::shard {
 
-// Returns the members of the groups that `record`, which is applied to `store`, has lent.
-[[nodiscard]] std::vector<ObjectId> collect_lent_roots(const proto::Record& record,
-                                                       const ObjectStore& store);
-
 class ExistenceReporter {
  public:
   ExistenceReporter(const Authority& authority, const RecordProposer& proposer)
@@ -21,7 +17,6 @@ class ExistenceReporter {
   // Returns nothing if the object is lent or in the outbox: another shard may have deleted it.
   [[nodiscard]] std::optional<proto::ExistenceAnswer> answer_query(
       const proto::ExistenceQuery& query);
-  [[nodiscard]] bool has_forced_recovery() const;
   void handle_applied(const proto::Record& record, const ApplyResult& result);
   // Forgets the absences that no query has asked for since the previous call.
   void erase_unused_absences();
@@ -33,8 +28,6 @@ class ExistenceReporter {
   };
 
   [[nodiscard]] std::optional<ObjectId> find_root_in_messages(ObjectId id) const;
-  void answer_loan_query(ObjectId root, proto::ExistenceAnswer& answer);
-  [[nodiscard]] bool has_loan(ObjectId root) const;
   [[nodiscard]] bool is_in_outbox(ObjectId id) const;
   void end_absences(const google::protobuf::RepeatedPtrField<proto::Object>& objects);
   void remember_deletion(ObjectId id);
@@ -42,7 +35,6 @@ class ExistenceReporter {
   const Authority& authority_;
   const RecordProposer& proposer_;
   std::map<ObjectId, Absence> absences_;
-  std::map<ObjectId, Absence> loan_absences_;  // By lent root.
   // The latest deletions of this leadership. A search for one of them needs no other shard.
   HashSet<ObjectId> deleted_ids_;
   std::deque<ObjectId> deletion_order_;

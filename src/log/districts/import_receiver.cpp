@@ -16,7 +16,6 @@ void ImportReceiver::handle_applied(const proto::Record& record, const ApplyResu
   const ConnectionId connection = proposed_connections_.front();
   proposed_connections_.pop_front();
   if (result.verdict != proto::VERDICT_ACCEPTED) {
-    discard_resident_copies(record.import_entries());
     return peers_.refuse(connection, "an import is invalid: " + result.rejection_detail);
   }
   const ShardId source{record.import_entries().source_shard()};
@@ -28,26 +27,6 @@ void ImportReceiver::handle_applied(const proto::Record& record, const ApplyResu
       authority_.get_metadata().transfers.get_last_imported_sequence(source));
   imported.set_destination_term(authority_.get_metadata().lineage.leader_term());
   links_.send_answer(connection, source, std::move(message));
-}
-
-// After a forced recovery, this shard may have an object of the import. The source repeats the
-// import until it is accepted, and all its later entries wait for that.
-void ImportReceiver::discard_resident_copies(const proto::Import& import) {
-  for (const proto::SealedGroup& group : import.groups()) {
-    proto::Record record;
-    proto::DiscardDuplicates& duplicates = *record.mutable_discard_duplicates();
-    duplicates.set_other_shard(import.source_shard());
-    duplicates.set_group_sequence(group.sequence());
-    for (const proto::Object& object : group.objects()) {
-      const Object* resident = authority_.get_store().find(ObjectId{object.id()});
-      if (resident == nullptr) continue;
-      proto::Fence& fence = *duplicates.add_objects();
-      fence.set_object(object.id());
-      fence.set_epoch(to_number(resident->epoch));
-    }
-    if (group.sequence() != 0 && !duplicates.objects().empty())
-      proposer_.propose(std::move(record));
-  }
 }
 
 }  // namespace nimbara::shard

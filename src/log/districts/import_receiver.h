@@ -19,8 +19,6 @@ class ImportReceiver {
   void handle_applied(const proto::Record& record, const ApplyResult& result);
 
  private:
-  void discard_resident_copies(const proto::Import& import);
-
   const Authority& authority_;
   PeerTable& peers_;
   ShardLinks& links_;

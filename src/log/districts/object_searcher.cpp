@@ -1,5 +1,6 @@
 #include "log/districts/object_searcher.h"
 
+#include "authority/cut_verification.h"
 #include "log/districts/query_interval.h"
 #include "protocol/districts.h"
 
@@ -10,15 +11,13 @@ constexpr Duration expiry_interval = 10s;
 
 }  // namespace
 
-std::optional<ObjectSearcher::SearchResult> ObjectSearcher::poll_search(SearchKey key, ObjectId id,
-                                                                        bool is_loan) {
+std::optional<ObjectSearcher::SearchResult> ObjectSearcher::poll_search(SearchKey key,
+                                                                        ObjectId id) {
   const Instant now = environment_.get_time();
   Search& search = searches_[key];
-  if (search.query.round() == 0 || ObjectId{search.query.object()} != id ||
-      search.query.is_loan() != is_loan) {
+  if (search.query.round() == 0 || ObjectId{search.query.object()} != id) {
     search = {.start_time = now, .query_time = now};
     search.query.set_object(to_number(id));
-    search.query.set_is_loan(is_loan);
     search.query.set_request_number(key);
     search.query.set_round(++last_round_);
   }
@@ -26,7 +25,10 @@ std::optional<ObjectSearcher::SearchResult> ObjectSearcher::poll_search(SearchKe
   if (!search.result && now >= search.query_time) send_queries(search);
   std::optional<SearchResult> result = search.result;
   if (!result) return std::nullopt;
-  result->has_forced_recovery = has_forced_recovery_ || reporter_.has_forced_recovery();
+  if (!result->is_found) {
+    for (const auto& [shard, index] : search.answer_indexes)
+      proposer_.propose(make_observation(shard, index));
+  }
   searches_.erase(key);
   return result;
 }
@@ -41,13 +43,14 @@ void ObjectSearcher::handle_query(ConnectionId connection, ShardId source,
 }
 
 void ObjectSearcher::handle_answer(ShardId source, const proto::ExistenceAnswer& answer) {
-  has_forced_recovery_ |= answer.has_forced_recovery();
   const proto::ExistenceQuery& query = answer.query();
   const auto entry = searches_.find(query.request_number());
   if (entry == searches_.end() || entry->second.query.round() != query.round() ||
       entry->second.result) {
     return;
   }
+  LogIndex& index = entry->second.answer_indexes[source];
+  index = std::max(index, LogIndex{answer.index()});
   if (record_answer(entry->second, source, answer)) send_queries(entry->second);
 }
 
@@ -80,7 +83,6 @@ bool ObjectSearcher::record_answer(Search& search, ShardId source,
                                    const proto::ExistenceAnswer& answer) {
   if (!answer.has_absent_since_us()) {
     search.result = SearchResult{.is_found = answer.has_root()};
-    if (answer.is_resident()) search.result->resident_shard = source;
     return false;
   }
   search.absences[source] = answer.absent_since_us();

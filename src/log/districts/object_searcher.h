@@ -9,35 +9,33 @@ namespace nimbara::shard {
 
 // A deposed leader, whose state may lack an existing object, has stepped down by then.
 inline constexpr Duration absence_confirmation_delay = 3s;
-// These bound the searches for lost roots and loans while a shard is down.
-inline constexpr Duration loss_poll_interval = 250ms;
-inline constexpr int max_loss_search_count_per_poll = 256;
 
 class ObjectSearcher {
  public:
-  using SearchKey = std::uint64_t;  // A KeyClaim.id or an object id.
+  using SearchKey = std::uint64_t;  // A KeyClaim.id.
   struct SearchResult {
     bool is_found = false;
-    std::optional<ShardId> resident_shard;  // It has the object outside any message.
-    bool has_forced_recovery = false;       // A shard has reported one in an answer to any search.
   };
 
   ObjectSearcher(Environment& environment, const Authority& authority, ShardLinks& links,
-                 const RecordProposer& proposer)
+                 RecordProposer& proposer)
       : environment_(environment),
         authority_(authority),
         links_(links),
+        proposer_(proposer),
         reporter_(authority, proposer) {}
 
   // Repeat the call until it has a result, which was true at some time since the first call.
-  [[nodiscard]] std::optional<SearchResult> poll_search(SearchKey key, ObjectId id,
-                                                        bool is_loan = false);
+  // Before it returns an absence, it proposes an ObserveShard for each answer.
+  [[nodiscard]] std::optional<SearchResult> poll_search(SearchKey key, ObjectId id);
 
   void handle_query(ConnectionId connection, ShardId source, const proto::ExistenceQuery& query);
   void handle_answer(ShardId source, const proto::ExistenceAnswer& answer);
   void handle_applied(const proto::Record& record, const ApplyResult& result) {
     reporter_.handle_applied(record, result);
   }
+  // Discards every answer so far.
+  void restart_searches() { searches_.clear(); }
   void erase_abandoned_searches(Instant now);
 
  private:
@@ -48,6 +46,7 @@ class ObjectSearcher {
     Instant query_time;
     Absences absences;  // Of the current round.
     Absences previous_absences;
+    std::map<ShardId, LogIndex> answer_indexes;  // Of the other shards.
     std::optional<SearchResult> result;
     bool is_used = true;
   };
@@ -59,10 +58,10 @@ class ObjectSearcher {
   Environment& environment_;
   const Authority& authority_;
   ShardLinks& links_;
+  RecordProposer& proposer_;
   ExistenceReporter reporter_;
   std::map<SearchKey, Search> searches_;
   std::uint64_t last_round_ = 0;
-  bool has_forced_recovery_ = false;
   Instant next_expiry_time_;
 };
 

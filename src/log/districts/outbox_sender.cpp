@@ -89,6 +89,11 @@ void OutboxSender::handle_acknowledgment(ShardId shard, const proto::Release& im
   release.set_destination_term(std::max(release.destination_term(), imported.destination_term()));
 }
 
+void OutboxSender::discard_acknowledgments(ShardId shard) {
+  destinations_[shard].release.reset();
+  restart_destination(shard);
+}
+
 Instant OutboxSender::poll(Instant now) {
   Instant deadline = Instant::max();
   for (auto& [shard, destination] : destinations_) {

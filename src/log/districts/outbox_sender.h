@@ -18,6 +18,8 @@ class OutboxSender {
   // Starts over with everything that the outbox has for `shard`.
   void restart_destination(ShardId shard);
   void handle_acknowledgment(ShardId shard, const proto::Release& imported);
+  // Keeps the entries whose release is not proposed yet, and sends them again.
+  void discard_acknowledgments(ShardId shard);
   [[nodiscard]] Instant poll(Instant now);
   // Returns the longest time that a destination with entries has gone without saving one.
   [[nodiscard]] Duration get_longest_wait(Instant now) const;

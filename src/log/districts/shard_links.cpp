@@ -36,6 +36,8 @@ ShardLinks::ShardLinks(Environment& environment, const Authority& authority, Pee
   const proto::WorldDefinition& definition = *authority.get_metadata().definition;
   neighbours_ = find_nearby_districts(definition, get_own_area(definition), district_margin);
   std::erase(neighbours_, ShardId{definition.shard()});
+  for (const auto& [shard, sequences] : authority.get_metadata().transfers.sequences)
+    fence_shard(shard, sequences.recovery_ids_size());
 }
 
 // No link between two leaders may work, so the report also goes to a silent shard's followers.
@@ -68,6 +70,12 @@ std::optional<proto::ShardMessage> ShardLinks::handle_answer(ConnectionId connec
     spdlog::error("ignoring a message from shard {}: {}", to_number(source->shard), error);
     return std::nullopt;
   }
+  if (precedes_fence(message)) return std::nullopt;
+  if (message.is_fenced()) {
+    fenced_shards_.insert(source->shard);
+  } else {
+    fenced_shards_.erase(source->shard);
+  }
   if (message.has_pong()) handle_report(source->shard, message.pong());
   return message;
 }
@@ -79,6 +87,7 @@ std::optional<proto::ShardMessage> ShardLinks::handle_request(ConnectionId conne
     peers_.refuse(connection, error);
     return std::nullopt;
   }
+  if (precedes_fence(message)) return std::nullopt;
   if (!message.has_ping()) return message;
   const ShardId source{message.source_shard()};
   handle_report(source, message.ping());
@@ -104,6 +113,7 @@ bool ShardLinks::can_send(ShardId shard) {
 
 bool ShardLinks::check_responsiveness(ShardId shard) {
   return is_other_shard(to_number(shard)) && request_link(shard) &&
+         !fenced_shards_.contains(shard) &&
          !is_silent(pool_.get_links().at(shard), environment_.get_time());
 }
 
@@ -115,6 +125,11 @@ void ShardLinks::send_answer(ConnectionId connection, ShardId shard, proto::Shar
   proto::FromReplica envelope;
   envelope.set_shard_message(serialize_message(shard, std::move(message)));
   peers_.send(connection, envelope);
+}
+
+void ShardLinks::fence_shard(ShardId shard, std::uint32_t recovery_count) {
+  std::uint32_t& min_count = min_recovery_counts_[shard];
+  min_count = std::max(min_count, recovery_count);
 }
 
 std::vector<ShardId> ShardLinks::collect_linked_shards() const {
@@ -157,10 +172,20 @@ std::string ShardLinks::parse_message(const std::string& bytes, proto::ShardMess
   return {};
 }
 
+// No record depends on a message of a fenced shard, whose log may lack earlier recoveries.
+bool ShardLinks::precedes_fence(const proto::ShardMessage& message) const {
+  const auto min_count = min_recovery_counts_.find(ShardId{message.source_shard()});
+  return !message.is_fenced() && min_count != min_recovery_counts_.end() &&
+         message.recovery_count() < min_count->second;
+}
+
 std::string ShardLinks::serialize_message(ShardId destination, proto::ShardMessage message) {
   message.set_source_shard(authority_.get_metadata().definition->shard());
   message.set_destination_shard(to_number(destination));
   message.set_world_time_us(clock_.get_world_time_us(environment_.get_time()));
+  const TransferState& transfers = authority_.get_metadata().transfers;
+  message.set_recovery_count(transfers.recovery_ids.size());
+  message.set_is_fenced(transfers.is_fenced);
   return message.SerializeAsString();
 }
 

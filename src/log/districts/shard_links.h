@@ -42,7 +42,7 @@ class ShardLinks {
   bool request_link(ShardId shard);
   // Like request_link, but also false while the link's queue is full.
   bool can_send(ShardId shard);
-  // Like request_link, but also false while the link is silent, and for an invalid shard.
+  // Like request_link, but also false while the link is silent, and for an invalid or fenced shard.
   bool check_responsiveness(ShardId shard);
   // Drops an import unless request_link returns true, and another message unless can_send does.
   void send(ShardId shard, proto::ShardMessage message);
@@ -52,6 +52,9 @@ class ShardLinks {
   [[nodiscard]] std::set<ShardId> take_leader_changes() {
     return std::exchange(leader_changes_, {});
   }
+
+  // From now on, drops the messages that `shard` has sent before that many forced recoveries.
+  void fence_shard(ShardId shard, std::uint32_t recovery_count);
 
   [[nodiscard]] const ReachabilityMonitor& get_monitor() const { return monitor_; }
   // Returns the neighbours, and then every shard with a link, which may repeat them.
@@ -67,6 +70,7 @@ class ShardLinks {
  private:
   // Returns why the message is invalid, or adopts its world time and returns an empty string.
   [[nodiscard]] std::string parse_message(const std::string& bytes, proto::ShardMessage& message);
+  [[nodiscard]] bool precedes_fence(const proto::ShardMessage& message) const;
   [[nodiscard]] std::string serialize_message(ShardId destination, proto::ShardMessage message);
   [[nodiscard]] bool is_other_shard(std::uint32_t shard) const;
   void send_on_link(ShardLink& destination, proto::ShardMessage message);
@@ -83,6 +87,8 @@ class ShardLinks {
   ShardLinkPool<ShardLink> pool_;
   ReachabilityMonitor monitor_;
   std::set<ShardId> leader_changes_;
+  std::map<ShardId, std::uint32_t> min_recovery_counts_;
+  std::set<ShardId> fenced_shards_;  // By their latest answers.
   Instant next_check_time_;
 };
 

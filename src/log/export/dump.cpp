@@ -36,7 +36,7 @@ class DumpReplay {
     checkpoint_indexes_.erase(0);  // It holds only the initial membership.
   }
 
-  void replay_log(std::uint64_t replica_id) {
+  Authority replay_log(std::uint64_t replica_id) && {
     storage::SegmentReader reader(file_system_, directories_, replica_id);
     storage::LogContents contents = reader.scan_log();
     if (!checkpoint_indexes_.empty()) {
@@ -57,6 +57,7 @@ class DumpReplay {
       throw storage::DamageError(fmt::format("no checkpoint leads to the entries after index {}",
                                              to_number(contents.base_index)));
     }
+    return std::move(authority_);
   }
 
  private:
@@ -126,16 +127,16 @@ class DumpReplay {
   HashSet<std::string> initial_packed_groups_;
 };
 
-void replay_directory(storage::FileSystem& file_system, const DumpSource& source,
-                      bool expands_slices, const EntryVisitor& visit_entry) {
+Authority replay_directory(storage::FileSystem& file_system, const DumpSource& source,
+                           bool expands_slices, const EntryVisitor& visit_entry) {
   const storage::DataDirectory directory(file_system,
                                          {source.data_directory, source.archive_directory});
   if (!directory.has_replica_files()) {
     throw std::runtime_error(fmt::format("{} holds no replica", source.data_directory.string()));
   }
   const std::uint64_t replica_id = directory.read_identity().replica_id;
-  DumpReplay(file_system, directory.get_history_directories(replica_id), expands_slices,
-             visit_entry)
+  return DumpReplay(file_system, directory.get_history_directories(replica_id), expands_slices,
+                    visit_entry)
       .replay_log(replica_id);
 }
 
@@ -163,6 +164,14 @@ void add_apply_result(const Authority& authority, const ApplyResult& result,
 void read_dump(storage::FileSystem& file_system, const DumpSource& source,
                const EntryVisitor& visit_entry) {
   replay_directory(file_system, source, /*expands_slices=*/false, visit_entry);
+}
+
+ReplayedLog replay_stored_log(storage::FileSystem& file_system, const DumpSource& source) {
+  ReplayedLog log;
+  log.authority =
+      replay_directory(file_system, source, /*expands_slices=*/false,
+                       [&](const proto::DumpEntry& entry) { log.last_term = Term{entry.term()}; });
+  return log;
 }
 
 void write_dump(storage::FileSystem& file_system, const DumpSource& source, DumpFormat format,

@@ -30,6 +30,15 @@ void add_apply_result(const Authority& authority, const ApplyResult& result,
 void read_dump(storage::FileSystem& file_system, const DumpSource& source,
                const std::function<void(const proto::DumpEntry&)>& visit_entry);
 
+struct ReplayedLog {
+  Authority authority;
+  Term last_term{};
+};
+
+// Returns the state after the last element of read_dump, and throws like it.
+[[nodiscard]] ReplayedLog replay_stored_log(storage::FileSystem& file_system,
+                                            const DumpSource& source);
+
 // Writes the elements of read_dump. Also throws std::runtime_error if `output` fails.
 void write_dump(storage::FileSystem& file_system, const DumpSource& source, DumpFormat format,
                 std::ostream& output);

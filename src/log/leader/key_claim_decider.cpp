@@ -15,7 +15,6 @@ Instant KeyClaimDecider::poll(Instant now) {
   const auto& claims = authority_.get_metadata().transfers.contested_key_claims;
   if (claims.empty()) confirmation_times_.clear();
   if (claims.empty() || is_record_pending_) return Instant::max();
-  if (authority_.get_metadata().transfers.needs_reconciliation) return Instant::max();
   if (now < next_poll_time_) return next_poll_time_;
   next_poll_time_ = now + min_query_interval + poll_interval_per_claim * std::ssize(claims);
 

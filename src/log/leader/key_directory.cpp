@@ -1,5 +1,6 @@
 #include "log/leader/key_directory.h"
 
+#include "authority/cut_verification.h"
 #include "core/limits.h"
 #include "protocol/districts.h"
 
@@ -24,8 +25,6 @@ void KeyDirectory::handle_request(const Requester& requester, const proto::KeyRe
     return links_.send(directory_shard, std::move(message));
   }
   const TransferState& transfers = authority_.get_metadata().transfers;
-  if (transfers.needs_reconciliation && !authority_.get_state().keys.is_taken(request.key()))
-    return;
   // Before the claim is decided, the key's owner says nothing about its outcome.
   if (request.claim() == 0 ||
       (transfers.open_key_claims.contains(request.claim()) && !is_contested(request.claim()))) {
@@ -47,6 +46,30 @@ bool KeyDirectory::is_contested(std::uint64_t claim) {
 }
 
 void KeyDirectory::handle_answer(const proto::KeyAnswer& answer) {
+  const RequestKey request{answer.request().key(), answer.request().claim()};
+  if (answer.request().claim() == 0 || is_observed(answer)) return relay_answer(answer);
+  if (!requesters_.contains(request) || !unobserved_answers_.try_emplace(request, answer).second ||
+      LogIndex{answer.index()} <= proposed_index_) {
+    return;
+  }
+  proposed_index_ = LogIndex{answer.index()};
+  proposer_.propose(make_observation(directory_shard, proposed_index_));
+}
+
+void KeyDirectory::handle_applied(const proto::Record& record) {
+  if (!record.has_observe_shard()) return;
+  for (const auto& [request, answer] : unobserved_answers_) {
+    if (is_observed(answer)) relay_answer(answer);
+  }
+  std::erase_if(unobserved_answers_, [&](const auto& entry) { return is_observed(entry.second); });
+}
+
+bool KeyDirectory::is_observed(const proto::KeyAnswer& answer) const {
+  return answer.index() <=
+         authority_.get_metadata().transfers.get_sequences(directory_shard).observed_index();
+}
+
+void KeyDirectory::relay_answer(const proto::KeyAnswer& answer) {
   const auto entry = requesters_.extract({answer.request().key(), answer.request().claim()});
   if (!entry) return;
   for (const Requester& requester : entry.mapped()) {
@@ -62,6 +85,7 @@ void KeyDirectory::send_answer(const Requester& requester, const RequestKey& req
     answer.mutable_request()->set_key(request.first);
     answer.mutable_request()->set_claim(request.second);
     answer.set_owner(to_number(owner));
+    answer.set_index(to_number(get_last_served_index(authority_.get_metadata())));
     return links_.send_answer(requester.connection, *requester.shard, std::move(message));
   }
   proto::FromReplica message;

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "log/districts/shard_links.h"
+#include "log/leader/record_proposer.h"
 
 namespace nimbara::shard {
 
@@ -17,22 +18,30 @@ class KeyDirectory {
     auto operator<=>(const Requester&) const = default;
   };
 
-  KeyDirectory(const Authority& authority, PeerTable& peers, ShardLinks& links)
-      : authority_(authority), peers_(peers), links_(links) {}
+  KeyDirectory(const Authority& authority, PeerTable& peers, ShardLinks& links,
+               RecordProposer& proposer)
+      : authority_(authority), peers_(peers), links_(links), proposer_(proposer) {}
 
   void handle_request(const Requester& requester, const proto::KeyRequest& request);
+  // A node saves the outcome of a claim, so it gets it only after an ObserveShard is applied.
   void handle_answer(const proto::KeyAnswer& answer);
+  void handle_applied(const proto::Record& record);
 
  private:
   using RequestKey = std::pair<std::string, std::uint64_t>;  // KeyRequest.key and claim.
 
   [[nodiscard]] bool is_contested(std::uint64_t claim);
+  [[nodiscard]] bool is_observed(const proto::KeyAnswer& answer) const;
+  void relay_answer(const proto::KeyAnswer& answer);
   void send_answer(const Requester& requester, const RequestKey& request, ObjectId owner);
 
   const Authority& authority_;
   PeerTable& peers_;
   ShardLinks& links_;
+  RecordProposer& proposer_;
   std::map<RequestKey, std::set<Requester>> requesters_;
+  std::map<RequestKey, proto::KeyAnswer> unobserved_answers_;
+  LogIndex proposed_index_{};                // Of the latest ObserveShard.
   HashSet<std::uint64_t> contested_claims_;  // An index of TransferState::contested_key_claims.
   std::uint64_t last_contested_claim_ = 0;
 };

@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "core/recovery_term.h"
-
 namespace nimbara::shard {
 
 LeaderService::LeaderService(Environment& environment, const Authority& authority, RecordLog& log,
@@ -24,12 +22,6 @@ LeaderService::LeaderService(Environment& environment, const Authority& authorit
       districts_(environment, authority, log, peers, clock, proposer_, sessions_, waker_, router_,
                  events, coordinator_),
       growth_(authority, sessions_, districts_.get_restriction_relay(), waker_, options.growth) {
-  // It must be the first record, which replaces the lineage's term.
-  if (has_recovery_between(authority.get_metadata().lineage.leader_term(), to_number(term))) {
-    proto::Record fence;
-    fence.mutable_fence_lost_records();
-    proposer_.propose(std::move(fence));
-  }
   if (authority.get_metadata().rules_version < newest_rules_version) {
     proto::Record activation;
     activation.mutable_activate_rules()->set_version(newest_rules_version);

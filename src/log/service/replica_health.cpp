@@ -86,6 +86,8 @@ HealthReport make_health_report(const proto::Status& status) {
     report.add_metric("log_outbox_wait_seconds",
                       "Longest current wait for another shard to save an outbox entry",
                       static_cast<double>(status.outbox_wait_ms()) / 1e3);
+    report.add_metric("log_is_fenced", "1 while the shard serves nothing after a forced recovery",
+                      status.has_recovery_fence());
     add_redundancy(status, report);
     add_city_load(status, report);
     add_growth(status, report);

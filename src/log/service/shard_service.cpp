@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "core/limits.h"
+#include "log/districts/fenced_leader.h"
 #include "log/districts/shard_prober.h"
 #include "log/feed/character_trails.h"
 #include "log/feed/feed.h"
@@ -101,15 +102,14 @@ class ShardService::Implementation {
 
   bool is_shard_link(ConnectionId connection) {
     if (prober_.owns_connection(connection)) return true;
-    return leader_ && peers_.find_peer(connection) == nullptr &&
-           leader_->get_districts().get_links().owns_connection(connection);
+    shard::ShardLinks* links = find_links();
+    return links != nullptr && peers_.find_peer(connection) == nullptr &&
+           links->owns_connection(connection);
   }
 
   void handle_connect(ConnectionId connection, const PeerIdentity& peer) {
     if (prober_.owns_connection(connection)) return prober_.handle_connect(connection, peer);
-    if (is_shard_link(connection)) {
-      return leader_->get_districts().get_links().handle_connect(connection, peer);
-    }
+    if (is_shard_link(connection)) return find_links()->handle_connect(connection, peer);
     peers_.add_peer(connection, peer);
     refuse_if_revoked(connection);
   }
@@ -119,6 +119,7 @@ class ShardService::Implementation {
     if (peer == nullptr) {
       if (prober_.owns_connection(connection)) return prober_.handle_message(connection, bytes);
       if (leader_) leader_->get_districts().handle_link_message(connection, bytes);
+      if (fenced_leader_) fenced_leader_->handle_link_message(connection, bytes);
       return;
     }
     MessageArena arena;
@@ -138,6 +139,8 @@ class ShardService::Implementation {
       answer_trail_request(connection, message.trail_request());
     } else if (message.has_presence_reply()) {
       prober_.record_presence(peer->identity.role);
+    } else if (message.has_shard_message() && fenced_leader_) {
+      fenced_leader_->handle_request(connection, message.shard_message());
     } else if (message.has_shard_message() && !leader_) {
       prober_.handle_shard_message(message.shard_message());
     } else if (message.has_probe_request() && !leader_ && authority_.get_metadata().definition) {
@@ -161,7 +164,7 @@ class ShardService::Implementation {
   }
 
   void handle_disconnect(ConnectionId connection) {
-    if (leader_) leader_->get_districts().get_links().handle_disconnect(connection);
+    if (shard::ShardLinks* links = find_links()) links->handle_disconnect(connection);
     prober_.handle_disconnect(connection);
     peers_.remove_peer(connection);
   }
@@ -177,6 +180,12 @@ class ShardService::Implementation {
     feed_.handle_applied(record, result);
     recent_grants_.handle_applied(result);
     if (leader_) return leader_->handle_applied(record, result);
+    if (fenced_leader_) {
+      fenced_leader_->handle_applied();
+      if (!shard::is_leader_fenced(authority_.get_metadata(), leadership_.term))
+        restart_leader_service();
+      return;
+    }
     clock_.observe_record(environment_.get_time(), record.world_time_us());
     if (record.has_create_world() && leadership_.is_leader) restart_leader_service();
   }
@@ -211,6 +220,7 @@ class ShardService::Implementation {
       probe_missing_peers();
     }
     return std::min({prober_.poll(), leader_ ? leader_->poll() : Instant::max(),
+                     fenced_leader_ ? fenced_leader_->poll() : Instant::max(),
                      feed_.poll(environment_.get_time()), peers_.poll()});
   }
 
@@ -223,6 +233,11 @@ class ShardService::Implementation {
   }
 
  private:
+  [[nodiscard]] shard::ShardLinks* find_links() {
+    if (fenced_leader_) return &fenced_leader_->get_links();
+    return leader_ ? &leader_->get_districts().get_links() : nullptr;
+  }
+
   void record_contact(Role role) {
     absence_detector_.restart_timeout(role, environment_.get_time());
     prober_.record_presence(role);
@@ -280,9 +295,11 @@ class ShardService::Implementation {
     const ShardMetadata& metadata = authority_.get_metadata();
     const bool is_leader = leadership_.is_leader && metadata.definition;
     if (leader_ || is_leader) prober_.cancel_round();
-    if (leader_ || !is_leader) {
+    if (leader_ || fenced_leader_ || !is_leader) {
       if (leader_) leader_->end_leadership();
+      if (fenced_leader_) fenced_leader_->get_links().close_links();
       leader_.reset();
+      fenced_leader_.reset();
       feed_.end_subscriptions();
       broadcast_leader_status();
     }
@@ -294,8 +311,12 @@ class ShardService::Implementation {
     clock_.start_leading(environment_.get_time(), metadata.world_time_us);
     trails_.observe_clocks(to_microseconds(environment_.get_wall_time().time_since_epoch()),
                            clock_.get_world_time_us(environment_.get_time()));
-    leader_.emplace(environment_, authority_, log_, peers_, clock_, recent_events_, recent_grants_,
-                    options_, leadership_.term);
+    if (shard::is_leader_fenced(metadata, leadership_.term)) {
+      fenced_leader_.emplace(environment_, authority_, log_, peers_, clock_, leadership_.term);
+    } else {
+      leader_.emplace(environment_, authority_, log_, peers_, clock_, recent_events_,
+                      recent_grants_, options_, leadership_.term);
+    }
     broadcast_leader_status();
   }
 
@@ -334,7 +355,10 @@ class ShardService::Implementation {
     proto::FromReplica message;
     proto::LeaderStatus& status = *message.mutable_leader_status();
     status.set_term(to_number(leadership_.term));
-    status.set_is_leader(leader_.has_value());
+    // For nodes and gateways, a fenced shard has no leader.
+    const Role role = peers_.find_peer(connection)->identity.role;
+    status.set_is_leader(
+        leader_ || (fenced_leader_ && (role == Role::replica || role == Role::administrator)));
     if (const auto& definition = authority_.get_metadata().definition) {
       status.set_shard(definition->shard());
     }
@@ -357,7 +381,8 @@ class ShardService::Implementation {
   [[nodiscard]] proto::Status describe_status(const proto::StatusRequest& request) const {
     proto::Status status = describe_machines();
     status.set_term(to_number(leadership_.term));
-    status.set_is_leader(leader_.has_value());
+    status.set_is_leader(leader_ || fenced_leader_);
+    if (fenced_leader_) *status.mutable_recovery_fence() = fenced_leader_->describe_fence();
     status.set_wall_time_us(to_microseconds(environment_.get_wall_time().time_since_epoch()));
     shard::describe_shard(authority_, leader_ ? &leader_->get_coordinator() : nullptr,
                           request.includes_objects(), status);
@@ -391,6 +416,7 @@ class ShardService::Implementation {
   shard::Feed feed_{authority_, recent_events_, peers_, options_.max_feed_queue_byte_count};
   shard::RecentGrants recent_grants_{authority_};
   std::optional<shard::LeaderService> leader_;
+  std::optional<shard::FencedLeader> fenced_leader_;  // Never together with leader_.
 };
 
 ShardService::ShardService(Environment& environment, const Authority& authority, RecordLog& log,

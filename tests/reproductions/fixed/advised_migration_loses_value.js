@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import fs from "node:fs";
 import { Cluster, IS_CONTROL, callAction, expectEqual, makeWorldFile, requireCommand, teleportPlayer, waitUntil } from "../harness/index.js";
+import { restoreInPlace } from "../harness/recovery.js";
 
 const makeScript = (editIndex) => `
 nimbara.define_action("get_edit_index", function() return ${editIndex} end)
@@ -38,6 +39,12 @@ for (const name of replicaNames.filter((name) => name !== survivorName)) {
   cluster.commandLines.get(name).push("--force-recovery");
 }
 cluster.startProcesses(processNames);
+for (const name of replicaNames.filter((name) => name !== survivorName)) cluster.commandLines.get(name).pop();
+if (!IS_CONTROL) {
+  await waitUntil("shard 0 reports the lost edits", async () =>
+    (await cluster.fetchStatus(0)).recovery_fence?.gaps?.some((gap) => gap.includes("versions of the definition")));
+  await restoreInPlace(cluster);
+}
 client = await cluster.connectClient("ada");
 await waitForEdit(2);
 assert.equal(await callAction(client, "get_credit"), 400);

@@ -1,0 +1,16 @@
+// Keeps one copy of each object and message of shards that form no consistent cut.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "protocol/record.pb.h"
+
+namespace nimbara {
+
+// The result has the objects and messages of the outboxes in their destinations' states. It leaves
+// the outboxes, tombstones and keys as they are. `states` has no packed groups, and is indexed by
+// shard. Returns a description of each change that may lose or duplicate goods.
+[[nodiscard]] std::vector<std::string> remove_duplicates(std::vector<proto::ShardState>& states);
+
+}  // namespace nimbara
