@@ -77,6 +77,9 @@ void Replay::apply_entry(ShardId shard, const proto::DumpEntry& entry,
   if (is_new_term && term != shard_->term_ends.begin()) std::prev(term)->second.next_index = index_;
   term->second.world_time_us = world_time_us_;
   sealed_roots_.clear();
+  if (!shard_->is_fenced && !entry.record().has_fence_lost_records())
+    shard_->last_record_index = index_;
+  check_fenced_record(entry.record());
   if (entry.verdict() == proto::VERDICT_ACCEPTED) {
     apply_record(entry);
   } else {
@@ -136,7 +139,17 @@ void Replay::apply_record(const proto::DumpEntry& entry) {
       decide_key_claims(record.decide_key_claims());
       break;
     case proto::Record::kFenceLostRecords:
-      fence_lost_records(record.wall_time_us());
+      fence_lost_records(record.fence_lost_records());
+      break;
+    case proto::Record::kFenceShard:
+      fence_shard(record.fence_shard());
+      break;
+    case proto::Record::kObserveShard:
+      observe_shard(record.observe_shard());
+      break;
+    case proto::Record::kFinishReconciliation:
+      shard_->is_fenced = false;
+      shard_->last_record_index = index_;
       break;
     case proto::Record::kClaimKey:
       claim_key(record.claim_key());
@@ -282,21 +295,6 @@ void Replay::open_session(const proto::OpenSession& open) {
 
 void Replay::close_session(SessionId id) {
   if (shard_->open_sessions.erase(id) > 0) timeline_.sessions[id].period.end = time_;
-}
-
-// A checked run loses no record, so it has no other record of a forced recovery.
-void Replay::fence_lost_records(std::int64_t wall_time_us) {
-  while (!shard_->open_sessions.empty()) close_session(shard_->open_sessions.begin()->first);
-  shard_->last_session += (max_session_number - shard_->last_session) / 64;
-  shard_->last_counter += (max_object_counter - shard_->last_counter) / 64;
-  for (const ReplayedShard& other : shards_) {
-    if (other.id == shard_->id) continue;
-    for (std::uint64_t* sequence : {&shard_->last_forwarded_sequences[to_number(other.id)],
-                                    &shard_->group_sequences[other.id].last_sealed}) {
-      *sequence =
-          std::max(*sequence + (std::uint64_t{1} << 32U), static_cast<std::uint64_t>(wall_time_us));
-    }
-  }
 }
 
 void Replay::claim_key(const proto::ClaimKey& claim) {

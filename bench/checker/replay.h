@@ -116,6 +116,10 @@ class Replay {
     std::uint32_t last_session = to_number(genesis_session);
     std::uint32_t last_counter = 0;
     std::uint64_t session_record_term = 0;  // Of the latest.
+    std::uint64_t last_record_index = 0;    // Apart from those of a fence, which replace lost ones.
+    bool is_fenced = false;
+    std::map<ShardId, std::vector<std::uint64_t>> recovery_ids;  // Also its own.
+    std::map<ShardId, std::uint64_t> observed_indexes;
     struct TermEnd {
       std::uint64_t next_index = UINT64_MAX;  // Of the first record of a later term.
       std::int64_t world_time_us = 0;         // Of its last record.
@@ -234,7 +238,11 @@ class Replay {
   void send_claim_notice(std::uint64_t claim, std::uint64_t claimant, const std::string& key,
                          bool releases_key = false);
   void receive_claim_notice(const proto::KeyClaimNotice& notice);
-  void fence_lost_records(std::int64_t wall_time_us);
+  void fence_lost_records(const proto::FenceLostRecords& record);
+  void fence_shard(const proto::FenceShard& record);
+  void observe_shard(const proto::ObserveShard& record);
+  [[nodiscard]] bool has_observed_record(const proto::ObserveShard& record) const;
+  void check_fenced_record(const proto::Record& record);
   void decide_key_claims(const proto::DecideKeyClaims& record);
   struct KeyConflicts {
     ObjectId owner{};  // Of the claimed key.

@@ -51,6 +51,8 @@ proto::ShardState select_metadata(const proto::ShardState& checkpoint) {
   }
   *state.mutable_tombstones() = checkpoint.tombstones();
   *state.mutable_shard_sequences() = checkpoint.shard_sequences();
+  state.set_is_fenced(checkpoint.is_fenced());
+  *state.mutable_recovery_ids() = checkpoint.recovery_ids();
   *state.mutable_remote_keys() = checkpoint.remote_keys();
   *state.mutable_recovery_accounts() = checkpoint.recovery_accounts();
   *state.mutable_open_key_claims() = checkpoint.open_key_claims();
@@ -143,10 +145,15 @@ proto::ShardState Replay::describe_metadata() const {
     sequences.set_last_imported_group(groups.last_imported);
     sequences.mutable_later_imported_groups()->Assign(groups.later_imported.begin(),
                                                       groups.later_imported.end());
-    if (sequences.ByteSizeLong() == 0) continue;
+    sequences.set_observed_index(shard_->observed_indexes[ShardId{other}]);
+    for (const std::uint64_t id : shard_->recovery_ids[ShardId{other}])
+      sequences.add_recovery_ids(id);
+    if (ShardId{other} == shard_->id || sequences.ByteSizeLong() == 0) continue;
     sequences.set_shard(other);
     *state.add_shard_sequences() = sequences;
   }
+  state.set_is_fenced(shard_->is_fenced);
+  for (const std::uint64_t id : shard_->recovery_ids[shard_->id]) state.add_recovery_ids(id);
   for (const std::uint64_t claim : shard_->open_key_claims) state.add_open_key_claims(claim);
   for (const auto& claim : shard_->contested_key_claims) *state.add_contested_key_claims() = claim;
   for (const auto& [id, key] : shard_->remote_keys) {

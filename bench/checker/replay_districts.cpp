@@ -24,6 +24,8 @@ using enum Promise;
 
 bool Replay::has_applied_causes(ShardId shard, const proto::DumpEntry& entry) const {
   if (entry.verdict() != proto::VERDICT_ACCEPTED) return true;
+  if (entry.record().has_observe_shard())
+    return has_observed_record(entry.record().observe_shard());
   if (entry.record().has_import_entries()) {
     const proto::Import& import = entry.record().import_entries();
     if (import.source_shard() >= shards_.size()) return true;

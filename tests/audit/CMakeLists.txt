@@ -16,7 +16,10 @@ endfunction()
 add_test(NAME AuditTest.TimerDeadlines
          COMMAND sh -c "../../scripts/install_node_modules.sh . && node --test timer_deadlines.test.js"
          WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-set_tests_properties(AuditTest.TimerDeadlines PROPERTIES LABELS audit)
+add_test(NAME AuditTest.Fences
+         COMMAND sh -c "../../scripts/install_node_modules.sh . && node --test fences.test.js"
+         WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+set_tests_properties(AuditTest.TimerDeadlines AuditTest.Fences PROPERTIES LABELS audit)
 
 # Sanitizers slow the servers about tenfold, so they can't follow the workload.
 if(NOT NIMBARA_SANITIZERS)

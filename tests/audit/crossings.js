@@ -17,8 +17,9 @@ export class Crossings {
     this.replay = replay;
   }
 
-  // Whether the replay has the seals of an import, or the imports of a release.
-  areCausesApplied({ import_entries: entries, release_entries: release }) {
+  // Whether the replay has the seals of an import, the imports of a release, or an observed record.
+  areCausesApplied({ import_entries: entries, release_entries: release, observe_shard: observation }) {
+    if (observation) return this.replay.fences.hasObservedRecord(observation);
     const { objects, messages, usedIds } = this.replay;
     const isSealed = ({ objects: [root] }) => objects.get(root.id)?.epoch >= Number(root.epoch);
     const isSent = ({ message }) =>

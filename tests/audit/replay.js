@@ -1,6 +1,7 @@
 // The log's state machine, from record.proto and docs/architecture.md. It applies the accepted
 // records of all shards to one copy of each object, and reports each rule that one of them breaks.
 import { Crossings } from "./crossings.js";
+import { Fences } from "./fences.js";
 import { findDifferences, flattenObject } from "./object_state.js";
 import { ObjectTable } from "./object_table.js";
 import { Kind, QUANTA_PER_METER, decodeMessage } from "./schema.js";
@@ -8,6 +9,8 @@ import { getOrInsert } from "./support.js";
 
 const MAX_UNCONFIRMED_STEP_COUNT = 8;
 const GENESIS_SESSION = 1;
+const MAX_SESSION = 2 ** 26 - 1;
+const MAX_COUNTER = 2 ** 28 - 1;
 const MOMENTUM_STEP_COUNT_SHIFT = 14;
 const STEPS_PER_SECOND = 20;
 const MAX_USUAL_STEP_INTERVAL_MS = 200;
@@ -16,6 +19,7 @@ export class Replay extends ObjectTable {
   shard = 0; // Of the latest entry, as is `index`.
   index = 0;
   crossings = new Crossings(this);
+  fences = new Fences(this);
   doorsWithPendingGrant = new Map(); // The value counts the owner's steps since the grant.
   #shards = new Map();
   #lastCounter;
@@ -52,6 +56,7 @@ export class Replay extends ObjectTable {
     if (!record) return;
     this.wallTime = Number(record.wall_time_us) / 1000;
     this.worldTimeUs = Number(record.world_time_us ?? 0);
+    this.fences.applyRecord(record);
     if (verdict !== "VERDICT_ACCEPTED") {
       this.observer.count(verdict);
       if (is_rejected) this.#sessions.delete(record.session_record?.session);
@@ -60,6 +65,7 @@ export class Replay extends ObjectTable {
       return;
     }
     if (record.create_world) this.#createWorld(record.create_world);
+    if (record.fence_lost_records) this.#skipLostIds();
     if (record.open_session) this.#openSession(record.open_session);
     if (record.claim_key && !record.claim_key.object) this.#registerCharacter(record.claim_key.key);
     if (record.change_definition) this.#changeDefinition(record.change_definition);
@@ -107,6 +113,14 @@ export class Replay extends ObjectTable {
     this.crossings.finish();
     for (const object of this.objects.values()) this.#checkMovementGap(object);
     for (const message of this.messages.values()) this.checkTransitTime(message);
+  }
+
+  // A forced recovery closes every session, and skips 1/64 of the unused ids.
+  #skipLostIds() {
+    const skipNumbers = (lastNumber, maxNumber) => lastNumber + Math.floor((maxNumber - lastNumber) / 64);
+    this.#sessions.clear();
+    this.#shardState.lastSession = skipNumbers(this.#shardState.lastSession, MAX_SESSION);
+    if (this.shard === 0) this.#lastCounter = skipNumbers(this.#lastCounter, MAX_COUNTER);
   }
 
   #openSession({ node_name }) {
