@@ -2,6 +2,7 @@
 
 #include <boost/container_hash/hash.hpp>
 
+#include "core/recovery_term.h"
 #include "log/export/dump.h"
 #include "log/replica/checkpointer.h"
 #include "log/replica/replica_storage.h"
@@ -22,6 +23,8 @@ std::size_t hash_state(const proto::ShardState& state) {
 void LogObserver::observe_entry(const std::string& address, const Authority& authority,
                                 const raft::Entry& entry, const ApplyResult* result, Instant now) {
   if (!violations_.empty()) return;
+  if (!dump_.empty() && has_recovery_between(dump_.back().term(), to_number(entry.term)))
+    truncate_log(entry.index);
   std::size_t hash = std::hash<std::string>{}(*entry.payload);
   boost::hash_combine(hash, entry.term);
   boost::hash_combine(hash, result == nullptr ? -1 : result->verdict);
@@ -53,6 +56,13 @@ std::vector<proto::DumpEntry> LogObserver::make_timed_dump() const {
 }
 
 std::size_t LogObserver::get_log_hash() const { return boost::hash_value(entry_hashes_); }
+
+void LogObserver::truncate_log(LogIndex index) {
+  std::erase_if(dump_, [&](const auto& entry) { return LogIndex{entry.index()} >= index; });
+  entry_hashes_.resize(to_number(index) - 1);
+  save_times_.resize(to_number(index));
+  state_hashes_.erase(state_hashes_.lower_bound(index), state_hashes_.end());
+}
 
 void LogObserver::append_entry(const Authority& authority, const raft::Entry& entry,
                                const ApplyResult* result) {

@@ -30,6 +30,8 @@ class LogObserver {
   [[nodiscard]] const std::vector<std::string>& get_violations() const { return violations_; }
 
  private:
+  // Forgets the entries from `index` on, which a forced recovery has lost.
+  void truncate_log(LogIndex index);
   void append_entry(const Authority& authority, const raft::Entry& entry,
                     const ApplyResult* result);
   void append_checkpoint(const Authority& authority);
