@@ -229,6 +229,7 @@ TEST_F(EventDeliveryTest, LoginAtALostIndexSkipsNoEventAfterTheRecovery) {
 }
 
 TEST_F(EventDeliveryTest, RewindingClientGetsNothingFromBeforeItJoined) {
+  character_shard_ = ShardId{};
   add_events({{1, "channel: 'mafia'"}, {2, "channel: 'police'"}});
   now_ += 1s;
   join_channel("mafia");
@@ -548,11 +549,30 @@ TEST_F(EventDeliveryTest, JoinWithALaggingClockRevealsNoChatOfTheOutage) {
   read_frame(delivery_);
   join_channel("mafia");  // The world clock of shard 1 stands still from here on.
   now_ += 3s;
-  add_events({{1, "channel: 'mafia'"}});
+  add_events({{1, "channel: 'mafia'"}, {2, "channel: 'police'"}});
   now_ += 3s;
   confirm_copy(ShardId{1});
-  EXPECT_THAT(read_frame(delivery_), IsEmpty());
-  EXPECT_TRUE(frame_.has_event_gap());
+  EventDelivery resumed(store_, trails_, now_);
+  resumed.resume_after(activate_);
+  for (EventDelivery* delivery : {&delivery_, &resumed}) {
+    EXPECT_THAT(read_frame(*delivery), ElementsAre(2));
+    EXPECT_TRUE(frame_.has_event_gap());
+  }
+}
+
+TEST_F(EventDeliveryTest, JoinThatThePreviousGatewayHasConfirmedCausesNoGap) {
+  read_frame(delivery_);
+  now_ += 50ms;
+  join_channel("radio");
+  read_frame(delivery_);
+  for (const std::uint64_t index : {1U, 2U}) {
+    now_ += 1s;
+    add_events({{index, "channel: 'radio'"}});
+    EventDelivery resumed(store_, trails_, now_);
+    resumed.resume_after(activate_);
+    EXPECT_THAT(read_frame(resumed), ElementsAre(index));
+    EXPECT_FALSE(frame_.has_event_gap());
+  }
 }
 
 TEST_F(EventDeliveryTest, SendsAnEventBetweenTwoTeleportsOfOneRound) {

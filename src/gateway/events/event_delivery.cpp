@@ -21,10 +21,9 @@ constexpr Duration ordering_timeout = 2s;
 constexpr Duration max_pending_age = event_retention - 3s;
 
 // The keys of Frame.event_positions that are no stream numbers. Sessions keep them across upgrades.
-constexpr std::uint32_t route_tick_key = 1'022;  // Its value is 0 while the route is settled.
-constexpr std::uint32_t removal_count_key = 1'023;
+constexpr std::uint32_t first_watermark_key = 1'021;   // Plus the WatermarkIndex.
 constexpr std::uint32_t first_overtaking_key = 1'024;  // Plus the number of the stream.
-static_assert(2 * max_shard_count <= route_tick_key);
+static_assert(2 * max_shard_count <= first_watermark_key);
 
 // Returns whether the audience of `event` is independent of the state of any character.
 bool is_unconditional(const proto::Event& event) {
@@ -107,20 +106,19 @@ void EventDelivery::resume_after(const proto::ToGateway::Activate& activate) {
   start_time_ = Instant::min();
   for (const proto::ShardPosition& position : activate.event_positions()) {
     const std::uint32_t key = position.shard();
-    if (key == route_tick_key) {
-      reported_route_tick_ = Tick{position.index()};
-    } else if (key == removal_count_key) {
-      reported_removal_count_ = position.index();
-    } else if (key >= first_overtaking_key) {
+    if (key >= first_overtaking_key) {
       cursors_[EventStream{key - first_overtaking_key}].overtaking_index =
           LogIndex{position.index()};
+    } else if (key >= first_watermark_key) {
+      reported_watermarks_.at(key - first_watermark_key) = position.index();
     } else {
       cursors_[EventStream{key}].index = LogIndex{position.index()};
     }
   }
-  memberships_.resume_after(reported_removal_count_);
-  settled_tick_ =
-      reported_route_tick_ == Tick{} ? Tick{activate.character_tick()} : reported_route_tick_;
+  memberships_.resume_after(reported_watermarks_[removal_count_index],
+                            static_cast<std::int64_t>(reported_watermarks_[join_time_index]));
+  const std::uint64_t route_tick = reported_watermarks_[route_tick_index];
+  settled_tick_ = Tick{route_tick == 0 ? activate.character_tick() : route_tick};
   seen_tick_ = settled_tick_;
 }
 
@@ -166,10 +164,8 @@ void EventDelivery::write_events(const Listener& listener, proto::Frame& frame) 
   const bool are_shards_complete = !seen_tick_ && !is_route_search_running_ && !is_awaiting_target;
   is_route_settled_ =
       are_shards_complete && listener.has_controller_sections && !listener.has_former_shards;
-  if (is_route_settled_) {
-    settled_tick_ = listener.viewpoint.object.tick;
-    if (reported_route_tick_ != Tick{}) schedule_position_report();
-  }
+  if (is_route_settled_) settled_tick_ = listener.viewpoint.object.tick;
+  if (collect_watermarks() != reported_watermarks_) schedule_position_report();
   if (std::exchange(is_gap_pending_, false)) frame.set_has_event_gap(true);
 
   // A shard's city stream follows its area stream, and waits with it to keep the log's order.
@@ -201,8 +197,6 @@ void EventDelivery::write_events(const Listener& listener, proto::Frame& frame) 
 
 void EventDelivery::observe_listener(const Listener& listener) {
   memberships_.observe_character(listener.character, round_time_);
-  if (memberships_.get_settled_removal_count(round_time_) != reported_removal_count_)
-    schedule_position_report();
   const std::optional<Tick> seen_tick = positions_.observe_viewpoint(listener.viewpoint);
   if (!seen_tick_) seen_tick_ = seen_tick;
 }
@@ -290,11 +284,16 @@ void EventDelivery::schedule_position_report() {
   position_deadline_ = std::min(position_deadline_, round_time_ + position_report_delay);
 }
 
+EventDelivery::Watermarks EventDelivery::collect_watermarks() const {
+  Watermarks watermarks{};
+  watermarks[join_time_index] = static_cast<std::uint64_t>(memberships_.get_settled_join_time_us());
+  // The value 0 stands for the tick of the client's latest frame.
+  watermarks[route_tick_index] = is_route_settled_ ? 0 : to_number(settled_tick_);
+  watermarks[removal_count_index] = memberships_.get_settled_removal_count(round_time_);
+  return watermarks;
+}
+
 void EventDelivery::write_positions(proto::Frame& frame) {
-  // The next gateway must find the districts whose events this one has yet to read.
-  const Tick route_tick = is_route_settled_ ? Tick{} : settled_tick_;
-  if (std::exchange(reported_route_tick_, route_tick) != route_tick)
-    add_position(route_tick_key, to_number(route_tick), frame);
   if (std::exchange(position_deadline_, Instant::max()) == Instant::max()) return;
   for (auto& [stream, cursor] : cursors_) {
     if (std::exchange(cursor.is_reported, true)) continue;
@@ -304,9 +303,11 @@ void EventDelivery::write_positions(proto::Frame& frame) {
                    frame);
     }
   }
-  const std::uint64_t removal_count = memberships_.get_settled_removal_count(round_time_);
-  if (std::exchange(reported_removal_count_, removal_count) != removal_count)
-    add_position(removal_count_key, removal_count, frame);
+  const Watermarks previous_watermarks = std::exchange(reported_watermarks_, collect_watermarks());
+  for (std::uint32_t index = 0; index < previous_watermarks.size(); ++index) {
+    if (reported_watermarks_[index] != previous_watermarks[index])
+      add_position(first_watermark_key + index, reported_watermarks_[index], frame);
+  }
 }
 
 }  // namespace nimbara::gateway

@@ -4,6 +4,7 @@
 // but never decides an audience.
 #pragma once
 
+#include <array>
 #include <map>
 #include <span>
 
@@ -71,6 +72,11 @@ class EventDelivery {
     std::optional<Instant> wait_start_time;  // An event has waited in each frame since then.
   };
 
+  // The next gateway treats the character's changes above these values as unobserved.
+  enum WatermarkIndex : std::uint8_t { join_time_index, route_tick_index, removal_count_index };
+  using Watermarks = std::array<std::uint64_t, 3>;
+
+  [[nodiscard]] Watermarks collect_watermarks() const;
   void observe_listener(const Listener& listener);
   // Returns the earliest time at which the viewpoint may have arrived near a district unobserved.
   [[nodiscard]] Instant update_arrival_time(Instant confirmed_time);
@@ -107,8 +113,7 @@ class EventDelivery {
   std::optional<Instant> viewpoint_check_time_;
   Duration viewpoint_lag_{};  // The age of viewpoint_check_time_ at the latest write_events.
   Instant position_deadline_ = Instant::max();
-  std::uint64_t reported_removal_count_ = 0;
-  Tick reported_route_tick_{};
+  Watermarks reported_watermarks_{};
 };
 
 }  // namespace nimbara::gateway

@@ -50,6 +50,10 @@ void MembershipHistory::update_memberships(const proto::ControllerState& state,
     const auto earlier = ended_memberships.find(state.channels(index));
     if (earlier != ended_memberships.end() && earlier->second.join_world_time_us == join_time_us) {
       memberships_.insert(ended_memberships.extract(earlier));
+    } else if (!interval.start && join_time_us > resumed_join_time_us_) {
+      // The join may have ended a wait of any length at the previous gateway.
+      memberships_[state.channels(index)] = {
+          join_time_us, {FeedPoint{.shard = interval.end.shard}, interval.end}};
     } else {
       memberships_[state.channels(index)] = {join_time_us, interval};
     }
@@ -118,6 +122,16 @@ std::uint64_t MembershipHistory::get_settled_removal_count(Instant now) const {
   });
   return first_recent == removals_.end() ? removal_count_.value_or(0)
                                          : first_recent->previous_removal_count;
+}
+
+std::int64_t MembershipHistory::get_settled_join_time_us() const {
+  std::int64_t time_us = 0;
+  for (const auto& [channel, membership] : memberships_) {
+    if (!membership.join.start ||
+        membership.join.end.time <= confirmed_point_.value_or(FeedPoint{}).time)
+      time_us = std::max(time_us, membership.join_world_time_us);
+  }
+  return time_us;
 }
 
 }  // namespace nimbara::gateway

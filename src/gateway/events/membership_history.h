@@ -11,8 +11,11 @@ namespace nimbara::gateway {
 
 class MembershipHistory {
  public:
-  // `removal_count` is the previous connection's get_settled_removal_count.
-  void resume_after(std::uint64_t removal_count) { removal_count_ = removal_count; }
+  // The arguments are the previous connection's settled values.
+  void resume_after(std::uint64_t removal_count, std::int64_t join_time_us) {
+    removal_count_ = removal_count;
+    resumed_join_time_us_ = join_time_us;
+  }
   // Requires that `character` has its controller sections.
   void observe_character(const RootCopy& character, Instant now);
 
@@ -21,6 +24,8 @@ class MembershipHistory {
   // Returns the number of removals that precede every retained event. The next gateway has observed
   // none of the later ones, and learns from the difference that they exist.
   [[nodiscard]] std::uint64_t get_settled_removal_count(Instant now) const;
+  // Returns the latest world time of a join whose concurrent events are no longer pending.
+  [[nodiscard]] std::int64_t get_settled_join_time_us() const;
 
   // A service character joins the area audiences of the character that it spectates.
   [[nodiscard]] ObjectId get_spectated_id() const { return spectated_id_; }
@@ -57,6 +62,7 @@ class MembershipHistory {
   Instant copy_time_ = Instant::min();        // The latest confirmed time of an observed copy.
   std::uint32_t loan_count_ = 0;
   std::optional<std::uint64_t> removal_count_;  // Absent before a new session's first observation.
+  std::int64_t resumed_join_time_us_ = INT64_MAX;
   Memberships memberships_;
   std::vector<Removal> removals_;  // Oldest first.
   ObjectId spectated_id_{};
