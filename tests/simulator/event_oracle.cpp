@@ -11,7 +11,8 @@ namespace {
 using SavedTransaction = EventOracle::SavedTransaction;
 
 // A gateway maps an event to another shard's trail by its arrival time, which includes its transit.
-constexpr Duration max_trail_time_error = 50ms;
+// docs/events.md states this limit.
+constexpr Duration max_trail_time_error = 250ms;
 
 bool precedes_in_time(const SavedTransaction& first, const SavedTransaction& second) {
   return first.save_time < second.send_time;
