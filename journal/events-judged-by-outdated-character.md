@@ -44,3 +44,5 @@ waiting chat, since its time is not saved; the memberships at the time of delive
 - `open/border_chat_is_lost_during_outage.js`: an area stream's wait ends with the flag after 12 s. Release 0.3.0 delivered the event.
 
 The same tester found that [a removal dropped waiting chat without the flag](removal-drops-waiting-chat.md).
+
+**Since then,** [no timeout decides an audience](event-audiences-need-proof.md).

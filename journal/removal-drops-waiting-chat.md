@@ -19,3 +19,5 @@ former member read chat that was sent 3 s after its confirmed removal (`fixed/re
 worse than the loss. A sound fix needs an order between the shards' logs that does not depend on clocks.
 
 **Test.** `open/chat_before_removal_is_lost.js`.
+
+**Since then,** [the gateway raises the flag](event-audiences-need-proof.md), and the test is in `fixed/`.
