@@ -113,12 +113,10 @@ class ClientChecker {
         result.sequence, client_.character, to_milliseconds(result.time - sent->send_time));
   }
 
-  // `update` is an element of client_.private_updates.
-  [[nodiscard]] bool is_first_of_login(const PrivateUpdate& update) const {
-    if (&update == &client_.private_updates.front()) return true;
+  [[nodiscard]] bool has_login_between(Instant start_time, Instant end_time) const {
     return std::ranges::any_of(client_.connection_events, [&](const ConnectionEvent& event) {
-      return event.type == ConnectionEventType::login_scheduled &&
-             std::prev(&update)->time <= event.time && event.time <= update.time;
+      return event.type == ConnectionEventType::login_scheduled && start_time <= event.time &&
+             event.time <= end_time;
     });
   }
 
@@ -126,11 +124,13 @@ class ClientChecker {
     if (character_ == no_object) return;
     std::optional<VersionCursor> cursor;
     bool was_incomplete = false;
+    std::optional<Instant> last_time;
     for (const PrivateUpdate& update : client_.private_updates) {
+      const std::optional<Instant> previous_time = std::exchange(last_time, update.time);
       if (!seek_version(client_.character, update.tick, cursor)) continue;
-      const bool is_login_during_loan = update.is_incomplete && cursor &&
-                                        cursor->get_details().data.borrower() != 0 &&
-                                        is_first_of_login(update);
+      const bool is_login_during_loan =
+          update.is_incomplete && cursor && cursor->get_details().data.borrower() != 0 &&
+          (!previous_time || has_login_between(*previous_time, update.time));
       if (!std::exchange(was_incomplete, update.is_incomplete) && update.is_incomplete && cursor &&
           !is_login_during_loan && !has_large_inventory(*cursor)) {
         findings_.add_violation(

@@ -54,5 +54,30 @@ TEST_F(LargeInventoryTest, DetectsTheFlagAfterTheDrain) {
   expect_violation("after the drain");
 }
 
+// The indexes span several blocks of the std::deque that has the updates.
+TEST(LentInventoryTest, AcceptsTheFlagOnlyInTheFirstUpdateOfALogin) {
+  GameRun run;
+  run.run_action(actor_id, {}, "dismount {}");
+  auto& lend = *run.get_last_batch().add_transactions()->add_operations()->mutable_lend();
+  lend.set_id(to_number(make_object_id(ShardId{}, SessionId{2}, 1)));
+  lend.set_root(to_number(actor_id));
+  lend.set_borrower(to_number(distant_id));
+  ClientHistory& client = run.get_client(actor_id);
+  const PrivateUpdate complete = client.private_updates.back();
+  const PrivateUpdate incomplete{
+      complete.time + 2ms, complete.balance, {}, complete.tick, /*is_incomplete=*/true};
+  const auto has_violation = Contains(HasSubstr("fits in one frame"));
+
+  for (std::size_t index = 1; index < 50; ++index) {
+    SCOPED_TRACE(index);
+    client.private_updates.assign(index, complete);
+    client.private_updates.push_back(incomplete);
+    client.connection_events = {{ConnectionEventType::login_scheduled, complete.time - 1ms}};
+    EXPECT_THAT(run.list_safety_violations(), has_violation);
+    client.connection_events.push_back({ConnectionEventType::login_scheduled, complete.time + 1ms});
+    EXPECT_THAT(run.list_safety_violations(), testing::Not(has_violation));
+  }
+}
+
 }  // namespace
 }  // namespace nimbara::bench
