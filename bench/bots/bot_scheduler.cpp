@@ -29,9 +29,11 @@ void BotScheduler::run_due_timers(Instant now) {
 Instant BotScheduler::run_step(Instant now) {
   run_due_timers(now);
   deliver_event(now);
-  const std::optional<std::size_t> bot_index = std::exchange(busy_bot_index_, std::nullopt);
-  if (!bot_index) return std::min(get_first_time(timers_), get_first_time(postponed_events_));
-  set_timer(*bot_index, bots_[*bot_index].process->run_timers());
+  if (!busy_bot_index_) return std::min(get_first_time(timers_), get_first_time(postponed_events_));
+  const std::size_t bot_index = *busy_bot_index_;
+  // Its entry in timers_ may be due, so the bot stays busy until these timers have run.
+  set_timer(bot_index, bots_[bot_index].process->run_timers());
+  busy_bot_index_.reset();
   return now;
 }
 

@@ -20,8 +20,7 @@ class BotScheduler {
   // Runs the timers that are due at `now`, and then delivers one event. Returns the time of the
   // next work, which is `now` after an event.
   Instant run_step(Instant now);
-  // A bot may call this while it handles a long event. Its own timers then wait for the event's
-  // end.
+  // A bot may call this during a long event or timer. It never runs the timers of that bot.
   void run_due_timers(Instant now);
   [[nodiscard]] bool has_queued_events() const { return !events_.empty(); }
 

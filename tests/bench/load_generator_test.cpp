@@ -26,6 +26,7 @@ struct ScriptedBot final : StampedProcess {
   Instant run_timers() override {
     if (now >= send_time) {
       calls.emplace_back("send");
+      send_callback();
       send_time = Instant::max();
     }
     return send_time;
@@ -41,6 +42,7 @@ struct ScriptedBot final : StampedProcess {
     calls.push_back(std::move(event.message));
     return Instant::max();
   };
+  std::function<void()> send_callback = [] {};
   Instant now{1s};
   Instant send_time = Instant::max();
   std::vector<std::string> calls;
@@ -81,6 +83,21 @@ TEST(BotSchedulerTest, RunsOnlyOtherBotsTimersDuringAnEvent) {
   scheduler.run_step(sender.now);
   EXPECT_THAT(sender.calls, ElementsAre("send"));
   EXPECT_THAT(receiver.calls, ElementsAre("decoded", "send"));
+}
+
+// A bot yields while it starts a session, and a nested call would start a second one.
+TEST(BotSchedulerTest, DoesNotReenterTheTimersThatFollowAnEvent) {
+  ScriptedBot bot;
+  bot.send_time = bot.now + 1ms;
+  BotScheduler scheduler;
+  scheduler.queue_event(scheduler.add_bot(bot), {});
+  bot.event_callback = [&](const NetworkEvent&) {
+    bot.now = bot.send_time;
+    return Instant::max();
+  };
+  bot.send_callback = [&] { scheduler.run_due_timers(bot.now); };
+  scheduler.run_step(bot.now);
+  EXPECT_THAT(bot.calls, ElementsAre("send"));
 }
 
 TEST(BotSchedulerTest, DeliversPostponedEventAtItsTimeAndAfterDueTimers) {
