@@ -5,8 +5,18 @@
 
 namespace nimbara {
 
+void MirrorStore::apply_steps(const proto::FeedUpdate& update, std::span<const MovementRow> rows,
+                              std::span<const PoseRow> poses, const IndexFilter& can_move) {
+  apply_rows(update, rows, can_move);
+  for (const PoseRow& row : poses) {
+    const Object* object = store_.find(row.id);
+    if (object != nullptr && (!can_move || can_move(store_.get_index(*object))))
+      apply_pose(row, *object, Tick{update.batch().tick()});
+  }
+}
+
 void MirrorStore::apply_rows(const proto::FeedUpdate& update, std::span<const MovementRow> rows,
-                             const std::function<bool(ObjectIndex)>& can_move) {
+                             const IndexFilter& can_move) {
   const Tick tick{update.batch().tick()};
   const std::span<Object> objects = store_.get_elements();
   const std::span<const ObjectIndex> indexes =
@@ -62,10 +72,12 @@ void MirrorStore::remove_object(ObjectId id) {
 }
 
 std::vector<ObjectId> MirrorStore::collect_absent_ids(const proto::FeedUpdate& update) const {
+  std::vector<ObjectId> ids;
+  for (const std::uint64_t id : update.removals()) ids.push_back(ObjectId{id});
+  if (!update.is_reset()) return ids;
   HashSet<ObjectId> present_ids;
   present_ids.reserve(update.upserts().size());
   for (const proto::Object& object : update.upserts()) present_ids.insert(ObjectId{object.id()});
-  std::vector<ObjectId> ids;
   for (const Object& object : store_.get_elements()) {
     if (object.id != ObjectId{} && !present_ids.contains(object.id)) ids.push_back(object.id);
   }
@@ -73,16 +85,14 @@ std::vector<ObjectId> MirrorStore::collect_absent_ids(const proto::FeedUpdate& u
 }
 
 void MirrorStore::apply_update(const proto::FeedUpdate& update, std::span<const MovementRow> rows,
-                               std::span<const PoseRow> poses) {
-  const Tick tick{update.batch().tick()};
-  apply_rows(update, rows);
-  for (const PoseRow& row : poses) {
-    if (const Object* object = get_store().find(row.id)) apply_pose(row, *object, tick);
-  }
+                               std::span<const PoseRow> poses, const IndexFilter& can_change) {
+  apply_steps(update, rows, poses, can_change);
   for (const proto::Object& message : update.upserts()) put_object(message);
-  for (const std::uint64_t id : update.removals()) remove_object(ObjectId{id});
-  if (!update.is_reset()) return;
-  for (const ObjectId id : collect_absent_ids(update)) remove_object(id);
+  for (const ObjectId id : collect_absent_ids(update)) {
+    const Object* object = store_.find(id);
+    if (object != nullptr && (!can_change || can_change(store_.get_index(*object))))
+      remove_object(id);
+  }
 }
 
 }  // namespace nimbara

@@ -27,24 +27,31 @@ class MirrorObserver {
 // An ObjectStore that reports its changes.
 class MirrorStore {
  public:
+  using IndexFilter = std::function<bool(ObjectIndex)>;  // An empty one accepts every object.
+
   explicit MirrorStore(MirrorObserver& observer) : observer_(observer) {}
 
-  // `rows` are decoded from `update`. It skips absent objects, and those that `can_move` refuses.
-  void apply_rows(const proto::FeedUpdate& update, std::span<const MovementRow> rows,
-                  const std::function<bool(ObjectIndex)>& can_move = {});
-  void apply_pose(const PoseRow& row, const Object& object, Tick tick);
+  // `rows` and `poses` are decoded from `update`. It skips absent objects, and those that
+  // `can_move` refuses.
+  void apply_steps(const proto::FeedUpdate& update, std::span<const MovementRow> rows,
+                   std::span<const PoseRow> poses, const IndexFilter& can_move);
   ObjectIndex put_object(const proto::Object& message);
   // Does nothing if the object is absent.
   void remove_object(ObjectId id);
-  // Applies the only feed of the store. `rows` and `poses` are decoded from `update`.
+  // Applies the only feed of the store. It neither moves nor removes an object that `can_change`
+  // refuses.
   void apply_update(const proto::FeedUpdate& update, std::span<const MovementRow> rows,
-                    std::span<const PoseRow> poses);
-  // Returns the objects that `update` has no upsert for, in the order of their indexes.
+                    std::span<const PoseRow> poses, const IndexFilter& can_change = {});
+  // Returns the removals of `update` and, if it is a reset, the objects that it has no upsert for.
   [[nodiscard]] std::vector<ObjectId> collect_absent_ids(const proto::FeedUpdate& update) const;
 
   [[nodiscard]] const ObjectStore& get_store() const { return store_; }
 
  private:
+  void apply_rows(const proto::FeedUpdate& update, std::span<const MovementRow> rows,
+                  const IndexFilter& can_move);
+  void apply_pose(const PoseRow& row, const Object& object, Tick tick);
+
   MirrorObserver& observer_;
   ObjectStore store_;
   ObjectDataCache data_cache_;

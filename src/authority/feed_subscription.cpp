@@ -40,7 +40,9 @@ proto::Topic to_proto(const Topic& topic) {
 }
 
 void FeedSubscription::add_topic(const Topic& topic) {
-  if (topics_[topic].reference_count++ != 0) return;
+  TopicState& state = topics_[topic];
+  if (state.reference_count++ != 0) return;
+  if (state.request == 0 && !is_holder_topic(topic)) last_cell_request_ = last_request_ + 1;
   changed_topics_.insert(topic);
   ++topic_count_;
 }
@@ -119,6 +121,7 @@ void FeedSubscription::resubscribe() {
   proto::ToReplica message;
   proto::Subscribe& subscribe = *message.mutable_subscribe();
   synchronizing_request_ = ++last_request_;
+  if (has_unanswered_cell()) last_cell_request_ = synchronizing_request_;
   subscribe.set_request(synchronizing_request_);
   subscribe.set_is_reset(!world_time_us_);
   subscribe.set_minimum_index(to_number(index_));

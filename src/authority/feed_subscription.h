@@ -49,6 +49,8 @@ class FeedSubscription {
   [[nodiscard]] std::size_t get_topic_count() const { return topic_count_; }
   // Returns whether an accepted update had the objects of an added topic.
   [[nodiscard]] bool is_topic_ready(const Topic& topic) const;
+  // Returns whether a cell topic was added after the request that the latest update answers.
+  [[nodiscard]] bool has_unanswered_cell() const { return answered_request_ < last_cell_request_; }
 
   // Call it on each leader change. The feed continues after the latest accepted update, or with a
   // new snapshot, whose index is lower only after a forced recovery.
@@ -92,6 +94,7 @@ class FeedSubscription {
   std::set<Topic> changed_topics_;
   std::size_t topic_count_ = 0;
   std::uint64_t last_request_ = 0;
+  std::uint64_t last_cell_request_ = 0;  // The latest one that adds a cell; it may be unsent.
   bool is_answer_requested_ = false;
   std::uint64_t reset_request_ = 0;
   std::uint64_t synchronizing_request_ = 0;  // The last one of the latest resubscribe.

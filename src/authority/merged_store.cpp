@@ -3,46 +3,56 @@
 #include "protocol/districts.h"
 
 namespace nimbara {
-namespace {
-
-// A removal may then only mean that the root is outside the topics that are already in effect.
-bool has_pending_topic(const FeedSubscription& subscription, const Object& root) {
-  const auto is_pending = [&](const Topic& topic) {
-    return subscription.has_topic(topic) && !subscription.is_topic_ready(topic);
-  };
-  if (is_pending({.holder = root.id})) return true;
-  bool has_pending_cell = false;
-  for (const auto& [layer, shift] : {std::pair{proto::LAYER_FINE, fine_cell_shift},
-                                     std::pair{proto::LAYER_COARSE, coarse_cell_shift},
-                                     std::pair{proto::LAYER_OBSTACLE, coarse_cell_shift}}) {
-    if ((root.layers & layer) == 0) continue;
-    const Topic topic{layer, get_cell(root.pose, shift)};
-    if (subscription.is_topic_ready(topic)) return false;
-    has_pending_cell |= is_pending(topic);
-  }
-  return has_pending_cell && !subscription.has_topic({.holder = root.id});
-}
-
-}  // namespace
 
 bool MergedStore::apply_update(ShardId shard, FeedSubscription& subscription,
                                const proto::FeedUpdate& update) {
   if (!subscription.accept_update(update, rows_)) return false;
-  if (!is_merging_) {
-    store_.apply_update(update, rows_, subscription.get_poses());
-    return true;
-  }
-  if (subscription.take_record_loss()) forget_lost_state(shard);
-  const Tick tick{update.batch().tick()};
-  store_.apply_rows(update, rows_,
-                    [&](ObjectIndex index) { return origins_[index].source == to_number(shard); });
-  for (const PoseRow& row : subscription.get_poses()) {
-    if (const Object* object = find_object(row.id, shard)) store_.apply_pose(row, *object, tick);
-  }
+  if (is_merging_ && subscription.take_record_loss()) forget_lost_state(shard);
   ++update_count_;
-  merge_upserts(shard, subscription, update);
-  merge_removals(shard, subscription, update);
+  is_merging_ ? merge_update(shard, subscription, update) : copy_update(subscription, update);
   return true;
+}
+
+// These roots skip their step: its row may depend on a change in the same record, which the update
+// omits.
+std::set<ObjectId> MergedStore::collect_retained_roots(ShardId shard,
+                                                       const proto::FeedUpdate& update) const {
+  // A snapshot doesn't tell whether a root was sealed since the previous update.
+  const bool may_be_sealed = is_merging_ && update.is_reset();
+  std::set<ObjectId> ids;
+  for (const ObjectId id : store_.collect_absent_ids(update)) {
+    const Object* object = find_object(id, shard);
+    if (object == nullptr || !object->is_root()) continue;
+    if (may_be_sealed || listener_.should_retain_root(*object, shard)) ids.insert(id);
+  }
+  for (const proto::Departure& departure : update.departures())
+    ids.erase(ObjectId{departure.object()});
+  return ids;
+}
+
+void MergedStore::copy_update(const FeedSubscription& subscription,
+                              const proto::FeedUpdate& update) {
+  for (const ObjectId id : collect_retained_roots(ShardId{}, update))
+    retain_root(get_store().get(id), {});
+  if (departures_.empty()) return store_.apply_update(update, rows_, subscription.get_poses());
+  store_.apply_update(update, rows_, subscription.get_poses(),
+                      [&](ObjectIndex index) { return !departures_.contains(index); });
+  for (const proto::Object& message : update.upserts()) {
+    const Object* object = get_store().find(ObjectId{message.id()});
+    if (object != nullptr && departures_.erase(get_store().get_index(*object)) > 0)
+      listener_.handle_arrival(object->id, ShardId{});
+  }
+}
+
+void MergedStore::merge_update(ShardId shard, const FeedSubscription& subscription,
+                               const proto::FeedUpdate& update) {
+  const std::set<ObjectId> retained_ids = collect_retained_roots(shard, update);
+  store_.apply_steps(update, rows_, subscription.get_poses(), [&](ObjectIndex index) {
+    return origins_[index].source == to_number(shard) &&
+           !retained_ids.contains(get_store().get_elements()[index].id);
+  });
+  merge_upserts(shard, subscription, update);
+  merge_removals(shard, update, retained_ids);
 }
 
 // The feed has not reported what the root traded before it left.
@@ -68,14 +78,16 @@ void MergedStore::forget_old_removals() {
 }
 
 std::optional<ShardId> MergedStore::get_source(ObjectIndex index) const {
-  if (!is_merging_) return ShardId{};
+  if (!is_merging_) {
+    return !departures_.empty() && departures_.contains(index) ? std::nullopt
+                                                               : std::optional(ShardId{});
+  }
   const std::uint16_t source = origins_[index].source;
   return source == no_source ? std::nullopt : std::optional(ShardId{source});
 }
 
 std::uint64_t MergedStore::get_origin_key(ObjectIndex index) const {
-  const std::uint16_t source = origins_[index].source;
-  if (source != no_source) return source;
+  if (const std::optional<ShardId> source = get_source(index)) return to_number(*source);
   const auto& [departure, update_number] = departures_.at(index);
   if (departure.sequence == 0) return no_source + update_number;
   // The members of a sealed group may arrive with the snapshots of different cells.
@@ -84,13 +96,14 @@ std::uint64_t MergedStore::get_origin_key(ObjectIndex index) const {
 }
 
 bool MergedStore::has_private_state(const Object& holder) const {
-  return !is_merging_ || (origins_[get_store().get_index(holder)].has_private_state &&
-                          !taken_items_.contains(holder.id));
+  const ObjectIndex index = get_store().get_index(holder);
+  if (!is_merging_) return get_source(index).has_value();
+  return origins_[index].has_private_state && !taken_items_.contains(holder.id);
 }
 
 bool MergedStore::has_controller_sections(const Object& root) const {
   return has_private_state(root) ||
-         origins_[get_store().get_index(root)].is_lent_with_controller_sections;
+         (is_merging_ && origins_[get_store().get_index(root)].is_lent_with_controller_sections);
 }
 
 const Object* MergedStore::find_object(ObjectId id, ShardId source) const {
@@ -210,29 +223,19 @@ void MergedStore::settle_taken_item(ShardId shard, ObjectId item) {
   });
 }
 
-void MergedStore::merge_removals(ShardId shard, const FeedSubscription& subscription,
-                                 const proto::FeedUpdate& update) {
+void MergedStore::merge_removals(ShardId shard, const proto::FeedUpdate& update,
+                                 const std::set<ObjectId>& retained_ids) {
   for (const proto::Departure& departure : update.departures()) {
     if (const Object* root = find_object(ObjectId{departure.object()}, shard)) {
       retain_root(*root, {shard, ShardId{departure.destination_shard()}, Epoch{departure.epoch()},
                           departure.sequence()});
     }
   }
-  std::vector<ObjectId> absent_ids;
-  if (update.is_reset()) absent_ids = store_.collect_absent_ids(update);
-  // A snapshot doesn't tell whether a root was sealed since the previous update.
-  for (const ObjectId id : absent_ids) {
-    const Object* object = find_object(id, shard);
-    if (object != nullptr && object->is_root()) detach_root(*object, {shard, shard});
-  }
-  for (const std::uint64_t id : update.removals()) absent_ids.push_back(ObjectId{id});
-  for (const ObjectId id : absent_ids) {
+  for (const ObjectId id : store_.collect_absent_ids(update)) {
     settle_taken_item(shard, id);
     const Object* object = find_object(id, shard);
     if (object == nullptr) continue;
-    const bool is_awaited = object->is_root() && (has_pending_topic(subscription, *object) ||
-                                                  listener_.should_retain_root(*object, shard));
-    is_awaited ? detach_root(*object, {shard, shard}) : remove_object(*object);
+    retained_ids.contains(id) ? detach_root(*object, {shard, shard}) : remove_object(*object);
   }
 }
 
@@ -245,9 +248,11 @@ void MergedStore::put_object(const proto::Object& message, ShardId shard, bool h
 // The stored epoch need not rise: a feed never sends a state of a stay after that stay's end.
 void MergedStore::retain_root(const Object& root, const Departure& departure) {
   const ObjectIndex index = get_store().get_index(root);
-  origins_[index].source = no_source;
   departures_[index] = {departure, update_count_};
-  retain_contents(root.id);
+  if (is_merging_) {
+    origins_[index].source = no_source;
+    retain_contents(root.id);
+  }
   listener_.handle_departure(root.id, departure);
 }
 
@@ -262,6 +267,7 @@ void MergedStore::remove_object(const Object& object) {
   const ObjectId id = object.id;
   taken_items_.erase(id);
   if (!object.is_root()) return store_.remove_object(id);
+  departures_.erase(get_store().get_index(object));
   removed_epochs_[id] = object.epoch;
   remove_contents(id, std::nullopt);
   store_.remove_object(id);

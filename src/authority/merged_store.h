@@ -7,6 +7,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "authority/feed_mirror.h"
@@ -35,7 +36,8 @@ class MergedStore {
     // drop_object.
     virtual void handle_departure(ObjectId id, const Departure& departure) = 0;
     virtual void handle_removal(ObjectId id) = 0;
-    // Called before a removal by the feed of `shard`. If it returns true, `root` departs instead.
+    // Called before the update of `shard` that removes `root`. If it returns true, `root` departs
+    // instead, in its state before that update.
     [[nodiscard]] virtual bool should_retain_root(const Object& /*root*/, ShardId /*shard*/) const {
       return false;
     }
@@ -44,10 +46,13 @@ class MergedStore {
   MergedStore(MirrorObserver& observer, Listener& listener)
       : store_(observer), listener_(listener) {}
 
-  // Call it before the first update of a city with several shards. Otherwise the store only
-  // copies the feed, and the listener gets no calls.
+  // Call it before the first update of a city with several shards. Otherwise the store copies the
+  // feed of shard 0, and the listener learns only of the roots that it retains.
   void enable_merging() { is_merging_ = true; }
-  [[nodiscard]] bool is_merging() const { return is_merging_; }
+  // Returns false if get_origin_key is equal for all roots.
+  [[nodiscard]] bool may_have_several_origins() const {
+    return is_merging_ || !departures_.empty();
+  }
   // Returns false if `subscription` rejects the update.
   bool apply_update(ShardId shard, FeedSubscription& subscription, const proto::FeedUpdate& update);
   // For a root that has left its source without a departure in that feed.
@@ -92,14 +97,19 @@ class MergedStore {
   [[nodiscard]] const Object* find_object(ObjectId id, ShardId source) const;
   [[nodiscard]] Epoch get_known_epoch(ObjectId id) const;
   [[nodiscard]] bool is_outdated(const proto::Object& root) const;
+  [[nodiscard]] std::set<ObjectId> collect_retained_roots(ShardId shard,
+                                                          const proto::FeedUpdate& update) const;
+  void copy_update(const FeedSubscription& subscription, const proto::FeedUpdate& update);
+  void merge_update(ShardId shard, const FeedSubscription& subscription,
+                    const proto::FeedUpdate& update);
   void forget_lost_state(ShardId shard);
   void merge_upserts(ShardId shard, const FeedSubscription& subscription,
                      const proto::FeedUpdate& update);
   [[nodiscard]] bool can_keep_private_state(const proto::Object& lent_root) const;
   void merge_item(ShardId shard, const proto::Object& message);
   void settle_taken_item(ShardId shard, ObjectId item);
-  void merge_removals(ShardId shard, const FeedSubscription& subscription,
-                      const proto::FeedUpdate& update);
+  void merge_removals(ShardId shard, const proto::FeedUpdate& update,
+                      const std::set<ObjectId>& retained_ids);
   void put_object(const proto::Object& message, ShardId shard, bool has_private_state);
   void retain_root(const Object& root, const Departure& departure);
   void retain_contents(ObjectId holder);
@@ -109,8 +119,9 @@ class MergedStore {
   MirrorStore store_;
   Listener& listener_;
   bool is_merging_ = false;
-  std::vector<Origin> origins_;                       // By ObjectIndex.
-  HashMap<ObjectIndex, StoredDeparture> departures_;  // Valid for the roots without a source.
+  std::vector<Origin> origins_;  // By ObjectIndex. Empty unless is_merging_.
+  // Valid for the roots without a source. Unless is_merging_, it has no other entries.
+  HashMap<ObjectIndex, StoredDeparture> departures_;
   std::uint64_t update_count_ = 0;
   // The last epochs of removed roots, so that a late feed can't bring back an older state.
   HashMap<ObjectId, Epoch> removed_epochs_;

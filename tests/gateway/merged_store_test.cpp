@@ -63,6 +63,9 @@ class MergedStoreTest : public testing::Test, public MirrorObserver, public Merg
   void handle_arrival(ObjectId /*id*/, ShardId /*shard*/) override {}
   void handle_departure(ObjectId /*id*/, const MergedStore::Departure& /*departure*/) override {}
   void handle_removal(ObjectId /*id*/) override {}
+  [[nodiscard]] bool should_retain_root(const Object& /*root*/, ShardId /*shard*/) const override {
+    return true;
+  }
 
   shard::RecordingEnvironment environment_;
   LogLink link_{environment_, {"log:1"}};
@@ -82,6 +85,16 @@ TEST_F(MergedStoreTest, ReportsNoStepForRepeatedPoseOfHolder) {
     ASSERT_TRUE(store_.apply_update(ShardId{0}, subscription_, update));
     EXPECT_EQ(step_count_, tick - 5);
   }
+}
+
+// The record of tick 6 may also have changed the root's data, which no removal reports.
+TEST_F(MergedStoreTest, RetainedRootSkipsTheStepOfItsRemoval) {
+  report_holder(0, sender_id, 5, /*has_item=*/true);
+  auto update = parse_text<proto::FeedUpdate>("request: 1 batch { tick: 6 }");
+  update.add_slices(encode_movement(std::vector<MovementRow>{{.id = ObjectId{sender_id}}}));
+  update.add_removals(sender_id);
+  ASSERT_TRUE(store_.apply_update(ShardId{0}, subscription_, update));
+  EXPECT_EQ(store_.get_store().get(ObjectId{sender_id}).tick, Tick{5});
 }
 
 TEST_F(MergedStoreTest, WithholdsInventoryThatLostItemAheadOfItsOwnFeed) {

@@ -2,7 +2,6 @@
 
 #include <fmt/ranges.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "core/check.h"
 #include "core/planted_bugs.h"
@@ -77,15 +76,6 @@ TEST(SimulatorTest, SeedReplaysExactly) {
     EXPECT_NE(simulate_random_run(seed + 3).log_hash, expected_hash);
     EXPECT_EQ(simulate_random_run(seed).log_hash, expected_hash);
   }
-}
-
-// Expected to fail: a known issue of README.md.
-TEST(SimulatorTest, KnownDefectObjectLeavesAViewWhileInRange) {
-  std::vector<std::string> violations;
-  for (const std::uint64_t seed : {537'251, 604'399, 634'291, 641'371})
-    std::ranges::copy(simulate_random_run(seed).violations, std::back_inserter(violations));
-
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(violations, testing::IsEmpty()), "while it is in range");
 }
 
 struct PlantedBug {

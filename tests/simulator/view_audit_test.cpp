@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "tests/simulator/simulated_city.h"
-#include "tests/simulator/world_builder.h"
+#include "tests/simulator/scripted_city.h"
 
 namespace nimbara {
 namespace {
@@ -34,6 +33,32 @@ TEST(SimulatedViewTest, DetectsTheRemovalOfAnObjectInRange) {
 
 TEST(SimulatedViewTest, DetectsAMissingObject) {
   EXPECT_THAT(audit_walk(150, 200), ElementsAre(HasSubstr("lacks tick 0 of object 2")));
+}
+
+// The log saves the three changes before it has the subscription to the viewer's new cells.
+TEST(SimulatedViewTest, OnlyAnObjectInAnUnansweredCellStaysInView) {
+  WorldBuilder builder(1'000);
+  const ObjectId character = builder.add_character(make_pose(192, 192), 0);
+  const ObjectId staying = builder.add_root(proto::KIND_CONTAINER, make_pose(192, 248));
+  const ObjectId departing = builder.add_root(proto::KIND_CONTAINER, make_pose(194, 248));
+  const ObjectId deleted = builder.add_root(proto::KIND_CONTAINER, make_pose(196, 248));
+  ScriptedCity city(1, builder.get_world(), {character},
+                    {.node_count = 1, .gateway_count = 1, .are_views_audited = true});
+  const SimulatedCity::Player& player = city.players.front();
+  city.gateways.front()->network_delay = {200ms, 200ms};
+
+  city.send_action(player, make_teleport_action({}, make_pose(192, 328)));
+  city.cluster.run_for(120ms);
+  city.send_action(player, make_teleport_action(staying, make_pose(192, 408)));
+  city.send_action(player, make_teleport_action(departing, make_pose(900, 900)));
+  city.send_action(player, make_action(deleted, "delete_object {}"));
+  city.cluster.run_for(1s);
+
+  const Client& client = player.get_process().get_client();
+  EXPECT_NE(client.find_object(staying), nullptr);
+  EXPECT_EQ(client.find_object(departing), nullptr);
+  EXPECT_EQ(client.find_object(deleted), nullptr);
+  city.expect_no_violations();
 }
 
 }  // namespace

@@ -144,8 +144,7 @@ void FramePublisher::send_frame(const FramePlan& plan, const Object& character, 
       !plan.is_first_frame && context_.definition) {
     *frame.mutable_definition() = *context_.definition;
   }
-  positions_.withhold_objects(character.id,
-                              !plan.is_first_frame && subscription_.is_teleport_pending(), view_);
+  positions_.withhold_objects(character.id, view_);
   view_.write_frame(worker.workspace, frame);
   if (plan.is_first_frame && !is_resumed_ && !context_.world.has_private_state(character))
     private_view_.write_lent_character(character, frame);

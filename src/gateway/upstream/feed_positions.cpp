@@ -31,21 +31,13 @@ bool FeedPositions::can_start_view(std::span<const ShardId> shards, Instant now)
          std::ranges::all_of(shards, is_current_or_stalled);
 }
 
-void FeedPositions::withhold_objects(ObjectId character, bool is_teleport_pending,
-                                     ClientView& view) {
+void FeedPositions::withhold_objects(ObjectId character, ClientView& view) {
   std::erase_if(minimum_indexes_, [&](const auto& entry) { return is_reached(entry.first); });
   for (ViewedBlock& viewed : view.get_blocks()) {
     visit_elements(viewed.selected & ~viewed.in_view, [&](std::uint32_t element) {
       const ObjectIndex index = viewed.block->indexes[element];
       const ObjectId id = mirror_.get_store().get_elements()[index].id;
-      // The answer to an earlier unsubscription may still remove it, and so may a move into an
-      // unanswered cell. A merging store retains it.
-      const bool may_be_removed =
-          !links_.has_districts() &&
-          (is_teleport_pending || !mirror_.is_topic_ready(viewed.block->cell)) &&
-          !mirror_.is_topic_ready({.holder = id});
-      if ((may_be_removed || !is_copy_recent(index)) && id != character)
-        viewed.selected &= ~to_mask(element);
+      if (!is_copy_recent(index) && id != character) viewed.selected &= ~to_mask(element);
     });
   }
 }

@@ -25,8 +25,8 @@ class FeedPositions {
   // between their feeds. The view's topics must be ready.
   [[nodiscard]] bool can_start_view(std::span<const ShardId> shards, Instant now);
   // Keeps objects from entering the view while their copies may be outdated. The session has
-  // checked the tick of `character`. For `is_teleport_pending`, see ViewSubscription.
-  void withhold_objects(ObjectId character, bool is_teleport_pending, ClientView& view);
+  // checked the tick of `character`.
+  void withhold_objects(ObjectId character, ClientView& view);
   // Sets `index`, `positions` and `is_view_stalled`, for a view that depends on `shards`.
   void write_positions(std::span<const ShardId> shards, proto::Frame& frame) const;
 

@@ -1,5 +1,6 @@
 #include "gateway/upstream/object_locator.h"
 
+#include "protocol/conversions.h"
 #include "protocol/districts.h"
 
 namespace nimbara::gateway {
@@ -35,8 +36,8 @@ ShardId ObjectLocator::locate_holder(ObjectId holder, std::optional<ShardId> lik
   return shard;
 }
 
-// The reply follows every update that the shard sent before it. So if the shard has the object and
-// the search goes on, none of the topics there contains it.
+// The reply may precede the answer for a cell that was added after the request. So the lack of an
+// upsert proves nothing, and only the reported pose tells whether a topic will bring the root.
 void ObjectLocator::handle_locate_reply(ShardId shard, const proto::LocateReply& reply) {
   const ObjectId id{reply.object()};
   // A new leader may answer before it has the subscription.
@@ -56,7 +57,8 @@ void ObjectLocator::handle_locate_reply(ShardId shard, const proto::LocateReply&
   if (reply.has_shard() && named_shard != search.shard) {
     start_search(id, {named_shard, epoch, now_, is_guess ? search.former_shard : shard});
   } else if (!reply.has_shard() ||
-             (is_present && !router_.has_holder(id) && is_cell_subscribed(id, shard))) {
+             (is_present && !router_.has_holder(id) && is_cell_subscribed(id, shard) &&
+              !router_.is_cell_subscribed(from_proto(reply.pose()), reply.layers(), shard))) {
     store_.drop_object(id);
   }
 }
@@ -140,9 +142,12 @@ void ObjectLocator::handle_removal(ObjectId id) {
   }
 }
 
-// A feed also reports a move into an unanswered cell as a removal.
+// A removal means only that the root is outside the answered topics. It may be in any other one.
 bool ObjectLocator::should_retain_root(const Object& root, ShardId shard) const {
-  return !router_.has_holder(root.id) && router_.is_next_to_unanswered_cell(root, shard);
+  const FeedSubscription& subscription = links_.find_feed(shard)->subscription;
+  if (const Topic topic{.holder = root.id}; subscription.has_topic(topic))
+    return !subscription.is_topic_ready(topic);
+  return subscription.has_unanswered_cell() && is_cell_subscribed(root.id, shard);
 }
 
 void ObjectLocator::start_search(ObjectId id, const Search& search) {
@@ -154,7 +159,7 @@ void ObjectLocator::start_search(ObjectId id, const Search& search) {
 
 bool ObjectLocator::is_cell_subscribed(ObjectId id, ShardId shard) const {
   const Object* object = get_store().find(id);
-  return object != nullptr && router_.is_cell_subscribed(*object, shard);
+  return object != nullptr && router_.is_cell_subscribed(object->pose, object->layers, shard);
 }
 
 bool ObjectLocator::is_search_needed(ObjectId id, ShardId shard) const {

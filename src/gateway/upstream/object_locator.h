@@ -9,7 +9,8 @@
 
 namespace nimbara::gateway {
 
-// It has no work in a city with one shard. The const methods are thread-safe.
+// In a city with one shard it finds only the roots that were removed while a topic was unanswered.
+// The const methods are thread-safe.
 class ObjectLocator final : public MergedStore::Listener {
  public:
   ObjectLocator(ShardLinks& links, TopicRouter& router, MergedStore& store)

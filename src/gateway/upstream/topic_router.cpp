@@ -1,6 +1,5 @@
 #include "gateway/upstream/topic_router.h"
 
-#include "gateway/mirror/object_block.h"
 #include "protocol/districts.h"
 
 namespace nimbara::gateway {
@@ -71,27 +70,14 @@ std::vector<ObjectId> TopicRouter::collect_holders(ShardId shard) const {
 
 // A removed cell counts until the flush, since it gets no new snapshot if it is added again by
 // then.
-bool TopicRouter::is_cell_subscribed(const Object& object, ShardId shard) const {
+bool TopicRouter::is_cell_subscribed(const Pose& pose, std::uint32_t layers, ShardId shard) const {
   const ShardFeed* feed = links_.find_feed(shard);
-  if (!links_.has_districts() || feed == nullptr) return false;
+  if (feed == nullptr) return false;
   const auto has_cell = [&](proto::Layer layer, int shift) {
-    return (object.layers & layer) != 0 &&
-           feed->subscription.has_topic({layer, get_cell(object.pose, shift)});
+    return (layers & layer) != 0 && feed->subscription.has_topic({layer, get_cell(pose, shift)});
   };
   return has_cell(proto::LAYER_FINE, fine_cell_shift) ||
          has_cell(proto::LAYER_COARSE, coarse_cell_shift);
-}
-
-bool TopicRouter::is_next_to_unanswered_cell(const Object& root, ShardId shard) const {
-  const FeedSubscription& subscription = links_.find_feed(shard)->subscription;
-  const Topic home = get_home_cell(root);
-  for (const std::int32_t y : {home.cell.y - 1, home.cell.y, home.cell.y + 1}) {
-    for (const std::int32_t x : {home.cell.x - 1, home.cell.x, home.cell.x + 1}) {
-      const Topic topic{home.layer, {home.cell.instance, x, y}};
-      if (subscription.has_topic(topic) && !subscription.is_topic_ready(topic)) return true;
-    }
-  }
-  return false;
 }
 
 }  // namespace nimbara::gateway

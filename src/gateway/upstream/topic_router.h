@@ -28,11 +28,11 @@ class TopicRouter {
   // Returns the shard at which an added holder topic is subscribed.
   [[nodiscard]] ShardId get_holder_shard(ObjectId holder) const;
   [[nodiscard]] std::vector<ObjectId> collect_holders(ShardId shard) const;
-  // These two return false in a city with one shard.
+  // Returns false in a city with one shard.
   [[nodiscard]] bool has_holder(ObjectId id) const { return holders_.contains(id); }
-  [[nodiscard]] bool is_cell_subscribed(const Object& object, ShardId shard) const;
-  // Returns whether the linked `shard` has yet to answer one of the 3 x 3 cells around `root`.
-  [[nodiscard]] bool is_next_to_unanswered_cell(const Object& root, ShardId shard) const;
+  // Returns whether a cell topic at `shard`, answered or not, contains a root with these values.
+  [[nodiscard]] bool is_cell_subscribed(const Pose& pose, std::uint32_t layers,
+                                        ShardId shard) const;
 
  private:
   struct CellRoute {

@@ -71,22 +71,16 @@ bool TopicSet::is_ready() const {
 void ViewSubscription::follow_character(const Object& character, ShardId shard,
                                         std::span<const ObjectId> group) {
   bool are_shards_outdated = std::exchange(character_shard_, shard) != shard;
-  const auto has_moved = [&](double distance) {
-    return !center_ || center_->instance != character.pose.instance ||
-           get_distance(center_->position, character.pose.position) > distance;
-  };
+  const bool has_moved =
+      !center_ || center_->instance != character.pose.instance ||
+      get_distance(center_->position, character.pose.position) > recenter_distance;
   if (std::exchange(definition_version_, policy_.definition_version) !=
           policy_.definition_version ||
-      has_moved(recenter_distance)) {
-    const bool is_teleport = has_moved(recenter_distance + add_margin);
+      has_moved) {
     center_ = character.pose;
     replace_cells(character.pose);
-    if (is_teleport) teleport_cells_ = cells_.get_topics();
     are_shards_outdated = true;
   }
-  std::erase_if(teleport_cells_, [&](const Topic& cell) {
-    return !cells_.has_topic(cell) || mirror_.is_topic_ready(cell);
-  });
   if (are_shards_outdated) collect_shards();
   if (!group.empty() || !group_topics_.get_topics().empty() || !member_cells_.empty()) {
     follow_group(group);

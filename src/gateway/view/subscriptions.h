@@ -48,8 +48,6 @@ class ViewSubscription {
   [[nodiscard]] bool is_ready() const {
     return !is_refused_ && cells_.is_ready() && group_topics_.is_ready();
   }
-  // Returns whether a cell that the view has needed since its latest teleport is unanswered.
-  [[nodiscard]] bool is_teleport_pending() const { return !teleport_cells_.empty(); }
   // Returns the ascending shards that may have objects of the view, the character's included.
   [[nodiscard]] std::span<const ShardId> get_shards() const { return shards_; }
   // Returns the ascending cells of the view's blocks, if they changed since the previous call.
@@ -73,9 +71,6 @@ class ViewSubscription {
   std::vector<ShardId> shards_;
   bool has_view_changed_ = false;
   std::vector<Topic> member_cells_;  // The home cells of members outside cells_; ascending.
-  // Cells that movement adds are not among these, since a fast view may always have unanswered
-  // ones.
-  std::vector<Topic> teleport_cells_;
   TopicSet cells_;
   TopicSet group_topics_;
 };

@@ -61,7 +61,7 @@ MemberWait find_member_wait(const MirroredWorld& world, const ShardLinks& links,
   }
   MemberWait wait = MemberWait::none;
   for (const ObjectIndex index : world.get_groups().get_group(number).indexes) {
-    if (merged.is_merging() &&
+    if (merged.may_have_several_origins() &&
         merged.get_origin_key(index) != merged.get_origin_key(store.get_index(character)))
       continue;
     const Object& member = store.get_elements()[index];
@@ -70,7 +70,8 @@ MemberWait find_member_wait(const MirroredWorld& world, const ShardLinks& links,
       if (other == nullptr && !world.get_mirror().is_topic_ready({.holder = ObjectId{link}}) &&
           merged.get_source(index))
         return MemberWait::holder_topic;
-      if (other == nullptr || !merged.is_merging() || !is_link_divided(merged, member, *other))
+      if (other == nullptr || !merged.may_have_several_origins() ||
+          !is_link_divided(merged, member, *other))
         continue;
       if (merged.get_source(index) || merged.get_source(store.get_index(*other)))
         return MemberWait::holder_topic;
@@ -238,7 +239,7 @@ ElementMask ViewSelector::find_incomplete_groups(ClientView& view,
     return other == nullptr || (other->changed & ~other->selected) == 0;
   };
   const ObjectBlock& block = *viewed.block;
-  if (!is_complete(&viewed) || world_.get_mirror().get_merged_store().is_merging())
+  if (!is_complete(&viewed) || world_.get_mirror().get_merged_store().may_have_several_origins())
     return block.coupled;
   for (const std::uint32_t id : block.coupled_block_ids) {
     if (!is_complete(view.find_block(world_.get_blocks().find_block(id), workspace_))) {
@@ -253,7 +254,7 @@ ElementMask ViewSelector::find_incomplete_groups(ClientView& view,
 void ViewSelector::withhold_divided_group(ClientView& view, const MirroredGroup& group,
                                           const Object& character) {
   const MergedStore& merged = world_.get_mirror().get_merged_store();
-  if (!merged.is_merging()) return;
+  if (!merged.may_have_several_origins()) return;
   const ObjectStore& store = merged.get_store();
   const auto find_element = [&](ObjectIndex index) {
     const BlockLocation location = world_.get_location(index);
