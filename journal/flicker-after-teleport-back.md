@@ -1,5 +1,7 @@
 # Objects flickered after a teleport back
 
+One rule has since [replaced both fixes](rare-view-removals.md), and removed the limit below.
+
 - **Found by:** the simulator's view audit, which then exempted the second after a teleport. A model reviewer removed the exemption, and seed 14079 failed.
 - **Symptom:** On one shard, after a teleport away and back within a gateway's round trip to the log, objects entered the view, left it and entered again.
 - **Cause:** The mirror still had them, and the answer to the unsubscription then removed them. With several shards, the merging store retains such objects.

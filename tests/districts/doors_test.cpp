@@ -105,6 +105,36 @@ TEST_F(BorderDoorTest, OnlyALineOfSightIntoAStoppedDistrictIsUnavailable) {
   EXPECT_EQ(mount_vehicle(walker_, far_car), proto::RESULT_OBSTRUCTED);
 }
 
+// A door blocks only a line that enters it, which a line straight away from the border can't do.
+TEST_F(BorderDoorTest, ATradeBesideAStoppedDistrictWaitsUnlessNoDoorThereCanBlockIt) {
+  add_root(1, proto::KIND_DOOR, make_pose(1000.05, 500));  // It contains the offerer.
+  add_root(1, proto::KIND_DOOR, make_pose(1000.05, 501.5));
+  start_city();
+  const std::vector<std::uint32_t>& results = get_driver().get_results(walker_);
+  // Returns nothing while the offer waits.
+  const auto offer_trade = [&]() -> std::optional<std::uint32_t> {
+    const std::size_t index = results.size();
+    get_driver().queue_action(
+        walker_, parse_text<proto::Action>(fmt::format(
+                     "target: {} offer_trade {{ offered_cash: 1 }}", to_number(guard_))));
+    cluster.run_for(2s);
+    return index < results.size() ? std::optional(results[index]) : std::nullopt;
+  };
+  teleport_object(walker_, 999.6, 500);
+  teleport_object(guard_, 997, 500);
+  ASSERT_EQ(offer_trade(), proto::RESULT_OK);
+  stop_shard(1);
+  cluster.run_for(600ms);
+
+  EXPECT_EQ(offer_trade(), proto::RESULT_OK);
+  teleport_object(guard_, 999.6, 503);
+  EXPECT_EQ(offer_trade(), std::nullopt);
+
+  restart_shard(1);
+  wait_until([&] { return get_driver().is_idle(); });
+  EXPECT_EQ(results.back(), proto::RESULT_OBSTRUCTED);
+}
+
 TEST_F(BorderDoorTest, AnActionThatWaitsForDoorsDoesNotKeepItsTarget) {
   const ObjectId borrower = add_character(2, make_pose(100, 1500));
   start_city();

@@ -216,5 +216,38 @@ TEST(ItemFailuresTest, FullContainerRefusesAnItemAndKeepsItsContents) {
   });
 }
 
+// The checker compares each inventory that the client receives with the saved one of its tick.
+TEST(ItemFailuresTest, OverloadedClientGetsOnlySavedInventoriesAndCatchesUp) {
+  for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+    SCOPED_TRACE(seed);
+    WorldBuilder builder = make_uniform_world();
+    const ObjectId receiver = builder.add_character(make_pose(100, 100), 0);
+    const ObjectId giver = builder.add_character(make_pose(102, 100), 0);
+    std::vector<ObjectId> items(40);
+    std::ranges::generate(items, [&] { return builder.add_item(giver, 1); });
+    for (int index = 0; index < 30; ++index) builder.add_wandering_npc(make_pose(100, 105), 2'000);
+    ScriptedCity city(seed, builder.get_world(), {receiver, giver});
+    const Player& player = city.players.front();
+    player.host->cpu_share = 0.05;
+    player.host->loss_fraction = 0.2;
+    player.host->downlink_bytes_per_second = 1'000;
+
+    for (const ObjectId item : items) {
+      ASSERT_EQ(city.run_action(city.players.back(), make_item_action(receiver, "give", item)),
+                RESULT_OK);
+      if (to_number(item) % 2 == 0) city.send_action(player, make_item_action(giver, "give", item));
+      city.cluster.run_for(200ms);
+    }
+    std::erase_if(items, [](ObjectId item) { return to_number(item) % 2 == 0; });
+    EXPECT_NE(list_inventory(player), items);
+
+    player.host->cpu_share = 1;
+    player.host->loss_fraction = 0;
+    player.host->downlink_bytes_per_second = 0;
+    city.expect_no_violations();
+    EXPECT_EQ(list_inventory(player), items);
+  }
+}
+
 }  // namespace
 }  // namespace nimbara

@@ -1,5 +1,6 @@
-// Concurrent logins of one character, and the expiry of a login.
+// Concurrent logins of one character, and the end of a login.
 #include "game/motion.h"
+#include "launcher/world_division.h"
 #include "tests/simulator/scripted_city.h"
 
 namespace nimbara {
@@ -91,6 +92,55 @@ TEST(LoginFailuresTest, SessionSurvivesThirtySecondsOfflineAndALateRedial) {
   for (SimulatedHost* gateway : city.gateways) gateway->restart();
   city.cluster.run_for(10s);
   EXPECT_NE(city.get_object(character).data->input().login_nonce(), 0U);
+}
+
+// Returns Instant::max() if no shard has saved a transaction with `action_name`.
+Instant find_save_time(const SimulatedCity& city, const std::string& action_name) {
+  for (const ShardId shard : city.list_shards()) {
+    for (const proto::DumpEntry& entry : city.get_log(shard).get_dump()) {
+      if (std::ranges::count(entry.record().session_record().batch().transactions(), action_name,
+                             &proto::Transaction::action) > 0)
+        return city.get_log(shard).get_save_time(LogIndex{entry.index()});
+    }
+  }
+  return Instant::max();
+}
+
+// The times in the records may show the opposite order, since the giver's shard has a late clock.
+TEST(LoginFailuresTest, RefusalOfAGiftAcrossABorderFollowsTheLogoutOfItsTarget) {
+  std::set<proto::ResultCode> results;
+  sweep_delays(2, [&](std::uint64_t seed, Duration delay) {
+    WorldBuilder builder(1'024);
+    const ObjectId giver_id = builder.add_character(make_pose(511, 511), 0);
+    const ObjectId target_id = builder.add_character(make_pose(513, 513), 0);
+    const ObjectId item = builder.add_item(giver_id, 0);
+    proto::CreateWorld world = builder.get_world();
+    define_districts(*world.mutable_definition(), 2);
+    assign_first_shards(world);
+    SimulatedCity city(seed, world, {.node_count = 2, .are_nodes_pinned = true});
+    for (const SimulatedCity::Replica& replica : city.replicas) {
+      if (replica.shard == ShardId{0}) replica.host->step_wall_clock(-60ms);
+    }
+    const SimulatedCity::Player& giver = city.add_player(giver_id);
+    const SimulatedCity::Player& target = city.add_player(target_id);
+    ASSERT_TRUE(city.cluster.run_until(
+        [&] { return giver.get_process().is_active() && target.get_process().is_active(); }, 10s));
+
+    target.host->network_delay = {10ms, 10ms};
+    target.host->post([&] { target.get_process().log_out(); });
+    city.cluster.run_for(delay);
+    giver.host->post(
+        [&] { giver.get_process().send_action(make_item_action(target_id, "give", item)); });
+    city.cluster.run_for(1s);
+
+    const proto::ResultCode result =
+        giver.get_process().find_result(1).value_or(proto::RESULT_UNAVAILABLE);
+    results.insert(result);
+    if (result == proto::RESULT_UNKNOWN_TARGET) {
+      EXPECT_GE(find_save_time(city, "give"), find_save_time(city, "logout"));
+    }
+  });
+  EXPECT_THAT(results, testing::ElementsAre(proto::RESULT_OK, proto::RESULT_UNKNOWN_TARGET));
 }
 
 }  // namespace
