@@ -111,6 +111,21 @@ TEST_F(TradeTest, OfferedUnitsSurviveAChangeOfTheRestOfTheirStack) {
   EXPECT_EQ(run_as(bob, acceptance), proto::RESULT_OK);
 }
 
+TEST_F(TradeTest, OfferLosesAHiddenFieldOfItsContentsAndItsValidity) {
+  const proto::Action acceptance = offer_bag();
+  const proto::Action gift_acceptance = offer_to_bob(carol, "offered_cash: 1");
+  EXPECT_FALSE(has_outdated_offers(content_, store_.get(bob)));
+  const Content former_content = std::exchange(content_, Content());
+  EXPECT_TRUE(has_outdated_offers(content_, store_.get(bob)));
+
+  run_rule(bob, redact_outdated_offers);
+
+  EXPECT_EQ(get_bob_state().DebugString().find("carats"), std::string::npos);
+  content_ = former_content;
+  EXPECT_EQ(run_as(bob, acceptance), proto::RESULT_TERMS_CHANGED);
+  EXPECT_EQ(run_as(bob, gift_acceptance), proto::RESULT_OK);
+}
+
 // A split leaves the contents with the seller.
 TEST_F(TradeTest, GrowingTheStackOfAnOfferedBagRefusesTheAcceptance) {
   const proto::Action acceptance = offer_bag();
