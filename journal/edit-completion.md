@@ -1,0 +1,60 @@
+# `apply` has a completion point
+
+## The problem
+
+`apply` returned when the logs had the definition. Three reproductions showed what was still missing then: a new login got a
+[hidden value](hidden-field-sent-after-apply.md), a [trade offer](trade-offer-keeps-hidden-field.md) kept one, and `on_create`
+[missed a placement](on-create-precedes-placement.md) of a later record. The tests slept for 1.5 s after each `apply`, because no
+interface reported the end of a load.
+
+The invariant is now that an edit holds everywhere when `apply` succeeds, and that its `on_create` handlers run after its last record.
+
+## Detecting completion
+
+| Option | Verdict |
+|---|---|
+| Each node reports a version once its update queue is empty | An outdated object can move from a node that has not reported to one that has, or wait in an outbox. This is the planted bug `apply_waits_one_round`, which fails seed 1 on 2 shards. |
+| The leader scans its objects | Not built. It would parse three sections of every object on the thread that commits the steps. |
+| A node updates each group before its handoff | Not built. A seal must share a batch with its teleport, and migrations have no bound on their size. |
+| Rounds, with a count of outdated departures | Chosen |
+
+The reply to a heartbeat names the log index up to which the node has its grants. The node reports that index and its version when it has
+no edit work and its changes are saved. It also counts the objects that left it outdated. `EditBarrier` repeats rounds until
+those counts and the set of sessions are stable, and between two rounds it waits for the imports of the groups sealed so far. Nothing is logged,
+and no timeout decides the result.
+
+A lent root counts as edit work until its loan returns; without that (`apply_ignores_loans`), seed 18 shows a hidden value. A dormant object
+does not count, because its login updates it first.
+
+## `on_create`
+
+An earlier deferral [overwrote confirmed actions](late-on-create-overwrites-action.md). The first plan was to lock such a root like a lent
+one until the last record. By reading, that only postpones the loss: the waiting actions run at the unlock, and `on_create` a step later. So
+`CreationGate` holds a root until its `on_create` has committed. Other gated roots may still use it, or two handlers that read
+each other would deadlock. A draft allowed any loan once the handler had started. Every `find_nearby` waits, so a distant action would then have
+overtaken it; requests now say whether they are for an `on_create`.
+
+Shard 0 creates every placement, and passes on 500 per step. A handler in a distant district could therefore miss a neighbour even in an edit of one
+record. A final record after the transfers was rejected, because one stopped district would then block `on_create` in all. Instead a gated root's
+search also reads shard 0, and waits for a probe that follows the definition.
+
+The order of placements by handler and distance is deleted.
+
+## Trade offers
+
+Offers save no type revision. The update removes the fields that are no longer public from the offer's copy, and invalidates its digest.
+That needs no format change, and covers offers that an earlier release saved.
+
+## Tests
+
+`EditCompletionTest` applies edits with records of at most 300 bytes plus one placement, during loans, offers, logouts, slow loads, crashes and
+cut links. 100 seeds passed on 1 shard, and 200 each on 2 and 4. With link cuts of at most 1.5 s, 60 seeds on 4 shards missed
+`apply_ignores_loans`; a cut of 4 s at the start of an edit finds it. That cut also exposed a mistake of the test, which read the
+unreleased copy of an imported group.
+
+## Costs and limits
+
+- `apply` fails while a district with objects has no node. `--no-wait` gives the former behaviour.
+- After an interrupted edit of several records, objects and new characters that await `on_create` are unavailable until the next `apply`.
+- A character or a script's object that is created after the last record, but before completion, is not gated. Its `find_nearby` can miss a
+  placement that is still on its way from shard 0.
