@@ -13,6 +13,7 @@ const cluster = await Cluster.start({ shardCount: 2,
   async configureProcesses(cluster) {
     proxyGroups = [await cluster.addProxies("gateway-0", 0), await cluster.addProxies("gateway-0", 1)];
   } });
+await cluster.waitForObjects(1);
 for (const proxies of proxyGroups) proxies.setDelay(20);
 const client = await cluster.connectClient("ada");
 await requireOk(client.actions.mount(await findObject(client, "player_vehicle"))); // The smaller group changes its shard.

@@ -3,6 +3,7 @@
 import { Cluster, IS_CONTROL, expectEqual, findObject, pollCondition, sleep, teleportPlayer } from "../harness/index.js";
 
 const cluster = await Cluster.start({ shardCount: 2, tables: '[placements.stash]\ntype = "container"\nposition_m = [1020, 500]' });
+await cluster.waitForObjects(1);
 const client = await cluster.connectClient("ada");
 await teleportPlayer(client, 930, 500);
 const stash = await findObject(client, "container");

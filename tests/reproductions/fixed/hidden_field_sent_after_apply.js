@@ -1,12 +1,12 @@
 // After `apply` has made a public field server-only, a new login receives its value until the object's node has moved it.
 // That takes 0.6 s with 60,000 objects; here the node is stopped. --control keeps it running.
 import assert from "node:assert/strict";
-import { Cluster, IS_CONTROL, expectEqual, findObject, makeWorldFile, runCommand, teleportPlayer, waitUntil } from "../harness/index.js";
+import { Cluster, IS_CONTROL, expectEqual, findObject, makeWorldFile, runCommand, teleportPlayer } from "../harness/index.js";
 
 const makeTables = (visibility) => `[types.safe]\nkind = "container"\nfields.code = { type = "text", visibility = "${visibility}" }
 [placements.vault]\ntype = "safe"\nposition_m = [1030, 500]\nfields.code = "4711"`;
 const cluster = await Cluster.start({ shardCount: 2, tables: makeTables("public") });
-await waitUntil("the vault is in shard 1", async () => Number((await cluster.fetchStatus(1)).object_count) === 1);
+await cluster.waitForObjects(1);
 if (!IS_CONTROL) await cluster.stopProcesses("node-1");
 cluster.writeFiles({ "world.toml": makeWorldFile(makeTables("server")) });
 const { exitCode, stderr } = await runCommand("apply", cluster.directory, "--timeout", IS_CONTROL ? 30 : 5);

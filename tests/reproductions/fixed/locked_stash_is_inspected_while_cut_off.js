@@ -6,6 +6,7 @@ let proxies;
 const cluster = await Cluster.start({ shardCount: 2, gatewayCount: 2, configureProcesses: async (cluster) => (proxies = await cluster.addProxies("gateway-0", 1)),
   tables: `[types]\nkey = { kind = "item", lock_name = "stash" }\ngem = { kind = "item" }
 [placements]\nstash = { type = "container", lock_name = "stash", position_m = [1020, 500], items = [{ type = "gem" }] }` });
+await cluster.waitForObjects(1);
 const [first, second] = await Promise.all(["first", "second"].map((name) => cluster.connectClient(name, { gateways: [cluster.gateways[0]] })));
 const owner = await cluster.connectClient("owner", { gateways: [cluster.gateways[1]] });
 for (const [client, x] of [[first, 1012], [second, 1012], [owner, 1025]]) await teleportPlayer(client, x, 500);

@@ -86,6 +86,11 @@ export class Cluster extends ProcessGroup {
     await requireCommand("apply", this.directory, "--no-wait");
   }
 
+  // Shard 0 may still own a placement near its border when `apply` exits.
+  waitForObjects(shard) {
+    return waitUntil(`shard ${shard} has an object`, async () => Number((await this.fetchStatus(shard)).object_count) > 0);
+  }
+
   waitForReload(shard = 0) {
     return waitUntil(`the nodes of shard ${shard} have loaded its definition`, async () => {
       const status = await this.fetchStatus(shard);
