@@ -13,7 +13,7 @@ The invariant is now that an edit holds everywhere when `apply` succeeds, and th
 
 | Option | Verdict |
 |---|---|
-| Each node reports a version once its update queue is empty | An outdated object can move from a node that has not reported to one that has, or wait in an outbox. This is the planted bug `apply_waits_one_round`, which fails seed 1 on 2 shards. |
+| Each node reports a version once its update queue is empty | An outdated object can move from a node that has not reported to one that has, or wait in an outbox. This is the planted bug `apply_waits_one_round`. |
 | The leader scans its objects | Not built. It would parse three sections of every object on the thread that commits the steps. |
 | A node updates each group before its handoff | Not built. A seal must share a batch with its teleport, and migrations have no bound on their size. |
 | Rounds, with a count of outdated departures | Chosen |
@@ -23,7 +23,7 @@ no edit work and its changes are saved. It also counts the objects that left it 
 those counts and the set of sessions are stable, and between two rounds it waits for the imports of the groups sealed so far. Nothing is logged,
 and no timeout decides the result.
 
-A lent root counts as edit work until its loan returns; without that (`apply_ignores_loans`), seed 18 shows a hidden value. A dormant object
+A lent root counts as edit work until its loan returns; without that (`apply_ignores_loans`), its saved copy shows a hidden value. A dormant object
 does not count, because its login updates it first.
 
 ## `on_create`
@@ -49,7 +49,7 @@ That needs no format change, and covers offers that an earlier release saved.
 
 `EditCompletionTest` applies edits with records of at most 300 bytes plus one placement, during loans, offers, logouts, slow loads, crashes and
 cut links. 100 seeds passed on 1 shard, and 200 each on 2 and 4. With link cuts of at most 1.5 s, 60 seeds on 4 shards missed
-`apply_ignores_loans`; a cut of 4 s at the start of an edit finds it. That cut also exposed a mistake of the test, which read the
+`apply_ignores_loans`; a cut of a lender for 4 s at the start of an edit finds it. That cut also exposed a mistake of the test, which read the
 unreleased copy of an imported group.
 
 ## Costs and limits

@@ -252,9 +252,17 @@ class EditRun {
     block_imports(end_time);
   }
 
-  // A random shard still copies the definition, but its groups and returned loans don't arrive.
+  // One shard, preferably a lender, still copies the definition, but gets no group and no returned
+  // loan.
   void block_imports(Instant end_time) {
-    const ShardId shard = draw_shard();
+    ShardId shard = draw_shard();
+    const auto is_lent = [](const Object& object) {
+      return object.id != ObjectId{} && object.is_lent();
+    };
+    for (const ShardId other : city_.list_shards()) {
+      if (std::ranges::any_of(get_saved_state(other).get_store().get_elements(), is_lent))
+        shard = other;
+    }
     for (const auto& source : city_.replicas) {
       for (const auto& destination : city_.replicas) {
         if (source.shard != shard && destination.shard == shard)
