@@ -88,6 +88,7 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
  private:
   enum class Phase : std::uint8_t {
     reading_states,
+    awaiting_leader_time,  // Only before the first file of a continuous backup.
     copying_history,
     awaiting_barrier,
     idle,
@@ -144,8 +145,14 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
         if (has_every_shard(
                 "no replica of shard {} sent its state within {} s",
                 [&](ShardId shard) { return state_.get_shard(shard).get_index() != LogIndex{}; })) {
-          start_full_file();
+          options_.continuous && !saved_time_us_ ? propose_barriers(Phase::awaiting_leader_time)
+                                                 : start_full_file();
         }
+        break;
+      case Phase::awaiting_leader_time:
+        if (!has_reached_barriers()) break;
+        remove_obsolete_files();
+        start_full_file();
         break;
       case Phase::copying_history:
         if (is_copying_history()) break;
@@ -154,19 +161,10 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
         history_.reset();
         if (is_awaiting_console(now)) break;
         // The barrier also follows everything that the copied history has.
-        for (const ShardId shard : list_shards()) {
-          follower_.move_cursor(shard, barrier_reader_name, {});
-        }
-        enter_phase(Phase::awaiting_barrier);
+        propose_barriers(Phase::awaiting_barrier);
         break;
       case Phase::awaiting_barrier:
-        if (has_every_shard("shard {} saved no record within {} s; has it a leader?",
-                            [&](ShardId shard) {
-                              const auto index = follower_.find_cursor_record(shard);
-                              return index && state_.get_shard(shard).get_index() >= *index;
-                            })) {
-          finish_full_file();
-        }
+        if (has_reached_barriers()) finish_full_file();
         break;
       case Phase::idle:
         if (needs_new_history_ || now >= phase_time_ + history_retry_delay_.value_or(
@@ -194,6 +192,28 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
         break;
     }
     return now + step_interval;
+  }
+
+  void propose_barriers(Phase next_phase) {
+    for (const ShardId shard : list_shards()) follower_.move_cursor(shard, barrier_reader_name, {});
+    enter_phase(next_phase);
+  }
+
+  [[nodiscard]] bool has_reached_barriers() {
+    return has_every_shard("shard {} saved no record within {} s; has it a leader?",
+                           [&](ShardId shard) {
+                             const auto index = follower_.find_cursor_record(shard);
+                             return index && state_.get_shard(shard).get_index() >= *index;
+                           });
+  }
+
+  // The previous run may have ended on a full volume, so this precedes the first write.
+  void remove_obsolete_files() {
+    for (const char* name : {"full", "history", "console", "increment-0", "increment-1"}) {
+      std::filesystem::remove(make_temporary_path(name));
+    }
+    prune_backups(file_system_, output_, progress_[ShardId{}].latest_time_us,
+                  options_.continuous->retention, {.verifies_full_file = true});
   }
 
   // Once the backup runs, the loss of the history must not end that of the world.
@@ -381,7 +401,7 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
     if (!is_full || !options_.continuous) return;
     spdlog::info("wrote a full backup up to {}", history::format_time(file.complete_time_us));
     prune_backups(file_system_, output_, file.manifest.end_time_us(),
-                  options_.continuous->retention, has_console_copy_);
+                  options_.continuous->retention, {.has_console_copy = has_console_copy_});
   }
 
   [[nodiscard]] storage::Path make_next_path() {

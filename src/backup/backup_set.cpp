@@ -252,7 +252,7 @@ std::vector<std::string> verify_chains(std::vector<BackupChain>& chains) {
 }
 
 void prune_backups(storage::FileSystem& file_system, const storage::Path& directory,
-                   std::int64_t end_time_us, Duration retention, bool has_console_copy) {
+                   std::int64_t end_time_us, Duration retention, PruningOptions options) {
   const std::int64_t time_us = history::limit_to_present(end_time_us) - to_microseconds(retention);
   const std::vector<storage::Path> paths = list_files(file_system, directory);
   const std::int64_t now_us = history::to_time_us(WallTime::clock::now());
@@ -262,7 +262,9 @@ void prune_backups(storage::FileSystem& file_system, const storage::Path& direct
       const BackupReader file(file_system, paths[index]);
       if (get_end_time_us(file) > now_us) continue;  // A leader's clock was ahead.
       if (get_end_time_us(file) > time_us) break;
-      if (file.get_manifest().is_full()) obsolete_count = index;
+      if (!file.get_manifest().is_full()) continue;
+      if (options.verifies_full_file && index > 0) file.read_blocks([](const auto&) {});
+      obsolete_count = index;
     } catch (const storage::DamageError& error) {
       spdlog::error("{}", error.what());
     }
@@ -278,7 +280,7 @@ void prune_backups(storage::FileSystem& file_system, const storage::Path& direct
     }
   };
   keep_last_copy(has_history);
-  if (!has_console_copy) keep_last_copy(has_console);
+  if (!options.has_console_copy) keep_last_copy(has_console);
   for (const auto& [account, chain] : find_last_console_copies(file_system, paths)) {
     kept_paths.insert(chain.begin(), chain.end());
   }

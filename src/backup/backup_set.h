@@ -43,12 +43,18 @@ struct BackupChain {
 // first damaged file, and removes it if that is its full file.
 [[nodiscard]] std::vector<std::string> verify_chains(std::vector<BackupChain>& chains);
 
+struct PruningOptions {
+  bool has_console_copy = false;  // The newest file has the console's database; saves reading it.
+  // Keeps an earlier chain if a later full file has a damaged block. Set it unless a full file has
+  // just been written.
+  bool verifies_full_file = false;
+};
+
 // Removes the files of a continuous backup that no restore needs within `retention` before
 // `end_time_us`, or before the present if that is earlier. Keeps the newest chain that has a copy
-// of the history, and the newest whose full file has the console's database. `has_console_copy`
-// states that the newest file has that database, which saves reading it. Also keeps the last copy
-// of each console database that another has replaced.
+// of the history, and the newest whose full file has the console's database. Also keeps the last
+// copy of each console database that another has replaced.
 void prune_backups(storage::FileSystem& file_system, const storage::Path& directory,
-                   std::int64_t end_time_us, Duration retention, bool has_console_copy = false);
+                   std::int64_t end_time_us, Duration retention, PruningOptions options = {});
 
 }  // namespace nimbara::backup

@@ -106,6 +106,15 @@ TEST_F(BackupFileTest, PruningIgnoresAnEndTimeInTheFuture) {
   EXPECT_TRUE(exists(get_path(1)));
 }
 
+TEST_F(BackupFileTest, PruningBeforeANewFullFileKeepsTheNewestIntactOne) {
+  write_directory();
+  std::fstream(get_path(6)).seekp(20) << "damage";
+  prune_backups(file_system, directory.get_path(), to_time_us(20), 1h,
+                {.verifies_full_file = true});
+  EXPECT_THAT(storage::list_numbered_files(file_system, directory.get_path(), backup_extension),
+              testing::ElementsAre(4, 5, 6, 7));
+}
+
 TEST_F(BackupFileTest, PruningKeepsTheChainOfTheOldestRetainedTime) {
   write_directory();
   prune_backups(file_system, directory.get_path(), to_time_us(9), 7h);
