@@ -43,7 +43,7 @@ groups:
       - alert: NimbaraGatewayLagging
         expr: avg_over_time(nimbara_gateway_is_lagging[2m]) > 0.5
       - alert: NimbaraHistoryBehind
-        expr: nimbara_history_lag_entries > 10000 or nimbara_history_log_silence_seconds > 10
+        expr: nimbara_history_lag_entries > 10000 or nimbara_history_lag_seconds > 10 or nimbara_history_log_silence_seconds > 10
         for: 5m
       - alert: NimbaraHistoryGap
         # A gap follows an outage of the console, so the sample before it may be days old, or absent.

@@ -113,11 +113,11 @@ json describe_history(const history::HistoryService& service, json& problems) {
     const std::string time = history::format_time(shard.time_us);
     description["shards"].push_back({{"shard", index}, {"recorded_until", time}});
     // An idle shard has no new records, and is not behind.
-    if (index < status.shards.size() &&
-        (status.is_stalled || !status.shards[index].is_reachable ||
-         to_number(status.shards[index].replica_index) >
-             to_number(shard.log_index) + max_replica_lag_entry_count) &&
-        shard.time_us < history::to_time_us(WallTime::clock::now() - max_history_age)) {
+    if (index >= status.shards.size()) continue;
+    if (status.shards[index].applied_age >= history::max_ready_state_age ||
+        ((status.is_stalled || to_number(status.shards[index].replica_index) >
+                                   to_number(shard.log_index) + max_replica_lag_entry_count) &&
+         shard.time_us < history::to_time_us(WallTime::clock::now() - max_history_age))) {
       problems.push_back(fmt::format("the history of shard {} ends at {}", index, time));
     }
   }

@@ -74,7 +74,9 @@ HttpResponse search_objects(Backend& backend, const ApiRequest& request) {
     if (const auto state = backend.history.find_object(id)) {
       objects.push_back(summarize_object(state->object));
       // Without the city, a search still leads to a history.
-      if (!status.shards.at(to_number(state->shard)).is_reachable) objects.back().erase("position");
+      if (status.shards.at(to_number(state->shard)).present_age >= history::max_state_age) {
+        objects.back().erase("position");
+      }
     }
   }
   return make_json_response({{"objects", objects}});

@@ -24,6 +24,7 @@ using ShardStatus = history::ServiceStatus::Shard;
 constexpr std::uint64_t max_lag_entry_count = 1'000;
 constexpr Duration reachability_poll_interval = 50ms;
 constexpr Duration shard_probe_interval = 1s;
+constexpr Duration catch_up_timeout = 2s;  // Covers the reader's switch from a hung replica.
 
 void require_reachable_shard(const history::ServiceStatus& status, std::size_t shard) {
   if (status.shards[shard].is_reachable) return;
@@ -34,6 +35,21 @@ void require_caught_up(const ShardStatus& shard, LogIndex index) {
   if (shard.is_before_start(index) ||
       to_number(shard.replica_index) > to_number(index) + max_lag_entry_count) {
     throw ApiError(ErrorStatus::unavailable, "the console has not caught up with the log");
+  }
+}
+
+// Waits while `get_age` returns the age of an outdated copy.
+void await_recent_state(const history::HistoryService& service,
+                        const std::function<Duration(const std::vector<ShardStatus>&)>& get_age) {
+  for (const Instant deadline = Instant::clock::now() + catch_up_timeout;;
+       std::this_thread::sleep_for(reachability_poll_interval)) {
+    const Duration age = get_age(service.get_status().shards);
+    if (age < history::max_state_age) return;
+    if (Instant::clock::now() >= deadline) {
+      throw ApiError(
+          ErrorStatus::unavailable,
+          fmt::format("the console has not caught up with the log for {:.0f} s", to_seconds(age)));
+    }
   }
 }
 
@@ -88,6 +104,9 @@ void CityReader::require_current_state() const {
   if (status.is_stalled) {
     throw ApiError(ErrorStatus::unavailable, "the history waits for a shard that does not answer");
   }
+  await_recent_state(*service_, [](const std::vector<ShardStatus>& shards) {
+    return std::ranges::max(shards, {}, &ShardStatus::applied_age).applied_age;
+  });
 }
 
 void CityReader::require_complete_state() const {
@@ -101,6 +120,9 @@ void CityReader::require_reachable_city() const {
   if (std::ranges::none_of(status.shards, &ShardStatus::is_reachable)) {
     require_reachable_shard(status, 0);
   }
+  await_recent_state(*service_, [](const std::vector<ShardStatus>& shards) {
+    return std::ranges::min(shards, {}, &ShardStatus::present_age).present_age;
+  });
 }
 
 std::optional<ShardId> CityReader::find_unreachable_shard(ObjectId id) const {
@@ -176,6 +198,9 @@ void CityReader::require_current_shard(ShardId shard) const {
   if (index >= status.shards.size()) status.shards.resize(index + 1);  // It has no link yet.
   require_reachable_shard(status, index);
   require_caught_up(status.shards[index], status.shards[index].present_index);
+  await_recent_state(*service_, [&](const std::vector<ShardStatus>& shards) {
+    return shards.at(index).present_age;
+  });
 }
 
 ObjectId CityReader::find_account(const std::string& account) const {

@@ -21,7 +21,7 @@ class CityReader {
   [[nodiscard]] ObjectId resolve_object(const std::string& text) const;
   [[nodiscard]] history::ObjectState get_object(const std::string& text) const;
   [[nodiscard]] proto::WorldDefinition get_definition() const;
-  // By shard, with former members.
+  // By shard, with those that the console was started with.
   [[nodiscard]] std::vector<std::vector<std::string>> list_replica_addresses() const;
   // Of an unreachable shard, it lists the last known ones, or none if the console has started
   // since.
@@ -32,7 +32,7 @@ class CityReader {
   void require_current_state() const;
   // Requires that the lists of objects omit no shard.
   void require_complete_state() const;
-  // Requires that the leader of some shard answers.
+  // Requires that the leader of some shard answers, and that some shard's copy is not outdated.
   void require_reachable_city() const;
   // Waits while the shard that may have `id` is unreachable or has no node, unless every shard is
   // in that state. `probe_shard` returns whether a shard that the console can't reach serves the

@@ -67,6 +67,24 @@ HttpResponse make_error_response(unsigned status_code, const std::exception& err
   return response;
 }
 
+// Call it before the read, so that a shard that catches up meanwhile is still named.
+json describe_outdated_shards(const history::ServiceStatus& status) {
+  json shards = json::array();
+  for (std::size_t shard = 0; shard < status.shards.size(); ++shard) {
+    const Duration age = status.shards[shard].applied_age;
+    if (age >= history::max_state_age) shards.push_back({{"shard", shard}, {"age_s", age / 1s}});
+  }
+  return shards;
+}
+
+HttpResponse add_outdated_shards(HttpResponse response, const json& shards) {
+  if (shards.empty() || response.content_type != "application/json") return response;
+  json body = json::parse(response.body);
+  body["outdated_shards"] = shards;
+  response.body = make_json_response(body).body;
+  return response;
+}
+
 }  // namespace
 
 class Server::Implementation {
@@ -119,9 +137,12 @@ class Server::Implementation {
       const Member member = authenticate_request(request);
       const auto admission = limiter_.admit_request(member.name, Instant::clock::now());
       const Endpoint& endpoint = find_endpoint(request, member);
-      return endpoint.handle_request(backend_,
-                                     {member, endpoint.name, read_arguments(request, endpoint),
-                                      read_idempotency_key(request, endpoint), deadline});
+      const json outdated_shards =
+          request.is_post ? json() : describe_outdated_shards(backend_.history.get_status());
+      HttpResponse response = endpoint.handle_request(
+          backend_, {member, endpoint.name, read_arguments(request, endpoint),
+                     read_idempotency_key(request, endpoint), deadline});
+      return add_outdated_shards(std::move(response), outdated_shards);
     } catch (const ApiError& error) {
       return make_error_response(error.get_status_code(), error);
     } catch (const std::invalid_argument& error) {

@@ -53,8 +53,10 @@ void CityFollower::handle_message(ConnectionId connection, std::string_view byte
     if (link.stream.owns_connection(connection)) return link.stream.handle_message(bytes);
     if (!link.leader.owns_connection(connection)) continue;
     const auto message = link.leader.handle_message(connection, bytes);
-    if (link.leader.take_leader_change() && link.proposal_time != Instant::max()) {
-      link.proposal_time = environment_.get_time();
+    if (link.leader.take_leader_change()) {
+      if (link.proposal_time != Instant::max()) link.proposal_time = environment_.get_time();
+      link.request_times.clear();
+      request_leader_index(link);
     }
     if (message && message->has_proposal_reply()) {
       handle_proposal_reply(link, message->proposal_reply());
@@ -75,8 +77,8 @@ void CityFollower::handle_disconnect(ConnectionId connection) {
 }
 
 Instant CityFollower::poll() {
-  if (const StreamClient& stream = links_.front().stream;
-      stream.get_log_id() == 0 && stream.has_only_other_shards()) {
+  if (const ShardLink& link = links_.front();
+      link.stream.get_log_id() == 0 && link.leader.has_only_other_shards()) {
     throw std::runtime_error(
         "the replica addresses are those of another shard; expected shard 0's");
   }
@@ -109,8 +111,12 @@ LogIndex CityFollower::get_initial_replica_index(ShardId shard) const {
   return links_.at(to_number(shard)).stream.get_initial_replica_index();
 }
 
-const std::vector<std::string>& CityFollower::get_replica_addresses(ShardId shard) const {
-  return links_.at(to_number(shard)).stream.get_addresses();
+std::vector<std::string> CityFollower::get_replica_addresses(ShardId shard) const {
+  return links_.at(to_number(shard)).leader.list_addresses();
+}
+
+Duration CityFollower::get_state_age(ShardId shard, LogIndex index, Instant now) const {
+  return links_.at(to_number(shard)).state_age.get_age(index, now);
 }
 
 Duration CityFollower::get_leader_silence(ShardId shard) const {
@@ -151,9 +157,7 @@ void CityFollower::add_link(const std::vector<std::string>& replica_addresses) {
   const CityState::Shard& shard = state_.get_shard(shard_id);
   std::optional<LogIndex> last_index = shard.get_index();
   if (last_index == LogIndex{} && start_ == StreamStart::current_state) last_index.reset();
-  links_.push_back(
-      {StreamClient(environment_, replica_addresses, last_index, shard.log_id, shard_id),
-       LogLink(environment_, replica_addresses, shard_id)});
+  links_.emplace_back(environment_, replica_addresses, shard_id, last_index, shard.log_id);
 }
 
 void CityFollower::handle_proposal_reply(ShardLink& link, const proto::ProposalReply& reply) {
@@ -169,18 +173,29 @@ void CityFollower::handle_proposal_reply(ShardLink& link, const proto::ProposalR
 }
 
 // The reply to a request beyond the log's end has only the applied index.
-void CityFollower::request_leader_indexes() {
-  next_leader_request_time_ = environment_.get_time() + leader_request_interval;
+void CityFollower::request_leader_index(ShardLink& link) {
+  if (!link.leader.has_leader()) return;
   proto::StreamRequest request;
   request.set_first_index(std::numeric_limits<std::uint64_t>::max());
   proto::ToReplica message;
   message.set_stream_request(request.SerializeAsString());
+  link.leader.send(message);
+  link.request_times.push_back(environment_.get_time());
+}
+
+void CityFollower::request_leader_indexes() {
+  const Instant previous_time = next_leader_request_time_ - leader_request_interval;
+  next_leader_request_time_ = environment_.get_time() + leader_request_interval;
   for (ShardId shard{}; ShardLink & link : links_) {
-    link.leader.send(message);
     const LogIndex replica_index = link.stream.get_replica_index();
     if (std::exchange(link.requested_replica_index, replica_index) != replica_index) {
       link.unanswered_request_count = 0;
+      if (!link.leader.has_leader() || !link.request_times.empty()) {
+        link.state_age.record_log_end(replica_index, previous_time);
+      }
     }
+    link.state_age.trim_samples(state_.get_shard(shard).get_index());
+    request_leader_index(link);
     ++link.unanswered_request_count;
     if (link.next_record && !state_.has_dependencies_applied(shard, *link.next_record)) {
       ++link.blocked_request_count;
@@ -193,10 +208,16 @@ void CityFollower::request_leader_indexes() {
 void CityFollower::handle_leader_reply(ShardLink& link, const proto::StreamReply& reply) {
   link.unanswered_request_count = 0;
   link.stream.handle_leader_index(LogIndex{reply.applied_index()});
+  if (!link.request_times.empty()) {
+    link.state_age.record_log_end(LogIndex{reply.applied_index()}, link.request_times.front());
+    link.request_times.pop_front();
+  }
   for (int shard = 0; shard < reply.shard_addresses_size() && shard < std::ssize(links_); ++shard) {
+    ShardLink& other = links_[shard];
+    if (other.leader.has_leader() && std::ssize(other.request_times) < stall_request_count)
+      continue;
     for (const std::string& address : reply.shard_addresses(shard).replica_addresses()) {
-      links_[shard].stream.add_address(address);
-      if (!links_[shard].leader.has_leader()) links_[shard].leader.add_address(address);
+      other.leader.add_address(address);
     }
   }
 }

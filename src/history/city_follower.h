@@ -2,6 +2,7 @@
 #pragma once
 
 #include "history/city_state.h"
+#include "history/state_age.h"
 #include "history/stream_client.h"
 #include "protocol/log_link.h"
 
@@ -44,7 +45,10 @@ class CityFollower {
   [[nodiscard]] LogIndex get_replica_index(ShardId shard) const;
   [[nodiscard]] LogIndex get_initial_replica_index(ShardId shard) const;
   // Includes the present members, if any shard's leader has answered.
-  [[nodiscard]] const std::vector<std::string>& get_replica_addresses(ShardId shard) const;
+  [[nodiscard]] std::vector<std::string> get_replica_addresses(ShardId shard) const;
+  // As StateAge::get_age. The shard's leader tells where its log ends; while the leader does not
+  // answer, a replica whose log grows does.
+  [[nodiscard]] Duration get_state_age(ShardId shard, LogIndex index, Instant now) const;
   // For how long the shard's leader has not answered, and its log has not grown. A pause of this
   // process does not count.
   [[nodiscard]] Duration get_leader_silence(ShardId shard) const;
@@ -61,8 +65,16 @@ class CityFollower {
 
  private:
   struct ShardLink {
-    StreamClient stream;
+    ShardLink(Environment& environment, const std::vector<std::string>& replica_addresses,
+              ShardId shard, std::optional<LogIndex> last_index, std::uint64_t log_id)
+        : leader(environment, replica_addresses, shard),
+          stream(environment, leader, last_index, log_id, shard),
+          state_age(environment.get_time()) {}
+
     LogLink leader;
+    StreamClient stream;
+    StateAge state_age;
+    std::deque<Instant> request_times;  // Of the requests that the present leader has not answered.
     std::optional<proto::Record> next_record;  // The stream's next element, parsed.
     proto::ToReplica cursor_proposal;
     std::optional<LogIndex> cursor_record_index;
@@ -74,6 +86,7 @@ class CityFollower {
 
   void add_link(const std::vector<std::string>& replica_addresses);
   void handle_proposal_reply(ShardLink& link, const proto::ProposalReply& reply);
+  void request_leader_index(ShardLink& link);
   void request_leader_indexes();
   void handle_leader_reply(ShardLink& link, const proto::StreamReply& reply);
   // Throws if a replica has another log than the one from which the state was computed.

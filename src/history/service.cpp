@@ -237,10 +237,18 @@ class HistoryService::Implementation final : public FollowerProcess {
           .add_metric("history_log_silence_seconds",
                       "Time without an answer from the shard's leader", to_seconds(silence))
           .labels = {{"shard", std::to_string(to_number(shard))}};
+      const Duration age =
+          follower_.get_state_age(shard, state_.get_shard(shard).get_index(), host_.get_time());
+      report
+          .add_metric("history_lag_seconds",
+                      "Time since the history last had every entry of the shard's leader",
+                      to_seconds(age))
+          .labels = {{"shard", std::to_string(to_number(shard))}};
       if (silence >= max_leader_silence) {
         report.unready_reason = fmt::format("shard {} has no reachable leader", to_number(shard));
       } else if (report.unready_reason.empty() &&
-                 (replica_index == 0 || lag > max_ready_lag_entry_count)) {
+                 (replica_index == 0 || lag > max_ready_lag_entry_count ||
+                  age >= max_ready_state_age)) {
         report.unready_reason = fmt::format("shard {} is not caught up", to_number(shard));
       }
     }
@@ -328,6 +336,10 @@ ServiceStatus HistoryService::get_status() const {
                              service.get_present_state().get_shard(shard).get_index(),
                              service.follower_.get_leader_silence(shard) < max_leader_silence,
                              service.follower_.get_replica_addresses(shard)});
+    ServiceStatus::Shard& added = status.shards.back();
+    const Instant now = Instant::clock::now();
+    added.applied_age = service.follower_.get_state_age(shard, added.applied_index, now);
+    added.present_age = service.follower_.get_state_age(shard, added.present_index, now);
   }
   status.is_stalled = service.present_.has_value();
   status.last_sequence = service.indexer_.get_writer().get_last_sequence();

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 
+#include "history/state_age.h"
 #include "history/webhook_sender.h"
 #include "net/credentials.h"
 #include "protocol/object.pb.h"
@@ -35,7 +36,9 @@ struct ServiceStatus {
     LogIndex initial_database_index{};           // Higher than that if the replica is behind.
     LogIndex present_index{};                    // As applied_index, for read_present_state.
     bool is_reachable = true;                    // Its leader has answered lately.
-    std::vector<std::string> replica_addresses;  // Former members too.
+    std::vector<std::string> replica_addresses;  // The configured ones too.
+    Duration applied_age = max_state_age;        // StateAge::get_age of applied_index.
+    Duration present_age = max_state_age;        // The same of present_index.
 
     // After a restart, a state below either initial index may lack what was already answered. The
     // shards' checkpoints are no consistent cut, but the database's indexes are one.

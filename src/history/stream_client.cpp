@@ -41,23 +41,23 @@ void throw_lost_entry(LogIndex index) {
       to_number(index)));
 }
 
-StreamClient::StreamClient(Environment& environment, std::vector<std::string> replica_addresses,
+StreamClient::StreamClient(Environment& environment, LogLink& link,
                            std::optional<LogIndex> last_index, std::uint64_t log_id,
                            std::optional<ShardId> expected_shard)
     : environment_(environment),
       shard_filter_(expected_shard),
-      addresses_(std::move(replica_addresses)),
+      link_(link),
       log_id_(log_id),
       last_index_(last_index.value_or(LogIndex{})),
       needs_state_(!last_index),
       can_restart_from_state_(!last_index) {
-  if (addresses_.empty()) throw std::runtime_error("a shard has no replica address");
+  if (link.list_addresses().empty()) throw std::runtime_error("a shard has no replica address");
 }
 
 void StreamClient::handle_connect(const PeerIdentity& peer) {
   if (peer.role != Role::replica) {
-    spdlog::error("{} has the credential '{}', which is not a replica's",
-                  addresses_[address_index_], peer.credential_name);
+    spdlog::error("{} has the credential '{}', which is not a replica's", address_,
+                  peer.credential_name);
     return switch_replica(refused_redial_delay);
   }
   proto::ToReplica message;
@@ -70,8 +70,8 @@ void StreamClient::handle_message(std::string_view bytes) {
   proto::StreamReply reply;
   if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
       !reply.ParseFromString(message.stream_reply()) || message.has_refusal()) {
-    spdlog::error("{} refused the log stream or sent a malformed reply: {}",
-                  addresses_[address_index_], message.refusal().reason());
+    spdlog::error("{} refused the log stream or sent a malformed reply: {}", address_,
+                  message.refusal().reason());
     switch_replica(refused_redial_delay);
   } else if (message.has_leader_status()) {
     handle_leader_status(message.leader_status());
@@ -93,19 +93,16 @@ void StreamClient::handle_leader_index(LogIndex index) {
 
 Instant StreamClient::poll() {
   const Instant now = environment_.get_time();
-  if (is_replica_lagging(now)) switch_replica(redial_delay);
-  if (now < next_action_time_) return next_action_time_;
-  if (is_awaiting_reply_) {
+  const bool has_timed_out = is_awaiting_reply_ && now >= next_action_time_;
+  if (has_timed_out || is_replica_lagging(now)) {
+    // A hung follower is not dialled again until it has answered the link.
+    if (is_awaiting_reply_) link_.reset_follower_connection(address_);
     switch_replica(redial_delay);
-  } else if (connection_ == ConnectionId{}) {
-    connection_ = environment_.dial(addresses_[address_index_]);
-    member_addresses_.clear();
-    is_checking_last_entry_ = last_entry_hash_.has_value();
-    is_awaiting_reply_ = true;
-    next_action_time_ = now + connect_timeout;
-  } else if (is_on_leader_ && addresses_.size() > 1 && now >= leader_exit_time_ &&
-             partial_state_.empty()) {
-    leader_exit_time_ = now + leader_exit_interval;
+  }
+  if (now < next_action_time_) return next_action_time_;
+  if (connection_ == ConnectionId{}) {
+    if (!dial_next_member(now)) return Instant::max();  // A replica's answer causes the next poll.
+  } else if (should_leave_leader(now)) {
     switch_replica(0s);
   } else if (buffered_byte_count_ < max_buffered_byte_count) {
     send_request();
@@ -113,10 +110,6 @@ Instant StreamClient::poll() {
     return Instant::max();  // The owner polls again after it has dropped elements.
   }
   return next_action_time_;
-}
-
-void StreamClient::add_address(const std::string& address) {
-  if (std::ranges::find(addresses_, address) == addresses_.end()) addresses_.push_back(address);
 }
 
 void StreamClient::close_connection() {
@@ -137,10 +130,7 @@ std::optional<LeaderStarts> StreamClient::take_leader_starts() {
 }
 
 void StreamClient::handle_leader_status(const proto::LeaderStatus& status) {
-  if (!shard_filter_.accept_status(addresses_[address_index_], status)) {
-    other_shard_addresses_.insert(addresses_[address_index_]);
-    return switch_replica(redial_delay);
-  }
+  if (!shard_filter_.accept_status(address_, status)) return switch_replica(redial_delay);
   if (status.replica_addresses().empty()) return switch_replica(redial_delay);  // It is joining.
   if (member_addresses_.empty()) {
     is_awaiting_reply_ = false;
@@ -148,7 +138,6 @@ void StreamClient::handle_leader_status(const proto::LeaderStatus& status) {
   }
   is_on_leader_ = status.is_leader();
   member_addresses_.assign(status.replica_addresses().begin(), status.replica_addresses().end());
-  for (const std::string& address : member_addresses_) add_address(address);
 }
 
 void StreamClient::handle_reply(const proto::StreamReply& reply) {
@@ -159,7 +148,7 @@ void StreamClient::handle_reply(const proto::StreamReply& reply) {
     throw std::runtime_error(fmt::format(
         "{} serves the log {:016x}, but this reader's files belong to the log {:016x} of another "
         "cluster; move its history directory away",
-        addresses_[address_index_], reply.log_id(), log_id_));
+        address_, reply.log_id(), log_id_));
   }
   log_id_ = reply.log_id();
   replica_index_ = std::max(replica_index_, LogIndex{reply.applied_index()});
@@ -211,7 +200,7 @@ void StreamClient::handle_chunk(const proto::StateChunk& chunk) {
 void StreamClient::handle_missing_entry() {
   const Instant now = environment_.get_time();
   if (addresses_without_entry_.empty()) missing_entry_time_ = now;
-  addresses_without_entry_.insert(addresses_[address_index_]);
+  addresses_without_entry_.insert(address_);
   std::vector<std::string> awaited_addresses = member_addresses_;
   std::erase_if(awaited_addresses, [&](const std::string& address) {
     return addresses_without_entry_.contains(address);
@@ -231,6 +220,28 @@ void StreamClient::handle_missing_entry() {
 bool StreamClient::is_replica_lagging(Instant now) const {
   return !needs_state_ && connection_index_ && *connection_index_ <= last_index_ &&
          last_index_ < leader_index_ && now - leader_index_time_ > max_replica_lag;
+}
+
+bool StreamClient::should_leave_leader(Instant now) const {
+  return is_on_leader_ && now >= leader_exit_time_ && partial_state_.empty() &&
+         link_.list_connected_members().size() > 1;
+}
+
+// It takes the member that it has not dialled for longest, so repeated failures reach each one.
+bool StreamClient::dial_next_member(Instant now) {
+  const std::vector<std::string> addresses = link_.list_connected_members();
+  if (addresses.empty()) return false;
+  // Only the first dial reaches the leader without a failure of each follower.
+  if (!address_.empty()) leader_exit_time_ = now + leader_exit_interval;
+  address_ = std::ranges::min(addresses, {},
+                              [&](const std::string& address) { return dial_times_[address]; });
+  dial_times_[address_] = now;
+  connection_ = environment_.dial(address_);
+  member_addresses_.clear();
+  is_checking_last_entry_ = last_entry_hash_.has_value();
+  is_awaiting_reply_ = true;
+  next_action_time_ = now + connect_timeout;
+  return true;
 }
 
 void StreamClient::add_element(StreamElement element) {
@@ -260,7 +271,6 @@ void StreamClient::send_request() {
 
 void StreamClient::switch_replica(Duration delay) {
   close_connection();
-  address_index_ = (address_index_ + 1) % addresses_.size();
   is_awaiting_reply_ = false;
   connection_index_.reset();
   partial_state_.clear();

@@ -11,6 +11,10 @@
 #include "core/process.h"
 #include "protocol/shard_filter.h"
 
+namespace nimbara {
+class LogLink;
+}  // namespace nimbara
+
 namespace nimbara::proto {
 class EntryBlock;
 class LeaderStatus;
@@ -36,16 +40,16 @@ struct LeaderStarts {
   std::map<LogIndex, std::int64_t> wall_times_us;
 };
 
-// Reads from one replica at a time, a follower if possible, and from the next one when it fails,
-// falls silent or lags. It skips to a state only if no replica has the next entry. A reader that
-// began with the current state can begin again, so it awaits an unreachable replica only for a
-// time.
+// Reads from one of the members to which a LogLink is connected, a follower if possible, and from
+// another when it fails, falls silent or lags. It skips to a state only if no replica has the next
+// entry. A reader that began with the current state can begin again, so it awaits an unreachable
+// replica only for a time.
 class StreamClient {
  public:
   // Without `last_index` the stream starts with the current state. `log_id` is 0 if unknown.
-  StreamClient(Environment& environment, std::vector<std::string> replica_addresses,
-               std::optional<LogIndex> last_index, std::uint64_t log_id,
-               std::optional<ShardId> expected_shard = std::nullopt);
+  // The caller polls `link`, and forwards its events.
+  StreamClient(Environment& environment, LogLink& link, std::optional<LogIndex> last_index,
+               std::uint64_t log_id, std::optional<ShardId> expected_shard = std::nullopt);
 
   [[nodiscard]] bool owns_connection(ConnectionId id) const { return id == connection_; }
   void handle_connect(const PeerIdentity& peer);
@@ -56,7 +60,6 @@ class StreamClient {
   // `index` is the applied index that the leader has just reported.
   void handle_leader_index(LogIndex index);
   [[nodiscard]] Instant poll();
-  void add_address(const std::string& address);
   // Call it before the client is discarded in a process that continues.
   void close_connection();
 
@@ -66,11 +69,6 @@ class StreamClient {
   // Returns those of the latest reply, once.
   [[nodiscard]] std::optional<LeaderStarts> take_leader_starts();
   [[nodiscard]] std::uint64_t get_log_id() const { return log_id_; }
-  [[nodiscard]] const std::vector<std::string>& get_addresses() const { return addresses_; }
-  // Returns whether every address has answered as a replica of another than the expected shard.
-  [[nodiscard]] bool has_only_other_shards() const {
-    return other_shard_addresses_.size() == addresses_.size();
-  }
   [[nodiscard]] LogIndex get_replica_index() const { return replica_index_; }
   [[nodiscard]] LogIndex get_initial_replica_index() const { return initial_replica_index_; }
 
@@ -81,16 +79,19 @@ class StreamClient {
   void handle_chunk(const proto::StateChunk& chunk);
   void handle_missing_entry();
   [[nodiscard]] bool is_replica_lagging(Instant now) const;
+  [[nodiscard]] bool should_leave_leader(Instant now) const;
+  // Returns false if the link is connected to no member.
+  [[nodiscard]] bool dial_next_member(Instant now);
   void add_element(StreamElement element);
   void send_request();
   void switch_replica(Duration delay);
 
   Environment& environment_;
   ShardFilter shard_filter_;
-  std::vector<std::string> addresses_;
+  LogLink& link_;
   std::vector<std::string> member_addresses_;  // As the latest replica has reported them.
-  std::set<std::string> other_shard_addresses_;
-  std::size_t address_index_ = 0;
+  std::map<std::string, Instant> dial_times_;  // The latest, by address.
+  std::string address_;                        // Of connection_.
   ConnectionId connection_{};
   bool is_awaiting_reply_ = false;
   Instant next_action_time_;  // Of the next dial or request, or the timeout of the current one.

@@ -129,6 +129,15 @@ void LogLink::reset_leader_connection() {
   if (has_leader()) close_connection(leader_connection_, 0s);
 }
 
+void LogLink::reset_follower_connection(const std::string& address) {
+  for (const Replica& replica : replicas_) {
+    if (replica.address == address && replica.has_answered &&
+        replica.connection != leader_connection_) {
+      close_connection(replica.connection, redial_delay);
+    }
+  }
+}
+
 void LogLink::add_address(const std::string& address) {
   if (std::ranges::find(replicas_, address, &Replica::address) == replicas_.end()) {
     replicas_.push_back({.address = address});
@@ -137,8 +146,31 @@ void LogLink::add_address(const std::string& address) {
 
 std::vector<std::string> LogLink::list_addresses() const {
   std::vector<std::string> addresses;
-  std::ranges::transform(replicas_, std::back_inserter(addresses), &Replica::address);
+  for (const Replica& replica : replicas_) {
+    if (std::ranges::count(addresses, replica.address) == 0) addresses.push_back(replica.address);
+  }
   return addresses;
+}
+
+std::vector<std::string> LogLink::list_connected_members() const {
+  std::vector<std::string> addresses;
+  std::optional<std::string> leader_address;
+  for (const Replica& replica : replicas_) {
+    if (!replica.has_answered) continue;
+    if (replica.connection == leader_connection_) {
+      leader_address = replica.address;
+    } else if (!has_leader() || std::ranges::count(member_addresses_, replica.address) != 0) {
+      addresses.push_back(replica.address);
+    }
+  }
+  if (leader_address) addresses.push_back(*leader_address);
+  return addresses;
+}
+
+bool LogLink::has_only_other_shards() const {
+  return std::ranges::all_of(replicas_, [&](const Replica& replica) {
+    return !replica.has_answered && shard_filter_.has_rejected(replica.address);
+  });
 }
 
 void LogLink::configure_addresses(const std::vector<std::string>& replica_addresses) {
@@ -198,6 +230,7 @@ void LogLink::adopt_addresses(const proto::LeaderStatus& status, bool is_from_le
   const auto& addresses = status.replica_addresses();
   for (const std::string& address : addresses) add_address(address);
   if (!is_from_leader) return;
+  member_addresses_.assign(addresses.begin(), addresses.end());
   remove_replicas([&](const Replica& replica) {
     return !replica.is_configured && std::ranges::count(addresses, replica.address) == 0;
   });

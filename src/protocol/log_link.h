@@ -52,10 +52,17 @@ class LogLink {
   [[nodiscard]] bool take_partial_receipt();
   // Redials the leader, whose connection the caller has found silent or inconsistent.
   void reset_leader_connection();
+  // The same for the replica at `address`, unless it leads.
+  void reset_follower_connection(const std::string& address);
   // Dials `address` too, until a leader's list of members lacks it.
   void add_address(const std::string& address);
   // Returns the configured and the learned addresses.
   [[nodiscard]] std::vector<std::string> list_addresses() const;
+  // Returns the addresses of the replicas that have answered on their present connection, with the
+  // leader's last. While a leader is known, it omits those that are not its members.
+  [[nodiscard]] std::vector<std::string> list_connected_members() const;
+  // Returns whether every address has answered as a replica of another than the expected shard.
+  [[nodiscard]] bool has_only_other_shards() const;
   // Replaces the addresses that were given at start. The leader's connection stays.
   void configure_addresses(const std::vector<std::string>& replica_addresses);
   // For a node's link to another shard, which must not take it for one of its own nodes.
@@ -86,6 +93,7 @@ class LogLink {
   std::vector<Replica> replicas_;
   ConnectionId leader_connection_{};
   Term leader_term_{};
+  std::vector<std::string> member_addresses_;  // As the latest leader has listed them.
   bool has_leader_changed_ = false;
   bool is_presence_reported_ = true;
   bool is_revoked_ = false;

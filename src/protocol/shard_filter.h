@@ -20,6 +20,9 @@ class ShardFilter {
 
   // Returns false if `status` names another shard. Warns once per `address`.
   [[nodiscard]] bool accept_status(const std::string& address, const proto::LeaderStatus& status);
+  [[nodiscard]] bool has_rejected(const std::string& address) const {
+    return rejected_addresses_.contains(address);
+  }
 
  private:
   std::optional<ShardId> expected_shard_;

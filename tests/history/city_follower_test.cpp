@@ -43,7 +43,7 @@ class CityFollowerTest : public testing::Test, public Environment {
     while (log.size() < 20) append_record();
     for (auto& [address, replica] : replicas) replica.first_index = first_index;
   }
-  void restart_reader() {
+  void restart_reader(const std::vector<std::string>& replica_addresses = {"a", "b", "c"}) {
     follower_.reset();
     indexer.reset();
     addresses_.clear();
@@ -51,8 +51,7 @@ class CityFollowerTest : public testing::Test, public Environment {
     state_.emplace();
     indexer.emplace(file_system_, directory_.get_path(), Retention(), *state_);
     indexer->load_checkpoints();
-    follower_.emplace(*this, std::vector<std::string>{"a", "b", "c"}, *state_, *indexer,
-                      StreamStart::first_entry);
+    follower_.emplace(*this, replica_addresses, *state_, *indexer, StreamStart::first_entry);
   }
   void run_reader(Duration duration) {
     for (const Instant end_time = now_ + duration; now_ < end_time; now_ += 50ms) {
@@ -81,6 +80,19 @@ class CityFollowerTest : public testing::Test, public Environment {
     return {};
   }
   std::uint64_t get_read_index() { return to_number(state_->get_shard({}).get_index()); }
+  // Returns the highest state age, while the log gets a record every 500 ms.
+  Duration follow_growing_log(Duration duration) {
+    Duration max_age{};
+    for (Duration time{}; time < duration; time += 500ms) {
+      append_record();
+      run_reader(500ms);
+      max_age = std::max(max_age, get_state_age());
+    }
+    return max_age;
+  }
+  Duration get_state_age(Duration pause = {}) {
+    return follower_->get_state_age({}, LogIndex{get_read_index()}, now_ + pause);
+  }
   std::size_t count_gaps() {
     return HistoryReader(get_database_file(directory_.get_path())).read_gaps().size();
   }
@@ -180,6 +192,67 @@ TEST_F(CityFollowerTest, LeavesAPausedFollowerWithinFiveSeconds) {
   append_record();
   run_reader(5s);
   EXPECT_EQ(get_read_index(), log.size());
+}
+
+TEST_F(CityFollowerTest, SilentFormerAddressesDelayNeitherTheStartNorASwitch) {
+  for (const char* address : {"w", "x", "y", "z"}) replicas[address].is_paused = true;
+  restart_reader({"w", "x", "a", "y", "z"});
+  run_reader(1s);
+  EXPECT_EQ(get_read_index(), log.size());
+  append_record();
+  replicas["a"].first_index = UINT64_MAX;
+  run_reader(1s);
+  EXPECT_EQ(get_read_index(), log.size());
+}
+
+TEST_F(CityFollowerTest, DoesNotReadFromARunningFormerMember) {
+  replicas["x"].max_index = 1;
+  restart_reader({"x", "a", "b", "c"});
+  run_reader(1s);
+  EXPECT_EQ(get_read_index(), log.size());
+}
+
+TEST_F(CityFollowerTest, ReadsEntriesThatOnlyTheLeaderHasDespiteSilentAddresses) {
+  replicas["x"].is_paused = replicas["y"].is_paused = true;
+  replicas["a"].first_index = replicas["b"].first_index = 3;
+  restart_reader({"x", "y", "c"});
+  run_reader(1min);
+  EXPECT_EQ(get_read_index(), log.size());
+  EXPECT_EQ(count_gaps(), 0);
+}
+
+TEST_F(CityFollowerTest, StaysOnTheLeaderWhileEveryFollowerHangs) {
+  run_reader(1s);
+  replicas["a"].is_paused = replicas["b"].is_paused = true;
+  follow_growing_log(10s);
+  EXPECT_LT(follow_growing_log(30s), 2s);
+}
+
+TEST_F(CityFollowerTest, StateIsOutdatedWhileTheLeaderAnswersAndNoReplicaSendsTheNextEntry) {
+  EXPECT_GE(get_state_age(), max_state_age);
+  run_reader(1s);
+  EXPECT_LT(follow_growing_log(3s), 2s);
+  replicas["a"].first_index = replicas["c"].first_index = 1'000;
+  replicas["b"].is_running = false;
+  EXPECT_GE(follow_growing_log(80s), 79s);
+  replicas["b"].is_running = true;
+  run_reader(3s);
+  EXPECT_LT(get_state_age(), 2s);
+}
+
+TEST_F(CityFollowerTest, StateOfAnIdleLogIsOutdatedOnlyAfterAPauseOrWithoutAnswers) {
+  run_reader(20s);
+  EXPECT_LT(get_state_age(), 2s);
+  EXPECT_GE(get_state_age(/*pause=*/max_state_age), max_state_age);
+  for (auto& [address, replica] : replicas) replica.is_paused = true;
+  run_reader(max_state_age);
+  EXPECT_GE(get_state_age(), max_state_age);
+}
+
+TEST_F(CityFollowerTest, StateStaysRecentIfOnlyTheLeaderIsUnreachable) {
+  run_reader(1s);
+  replicas["c"].is_paused = true;
+  EXPECT_LT(follow_growing_log(20s), max_state_age);
 }
 
 TEST_F(CityFollowerTest, AwaitsTheOnlyReplicaThatMayHaveTheNextEntry) {

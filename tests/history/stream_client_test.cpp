@@ -1,5 +1,6 @@
 #include "history/stream_client.h"
 
+#include "protocol/log_link.h"
 #include "protocol/log_stream.pb.h"
 #include "tests/shard/shard_fixture.h"
 #include "tests/support/error_matchers.h"
@@ -11,6 +12,8 @@ namespace {
 class StreamClientTest : public testing::Test {
  protected:
   StreamClientTest() {
+    std::ignore = link.poll();
+    std::ignore = link.handle_message(environment.last_connection, status);
     connect_replica();
     answer_request(1, "entries { first_index: 1 records: 'a' }");
     client.drop_next_element();
@@ -25,8 +28,7 @@ class StreamClientTest : public testing::Test {
   void connect_replica() {
     poll_client();
     client.handle_connect({Role::replica});
-    client.handle_message(parse_text<proto::FromReplica>("leader_status { replica_addresses: 'a' }")
-                              .SerializeAsString());
+    client.handle_message(status);
   }
   void answer_request(std::uint64_t expected_index, const std::string& reply) {
     poll_client();
@@ -48,7 +50,11 @@ class StreamClientTest : public testing::Test {
   }
 
   shard::RecordingEnvironment environment;
-  StreamClient client{environment, {"a"}, LogIndex{}, 0};
+  const std::string status =
+      parse_text<proto::FromReplica>("leader_status { replica_addresses: 'a' }")
+          .SerializeAsString();
+  LogLink link{environment, {"a"}};
+  StreamClient client{environment, link, LogIndex{}, 0};
 };
 
 TEST_F(StreamClientTest, ContinuesAfterAnEqualEntry) {

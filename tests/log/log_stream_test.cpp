@@ -5,6 +5,7 @@
 
 #include "history/stream_client.h"
 #include "log/replica/replica_storage.h"
+#include "protocol/log_link.h"
 #include "tests/log/replica_cluster.h"
 
 namespace nimbara {
@@ -13,20 +14,26 @@ namespace {
 class ReaderProcess final : public Process {
  public:
   ReaderProcess(Environment& environment, std::optional<LogIndex> last_index)
-      : client_(environment, {"replica-1:1", "replica-2:1", "replica-3:1"}, last_index, 0) {}
+      : link_(environment, {"replica-1:1", "replica-2:1", "replica-3:1"}),
+        client_(environment, link_, last_index, 0) {}
 
-  void handle_connect(ConnectionId, const PeerIdentity& peer) override {
+  void handle_connect(ConnectionId connection, const PeerIdentity& peer) override {
+    if (link_.owns_connection(connection)) return link_.handle_connect(connection, peer);
     client_.handle_connect(peer);
   }
-  void handle_message(ConnectionId, std::string_view bytes) override {
-    client_.handle_message(bytes);
+  void handle_message(ConnectionId connection, std::string_view bytes) override {
+    if (client_.owns_connection(connection)) return client_.handle_message(bytes);
+    std::ignore = link_.handle_message(connection, bytes);
   }
-  void handle_disconnect(ConnectionId) override { client_.handle_disconnect(); }
+  void handle_disconnect(ConnectionId connection) override {
+    if (link_.owns_connection(connection)) return link_.handle_disconnect(connection);
+    client_.handle_disconnect();
+  }
   Instant poll() override {
     for (; client_.find_next_element() != nullptr; client_.drop_next_element()) {
       elements.push_back(*client_.find_next_element());
     }
-    return client_.poll();
+    return std::min({client_.poll(), link_.poll()});
   }
   void request_shutdown() override {}
   [[nodiscard]] bool is_finished() const override { return false; }
@@ -34,6 +41,7 @@ class ReaderProcess final : public Process {
   std::vector<history::StreamElement> elements;
 
  private:
+  LogLink link_;
   history::StreamClient client_;
 };
 
