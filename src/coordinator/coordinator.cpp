@@ -103,6 +103,11 @@ std::optional<proto::Record> Coordinator::poll(Instant now) {
   detector_.advance_time(now);
   if (now < next_poll_time_) return std::nullopt;
   next_poll_time_ = now + detector_.check_timeouts(authority_.get_metadata());
+  detector_.check_starvation(authority_.get_metadata(), [this](SessionId session) {
+    return std::ranges::count(authority_.get_metadata().map.partitions(), to_number(session),
+                              [](const auto& partition) { return partition.session(); }) != 0 ||
+           has_unmapped_roots(authority_, session);
+  });
   slow_nodes_.compare_nodes(now, detector_.get_sessions());
   if (is_record_pending_ || now < retry_time_ || !authority_.get_metadata().definition) {
     return std::nullopt;

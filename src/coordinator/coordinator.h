@@ -20,8 +20,9 @@ class Coordinator {
   void handle_heartbeat(SessionId session, const proto::Heartbeat& heartbeat);
   // Call it for each heartbeat. `lacks_shard`: one of its silent_shards answers this leader.
   void record_shard_access(SessionId session, bool lacks_shard, Instant now);
-  void handle_activity(SessionId session, proto::BusyNotice::Activity activity) {
-    detector_.handle_activity(session, activity);
+  void handle_activity(SessionId session, proto::BusyNotice::Activity activity,
+                       Duration cpu_wait = {}) {
+    detector_.handle_activity(session, activity, cpu_wait);
   }
   void handle_disconnect(SessionId session);
   void handle_record_proposed(SessionId session) { detector_.handle_record_proposed(session); }

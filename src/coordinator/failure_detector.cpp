@@ -17,6 +17,8 @@ constexpr Duration initial_gap = 135ms;
 constexpr Duration measurement_duration = 5s;
 // Three steps at the lowest clock rate.
 constexpr int progress_timeout_step_count = 30;
+// The nodes of one machine starve together. No successor can count as starved within this time.
+constexpr Duration joint_starvation_duration = 900ms;
 
 }  // namespace
 
@@ -40,6 +42,7 @@ void FailureDetector::update_sessions(const ShardMetadata& metadata) {
     health.last_heartbeat_time = running_time_;
     health.last_poll_time = running_time_;
     health.last_progress_time = running_time_;
+    health.follows_starvation = starved_node_names_.erase(session.node_name()) != 0;
   }
 }
 
@@ -56,11 +59,13 @@ void FailureDetector::handle_heartbeat(SessionId session, const proto::Heartbeat
   health->last_poll_time = running_time_;
 }
 
-void FailureDetector::handle_activity(SessionId session, proto::BusyNotice::Activity activity) {
+void FailureDetector::handle_activity(SessionId session, proto::BusyNotice::Activity activity,
+                                      Duration cpu_wait) {
   SessionHealth* health = find_health(session);
   if (health == nullptr) return;
   heartbeat_senders_.push_back(session);
   health->activity = activity;
+  health->starvation.record_cpu_wait(running_time_, cpu_wait);
   if (activity == proto::BusyNotice::ACTIVITY_RECEIVING) health->last_poll_time = running_time_;
 }
 
@@ -160,6 +165,20 @@ Duration FailureDetector::check_timeouts(const ShardMetadata& metadata) {
   return interval;
 }
 
+void FailureDetector::check_starvation(const ShardMetadata& metadata,
+                                       const std::function<bool(SessionId)>& has_work) {
+  for (auto& [id, health] : sessions_) {
+    if (health.failure || !health.starvation.is_starved(running_time_) || !has_work(id) ||
+        !admit_starvation_takeover()) {
+      continue;
+    }
+    spdlog::warn("session {} timed out: its node waits for a CPU, and another node does not",
+                 to_number(id));
+    health.failure = proto::Takeover::REASON_TIMEOUT;
+    starved_node_names_.insert(metadata.sessions.at(id).node_name());
+  }
+}
+
 SessionHealth* FailureDetector::find_health(SessionId session) {
   const auto entry = sessions_.find(session);
   return entry == sessions_.end() ? nullptr : &entry->second;
@@ -192,6 +211,27 @@ bool FailureDetector::is_only_failing_node(SessionId session, const ShardMetadat
   };
   return sessions_.size() > 1 && has_timed_out(session) &&
          std::ranges::count_if(std::views::keys(sessions_), has_timed_out) == 1;
+}
+
+// A heartbeat without round_trip_tail_us comes from a node that has too few samples of its
+// lateness.
+bool FailureDetector::has_unstarved_node() const {
+  return std::ranges::any_of(std::views::values(sessions_), [&](const SessionHealth& health) {
+    return !health.failure && health.is_ready() && !health.is_draining() &&
+           !health.starvation.has_recent_wait(running_time_) &&
+           health.heartbeat->round_trip_tail_us() != 0 &&
+           1us * health.heartbeat->lateness_us() <= max_successor_lateness;
+  });
+}
+
+bool FailureDetector::admit_starvation_takeover() {
+  if (!has_unstarved_node()) return false;
+  if (starvation_backoff_.is_holding(running_time_)) {
+    return running_time_ - starvation_time_ < joint_starvation_duration;
+  }
+  starvation_time_ = running_time_;
+  starvation_backoff_.start_hold(running_time_, starvation_backoff_.get_next_hold(running_time_));
+  return true;
 }
 
 // Then the leader's uplink or the amount of data is the cause, and no other node would be faster.

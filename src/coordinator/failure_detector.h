@@ -1,14 +1,17 @@
 // Decides when a simulation node's session has failed. Its verdicts affect liveness only.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "authority/authority.h"
 #include "coordinator/coordinator_options.h"
 #include "coordinator/timeout_series.h"
 #include "coordinator/windowed_maximum.h"
+#include "core/starvation_detector.h"
 #include "protocol/peer.pb.h"
 
 namespace nimbara::coordinator {
@@ -32,6 +35,8 @@ struct SessionHealth {
   WindowedMaximum heartbeat_gap{15s};
   WindowedMaximum recent_stall{1s};  // By how much a heartbeat gap exceeded the interval.
   WindowedMaximum negated_round_trip{5s};
+  StarvationDetector starvation;
+  bool follows_starvation = false;  // Its node lost the previous session because it was starved.
 
   [[nodiscard]] bool is_ready() const { return heartbeat && !heartbeat->is_loading(); }
   [[nodiscard]] bool is_draining() const { return heartbeat && heartbeat->is_draining(); }
@@ -53,7 +58,8 @@ class FailureDetector {
   // These ignore a session that is not tracked.
   void handle_heartbeat(SessionId session, const proto::Heartbeat& heartbeat);
   // An activity replaces a heartbeat, but the progress timeout still applies.
-  void handle_activity(SessionId session, proto::BusyNotice::Activity activity);
+  void handle_activity(SessionId session, proto::BusyNotice::Activity activity,
+                       Duration cpu_wait = {});
   void handle_disconnect(SessionId session);
   void handle_record_proposed(SessionId session);
   void handle_record_applied(SessionId session);
@@ -63,6 +69,9 @@ class FailureDetector {
   // Sets SessionHealth::failure of the sessions whose timeout has expired. Returns the time until
   // the next call.
   [[nodiscard]] Duration check_timeouts(const ShardMetadata& metadata);
+  // The same for starved sessions that have work which another node could take.
+  void check_starvation(const ShardMetadata& metadata,
+                        const std::function<bool(SessionId)>& has_work);
 
   [[nodiscard]] const std::map<SessionId, SessionHealth>& get_sessions() const { return sessions_; }
 
@@ -73,6 +82,9 @@ class FailureDetector {
   [[nodiscard]] Duration get_busy_timeout(int previous_timeout_count) const;
   [[nodiscard]] bool are_all_sessions_receiving() const;
   [[nodiscard]] bool is_only_failing_node(SessionId session, const ShardMetadata& metadata) const;
+  [[nodiscard]] bool has_unstarved_node() const;
+  // Returns whether a starved node may be replaced now, and starts the backoff if so.
+  [[nodiscard]] bool admit_starvation_takeover();
 
   CoordinatorOptions options_;
   Instant last_advance_time_;
@@ -82,6 +94,9 @@ class FailureDetector {
   TimeoutSeries progress_timeouts_{/*retention=*/10s};  // Also those of busy_timeout.
   std::optional<std::string> timed_out_node_name_;      // Of the latest of progress_timeouts_.
   std::vector<SessionId> heartbeat_senders_;            // Since advance_time.
+  Backoff starvation_backoff_ = make_starvation_backoff();
+  Instant starvation_time_;                   // Of the takeover that started its latest hold.
+  std::set<std::string> starved_node_names_;  // Replaced, and without a new session yet.
 };
 
 }  // namespace nimbara::coordinator

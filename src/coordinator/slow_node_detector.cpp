@@ -15,6 +15,7 @@ constexpr Duration onset_duration = 400ms;
 constexpr int peer_stall_divisor = 8;
 // Of the upper quartile, so that a few slow nodes don't hide each other.
 constexpr Duration max_minority_stall = 32ms;
+constexpr Duration starved_node_delay = 500ms;  // Shorter calls leave enough samples for a tail.
 // A node without players sends so little that its loss can stay invisible for seconds.
 constexpr Duration min_recovery_duration = 8s;
 constexpr Duration max_recovery_duration = 256s;
@@ -43,12 +44,17 @@ void SlowNodeDetector::compare_nodes(Instant now,
   std::vector<Duration> round_trips;
   std::vector<Duration> stalls;
   for (const auto& [id, health] : sessions) {
-    if (!health.heartbeat || health.heartbeat->round_trip_tail_us() == 0) continue;
+    // A node that polls rarely has too few samples for a tail, as has a new session.
+    const bool is_measured = health.heartbeat && health.heartbeat->round_trip_tail_us() != 0;
+    const bool is_starved = health.starvation.is_starved(health.last_heartbeat_time) ||
+                            (health.follows_starvation && !nodes_.contains(id));
+    if (!is_measured && !is_starved) continue;
     const auto [entry, is_new] = nodes_.try_emplace(id);
     NodeState& node = entry->second;
     if (is_new) restart_detector(min_recovery_duration, node);
-    node.delay = std::chrono::microseconds{health.heartbeat->round_trip_tail_us()} +
-                 std::chrono::microseconds{health.heartbeat->lateness_us()};
+    node.delay = is_measured ? 1us * health.heartbeat->round_trip_tail_us() +
+                                   1us * health.heartbeat->lateness_us()
+                             : starved_node_delay;
     delays.push_back(node.delay);
     round_trips.push_back(health.get_round_trip());
     stalls.push_back(health.recent_stall.get_maximum().value_or(Duration{}));

@@ -20,6 +20,11 @@ Duration read_cpu_time(clockid_t cpu_clock) {
   return std::chrono::seconds{time.tv_sec} + std::chrono::nanoseconds{time.tv_nsec};
 }
 
+// Returns a counter of the time in which the thread of `cpu_clock` has not run.
+Duration read_total_wait(clockid_t cpu_clock) {
+  return Instant::clock::now().time_since_epoch() - read_cpu_time(cpu_clock);
+}
+
 std::uint64_t* find_heap_counter(const char* name) {
   std::uint64_t* counter = nullptr;
   std::size_t size = sizeof(counter);
@@ -44,7 +49,8 @@ void BusyReportThread::schedule_report(std::vector<ConcurrentSender> senders, Bu
   // The usual call only postpones the report, and needs no wake-up.
   if (senders_.empty() || report.start_time < report_.start_time) condition_.notify_one();
   senders_ = std::move(senders);
-  report_ = std::move(report);
+  report_ = report;
+  reported_wait_.reset();
   spin_detector_ = {};
 }
 
@@ -68,7 +74,11 @@ void BusyReportThread::send_reports(const std::stop_token& stop_token, clockid_t
     if (now < report_.start_time) continue;
     report_.start_time = now + report_.interval;
     if (cpu_time <= previous_cpu_time || detect_spin(now, cpu_time)) continue;
-    for (const ConcurrentSender& send : senders_) send(report_.message);
+    const Duration total_wait = read_total_wait(cpu_clock);
+    const Duration wait =
+        total_wait - std::exchange(reported_wait_, total_wait).value_or(total_wait);
+    const std::string message = report_.make_message(std::max(wait, Duration{}));
+    for (const ConcurrentSender& send : senders_) send(message);
   }
 }
 

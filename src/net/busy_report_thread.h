@@ -27,10 +27,11 @@ class BusyReportThread {
   // jemalloc's counters of the observed thread; null with another allocator.
   std::uint64_t* allocated_byte_count_;
   std::uint64_t* freed_byte_count_;
-  std::mutex mutex_;  // Guards senders_, report_ and spin_detector_.
+  std::mutex mutex_;  // Guards the members from senders_ to spin_detector_.
   std::condition_variable_any condition_;
   std::vector<ConcurrentSender> senders_;
-  BusyReport report_;  // Its start_time is that of the next message.
+  BusyReport report_;                      // Its start_time is that of the next message.
+  std::optional<Duration> reported_wait_;  // read_total_wait at the latest message of report_.
   SpinDetector spin_detector_;
   std::jthread thread_;
 };

@@ -251,7 +251,7 @@ void SocketHost::schedule_busy_report(const std::vector<ConnectionId>& connectio
       senders.push_back(link->connection->make_concurrent_sender());
   }
   if (!busy_report_thread_) busy_report_thread_.emplace();
-  busy_report_thread_->schedule_report(std::move(senders), std::move(report));
+  busy_report_thread_->schedule_report(std::move(senders), report);
 }
 
 void SocketHost::run_in_background(WorkQueue queue, std::function<void()> work,

@@ -294,6 +294,11 @@ void Node::handle_busy_notice(const std::string& address, Instant now) {
   if (roles_->follower && address == get_leader_address()) roles_->record_leader_contact(address);
 }
 
+void Node::suspect_leader(Instant now) {
+  roles_->advance_time(now);
+  if (!roles_->leader) roles_->election.handle_leader_loss();
+}
+
 void Node::handle_connection_established(const std::string& address) {
   if (auto* replicator = roles_->find_replicator(address)) {
     replicator->handle_connection_established();
@@ -306,9 +311,7 @@ void Node::handle_connection_lost(const std::string& address, Instant now) {
   roles_->advance_time(now);
   if (auto* replicator = roles_->find_replicator(address)) replicator->handle_connection_lost();
   roles_->slow_links.handle_connection_lost(address);
-  if (!roles_->leader && !address.empty() && address == get_leader_address()) {
-    roles_->election.handle_leader_loss();
-  }
+  if (!address.empty() && address == get_leader_address()) suspect_leader(now);
 }
 
 void Node::handle_write_synced(WriteId write_id) {

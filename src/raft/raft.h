@@ -48,6 +48,8 @@ class Node {
   // The replica at `address` is in a long call, such as the application of a large entry. That
   // postpones an election or a resignation, and affects no commit.
   void handle_busy_notice(const std::string& address, Instant now);
+  // Starts an election although the leader runs. It succeeds once a majority has done the same.
+  void suspect_leader(Instant now);
   // A dial to `address` succeeded.
   void handle_connection_established(const std::string& address);
   // A dial to `address` failed, or a connection with it ended. Report accepted connections too, by

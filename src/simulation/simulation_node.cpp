@@ -22,9 +22,10 @@ constexpr Duration drain_timeout = 100s;
 // After it, a node stays where it can't drain, or gives up an assigned shard that does not answer.
 constexpr Duration assignment_timeout = 10s;
 
-std::string make_busy_notice(proto::BusyNotice::Activity activity) {
+std::string make_busy_notice(proto::BusyNotice::Activity activity, Duration cpu_wait = {}) {
   proto::ToReplica message;
   message.mutable_busy_notice()->set_activity(activity);
+  message.mutable_busy_notice()->set_cpu_wait_us(saturate_microseconds(cpu_wait));
   return message.SerializeAsString();
 }
 
@@ -273,11 +274,14 @@ void SimulationNode::check_leader_silence(Instant now) {
 // They start when the next heartbeat is one interval late.
 void SimulationNode::schedule_busy_notices(Instant now) {
   if (busy_reporter_ == nullptr) return;
-  busy_reporter_->schedule_busy_report(
-      {shard_->leader_connection},
-      {.message = make_busy_notice(proto::BusyNotice::ACTIVITY_COMPUTING),
-       .start_time = now + 2 * node_heartbeat_interval,
-       .interval = node_heartbeat_interval});
+  busy_reporter_->schedule_busy_report({shard_->leader_connection},
+                                       {.make_message =
+                                            [](Duration cpu_wait) {
+                                              return make_busy_notice(
+                                                  proto::BusyNotice::ACTIVITY_COMPUTING, cpu_wait);
+                                            },
+                                        .start_time = now + 2 * node_heartbeat_interval,
+                                        .interval = node_heartbeat_interval});
 }
 
 void SimulationNode::send_heartbeat(Instant now) {

@@ -33,9 +33,15 @@ class BusyReportTest : public testing::Test {
     server_loop.stop();
   }
 
+  static std::string record_wait(Duration cpu_wait) {
+    total_wait_us += to_microseconds(cpu_wait);
+    return "busy";
+  }
+
   static void schedule_report(Host& host, ConnectionId connection, Duration delay = {}) {
     dynamic_cast<BusyReporter&>(host).schedule_busy_report(
-        {connection}, {.message = "busy", .start_time = host.get_time() + delay, .interval = 5ms});
+        {connection},
+        {.make_message = record_wait, .start_time = host.get_time() + delay, .interval = 5ms});
   }
 
   // Returns whether the server has received `expected_count` messages.
@@ -50,6 +56,7 @@ class BusyReportTest : public testing::Test {
     return load_credentials(get_role_directory(directory_.get_path(), role), role);
   }
 
+  static inline std::atomic<std::int64_t> total_wait_us = 0;
   TemporaryDirectory directory_;
   std::atomic<int> message_count_ = 0;
 };
@@ -68,6 +75,21 @@ TEST_F(BusyReportTest, CompletesAWriteThatWaitsForTheBusyThread) {
     host.flush_messages();
     schedule_report(host, connection);
     EXPECT_TRUE(spin_until_received(2));
+  });
+}
+
+TEST_F(BusyReportTest, HasTheTimeInWhichTheThreadDidNotRun) {
+  run_client_call([&](Host& host, ConnectionId connection) {
+    total_wait_us = 0;
+    const Instant start_time = host.get_time();
+    schedule_report(host, connection);
+    ASSERT_TRUE(spin_until_received(1));
+    std::this_thread::sleep_for(200ms);
+    host.consume_cpu(100ms);
+    ASSERT_TRUE(spin_until_received(message_count_ + 2));
+    const Duration total_wait = 1us * total_wait_us.load();
+    EXPECT_GT(total_wait, 190ms);
+    EXPECT_LT(total_wait, host.get_time() - start_time - 90ms);
   });
 }
 

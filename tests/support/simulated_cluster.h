@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <random>
 #include <set>
 #include <string>
@@ -133,7 +134,8 @@ class SimulatedHost final : public Environment, public BusyReporter {
   Duration cpu_time_{};
   std::vector<ConnectionId> busy_report_connections_;
   BusyReport busy_report_{.start_time = Instant::max()};
-  Instant steal_start_time_;  // Of the current or the next burst.
+  std::optional<Instant> busy_message_time_;  // Of the latest message of busy_report_.
+  Instant steal_start_time_;                  // Of the current or the next burst.
   Instant steal_end_time_;
   std::map<WorkQueue, Instant> queue_idle_times_;
   Duration wall_clock_offset_{};

@@ -118,8 +118,11 @@ void SimulatedHost::consume_cpu(Duration duration) {
   while (busy_report_.start_time < end_time) {
     busy_until_ = std::max(get_local_time(), busy_report_.start_time);
     busy_report_.start_time = busy_until_ + busy_report_.interval;
-    for (const ConnectionId connection : busy_report_connections_)
-      send(connection, busy_report_.message);
+    const Duration interval =
+        busy_until_ - std::exchange(busy_message_time_, busy_until_).value_or(busy_until_);
+    const std::string message =
+        busy_report_.make_message(std::chrono::duration_cast<Duration>(interval * (1 - cpu_share)));
+    for (const ConnectionId connection : busy_report_connections_) send(connection, message);
   }
   busy_until_ = end_time;
 }
@@ -127,7 +130,8 @@ void SimulatedHost::consume_cpu(Duration duration) {
 void SimulatedHost::schedule_busy_report(const std::vector<ConnectionId>& connections,
                                          BusyReport report) {
   busy_report_connections_ = connections;
-  busy_report_ = std::move(report);
+  busy_report_ = report;
+  busy_message_time_.reset();
 }
 
 Instant SimulatedHost::draw_runnable_time() {

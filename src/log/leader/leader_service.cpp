@@ -52,7 +52,8 @@ void LeaderService::handle_message(ConnectionId connection, Role role, proto::To
       return handle_heartbeat(connection, message.heartbeat());
     case proto::ToReplica::kBusyNotice:
       return coordinator_.handle_activity(sessions_.get_session(connection),
-                                          message.busy_notice().activity());
+                                          message.busy_notice().activity(),
+                                          1us * message.busy_notice().cpu_wait_us());
     case proto::ToReplica::kTargetRequest:
     case proto::ToReplica::kLocateRequest:
     case proto::ToReplica::kShardMessage:

@@ -36,6 +36,25 @@ void LeaderSelector::handle_probe(const std::string& address, const proto::LinkP
   if (Term{probe.transfer().term()} > transfer_term_) adopt_transfer(probe.transfer(), now);
 }
 
+void LeaderSelector::handle_cpu_wait(const std::string& address, Duration cpu_wait) {
+  const auto voter = voters_.find(address);
+  if (voter == voters_.end()) return;
+  const Instant now = environment_.get_time();
+  voter->second.starvation.record_cpu_wait(now, cpu_wait);
+  if (address != node_.get_leader_address() || !voter->second.starvation.is_starved(now) ||
+      !has_unstarved_candidate(now)) {
+    return;
+  }
+  if (const Term term = node_.get_status().term; term != starved_term_) {
+    if (starvation_backoff_.is_holding(now)) return;
+    starvation_backoff_.start_hold(now, starvation_backoff_.get_next_hold(now));
+    starved_term_ = term;
+    spdlog::warn("the leader {} waits for a CPU, and another voter does not; starting an election",
+                 address);
+  }
+  node_.suspect_leader(now);
+}
+
 Instant LeaderSelector::poll(LogIndex applied_index) {
   const Instant deadline = prober_.poll(report_);
   const Instant now = environment_.get_time();
@@ -109,6 +128,15 @@ std::vector<LeaderSelector::Rating> LeaderSelector::rank_voters(Instant now) con
   }
   std::ranges::sort(ratings);
   return ratings;
+}
+
+// A voter without a rating has too few samples of its lateness.
+bool LeaderSelector::has_unstarved_candidate(Instant now) const {
+  return std::ranges::any_of(rank_voters(now), [&](const Rating& rating) {
+    const Voter& voter = voters_.at(rating.address);
+    return voter.report.is_candidate() && !voter.starvation.has_recent_wait(now) &&
+           1us * voter.report.lateness_us() <= max_successor_lateness;
+  });
 }
 
 // When every machine has random stalls, one of them is the fastest by chance. The reference is

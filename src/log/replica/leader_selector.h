@@ -3,6 +3,7 @@
 
 #include "core/backoff.h"
 #include "core/slowness_detector.h"
+#include "core/starvation_detector.h"
 #include "log/replica/link_prober.h"
 #include "raft/raft.h"
 
@@ -16,6 +17,8 @@ class LeaderSelector {
                  LinkProber::SendProbe send_probe);
 
   void handle_probe(const std::string& address, const proto::LinkProbe& probe);
+  // For each busy notice. It starts an election if the leader is too starved to start a transfer.
+  void handle_cpu_wait(const std::string& address, Duration cpu_wait);
   // Call it first in each Process::poll. It may start a leadership transfer.
   [[nodiscard]] Instant poll(LogIndex applied_index);
   // Call it when this replica gives up the leadership for another reason than its speed.
@@ -30,6 +33,7 @@ class LeaderSelector {
     SlownessDetector detector{{.ratio = 1.4, .margin = 2ms}};
     std::optional<proto::SlowMachine> description;  // While it is slow.
     Instant min_description_end_time;
+    StarvationDetector starvation;
   };
   struct Rating {
     Duration delay{};
@@ -41,6 +45,7 @@ class LeaderSelector {
   void update_report(const raft::Status& status, LogIndex applied_index, Instant now);
   // Returns the voters with a current delay, fastest first.
   [[nodiscard]] std::vector<Rating> rank_voters(Instant now) const;
+  [[nodiscard]] bool has_unstarved_candidate(Instant now) const;
   void compare_voters(const std::vector<Rating>& ratings, Instant now);
   void transfer_leadership(const std::vector<Rating>& ratings, Term term, Instant now);
   void adopt_transfer(const proto::SlowLeaderTransfer& transfer, Instant now);
@@ -60,6 +65,8 @@ class LeaderSelector {
   Instant announcement_end_time_;
   Backoff transfer_backoff_{2s, 10min, 20s};
   Backoff candidacy_backoff_{1min, 1h, 10min};
+  Backoff starvation_backoff_ = make_starvation_backoff();
+  Term starved_term_{};  // Of the latest leader that this replica has suspected for starvation.
 };
 
 }  // namespace nimbara

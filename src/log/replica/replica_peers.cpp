@@ -3,6 +3,8 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include <boost/endian/conversion.hpp>
+
 #include "authority/authority.h"
 #include "core/limits.h"
 #include "protocol/peer.pb.h"
@@ -15,26 +17,40 @@ constexpr Duration redial_interval = 100ms;
 constexpr Duration refusal_redial_interval = 2s;
 // After a partition, TCP's retransmission backoff can outlast a new connection's setup by far.
 constexpr Duration silence_timeout = 5s;
-// A replica that has not polled for busy_notice_delay sends empty messages on its Raft links.
+// A replica that has not polled for busy_notice_delay sends busy notices on its Raft links. A
+// notice is its wait for a CPU in milliseconds, little-endian; every Raft message is longer.
+constexpr std::size_t busy_notice_byte_count = 2;
 constexpr Duration busy_notice_delay = 120ms;
 constexpr Duration busy_notice_interval = 50ms;
 // A replica whose call lasts longer counts as hung.
 constexpr Duration busy_timeout = 3s;
 constexpr std::size_t max_connections_per_peer = 2;  // Both ends may dial at once.
 
+std::string encode_busy_notice(Duration cpu_wait) {
+  std::string bytes(busy_notice_byte_count, '\0');
+  boost::endian::store_little_u16(reinterpret_cast<unsigned char*>(bytes.data()),
+                                  std::min(cpu_wait, busy_timeout) / 1ms);
+  return bytes;
+}
+
+Duration decode_busy_notice(std::string_view bytes) {
+  return 1ms * boost::endian::load_little_u16(reinterpret_cast<const unsigned char*>(bytes.data()));
+}
+
 }  // namespace
 
 ReplicaPeers::ReplicaPeers(Environment& environment, raft::Node& node, std::string address,
                            std::uint64_t replica_id, std::uint64_t cluster_id,
                            std::function<void(std::uint64_t)> store_cluster_id,
-                           HandleProbe handle_probe)
+                           HandleProbe handle_probe, HandleCpuWait handle_cpu_wait)
     : environment_(environment),
       node_(node),
       address_(std::move(address)),
       replica_id_(replica_id),
       cluster_id_(cluster_id),
       store_cluster_id_(std::move(store_cluster_id)),
-      handle_probe_(std::move(handle_probe)) {}
+      handle_probe_(std::move(handle_probe)),
+      handle_cpu_wait_(std::move(handle_cpu_wait)) {}
 
 bool ReplicaPeers::owns_connection(ConnectionId connection) const {
   return connections_.contains(connection);
@@ -98,7 +114,9 @@ void ReplicaPeers::handle_message(ConnectionId connection, std::string_view byte
     }
     return handle_probe_(state.link.address, probe);
   }
-  if (bytes.empty()) return handle_busy_notice(state.link);
+  if (bytes.size() == busy_notice_byte_count) {
+    return handle_busy_notice(state.link, decode_busy_notice(bytes));
+  }
   peers_.at(state.link).busy_start_time.reset();
   const raft::ReceiveResult result = node_.receive_message(bytes, environment_.get_time());
   if (!result.error.empty()) refuse_connection(connection, result.error);
@@ -315,15 +333,17 @@ void ReplicaPeers::schedule_busy_notices(Instant now) {
     if (link.type == LinkType::raft && !peer.connections.empty())
       connections.push_back(peer.connections.back());
   }
-  busy_reporter_->schedule_busy_report(
-      connections, {.start_time = now + busy_notice_delay, .interval = busy_notice_interval});
+  busy_reporter_->schedule_busy_report(connections, {.make_message = encode_busy_notice,
+                                                     .start_time = now + busy_notice_delay,
+                                                     .interval = busy_notice_interval});
 }
 
-void ReplicaPeers::handle_busy_notice(const Link& link) {
+void ReplicaPeers::handle_busy_notice(const Link& link, Duration cpu_wait) {
   const Instant now = environment_.get_time();
   std::optional<Instant>& start_time = peers_.at(link).busy_start_time;
   if (!start_time) start_time = now;
   if (now - *start_time < busy_timeout) node_.handle_busy_notice(link.address, now);
+  handle_cpu_wait_(link.address, cpu_wait);
 }
 
 // On a slow link, one message may take longer than any timeout.

@@ -22,11 +22,13 @@ namespace nimbara {
 class ReplicaPeers {
  public:
   using HandleProbe = std::function<void(const std::string& address, const proto::LinkProbe&)>;
+  using HandleCpuWait = std::function<void(const std::string& address, Duration cpu_wait)>;
 
   // If `cluster_id` is 0, `store_cluster_id` gets the adopted one before `node` gets any message.
   ReplicaPeers(Environment& environment, raft::Node& node, std::string address,
                std::uint64_t replica_id, std::uint64_t cluster_id,
-               std::function<void(std::uint64_t)> store_cluster_id, HandleProbe handle_probe);
+               std::function<void(std::uint64_t)> store_cluster_id, HandleProbe handle_probe,
+               HandleCpuWait handle_cpu_wait);
 
   [[nodiscard]] bool owns_connection(ConnectionId connection) const;
   // For a connection that it owns, or whose peer is a replica.
@@ -79,7 +81,7 @@ class ReplicaPeers {
   void handle_address_owner(const std::string& address, std::uint64_t incarnation);
   void complete_handshake(ConnectionId connection);
   void schedule_busy_notices(Instant now);
-  void handle_busy_notice(const Link& link);
+  void handle_busy_notice(const Link& link, Duration cpu_wait);
   void check_partial_messages(Instant now);
   void send_bytes(const Link& link, std::string bytes);
   void dial_peer(const Link& link);
@@ -94,6 +96,7 @@ class ReplicaPeers {
   std::uint64_t cluster_id_;
   std::function<void(std::uint64_t)> store_cluster_id_;
   HandleProbe handle_probe_;
+  HandleCpuWait handle_cpu_wait_;
   std::map<ConnectionId, Connection> connections_;
   std::map<Link, Peer> peers_;
   std::set<std::string> empty_seed_addresses_;  // They have answered without a cluster.

@@ -82,7 +82,8 @@ class ReplicaProcess::Implementation final : public RecordLog {
               identity_.cluster_id = cluster_id;
               committer_.store_identity(identity_);
             },
-            std::bind_front(&LeaderSelector::handle_probe, &selector_)),
+            std::bind_front(&LeaderSelector::handle_probe, &selector_),
+            std::bind_front(&LeaderSelector::handle_cpu_wait, &selector_)),
         selector_(environment, node_, options_.address,
                   std::bind_front(&ReplicaPeers::send_probe, &peers_)),
         stream_server_(environment, authority_, identity_, directory,
