@@ -329,17 +329,19 @@ ServiceStatus HistoryService::get_status() const {
   const std::lock_guard lock(service.mutex_);
   for (ShardId shard{}; to_number(shard) < service.follower_.get_shard_count();
        shard = get_successor(shard)) {
-    status.shards.push_back({service.state_.get_shard(shard).get_index(),
-                             service.follower_.get_replica_index(shard),
-                             service.follower_.get_initial_replica_index(shard),
-                             service.initial_database_indexes_[shard],
-                             service.get_present_state().get_shard(shard).get_index(),
-                             service.follower_.get_leader_silence(shard) < max_leader_silence,
-                             service.follower_.get_replica_addresses(shard)});
-    ServiceStatus::Shard& added = status.shards.back();
+    const CityFollower& follower = service.follower_;
     const Instant now = Instant::clock::now();
-    added.applied_age = service.follower_.get_state_age(shard, added.applied_index, now);
-    added.present_age = service.follower_.get_state_age(shard, added.present_index, now);
+    ServiceStatus::Shard& added = status.shards.emplace_back();
+    added.applied_index = service.state_.get_shard(shard).get_index();
+    added.replica_index = follower.get_replica_index(shard);
+    added.initial_replica_index = follower.get_initial_replica_index(shard);
+    added.initial_database_index = service.initial_database_indexes_[shard];
+    added.present_index = service.get_present_state().get_shard(shard).get_index();
+    added.replica_addresses = follower.get_replica_addresses(shard);
+    added.applied_age = follower.get_state_age(shard, added.applied_index, now);
+    added.present_age = follower.get_state_age(shard, added.present_index, now);
+    added.is_reachable =
+        added.present_age < max_state_age || follower.get_leader_silence(shard) == Duration{};
   }
   status.is_stalled = service.present_.has_value();
   status.last_sequence = service.indexer_.get_writer().get_last_sequence();

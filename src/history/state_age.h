@@ -10,8 +10,9 @@ namespace nimbara::history {
 
 // A copy of this age or more is outdated. A healthy reader's is at most about 1 s old.
 inline constexpr Duration max_state_age = 3s;
-// From this age on, the service is not ready and the status reports a problem.
-inline constexpr Duration max_ready_state_age = 10s;
+// From this age on, the service is not ready and the status reports a problem. A silent leader,
+// which is the more specific cause, is reported before.
+inline constexpr Duration max_ready_state_age = 12s;
 
 class StateAge {
  public:
