@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "core/planted_bugs.h"
 #include "protocol/districts.h"
@@ -12,6 +13,12 @@ namespace {
 
 std::uint64_t subtract_saturating(std::uint64_t minuend, std::uint64_t subtrahend) {
   return minuend - std::min(minuend, subtrahend);
+}
+
+// A forced recovery of release 0.4.0 has skipped about 2^32 sequences or more on each route.
+std::string format_count(std::uint64_t count) {
+  return std::in_range<std::int32_t>(count) ? std::to_string(count)
+                                            : "unknown, or none, after a recovery by release 0.4.0";
 }
 
 std::uint64_t count_unsealed_imports(const proto::ShardSequences& source,
@@ -78,7 +85,7 @@ std::vector<std::string> list_cut_gaps(const ShardMetadata& subject, ShardId dep
     if (count == 0) return;
     gaps.push_back(fmt::format("shard {} lacks {} that shard {} has {} (count: {})",
                                subject.definition->shard(), lost_records, to_number(dependent),
-                               dependency, count));
+                               dependency, format_count(count)));
   };
   add_gap(count_unsealed_imports(own, other), "the departure of groups", "imported");
   add_gap(subtract_saturating(other.last_imported(), own.last_forwarded()),

@@ -107,8 +107,9 @@ void add_verify_backup_command(CLI::App& app) {
 }
 
 void add_restore_command(CLI::App& app) {
-  auto [parser, arguments] =
-      add_command(app, "restore", "Create a new cluster directory from a backup", run_restore);
+  auto [parser, arguments] = add_command(
+      app, "restore", "Create a new cluster directory from a backup or from stopped replicas",
+      run_restore);
   add_backup_argument(parser, arguments.source);
   parser.add_option("directory", arguments.directory, "The new cluster directory")->required();
   add_time_option(parser, "--at", arguments.time_us, "A time in a continuous backup");

@@ -91,6 +91,7 @@ TEST_F(CutVerificationTest, ReconciliationOfRulesVersion4Replays) {
 TEST_F(CutVerificationTest, UnfinishedReconciliationOfRulesVersion4IsRepaired) {
   lose_export_with_rules_version_4();
   EXPECT_THAT(list_gaps(0, 1), ElementsAre(HasSubstr("release 0.4.0")));
+  EXPECT_THAT(list_gaps(1, 0), testing::Contains(HasSubstr("count: unknown")));
 
   const RepairedCut cut = repair_shards();
 
