@@ -21,7 +21,7 @@ Only the chosen options were built. The others were rejected by reading.
 | | The saved time of each removal | Tried in f3be4b6. A world clock lags after an outage. |
 | | A saved count of removals | Chosen. An increase that the observed removals don't explain makes the interval unknown. The client carries the count to the next gateway. |
 | Does a join's time prove membership? | Always | With a wait of 12 s, a join just after an outage has too early a time, and would reveal the outage's chat. |
-| | Within one shard, or within 1 s of a current copy | Chosen. A join during a longer cut costs the flag instead of the chat. |
+| | Within one shard, or for the last 1 s before the join is observed | Chosen. A join during a longer cut costs the flag instead of the chat. |
 | How does the gateway find a pose between two frames? | The log names every teleported receiver | The entries grow with the product of a record's teleports and events. |
 | | The mirror counts teleports, and the trail decides | Chosen. A jump to another shard also needs the trail, since the mirror counts nothing there before it has subscribed. |
 

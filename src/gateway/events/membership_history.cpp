@@ -10,8 +10,8 @@ namespace {
 using enum AudienceRelation;
 
 constexpr std::size_t max_stored_removal_count = 32;
-// A shard's world clock stands still during its outage. After a longer interval without a current
-// copy, the time of a join may therefore be too early to compare with another shard's event.
+// A shard's world clock stands still during its outage. So the time of a join may be too early, and
+// decides no event of another shard from longer than this before the join was observed.
 constexpr Duration max_clock_ordered_interval = 1s;
 
 }  // namespace
@@ -111,7 +111,8 @@ AudienceRelation MembershipHistory::compare_with_join(const Memberships& members
   if (end.precedes_event(entry))
     return save_time_us >= join_time_us - max_clock_offset_us ? inside : unknown;
   const bool are_clocks_comparable = !start ||
-                                     start->time >= end.time - max_clock_ordered_interval ||
+                                     std::max(start->time, Instant{entry.earliest_time}) >=
+                                         end.time - max_clock_ordered_interval ||
                                      (start->is_in_shard_of(entry) && end.is_in_shard_of(entry));
   return are_clocks_comparable && save_time_us >= join_time_us ? inside : unknown;
 }
