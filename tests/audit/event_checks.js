@@ -33,6 +33,7 @@ export class EventChecks {
   #savedEvents = new Map(); // By id.
   #eventCountOfRecord = 0;
   #recordId;
+  #teleportsOfRecord = []; // Up to the current transaction, as partial versions.
   #channelLists = new Map();
   #membershipChanges = new Map(); // By character.
 
@@ -44,7 +45,16 @@ export class EventChecks {
   checkTransaction(transaction) {
     const { shard, index, wallTime: time } = this.replay;
     const { actor, action, result, events = [] } = transaction;
-    if (this.#recordId !== `${shard}:${index}`) this.#eventCountOfRecord = 0;
+    if (this.#recordId !== `${shard}:${index}`) {
+      this.#eventCountOfRecord = 0;
+      this.#teleportsOfRecord = [];
+    }
+    for (const { update } of transaction.operations ?? []) {
+      if (!update?.pose) continue;
+      const { x = 0, y = 0, z = 0 } = update.pose.position ?? {};
+      const otherTeleports = this.#teleportsOfRecord.filter(({ id }) => id !== update.object);
+      this.#teleportsOfRecord = [...otherTeleports, { id: update.object, x, y, z }];
+    }
     this.#recordId = `${shard}:${index}`;
     for (const event of events) {
       const id = `${this.#recordId}:${this.#eventCountOfRecord++}`;
@@ -56,6 +66,7 @@ export class EventChecks {
         order: this.#savedEvents.size,
         actor,
         time,
+        teleports: event.area ? this.#teleportsOfRecord : [],
       });
     }
     if (action === "chat" && !result) this.#checkChat(transaction);
@@ -87,6 +98,8 @@ export class EventChecks {
         receiveTimes.set(id, time);
         received.push({ order: saved.order, time });
         const versions = this.#listPossibleVersions(session, saved.time, time);
+        // A borrowed character's teleport counts for the events of its record, before any version has it.
+        versions.push(...saved.teleports.filter((teleport) => teleport.id === session.character));
         if (!versions.some((version) => this.#isEntitled(version, saved)))
           report("event audience", "outside its audience");
       }
