@@ -48,7 +48,7 @@ That needs no format change, and covers offers that an earlier release saved.
 ## Tests
 
 `EditCompletionTest` applies edits with records of at most 300 bytes plus one placement, during loans, offers, logouts, slow loads, crashes and
-cut links. 100 seeds passed on 1 shard, and 200 each on 2 and 4. With link cuts of at most 1.5 s, 60 seeds on 4 shards missed
+cut links. 100 seeds passed on 1 shard, 300 on 2 and 150 on 4. With link cuts of at most 1.5 s, 60 seeds on 4 shards missed
 `apply_ignores_loans`; a cut of a lender for 4 s at the start of an edit finds it. That cut also exposed a mistake of the test, which read the
 unreleased copy of an imported group.
 
