@@ -236,10 +236,10 @@ RestoreResult restore_cluster(const RestoreOptions& options) {
       list_chains(file_system, options.source, options.check_interruption);
   const auto chain = select_files(chains, options.time_us);
   const Deployment deployment = options.make_deployment(chain.front().get_manifest().shards_size());
-  options.report_losses(
-      {.cut_time_us = options.time_us ? *options.time_us : read_complete_time_us(chain)});
   RestoreResult result;
   create_cluster_directory(options.directory, deployment, [&](const ClusterDirectory& directory) {
+    options.report_losses(
+        {.cut_time_us = options.time_us ? *options.time_us : read_complete_time_us(chain)});
     // A full file that is restored whole may end after the time, which a replay would not reach.
     const bool is_whole_file =
         options.time_us && *options.time_us <= chain.front().get_manifest().end_time_us();
@@ -257,9 +257,9 @@ RestoreResult restore_from_replicas(const RestoreOptions& options) {
   RepairedCut cut =
       repair_cut(read_stopped_shards(file_system, data_root, options.check_interruption));
   const Deployment deployment = options.make_deployment(cut.states.size());
-  options.report_losses({.gaps = cut.gaps, .repairs = cut.losses});
   RestoreResult result;
   create_cluster_directory(options.directory, deployment, [&](const ClusterDirectory& directory) {
+    options.report_losses({.gaps = cut.gaps, .repairs = cut.losses});
     result = write_repaired_data(file_system, std::move(cut), options, directory, deployment);
   });
   return result;

@@ -23,7 +23,7 @@ struct RestoreOptions {
   std::function<Deployment(std::size_t shard_count)> make_deployment;
   bool lifts_later_restrictions = false;
   InterruptionCheck check_interruption;
-  // Called before the first file is written.
+  // Called before any data is written.
   std::function<void(const RestoreLosses&)> report_losses = [](const RestoreLosses&) {};
 };
 
