@@ -8,7 +8,7 @@
 #include "gateway/balancing/delay_monitor.h"
 #include "gateway/balancing/gateway_advisor.h"
 #include "gateway/balancing/recovery_timer.h"
-#include "gateway/gateway.h"
+#include "gateway/gateway_options.h"
 #include "gateway/mirror/event_store.h"
 #include "gateway/mirror/trail_store.h"
 #include "gateway/session/action_quota.h"

@@ -7,7 +7,7 @@
 #include <string>
 
 #include "core/rate_limiter.h"
-#include "gateway/gateway.h"
+#include "gateway/gateway_options.h"
 
 namespace nimbara::gateway {
 

@@ -6,7 +6,7 @@
 #include <string>
 
 #include "authority/object.h"
-#include "gateway/gateway.h"
+#include "gateway/gateway_options.h"
 #include "gateway/session/action_quota.h"
 #include "protocol/client.pb.h"
 #include "protocol/peer.pb.h"

@@ -1,0 +1,37 @@
+// The settings of a gateway.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "core/limits.h"
+#include "core/time.h"
+
+namespace nimbara {
+
+struct GatewayLimits {
+  std::size_t max_connection_count = 10'000;  // Active, standby and unauthenticated together.
+  Duration hello_timeout = 5s;
+  double moves_per_second = 60;
+  double actions_per_second = 10;
+  double privileged_rate_factor = 1'000;  // Multiplies both rates for a privileged token.
+  // Above this many unsent bytes a connection gets no frames, and its updates coalesce.
+  std::size_t max_queued_byte_count = 65'536;
+  // A new view that adds feed topics beyond this is refused. The rest of the log's limit is for the
+  // views that move, and for the holder topics of every connection.
+  std::size_t max_topic_count = nimbara::max_topic_count / 4 * 3;
+  // A client needs two. The others are for connections that it has lost without a close.
+  std::size_t max_account_connection_count = 8;
+};
+
+struct GatewayOptions {
+  std::vector<std::string> replica_addresses;
+  std::string token_secret;
+  GatewayLimits limits;
+  // Where clients can reach this gateway. With it, the log assigns districts to the gateway and
+  // clients are told to use it.
+  std::string advertised_address;
+  std::string name = "gateway";  // In reports of slow machines, without an advertised_address.
+};
+
+}  // namespace nimbara
