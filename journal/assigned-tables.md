@@ -33,3 +33,11 @@ truncates the log. Comparing whole serialized values was rejected without being 
 field, changes it and assigns it to another still leaves the first field with the earlier contents, which is how a loop reuses a table.
 
 **Planted bug.** `ignore_nested_assigned_table` records only the outer table, and `RandomAssignmentTest` finds it.
+
+**Independent test.** One write was still lost. After `notes = item.fields.notes`, a handler that sent, merged or deleted the item and then wrote to `notes`
+ended with `ok`, on one shard and on four. The binding was dropped at the next save, when an earlier write could no longer be told from a later one. The call that removes
+an object now moves its tables into `AssignmentLog`. Unlike an assignment, that record excuses no earlier write: a deleted item saves nothing.
+`RemovedObjectTest` has five kinds of removal, and each failed before.
+
+The round trip held. Of 32 values, among them the 64-bit extremes, a NUL, a byte order mark and the keys `__proto__` and `object`, 30 came back equal from the
+TypeScript client, as a result and as a field. The whole floats -0.0 and 1e15 came back as integers, which the manual states.

@@ -45,9 +45,9 @@ void append_entry(lua_State* state, std::string& bytes) {
 
 }  // namespace
 
-void AssignmentLog::record_assignment(const proto::FieldDefinition& field, int index) {
+void AssignmentLog::record_assignment(Cause cause, const proto::FieldDefinition& field, int index) {
   if (!lua_istable(state_, index)) return;
-  Assignment assignment{&field, Sandbox::get(state_).get_position(), {}};
+  Assignment assignment{cause, &field, Sandbox::get(state_).get_position(), {}};
   push_run_table(state_, RunTable::assignment_sources);
   const int sources = lua_gettop(state_);
   visit_tables(state_, index, [&](int table) {
@@ -77,7 +77,9 @@ const AssignmentLog::Assignment* AssignmentLog::find_unsaved_write(BoundTables& 
   }
   for (const Assignment& assignment : assignments_ | std::views::reverse) {
     for (const TableContents& contents : assignment.tables) {
-      if (saved_tables.insert(contents.address).second && has_changed(contents)) return &assignment;
+      if (saved_tables.contains(contents.address)) continue;
+      if (has_changed(contents)) return &assignment;
+      if (assignment.cause == Cause::assignment) saved_tables.insert(contents.address);
     }
   }
   return nullptr;

@@ -1,5 +1,6 @@
 // One handler's assignments to table fields. A field saves a copy, so a later write to the assigned
-// table would be lost. The log finds such a write, and the handler then fails.
+// table would be lost. So would a write to a bound table after its object was sent, merged or
+// deleted. The log finds such a write, and the handler then fails.
 #pragma once
 
 #include <string>
@@ -17,7 +18,9 @@ class AssignmentLog {
     std::string entries;                   // Encoded keys with their values.
     std::vector<std::size_t> end_offsets;  // Of each entry.
   };
+  enum class Cause : std::uint8_t { assignment, object_removal };
   struct Assignment {
+    Cause cause = Cause::assignment;
     const proto::FieldDefinition* field = nullptr;
     ScriptPosition position;
     std::vector<TableContents> tables;  // The assigned table and those in it.
@@ -25,9 +28,9 @@ class AssignmentLog {
 
   explicit AssignmentLog(lua_State* state) : state_(state) {}
 
-  // The field has just saved the Lua value at the absolute `index`, so its size and depth are
+  // The Lua value at the absolute `index` has just been converted, so its size and depth are
   // limited.
-  void record_assignment(const proto::FieldDefinition& field, int index);
+  void record_assignment(Cause cause, const proto::FieldDefinition& field, int index);
   [[nodiscard]] std::size_t get_size() const { return assignments_.size(); }
   void truncate_to(std::size_t size) { assignments_.resize(size); }
 

@@ -47,11 +47,14 @@ int Invocation::call_guarded(const std::function<int()>& function) {
   try {
     const int result_count = function();
     const auto& operations = transaction_.get_record().operations();
+    bool has_removal = false;
     for (; charged_operation_count_ < operations.size(); ++charged_operation_count_) {
-      sandbox_.charge(operation_cost + static_cast<std::int64_t>(
-                                           operations[charged_operation_count_].ByteSizeLong() /
-                                           bytes_per_instruction));
+      const proto::Operation& operation = operations[charged_operation_count_];
+      has_removal |= operation.has_delete_object() || operation.has_send_message();
+      sandbox_.charge(operation_cost +
+                      static_cast<std::int64_t>(operation.ByteSizeLong() / bytes_per_instruction));
     }
+    if (has_removal) unbind_removed_objects();
     return result_count;
   } catch (const game::Refusal& refusal) {
     result.set_code(refusal.code);

@@ -79,6 +79,8 @@ class Invocation {
   void add_party(ObjectId id);
   [[nodiscard]] const proto::FieldDefinition& get_field_definition(ObjectId id,
                                                                    const std::string& name);
+  // Moves the tables of sent, merged and deleted objects from bound_tables_ to assignment_log_.
+  void unbind_removed_objects();
   void roll_back(game::Transaction::Savepoint savepoint);
 
   Sandbox& sandbox_;

@@ -27,7 +27,8 @@ void Invocation::write_field(ObjectId id, const std::string& name, int index) {
   require_writable(id);
   game::set_field(transaction_, id, field, value);
   if (field.type() != proto::FieldDefinition::TYPE_TABLE) return;
-  assignment_log_.record_assignment(field, lua_absindex(state_, index));
+  assignment_log_.record_assignment(AssignmentLog::Cause::assignment, field,
+                                    lua_absindex(state_, index));
   bound_tables_.record_assignment({id, &field}, lua_absindex(state_, index), value);
 }
 
@@ -47,10 +48,25 @@ const proto::TypeDefinition* Invocation::migrate_object(ObjectId id) {
   return type;
 }
 
-void Invocation::save_bound_tables() {
-  std::erase_if(bound_tables_.get_bindings(), [&](const BoundTables::Binding& binding) {
+void Invocation::unbind_removed_objects() {
+  const auto is_removed = [&](const BoundTables::Binding& binding) {
     return !transaction_.get_store().contains(binding.key.first);
-  });
+  };
+  for (const BoundTables::Binding& binding : bound_tables_.get_bindings()) {
+    if (!is_removed(binding)) continue;
+    bound_tables_.push_table(binding);
+    // Only a deleted object can have an invalid table, because the other removals save it first.
+    if (try_read_value(state_, -1)) {
+      assignment_log_.record_assignment(AssignmentLog::Cause::object_removal, *binding.key.second,
+                                        lua_gettop(state_));
+    }
+    lua_pop(state_, 1);
+  }
+  std::erase_if(bound_tables_.get_bindings(), is_removed);
+}
+
+void Invocation::save_bound_tables() {
+  unbind_removed_objects();  // Those of a rollback, or of a built-in action.
   const ScriptPosition handler_position = sandbox_.default_position;
   for (BoundTables::Binding& binding : bound_tables_.get_bindings()) {
     const auto& [id, field] = binding.key;
@@ -72,6 +88,13 @@ void Invocation::finish_handler() {
   save_bound_tables();
   if (const auto* assignment = assignment_log_.find_unsaved_write(bound_tables_)) {
     sandbox_.default_position = assignment->position;
+    if (assignment->cause == AssignmentLog::Cause::object_removal) {
+      raise_error(state_,
+                  fmt::format("a table of field '{}' was changed after this line had sent, merged "
+                              "or deleted its object; change the table earlier, or change "
+                              "`nimbara.copy_table(...)` instead",
+                              assignment->field->name()));
+    }
     raise_error(
         state_,
         fmt::format("the table that this line assigned to field '{0}' was changed afterwards, but "

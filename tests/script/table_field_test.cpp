@@ -71,6 +71,62 @@ TEST_F(TableFieldTest, WriteToTheTableOfAMintedMergedOrSentItemIsAnError) {
   }
 }
 
+// The parameter removes `item`, whose field is `notes`.
+class RemovedObjectTest : public TableFieldTest, public testing::WithParamInterface<const char*> {
+ protected:
+  static std::string make_body(const std::string& statements) {
+    return fmt::format(R"(
+      local function remove_item(item) {} end
+      alice.fields.history = nil
+      local item = nimbara.mint_item(alice, 'water', 1, {{fields = {{notes = {{{{}}}}}}}})
+      local notes = item.fields.notes
+      {})",
+                       GetParam(), statements);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(
+    Removals, RemovedObjectTest,
+    testing::Values("nimbara.send_message(alice, bob, 'gift', {items = {item}})",
+                    "local bag = nimbara.mint_item(alice, 'water') "
+                    "nimbara.transfer_item(item, alice, bag) "
+                    "nimbara.send_message(alice, bob, 'gift', {items = {bag}})",
+                    "nimbara.mint_item(bob, 'water').fields.notes = "
+                    "nimbara.copy_table(item.fields.notes) "
+                    "nimbara.transfer_item(item, alice, bob)",
+                    "local stack = nimbara.mint_item(alice, 'water') "
+                    "stack.fields.notes = nimbara.copy_table(item.fields.notes) "
+                    "nimbara.merge_stacks(item, stack)",
+                    "nimbara.burn_item(item, alice)"));
+
+TEST_P(RemovedObjectTest, LaterWriteToItsTableIsAnError) {
+  for (const std::string statements :
+       {"remove_item(item) notes[2] = 1", "remove_item(item) notes[1].is_sealed = true",
+        "remove_item(item) notes[2] = notes pcall(type, 1)",
+        "assert(pcall(remove_item, item)) notes[1] = nil"}) {
+    EXPECT_THAT(describe_run(make_body(statements)),
+                HasSubstr("main.lua:2: a table of field 'notes' was changed after this line"))
+        << statements;
+  }
+}
+
+TEST_P(RemovedObjectTest, HidesNoWriteToAnAssignedTable) {
+  EXPECT_THAT(
+      describe_run(make_body("alice.fields.history = notes notes[2] = 1 remove_item(item)")),
+      HasSubstr("assigned to field 'history'"));
+}
+
+TEST_P(RemovedObjectTest, EarlierOrSavedWriteIsNoError) {
+  for (const std::string statements :
+       {"notes[2] = 1 remove_item(item) alice.fields.history = nimbara.copy_table(notes)",
+        "remove_item(item) notes[2] = 1 alice.fields.history = notes",
+        "pcall(function() remove_item(item) error() end) notes[2] = 1 "
+        "alice.fields.history = nimbara.copy_table(item.fields.notes)"}) {
+    evaluate_text(make_body(statements));
+    EXPECT_EQ(format_history(), "{1={},2=1}") << statements;
+  }
+}
+
 TEST_F(TableFieldTest, WriteThatAFieldSavesOrThatFollowsACopyIsNoError) {
   const std::pair<std::string, std::string> cases[] = {
       {"list[1] = 2 bob.fields.history = list", "{}"},
