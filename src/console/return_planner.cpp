@@ -94,6 +94,7 @@ ReturnPlan plan_named_return(const ReturnInputs& inputs, const ReturnRequest& re
   if (!request.has_contents) refuse_return("with_contents needs `transfer`");
   Database database = inputs.open_history();
   ReturnPlan plan{select_named_goods(database, request)};
+  select_present_goods(plan.source);
   plan.detail = describe_source(plan.source);
   if (!request.as_of_sequence) {
     require_no_warnings(preview_source(database, plan.source, request.recipient));

@@ -261,6 +261,10 @@ ReturnPreview preview_source(Database& database, ReturnSource source, ObjectId p
   std::vector<history::StashTotal> totals = read_source_totals(database, source, {player, player});
   if (std::ranges::any_of(totals, [&](const auto& total) { return total.player.id != player; })) {
     preview.warnings.emplace_back("other players have stored or taken such goods at this holder");
+  } else if (source.item &&
+             history::is_shared_stash(database, ObjectId{source.root.id()}, player)) {
+    // The totals of the item's name omit its contents and its former names.
+    preview.warnings.emplace_back("other players have stored or taken goods at this holder");
   }
   preview.sources.push_back({.goods = std::move(source), .stash_totals = std::move(totals)});
   return preview;

@@ -72,6 +72,21 @@ ReturnSource make_item_source(const history::ObjectState& item) {
   return {item.holders.back(), item.object, item.contents, count_units(item.object)};
 }
 
+void select_present_goods(ReturnSource& source) {
+  if (!source.item) return;
+  ReturnSource::MovedGoods& moved_goods = source.moved_goods.emplace();
+  history::ItemGoods goods = get_item_goods(*source.item);
+  if (source.count < goods.unit_count) {  // A split leaves the contents.
+    goods.balance = 0;
+  } else {
+    for (const proto::Object& item : source.contents) {
+      moved_goods[ObjectId{item.id()}] = get_item_goods(item);
+    }
+  }
+  goods.unit_count = source.count;
+  moved_goods[goods.id] = goods;
+}
+
 std::string describe_source(const ReturnSource& source) {
   return fmt::format("{} from {}",
                      source.item ? describe_item(source) : fmt::format("{} cash", source.count),

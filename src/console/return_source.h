@@ -24,6 +24,9 @@ struct ReturnSource {
 
 // Returns all units of the item. Throws std::invalid_argument if it is a root.
 [[nodiscard]] ReturnSource make_item_source(const history::ObjectState& item);
+// Sets source.moved_goods to what source.count units of its item contain now, so that the command
+// moves nothing that is added later.
+void select_present_goods(ReturnSource& source);
 
 // Returns a text like "1 x Bag (with 5 cash) (without 1 x Ring) from ada".
 [[nodiscard]] std::string describe_source(const ReturnSource& source);

@@ -85,6 +85,11 @@ std::vector<StashTotal> read_stash_totals(Database& database, ObjectId stash,
   return totals;
 }
 
+bool is_shared_stash(Database& database, ObjectId stash, ObjectId player) {
+  Statement row = database.prepare("SELECT 1 FROM stash_totals WHERE stash = ? AND player != ?");
+  return row.bind(stash, player).step();
+}
+
 void add_stash_withdrawals(Database& database, const ObjectQuery& query,
                            std::set<std::uint64_t>& sequences) {
   Statement stashes = database.prepare(

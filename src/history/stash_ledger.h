@@ -39,6 +39,9 @@ class StashLedger {
                                                         const std::optional<std::string>& item_name,
                                                         std::pair<ObjectId, ObjectId> players);
 
+// Whether a player other than `player` has stored or taken any goods at `stash`.
+[[nodiscard]] bool is_shared_stash(Database& database, ObjectId stash, ObjectId player);
+
 // Adds to `sequences` the withdrawals from each stash after the first deposit of `query.object`
 // there, and keeps its highest `query.limit` elements.
 void add_stash_withdrawals(Database& database, const ObjectQuery& query,
