@@ -67,3 +67,17 @@ One version of the workload missed `return_repeats_contents` in all of its four 
 transfer twice. Its moderator now continues with the rest of a transfer, and new bags have cash. Of 20 seeds with
 1,500 steps each, 10 find that bug, 9 find `return_ignores_changed_bag`, and 7 find `return_moves_incomplete_bag`.
 Without a planted bug, 40 seeds pass.
+
+## Independent test
+
+The property test always named a transfer. Both wrong results were in the return by `item`.
+
+| Attempt, on real processes | Result |
+|---|---|
+| The holder changes a bag while its confirmed return by `item` waits for a killed node | **Wrong.** An added ring moved too, and an emptied bag arrived with `OK`. The command had no list of contents, so the third check was skipped. It now has one. |
+| A return by `item` from a shared stash, of a bag with a roommate's cash or of a renamed item | **Wrong.** It needed no confirmation, because only the totals of the item's present name counted. Any other user of the stash now counts. |
+| A thief moves its cash into its own wallet | Refused with `UNKNOWN_TARGET`; open as `cash_in_wallet_cannot_be_returned.js` |
+| The two depositors and the thief across a district border; deposits and withdrawals by message | Held |
+| A recipient without a free slot; a quantity of 0, or above the stack's | Held: refused, and the transfer stays unreturned |
+| The money supply on 1, 2 and 4 shards after deleted containers, refused messages, an allowlisted account, and an `apply` while the console is down | Held. A `restore` left it unchanged. |
+| `returns_move_confirmed_goods.js` on 1, 2 and 4 shards: random returns by transfer, with kills of the console, a node and a leader | Held |

@@ -39,11 +39,14 @@ GoodsCounts add_counts(GoodsCounts counts, const GoodsCounts& added, int sign) {
   return counts;
 }
 
+// Whether a return of an item names its transfer.
+enum class ReturnMode : std::uint8_t { by_transfer, by_item };
+
 class ReturnRun {
  public:
   // `outcome_counts` gets the number of each outcome of a request and of a command.
-  ReturnRun(std::uint64_t seed, std::map<std::string, int>& outcome_counts)
-      : city_(seed), outcome_counts_(outcome_counts) {}
+  ReturnRun(std::uint64_t seed, std::map<std::string, int>& outcome_counts, ReturnMode mode)
+      : city_(seed), outcome_counts_(outcome_counts), mode_(mode) {}
 
   // Returns the first violation, or "".
   std::string run_steps() {
@@ -107,7 +110,13 @@ class ReturnRun {
     }
     const json preview = preview_return(city_.make_inputs(), choice.request);
     if (preview["sources"].empty()) return;
-    const json& source = preview["sources"][city_.draw_integer(preview["sources"].size())];
+    json source = preview["sources"][city_.draw_integer(preview["sources"].size())];
+    if (mode_ == ReturnMode::by_item && source.contains("item")) {
+      choice.request.transfer.reset();
+      choice.request.item =
+          city_.find_object(ObjectId{std::stoull(source["item"].value("id", ""))});
+      source = json(preview_return(city_.make_inputs(), choice.request))["sources"][0];
+    }
     choice.request.as_of_sequence = preview["as_of_sequence"].get<std::uint64_t>();
     choice.holder = ObjectId{std::stoull(source["from"].value("id", ""))};
     choice.goods = parse_description(source["description"]);
@@ -116,7 +125,7 @@ class ReturnRun {
     const std::int64_t max_count = source[is_item ? "quantity" : "amount"];
     const std::int64_t count = std::min(max_count, 1 + city_.draw_integer(9));
     (is_item ? choice.request.quantity : choice.request.amount) = count;
-    choice.request.has_contents = city_.draw_integer(6) != 0;
+    choice.request.has_contents = city_.draw_integer(6) != 0 || !choice.request.transfer;
     if (is_item) choice.item = ObjectId{std::stoull(source["item"].value("id", ""))};
     if (count < max_count || !choice.request.has_contents) {
       choice.goods = {{is_item ? source["item"].value("type", "") : "cash", count}};
@@ -202,6 +211,7 @@ class ReturnRun {
       return;
     }
     ++outcome_counts_[choice.goods.size() > 1 ? "delivered with contents" : "delivered"];
+    if (!choice.request.transfer) return;
     GoodsCounts& remaining = remaining_goods_.at(*choice.request.transfer);
     remaining = add_counts(remaining, choice.goods, -1);
     for (const auto& [name, count] : remaining) {
@@ -213,6 +223,7 @@ class ReturnRun {
 
   RecordedCity city_;
   std::map<std::string, int>& outcome_counts_;
+  ReturnMode mode_;
   std::uint64_t last_sequence_ = 0;
   std::vector<Entry> transfers_;
   std::map<std::uint64_t, GoodsCounts> remaining_goods_;  // By the transfer's sequence.
@@ -222,9 +233,10 @@ class ReturnRun {
   std::string violation_;
 };
 
-std::string find_violation(std::uint64_t seed_count, std::map<std::string, int>& outcome_counts) {
+std::string find_violation(std::uint64_t seed_count, std::map<std::string, int>& outcome_counts,
+                           ReturnMode mode = ReturnMode::by_transfer) {
   for (std::uint64_t seed = 1; seed <= seed_count; ++seed) {
-    const std::string violation = ReturnRun(seed, outcome_counts).run_steps();
+    const std::string violation = ReturnRun(seed, outcome_counts, mode).run_steps();
     if (!violation.empty()) return fmt::format("seed {}: {}", seed, violation);
   }
   return "";
@@ -236,6 +248,14 @@ TEST(ReturnPropertyTest, MovesTheConfirmedGoodsOrNothingWithinTheLoss) {
   RecordProperty("outcome_counts", testing::PrintToString(outcome_counts));
   for (const char* outcome : {"confirmed", "untouched", "outdated", "unconfirmed", "pending",
                               "refused", "delivered", "delivered with contents"}) {
+    EXPECT_GE(outcome_counts[outcome], 5) << outcome;
+  }
+}
+
+TEST(ReturnPropertyTest, ReturnByItemMovesTheConfirmedGoodsOrNothing) {
+  std::map<std::string, int> outcome_counts;
+  ASSERT_EQ(find_violation(/*seed_count=*/10, outcome_counts, ReturnMode::by_item), "");
+  for (const char* outcome : {"outdated", "refused", "delivered with contents"}) {
     EXPECT_GE(outcome_counts[outcome], 5) << outcome;
   }
 }

@@ -126,7 +126,7 @@ TEST_F(UnitTracerTest, ListsFormerStacksAndArrivalsUpToItsEntryLimit) {
   EXPECT_TRUE(trace_units(database, theft, ada, /*max_entry_count=*/1).is_incomplete);
 }
 
-TEST_F(UnitTracerTest, AgreesWithUnitIdsUnderRandomTransfers) {
+TEST_F(UnitTracerTest, AgreesWithUnitIdsUnderRandomTransfersAndReturns) {
   struct Loss {
     std::uint64_t sequence = 0;
     ObjectId owner{};
@@ -136,7 +136,8 @@ TEST_F(UnitTracerTest, AgreesWithUnitIdsUnderRandomTransfers) {
   std::mt19937 random(1);
   const auto draw_player = [&] { return ObjectId{1 + random() % 8}; };
   int located_count = 0;
-  for (int step = 0; step < 600; ++step) {
+  int return_count = 0;
+  for (int step = 0; step < 1'800; ++step) {
     const ObjectId source = draw_player();
     const ObjectId destination = draw_player();
     if (stacks[source].size() < 5) mint_units(source, 9);
@@ -151,20 +152,33 @@ TEST_F(UnitTracerTest, AgreesWithUnitIdsUnderRandomTransfers) {
       const Loss& loss =
           losses.at(losses.size() - 1 - random() % std::min<std::size_t>(losses.size(), 60));
       std::map<ObjectId, std::int64_t> expected_counts;
+      std::map<ObjectId, Units> held_units;
       for (const auto& [holder, units] : stacks) {
         for (const int unit : units) {
           if (!loss.units.contains(unit)) continue;
           ++expected_counts[get_stack(holder)];
+          held_units[holder].push_back(unit);
         }
       }
       ASSERT_EQ(locate_units(loss.sequence, loss.owner), expected_counts) << "step " << step;
-      if (!expected_counts.empty()) ++located_count;
+      if (held_units.empty()) continue;
+      if (step < 600) {
+        ++located_count;
+        continue;
+      }
+      ++return_count;
+      move_units(
+          held_units.begin()->first, loss.owner, {held_units.begin()->second.front()},
+          format_return_mark({get_entry_id(read_entry(loss.sequence)), loss.sequence, loss.owner}));
+      // The traces of other transfers assume that a return takes a stack's first units.
+      losses = {loss};
     }
     for (Loss& loss : losses) {
       for (const int unit : stacks[loss.owner]) loss.units.erase(unit);
     }
   }
   EXPECT_GT(located_count, 50);
+  EXPECT_GT(return_count, 50);
 }
 
 }  // namespace

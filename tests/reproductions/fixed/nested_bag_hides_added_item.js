@@ -19,6 +19,6 @@ await requireOk(thief.actions.give(bystander.self, bag));
 await callAction(bystander, "move_ring", !IS_CONTROL);
 await cluster.waitForHistory(thief);
 const theft = await cluster.waitForEntry("victim", ({ action }) => action === "give");
-await confirmReturn(cluster, "victim", theft.sequence);
+expectEqual("the status of the return", (await confirmReturn(cluster, "victim", theft.sequence)).status, 200);
 await cluster.waitForHistory(victim);
 expectEqual("the ring's holder", (await cluster.requireApi(`object?object=id:${ring.id ?? ring}`)).holders.at(-1).account, "bystander");

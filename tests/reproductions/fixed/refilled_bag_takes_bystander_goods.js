@@ -25,7 +25,10 @@ await requireOk(thief.actions.give(bystander.self, bag));
 await callAction(bystander, "fill", { count: 8, purity: "pure" });
 await cluster.waitForHistory(thief);
 const theft = await cluster.waitForEntry("victim", ({ action }) => action === "give");
-// Cash has no identity, so staff must exclude it.
+// Cash has no identity, so staff must see it in the preview, and exclude it.
+const { sources: [source] } = await cluster.requireApi(`trace?account=victim&transfer=${theft.sequence}`);
+expectEqual("the previewed goods", source.description, `1 x bag (${hasCash && !IS_CONTROL ? "with" : "without"} 8 ${hasCash ? "cash" : "x gold"}) from bystander`);
+expectEqual("the result without a confirmation", (await cluster.callApi("return", { account: "victim", transfer: theft.sequence, reason: "theft" })).body.result, "CONFIRMATION_REQUIRED");
 const { status, body } = await confirmReturn(cluster, "victim", theft.sequence, { with_contents: !hasCash });
 expectEqual(`the status of the return (${body.error ?? `${body.result}: ${body.detail}`})`, status, 200);
 await cluster.waitForHistory(victim);

@@ -22,3 +22,10 @@ const { balance, inventory } = victim.privateState;
 expectEqual("the victim's total", hasUnits ? inventory.reduce((sum, { quantity }) => sum + quantity, 0) : balance, 500);
 const { receipts } = await cluster.requireApi(`trace?account=victim&transfer=${theft.sequence}`);
 expectEqual("the goods of the receipts", receipts.map(({ balance, quantity }) => balance + quantity), [200]);
+// A confirmation overrides a repayment, but not an earlier return.
+for (const expectedStatus of [IS_CONTROL ? 400 : 200, 400]) {
+  const { as_of_sequence } = await cluster.requireApi(`trace?account=victim&transfer=${theft.sequence}`);
+  const goods = hasUnits ? { item: `id:${thief.privateState.inventory[0].id}`, quantity: 200 } : { amount: 200 };
+  const { status } = await cluster.callApi("return", { account: "victim", transfer: theft.sequence, as_of_sequence, from: "thief", ...goods, reason: "theft" });
+  expectEqual("the status of a confirmed return", status, expectedStatus);
+}

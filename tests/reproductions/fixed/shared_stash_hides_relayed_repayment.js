@@ -19,5 +19,7 @@ for (const [giver, receiver] of [[victim, thief], [thief, courier], [courier, vi
 await cluster.waitForHistory(thief);
 const theft = await cluster.waitForEntry("victim", ({ name, destination_root }) => name === "transfer.units" && destination_root.key === "account:thief");
 const { body } = await cluster.callApi("return", { account: "victim", transfer: theft.sequence, reason: "theft" });
+expectEqual("the result of the return", body.result, "CONFIRMATION_REQUIRED");
+expectEqual("the list of receipts", body.preview.receipts.map(({ source_root, quantity }) => [source_root.key, quantity]), [["account:courier", 5]]);
 await callAction(thief, "ping");
 expectEqual(`the thief's unit count (${body.error ?? body.detail})`, thief.privateState.inventory[0].quantity, 20);
