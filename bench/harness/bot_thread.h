@@ -38,7 +38,11 @@ class BotThread {
   void run_bots(const std::vector<int>& cpus);
   void read_sockets(Instant now);
 
-  net::EventLoop loop_{{.is_timing_player_links = true}};
+  // The client's first group decides the cost of a handshake on both sides. X25519 is OpenSSL's own
+  // default, and naming it makes the load the same on every machine.
+  net::EventLoop loop_{{.handshake_thread_count = 1,
+                        .key_exchange_groups = "X25519:P-256:P-384",
+                        .is_timing_player_links = true}};
   BotScheduler scheduler_;
   std::vector<std::unique_ptr<EventStamper>> stampers_;
   Instant read_time_;  // The start of the latest complete read_sockets.

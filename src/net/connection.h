@@ -13,6 +13,7 @@
 
 namespace nimbara::net {
 
+class HandshakePool;
 class SenderPool;
 class SocketPoller;
 
@@ -112,6 +113,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 // Binary WebSocket messages, over TLS unless `tls_context` is null.
 [[nodiscard]] std::shared_ptr<Connection> make_player_connection(const ConnectionSetup& setup,
                                                                  SocketPoller& poller,
+                                                                 HandshakePool& handshakes,
                                                                  SSL_CTX* tls_context);
 
 }  // namespace nimbara::net

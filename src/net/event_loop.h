@@ -43,6 +43,10 @@ struct LoopOptions {
   // min_sender_utilization of a CPU. Below that, their wake-ups cost more than they save.
   std::size_t sender_count = 0;
   double min_sender_utilization = 0.35;
+  // These threads compute the TLS handshakes of player links. With 0, the loop's thread does.
+  std::size_t handshake_thread_count = 0;
+  // What dialled wss:// links offer, in OpenSSL's syntax. Empty: the system's configuration.
+  std::string key_exchange_groups;
   // After the loop has read from player links, it leaves them unread for this long, or until the
   // time of Environment::defer_player_reads. One wake-up and one poll then serve many messages.
   Duration player_read_interval{};

@@ -128,8 +128,12 @@ OpenSslPointer<SSL_CTX> make_server_context(const ServerCertificate& files) {
   return context;
 }
 
-OpenSslPointer<SSL_CTX> make_client_context(const std::filesystem::path& authority_file) {
+OpenSslPointer<SSL_CTX> make_client_context(const std::filesystem::path& authority_file,
+                                            const std::string& key_exchange_groups) {
   auto context = make_player_context();
+  check_openssl(key_exchange_groups.empty() ||
+                    SSL_CTX_set1_groups_list(context.get(), key_exchange_groups.c_str()) == 1,
+                "select the key exchange groups " + key_exchange_groups);
   SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER, nullptr);
   const auto file = authority_file.empty() ? find_system_authority_file() : authority_file;
   if (authority_file.empty()) {

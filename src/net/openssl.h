@@ -40,9 +40,9 @@ void check_openssl(bool has_succeeded, std::string_view operation);
 [[nodiscard]] std::optional<PeerIdentity> read_identity(const X509& certificate);
 // Returns a TLS 1.3 context that presents `credentials` and trusts only their authority.
 [[nodiscard]] OpenSslPointer<SSL_CTX> make_tls_context(const Credentials& credentials);
-// The two ends of wss://. An empty `authority_file` means the system's trusted certificates.
+// The two ends of wss://. An empty `authority_file` or `key_exchange_groups` means the system's.
 [[nodiscard]] OpenSslPointer<SSL_CTX> make_server_context(const ServerCertificate& files);
 [[nodiscard]] OpenSslPointer<SSL_CTX> make_client_context(
-    const std::filesystem::path& authority_file);
+    const std::filesystem::path& authority_file, const std::string& key_exchange_groups = "");
 
 }  // namespace nimbara::net

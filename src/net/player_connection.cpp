@@ -21,8 +21,12 @@ constexpr std::size_t max_byte_count_per_key = std::size_t{64} << 30U;
 
 class PlayerConnection final : public Connection, public PolledSocket, private FrameHandler {
  public:
-  PlayerConnection(const ConnectionSetup& setup, SocketPoller& poller, SSL_CTX* tls_context)
-      : Connection(setup, player_limits), poller_(poller), tls_context_(tls_context) {}
+  PlayerConnection(const ConnectionSetup& setup, SocketPoller& poller, HandshakePool& handshakes,
+                   SSL_CTX* tls_context)
+      : Connection(setup, player_limits),
+        poller_(poller),
+        handshakes_(handshakes),
+        tls_context_(tls_context) {}
 
   void enqueue(std::string message) override { enqueue_frame(Opcode::binary, std::move(message)); }
 
@@ -46,7 +50,10 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
                      max_client_message_byte_count);
     if (tls_context_ != nullptr)
       tls_ = std::make_unique<TlsSession>(*tls_context_, dialled_address, max_byte_count_per_key);
-    start_websocket_handshake(socket_, tls_.get(), dialled_address,
+    const auto submit_step = [this](HandshakeStep step) {
+      latest_step_id_ = handshakes_.submit_step(std::move(step), latest_step_id_.has_value());
+    };
+    start_websocket_handshake(socket_, tls_.get(), dialled_address, submit_step,
                               make_handler([this, is_client](HandshakeResult result) {
                                 // A public server sees failed TLS handshakes all day.
                                 if (!result.error.empty())
@@ -72,7 +79,11 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
   }
 
   void release_transport() override {
-    if (descriptor_ >= 0) poller_.close_socket(descriptor_);
+    if (descriptor_ >= 0) {
+      poller_.close_socket(descriptor_);
+    } else if (latest_step_id_) {
+      handshakes_.cancel_step(*latest_step_id_);
+    }
   }
 
   // A closing connection discards its input until the end of the stream, because closing a socket
@@ -164,6 +175,8 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
   }
 
   SocketPoller& poller_;
+  HandshakePool& handshakes_;
+  std::optional<HandshakePool::StepId> latest_step_id_;
   SSL_CTX* tls_context_;
   std::unique_ptr<TlsSession> tls_;  // Null for ws://.
   int descriptor_ = -1;              // Owned by poller_.
@@ -180,8 +193,9 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
 }  // namespace
 
 std::shared_ptr<Connection> make_player_connection(const ConnectionSetup& setup,
-                                                   SocketPoller& poller, SSL_CTX* tls_context) {
-  return std::make_shared<PlayerConnection>(setup, poller, tls_context);
+                                                   SocketPoller& poller, HandshakePool& handshakes,
+                                                   SSL_CTX* tls_context) {
+  return std::make_shared<PlayerConnection>(setup, poller, handshakes, tls_context);
 }
 
 }  // namespace nimbara::net

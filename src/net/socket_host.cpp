@@ -139,11 +139,17 @@ std::shared_ptr<Connection> SocketHost::make_connection(ConnectionId id, const A
     if (!tls_context_) throw std::runtime_error("a peer link needs credentials");
     return make_peer_connection(setup, loop_.senders, *tls_context_);
   }
-  if (!address.is_secure_websocket) return make_player_connection(setup, loop_.poller, nullptr);
-  if (is_accepted) return make_player_connection(setup, loop_.poller, server_context_.get());
+  return make_player_connection(setup, loop_.poller, loop_.handshakes,
+                                get_player_context(address, is_accepted));
+}
+
+SSL_CTX* SocketHost::get_player_context(const Address& address, bool is_accepted) {
+  if (!address.is_secure_websocket) return nullptr;
+  if (is_accepted) return server_context_.get();
   auto& context = loop_.client_contexts[options_.gateway_authority_file];
-  if (!context) context = make_client_context(options_.gateway_authority_file);
-  return make_player_connection(setup, loop_.poller, context.get());
+  if (!context)
+    context = make_client_context(options_.gateway_authority_file, loop_.key_exchange_groups);
+  return context.get();
 }
 
 ConnectionId SocketHost::dial(const std::string& address) {

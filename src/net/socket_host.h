@@ -12,6 +12,7 @@
 #include "core/segment_counter.h"
 #include "net/busy_report_thread.h"
 #include "net/event_loop.h"
+#include "net/handshake_pool.h"
 #include "net/listener.h"
 #include "net/openssl.h"
 #include "net/sender_pool.h"
@@ -25,20 +26,25 @@ class SocketHost;
 // What the hosts of one EventLoop share.
 struct LoopState {
   explicit LoopState(const LoopOptions& options)
-      : poller(context.get_executor(), options.player_read_interval),
+      : key_exchange_groups(options.key_exchange_groups),
+        poller(context.get_executor(), options.player_read_interval),
         workers(options.worker_count),
-        senders(options.sender_count, options.min_sender_utilization) {}
+        senders(options.sender_count, options.min_sender_utilization),
+        handshakes(context.get_executor(), options.handshake_thread_count) {}
 
   std::vector<SocketHost*> hosts_to_poll;
   // Of dialled wss:// links, by HostOptions::gateway_authority_file.
   std::map<std::filesystem::path, OpenSslPointer<SSL_CTX>> client_contexts;
+  std::string key_exchange_groups;
   std::size_t open_connection_count = 0;
   std::size_t running_host_count = 0;
   bool has_started_host = false;
   asio::io_context context{1};
   SocketPoller poller;
   WorkerPool workers;
-  SenderPool senders;  // After `context`, which its threads use.
+  // After `context`, which their threads use.
+  SenderPool senders;
+  HandshakePool handshakes;
 };
 
 class SocketHost final : public Host,
@@ -95,6 +101,8 @@ class SocketHost final : public Host,
 
   [[nodiscard]] std::shared_ptr<Connection> make_connection(ConnectionId id, const Address& address,
                                                             bool is_accepted);
+  // Returns null for ws://.
+  [[nodiscard]] SSL_CTX* get_player_context(const Address& address, bool is_accepted);
   [[nodiscard]] Link* find_established_link(ConnectionId id);
   std::optional<Link> remove_link(ConnectionId id);
   void accept_socket(Socket socket);

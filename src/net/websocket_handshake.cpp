@@ -22,7 +22,8 @@ class RecordingStream {
   using executor_type = Executor;
   using Completion = std::function<void(const ErrorCode& error)>;
 
-  RecordingStream(Socket& socket, TlsSession* tls) : socket_(socket), tls_(tls) {}
+  RecordingStream(Socket& socket, TlsSession* tls, StepSubmitter submit_step)
+      : socket_(socket), tls_(tls), submit_step_(std::move(submit_step)) {}
 
   [[nodiscard]] Executor get_executor() const { return socket_.get_executor(); }
   [[nodiscard]] Socket& next_layer() const { return socket_; }
@@ -51,9 +52,9 @@ class RecordingStream {
   }
 
   void complete_tls_handshake(Completion completion) {
-    if (tls_ != nullptr) tls_error_ = tls_->decrypt({}, received_bytes_);
-    receive_until([this] { return tls_ == nullptr || tls_->is_established(); },
-                  std::move(completion));
+    store_input({}, [this, completion = std::move(completion)] {
+      receive_until([this] { return !is_in_tls_handshake(); }, completion);
+    });
   }
 
   [[nodiscard]] HandshakeResult get_result(const ErrorCode& error) const {
@@ -83,13 +84,26 @@ class RecordingStream {
           asio::buffer(input_),
           [this, is_done, completion](const ErrorCode& error, std::size_t byte_count) {
             if (error) return completion(error);
-            store_input({input_.data(), byte_count});
-            receive_until(is_done, completion);
+            store_input({input_.data(), byte_count},
+                        [this, is_done, completion] { receive_until(is_done, completion); });
           });
     });
   }
 
-  void store_input(std::string_view bytes) {
+  [[nodiscard]] bool is_in_tls_handshake() const {
+    return tls_ != nullptr && !tls_->is_established();
+  }
+
+  // No other operation is pending until `completion`, so a step has exclusive access to the stream.
+  void store_input(std::string_view bytes, std::function<void()> completion) {
+    if (is_in_tls_handshake()) {
+      return submit_step_({[this, bytes] { append_plaintext(bytes); }, std::move(completion)});
+    }
+    append_plaintext(bytes);
+    completion();
+  }
+
+  void append_plaintext(std::string_view bytes) {
     if (tls_ != nullptr) {
       tls_error_ = tls_->decrypt(bytes, received_bytes_);
     } else {
@@ -100,6 +114,7 @@ class RecordingStream {
 
   Socket& socket_;
   TlsSession* tls_;
+  StepSubmitter submit_step_;
   std::array<char, 4096> input_{};
   beast::flat_buffer received_bytes_;
   std::size_t delivered_byte_count_ = 0;
@@ -107,8 +122,9 @@ class RecordingStream {
 };
 
 struct Handshake {
-  Handshake(Socket& socket, TlsSession* tls, HandshakeHandler completion_handler)
-      : transport(socket, tls), handler(std::move(completion_handler)) {}
+  Handshake(Socket& socket, TlsSession* tls, StepSubmitter submit_step,
+            HandshakeHandler completion_handler)
+      : transport(socket, tls, std::move(submit_step)), handler(std::move(completion_handler)) {}
 
   RecordingStream transport;
   HandshakeHandler handler;
@@ -120,8 +136,9 @@ struct Handshake {
 }  // namespace
 
 void start_websocket_handshake(Socket& socket, TlsSession* tls, const Address* dialled_address,
-                               HandshakeHandler handler) {
-  const auto handshake = std::make_shared<Handshake>(socket, tls, std::move(handler));
+                               StepSubmitter submit_step, HandshakeHandler handler) {
+  const auto handshake =
+      std::make_shared<Handshake>(socket, tls, std::move(submit_step), std::move(handler));
   const auto complete = [handshake](const ErrorCode& error) {
     handshake->handler(handshake->transport.get_result(error));
   };

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "net/asio_types.h"
+#include "net/handshake_pool.h"
 #include "net/tls_session.h"
 
 namespace nimbara::net {
@@ -16,10 +17,11 @@ struct HandshakeResult {
 };
 
 using HandshakeHandler = std::function<void(HandshakeResult result)>;
+using StepSubmitter = std::function<void(HandshakeStep step)>;
 
-// `dialled_address` is null for an accepted connection. With `tls`, its handshake comes first.
-// `handler` must keep `socket` and `tls` alive.
+// `dialled_address` is null for an accepted connection. With `tls`, its handshake comes first, and
+// `submit_step` gets each of its computations. `handler` must keep `socket` and `tls` alive.
 void start_websocket_handshake(Socket& socket, TlsSession* tls, const Address* dialled_address,
-                               HandshakeHandler handler);
+                               StepSubmitter submit_step, HandshakeHandler handler);
 
 }  // namespace nimbara::net

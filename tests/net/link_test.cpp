@@ -39,16 +39,17 @@ class LinkFixture : public testing::Test {
   std::function<void()> stop_loop_ = [this] { loop_.stop(); };
 };
 
-// The parameter is the scheme of a player link's address, or names a variant of peer links.
+// The parameter starts with the scheme of a player link, or names a variant of peer links.
 class LinkTest : public LinkFixture, public testing::WithParamInterface<std::string> {
  protected:
   LinkTest()
-      : LinkFixture(
-            {.sender_count = GetParam() == "senders" ? 2U : 0U, .min_sender_utilization = 0}) {}
+      : LinkFixture({.sender_count = GetParam() == "senders" ? 2U : 0U,
+                     .min_sender_utilization = 0,
+                     .handshake_thread_count = GetParam() == "wss_threads" ? 2U : 0U}) {}
 
   [[nodiscard]] HostOptions make_server_options() const {
     return {.credentials = load_role(Role::replica),
-            .listen_address = is_player_link() ? GetParam() + "://:0" : ":0",
+            .listen_address = is_player_link() ? GetParam().substr(0, 3) + "://:0" : ":0",
             .server_certificate = certificate_,
             .gateway_authority_file = certificate_.chain_file};
   }
@@ -59,7 +60,7 @@ class LinkTest : public LinkFixture, public testing::WithParamInterface<std::str
   [[nodiscard]] static bool is_player_link() { return GetParam().starts_with("ws"); }
 };
 
-INSTANTIATE_TEST_SUITE_P(, LinkTest, testing::Values("peer", "senders", "ws", "wss"),
+INSTANTIATE_TEST_SUITE_P(, LinkTest, testing::Values("peer", "senders", "ws", "wss", "wss_threads"),
                          [](const auto& parameter) { return parameter.param; });
 
 // Returns TCP_RTO_MIN_US of each of this process's TCP sockets.
