@@ -81,3 +81,6 @@ The property test always named a transfer. Both wrong results were in the return
 | A recipient without a free slot; a quantity of 0, or above the stack's | Held: refused, and the transfer stays unreturned |
 | The money supply on 1, 2 and 4 shards after deleted containers, refused messages, an allowlisted account, and an `apply` while the console is down | Held. A `restore` left it unchanged. |
 | `returns_move_confirmed_goods.js` on 1, 2 and 4 shards: random returns by transfer, with kills of the console, a node and a leader | Held |
+
+That script's first workload missed `return_ignores_changed_bag` in three seeds, because its random changes rarely touched only the previewed bag.
+It now burns that bag's cash in some rounds, and finds the bug.

@@ -37,6 +37,11 @@ nimbara.define_action("change_goods", function(_, values)
   elseif kind == 5 then nimbara.send_message(values.source, values.destination, "gift", {items = {source}, money = count})
   else nimbara.transfer_item(source, source.holder, destination, math.min(count, source.quantity)) end
 end)
+nimbara.define_action("burn_cash", function(player, values)
+  for _, object in ipairs(list_objects(values.root, {})) do
+    if object == values.item then nimbara.burn_money(object, object.balance) end
+  end
+end)
 nimbara.define_action("count_goods", function(_, roots)
   local counts = {}
   for index, root in ipairs(roots) do
@@ -144,7 +149,8 @@ for (let round = 0; round < ROUND_COUNT;) {
   const source = drawElement(sources.slice(0, 2).filter(({ description }) => !description.includes(" more")));
   if (!source) continue;
   const { from, item, quantity, amount, description } = source;
-  await changeGoods(drawInteger(3));
+  if (source.has_contents && round % 4 === 1) await players[0].actions.call("burn_cash", { root: BigInt(from.id), item: BigInt(item.id) });
+  else await changeGoods(drawInteger(3));
   const expectedCounts = await expectEqualTotals();
   const [{ status, body }] = await Promise.all([
     requestReturn({ account, transfer: transfer.sequence, as_of_sequence, from: `id:${from.id}`, item: item && `id:${item.id}`, quantity, amount, reason: "theft" }, `${round}`),
