@@ -6,7 +6,7 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
 foreach(directory
-    src/core src/protocol src/net src/storage src/raft src/authority src/coordinator src/game
+    src/core src/protocol src/net src/storage src/raft src/authority src/coordinator src/game src/level
     src/auth src/script src/world src/log src/simulation src/gateway sdk/cpp sdk/c sdk/typescript
     src/launcher src/http src/map src/monitoring src/history src/backup src/console bench src/cli)
   add_subdirectory(${directory})

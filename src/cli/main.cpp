@@ -13,6 +13,7 @@ int run_command_line(int argument_count, char** arguments) {
   app.set_version_flag("--version", "nimbara " NIMBARA_VERSION);
   app.require_subcommand(0, 1);
   add_cluster_commands(app);
+  add_level_command(app);
   add_role_commands(app);
   add_administrator_commands(app);
   add_machine_commands(app);

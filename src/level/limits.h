@@ -1,0 +1,32 @@
+// The limits of a level. docs/levels.md lists them.
+#pragma once
+
+#include <fmt/core.h>
+
+#include <cstddef>
+#include <stdexcept>
+#include <string_view>
+
+namespace nimbara::level {
+
+// Applies to the sum of the source files, and to the packed level.
+inline constexpr std::size_t max_level_byte_count = std::size_t{512} << 20U;
+// Applies to visual and collision triangles separately. Each instance of a mesh counts.
+inline constexpr std::size_t max_triangle_count = 2'000'000;
+inline constexpr std::size_t max_node_count = 200'000;
+inline constexpr std::size_t max_mesh_instance_count = 200'000;
+inline constexpr std::size_t max_node_depth = 128;
+inline constexpr std::size_t max_name_byte_count = 1'024;  // Per node, mesh or file URI.
+inline constexpr std::size_t max_json_depth = 64;
+inline constexpr std::size_t max_json_value_count = 8'000'000;
+inline constexpr std::size_t max_sparse_element_count = 16'000'000;  // In all accessors.
+inline constexpr double max_coordinate_m = 500'000;
+
+// Throws std::runtime_error if `value` exceeds `limit`.
+inline void check_limit(std::string_view quantity_name, std::size_t value, std::size_t limit) {
+  if (value <= limit) return;
+  throw std::runtime_error(
+      fmt::format("{} reaches {}, above the limit of {}", quantity_name, value, limit));
+}
+
+}  // namespace nimbara::level
