@@ -43,7 +43,7 @@ world::EditBarrier WorldUpdater::save_world(const world::World& world, Duration 
   proto::WorldDefinition definition = update_first_shard(world, /*merges_history=*/false, timeout);
   // Each repetition follows a saved change of shard 0.
   while (true) {
-    const CopyResult result = update_other_shards(definition, timeout);
+    const CopyResult result = wait_for_copies(definition, timeout);
     if (result == CopyResult::equal) return {definition.version(), shard_count_};
     const std::uint64_t version = definition.version();
     definition = fetch_definition(ShardId{}, timeout);
@@ -83,13 +83,13 @@ void WorldUpdater::wait_for_completion(world::EditBarrier& barrier, Duration tim
             << std::flush;
 }
 
-WorldUpdater::CopyResult WorldUpdater::update_other_shards(const proto::WorldDefinition& definition,
-                                                           Duration timeout) {
+WorldUpdater::CopyResult WorldUpdater::wait_for_copies(const proto::WorldDefinition& definition,
+                                                       Duration timeout) {
   CopyResult result = CopyResult::equal;
   std::vector<std::string> errors;
   for (std::uint32_t shard = 1; shard < shard_count_; ++shard) {
     try {
-      result = std::max(result, copy_definition(definition, ShardId{shard}, timeout));
+      result = std::max(result, wait_for_copy(definition, ShardId{shard}, timeout));
     } catch (const LogUnavailable& error) {
       errors.emplace_back(error.what());
     }
@@ -127,19 +127,32 @@ proto::WorldDefinition WorldUpdater::update_first_shard(const world::World& worl
   }
 }
 
-WorldUpdater::CopyResult WorldUpdater::copy_definition(proto::WorldDefinition definition,
-                                                       ShardId shard, Duration timeout) {
+// Only shard 0's leader sends a copy, because a forced recovery of shard 0 fences its messages.
+WorldUpdater::CopyResult WorldUpdater::wait_for_copy(proto::WorldDefinition definition,
+                                                     ShardId shard, Duration timeout) {
   definition.set_shard(to_number(shard));
-  proto::ChangeDefinition change;
-  const proto::WorldDefinition& copy = *change.mutable_definition() = std::move(definition);
   while (true) {
     const proto::WorldDefinition current = fetch_definition(shard, timeout);
-    if (!find_missing_history(current, copy).empty()) return CopyResult::missing_history;
-    if (current.version() >= copy.version()) {
-      return copy.SerializeAsString() == current.SerializeAsString() ? CopyResult::equal
-                                                                     : CopyResult::different;
+    if (!find_missing_history(current, definition).empty()) return CopyResult::missing_history;
+    if (current.version() >= definition.version()) {
+      return definition.SerializeAsString() == current.SerializeAsString() ? CopyResult::equal
+                                                                           : CopyResult::different;
     }
-    if (propose_change(change, timeout)) return CopyResult::equal;
+    wait_for_version(definition.version(), shard, timeout);
+  }
+}
+
+void WorldUpdater::wait_for_version(std::uint64_t version, ShardId shard, Duration timeout) {
+  const Instant deadline = Instant::clock::now() + timeout;
+  while (true) {
+    const auto status = clients_.get_client(shard).fetch_status({}, timeout);
+    if (!status) throw_missing_leader(shard, timeout);
+    if (status->definition_version() >= version) return;
+    if (Instant::clock::now() >= deadline) {
+      throw LogUnavailable(fmt::format("shard {} has not received it from shard 0 within {} s",
+                                       to_number(shard), to_seconds(timeout)));
+    }
+    std::this_thread::sleep_for(status_interval);
   }
 }
 
@@ -163,11 +176,10 @@ proto::WorldDefinition WorldUpdater::fetch_definition(ShardId shard, Duration ti
 }
 
 bool WorldUpdater::propose_change(const proto::ChangeDefinition& change, Duration timeout) {
-  const ShardId shard{change.definition().shard()};
   proto::Record record;
   *record.mutable_change_definition() = change;
-  const auto reply = clients_.get_client(shard).propose(record, timeout);
-  if (!reply) throw_missing_leader(shard, timeout);
+  const auto reply = clients_.get_client(directory_shard).propose(record, timeout);
+  if (!reply) throw_missing_leader(directory_shard, timeout);
   if (reply->verdict() == proto::VERDICT_ACCEPTED) return true;
   if (reply->verdict() == proto::VERDICT_STALE_DEFINITION) return false;
   throw std::runtime_error("the log refused the world files: " + reply->rejection_detail());

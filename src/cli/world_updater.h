@@ -38,13 +38,14 @@ class WorldUpdater {
   // Without `merges_history`, it reads the other shards only if the edit extends a type's history.
   [[nodiscard]] proto::WorldDefinition update_first_shard(const world::World& world,
                                                           bool merges_history, Duration timeout);
-  [[nodiscard]] CopyResult update_other_shards(const proto::WorldDefinition& definition,
-                                               Duration timeout);
-  [[nodiscard]] CopyResult copy_definition(proto::WorldDefinition definition, ShardId shard,
+  [[nodiscard]] CopyResult wait_for_copies(const proto::WorldDefinition& definition,
                                            Duration timeout);
+  [[nodiscard]] CopyResult wait_for_copy(proto::WorldDefinition definition, ShardId shard,
+                                         Duration timeout);
+  void wait_for_version(std::uint64_t version, ShardId shard, Duration timeout);
   [[nodiscard]] std::vector<proto::WorldDefinition> fetch_other_definitions(Duration timeout);
   [[nodiscard]] proto::WorldDefinition fetch_definition(ShardId shard, Duration timeout);
-  // Returns false if the shard's version has moved on.
+  // Returns false if shard 0's version has moved on.
   [[nodiscard]] bool propose_change(const proto::ChangeDefinition& change, Duration timeout);
 
   std::size_t shard_count_;

@@ -23,9 +23,13 @@ void DefinitionSync::handle_report(ConnectionId connection, ShardId shard,
   const proto::WorldDefinition& definition = *authority_.get_metadata().definition;
   if (ShardId{definition.shard()} != directory_shard) return;
   save_addresses(shard, report);
-  if (report.version() >= definition.version()) return;
+  if (report.version() < definition.version()) return send_definition(connection, shard);
+  unanswered_reports_[shard] = connection;
+}
+
+void DefinitionSync::send_definition(ConnectionId connection, ShardId shard) {
   proto::ShardMessage answer;
-  *answer.mutable_definition() = definition;
+  *answer.mutable_definition() = *authority_.get_metadata().definition;
   links_.send_answer(connection, shard, std::move(answer));
 }
 
@@ -43,8 +47,13 @@ void DefinitionSync::copy_definition(proto::WorldDefinition definition) {
   propose_definition(std::move(definition));
 }
 
-void DefinitionSync::handle_applied(const proto::Record& record) {
-  if (record.has_change_definition()) is_change_pending_ = false;
+void DefinitionSync::handle_applied(const proto::Record& record, const ApplyResult& result) {
+  if (!record.has_change_definition()) return;
+  is_change_pending_ = false;
+  if (!result.has_definition_changed) return;
+  next_report_time_ = {};
+  for (const auto& [shard, connection] : std::exchange(unanswered_reports_, {}))
+    send_definition(connection, shard);
 }
 
 Instant DefinitionSync::poll(Instant now) {

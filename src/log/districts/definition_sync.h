@@ -1,14 +1,16 @@
 // Keeps the world definition equal on all shards, with the current addresses of their replicas.
 #pragma once
 
+#include <map>
+
 #include "log/districts/shard_links.h"
 #include "log/leader/record_proposer.h"
 
 namespace nimbara::shard {
 
 // Each leader reports its members and its definition's version to shard 0, which saves changed
-// addresses as a new version, and sends its definition to a shard that has an older one. That
-// shard refuses a definition that lacks a part of its own type history.
+// addresses as a new version, and answers as soon as it has a newer definition. The
+// other shard refuses a definition that lacks a part of its own type history.
 class DefinitionSync {
  public:
   DefinitionSync(const Authority& authority, const RecordLog& log, ShardLinks& links,
@@ -17,11 +19,12 @@ class DefinitionSync {
 
   void handle_report(ConnectionId connection, ShardId shard, const proto::DefinitionReport& report);
   void copy_definition(proto::WorldDefinition definition);
-  void handle_applied(const proto::Record& record);
+  void handle_applied(const proto::Record& record, const ApplyResult& result);
   [[nodiscard]] Instant poll(Instant now);
 
  private:
   void save_addresses(ShardId shard, const proto::DefinitionReport& report);
+  void send_definition(ConnectionId connection, ShardId shard);
   void propose_definition(proto::WorldDefinition definition);
 
   const Authority& authority_;
@@ -31,6 +34,7 @@ class DefinitionSync {
   bool is_change_pending_ = false;
   std::uint64_t refused_version_ = 0;  // Of the latest logged refusal.
   Instant next_report_time_;
+  std::map<ShardId, ConnectionId> unanswered_reports_;  // On shard 0.
 };
 
 }  // namespace nimbara::shard

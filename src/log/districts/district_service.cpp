@@ -70,7 +70,7 @@ void DistrictService::handle_link_message(ConnectionId connection, std::string_v
 void DistrictService::handle_applied(const proto::Record& record, const ApplyResult& result) {
   imports_.handle_applied(record, result);
   if (result.has_definition_changed) links_.handle_definition_change();
-  definitions_.handle_applied(record);
+  definitions_.handle_applied(record, result);
   outbox_.handle_applied(result);
   pool_.handle_applied(record, result);
   searcher_.handle_applied(record, result);
