@@ -49,3 +49,22 @@ observed record with the same index, and so called a real gap consistent. In 3 t
 | A running continuous backup | With the recipient | Exact; the payment is kept |
 | A backup that was paused before the payment | With the sender | Exact; the payment is undone |
 | `--from-replicas` | With the recipient | 10 too much, after a printed warning |
+
+## An independent attempt to break it
+
+On the real programs, 12 players sent goods, took items through loans, claimed keys and crossed borders during three forced
+recoveries in a row. These cases held:
+
+- With a continuous backup, each restore had the exact 6,000 money and 36 items.
+- With `--from-replicas` on four shards, no item existed twice, and every account logged in. Each restored city recognized its next recovery.
+- A local loss, and a lost voter beside a paused neighbour, resumed with exact totals.
+- A city with a lossy recovery under release 0.4.0 opened with equal totals, and resumed after two further recoveries without a loss.
+
+These did not, and each has a script in `tests/reproductions/fixed`:
+
+| Script | Fault | Fix |
+|---|---|---|
+| `stalled_apply_copies_lost_edit` | `apply` carried a lost definition past the fence, so two districts ran different scripts. | Only shard 0's leader sends definitions. It answers the latest report at once, so `apply` does not wait for the next one. A check in `apply` would only have narrowed the race. |
+| `restore_omits_local_loss` | `--from-replicas` claimed to lose "only the history", and dated the city by its newest shard. | It prints where each shard ends. |
+| `restore_omits_lost_placement` | The newest definition listed a placement whose object was lost, so no `apply` created it. | The restore names it. No object names its placement, so creating it again could duplicate it. |
+| `restore_leaves_seat_taken` | The repair removed a rider's link, and left its seat taken for good. | The restore vacates it. |

@@ -5,8 +5,10 @@
 #include <random>
 
 #include "authority/cut_repair.h"
+#include "authority/cut_verification.h"
 #include "authority/state_codec.h"
 #include "backup/chain_replay.h"
+#include "backup/game_state_repair.h"
 #include "backup/record_times.h"
 #include "backup/replica_reader.h"
 #include "console/database.h"
@@ -205,6 +207,16 @@ std::vector<console::Member> copy_console(storage::FileSystem& file_system,
   return members;
 }
 
+// The records of a fence follow the lost ones, so they don't count.
+std::int64_t get_last_served_time_us(const ShardMetadata& metadata) {
+  const LogIndex index = get_last_served_index(metadata);
+  for (const proto::LogLineage::Recovery& recovery : metadata.lineage.recoveries()) {
+    if (LogIndex{recovery.previous_record().index()} == index)
+      return recovery.previous_record().wall_time_us();
+  }
+  return metadata.lineage.last_record().wall_time_us();
+}
+
 RestoreResult write_repaired_data(storage::FileSystem& file_system, RepairedCut cut,
                                   const RestoreOptions& options, const ClusterDirectory& directory,
                                   const Deployment& deployment) {
@@ -215,14 +227,14 @@ RestoreResult write_repaired_data(storage::FileSystem& file_system, RepairedCut 
   indexer.get_writer().skip_sequences(history::to_time_us(WallTime::clock::now()));
   RestoreResult result;
   for (ShardId shard{}; proto::ShardState & repaired : cut.states) {
-    result.time_us = std::max(result.time_us, repaired.lineage().last_record().wall_time_us());
+    result.latest_time_us =
+        std::max(result.latest_time_us, repaired.lineage().last_record().wall_time_us());
     history::StreamElement element{LogIndex{repaired.index()}, {}, true};
     append_encoded_state(std::move(repaired), element.bytes);
     indexer.consume_state(shard, element);
     skip_original_ids(state.get_shard(shard));
     shard = get_successor(shard);
   }
-  result.latest_time_us = result.time_us;
   result.members = copy_console(file_system, options.source, directory.get_root(), state);
   write_replicas(file_system, options, directory, deployment, {}, state, indexer, result);
   return result;
@@ -254,14 +266,21 @@ RestoreResult restore_from_replicas(const RestoreOptions& options) {
   storage::PosixFileSystem file_system;
   const storage::Path data_root =
       ClusterDirectory(options.source).get_data_directory(0).parent_path();
-  RepairedCut cut =
-      repair_cut(read_stopped_shards(file_system, data_root, options.check_interruption));
+  std::vector<AuthoritySnapshot> shards =
+      read_stopped_shards(file_system, data_root, options.check_interruption);
+  std::vector<std::int64_t> end_times_us(shards.size());
+  std::ranges::transform(shards, end_times_us.begin(), get_last_served_time_us,
+                         &AuthoritySnapshot::metadata);
+  RepairedCut cut = repair_cut(shards);
+  repair_game_state(*shards.front().metadata.definition, cut);
+  shards.clear();  // Frees a copy of the city.
   const Deployment deployment = options.make_deployment(cut.states.size());
   RestoreResult result;
   create_cluster_directory(options.directory, deployment, [&](const ClusterDirectory& directory) {
-    options.report_losses({.gaps = cut.gaps, .repairs = cut.losses});
+    options.report_losses({.end_times_us = end_times_us, .gaps = cut.gaps, .repairs = cut.losses});
     result = write_repaired_data(file_system, std::move(cut), options, directory, deployment);
   });
+  result.time_us = std::ranges::min(end_times_us);
   return result;
 }
 

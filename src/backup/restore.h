@@ -11,7 +11,8 @@ namespace nimbara::backup {
 // What a restore is going to lose.
 struct RestoreLosses {
   std::optional<std::int64_t> cut_time_us;  // From a backup: every shard's changes after it.
-  std::vector<std::string> gaps;            // From replicas: as in RepairedCut.
+  std::vector<std::int64_t> end_times_us;   // From replicas: each shard's changes after its own.
+  std::vector<std::string> gaps;            // As in RepairedCut.
   std::vector<std::string> repairs;         // RepairedCut::losses.
 };
 

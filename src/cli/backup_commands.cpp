@@ -35,11 +35,15 @@ void print_restored_members(const backup::RestoreResult& result,
 }
 
 void print_losses(const backup::RestoreLosses& losses) {
+  for (std::size_t shard = 0; shard < losses.end_times_us.size(); ++shard) {
+    std::cout << fmt::format("The new city lacks any change in shard {} after {}\n", shard,
+                             history::format_time(losses.end_times_us[shard]));
+  }
   if (losses.cut_time_us) {
     std::cout << fmt::format("The new city may lack any change after {}, in every district\n",
                              history::format_time(*losses.cut_time_us));
   } else if (losses.gaps.empty() && losses.repairs.empty()) {
-    std::cout << "The replicas form a consistent cut, so the new city lacks only the history\n";
+    std::cout << "The new city lacks the history. The replicas form a consistent cut.\n";
   } else {
     std::cout << "The new city lacks the history. These gaps may have lost or duplicated money and "
                  "the units of stacks:\n";
