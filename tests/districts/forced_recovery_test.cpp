@@ -248,6 +248,29 @@ TEST_F(ForcedRecoveryTest, LostImportReturnsPaymentsAndFreesTheAccount) {
   EXPECT_NE(find_object(register_account("ada")), nullptr);
 }
 
+TEST_F(ForcedRecoveryTest, LostImportOfALentCharacterFreesTheAccount) {
+  get_driver().log_in(early_west_);
+  lose_records(1, [&] {
+    travel_to_shard(early_west_, 1);
+    start_loan(late_west_, early_west_);
+    nodes[0]->kill();
+    wait_until([&] { return !find_authority(0)->get_store().get_messages().empty(); });
+  });
+  repair_city(1, "the import of groups");
+  EXPECT_THAT(losses_, testing::Contains(HasSubstr("with the key 'account:ada' is in no shard")));
+  EXPECT_THAT(find_authority(0)->get_store().get_messages(), testing::IsEmpty());
+  EXPECT_NE(find_object(register_account("ada")), nullptr);
+}
+
+TEST_F(ForcedRecoveryTest, FencedDirectoryRegistersNoAccount) {
+  lose_records(0, [&] { stop_shard(1); });
+  EXPECT_EQ(register_account("bob"), ObjectId{});
+  restart_shard(1);
+  wait_until([&] { return !is_fenced(0); });
+  cluster.run_for(1s);
+  EXPECT_NE(register_account("bob"), ObjectId{});
+}
+
 TEST_F(ForcedRecoveryTest, RootIsFoundAfterALostTransit) {
   lose_records(1, [&] {
     travel_to_shard(late_west_, 1);

@@ -28,10 +28,10 @@ pid_t find_child_process(pid_t parent_pid, const std::string& argument) {
 
 class WorldCommandsTest : public testing::Test {
  protected:
-  void run_init(const std::string& shard_count) {
+  void run_init(const std::string& shard_count, const std::string& replica_count = "1") {
     const CommandResult result =
         commands_.run_nimbara({"init", path_, "--shard-count", shard_count,
-                               "--simulation-node-count", "2", "--replica-count", "1"});
+                               "--simulation-node-count", "2", "--replica-count", replica_count});
     ASSERT_EQ(result.exit_code, 0) << result.output;
   }
 
@@ -178,6 +178,41 @@ TEST_F(WorldCommandsTest, ApplyReplacesADefinitionThatShard0NeverHad) {
       EXPECT_DOUBLE_EQ(definition.interaction_radius_m(), divergent.interaction_radius_m() - 1);
     }
   }
+  stop_cluster(pid);
+}
+
+TEST_F(WorldCommandsTest, ApplyReplacesADivergentDefinitionDespiteAnElection) {
+  run_init("2", "3");
+  const pid_t pid = start_cluster("Version 1 is in effect");
+  const ClusterDirectory directory(path_);
+  CityStatusClient clients(directory.load_deployment().list_shard_addresses(),
+                           directory.load_credentials(Role::administrator));
+  const proto::Status status = fetch_shard_status(0);
+  proto::Record record;
+  proto::WorldDefinition& divergent = *record.mutable_change_definition()->mutable_definition();
+  divergent = status.definition();
+  divergent.set_shard(1);
+  divergent.set_version(divergent.version() + 2);
+  divergent.set_interaction_radius_m(divergent.interaction_radius_m() + 1);
+  ASSERT_EQ(clients.get_client(ShardId{1}).propose(record, wait_timeout).value().verdict(),
+            proto::VERDICT_ACCEPTED);
+  std::vector<pid_t> follower_pids;
+  for (const proto::ReplicaStatus& replica : status.replicas()) {
+    if (!replica.is_leader())
+      follower_pids.push_back(
+          find_child_process(pid, std::string("--address") + '\0' + replica.address()));
+  }
+
+  // The leader accepts the raised version, and steps down before it can reply.
+  for (const pid_t follower_pid : follower_pids) ::kill(follower_pid, SIGSTOP);
+  const pid_t apply_pid = commands_.start_nimbara({"apply", path_});
+  std::this_thread::sleep_for(800ms);
+  for (const pid_t follower_pid : follower_pids) ::kill(follower_pid, SIGCONT);
+
+  const CommandResult result = commands_.wait_for_exit(apply_pid);
+  EXPECT_EQ(result.exit_code, 0) << result.output;
+  EXPECT_DOUBLE_EQ(fetch_shard_status(1).definition().interaction_radius_m(),
+                   status.definition().interaction_radius_m());
   stop_cluster(pid);
 }
 

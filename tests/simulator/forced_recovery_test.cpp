@@ -46,6 +46,7 @@ class RecoveryRun {
     result_.has_resumed = std::ranges::none_of(
         snapshots, [](const auto& snapshot) { return snapshot.metadata.transfers.is_fenced; });
     compare_with_checker(snapshots);
+    check_surviving_entries();
     if (!result_.has_resumed) {
       check_repair(snapshots);
     } else if (const RepairedCut cut = repair_cut(snapshots);
@@ -67,6 +68,9 @@ class RecoveryRun {
         return replica.shard == shard && &replica != city_.find_leader(shard);
       });
       survivor_indexes[shard] = survivor.find_process()->get_raft_status().last_index;
+      const LogIndex applied_index = survivor.find_process()->get_authority().get_metadata().index;
+      surviving_entries_[shard] = {applied_index,
+                                   city_.get_log(shard).get_save_time(applied_index)};
       survivor.host->kill();
       city_.cluster.run_for(
           scheduler_.draw_duration(0s, scheduler_.draw_number() % 2 == 0 ? 100ms : 2s));
@@ -117,6 +121,16 @@ class RecoveryRun {
       add_violation("the shards resumed in an inconsistent cut: {}", fmt::join(findings, "\n"));
     if (!result_.has_resumed && findings.empty())
       add_violation("a shard is fenced in a consistent cut: {}", repair_cut(snapshots).gaps);
+  }
+
+  // LogObserver accepts any loss in a forced recovery. A replaced entry has a later save time.
+  void check_surviving_entries() {
+    for (const auto& [shard, entry] : surviving_entries_) {
+      const auto& [index, save_time] = entry;
+      const LogObserver& log = city_.get_log(shard);
+      if (log.get_last_index() < index || log.get_save_time(index) != save_time)
+        add_violation("shard {} lost its survivor's entry {}", to_number(shard), to_number(index));
+    }
   }
 
   void check_repair(const std::vector<AuthoritySnapshot>& snapshots) {
@@ -223,6 +237,7 @@ class RecoveryRun {
   }
 
   RecoveryRunResult result_;
+  std::map<ShardId, std::pair<LogIndex, Instant>> surviving_entries_;
   std::size_t shard_count_;
   CrowdedWorld world_;
   SimulatedCity city_;
