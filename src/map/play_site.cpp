@@ -1,5 +1,8 @@
 #include "map/play_site.h"
 
+#include <fmt/core.h>
+
+#include <cctype>
 #include <charconv>
 #include <nlohmann/json.hpp>
 
@@ -48,6 +51,25 @@ HttpResponse describe_ownership(const proto::Status& status, const std::string& 
   return make_json_response({{"owner", owner}, {"partitions", partitions}});
 }
 
+std::string encode_query_component(std::string_view text) {
+  std::string encoded;
+  for (const char character : text) {
+    const auto byte = static_cast<unsigned char>(character);
+    encoded += std::isalnum(byte) != 0 ? std::string(1, character) : fmt::format("%{:02X}", byte);
+  }
+  return encoded;
+}
+
+// Returns "?NAME=VALUE&...", or "" if `query` is empty.
+std::string format_query(const HttpRequest::Values& query) {
+  std::string text;
+  for (const auto& [name, value] : query) {
+    text += text.empty() ? '?' : '&';
+    text += encode_query_component(name) + '=' + encode_query_component(value);
+  }
+  return text;
+}
+
 }  // namespace
 
 bool is_demo_local(const LocalDemo& demo, const std::string& listen_address) {
@@ -60,7 +82,9 @@ bool is_demo_local(const LocalDemo& demo, const std::string& listen_address) {
 
 HttpResponse PlaySite::handle_request(const HttpRequest& request, Instant now) {
   const std::string path = request.path.substr(page_prefix.size());
-  if (path.empty()) return {.status_code = 308, .headers = {{"Location", "/play/"}}};
+  if (path.empty()) {
+    return {.status_code = 308, .headers = {{"Location", "/play/" + format_query(request.query)}}};
+  }
   if (request.is_post != (path == "/guest" || path == "/kill")) {
     return {.status_code = 405, .body = request.is_post ? "expected GET\n" : "expected POST\n"};
   }
