@@ -1,11 +1,11 @@
 // The chat box: local chat, channels, scripts' events and /commands.
 import type { ActionResult, Client, GameEvent } from "@nimbara/client";
+import type { ActionSender } from "./action_sender.js";
 import { describeRefusal, formatValue, getName, getTextColor } from "./appearance.js";
-import type { Availability } from "./availability.js";
 import { parseArguments } from "./commands.js";
-import { isShortcut } from "./controls.js";
 import { createElement, getElement, type Tone } from "./dom.js";
 import { findNearest } from "./interactions.js";
+import { addShortcutListener } from "./keyboard.js";
 import type { Scene } from "./scene.js";
 
 const MAX_MESSAGE_COUNT = 200;
@@ -26,18 +26,16 @@ function addMessage(tone: Tone, ...children: (Node | string)[]): void {
 export class Chat {
   readonly #client: Client;
   readonly #scene: Scene;
-  readonly #availability: Availability;
+  readonly #actionSender: ActionSender;
 
-  constructor(client: Client, scene: Scene, availability: Availability) {
+  constructor(client: Client, scene: Scene, actionSender: ActionSender) {
     this.#client = client;
     this.#scene = scene;
-    this.#availability = availability;
+    this.#actionSender = actionSender;
     const input = getElement<HTMLInputElement>("chat-input");
-    addEventListener("keydown", (event) => {
-      if (event.key === "Escape") input.blur();
-      if (!isShortcut(event) || (event.key !== "Enter" && event.key !== "/")) return;
-      if (event.key === "Enter") event.preventDefault();
-      input.focus();
+    addShortcutListener((name, event) => {
+      if (name === "Enter") event.preventDefault();
+      if (name === "Enter" || name === "/") input.focus();
     });
     getElement("chat-form").addEventListener("submit", (event) => {
       event.preventDefault();
@@ -55,7 +53,7 @@ export class Chat {
   async #submitLine(line: string): Promise<void> {
     const [, command, rest = ""] = /^\/(\S+)\s*(.*)$/.exec(line) ?? [];
     if (command === "help") return HELP_LINES.forEach((text) => addMessage("muted", text));
-    const result = await this.#availability.sendAction(() => this.#sendLine(line, command, rest));
+    const result = await this.#actionSender.sendAction({ label: line, send: () => this.#sendLine(line, command, rest) });
     if (!result.isOk) addMessage("failure", `${line}: ${describeRefusal(result)}`);
     else if (command && command !== "me" && command !== "to") {
       addMessage("muted", `/${command}: ${formatValue(result.detail ?? "done")}`);

@@ -1,5 +1,6 @@
 // Turns the held keys into moves. The server has no acceleration, so the car's is simulated here.
 import { type Client, getDistance, type WorldObject } from "@nimbara/client";
+import { isGameKey } from "./keyboard.js";
 
 const WALKING_SPEED = 4.5; // In m/s, as are the next three.
 const RUNNING_SPEED = 8;
@@ -17,15 +18,6 @@ export function findOwnVehicle({ self, objects }: Client): WorldObject | undefin
   return parent?.riders.includes(self.id) ? parent : undefined;
 }
 
-export function isShortcut(event: KeyboardEvent): boolean {
-  return !(
-    event.target instanceof HTMLInputElement ||
-    event.ctrlKey ||
-    event.metaKey ||
-    event.altKey
-  );
-}
-
 export class Controls {
   /** Of the driven vehicle; negative in reverse. */
   speed = 0;
@@ -36,7 +28,7 @@ export class Controls {
 
   constructor(client: Client) {
     this.#client = client;
-    addEventListener("keydown", (event) => isShortcut(event) && this.#heldKeys.add(event.code));
+    addEventListener("keydown", (event) => isGameKey(event) && this.#heldKeys.add(event.code));
     addEventListener("keyup", (event) => this.#heldKeys.delete(event.code));
     // A hidden page gets no animation frames, so it must stop at once.
     const stopMoving = () => {

@@ -2,8 +2,8 @@
 import type { Client, PrivateState, Rectangle } from "@nimbara/client";
 import { formatCash, getTextColor } from "./appearance.js";
 import type { Availability } from "./availability.js";
-import { isShortcut } from "./controls.js";
 import { createElement, getElement, setText, type Tone } from "./dom.js";
+import { addShortcutListener } from "./keyboard.js";
 import { requestLauncher } from "./launcher.js";
 
 export interface Partition {
@@ -48,9 +48,7 @@ export class Failover {
         .catch((error: Error) => addFinding("failure", error.message))
         .finally(() => (button.disabled = false));
     });
-    addEventListener("keydown", (event) => {
-      if (event.key.toUpperCase() === "K" && isShortcut(event) && !event.repeat) button.click();
-    });
+    addShortcutListener((name) => name === "K" && button.click());
     void this.#pollOwner();
   }
 

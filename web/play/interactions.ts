@@ -1,9 +1,10 @@
 // What the player can do where it stands, and the keys for that.
-import { type Client, getDistance, type Item, type Kind, type WorldObject } from "@nimbara/client";
+import { type ActionResult, type Client, getDistance, type Item, type Kind, type WorldObject } from "@nimbara/client";
+import type { ActionSender, PlayerAction } from "./action_sender.js";
 import { formatCash, getName } from "./appearance.js";
-import type { Availability } from "./availability.js";
-import { findOwnVehicle, isShortcut } from "./controls.js";
+import { findOwnVehicle } from "./controls.js";
 import { createElement, updateChildren } from "./dom.js";
+import { addShortcutListener } from "./keyboard.js";
 import type { Offers } from "./offers.js";
 
 interface Interaction {
@@ -31,36 +32,46 @@ export function findNearest(client: Client, ...kinds: Kind[]): WorldObject | und
   return findNearestWhere(client, ({ kind }) => kinds.includes(kind));
 }
 
+/** Returns the action that calls `send` with `object`, labelled with `verb` and the object's name. */
+export function createObjectAction<Subject extends Item | WorldObject>(
+  verb: string,
+  object: Subject,
+  send: (object: Subject) => Promise<ActionResult>,
+): PlayerAction {
+  return { label: `${verb} ${getName(object)}`, subject: object.id, send: () => send(object) };
+}
+
 /** Offers one unit at its price to the nearest player. */
-export function offerItem(client: Client, availability: Availability, item: Item): void {
+export function offerItem(client: Client, actionSender: ActionSender, item: Item): void {
   const partner = findNearest(client, "player_character");
   if (!partner) return;
-  availability.runAction(
-    () => client.actions.offerTrade(partner, { item }, { cash: item.price }),
+  actionSender.runAction(
+    {
+      label: `Offer ${getName(item)} to ${getName(partner)}`,
+      subject: item.id,
+      send: () => client.actions.offerTrade(partner, { item }, { cash: item.price }),
+    },
     `Offered ${getName(item)} to ${getName(partner)}`,
   );
 }
 
-export function toggleLock({ actions }: Client, availability: Availability, object: WorldObject): void {
-  const [send, verb] = object.isLocked ? [actions.unlock, "Unlocked"] : [actions.lock, "Locked"];
-  availability.runAction(() => send(object), `${verb}: ${getName(object)}`);
+export function toggleLock({ actions }: Client, actionSender: ActionSender, object: WorldObject): void {
+  const [send, verb] = object.isLocked ? [actions.unlock, "Unlock"] : [actions.lock, "Lock"];
+  actionSender.runAction(createObjectAction(verb, object, send), `${verb}ed: ${getName(object)}`);
 }
 
 export class Interactions {
   readonly #client: Client;
-  readonly #availability: Availability;
+  readonly #actionSender: ActionSender;
   readonly #offers: Offers;
   #interactions: Interaction[] = [];
   #openTrunkId?: bigint;
 
-  constructor(client: Client, availability: Availability, offers: Offers) {
+  constructor(client: Client, actionSender: ActionSender, offers: Offers) {
     this.#client = client;
-    this.#availability = availability;
+    this.#actionSender = actionSender;
     this.#offers = offers;
-    addEventListener("keydown", (event) => {
-      if (!isShortcut(event) || event.repeat) return;
-      this.#interactions.find(({ key }) => key === event.key.toUpperCase())?.run?.();
-    });
+    addShortcutListener((name) => this.#interactions.find(({ key }) => key === name)?.run?.());
   }
 
   /** The shop, container or trunk whose contents the player sees. */
@@ -81,10 +92,11 @@ export class Interactions {
 
   #listInteractions(): Interaction[] {
     const client = this.#client;
-    const availability = this.#availability;
+    const actionSender = this.#actionSender;
     const { actions, self } = client;
+    const runAction = (action: PlayerAction) => actionSender.runAction(action);
     if (self.health === 0)
-      return [{ key: "R", label: "Respawn", run: () => availability.runAction(() => actions.respawn()) }];
+      return [{ key: "R", label: "Respawn", run: () => runAction({ label: "Respawn", send: actions.respawn }) }];
     const ownVehicle = findOwnVehicle(client);
     const interactions: Interaction[] = [{ key: "WASD", label: ownVehicle ? "Drive" : "Walk" }];
     const add = (key: string, label: string, run: () => void) =>
@@ -92,37 +104,36 @@ export class Interactions {
 
     const vehicle = findNearest(client, "player_vehicle");
     if (ownVehicle) {
-      add("F", "Get out", () => availability.runAction(() => actions.dismount()));
+      add("F", "Get out", () => runAction({ label: "Get out", send: actions.dismount }));
     } else if (self.parent) {
-      add("F", "Break free", () => availability.runAction(() => actions.release()));
+      add("F", "Break free", () => runAction({ label: "Break free", send: actions.release }));
     } else if (vehicle) {
       add("F", `Get in: ${getName(vehicle)}`, () => {
         client.move({ x: 0, y: 0 }, vehicle.heading); // The vehicle takes its driver's heading.
-        availability.runAction(() => actions.mount(vehicle));
+        runAction(createObjectAction("Get in", vehicle, actions.mount));
       });
       add("R", "Trunk", () => (this.#openTrunkId = this.#openTrunkId === vehicle.id ? undefined : vehicle.id));
     }
 
     const fixture = findNearest(client, "door", "prop");
     if (fixture?.destination) {
-      add("E", `Enter: ${getName(fixture)}`, () => availability.runAction(() => actions.enter(fixture)));
+      add("E", `Enter: ${getName(fixture)}`, () => runAction(createObjectAction("Enter", fixture, actions.enter)));
     } else if (fixture?.kind === "door") {
-      add("E", `${fixture.isOpen ? "Close" : "Open"}: ${getName(fixture)}`, () =>
-        availability.runAction(() => actions.toggleDoor(fixture)),
-      );
+      const verb = fixture.isOpen ? "Close" : "Open";
+      add("E", `${verb}: ${getName(fixture)}`, () => runAction(createObjectAction(verb, fixture, actions.toggleDoor)));
     } else if (fixture) {
       interactions.push({ key: "/", label: `Command for: ${getName(fixture)}` });
     }
     const lockable = findNearestWhere(client, ({ lockName }) => lockName !== "");
     if (lockable) {
-      add("L", lockable.isLocked ? "Unlock" : "Lock", () => toggleLock(client, availability, lockable));
+      add("L", lockable.isLocked ? "Unlock" : "Lock", () => toggleLock(client, actionSender, lockable));
     }
 
     const partner = findNearest(client, "player_character");
     const [item] = client.privateState.inventory;
     if (partner && item) {
       add("T", `Offer ${getName(item)} to ${getName(partner)} for ${formatCash(item.price)}`, () =>
-        offerItem(client, availability, item),
+        offerItem(client, actionSender, item),
       );
     }
     const offer = this.#offers.findFirstOffer();

@@ -1,11 +1,13 @@
 // Logs a guest in, and runs the page. docs/play.md describes it.
 import { Client, type GameEvent } from "@nimbara/client";
+import { ActionSender } from "./action_sender.js";
 import { Availability } from "./availability.js";
 import { Chat } from "./chat.js";
 import { Controls } from "./controls.js";
 import { setText, showToast } from "./dom.js";
 import { Failover } from "./failover.js";
 import { Interactions } from "./interactions.js";
+import { startFocusHandling } from "./keyboard.js";
 import { requestLauncher } from "./launcher.js";
 import { createLayout } from "./layout.js";
 import { drawMinimap } from "./minimap.js";
@@ -42,12 +44,14 @@ function runPage(client: Client, loginEvents: readonly GameEvent[]): void {
   const scene = new Scene(client);
   const controls = new Controls(client);
   const availability = new Availability(client);
-  const offers = new Offers(client, availability);
-  const interactions = new Interactions(client, availability, offers);
+  const actionSender = new ActionSender(availability);
+  const offers = new Offers(client, actionSender);
+  const interactions = new Interactions(client, actionSender, offers);
   startPointerAnchor();
-  const panels = new Panels(client, availability);
+  startFocusHandling();
+  const panels = new Panels(client, actionSender);
   const failover = new Failover(client, availability);
-  const chat = new Chat(client, scene, availability);
+  const chat = new Chat(client, scene, actionSender);
   for (const event of loginEvents) chat.showEvent(event);
   client.on("world", () => showToast("The world was updated"));
   client.on(
@@ -77,7 +81,7 @@ function runPage(client: Client, loginEvents: readonly GameEvent[]): void {
     scene.draw(layout, frameTime, Math.abs(controls.speed), elapsed);
     if (frameTime < panelTime) return;
     panelTime = frameTime + PANEL_INTERVAL_MS;
-    availability.updateNotice();
+    actionSender.updateStatus();
     offers.updatePanel();
     interactions.updateHints();
     panels.update(interactions.findHolder(), frameTime);

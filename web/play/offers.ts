@@ -1,8 +1,8 @@
 // The trade offers that the player has received.
-import type { Client, OfferedItem, TradeOffer } from "@nimbara/client";
+import { type Client, getDistance, type OfferedItem, type TradeOffer } from "@nimbara/client";
+import type { ActionSender } from "./action_sender.js";
 import { describeFields, formatCash, getName } from "./appearance.js";
-import type { Availability } from "./availability.js";
-import { createButton, createElement, getElement, updateChildren } from "./dom.js";
+import { createButton, createElement, getElement, showToast, updateChildren } from "./dom.js";
 import { findHoveredIndex } from "./pointer_anchor.js";
 import { assignSlots, type Slot } from "./row_slots.js";
 
@@ -10,6 +10,7 @@ import { assignSlots, type Slot } from "./row_slots.js";
 const ACCEPTANCE_DELAY_MS = 1000;
 // A declined offer stays pending in the city until it expires.
 const DECLINED_STORAGE_KEY = "declined-offers";
+const LOCAL_CHAT_RADIUS_M = 20;
 
 function getKey({ offerer, sequence }: TradeOffer): string {
   return `${offerer}:${sequence}`;
@@ -35,15 +36,15 @@ function describeSide(item: string | undefined, cash: number): string {
 
 export class Offers {
   readonly #client: Client;
-  readonly #availability: Availability;
+  readonly #actionSender: ActionSender;
   #offers: readonly TradeOffer[] = []; // Not declined; oldest first.
   #slots: readonly Slot<TradeOffer>[] = [];
   #declinedKeys = new Set(sessionStorage.getItem(DECLINED_STORAGE_KEY)?.split(","));
   #acceptanceTime = 0;
 
-  constructor(client: Client, availability: Availability) {
+  constructor(client: Client, actionSender: ActionSender) {
     this.#client = client;
-    this.#availability = availability;
+    this.#actionSender = actionSender;
   }
 
   /** The offer that the key Y accepts. */
@@ -51,30 +52,56 @@ export class Offers {
     return performance.now() >= this.#acceptanceTime ? this.#offers[0] : undefined;
   }
 
-  describeOffer({ offerer, offered, offeredItem, requested }: TradeOffer): string {
-    const { objects, privateState } = this.#client;
-    const sender = objects.get(offerer);
-    const ownItem = privateState.inventory.find(({ id }) => id === requested.item);
+  describeOffer(offer: TradeOffer): string {
+    const { offered, offeredItem, requested } = offer;
+    const ownItem = this.#client.privateState.inventory.find(({ id }) => id === requested.item);
     const requestedItem = requested.item
       ? describeUnits(ownItem ? getName(ownItem) : "an item that you lack", requested.quantity)
       : undefined;
     const goods = describeSide(offeredItem && describeItem(offeredItem), offered.cash);
-    return `${sender ? getName(sender) : "Someone"}: ${goods} for ${describeSide(requestedItem, requested.cash)}`;
+    return `${this.#getOffererName(offer)}: ${goods} for ${describeSide(requestedItem, requested.cash)}`;
   }
 
   acceptOffer(offer: TradeOffer): void {
-    this.#availability.runAction(async () => {
+    const send = async () => {
       const result = await this.#client.actions.acceptTrade(offer);
-      if (["terms_changed", "item_not_held", "unknown_target"].includes(result.code)) {
-        this.#declineOffer(offer);
-      }
+      if (["terms_changed", "item_not_held", "unknown_target"].includes(result.code)) this.#hideOffer(offer);
       return result;
+    };
+    this.#actionSender.runAction({ label: `Accept the offer of ${this.#getOffererName(offer)}`, subject: getKey(offer), send });
+  }
+
+  // The game rules have no action for a decline, so an emote tells the offerer. It omits the terms, which are private.
+  #declineOffer(offer: TradeOffer): void {
+    const { actions, location, objects } = this.#client;
+    const name = this.#getOffererName(offer);
+    if (this.#actionSender.hasPendingAction(getKey(offer))) {
+      return showToast(`You have already accepted the offer of ${name}`, "failure");
+    }
+    const offerer = objects.get(offer.offerer);
+    if (!offerer || getDistance(offerer, location) > LOCAL_CHAT_RADIUS_M) {
+      this.#hideOffer(offer);
+      return showToast(`${name} is too far away to be told of the decline`);
+    }
+    this.#actionSender.runAction({
+      label: `Tell ${name} of the decline`,
+      subject: `decline ${getKey(offer)}`,
+      send: () => {
+        this.#hideOffer(offer);
+        return actions.chat(`/me declines the offer of ${name}`);
+      },
     });
   }
 
-  #declineOffer(offer: TradeOffer): void {
+  #getOffererName({ offerer }: TradeOffer): string {
+    const character = this.#client.objects.get(offerer);
+    return character ? getName(character) : "Someone";
+  }
+
+  #hideOffer(offer: TradeOffer): void {
     this.#declinedKeys.add(getKey(offer));
     sessionStorage.setItem(DECLINED_STORAGE_KEY, [...this.#declinedKeys].join());
+    this.updatePanel(); // Removes the buttons before a second click.
   }
 
   updatePanel(): void {

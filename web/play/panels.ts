@@ -1,10 +1,10 @@
 // The inventory, and the contents of the shop or container in reach.
 import type { ActionResult, Client, Item, PrivateState, WorldObject } from "@nimbara/client";
+import type { ActionSender } from "./action_sender.js";
 import { describeFields, formatCash, formatValue, getName, getTextColor } from "./appearance.js";
-import type { Availability } from "./availability.js";
-import { isShortcut } from "./controls.js";
 import { createButton, createElement, getElement, setText, showToast, updateChildren } from "./dom.js";
-import { findNearest, findNearestWhere, offerItem, toggleLock } from "./interactions.js";
+import { createObjectAction, findNearest, findNearestWhere, offerItem, toggleLock } from "./interactions.js";
+import { addShortcutListener } from "./keyboard.js";
 import { findHoveredIndex } from "./pointer_anchor.js";
 import { assignSlots, type Slot } from "./row_slots.js";
 
@@ -77,24 +77,23 @@ function announceChanges(previous: PrivateState, current: PrivateState): void {
 
 export class Panels {
   readonly #client: Client;
-  readonly #availability: Availability;
+  readonly #actionSender: ActionSender;
   #holder?: WorldObject;
   #contents: readonly Slot<Item>[] = []; // As displayed.
   #inventory: readonly Slot<Item>[] = [];
   #inspectionTime = 0;
 
-  constructor(client: Client, availability: Availability) {
+  constructor(client: Client, actionSender: ActionSender) {
     this.#client = client;
-    this.#availability = availability;
+    this.#actionSender = actionSender;
     let previous = client.privateState;
     client.on("privateState", (state) => {
       announceChanges(previous, state);
       previous = state;
     });
-    addEventListener("keydown", (event) => {
-      const index = Number(/^Digit([1-9])$/.exec(event.code)?.[1]) - 1;
-      const slot = this.#contents[index];
-      if (!slot || !isShortcut(event) || event.repeat) return;
+    addShortcutListener((name) => {
+      const slot = this.#contents[Number(name) - 1];
+      if (!slot) return;
       if (slot.reuseTime === undefined) this.#acquireItem(slot.value);
       else showToast(`${getName(slot.value)} is gone`, "failure");
     });
@@ -130,12 +129,14 @@ export class Panels {
   #acquireItem(item: Item): void {
     const { buy, take } = this.#client.actions;
     const holder = this.#holder;
-    if (holder) this.#availability.runAction(() => (holder.kind === "shop" ? buy : take)(holder, item));
+    if (!holder) return;
+    const [verb, send] = holder.kind === "shop" ? ["Buy", buy] : ["Take", take];
+    this.#actionSender.runAction(createObjectAction(verb, item, () => send(holder, item)));
   }
 
   #useKey({ lockName }: Item): void {
     const lockable = findNearestWhere(this.#client, (object) => object.lockName === lockName);
-    if (lockable) toggleLock(this.#client, this.#availability, lockable);
+    if (lockable) toggleLock(this.#client, this.#actionSender, lockable);
     else showToast("This key fits no lock in reach", "failure");
   }
 
@@ -144,11 +145,11 @@ export class Panels {
     const { actions, privateState, self } = client;
     const hasPartner = findNearest(client, "player_character") !== undefined;
     const createActionButton = (label: string, item: Item, send: () => Promise<ActionResult>) =>
-      createButton(label, item.id, () => this.#availability.runAction(send));
+      createButton(label, item.id, () => this.#actionSender.runAction(createObjectAction(label, item, send)));
     const createTransferButton = (item: Item) => {
       if (holder?.kind === "shop") return [createActionButton("Sell", item, () => actions.sell(holder, item))];
       if (holder) return [createActionButton("Store", item, () => actions.store(holder, item))];
-      return hasPartner ? [createButton("Offer", item.id, () => offerItem(client, this.#availability, item))] : [];
+      return hasPartner ? [createButton("Offer", item.id, () => offerItem(client, this.#actionSender, item))] : [];
     };
     setText("balance", formatCash(privateState.balance));
     Object.assign(getElement("health"), { max: self.maxHealth, value: self.health });

@@ -42,8 +42,17 @@ class GuestPage extends PlayerPage {
         new globalThis.MutationObserver(() => (globalThis.toastText += list.textContent)).observe(list, { childList: true });
       });
       await sendInput();
-      return !/not responding|no result yet/.test(await this.page.evaluate(() => globalThis.toastText));
+      return !/not responding|no result yet/.test(await this.readToasts());
     }, TIMEOUT_MS);
+  }
+
+  // Returns the text of the toasts since the last input of repeatUntilSent.
+  readToasts() {
+    return this.page.evaluate(() => globalThis.toastText);
+  }
+
+  async readBalance() {
+    return Number((await this.page.textContent("#balance")).replace(/\D/g, ""));
   }
 
   // Waits until the panels show the effects of every action that the page has sent.
