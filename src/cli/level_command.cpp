@@ -5,6 +5,8 @@
 
 #include "cli/options.h"
 #include "level/importer.h"
+#include "level/limits.h"
+#include "level/path_finder.h"
 #include "net/files.h"
 
 namespace nimbara::cli {
@@ -13,6 +15,9 @@ namespace {
 struct LevelArguments {
   std::filesystem::path file;
   std::filesystem::path output_file;  // Empty: the command writes no file.
+  bool bakes_navmesh = false;
+  std::vector<double> start;  // Both are empty, or x, y and z in metres.
+  std::vector<double> destination;
 };
 
 std::string format_position(Vector3 position) {
@@ -22,7 +27,39 @@ std::string format_position(Vector3 position) {
 
 template <typename Value>
 void print_row(std::string_view label, const Value& value) {
-  std::cout << fmt::format("{:<21}{}\n", label, value);
+  std::cout << fmt::format("{:<21}{}\n", label, value) << std::flush;
+}
+
+Vector3 convert_position(const std::vector<double>& meters) {
+  return {to_quanta(meters.at(0)), to_quanta(meters.at(1)), to_quanta(meters.at(2))};
+}
+
+void print_navigation(const level::LevelGeometry& geometry, const LevelArguments& arguments) {
+  level::Navmesh navmesh =
+      level::bake_navmesh(geometry.collision_triangles, get_default_thread_count());
+  print_row("Navmesh tiles", navmesh.tiles.size());
+  print_row("Navmesh polygons", navmesh.polygon_count);
+  if (arguments.start.empty()) return;
+  level::PathFinder finder(std::move(navmesh));
+  const auto [status, corners] =
+      finder.find_path(convert_position(arguments.start), convert_position(arguments.destination));
+  if (status != level::PathStatus::found) {
+    throw std::runtime_error(std::string(level::describe_path_status(status)));
+  }
+  for (const Vector3& corner : corners) print_row("Path corner (m)", format_position(corner));
+}
+
+// CLI::Range accepts NaN.
+std::string check_coordinate(const std::string& text) {
+  if (std::abs(std::strtod(text.c_str(), nullptr)) <= level::max_coordinate_m) return "";
+  return fmt::format("expected -{0} to {0} m, found {1}", level::max_coordinate_m, text);
+}
+
+CLI::Option* add_position_option(CLI::App& parser, const std::string& name,
+                                 std::vector<double>& meters, const std::string& description) {
+  return add_list_option(parser, name, meters, description + ": x, y and z in metres")
+      ->expected(3)
+      ->check(check_coordinate);
 }
 
 void run_level(const LevelArguments& arguments) {
@@ -38,6 +75,7 @@ void run_level(const LevelArguments& arguments) {
             format_position(geometry.bounds.min) + " to " + format_position(geometry.bounds.max));
   print_row("Visual triangles", geometry.visual_triangle_count);
   print_row("Collision triangles", geometry.collision_triangles.size());
+  if (arguments.bakes_navmesh || !arguments.start.empty()) print_navigation(geometry, arguments);
 }
 
 }  // namespace
@@ -47,6 +85,12 @@ void add_level_command(CLI::App& app) {
       app, "level", "Check a glTF file, and print its hash, bounds and triangle counts", run_level);
   parser.add_option("file", arguments.file, "A .glb or .gltf file")->required();
   parser.add_option("--output", arguments.output_file, "Write the packed level to a new .glb file");
+  parser.add_flag("--navmesh", arguments.bakes_navmesh, "Bake a navmesh, and print its size");
+  auto* start =
+      add_position_option(parser, "--from", arguments.start, "The start of a path to print");
+  auto* destination = add_position_option(parser, "--to", arguments.destination, "Its destination");
+  start->needs(destination);
+  destination->needs(start);
 }
 
 }  // namespace nimbara::cli

@@ -22,6 +22,14 @@ inline constexpr std::size_t max_json_value_count = 8'000'000;
 inline constexpr std::size_t max_sparse_element_count = 16'000'000;  // In all accessors.
 inline constexpr double max_coordinate_m = 500'000;
 
+inline constexpr std::size_t max_navmesh_side_m = 16'000;  // Floats resolve 1 mm up to this.
+inline constexpr std::size_t max_tile_count = 8'192;
+inline constexpr std::size_t max_tile_overlap_count = 16'000'000;
+// These three follow from the widths of Recast's and Detour's fields.
+inline constexpr std::size_t max_tile_height_m = 800;
+inline constexpr std::size_t max_tile_cell_count = 16'000'000;
+inline constexpr std::size_t max_tile_polygon_count = 32'767;
+
 // Throws std::runtime_error if `value` exceeds `limit`.
 inline void check_limit(std::string_view quantity_name, std::size_t value, std::size_t limit) {
   if (value <= limit) return;

@@ -27,6 +27,21 @@ TEST_F(LevelCommandTest, PrintsTheSummaryAndWritesThePackedLevel) {
                                        "Visual triangles     2\nCollision triangles  1\n"));
 }
 
+TEST_F(LevelCommandTest, PrintsAPathOrTheCauseOfItsAbsence) {
+  json["nodes"][0].update({{"scale", {20, 20, 20}}, {"translation", {-10, 0, 0}}});
+  write_file(file, make_glb());
+  const auto run_query = [&](const std::string& destination) {
+    return runner.run_nimbara({"level", "--from", "-8,2,0", "--to", destination, file});
+  };
+  EXPECT_THAT(run_query("-5,9.5,0").output, HasSubstr("Path corner (m)      [-5.000, 9.500, 0."));
+  const CommandResult failure = run_query("50,2,0");
+  EXPECT_EQ(failure.exit_code, 1);
+  EXPECT_THAT(failure.output, HasSubstr("the destination is not within 1 m"));
+  for (const char* destination : {"1,2", "1,2,3,4", "1,2,nan", "1,2,1e9", "1,2,z"}) {
+    EXPECT_EQ(run_query(destination).exit_code, 2) << destination;
+  }
+}
+
 TEST_F(LevelCommandTest, FailsWithTheFileNameAndTheCause) {
   write_file(file, make_glb().substr(0, 30));
   const CommandResult result = runner.run_nimbara({"level", file});
