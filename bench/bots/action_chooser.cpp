@@ -29,16 +29,33 @@ std::vector<ActionKind> ActionChooser::draw_kinds() {
   return kinds;
 }
 
-ObjectId ActionChooser::draw_target(ActionKind kind) {
-  if (is_remote(kind)) return draw_remote_target();
-  std::vector<ObjectId> candidates;
+std::vector<ObjectId> ActionChooser::list_targets(ActionKind kind) const {
+  std::vector<ObjectId> targets;
+  const Workload& workload = context_.workload;
   const proto::Kind target_kind = get_target_kind(kind);
   const Point own_position = context_.player.get_position();
+  // Sampled bots take this branch too, so that their choices don't reveal them.
+  if (target_kind == proto::KIND_PLAYER_CHARACTER && context_.get_scenario().run.has_light_bots) {
+    for (const std::size_t index : workload.list_players_in_range(own_position)) {
+      const ObjectId id = workload.get_world().players[index].character;
+      if (is_reachable(own_position, workload.get_position(index)) &&
+          is_valid_player(kind, id, workload.get_status(index) == PlayerStatus::coupled)) {
+        targets.push_back(id);
+      }
+    }
+    return targets;
+  }
   for (const ViewObject& object : context_.player.get_client().get_view()) {
     if (object.kind == target_kind && is_valid_target(kind, object, own_position)) {
-      candidates.push_back(object.id);
+      targets.push_back(object.id);
     }
   }
+  return targets;
+}
+
+ObjectId ActionChooser::draw_target(ActionKind kind) {
+  if (is_remote(kind)) return draw_remote_target();
+  std::vector<ObjectId> candidates = list_targets(kind);
   if (candidates.empty()) return {};
   // Every bot ranks by id, so neighbours agree on which targets are popular.
   const std::size_t rank = random_.draw_zipf_rank(candidates.size(), phase_.target_zipf_exponent);
@@ -93,23 +110,25 @@ proto::Action ActionChooser::draw_invalid_action() {
   return make_action(ActionKind::toggle_door, unknown_object);
 }
 
+bool ActionChooser::is_reachable(Point own_position, Point position) const {
+  return get_length(position - own_position) <= context_.get_scenario().city.interaction_radius_m &&
+         !context_.workload.get_doors().has_door_between(own_position, position);
+}
+
+bool ActionChooser::is_valid_player(ActionKind kind, ObjectId id, bool is_coupled) const {
+  return id != context_.get_identity().character && context_.workload.is_player(id) &&
+         (kind != ActionKind::grapple || (!is_coupled && !context_.workload.is_reserved(id)));
+}
+
 // `object` has the kind that the action targets.
 bool ActionChooser::is_valid_target(ActionKind kind, const ViewObject& object,
                                     Point own_position) const {
-  if (get_length(to_point(object.position) - own_position) >
-          context_.get_scenario().city.interaction_radius_m ||
-      object.id == context_.get_identity().character ||
-      context_.workload.get_doors().has_door_between(own_position, to_point(object.position))) {
-    return false;
-  }
-  const Workload& workload = context_.workload;
+  if (!is_reachable(own_position, to_point(object.position))) return false;
   if (object.kind == proto::KIND_PLAYER_CHARACTER) {
-    return workload.is_player(object.id) &&
-           (kind != ActionKind::grapple ||
-            (object.details->links.empty() && !workload.is_reserved(object.id)));
+    return is_valid_player(kind, object.id, !object.details->links.empty());
   }
   const proto::PublicState& state = object.details->public_state;
-  return !workload.is_reserved(object.id) &&
+  return !context_.workload.is_reserved(object.id) &&
          (kind != ActionKind::mount || state.riders_size() < static_cast<int>(state.seat_count()));
 }
 

@@ -50,6 +50,15 @@ std::optional<ClientHistory> make_identity(const Workload& workload, const Cohor
       .is_sampled = options.is_sampled};
 }
 
+// A light bot keeps what its behaviors read from the view: vehicles, shops, doors and containers.
+ObjectFilter make_view_filter(const Scenario& scenario, const BotOptions& options) {
+  if (!scenario.run.has_light_bots || options.is_sampled) return {};
+  return [](ObjectId /*id*/, proto::Kind kind) {
+    return kind != proto::KIND_PLAYER_CHARACTER && kind != proto::KIND_NPC_PEDESTRIAN &&
+           kind != proto::KIND_NPC_VEHICLE;
+  };
+}
+
 }  // namespace
 
 bool needs_privilege(const Workload& workload, std::size_t player_index) {
@@ -75,7 +84,9 @@ Bot::Bot(Environment& environment, Workload& workload, std::size_t player_index,
       cohort_(get_cohort(workload, player_index)),
       network_(make_network(environment, workload, cohort_, player_index, options.gateway_links)),
       player_(network_ ? *network_ : environment,
-              {.gateway_addresses = options.gateway_addresses, .token = options.token},
+              {.gateway_addresses = options.gateway_addresses,
+               .token = options.token,
+               .view_filter = make_view_filter(workload.get_scenario(), options)},
               make_identity(workload, cohort_, player_index, options), options.yield_thread),
       context_{workload, player_index, player_},
       random_(context_.make_random_stream("bot")),
@@ -209,6 +220,7 @@ Instant Bot::send_inputs(double time_s, Instant now) {
   const Duration reaction_interval = from_seconds(frequency_factor_ / reaction_rate_hz);
   if (!player_.is_active()) {
     was_active_ = false;
+    workload_.publish_status(context_.player_index, PlayerStatus::offline);
     gateway_index_ = gateway_addresses_.size();
     return now + reaction_interval;
   }
@@ -251,6 +263,8 @@ void Bot::send_move(Instant scheduled_time) {
 
 void Bot::publish_state() {
   workload_.publish_position(context_.player_index, player_.get_position());
+  workload_.publish_status(context_.player_index,
+                           player_.is_coupled() ? PlayerStatus::coupled : PlayerStatus::uncoupled);
   gateway_index_ =
       std::ranges::find(gateway_addresses_, player_.get_client().get_active_address()) -
       gateway_addresses_.begin();

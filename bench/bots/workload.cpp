@@ -44,7 +44,8 @@ Workload::Workload(Scenario scenario)
       world_(generate_world(scenario_)),
       zones_(scenario_),
       objects_by_kind_(proto::Kind_ARRAYSIZE),
-      positions_(world_.players.size()) {
+      positions_(world_.players.size()),
+      statuses_(world_.players.size()) {
   for (const proto::Object& object : world_.world.objects()) {
     objects_by_kind_[object.data().kind()].push_back(ObjectId{object.id()});
   }
@@ -162,6 +163,24 @@ void Workload::publish_position(std::size_t player_index, Point position) {
 Point Workload::get_position(std::size_t player_index) const {
   const CompactPoint position = positions_[player_index].load(std::memory_order_relaxed);
   return {position.x, position.y};
+}
+
+// A store of the same value would invalidate the cache line for the other threads.
+void Workload::publish_status(std::size_t player_index, PlayerStatus status) {
+  if (statuses_[player_index] != status) statuses_[player_index] = status;
+}
+
+std::vector<std::size_t> Workload::list_players_in_range(Point position) const {
+  const double radius_m = scenario_.city.interaction_radius_m;
+  std::vector<std::size_t> indexes;
+  for (std::size_t index = 0; index < positions_.size(); ++index) {
+    const Point offset = get_position(index) - position;
+    if (offset.x * offset.x + offset.y * offset.y <= radius_m * radius_m &&
+        get_status(index) != PlayerStatus::offline) {
+      indexes.push_back(index);
+    }
+  }
+  return indexes;
 }
 
 Point Workload::get_centroid(const std::string& cohort) const {

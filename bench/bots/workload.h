@@ -29,6 +29,8 @@ struct BurstPlan {
 // Returns the kind of object that `action` targets; KIND_UNKNOWN for consume.
 [[nodiscard]] proto::Kind get_target_kind(ActionKind action);
 
+enum class PlayerStatus : std::uint8_t { offline, uncoupled, coupled };
+
 // Thread-safe.
 class Workload {
  public:
@@ -61,6 +63,13 @@ class Workload {
   void publish_position(std::size_t player_index, Point position);
   [[nodiscard]] Point get_position(std::size_t player_index) const;
   [[nodiscard]] Point get_centroid(const std::string& cohort) const;
+  void publish_status(std::size_t player_index, PlayerStatus status);
+  // The players of other processes are offline.
+  [[nodiscard]] PlayerStatus get_status(std::size_t player_index) const {
+    return statuses_[player_index];
+  }
+  // Returns the indexes of the online players within the interaction radius of `position`.
+  [[nodiscard]] std::vector<std::size_t> list_players_in_range(Point position) const;
 
   // Returns whether a phase that needs the positions of its NPCs starts in `window_s`.
   [[nodiscard]] bool needs_npc_positions(Range window_s) const;
@@ -98,6 +107,7 @@ class Workload {
     float y = 0;
   };
   std::vector<std::atomic<CompactPoint>> positions_;
+  std::vector<std::atomic<PlayerStatus>> statuses_;
   mutable std::mutex status_mutex_;  // Guards the members below.
   HashMap<ObjectId, Point> npc_positions_;
   std::map<std::string, Point> npc_centroids_;  // By directed placement.

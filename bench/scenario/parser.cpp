@@ -37,11 +37,13 @@ void read_header(const TableReader& root, Scenario& scenario) {
 }
 
 void read_run(const TableReader& root, RunSettings& run) {
-  const TableReader table = root.get_table("run", {"duration_s", "drain_s", "setup_timeout_s"});
+  const TableReader table =
+      root.get_table("run", {"duration_s", "drain_s", "setup_timeout_s", "light_bots"});
   table.require_keys({"duration_s", "drain_s"});
   table.read("duration_s", run.duration_s, {0.1, max_duration_s});
   table.read("drain_s", run.drain_s, {0, max_duration_s});
   table.read("setup_timeout_s", run.setup_timeout_s, {0.1, max_duration_s});
+  table.read("light_bots", run.has_light_bots);
 }
 
 void read_deployment(const TableReader& root, Deployment& deployment) {

@@ -32,6 +32,7 @@ struct RunSettings {
   double setup_timeout_s = 60;
   double duration_s = 0;
   double drain_s = 0;
+  bool has_light_bots = false;  // The bots outside the sample skip NPCs and other players.
 };
 
 struct Deployment {

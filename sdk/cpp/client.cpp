@@ -90,6 +90,7 @@ class Client::Session final : private sdk::GatewayPair::Listener {
         options_(std::move(options)),
         observer_(observer),
         gateways_(environment, options_, *this),
+        view_(options_.view_filter),
         actions_(options_.backlog.actions.begin(), options_.backlog.actions.end()),
         first_sequence_(options_.backlog.first_sequence) {
     std::ranges::for_each(actions_, check_action_size);

@@ -1,6 +1,7 @@
 // The values that a Client reports.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -32,6 +33,9 @@ struct ViewObject : ObjectState {
   proto::Kind kind = proto::KIND_UNKNOWN;
   std::shared_ptr<const ObjectDetails> details;  // Never null.
 };
+
+// Returns whether the view keeps an object. It must always give the same answer for one object.
+using ObjectFilter = std::function<bool(ObjectId id, proto::Kind kind)>;
 
 struct ObjectUpdate : ObjectState {
   // The gateway sent the object as new to the view. The tick may equal that of an earlier stay, or

@@ -42,6 +42,8 @@ std::optional<std::string> ViewTable::apply_frame(const proto::Frame& frame, Vie
   std::vector<ViewObject> previous_objects = std::exchange(objects_, {});
   objects_.reserve(previous_objects.capacity());
   object_handles_.clear();
+  character_ = ObjectId{frame.welcome().character()};
+  used_elements_.clear();
   indexes_.clear();
   indexes_by_id_.clear();
   std::optional<std::string> error = apply_changes(frame, changes);
@@ -55,6 +57,27 @@ std::optional<std::string> ViewTable::apply_frame(const proto::Frame& frame, Vie
 const ViewObject* ViewTable::find_object(ObjectId id) const {
   const auto entry = indexes_by_id_.find(id);
   return entry == indexes_by_id_.end() ? nullptr : &objects_[entry->second];
+}
+
+bool ViewTable::is_filtered(ViewHandle handle) const {
+  const std::size_t block_number = handle / block_element_count;
+  return filter_ && (block_number >= used_elements_.size() ||
+                     (used_elements_[block_number] >> handle % block_element_count & 1U) == 0);
+}
+
+bool ViewTable::is_record_accepted() const {
+  const ObjectId id = record_.state.id;
+  return id != ObjectId{} && (id == character_ || filter_(id, record_.kind));
+}
+
+void ViewTable::set_index(ViewHandle handle, std::uint32_t index) {
+  if (handle >= indexes_.size()) indexes_.resize(handle + 1, no_index);
+  indexes_[handle] = index;
+  if (!filter_) return;
+  used_elements_.resize(indexes_.size() / block_element_count + 1);
+  ElementMask& elements = used_elements_[handle / block_element_count];
+  const ElementMask bit = ElementMask{1} << handle % block_element_count;
+  elements = index == no_index ? elements & ~bit : elements | bit;
 }
 
 std::optional<std::string> ViewTable::apply_changes(const proto::Frame& frame,
@@ -71,7 +94,9 @@ std::optional<std::string> ViewTable::apply_changes(const proto::Frame& frame,
   }
   // Shared by the clients of a thread, so that it stays in the cache.
   thread_local DecodedRows rows;
-  if (!decode_rows(frame.rows(), rows)) return "a group of rows is malformed";
+  const bool is_valid = filter_ ? decode_selected_rows(frame.rows(), used_elements_, rows)
+                                : decode_rows(frame.rows(), rows);
+  if (!is_valid) return "a group of rows is malformed";
   changes.updates.reserve(rows.handles.size() + frame.records().size() / min_record_byte_count);
   has_new_details_.assign(objects_.size(), false);
   if (!apply_records(frame.records(), changes)) {
@@ -84,13 +109,13 @@ std::optional<std::string> ViewTable::apply_changes(const proto::Frame& frame,
 
 bool ViewTable::assign_handle(ViewHandle handle, std::uint32_t index) {
   if (handle >= handle_limit || find_index(handle) != no_index) return false;
-  if (handle >= indexes_.size()) indexes_.resize(handle + 1, no_index);
-  indexes_[handle] = index;
+  set_index(handle, index);
   object_handles_[index] = handle;
   return true;
 }
 
 bool ViewTable::vacate_handle(ViewHandle handle, std::int32_t destination, ViewChanges& changes) {
+  if (is_filtered(handle)) return true;
   const std::uint32_t index = find_index(handle);
   if (index == no_index) return false;
   if (destination != no_destination_handle) {
@@ -106,7 +131,7 @@ bool ViewTable::vacate_handle(ViewHandle handle, std::int32_t destination, ViewC
     objects_.pop_back();
     object_handles_.pop_back();
   }
-  indexes_[handle] = no_index;
+  set_index(handle, no_index);
   return true;
 }
 
@@ -129,7 +154,7 @@ bool ViewTable::apply_records(std::string_view records, ViewChanges& changes) {
     const std::uint64_t handle = reader.read_varint();
     const std::string_view bytes = reader.read_bytes(reader.read_varint());
     if (reader.has_failed() || handle >= handle_limit) return false;
-    const std::uint32_t index = find_index(handle);
+    const std::uint32_t index = is_filtered(handle) ? no_index : find_index(handle);
     if (index != no_index) {
       prefetch_object(index);
       __builtin_prefetch(&objects_[index].details);
@@ -157,6 +182,7 @@ bool ViewTable::apply_records(std::string_view records, ViewChanges& changes) {
 }
 
 bool ViewTable::apply_record(ViewHandle handle, ViewChanges& changes) {
+  if (is_filtered(handle) && !is_record_accepted()) return true;
   const ObjectId id = record_.state.id;
   if (id == ObjectId{}) return apply_details(handle);
   const bool is_entry = find_index(handle) == no_index;

@@ -23,6 +23,8 @@ struct ViewChanges {
 
 class ViewTable {
  public:
+  explicit ViewTable(ObjectFilter filter = {}) : filter_(std::move(filter)) {}
+
   // Returns the cause if `frame` is malformed; the table is then partly updated.
   [[nodiscard]] std::optional<std::string> apply_frame(const proto::Frame& frame,
                                                        ViewChanges& changes);
@@ -36,6 +38,11 @@ class ViewTable {
   [[nodiscard]] std::uint32_t find_index(std::uint32_t handle) const {
     return handle < indexes_.size() ? indexes_[handle] : no_index;
   }
+  // Returns whether the handle may belong to an object that filter_ has rejected.
+  [[nodiscard]] bool is_filtered(ViewHandle handle) const;
+  // Of record_, whose handle is_filtered.
+  [[nodiscard]] bool is_record_accepted() const;
+  void set_index(ViewHandle handle, std::uint32_t index);
   [[nodiscard]] std::optional<std::string> apply_changes(const proto::Frame& frame,
                                                          ViewChanges& changes);
   // These return false for malformed input.
@@ -48,6 +55,9 @@ class ViewTable {
   [[nodiscard]] bool apply_rows(DecodedRows& rows, ViewChanges& changes);
   void prefetch_object(std::uint32_t index) const;
 
+  ObjectFilter filter_;
+  ObjectId character_{};
+  std::vector<ElementMask> used_elements_;  // With filter_: the handles of objects_, by block.
   std::vector<ViewObject> objects_;
   std::vector<ViewHandle> object_handles_;  // Parallel to objects_.
   std::vector<std::uint32_t> indexes_;      // Into objects_, by handle.

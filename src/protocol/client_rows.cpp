@@ -134,57 +134,110 @@ char* write_column(std::span<const RowFields> changes, const ColumnStatistics& s
   return word >> (bit_offset % 8);
 }
 
-bool read_selectors(VarintReader& reader, std::vector<ViewHandle>& handles) {
+// Calls `visit` with the block number and the elements of each selector of a group, and stops if
+// that returns false.
+template <typename Visitor>
+bool read_selectors(VarintReader& reader, Visitor visit) {
   for (bool is_last = false; !is_last;) {
-    // Otherwise repeated handles would expand each byte to 256.
-    if (handles.size() / block_element_count >= max_view_block_count) return false;
     const std::uint64_t selector = reader.read_varint();
     const std::uint64_t number = selector >> selector_flag_count;
     is_last = (selector & last_selector_flag) != 0;
-    if ((selector & mask_flag) == 0) {
-      if (reader.has_failed() || number / block_element_count >= max_view_block_count) return false;
-      handles.push_back(static_cast<ViewHandle>(number));
-      continue;
+    const bool has_mask = (selector & mask_flag) != 0;
+    const std::uint64_t block_number = has_mask ? number : number / block_element_count;
+    const ElementMask elements = has_mask ? load_bits(reader.read_bytes(sizeof(ElementMask)), 0)
+                                          : ElementMask{1} << number % block_element_count;
+    if (reader.has_failed() || block_number >= max_view_block_count ||
+        !visit(static_cast<std::uint32_t>(block_number), elements)) {
+      return false;
     }
-    const ElementMask mask = load_bits(reader.read_bytes(sizeof(ElementMask)), 0);
-    if (reader.has_failed() || number >= max_view_block_count) return false;
-    visit_elements(mask, [&](std::uint32_t element) {
-      handles.push_back(static_cast<ViewHandle>(number * block_element_count + element));
-    });
   }
   return true;
 }
 
-// `reader` reads a suffix of `bytes`.
-bool read_column(std::string_view bytes, VarintReader& reader, std::size_t field,
-                 std::span<RowFields> changes) {
-  const std::uint64_t header = reader.read_varint();
-  const std::uint64_t bit_count = header & ~std::uint64_t{sparse_flag};
-  if (bit_count > max_value_bit_count) return false;
-  const auto min_change = static_cast<std::uint32_t>(reader.read_signed_varint());
-  const bool is_sparse = (header & sparse_flag) != 0;
-  const std::int32_t default_change = is_sparse ? reader.read_signed_varint() : 0;
-  const std::string_view flags = bytes.substr(bytes.size() - reader.get_remaining_byte_count());
-  std::ignore = reader.read_bytes(is_sparse ? (changes.size() + 7) / 8 : 0);
-  const std::string_view values = bytes.substr(bytes.size() - reader.get_remaining_byte_count());
-  const std::uint64_t value_mask = (std::uint64_t{1} << bit_count) - 1;
-  std::size_t bit_offset = 0;
-  const auto read_value = [&](RowFields& change) {
-    change[field] = min_change + (load_bits(values, bit_offset) & value_mask);
-    bit_offset += bit_count;
-  };
-  if (is_sparse) {
-    for (RowFields& change : changes) change[field] = default_change;
-    for (std::size_t first = 0; first < changes.size(); first += 64) {
-      const std::size_t padding_bit_count = 64 - std::min<std::size_t>(changes.size() - first, 64);
-      visit_elements(load_bits(flags, first) & UINT64_MAX >> padding_bit_count,
-                     [&](std::uint32_t row) { read_value(changes[first + row]); });
-    }
-  } else {
-    for (RowFields& change : changes) read_value(change);
+// Both lists extend to the end of the frame's rows, so that most loads are whole words.
+struct PackedColumn {
+  // Returns the flags of the 64 rows from `first_row` on, without those from `end_row` on.
+  [[nodiscard]] std::uint64_t load_flags(std::size_t first_row, std::size_t end_row) const {
+    return load_bits(flags, first_row) &
+           UINT64_MAX >> (64 - std::min<std::size_t>(end_row - first_row, 64));
   }
-  std::ignore = reader.read_bytes((bit_offset + 7) / 8);
-  return !reader.has_failed();
+  [[nodiscard]] bool has_value(std::size_t row) const {
+    return !is_sparse || (load_bits(flags, row) & 1U) != 0;
+  }
+  [[nodiscard]] std::size_t count_values_before(std::size_t row) const {
+    if (!is_sparse) return row;
+    std::size_t value_count = 0;
+    for (std::size_t first = 0; first < row; first += 64)
+      value_count += std::popcount(load_flags(first, row));
+    return value_count;
+  }
+  [[nodiscard, gnu::always_inline]] std::uint32_t load_change(std::size_t value_index) const {
+    return min_change +
+           (load_bits(values, value_index * bit_count) & ((std::uint64_t{1} << bit_count) - 1));
+  }
+
+  bool is_sparse = false;
+  std::uint64_t bit_count = 0;
+  std::uint32_t min_change = 0;
+  std::uint32_t default_change = 0;
+  std::string_view flags;
+  std::string_view values;
+};
+
+// Calls `visit` with the field and the contents of each column of a group. `reader` reads a suffix
+// of `bytes`.
+template <typename Visitor>
+bool read_columns(std::string_view bytes, VarintReader& reader, std::size_t row_count,
+                  Visitor visit) {
+  const std::uint64_t field_mask = reader.read_varint();
+  if (reader.has_failed() || field_mask >> row_field_count != 0) return false;
+  for (std::size_t field = 0; field < row_field_count; ++field) {
+    if ((field_mask >> field & 1U) == 0) continue;
+    const std::uint64_t header = reader.read_varint();
+    PackedColumn column{(header & sparse_flag) != 0, header & ~std::uint64_t{sparse_flag}};
+    if (column.bit_count > max_value_bit_count) return false;
+    column.min_change = reader.read_signed_varint();
+    if (column.is_sparse) column.default_change = reader.read_signed_varint();
+    column.flags = bytes.substr(bytes.size() - reader.get_remaining_byte_count());
+    std::ignore = reader.read_bytes(column.is_sparse ? (row_count + 7) / 8 : 0);
+    column.values = bytes.substr(bytes.size() - reader.get_remaining_byte_count());
+    std::ignore =
+        reader.read_bytes((column.count_values_before(row_count) * column.bit_count + 7) / 8);
+    if (reader.has_failed()) return false;
+    visit(field, column);
+  }
+  return true;
+}
+
+// `column` is a copy, so that the compiler knows that no store to `changes` alters it.
+void unpack_column(const PackedColumn column, std::size_t field, std::span<RowFields> changes) {
+  std::size_t value_index = 0;
+  if (!column.is_sparse) {
+    for (RowFields& change : changes) change[field] = column.load_change(value_index++);
+    return;
+  }
+  for (RowFields& change : changes) change[field] = column.default_change;
+  for (std::size_t first = 0; first < changes.size(); first += 64) {
+    visit_elements(column.load_flags(first, changes.size()), [&](std::uint32_t row) {
+      changes[first + row][field] = column.load_change(value_index++);
+    });
+  }
+}
+
+// Appends the handles. Without the limit, repeated handles would expand each byte to 256.
+bool add_handles(std::uint32_t block_number, ElementMask elements, DecodedRows& rows) {
+  if (rows.handles.size() / block_element_count >= max_view_block_count) return false;
+  visit_elements(elements, [&](std::uint32_t element) {
+    rows.handles.push_back(block_number * block_element_count + element);
+  });
+  return true;
+}
+
+// Returns the changes of the handles that had none, set to 0.
+std::span<RowFields> add_changes(DecodedRows& rows) {
+  const std::size_t first_row = rows.changes.size();
+  rows.changes.resize(rows.handles.size());
+  return std::span(rows.changes).subspan(first_row);
 }
 
 }  // namespace
@@ -229,18 +282,50 @@ void append_row_columns(std::span<const RowFields> changes, std::string& bytes) 
 bool decode_rows(std::string_view bytes, DecodedRows& rows) {
   rows.handles.clear();
   rows.changes.clear();
+  const auto add_selector = [&](std::uint32_t block_number, ElementMask elements) {
+    return add_handles(block_number, elements, rows);
+  };
   for (VarintReader reader(bytes); reader.get_remaining_byte_count() > 0;) {
-    const std::size_t first_row = rows.handles.size();
-    if (!read_selectors(reader, rows.handles)) return false;
-    rows.changes.resize(rows.handles.size());
-    const std::uint64_t field_mask = reader.read_varint();
-    if (reader.has_failed() || field_mask >> row_field_count != 0) return false;
-    for (std::size_t field = 0; field < row_field_count; ++field) {
-      if ((field_mask >> field & 1U) != 0 &&
-          !read_column(bytes, reader, field, std::span(rows.changes).subspan(first_row))) {
-        return false;
+    if (!read_selectors(reader, add_selector)) return false;
+    const std::span<RowFields> changes = add_changes(rows);
+    const auto add_column = [&](std::size_t field, const PackedColumn& column) {
+      unpack_column(column, field, changes);
+    };
+    if (!read_columns(bytes, reader, changes.size(), add_column)) return false;
+  }
+  return true;
+}
+
+bool decode_selected_rows(std::string_view bytes, std::span<const ElementMask> elements_by_block,
+                          DecodedRows& rows) {
+  rows.handles.clear();
+  rows.changes.clear();
+  std::size_t row_count = 0;             // Of the current group.
+  std::vector<std::size_t> row_indexes;  // Of its selected rows.
+  const auto add_selector = [&](std::uint32_t block_number, ElementMask elements) {
+    const ElementMask selected_elements =
+        block_number < elements_by_block.size() ? elements & elements_by_block[block_number] : 0;
+    visit_elements(selected_elements, [&](std::uint32_t element) {
+      row_indexes.push_back(row_count +
+                            std::popcount(elements & ((ElementMask{1} << element) - 1)));
+    });
+    row_count += std::popcount(elements);
+    return add_handles(block_number, selected_elements, rows);
+  };
+  for (VarintReader reader(bytes); reader.get_remaining_byte_count() > 0;) {
+    row_count = 0;
+    row_indexes.clear();
+    if (!read_selectors(reader, add_selector)) return false;
+    const std::span<RowFields> changes = add_changes(rows);
+    const auto add_column = [&](std::size_t field, const PackedColumn& column) {
+      for (std::size_t index = 0; index < changes.size(); ++index) {
+        const std::size_t row = row_indexes[index];
+        changes[index][field] = column.has_value(row)
+                                    ? column.load_change(column.count_values_before(row))
+                                    : column.default_change;
       }
-    }
+    };
+    if (!read_columns(bytes, reader, row_count, add_column)) return false;
   }
   return true;
 }

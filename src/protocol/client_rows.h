@@ -91,5 +91,9 @@ struct DecodedRows {
 
 // Replaces `rows` with those of all groups in `bytes`. Returns false if `bytes` is malformed.
 [[nodiscard]] bool decode_rows(std::string_view bytes, DecodedRows& rows);
+// Like decode_rows, but skips each row whose handle is not in `elements_by_block`.
+[[nodiscard]] bool decode_selected_rows(std::string_view bytes,
+                                        std::span<const ElementMask> elements_by_block,
+                                        DecodedRows& rows);
 
 }  // namespace nimbara

@@ -46,6 +46,31 @@ TEST(ClientRowsTest, DecodesWhatWasEncoded) {
   }
 }
 
+TEST(ClientRowsTest, DecodesOnlySelectedRows) {
+  std::mt19937_64 random(3);
+  std::vector<ElementMask> selection(max_view_block_count / 4 * 3);
+  for (ElementMask& elements : selection) elements = random() % 2 == 0 ? 0 : random();
+  DecodedRows decoded;
+  for (int trial = 0; trial < 1'000; ++trial) {
+    DecodedRows all_rows;
+    std::string bytes;
+    for (int group = 0; group < trial % 4; ++group) append_random_group(random, all_rows, bytes);
+    DecodedRows expected;
+    for (std::size_t row = 0; row < all_rows.handles.size(); ++row) {
+      const ViewHandle handle = all_rows.handles[row];
+      const std::size_t block_number = handle / block_element_count;
+      if (block_number < selection.size() &&
+          (selection[block_number] >> handle % block_element_count & 1U) != 0) {
+        expected.handles.push_back(handle);
+        expected.changes.push_back(all_rows.changes[row]);
+      }
+    }
+    ASSERT_TRUE(decode_selected_rows(bytes, selection, decoded)) << trial;
+    ASSERT_EQ(decoded.handles, expected.handles) << trial;
+    ASSERT_EQ(decoded.changes, expected.changes) << trial;
+  }
+}
+
 TEST(ClientRowsTest, RejectsEveryTruncatedGroup) {
   std::mt19937_64 random(2);
   for (int trial = 0; trial < 30; ++trial) {
@@ -54,6 +79,7 @@ TEST(ClientRowsTest, RejectsEveryTruncatedGroup) {
     append_random_group(random, rows, bytes);
     for (bytes.pop_back(); !bytes.empty(); bytes.pop_back()) {
       ASSERT_FALSE(decode_rows(bytes, rows)) << trial << ", " << bytes.size() << " bytes";
+      ASSERT_FALSE(decode_selected_rows(bytes, {}, rows)) << trial << ", " << bytes.size();
     }
   }
 }

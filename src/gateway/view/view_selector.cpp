@@ -1,5 +1,8 @@
 #include "gateway/view/view_selector.h"
 
+#include "core/planted_bugs.h"
+#include "protocol/game.pb.h"
+
 namespace nimbara::gateway {
 namespace {
 
@@ -33,6 +36,16 @@ bool is_link_divided(const MergedStore& store, const Object& member, const Objec
   return store.get_origin_key(store.get_store().get_index(linked_root)) !=
              store.get_origin_key(store.get_store().get_index(member)) &&
          (!linked_root.data->links().empty() || linked_root.tick < member.tick);
+}
+
+void deselect_containers(ClientView& view, const ObjectStore& store) {
+  for (ViewedBlock& viewed : view.get_blocks()) {
+    if (viewed.block == nullptr) continue;
+    visit_elements(viewed.selected & viewed.block->occupied, [&](std::uint32_t element) {
+      const Object& object = store.get_elements()[viewed.block->indexes[element]];
+      if (object.data->kind() == proto::KIND_CONTAINER) viewed.selected &= ~to_mask(element);
+    });
+  }
 }
 
 }  // namespace
@@ -97,6 +110,7 @@ void ViewSelector::select_objects(ClientView& view, const Object& character,
     select_near_set(view, plan.slot, near_count, policy_.near_radius + policy_.near_margin);
   }
   select_coupled_objects(view, character);
+  if (is_bug_planted("view_omits_containers")) deselect_containers(view, world_.get_store());
 }
 
 // Returns the number of members.
