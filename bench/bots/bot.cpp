@@ -136,14 +136,18 @@ Instant Bot::poll() {
 
 Instant Bot::run_timers() {
   const Instant now = environment_.get_time();
-  const double time_s = workload_.to_scenario_time(now);
-  Instant next_time = Instant::max();
-  if (!is_shutting_down_ && time_s < workload_.get_scenario().run.duration_s) {
-    const double session_time_s = manage_sessions(time_s, now);
-    next_time = std::min(workload_.to_instant(session_time_s), send_inputs(time_s, now));
-  }
-  next_time = std::min(next_time, player_.poll());
+  // This also runs after each frame, when the behaviors' memory is not in the CPU's cache.
+  if (now >= workload_time_ || !was_active_ || !player_.is_logged_in())
+    workload_time_ = run_workload(now);
+  const Instant next_time = std::min(workload_time_, player_.poll());
   return network_ ? std::min(next_time, network_->send_outgoing()) : next_time;
+}
+
+Instant Bot::run_workload(Instant now) {
+  const double time_s = workload_.to_scenario_time(now);
+  if (is_shutting_down_ || time_s >= workload_.get_scenario().run.duration_s) return Instant::max();
+  const double session_time_s = manage_sessions(time_s, now);
+  return std::min(workload_.to_instant(session_time_s), send_inputs(time_s, now));
 }
 
 void Bot::request_shutdown() {

@@ -51,6 +51,8 @@ class Bot final : public StampedProcess {
 
  private:
   void add_behaviors();
+  // Sends the due logins, logouts and inputs, and returns the time of the next.
+  [[nodiscard]] Instant run_workload(Instant now);
   [[nodiscard]] double manage_sessions(double time_s, Instant now);
   void start_inputs(double time_s, Instant now);
   [[nodiscard]] Instant send_inputs(double time_s, Instant now);
@@ -74,6 +76,7 @@ class Bot final : public StampedProcess {
   double logout_time_s_ = never_s;
   bool was_active_ = false;
   bool is_shutting_down_ = false;
+  Instant workload_time_;  // The result of the latest run_workload.
   Instant move_time_ = Instant::max();
   Instant reaction_time_;
   std::atomic<bool> is_ready_ = false;

@@ -90,8 +90,7 @@ bool Player::is_logging_out() const {
 }
 
 bool Player::is_active() const {
-  return has_session() && get_client().is_logged_in() &&
-         get_client().find_object(get_client().get_character()) != nullptr;
+  return is_logged_in() && get_client().find_object(get_client().get_character()) != nullptr;
 }
 
 Client& Player::get_client() const { return sessions_.back()->client; }

@@ -33,6 +33,7 @@ class Player {
   // True from the start of a login until the session ends or is asked to.
   [[nodiscard]] bool has_session() const;
   [[nodiscard]] bool is_logging_out() const;
+  [[nodiscard]] bool is_logged_in() const { return has_session() && get_client().is_logged_in(); }
   // Returns whether the player is logged in and knows its position. The methods of the next
   // paragraph require that.
   [[nodiscard]] bool is_active() const;
