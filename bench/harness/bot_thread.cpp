@@ -7,8 +7,9 @@
 namespace nimbara::bench {
 namespace {
 
-// The thread sleeps on a timer and not on its sockets, because a wake-up per frame costs more than
-// the read, and on loopback the gateway pays for it. This bounds the lag of an inexact stamp.
+// An idle thread wakes only at this interval: a wake-up per frame or per send costs about as much
+// as the work, and on loopback the gateway pays for the former. It bounds the lag of an inexact
+// stamp, and what sleeping adds to the lag of a send.
 constexpr Duration read_interval = 500us;
 
 }  // namespace
@@ -74,7 +75,7 @@ void BotThread::run_bots(const std::vector<int>& cpus) {
     if (now >= read_time_ + read_interval) {
       read_sockets(now);
     } else if (work_time > now) {
-      std::this_thread::sleep_for(std::min(work_time, read_time_ + read_interval) - now);
+      std::this_thread::sleep_for(read_time_ + read_interval - now);
     }
   }
   read_sockets(Instant::clock::now());
