@@ -67,6 +67,7 @@ export class EventChecks {
         actor,
         time,
         teleports: event.area ? this.#teleportsOfRecord : [],
+        localMembers: event.channel ? this.#listLocalMembers(event.channel) : [],
       });
     }
     if (action === "chat" && !result) this.#checkChat(transaction);
@@ -109,6 +110,14 @@ export class EventChecks {
       if (secret === `secret-controller-${session.character}`) this.count("own controller field");
       else this.report("privacy", `${name} gets the text ${secret}`);
     }
+  }
+
+  // Returns the members whose joins and leaves the current shard's log orders against its events.
+  #listLocalMembers(channel) {
+    return [...this.#membershipChanges.keys()].filter((id) => {
+      const character = this.replay.objects.get(id);
+      return character?.shard === this.replay.shard && character.borrower === "0" && listChannels(character).includes(channel);
+    });
   }
 
   #checkChat({ actor, arguments: bytes, events = [] }) {
@@ -186,7 +195,8 @@ export class EventChecks {
 
   // An event is required if the character is in its audience from its save until a later event of
   // its stream arrives, or else for the whole retention time, and no frame reports a gap. A removal
-  // after the save excuses no silent loss of a channel event, unless a fault can have delayed the save.
+  // after the save excuses no silent loss of a channel event. Within a shard the log's order decides
+  // that, and between shards the time, unless a fault can have delayed the save.
   #checkCompleteness(session, receiveTimes, lanes) {
     const { frames, character, end } = session;
     const name = getSessionName(session);
@@ -210,13 +220,12 @@ export class EventChecks {
       const hasRemovalUntil = (time) =>
         this.#listChangedChannels(character, "leave_channel", saved.time - MAX_STATE_LAG_MS, time).includes(saved.channel);
       // No version shows a leave that a join of the same batch undoes.
-      if (hasRemovalUntil(audienceEndTime)) continue;
-      if (
-        !this.#listPossibleVersions(session, saved.time, audienceEndTime).every((version) =>
+      const isAudienceStable =
+        !hasRemovalUntil(audienceEndTime) &&
+        this.#listPossibleVersions(session, saved.time, audienceEndTime).every((version) =>
           this.#isEntitled(version, saved),
-        )
-      )
-        continue;
+        );
+      if (!isAudienceStable && !saved.localMembers.includes(character)) continue;
       if (receiveTimes.has(saved.id)) {
         this.count(
           `required ${saved.area ? "area" : saved.channel ? "channel" : "character"} event`,
@@ -224,7 +233,7 @@ export class EventChecks {
       } else if (gapTimes.some((time) => time >= saved.time && time <= endTime)) {
         this.count("event lost in a reported gap");
         const deadline = saved.time + MAX_DELIVERY_DELAY_MS;
-        if (!this.#hasOutage(saved.time, deadline) && !hasRemovalUntil(Math.min(deadline, endTime)))
+        if (isAudienceStable && !this.#hasOutage(saved.time, deadline) && !hasRemovalUntil(Math.min(deadline, endTime)))
           this.reportTiming("event loss", `${name} gets a gap instead of ${saved.name} ${saved.id}`, saved.time);
       } else {
         this.report(

@@ -13,8 +13,6 @@ const MOVING_FRAME_COUNT = 10;
 const DOOR_DISTANCE_M = 300; // From the corner, along the border.
 // Exceeds the time for which the checks accept a door's former state.
 const DOOR_DELAY_MS = 1100;
-// Exceeds the time within which the checks treat a removal and an event as concurrent.
-const REMOVAL_DELAY_MS = 300;
 
 async function runAction(client, action, expectedCode = ResultCode.RESULT_OK) {
   const result = await completeAction(client, action);
@@ -166,7 +164,6 @@ export class Scenario {
 
   async #leaveChannel() {
     await runAction(this.#partner, { chat: { text: "before the removal", channel: "radio" } });
-    await sleep(REMOVAL_DELAY_MS);
     await runAction(this.#partner, { leave_channel: { name: "radio" } });
     // A later event of the channel shows that the first one is no longer waiting.
     await runAction(this.#partner, { join_channel: { name: "radio" } });

@@ -9,7 +9,7 @@ import {
 } from "./core_corruptions.js";
 import { parseAction } from "./game_rules.js";
 import { SCENARIO_ACCOUNTS } from "./scenario.js";
-import { Kind, decodeMessage, encodeMessage } from "./schema.js";
+import { Kind, decodeMessage, decodeValue, encodeMessage } from "./schema.js";
 
 function listTransactions(evidence) {
   return listSessionRecords(evidence).flatMap(({ batch }) => batch?.transactions ?? []);
@@ -203,12 +203,8 @@ export const SCRIPTED_CORRUPTIONS = [
     "lose a channel's last chat before a removal, without a gap",
     "event loss",
     (evidence) => {
-      const { frames, character } = findScenarioSession(evidence, SCENARIO_ACCOUNTS[1]);
-      const chat = frames
-        .flatMap(({ frame }) => frame.events ?? [])
-        .find(({ actor, channel }) => actor === character && channel === "radio");
-      for (const { frame } of frames) {
-        frame.events = frame.events?.filter((event) => event !== chat);
+      for (const { frame } of findScenarioSession(evidence, SCENARIO_ACCOUNTS[1]).frames) {
+        frame.events = frame.events?.filter(({ name, payload }) => name !== "chat" || decodeValue(payload).text !== "before the removal");
         delete frame.has_event_gap;
       }
     },
