@@ -147,13 +147,31 @@ TEST_P(CommonStarvationTest, ElectionsBecomeRareIfTheStarvationFollowsTheLeaders
 }
 
 TEST_P(CommonStarvationTest, TakeoversBecomeRareIfTheStarvationFollowsThePlayer) {
-  const std::uint32_t initial_session = get_last_session();
+  const Instant start_time = get_time();
   for (SimulatedHost* node : city_.nodes) {
     starve_during_work(*node, [this, node] { return city_.find_owner(alice_) == node; });
   }
   EXPECT_LT(measure_longest_wait_s(1min), 5);
-  // During a handoff two nodes are starved, so each of the four holds may start with two takeovers.
-  EXPECT_LE(get_last_session(), initial_session + 8);
+
+  // During a handoff two nodes are starved, and are replaced together.
+  std::vector<std::vector<Instant>> replacements;
+  const auto& log = city_.get_log(ShardId{});
+  for (const proto::DumpEntry& entry : log.get_dump()) {
+    if (!entry.record().has_takeover()) continue;
+    const Instant time = log.get_save_time(LogIndex{entry.index()});
+    if (time < start_time) continue;
+    if (replacements.empty() || time - replacements.back().front() > 1s)
+      replacements.emplace_back();
+    replacements.back().push_back(time);
+    EXPECT_LE(replacements.back().size(), 2);
+  }
+  ASSERT_GE(replacements.size(), 3);
+  Duration hold = 2s;
+  for (std::size_t index = 1; index < replacements.size(); ++index, hold *= 3) {
+    // The two saves may have different latencies.
+    EXPECT_GE(to_seconds(replacements[index].front() - replacements[index - 1].front()),
+              to_seconds(hold - 50ms));
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(, CommonStarvationTest,
