@@ -83,16 +83,20 @@ proto::OfferedItem describe_goods(const Transaction& transaction, Goods goods,
                         max_byte_count);
 }
 
-bool remove_hidden_fields(const Content& content, proto::OfferedItem& item) {
-  const proto::TypeDefinition* type = content.find_type(item.public_state().type_name());
+bool remove_hidden_fields(const proto::TypeDefinition* type, proto::PublicState& state) {
   const auto is_hidden = [&](const proto::Field& field) {
     return find_public_field(type, field.name()) == nullptr;
   };
-  bool has_changed = std::ranges::any_of(item.public_state().fields(), is_hidden);
-  if (has_changed) {
-    auto& fields = *item.mutable_public_state()->mutable_fields();
-    fields.erase(std::remove_if(fields.begin(), fields.end(), is_hidden), fields.end());
-  }
+  auto& fields = *state.mutable_fields();
+  const int field_count = fields.size();
+  fields.erase(std::remove_if(fields.begin(), fields.end(), is_hidden), fields.end());
+  return fields.size() != field_count;
+}
+
+bool remove_hidden_fields(const Content& content, proto::OfferedItem& item) {
+  const proto::TypeDefinition* type = content.find_type(item.public_state().type_name());
+  bool has_changed =
+      item.has_public_state() && remove_hidden_fields(type, *item.mutable_public_state());
   for (proto::OfferedItem& held : *item.mutable_contents())
     has_changed = remove_hidden_fields(content, held) || has_changed;
   return has_changed;

@@ -18,6 +18,8 @@ struct Goods {
 // Removes the fields that `content` does not define as public from `item` and its contents. Returns
 // whether there were any.
 bool remove_hidden_fields(const Content& content, proto::OfferedItem& item);
+// Likewise for one object. `type` is nullptr if the world does not define it.
+bool remove_hidden_fields(const proto::TypeDefinition* type, proto::PublicState& state);
 // Changes with any state of the goods or their contents, so no client may see it.
 [[nodiscard]] std::uint64_t digest_goods(const ObjectStore& store, std::span<const Goods> goods);
 

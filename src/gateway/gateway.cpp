@@ -289,6 +289,7 @@ class Gateway::Server {
     ++context_.definition_change_count;
     context_.is_allowlist_required = gateway::is_allowlist_required(definition);
     context_.terrain = game::Terrain(definition);
+    context_.world.install_definition(definition);
     context_.policy = gateway::ViewPolicy(definition);
     context_.policy.definition_version = context_.definition_change_count;
     context_.scheduler.set_slot_duration(context_.policy.slot_duration);

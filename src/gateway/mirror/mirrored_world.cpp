@@ -26,6 +26,18 @@ std::uint64_t get_counter_high_bits(const Object& object) {
 
 }  // namespace
 
+void MirroredWorld::install_definition(const proto::WorldDefinition& definition) {
+  field_filter_.set_definition(definition);
+  for (const Object& object : get_store().get_elements()) {
+    if (object.id == ObjectId{} || !field_filter_.update_object(object)) continue;
+    // Clients may lack a field that is public again. Only an entry into a view may repeat a tick.
+    const ObjectIndex index = get_store().get_index(object);
+    if (get_location(index).block != nullptr) blocks_.remove_object(get_location(index));
+    locations_[index] = 0;
+    mark_unassigned(index);
+  }
+}
+
 bool MirroredWorld::apply_update(ShardFeed& feed, const proto::FeedUpdate& update) {
   update_slot_ = Slot{update.batch().slot()};
   return mirror_.apply_update(feed, update);
@@ -80,6 +92,8 @@ void MirroredWorld::handle_upsert(ObjectIndex index, const Object* before) {
     ++objects_[index].teleport_count;
   }
   doors_.update_object(object);
+  if (before == nullptr || before->data->public_state() != object.data->public_state())
+    field_filter_.update_object(object);
   holder_revisions_[index] = ++last_holder_revision_;
   mark_holder_changed(object.holder);
   if (before != nullptr) mark_holder_changed(before->holder);
@@ -88,6 +102,7 @@ void MirroredWorld::handle_upsert(ObjectIndex index, const Object* before) {
 void MirroredWorld::handle_removal(ObjectIndex index) {
   mark_holder_changed(get_store().get_elements()[index].holder);
   doors_.remove_object(get_store().get_elements()[index]);
+  field_filter_.remove_object(get_store().get_elements()[index]);
   groups_.invalidate_object(index);
   if (get_location(index).block != nullptr) blocks_.remove_object(get_location(index));
   objects_[index] = {};

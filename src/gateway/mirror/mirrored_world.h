@@ -5,6 +5,7 @@
 
 #include "gateway/mirror/block_table.h"
 #include "gateway/mirror/door_index.h"
+#include "gateway/mirror/field_filter.h"
 #include "gateway/mirror/group_table.h"
 #include "gateway/upstream/city_mirror.h"
 
@@ -17,6 +18,7 @@ class MirroredWorld final : private MirrorObserver {
   explicit MirroredWorld(ShardLinks& links)
       : mirror_(links, *this), blocks_(mirror_.get_store()), groups_(mirror_.get_store()) {}
 
+  void install_definition(const proto::WorldDefinition& definition);
   // Returns false if the update is ignored.
   bool apply_update(ShardFeed& feed, const proto::FeedUpdate& update);
   // Moves each object to the blocks of its tile, and completes the groups.
@@ -31,6 +33,7 @@ class MirroredWorld final : private MirrorObserver {
   [[nodiscard]] const BlockTable& get_blocks() const { return blocks_; }
   [[nodiscard]] const GroupTable& get_groups() const { return groups_; }
   [[nodiscard]] const DoorIndex& get_doors() const { return doors_; }
+  [[nodiscard]] const FieldFilter& get_field_filter() const { return field_filter_; }
   // Valid during a round. It has no block if the object is invisible.
   [[nodiscard]] BlockLocation get_location(ObjectIndex index) const {
     return {blocks_.find_block(locations_[index] / block_element_count),
@@ -83,6 +86,7 @@ class MirroredWorld final : private MirrorObserver {
   BlockTable blocks_;
   GroupTable groups_;
   DoorIndex doors_;
+  FieldFilter field_filter_;
   // These three are indexed by ObjectIndex. A movement row reads only the first, which is small
   // enough for the cache: block id * block_element_count + element, or 0.
   std::vector<std::uint32_t> locations_;

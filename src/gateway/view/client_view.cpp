@@ -186,15 +186,15 @@ void ClientView::write_records(const ViewedBlock& viewed, ElementMask records, E
   const ObjectStore& store = world_.get_store();
   const ObjectBlock& block = *viewed.block;
   if (records == block.occupied) {
-    append_records(get_handle(viewed, 0), records, cache.get_block_records(store, block), bytes);
+    append_records(get_handle(viewed, 0), records, cache.get_block_records(world_, block), bytes);
     return;
   }
   visit_elements(records | details, [&](std::uint32_t element) {
     const Object& object = store.get_elements()[block.indexes[element]];
-    append_records(
-        get_handle(viewed, 0), to_mask(element),
-        (records & to_mask(element)) != 0 ? cache.get_record(object) : cache.get_details(object),
-        bytes);
+    append_records(get_handle(viewed, 0), to_mask(element),
+                   (records & to_mask(element)) != 0 ? cache.get_record(world_, object)
+                                                     : cache.get_details(world_, object),
+                   bytes);
   });
 }
 

@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-#include "gateway/mirror/object_block.h"
+#include "gateway/mirror/mirrored_world.h"
 #include "gateway/view/encoding_cache.h"
 #include "protocol/client.pb.h"
 
@@ -14,17 +14,17 @@ class RecordCache {
  public:
   // Both return the size of a serialized ObjectRecord as a varint, followed by the record. The
   // result is valid until the next call.
-  [[nodiscard]] std::string_view get_record(const Object& object);
+  [[nodiscard]] std::string_view get_record(const MirroredWorld& world, const Object& object);
   // The record has only the public state and the links.
-  [[nodiscard]] std::string_view get_details(const Object& object);
+  [[nodiscard]] std::string_view get_details(const MirroredWorld& world, const Object& object);
   // Returns the results of get_record for all objects of `block`, concatenated.
-  [[nodiscard]] std::string_view get_block_records(const ObjectStore& store,
+  [[nodiscard]] std::string_view get_block_records(const MirroredWorld& world,
                                                    const ObjectBlock& block);
   void clear_records();
 
  private:
   // Completes record_ with the public state and the links, and clears it afterwards.
-  void append_record(const Object& object, std::string& bytes);
+  void append_record(const MirroredWorld& world, const Object& object, std::string& bytes);
 
   EncodingCache<const Object*> records_;
   EncodingCache<const Object*> details_;
