@@ -11,8 +11,10 @@ namespace {
 using SavedTransaction = EventOracle::SavedTransaction;
 
 // A gateway maps an event to another shard's trail by its arrival time, which includes its transit.
-// docs/events.md states this limit.
-constexpr Duration max_trail_time_error = 250ms;
+// So a character may enter the area this long after the event, as docs/events.md states.
+constexpr Duration max_entry_delay = 250ms;
+// Only the resolution of a trail lets a character that has already left the area get the event.
+constexpr Duration max_exit_advance = 50ms;
 
 bool precedes_in_time(const SavedTransaction& first, const SavedTransaction& second) {
   return first.save_time < second.send_time;
@@ -83,7 +85,8 @@ bool EventOracle::Version::is_in_audience(ObjectId character, const proto::Event
 bool EventOracle::is_permitted(ObjectId character, const SavedEvent& saved) const {
   const auto is_ordered = [&](SavedTransaction first, const SavedTransaction& second) {
     if (saved.event.has_area() && first.shard != second.shard)
-      first.save_time += max_trail_time_error;
+      first.save_time +=
+          first.shard == saved.transaction.shard ? max_entry_delay : max_exit_advance;
     return precedes_in_time(first, second);
   };
   return std::ranges::any_of(
