@@ -19,14 +19,21 @@ bool is_placement(const Object& root) {
 }  // namespace
 
 void CreationGate::refresh_root(const Object& root, Cause cause) {
-  const bool is_candidate = cause == Cause::reload || context_.has_partial_edit() ||
-                            has_root(root.id) || (cause == Cause::adoption && is_placement(root));
-  if (!is_candidate) return;
+  if (cause == Cause::change && !context_.has_partial_edit() && !has_root(root.id)) return;
   if (awaits_on_create(root)) {
-    root_ids_.insert(root.id);
+    states_.try_emplace(root.id, State::independent);
   } else {
-    root_ids_.erase(root.id);
+    states_.erase(root.id);
   }
+}
+
+void CreationGate::record_dependency(ObjectId id) {
+  if (const auto entry = states_.find(id); entry != states_.end()) entry->second = State::dependent;
+}
+
+bool CreationGate::blocks_on_create(ObjectId id) const {
+  const auto entry = states_.find(id);
+  return entry != states_.end() && entry->second == State::independent;
 }
 
 // Until a placement's scripts have loaded, it is unknown whether they have an on_create for it.

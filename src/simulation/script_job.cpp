@@ -28,6 +28,7 @@ bool ScriptJob::request_object(ObjectId id) {
     return false;
   }
   request_ = id;
+  writer_.get_creation_gate().record_dependency(pin_.root);
   return true;
 }
 
