@@ -52,6 +52,21 @@ cut links. 100 seeds passed on 1 shard, 300 on 2 and 150 on 4. With link cuts of
 `apply_ignores_loans`; a cut of a lender for 4 s at the start of an edit finds it. That cut also exposed a mistake of the test, which read the
 unreleased copy of an imported group.
 
+## An independent attempt to break it
+
+A model that had written none of the code tested the real programs, and found three faults. Their scripts are in `tests/reproductions/fixed/`.
+
+| Script | Cause | Fix |
+|---|---|---|
+| `added_on_create_overwrites_dormant_object.js` | An adoption gated only placements, so a woken character or account took an action before its `on_create`. | Every adopted root that awaits `on_create` is gated. |
+| `on_create_overwrites_other_on_create.js` | Any gated root could use any other. Two placements registered in an account, whose `on_create` then reset the count to 0. | A root opens to the others only once its own handler has waited for an object. Every cycle consists of such roots. |
+| `cut_off_gateway_sends_hidden_field.js` | The barrier knows no gateways, and a stalled copy kept the value. | The gateway filters public states by its latest definition. A first version resent the record, but ticks must rise during a stay in a view, so an object whose filter is lifted enters anew. |
+
+These cases held: a district whose only node was killed or drained (`apply` fails and names it); an offline character's fields, items and
+offer, at its login and when a distant handler takes an item; a new player's actions during an interrupted edit; and 40 handlers that write
+to four of their objects on 4 shards, while two nodes and a leader are killed. With a script that creates objects across two districts in
+every step, and 25 new accounts per second, `apply` took 0.48 to 0.82 s after the fixes, and 0.35 to 0.48 s before (5 edits each, on a busy machine).
+
 ## Costs and limits
 
 - `apply` fails while a district with objects has no node. `--no-wait` gives the former behaviour.

@@ -43,6 +43,18 @@ faults, beside 45,830 deliveries, and 3,550 with faults, beside 71,825. Seven of
 The audit's first corruption for removals went undetected. Its new rule for overtaking no longer let a later private event prove the
 loss, and the session ended before the retention did. Overtaking now excuses a missing event only near a fault.
 
+## An independent attempt to break it
+
+A model that had written none of the code ran 8 clients against the real programs on 1, 2 and 4 shards, with random memberships, teleports,
+loans, kills, pauses, cuts and stalled client links. In 8 runs with 7,910 events it found no leak, repeat or silent loss. The flag replaced
+36 of 19,153 required deliveries. It never appeared in the three runs without membership changes, or for a player that neither moved nor
+changed a membership. Without faults, 126 membership changes at 28 events per second raised it 25 times.
+
+A member that a borrower had removed also got no chat while the loan's return was blocked, across a cut, a leader change, and a restart of
+its shard or gateway.
+
+The audit still excused a silent loss if the removal followed within 100 ms, or during a fault. Within one shard, the log's order now decides.
+
 ## Costs and remaining limits
 
 - A handler that removes a member and emits to that channel gives the member the flag, since a transaction doesn't order the two.
