@@ -4,6 +4,8 @@
 #include <prometheus/text_serializer.h>
 #include <sys/resource.h>
 
+#include <algorithm>
+
 namespace nimbara {
 namespace {
 
@@ -48,11 +50,22 @@ std::string format_metrics(const HealthReport& report) {
   std::vector<prometheus::MetricFamily> families;
   for (const Metric& metric : report.metrics) {
     const std::string name = "nimbara_" + metric.name;
-    if (families.empty() || families.back().name != name)
-      families.push_back({name, metric.help, get_type(metric)});
-    families.back().metric.push_back(make_sample(metric));
+    auto family = std::ranges::find(families, name, &prometheus::MetricFamily::name);
+    if (family == families.end())
+      family = families.insert(family, {name, metric.help, get_type(metric)});
+    family->metric.push_back(make_sample(metric));
   }
   return prometheus::TextSerializer().Serialize(families);
+}
+
+void add_certificate_health(std::optional<std::chrono::sys_seconds> expiry_time,
+                            HealthReport& report) {
+  if (!expiry_time) return;
+  report.add_metric("certificate_expiry_timestamp_seconds", "Of the certificate that clients get",
+                    expiry_time->time_since_epoch().count());
+  if (std::chrono::floor<std::chrono::seconds>(WallTime::clock::now()) > *expiry_time) {
+    report.unready_reason = "the certificate has expired";
+  }
 }
 
 MetricsServer::MetricsServer(const std::string& address, net::EventLoop& loop,

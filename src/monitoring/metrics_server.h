@@ -14,6 +14,10 @@ namespace nimbara {
 // Returns Prometheus's text format.
 [[nodiscard]] std::string format_metrics(const HealthReport& report);
 
+// `expiry_time` has no value for a server without TLS. An expired certificate makes it unready.
+void add_certificate_health(std::optional<std::chrono::sys_seconds> expiry_time,
+                            HealthReport& report);
+
 class MetricsServer {
  public:
   // Calls `report_health` on the thread of `loop`, so a wedged loop fails every endpoint. Throws
