@@ -8,8 +8,9 @@
 #include <algorithm>
 
 #include "core/toml_document.h"
+#include "history/queries.h"
 #include "history/time_text.h"
-#include "history/webhook_sender.h"
+#include "history/webhook_client.h"
 #include "net/files.h"
 #include "net/secret_text.h"
 
@@ -58,6 +59,13 @@ std::string read_secret(const fs::path& file) {
   return secret;
 }
 
+WebhookFormat read_format(const toml::node& node) {
+  const std::string name = read_string(node);
+  if (name == "json") return WebhookFormat::json;
+  if (name == "discord") return WebhookFormat::discord;
+  throw std::invalid_argument(R"(expected "json" or "discord")");
+}
+
 // `read_field` returns false for an unknown key. Its errors get the line and the key.
 void read_table(const toml::node& node, std::string_view name,
                 const std::function<bool(std::string_view, const toml::node&)>& read_field) {
@@ -96,12 +104,15 @@ void read_history_table(const toml::node& node, Configuration& configuration) {
 
 WebhookOptions read_webhook(const toml::node& node, const fs::path& directory) {
   WebhookOptions webhook;
+  std::optional<WebhookFormat> format;
   read_table(node, "webhooks", [&](std::string_view key, const toml::node& value) {
     if (key == "name") {
       webhook.name = read_string(value);
     } else if (key == "url") {
       webhook.url = read_string(value);
       check_webhook_url(webhook.url);
+    } else if (key == "format") {
+      format = read_format(value);
     } else if (key == "secret_file") {
       webhook.secret = read_secret(directory / read_string(value));
     } else if (key == "events") {
@@ -116,10 +127,13 @@ WebhookOptions read_webhook(const toml::node& node, const fs::path& directory) {
     }
     return true;
   });
-  if (webhook.name.empty() || webhook.url.empty() || webhook.secret.empty() ||
+  webhook.format = format.value_or(get_default_format(webhook.url));
+  const bool needs_secret = webhook.format == WebhookFormat::json;
+  if (webhook.name.empty() || webhook.url.empty() || (needs_secret && webhook.secret.empty()) ||
       webhook.event_names.empty()) {
-    throw std::runtime_error(fmt::format(
-        "line {}: a webhook needs name, url, secret_file and events", node.source().begin.line));
+    throw std::runtime_error(fmt::format("line {}: a webhook needs name, url{} and events",
+                                         node.source().begin.line,
+                                         needs_secret ? ", secret_file" : ""));
   }
   return webhook;
 }

@@ -20,10 +20,13 @@ struct Retention {
   std::int64_t player_event_byte_count = std::int64_t{64} << 20U;
 };
 
+enum class WebhookFormat : std::uint8_t { json, discord };
+
 struct WebhookOptions {
   std::string name;  // Identifies the saved cursor.
   std::string url;
-  std::string secret;
+  WebhookFormat format = WebhookFormat::json;
+  std::string secret;                    // Empty: requests are not signed.
   std::vector<std::string> event_names;  // As FeedQuery::names.
   std::filesystem::path authority_file;  // Trusted certificates; empty for the system's.
   bool includes_private_text = false;    // See FeedQuery::omits_private_text.

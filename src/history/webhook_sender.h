@@ -10,14 +10,6 @@
 
 namespace nimbara::history {
 
-// Throws std::invalid_argument unless `url` is an http or https URL. The message omits the URL,
-// which may hold a secret.
-void check_webhook_url(const std::string& url);
-
-// Returns the value of the Nimbara-Signature header.
-[[nodiscard]] std::string sign_webhook_body(std::string_view secret, WallTime time,
-                                            std::string_view body);
-
 struct WebhookStatus {
   std::string name;
   std::uint64_t delivered_sequence = 0;  // Every selected entry up to it is acknowledged.

@@ -40,6 +40,22 @@ TEST_F(ConfigurationTest, ReadsAFileWithAByteOrderMarkAndCrlf) {
   EXPECT_EQ(configuration.webhooks.at(0).secret, "0123456789abcdef");
 }
 
+TEST_F(ConfigurationTest, DiscordHostSelectsItsFormatAndNeedsNoSecret) {
+  const auto load_format = [&](const std::string& fields) {
+    return load_text("[[webhooks]]\nname = 'a'\nevents = ['chat']\n" + fields)
+        .webhooks.at(0)
+        .format;
+  };
+
+  EXPECT_EQ(load_format("url = 'https://discord.com/api/webhooks/1/a'"), WebhookFormat::discord);
+  EXPECT_EQ(load_format("url = 'https://canary.DiscordApp.com/'"), WebhookFormat::discord);
+  EXPECT_EQ(load_format("url = 'https://notdiscord.com/'\nsecret_file = 'secret'"),
+            WebhookFormat::json);
+  EXPECT_EQ(load_format("url = 'http://127.0.0.1:1/'\nformat = 'discord'"), WebhookFormat::discord);
+  EXPECT_THAT([&] { load_format("format = 'xml'"); },
+              throws_error_containing("webhooks.format: expected"));
+}
+
 TEST_F(ConfigurationTest, NamesTheLineAndTheCause) {
   for (const auto& [text, cause] : std::vector<std::pair<std::string, std::string>>{
            {"[history]\nsize = '1GB'", "line 2: history.size: unknown key"},
