@@ -76,7 +76,7 @@ typedef struct nimbara_update {
 /* Returns the cause of this thread's latest failure; valid until the next failure. */
 const char* nimbara_get_last_error(void);
 
-/* Starts a login. Each gateway is "ws://HOST:PORT" or "wss://HOST:PORT". NULL on failure. */
+/* Starts a login. Each gateway is "ws[s]://HOST[:PORT][/PATH]". NULL on failure. */
 nimbara_client* nimbara_create_client(const char* const* gateways, size_t gateway_count,
                                       const char* token);
 /* Closes the connections without a logout. Accepts NULL. */

@@ -65,7 +65,7 @@ void add_deployment_options(CLI::App& parser, DeploymentArguments& arguments) {
       ->allow_extra_args(false)
       ->excludes(replica_count);
   parser.add_option("--gateways", deployment.gateway_addresses, "Gateways, separated by commas")
-      ->type_name("ws://HOST:PORT")
+      ->type_name("ws[s]://HOST[:PORT][/PATH]")
       ->delimiter(',')
       ->allow_extra_args(false)
       ->excludes(gateway_count);

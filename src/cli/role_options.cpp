@@ -84,7 +84,7 @@ void add_gateway_command(CLI::App& app) {
   parser
       .add_option("--advertise", arguments.advertised_address,
                   "Where players can reach this gateway. Clients are then sent here as needed")
-      ->type_name("wss://HOST:PORT");
+      ->type_name("wss://HOST[:PORT][/PATH]");
   add_tls_options(parser, arguments.certificate, arguments.allows_plaintext);
   add_access_options(parser, arguments.access);
   add_number_option(parser, "--threads", arguments.thread_count, 1, 256,

@@ -36,33 +36,39 @@ void validate_deployment(const Deployment& deployment) {
     throw std::runtime_error(
         fmt::format("simulation_node_count must be from 0 to {}", max_simulation_node_count));
   }
-  std::set<std::pair<std::string, std::uint16_t>> endpoints;
-  const auto check_address = [&](std::string_view key, const std::string& text, bool is_websocket) {
+  std::set<std::tuple<std::string, std::uint16_t, std::string>> endpoints;
+  // Only a proxy can route the paths of one port to different processes.
+  const auto check_address = [&](std::string_view key, const std::string& text, bool is_websocket,
+                                 bool is_proxied = false) {
     const net::Address address = net::parse_address(text);
     if (address.is_websocket != is_websocket || address.port == 0) {
       throw std::runtime_error(fmt::format("{} has \"{}\", expected {}HOST:PORT with PORT above 0",
                                            key, text, is_websocket ? "ws://" : ""));
     }
-    if (!endpoints.emplace(address.host, address.port).second) {
+    if (endpoints.emplace(address.host, address.port, is_proxied ? address.path : "").second)
+      return;
+    if (is_proxied || address.path.empty()) {
       throw std::runtime_error(fmt::format("{} repeats the address \"{}\"", key, text));
     }
+    throw std::runtime_error(fmt::format(
+        "{} repeats the port of \"{}\"; behind a proxy, give each gateway its own port in "
+        "gateway_listen_addresses (--gateway-listen)",
+        key, text));
   };
   for (const auto& text : deployment.replica_addresses) {
     check_address("replica_addresses", text, false);
   }
-  for (const auto& text : deployment.gateway_addresses) {
-    check_address("gateway_addresses", text, true);
+  const auto& listen_addresses = deployment.gateway_listen_addresses;
+  if (!listen_addresses.empty() && listen_addresses.size() != deployment.gateway_addresses.size()) {
+    throw std::runtime_error(
+        fmt::format("gateway_listen_addresses has {} entries, expected {} as in gateway_addresses",
+                    listen_addresses.size(), deployment.gateway_addresses.size()));
   }
-  if (const auto& addresses = deployment.gateway_listen_addresses; !addresses.empty()) {
-    if (addresses.size() != deployment.gateway_addresses.size()) {
-      throw std::runtime_error(fmt::format(
-          "gateway_listen_addresses has {} entries, expected {} as in gateway_addresses",
-          addresses.size(), deployment.gateway_addresses.size()));
-    }
-    for (std::size_t index = 0; index < addresses.size(); ++index) {
-      if (addresses[index] == deployment.gateway_addresses[index]) continue;
-      check_address("gateway_listen_addresses", addresses[index], true);
-    }
+  for (std::size_t index = 0; index < deployment.gateway_addresses.size(); ++index) {
+    const std::string& text = deployment.gateway_addresses[index];
+    const bool is_proxied = !listen_addresses.empty() && listen_addresses[index] != text;
+    check_address("gateway_addresses", text, true, is_proxied);
+    if (is_proxied) check_address("gateway_listen_addresses", listen_addresses[index], true);
   }
   if (!deployment.map_address.empty()) check_address("map_address", deployment.map_address, false);
   if (!deployment.console_address.empty()) {
@@ -134,7 +140,8 @@ std::string format_deployment(const Deployment& deployment) {
          "replicas\n"
          "# of shard 0, then as many of shard 1, and so on.\n"
       << "shard_count = " << deployment.shard_count << "\n\n"
-      << "# Where players connect, as ws://HOST:PORT. `nimbara up` starts one gateway for each.\n"
+      << "# Where players connect, as ws[s]://HOST[:PORT][/PATH]. `nimbara up` starts one gateway "
+         "for each.\n"
       << "gateway_addresses = " << to_toml_array(deployment.gateway_addresses) << "\n\n"
       << "# Where each of them listens instead, behind NAT or a proxy; empty otherwise.\n"
       << "gateway_listen_addresses = " << to_toml_array(deployment.gateway_listen_addresses)

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/asio/ip/address.hpp>
 #include <charconv>
@@ -22,6 +23,19 @@ std::string_view get_scheme(const Address& address) {
   throw std::runtime_error(fmt::format("address \"{}\" is malformed: {}", text, cause));
 }
 
+// `target` is the part of the address `text` after its authority.
+std::string parse_path(std::string_view text, std::string_view target) {
+  const auto needs_encoding = [](unsigned char byte) {
+    return byte <= ' ' || byte > '~' || byte == '#';
+  };
+  if (std::ranges::any_of(target, needs_encoding)) {
+    throw_malformed(text,
+                    "in PATH, percent-encode '#' and every character that is not printable ASCII");
+  }
+  if (target.starts_with('?')) return fmt::format("/{}", target);
+  return std::string(target == "/" ? "" : target);
+}
+
 }  // namespace
 
 Address parse_address(std::string_view text) {
@@ -33,13 +47,18 @@ Address parse_address(std::string_view text) {
   address.is_websocket =
       address.is_secure_websocket || boost::algorithm::istarts_with(text, websocket_scheme);
   std::string_view authority = text.substr(get_scheme(address).size());
-  if (authority.find("://") != std::string_view::npos) {
+  if (authority.find("://") < authority.find_first_of("/?")) {
     throw_malformed(text, "only a gateway's address has a scheme, and that is ws:// or wss://");
   }
-  if (address.is_websocket && authority.ends_with('/')) authority.remove_suffix(1);
-  if (address.is_secure_websocket &&
-      (authority.ends_with(']') || authority.find(':') == std::string_view::npos)) {
-    return parse_address(fmt::format("{}{}:443", secure_websocket_scheme, authority));
+  if (address.is_websocket) {
+    const std::size_t path_index = std::min(authority.find_first_of("/?#"), authority.size());
+    address.path = parse_path(text, authority.substr(path_index));
+    authority = authority.substr(0, path_index);
+    if (authority.empty()) throw_malformed(text, "expected HOST after the scheme");
+    if (authority.ends_with(']') || authority.find(':') == std::string_view::npos) {
+      return parse_address(fmt::format("{}{}:{}{}", get_scheme(address), authority,
+                                       address.is_secure_websocket ? 443 : 80, address.path));
+    }
   }
   const std::size_t colon_index = authority.rfind(':');
   if (colon_index == std::string_view::npos) throw_malformed(text, "expected HOST:PORT");
@@ -62,8 +81,8 @@ Address parse_address(std::string_view text) {
 
 std::string format_address(const Address& address) {
   const bool is_ipv6 = address.host.find(':') != std::string::npos;
-  return fmt::format("{}{}:{}", get_scheme(address),
-                     is_ipv6 ? "[" + address.host + "]" : address.host, address.port);
+  return fmt::format("{}{}:{}{}", get_scheme(address),
+                     is_ipv6 ? "[" + address.host + "]" : address.host, address.port, address.path);
 }
 
 bool is_loopback(const Address& address) {

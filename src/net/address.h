@@ -1,5 +1,4 @@
-// Network addresses: "HOST:PORT" for peer links and "ws://HOST:PORT" or "wss://HOST:PORT" for
-// player links.
+// Network addresses: "HOST:PORT" for peer links and "ws[s]://HOST[:PORT][/PATH]" for player links.
 #pragma once
 
 #include <cstdint>
@@ -13,11 +12,14 @@ struct Address {
   std::string host;  // A name or an IP address, without the brackets of IPv6.
   std::uint16_t port = 0;
   bool is_secure_websocket = false;  // Implies is_websocket.
+  // The request target of the WebSocket handshake, with its query; empty for "/". It selects a
+  // gateway behind a proxy. A listener accepts every path.
+  std::string path;
   bool operator==(const Address&) const = default;
 };
 
-// An empty HOST is 127.0.0.1, and wss:// has the default port 443. Throws std::runtime_error if
-// `text` is malformed.
+// An empty HOST is 127.0.0.1, and the default ports of ws:// and wss:// are 80 and 443. Throws
+// std::runtime_error if `text` is malformed.
 [[nodiscard]] Address parse_address(std::string_view text);
 [[nodiscard]] std::string format_address(const Address& address);
 // Returns whether the host is "localhost" or a loopback IP address.

@@ -142,14 +142,17 @@ void start_websocket_handshake(Socket& socket, TlsSession* tls, const Address* d
   const auto complete = [handshake](const ErrorCode& error) {
     handshake->handler(handshake->transport.get_result(error));
   };
-  const std::string authority =
-      dialled_address == nullptr
-          ? ""
-          : format_address({.host = dialled_address->host, .port = dialled_address->port});
+  std::string authority;
+  std::string target;
+  if (dialled_address != nullptr) {
+    authority = format_address({.host = dialled_address->host, .port = dialled_address->port});
+    target = dialled_address->path.empty() ? "/" : dialled_address->path;
+  }
   handshake->transport.complete_tls_handshake(
-      [handshake, complete, authority](const ErrorCode& error) {
+      [handshake, complete, authority, target](const ErrorCode& error) {
         if (error) return complete(error);
-        if (!authority.empty()) return handshake->stream.async_handshake(authority, "/", complete);
+        if (!authority.empty())
+          return handshake->stream.async_handshake(authority, target, complete);
         // async_accept alone reads into 1,536 bytes, which a browser's cookies can exceed.
         beast::http::async_read(handshake->transport, handshake->request_buffer, handshake->request,
                                 [handshake, complete](const ErrorCode& error, std::size_t) {

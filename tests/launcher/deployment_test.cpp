@@ -58,6 +58,17 @@ TEST_F(DeploymentTest, RequiresOneListenAddressPerGateway) {
       throws_error_containing("gateway_listen_addresses has 1 entries, expected 0"));
 }
 
+TEST_F(DeploymentTest, GatewaysShareAPortOnlyBehindAProxy) {
+  const std::string text = "replica_addresses = [':1']\ngateway_addresses = ['wss://city/a', ";
+  const std::string listen_line = "\ngateway_listen_addresses = ['ws://:2', 'ws://:3']";
+
+  EXPECT_EQ(load_text(text + "'wss://city/b']" + listen_line).gateway_addresses.size(), 2U);
+  EXPECT_THAT([&] { load_text(text + "'wss://city/b']"); },
+              throws_error_containing("--gateway-listen"));
+  EXPECT_THAT([&] { load_text(text + "'wss://city:443/a']" + listen_line); },
+              throws_error_containing("repeats the address"));
+}
+
 TEST_F(DeploymentTest, AcceptsByteOrderMarkAndWindowsLineEndings) {
   EXPECT_EQ(load_text("\xEF\xBB\xBFreplica_addresses = [':1']\r\n\r\nsimulation_node_count = 2\r\n")
                 .simulation_node_count,

@@ -1,5 +1,6 @@
 #include "net/address.h"
 
+#include "protocol/addresses.h"
 #include "tests/support/error_matchers.h"
 
 namespace nimbara::net {
@@ -34,6 +35,31 @@ TEST(AddressTest, SecureSchemeHasDefaultPort) {
   EXPECT_EQ(format_address(parse_address("WSS://city.example/")), "wss://city.example:443");
   EXPECT_EQ(format_address(parse_address("wss://[::1]")), "wss://[::1]:443");
   EXPECT_EQ(format_address(parse_address("wss://city.example:7201")), "wss://city.example:7201");
+}
+
+TEST(AddressTest, WebSocketAddressKeepsItsPathAndQuery) {
+  for (const auto& [text, expected] : std::vector<std::pair<std::string, std::string>>{
+           {"wss://city.example/Gateway0", "wss://city.example:443/Gateway0"},
+           {"ws://city.example/gateway0/", "ws://city.example:80/gateway0/"},
+           {"wss://[::1]/a:1/b%20c", "wss://[::1]:443/a:1/b%20c"},
+           {"wss://city.example:8443?target=ws://a", "wss://city.example:8443/?target=ws://a"}}) {
+    EXPECT_EQ(format_address(parse_address(text)), expected);
+    EXPECT_EQ(parse_address(expected), parse_address(text));
+  }
+}
+
+TEST(AddressTest, HostOfAnAdvertisedAddressExcludesItsPath) {
+  EXPECT_EQ(get_host("wss://city.example:443/gateway:0"), "city.example");
+  EXPECT_EQ(get_host("ws://[::1]:80"), "[::1]");
+}
+
+TEST(AddressTest, RefusesAPathThatIsNoRequestTarget) {
+  for (const char* text :
+       {"wss://host/a\r\nHeader:1", "wss://host/a#b", "wss://host#b", "wss://host/é"}) {
+    EXPECT_THAT([&] { return parse_address(text); }, throws_error_containing("percent-encode"));
+  }
+  EXPECT_THAT([] { return parse_address("wss:///a"); }, throws_error_containing("expected HOST"));
+  EXPECT_THAT([] { return parse_address("host:1/a"); }, throws_error_containing("is malformed"));
 }
 
 TEST(AddressTest, RecognizesLoopback) {

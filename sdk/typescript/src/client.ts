@@ -27,7 +27,7 @@ import type { WebSocketConstructor } from "./web_socket.js";
 import { areWorldsEqual, decodeWorld, type World } from "./world.js";
 
 export interface ClientOptions {
-  /** "ws://HOST:PORT" or "wss://HOST:PORT". The first one used is random. */
+  /** "ws[s]://HOST[:PORT][/PATH]". The first one used is random. */
   gateways: readonly string[];
   token: string;
   /** From exportActions of an earlier session. Each action applies at most once. */
