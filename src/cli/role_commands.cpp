@@ -7,6 +7,7 @@
 #include <csignal>
 #include <cstdlib>
 
+#include "cli/archive_check.h"
 #include "cli/commands.h"
 #include "launcher/join_token.h"
 #include "monitoring/metrics_server.h"
@@ -85,6 +86,7 @@ void run_process(Role role, const LogAccess& access, const std::filesystem::path
     metrics_server.emplace(access.metrics_address, loop, [&] {
       HealthReport report = process.report_health();
       if (!data_directory.empty()) add_disk_space(data_directory, report);
+      add_certificate_health(host.get_certificate_expiry_time(), report);
       return report;
     });
   }
@@ -106,6 +108,7 @@ std::string make_process_name() {
 }  // namespace
 
 void run_log(const LogArguments& arguments) {
+  check_archive_directory(arguments.options.storage);
   ReplicaOptions options = arguments.options;
   options.join_addresses = arguments.access.replica_addresses;
   const net::HostOptions host_options{

@@ -13,7 +13,7 @@
 
 #include "http/connection_table.h"
 #include "net/listener.h"
-#include "net/openssl.h"
+#include "net/server_context.h"
 
 namespace nimbara {
 namespace {
@@ -298,11 +298,11 @@ struct HttpServer::State {
   State(const net::Address& address, const HttpServerOptions& options)
       : listener(context.get_executor(), address), workers(options.worker_count) {
     if (!options.certificate.chain_file.empty()) {
-      tls_context.emplace(net::make_server_context(options.certificate).release());
+      tls_context.emplace(options.certificate);
     }
   }
 
-  std::optional<ssl::context> tls_context;
+  std::optional<net::ServerContext> tls_context;
   net::asio::io_context context{1};
   net::Listener listener;
   net::asio::thread_pool workers;
@@ -323,8 +323,9 @@ HttpServer::HttpServer(const std::string& address, Handler handler,
     const std::string client = socket.remote_endpoint(error).address().to_string();
     if (error) return;
     if (tls_context) {
-      const auto session = std::make_shared<HttpSession<TlsStream>>(
-          TlsStream(std::move(socket), *tls_context), site);
+      ssl::context context(tls_context->acquire_context().release());  // The stream shares it.
+      const auto session =
+          std::make_shared<HttpSession<TlsStream>>(TlsStream(std::move(socket), context), site);
       if (connections.try_add_connection(client, session)) session->accept_handshake();
     } else {
       const auto session =
@@ -336,6 +337,15 @@ HttpServer::HttpServer(const std::string& address, Handler handler,
 }
 
 HttpServer::~HttpServer() { state_->context.stop(); }
+
+bool HttpServer::reload_certificate() {
+  return state_->tls_context && state_->tls_context->reload_certificate();
+}
+
+std::optional<std::chrono::sys_seconds> HttpServer::get_certificate_expiry_time() const {
+  if (!state_->tls_context) return std::nullopt;
+  return state_->tls_context->get_expiry_time();
+}
 
 std::string HttpServer::get_address() const {
   return net::format_address(state_->listener.get_address());

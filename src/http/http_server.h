@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -60,6 +61,10 @@ class HttpServer {
   ~HttpServer();
 
   [[nodiscard]] std::string get_address() const;  // With the bound port.
+  // Reads the certificate's files again, and returns whether new connections use them.
+  bool reload_certificate();
+  // Returns no value for plain HTTP.
+  [[nodiscard]] std::optional<std::chrono::sys_seconds> get_certificate_expiry_time() const;
 
  private:
   struct State;

@@ -69,6 +69,9 @@ class Host : public Environment {
   virtual void request_poll() = 0;
   // Returns the bound address, in the form that dial accepts.
   [[nodiscard]] virtual std::string get_listen_address() const = 0;
+  // Returns no value unless the host listens on wss://.
+  [[nodiscard]] virtual std::optional<std::chrono::sys_seconds> get_certificate_expiry_time()
+      const = 0;
 };
 
 // Runs any number of processes on the thread that calls run.

@@ -36,19 +36,17 @@ SocketHost::SocketHost(LoopState& loop, HostOptions options)
     throw std::runtime_error(
         fmt::format("listening on {} needs credentials", options_.listen_address));
   }
-  if (address.is_secure_websocket)
-    server_context_ = make_server_context(options_.server_certificate);
+  if (address.is_secure_websocket) server_context_.emplace(options_.server_certificate);
   listener_ = std::make_unique<Listener>(loop.context.get_executor(), address);
 }
 
 void SocketHost::reload_server_certificate() {
-  if (!server_context_) return;
-  try {
-    server_context_ = make_server_context(options_.server_certificate);
-    spdlog::info("reloaded the certificate {}", options_.server_certificate.chain_file.string());
-  } catch (const std::runtime_error& error) {
-    spdlog::error("kept the former certificate: {}", error.what());
-  }
+  if (server_context_) server_context_->reload_certificate();
+}
+
+std::optional<std::chrono::sys_seconds> SocketHost::get_certificate_expiry_time() const {
+  if (!server_context_) return std::nullopt;
+  return server_context_->get_expiry_time();
 }
 
 void SocketHost::start(Process& process) {
@@ -145,7 +143,7 @@ std::shared_ptr<Connection> SocketHost::make_connection(ConnectionId id, const A
 
 SSL_CTX* SocketHost::get_player_context(const Address& address, bool is_accepted) {
   if (!address.is_secure_websocket) return nullptr;
-  if (is_accepted) return server_context_.get();
+  if (is_accepted) return server_context_->acquire_context().get();  // Valid until a reload.
   auto& context = loop_.client_contexts[options_.gateway_authority_file];
   if (!context)
     context = make_client_context(options_.gateway_authority_file, loop_.key_exchange_groups);

@@ -16,6 +16,7 @@
 #include "net/listener.h"
 #include "net/openssl.h"
 #include "net/sender_pool.h"
+#include "net/server_context.h"
 #include "net/socket_poller.h"
 #include "net/worker_pool.h"
 
@@ -58,6 +59,8 @@ class SocketHost final : public Host,
   void stop() override;
   void request_poll() override;
   [[nodiscard]] std::string get_listen_address() const override;
+  [[nodiscard]] std::optional<std::chrono::sys_seconds> get_certificate_expiry_time()
+      const override;
 
   [[nodiscard]] Instant get_time() override { return Instant::clock::now(); }
   [[nodiscard]] WallTime get_wall_time() override { return WallTime::clock::now(); }
@@ -112,9 +115,9 @@ class SocketHost final : public Host,
 
   LoopState& loop_;
   HostOptions options_;
-  Process* process_ = nullptr;              // Null before start and after stop.
-  OpenSslPointer<SSL_CTX> tls_context_;     // Of peer links.
-  OpenSslPointer<SSL_CTX> server_context_;  // Of accepted wss:// links.
+  Process* process_ = nullptr;                   // Null before start and after stop.
+  OpenSslPointer<SSL_CTX> tls_context_;          // Of peer links.
+  std::optional<ServerContext> server_context_;  // Of accepted wss:// links.
   std::unique_ptr<Listener> listener_;
   HashMap<ConnectionId, Link> links_;
   std::vector<ConnectionId> connections_to_flush_;
