@@ -23,6 +23,7 @@ namespace {
 
 constexpr Duration supervision_interval = 100ms;
 constexpr Duration restart_delay = 1s;
+constexpr Duration console_error_restart_delay = 5s;  // Its cause usually needs an operator.
 constexpr Duration start_warning_delay = 15s;
 constexpr Duration bot_token_lifetime = 24h * 365;
 constexpr Duration guest_token_lifetime = 10min;
@@ -50,26 +51,51 @@ class Supervisor {
  public:
   explicit Supervisor(LocalCluster& cluster) : cluster_(cluster) {}
 
-  // Before the cluster serves, an error exit is a configuration error and is thrown.
+  // Before the cluster serves, an error exit is a configuration error and is thrown. That of the
+  // console is not, because players don't need it.
   void supervise_processes(bool is_serving) {
     const Instant now = Instant::clock::now();
     for (const ProcessExit& exit : cluster_.take_exits()) {
       const std::string description = describe_exit(cluster_, exit);
-      if (!is_serving && exit.exit_code != 0) throw std::runtime_error(description);
-      const bool has_crashed = exit.signal_number != 0 || exit.exit_code != 0;
+      const bool is_console = exit.id == console_process;
+      const bool has_failed = exit.exit_code != 0;
+      if (!is_serving && has_failed && !is_console) throw std::runtime_error(description);
+      has_console_exited_ |= is_console;
+      const bool has_crashed = exit.signal_number != 0 || has_failed;
       print_line(description + (has_crashed ? "; restarting it" : ""));
-      if (has_crashed) restart_times_[exit.id] = now + restart_delay;
+      if (!has_crashed) continue;
+      restart_times_[exit.id] =
+          now + (is_console && has_failed ? console_error_restart_delay : restart_delay);
     }
-    for (const auto& [id, restart_time] : restart_times_) {
-      if (restart_time <= now) cluster_.start_process(id);
+    restart_due_processes(now);
+  }
+
+  [[nodiscard]] bool has_console_exited() const { return has_console_exited_; }
+
+ private:
+  void restart_due_processes(Instant now) {
+    for (auto& [id, restart_time] : restart_times_) {
+      try {
+        if (restart_time <= now) cluster_.start_process(id);
+      } catch (const std::runtime_error& error) {
+        print_line(fmt::format("{}: {}; retrying", get_process_name(id), error.what()));
+        restart_time = now + restart_delay;
+      }
     }
     std::erase_if(restart_times_, [&](const auto& entry) { return entry.second <= now; });
   }
 
- private:
   LocalCluster& cluster_;
   std::map<ProcessId, Instant> restart_times_;
+  bool has_console_exited_ = false;
 };
+
+void request_certificate_reload(LocalCluster& cluster) {
+  for (const Role role : {Role::gateway, console_process.role}) {
+    for (const ProcessId id : cluster.get_process_ids(role)) cluster.send_signal(id, SIGHUP);
+  }
+  print_line("Forwarded SIGHUP, which reloads the certificates. The logs have the outcome.");
+}
 
 // A poll may wait for the log, which may need the restart of a replica.
 void poll_watcher(WorldWatcher& watcher, Supervisor& supervisor, bool is_serving) {
@@ -141,8 +167,12 @@ void serve_until_signal(LocalCluster& cluster, std::size_t bot_count,
   const auto credentials = cluster.get_directory().load_credentials(Role::administrator);
   std::optional<LiveMap> map;
   if (!deployment.map_address.empty()) {
-    map.emplace(deployment.map_address, deployment.list_shard_addresses(), credentials,
-                make_local_demo(cluster, credentials.token_secret));
+    try {
+      map.emplace(deployment.map_address, deployment.list_shard_addresses(), credentials,
+                  make_local_demo(cluster, credentials.token_secret));
+    } catch (const std::runtime_error& error) {
+      print_line(fmt::format("Warning: running without the live map: {}", error.what()));
+    }
   }
   print_line(fmt::format("Starting {} log replicas, {} simulation nodes and {} gateways. Logs: {}",
                          deployment.replica_addresses.size(), deployment.simulation_node_count,
@@ -155,14 +185,18 @@ void serve_until_signal(LocalCluster& cluster, std::size_t bot_count,
   const std::filesystem::path& root = cluster.get_directory().get_root();
   const bool runs_console = !cluster.get_process_ids(console_process.role).empty();
   // A console that was killed has left its former address there.
-  if (runs_console)
-    std::filesystem::remove(console::get_local_access_file(console::get_console_directory(root)));
+  if (runs_console) {
+    std::error_code ignored_error;  // The console reports a directory that it can't write.
+    std::filesystem::remove(console::get_local_access_file(console::get_console_directory(root)),
+                            ignored_error);
+  }
   cluster.start_all();
   Supervisor supervisor(cluster);
   if (!wait_until_serving(cluster, credentials, supervisor, signals)) return;
   if (watcher) poll_watcher(*watcher, supervisor, /*is_serving=*/false);
   std::optional<std::string> console_login;
-  while (runs_console && !(console_login = describe_console_login(root))) {
+  while (runs_console && !supervisor.has_console_exited() &&
+         !(console_login = describe_console_login(root))) {
     if (signals.wait_for_signal(supervision_interval)) return;
     supervisor.supervise_processes(/*is_serving=*/false);
   }
@@ -177,6 +211,10 @@ void serve_until_signal(LocalCluster& cluster, std::size_t bot_count,
   print_line("Press Ctrl-C to stop.");
   while (!signals.wait_for_signal(supervision_interval)) {
     supervisor.supervise_processes(/*is_serving=*/true);
+    if (runs_console && !console_login) {
+      console_login = describe_console_login(root);
+      if (console_login) print_line(*console_login);
+    }
     if (watcher) poll_watcher(*watcher, supervisor, /*is_serving=*/true);
   }
 }
@@ -243,7 +281,8 @@ void run_validate(const ValidateArguments& arguments) {
 }
 
 void run_up(const UpArguments& arguments) {
-  const TerminationSignals signals;
+  std::optional<LocalCluster> cluster;
+  const TerminationSignals signals([&] { request_certificate_reload(*cluster); });
   if (world::has_world_files(arguments.directory)) {
     create_missing_cluster_files(arguments.directory);
   }
@@ -252,11 +291,12 @@ void run_up(const UpArguments& arguments) {
         arguments.allows_plaintext && (id.role == Role::gateway || id == console_process);
     return needs_flag ? ProcessOptions{{"--allow-plaintext"}} : ProcessOptions{};
   };
-  LocalCluster cluster(arguments.directory, {.is_archiving = arguments.is_archiving,
-                                             .runs_console = !arguments.omits_console,
-                                             .get_process_options = get_process_options});
-  serve_until_signal(cluster, arguments.bot_count, signals);
-  cluster.stop_all();
+  cluster.emplace(arguments.directory,
+                  LocalClusterOptions{.is_archiving = arguments.is_archiving,
+                                      .runs_console = !arguments.omits_console,
+                                      .get_process_options = get_process_options});
+  serve_until_signal(*cluster, arguments.bot_count, signals);
+  cluster->stop_all();
   print_line("Stopped. The world is saved in " + arguments.directory.string());
 }
 

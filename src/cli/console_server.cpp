@@ -33,7 +33,7 @@ void add_console_server_options(CLI::App& parser, ConsoleServerArguments& argume
   add_tls_options(parser, arguments.certificate, arguments.allows_plaintext);
   add_list_option(parser, "--gateways", arguments.gateway_addresses,
                   "Where the console logs in to send commands")
-      ->type_name("ws[s]://HOST:PORT");
+      ->type_name("ws[s]://HOST[:PORT][/PATH]");
 }
 
 console::ServerOptions make_server_options(const AdministratorAccess& cluster,
@@ -64,7 +64,7 @@ console::ServerOptions make_server_options(const AdministratorAccess& cluster,
   return options;
 }
 
-std::optional<std::string> describe_console_login(const fs::path& cluster_directory) {
+std::optional<std::string> describe_console_login(const fs::path& cluster_directory) try {
   const fs::path directory = console::get_console_directory(cluster_directory);
   const std::optional<console::ApiAccess> access = console::load_local_access(directory);
   if (!access) return std::nullopt;
@@ -75,6 +75,8 @@ std::optional<std::string> describe_console_login(const fs::path& cluster_direct
         cluster_directory.string());
   }
   return text;
+} catch (const std::exception& error) {
+  return fmt::format("Warning: cannot read the console's files: {}", error.what());
 }
 
 }  // namespace nimbara::cli

@@ -97,7 +97,8 @@ std::vector<std::string> get_first_shard_addresses(const AdministratorAccess& cl
 }
 
 void run_console(const ConsoleArguments& arguments) {
-  const TerminationSignals signals;
+  bool is_reload_requested = false;
+  const TerminationSignals signals([&] { is_reload_requested = true; });
   const auto directory = history::get_history_directory(arguments.cluster.directory);
   const console::ServerOptions options = make_server_options(arguments.cluster, arguments.server);
   const history::HistoryService service(
@@ -107,6 +108,7 @@ void run_console(const ConsoleArguments& arguments) {
   console::Server server(options, service);
   spdlog::info("serving the console at {}", server.get_url());
   while (!signals.wait_for_signal(50ms)) {
+    if (std::exchange(is_reload_requested, false)) server.reload_certificate();
     service.check_running();
     server.poll();
   }

@@ -54,7 +54,7 @@ CurlPointer<curl_slist> make_headers(const ApiAccess& access, const ApiCall& cal
 
 void save_local_access(const fs::path& directory, const ApiAccess& access) {
   const fs::path staged_file = directory / "local.json.new";
-  // The console serves this certificate until it restarts, also after a renewal of the file.
+  // The console serves this certificate until its next reload, also after a renewal of the file.
   fs::path certificate;
   if (!access.pinned_certificate_file.empty()) {
     certificate = fs::absolute(directory / "local_certificate.pem");

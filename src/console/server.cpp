@@ -110,8 +110,9 @@ class Server::Implementation {
                  .worker_count = worker_count,
                  .certificate = options.certificate}),
         url_(fmt::format("{}://{}/", options.certificate.chain_file.empty() ? "http" : "https",
-                         server_.get_address())) {
-    save_local_access(directory_, {url_, local_token_, options.certificate.chain_file});
+                         server_.get_address())),
+        chain_file_(options.certificate.chain_file) {
+    publish_local_access();
   }
 
   ~Implementation() {
@@ -122,6 +123,10 @@ class Server::Implementation {
 
  private:
   friend class Server;
+
+  void publish_local_access() const {
+    save_local_access(directory_, {url_, local_token_, chain_file_});
+  }
 
   [[nodiscard]] HttpResponse route_request(const HttpRequest& request) {
     constexpr std::string_view map_prefix = "/map/";
@@ -182,6 +187,7 @@ class Server::Implementation {
   RequestLimiter limiter_;
   HttpServer server_;
   std::string url_;
+  std::filesystem::path chain_file_;
 };
 
 Server::Server(const ServerOptions& options, const history::HistoryService& history)
@@ -190,6 +196,14 @@ Server::Server(const ServerOptions& options, const history::HistoryService& hist
 Server::~Server() = default;
 
 std::string Server::get_url() const { return implementation_->url_; }
+
+void Server::reload_certificate() {
+  if (implementation_->server_.reload_certificate()) implementation_->publish_local_access();
+}
+
+std::optional<std::chrono::sys_seconds> Server::get_certificate_expiry_time() const {
+  return implementation_->server_.get_certificate_expiry_time();
+}
 
 void Server::poll() {
   implementation_->sender_.check_running();

@@ -29,6 +29,9 @@ class Server {
   [[nodiscard]] std::string get_url() const;
   // Collects the outcomes of staff commands. Rethrows an error that has stopped the server.
   void poll();
+  // As in HttpServer.
+  void reload_certificate();
+  [[nodiscard]] std::optional<std::chrono::sys_seconds> get_certificate_expiry_time() const;
 
  private:
   class Implementation;

@@ -43,10 +43,20 @@ check_restart_policy() {
       grep -q "^$setting" "$unit" || fail "$unit lacks $setting, so systemd may leave it stopped"
     done
   done
+  grep -qx OOMPolicy=continue "$1/lib/systemd/system/nimbara.service" ||
+    fail "nimbara.service lacks OOMPolicy=continue, so one OOM kill stops every process"
+}
+
+check_reload_commands() {
+  local unit
+  for unit in "$1"/lib/systemd/system/nimbara{,-gateway,-console}.service; do
+    grep -q '^ExecReload=kill -HUP' "$unit" || fail "$unit lacks ExecReload for its certificate"
+  done
 }
 
 for prefix in "$directory/tarball" "$directory/deb/usr"; do
   check_libraries "$prefix"
   check_units "$prefix"
   check_restart_policy "$prefix"
+  check_reload_commands "$prefix"
 done
