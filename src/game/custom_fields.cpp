@@ -340,8 +340,7 @@ std::vector<ObjectId> relocate_fields_of_moved_items(Transaction& transaction) {
     if (item == nullptr || item->is_root() ||
         (touched.before && touched.before->holder == item->holder))
       continue;
-    if (needs_migration(content, *item) || needs_field_relocation(content, *item) ||
-        !get_server_state(*item->data).script().failed_calls().empty())
+    if (needs_migration(content, *item) || needs_field_relocation(content, *item))
       outdated_ids.push_back(item->id);
   }
   if (outdated_ids.empty()) return {};

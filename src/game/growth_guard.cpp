@@ -52,6 +52,7 @@ bool is_within_allowance(proto::ObjectData data, const Operation::Update& update
 std::size_t measure_without_failures(const std::string& server_state) {
   proto::ServerState state;
   if (!state.ParseFromString(server_state)) return server_state.size();
+  state.clear_presence();
   state.mutable_script()->clear_failed_calls();
   auto& timers = *state.mutable_script()->mutable_timers();
   timers.erase(std::remove_if(timers.begin(), timers.end(),
@@ -60,8 +61,8 @@ std::size_t measure_without_failures(const std::string& server_state) {
   return state.ByteSizeLong();
 }
 
-// Returns whether `update` grows only by kept calls and failed timers, which have their own limits.
-// A refusal of it would lose the call, or block the root's other handlers.
+// Returns whether `update` grows only by kept calls, presence changes and failed timers, which have
+// their own limits. A refusal of it would lose the call, or block the root's other handlers.
 bool is_failure_record(const ObjectStore& store, const Operation::Update& update) {
   const Object* object = store.find(ObjectId{update.object()});
   return object != nullptr && !update.has_public_state() && !update.has_controller_state() &&

@@ -6,6 +6,7 @@
 #include "game/custom_fields.h"
 #include "game/motion.h"
 #include "game/objects.h"
+#include "game/presence_queue.h"
 #include "game/route.h"
 #include "game/terrain.h"
 #include "protocol/conversions.h"
@@ -110,6 +111,7 @@ void teleport(Transaction& transaction, const Object& target, const Pose& destin
   require_in_bounds(transaction, destination.position);
   const Vector3 offset = destination.position - target.pose.position;
   for (const ObjectId id : transaction.get_store().collect_group(target)) {
+    require_presence_capacity(transaction, transaction.get_object(id));
     Pose pose = transaction.get_object(id).pose;
     pose.instance = destination.instance;
     pose.position = pose.position + offset;

@@ -8,6 +8,7 @@
 #include "game/privileged_actions.h"
 #include "protocol/conversions.h"
 #include "script/api.h"
+#include "script/failures.h"
 #include "script/freezing.h"
 
 namespace nimbara::script {
@@ -53,6 +54,7 @@ int claim_key(lua_State* state, Invocation& invocation) {
   const Object object = invocation.read_object(1);
   const std::string key = read_name(state, 2);
   luaL_argcheck(state, !key.starts_with("account:"), 2, "the prefix 'account:' is reserved");
+  require_claim_capacity(object);
   invocation.get_transaction().begin_key_claim(object.id, key);
   const Object root = invocation.get_transaction().get_store().get_root(object);
   invocation.save_script_state(root.id, get_script_state(root));

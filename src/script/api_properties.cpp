@@ -97,7 +97,9 @@ bool push_property(lua_State* state, const ObjectStore& store, const Object& obj
   } else if (name == "channels") {
     push_strings(state, game::get_controller_state(*object.data).channels());
   } else if (name == "zones") {
-    push_strings(state, get_script_state(object).zones());
+    // Its owner may have yet to convert what an earlier release saved.
+    const proto::ServerState saved = game::get_server_state(*object.data);
+    push_strings(state, saved.has_presence() ? saved.presence().zones() : saved.script().zones());
   } else {
     return push_public_property(state, object, name);
   }

@@ -36,14 +36,14 @@ inline constexpr int max_value_depth = 16;
 inline constexpr std::size_t max_value_byte_count = 8'192;  // Serialized.
 // With the fields, these leave room in a state section for the built-in rules.
 inline constexpr std::size_t max_timer_byte_count = 4'096;
-inline constexpr int max_trigger_count = 16;
-inline constexpr std::size_t max_failed_call_byte_count = 8'192;
-inline constexpr std::size_t max_alternating_call_byte_count = 16'384;  // Logins and zone changes.
-// Beyond it, those keep their order only per zone.
-inline constexpr std::size_t max_ordered_call_byte_count = 8'192;
+inline constexpr int max_unfinished_claim_count = 16;
+inline constexpr std::size_t max_return_call_byte_count = 8'192;
+// Beyond it, queued logins and zone changes keep their order only per zone.
+inline constexpr std::size_t max_ordered_change_byte_count = 6'144;
 
-inline constexpr Duration min_timer_backoff = 1s;
-inline constexpr Duration max_timer_backoff = 1h;
+// For failed timers and kept calls.
+inline constexpr Duration min_retry_delay = 1s;
+inline constexpr Duration max_retry_delay = 1h;
 // The script_error events that one node saves for one handler, unless it is an action's.
 inline constexpr Duration error_event_interval = 6s;
 inline constexpr int error_event_burst_count = 10;

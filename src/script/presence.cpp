@@ -7,12 +7,43 @@
 #include "script/saved_state.h"
 
 namespace nimbara::script {
+namespace {
 
-bool has_unreported_login(const Object& character) {
-  const proto::InputState& input = character.data->input();
-  if (input.login_nonce() == 0) return false;
-  const std::uint64_t reported_epoch = get_script_state(character).login_epoch();
-  return reported_epoch != 0 && reported_epoch != input.login_epoch();
+// Beyond max_ordered_change_byte_count the queue grows by at most one element per zone.
+void queue_change(proto::PresenceState& state, PresenceChange change) {
+  auto& changes = *state.mutable_changes();
+  const auto predecessor = std::find_if(changes.rbegin(), changes.rend(), [&](const auto& queued) {
+    return queued.zone() == change.zone();
+  });
+  if (predecessor != changes.rend()) {
+    // Two changes of one direction had an opposite one between them, which had no handler.
+    const bool repeats_direction =
+        (predecessor->is_entry() == change.is_entry()) == (predecessor->successor_count() % 2 == 0);
+    if (repeats_direction) predecessor->set_successor_count(predecessor->successor_count() + 1);
+    // As a successor, the change overtakes the elements that follow its predecessor.
+    if (predecessor == changes.rbegin() ||
+        game::count_bytes(state.changes()) > max_ordered_change_byte_count) {
+      predecessor->set_successor_count(predecessor->successor_count() + 1);
+      predecessor->set_definition_version(
+          std::max(predecessor->definition_version(), change.definition_version()));
+      return;
+    }
+  }
+  changes.Add(std::move(change));
+}
+
+}  // namespace
+
+HandlerType get_handler_type(const PresenceChange& change) {
+  if (change.zone().empty()) return change.is_entry() ? HandlerType::login : HandlerType::logout;
+  return change.is_entry() ? HandlerType::zone_enter : HandlerType::zone_leave;
+}
+
+void remove_presence_change(proto::PresenceState& state, int index) {
+  PresenceChange& change = *state.mutable_changes(index);
+  if (change.successor_count() == 0) return state.mutable_changes()->DeleteSubrange(index, 1);
+  change.set_is_entry(!change.is_entry());
+  change.set_successor_count(change.successor_count() - 1);
 }
 
 PresenceRules::PresenceRules(const game::Content& content, const HandlerTable& handlers,
@@ -41,60 +72,59 @@ std::int64_t PresenceRules::get_clearance(const Pose& pose) const {
   return clearance;
 }
 
-// The order is: leave zones, log out, log in, enter zones.
-bool PresenceRules::update_state(const Object& character, proto::ScriptState& state) const {
-  bool has_changed = false;
-  const auto record_change = [&](Trigger::Type type, HandlerType handler, const std::string& name) {
-    if (state.triggers_size() >= max_trigger_count) return false;
-    if (!handlers_.find(handler, name).empty()) add_trigger(state, type, name, definition_version_);
-    return has_changed = true;
-  };
-  auto& saved_names = *state.mutable_zones();
-  // A later definition may have other zones.
-  const bool keeps_zones =
-      character.layers != 0 && state.definition_version() > definition_version_;
-  const std::vector<std::string> names =
-      keeps_zones ? std::vector(saved_names.begin(), saved_names.end()) : find_zones(character);
-  for (auto name = saved_names.begin(); name != saved_names.end();) {
-    const bool has_left = !std::ranges::binary_search(names, *name) &&
-                          record_change(Trigger::TYPE_ZONE_LEAVE, HandlerType::zone_leave, *name);
-    name = has_left ? saved_names.erase(name) : name + 1;
-  }
-
-  const std::uint64_t login_epoch =
-      character.layers != 0 ? character.data->input().login_epoch() : 0;
-  if (state.login_epoch() != 0 && state.login_epoch() != login_epoch &&
-      record_change(Trigger::TYPE_LOGOUT, HandlerType::logout, "")) {
-    state.clear_login_epoch();
-  }
-  const bool has_login_handler =
-      handlers_.has_any(HandlerType::login) || handlers_.has_any(HandlerType::logout);
-  if (state.login_epoch() == 0 && login_epoch != 0 && has_login_handler &&
-      record_change(Trigger::TYPE_LOGIN, HandlerType::login, "")) {
-    state.set_login_epoch(login_epoch);
-  }
-
-  for (const std::string& name : names) {
-    if (std::ranges::count(saved_names, name) == 0 &&
-        record_change(Trigger::TYPE_ZONE_ENTER, HandlerType::zone_enter, name)) {
-      state.add_zones(name);
-    }
-  }
-  if (!has_changed) return false;
-  std::sort(saved_names.begin(), saved_names.end());
-  raise_definition_version(state, definition_version_);
-  return true;
-}
-
-std::vector<std::string> PresenceRules::find_zones(const Object& character) const {
+std::vector<std::string> PresenceRules::find_zones(const Pose& pose) const {
   std::vector<std::string> names;
   for (const auto& [name, instance, area] : zones_) {
-    if (character.layers != 0 && instance == character.pose.instance &&
-        area.contains(character.pose.position)) {
-      names.push_back(name);
-    }
+    if (instance == pose.instance && area.contains(pose.position)) names.push_back(name);
   }
   return names;
+}
+
+Presence PresenceRules::find_presence(const Object& character,
+                                      const proto::ServerState& state) const {
+  if (character.layers == 0) return {};
+  const auto& saved_zones = state.presence().zones();
+  // A later definition may have other zones.
+  return {get_required_version(state) > definition_version_
+              ? std::vector(saved_zones.begin(), saved_zones.end())
+              : find_zones(character.pose),
+          character.data->input().login_epoch()};
+}
+
+// The order is: leave zones, log out, log in, enter zones.
+std::vector<std::string> PresenceRules::record_changes(const Presence& presence,
+                                                       proto::PresenceState& state) const {
+  std::vector<std::string> changed_zones;
+  const auto record_change = [&](const std::string& zone, bool is_entry) {
+    changed_zones.push_back(zone);
+    PresenceChange change;
+    change.set_zone(zone);
+    change.set_is_entry(is_entry);
+    change.set_definition_version(definition_version_);
+    if (!handlers_.find(get_handler_type(change), zone).empty())
+      queue_change(state, std::move(change));
+  };
+  for (const std::string& zone : state.zones()) {
+    if (!std::ranges::binary_search(presence.zones, zone)) record_change(zone, /*is_entry=*/false);
+  }
+  if (state.login_epoch() != 0 && state.login_epoch() != presence.login_epoch) {
+    record_change("", /*is_entry=*/false);
+    state.clear_login_epoch();
+  }
+  if (state.login_epoch() == 0 && presence.login_epoch != 0 &&
+      (handlers_.has_any(HandlerType::login) || handlers_.has_any(HandlerType::logout))) {
+    record_change("", /*is_entry=*/true);
+    state.set_login_epoch(presence.login_epoch);
+  }
+  for (const std::string& zone : presence.zones) {
+    if (!std::binary_search(state.zones().begin(), state.zones().end(), zone))
+      record_change(zone, /*is_entry=*/true);
+  }
+  if (!changed_zones.empty()) {
+    state.mutable_zones()->Assign(presence.zones.begin(), presence.zones.end());
+    state.set_definition_version(std::max(state.definition_version(), definition_version_));
+  }
+  return changed_zones;
 }
 
 }  // namespace nimbara::script

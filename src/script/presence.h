@@ -1,13 +1,22 @@
-// A character's login and zones. ScriptState has those that the scripts were last told of, so each
-// difference causes exactly one trigger, whichever owner finds it.
+// A character's login and zones. PresenceState has those after its newest change, so each
+// difference is queued exactly once, whichever owner finds it.
 #pragma once
 
+#include "protocol/game.pb.h"
 #include "script/handler_table.h"
 
 namespace nimbara::script {
 
-// Returns whether another login has replaced the one that the scripts were last told of.
-[[nodiscard]] bool has_unreported_login(const Object& character);
+using PresenceChange = proto::PresenceState::Change;
+
+struct Presence {
+  std::vector<std::string> zones;  // Ascending.
+  std::uint64_t login_epoch = 0;   // 0 while the character is offline.
+};
+
+[[nodiscard]] HandlerType get_handler_type(const PresenceChange& change);
+// Removes the oldest change that the element at `index` represents.
+void remove_presence_change(proto::PresenceState& state, int index);
 
 class PresenceRules {
  public:
@@ -17,9 +26,14 @@ class PresenceRules {
   [[nodiscard]] bool has_zones() const { return !zones_.empty(); }
   // Returns how far `pose` can move along each axis without entering or leaving a zone.
   [[nodiscard]] std::int64_t get_clearance(const Pose& pose) const;
-  [[nodiscard]] std::vector<std::string> find_zones(const Object& character) const;
-  // Adds the triggers for as many differences as fit. Returns whether `state` has changed.
-  bool update_state(const Object& character, proto::ScriptState& state) const;
+  [[nodiscard]] std::vector<std::string> find_zones(const Pose& pose) const;
+  // `state` is the server section of `character`.
+  [[nodiscard]] Presence find_presence(const Object& character,
+                                       const proto::ServerState& state) const;
+  // Queues the changes that lead from `state` to `presence`. Returns the `zone` of each, including
+  // those without a handler, which need no element.
+  std::vector<std::string> record_changes(const Presence& presence,
+                                          proto::PresenceState& state) const;
 
  private:
   struct Zone {

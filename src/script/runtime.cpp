@@ -133,11 +133,7 @@ Outcome Runtime::invoke(game::Transaction& transaction, Host* host, HandlerType 
 
   transaction.roll_back(savepoint);
   if (outcome.must_rerun) return outcome;
-  if (invocation.has_met_kept_create_call()) {
-    proto::ScriptState state = get_script_state(transaction.get_actor());
-    make_create_call_due(state, definition_version_);
-    set_script_state(transaction, transaction.get_actor_id(), std::move(state));
-  }
+  outcome.has_met_kept_create_call = invocation.has_met_kept_create_call();
   if (failure) {
     const auto refusal =
         sandbox_->is_aborted() ? std::nullopt : find_refusal(sandbox_->get_state(), 1);

@@ -21,12 +21,16 @@ class Sandbox;
 struct Outcome {
   // The handler has asked the Host for something. Discard the transaction, and run it again later.
   bool must_rerun = false;
+  // The cause must stay where it is. Discard the transaction, and retry after a delay.
+  bool is_postponed = false;
   std::vector<ObjectId> parties;  // The roots that it has read or asked for.
   proto::ActionResult result;     // Without a sequence.
   std::string error;              // With RESULT_SCRIPT_ERROR: the message and the stack trace.
   std::string exceeded_limit;     // With RESULT_LIMIT_EXCEEDED: the script, the line and the limit.
   std::int64_t instruction_count = 0;
   std::set<ObjectId> migrated_ids;  // If it has exceeded a limit: the objects that it migrated.
+  std::optional<Call> kept_call;    // After a first failure: the call that the transaction keeps.
+  bool has_met_kept_create_call = false;  // It has failed in Invocation::require_writable.
 
   // Unlike other refusals, a limit is no decision of the script.
   [[nodiscard]] bool has_failed() const {
@@ -38,12 +42,9 @@ struct Outcome {
   }
 };
 
-// Makes room for a trigger: the actor's oldest one becomes a due call, which runs before the
-// others.
-void defer_oldest_trigger(game::Transaction& transaction);
-
-// Unless the handler must rerun, the transaction is to be committed. A failed handler leaves in it
-// only the update of its cause, such as a timer, and a "script_error" event for an error.
+// Unless the handler must rerun or is postponed, the transaction is to be committed. A failed
+// handler leaves in it only the update of its cause, such as a timer, and a "script_error" event
+// for an error.
 class Runtime {
  public:
   explicit Runtime(const game::Content& content, std::uint64_t definition_version = 0);
@@ -67,8 +68,8 @@ class Runtime {
   [[nodiscard]] bool needs_initialization(const Object& root,
                                           const proto::ScriptState& state) const;
   [[nodiscard]] Outcome run_initialization(game::Transaction& transaction, Host& host);
-  // Runs the actor's oldest trigger.
-  [[nodiscard]] Outcome run_trigger(game::Transaction& transaction, Host& host);
+  // `index` is one of the actor's PresenceState.changes.
+  [[nodiscard]] Outcome run_presence_change(game::Transaction& transaction, Host& host, int index);
   // Ends the oldest key claim of `claimant`, which is the actor or one of its contents.
   [[nodiscard]] Outcome run_claim_outcome(game::Transaction& transaction, Host& host,
                                           ObjectId claimant, bool is_granted);
@@ -79,8 +80,9 @@ class Runtime {
   [[nodiscard]] Outcome run_message(game::Transaction& transaction, Host& host,
                                     const proto::Message& message,
                                     const proto::MessagePayload::Script& payload);
-  // Runs the find_call_to_retry of `id`, which is the actor or one of its contents.
-  [[nodiscard]] Outcome retry_call(game::Transaction& transaction, Host& host, ObjectId id);
+  // `index` is one of the ScriptState.failed_calls of `id`, which is the actor or one of its items.
+  [[nodiscard]] Outcome retry_call(game::Transaction& transaction, Host& host, ObjectId id,
+                                   int index);
   // Runs the migrations of one edit. `id` is the actor or among its contents, and
   // game::needs_migration holds for it.
   [[nodiscard]] Outcome run_migration(game::Transaction& transaction, ObjectId id);
@@ -94,8 +96,10 @@ class Runtime {
   // Returns whether the rate limit of `handler` has room for a script_error event.
   [[nodiscard]] bool admit_error_event(const game::Transaction& transaction,
                                        const std::string& handler);
-  [[nodiscard]] Outcome invoke_call(game::Transaction& transaction, Host& host, const Call& call);
-  // Saves `call` in the actor if it fails.
+  // `remove_cause`, if any, takes effect unless the handler fails.
+  [[nodiscard]] Outcome invoke_call(game::Transaction& transaction, Host& host, const Call& call,
+                                    const std::function<void()>& remove_cause = {});
+  // Keeps `call` in its subject if it fails. It is postponed if it doesn't fit there.
   [[nodiscard]] Outcome run_call(game::Transaction& transaction, Host& host, Call call);
   [[nodiscard]] Outcome run_hooked_action(game::Transaction& transaction, Host& host,
                                           const game::ParsedAction& parsed);

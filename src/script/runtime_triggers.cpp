@@ -2,28 +2,16 @@
 // makes it complete exactly once.
 #include <fmt/core.h>
 
+#include "core/planted_bugs.h"
 #include "game/events.h"
+#include "game/objects.h"
 #include "game/stacks.h"
 #include "script/api.h"
 #include "script/runtime.h"
+#include "script/timers.h"
 
 namespace nimbara::script {
 namespace {
-
-HandlerType get_handler_type(Trigger::Type type) {
-  switch (type) {
-    case Trigger::TYPE_LOGIN:
-      return HandlerType::login;
-    case Trigger::TYPE_LOGOUT:
-      return HandlerType::logout;
-    case Trigger::TYPE_ZONE_ENTER:
-      return HandlerType::zone_enter;
-    case Trigger::TYPE_ZONE_LEAVE:
-      return HandlerType::zone_leave;
-    default:
-      return HandlerType::key_claim;
-  }
-}
 
 // Returns the Message of sdk/lua/nimbara.lua.
 proto::Value describe_message(const proto::Message& message, const proto::Value& arguments) {
@@ -46,33 +34,7 @@ void replace_timer(game::Transaction& transaction, const Timer& timer,
   set_script_state(transaction, transaction.get_actor_id(), std::move(state));
 }
 
-Call make_claim_call(ObjectId claimant, const std::string& key, bool is_granted) {
-  return make_call(HandlerType::key_claim, "",
-                   {game::make_object_value(claimant), game::make_text_value(key),
-                    game::make_boolean_value(is_granted)});
-}
-
-Call make_trigger_call(ObjectId root, const Trigger& trigger) {
-  Call call =
-      make_call(get_handler_type(trigger.type()), trigger.name(), {game::make_object_value(root)});
-  if (!trigger.name().empty()) call.add_arguments()->set_text(trigger.name());
-  return call;
-}
-
 }  // namespace
-
-void defer_oldest_trigger(game::Transaction& transaction) {
-  const ObjectId root = transaction.get_actor_id();
-  proto::ScriptState state = get_script_state(transaction.get_actor());
-  const auto oldest = std::ranges::find_if(*state.mutable_triggers(), [](const Trigger& trigger) {
-    return trigger.type() != Trigger::TYPE_KEY_CLAIM;
-  });
-  game::require(oldest != state.triggers().end(), proto::RESULT_LIMIT_EXCEEDED);
-  const Trigger trigger = std::move(*oldest);
-  state.mutable_triggers()->erase(oldest);
-  set_script_state(transaction, root, std::move(state));
-  queue_call(transaction, make_trigger_call(root, trigger), trigger.definition_version());
-}
 
 bool Runtime::needs_initialization(const Object& root, const proto::ScriptState& state) const {
   return !state.is_initialized() && handlers_.has_any(HandlerType::create) &&
@@ -85,36 +47,17 @@ Outcome Runtime::run_initialization(game::Transaction& transaction, Host& host) 
   script_state.set_is_initialized(true);
   set_script_state(transaction, root.id, std::move(script_state));
   return run_call(transaction, host,
-                  make_call(HandlerType::create, game::get_type_name(root),
-                            {game::make_object_value(root.id)}));
+                  make_call(HandlerType::create, game::get_type_name(root), root.id));
 }
 
-Outcome Runtime::run_trigger(game::Transaction& transaction, Host& host) {
-  const ObjectId root = transaction.get_actor_id();
-  proto::ScriptState script_state = get_script_state(transaction.get_actor());
-  const Trigger trigger = script_state.triggers(0);
-  const HandlerType type = get_handler_type(trigger.type());
-  const ObjectId subject{trigger.subject()};
-  std::optional<ObjectId> key_owner;
-  // Release 0.2.0 saved a claim as a trigger. It becomes a KeyClaim unless its subject has left.
-  if (type == HandlerType::key_claim && !transaction.get_store().contains(subject)) {
-    key_owner = host.request_key_owner(trigger.name());
-    if (!key_owner) return {.must_rerun = true, .parties = {root}};
-  }
-  script_state.mutable_triggers()->DeleteSubrange(0, 1);
-  set_script_state(transaction, root, script_state);
-  if (key_owner) {
-    return run_call(transaction, host,
-                    make_claim_call(subject, trigger.name(), *key_owner == subject));
-  }
-  if (type == HandlerType::key_claim) {
-    transaction.begin_key_claim(subject, trigger.name());
-    return {};
-  }
-  Call call = make_trigger_call(root, trigger);
-  if (!awaits_kept_call(script_state, call)) return run_call(transaction, host, std::move(call));
-  queue_call(transaction, std::move(call), definition_version_);
-  return {};
+Outcome Runtime::run_presence_change(game::Transaction& transaction, Host& host, int index) {
+  const ObjectId character = transaction.get_actor_id();
+  proto::ServerState state = game::get_server_state(*transaction.get_actor().data);
+  const PresenceChange change = state.presence().changes(index);
+  remove_presence_change(*state.mutable_presence(), index);
+  Call call = make_call(get_handler_type(change), change.zone(), character);
+  if (!change.zone().empty()) call.add_arguments()->set_text(change.zone());
+  return invoke_call(transaction, host, call, [&] { transaction.set_state(character, state); });
 }
 
 Outcome Runtime::run_claim_outcome(game::Transaction& transaction, Host& host, ObjectId claimant,
@@ -125,12 +68,7 @@ Outcome Runtime::run_claim_outcome(game::Transaction& transaction, Host& host, O
       !item.is_root() && item.data->key_claims().empty()) {
     transaction.set_state(claimant, game::make_unclaimed_state(item));
   }
-  Call call = make_claim_call(claimant, key, is_granted);
-  Outcome outcome = invoke_call(transaction, host, call);
-  // An item takes the call to its next holder.
-  if (outcome.has_failed())
-    keep_failed_call(transaction, claimant, std::move(call), definition_version_);
-  return outcome;
+  return run_call(transaction, host, make_claim_call(claimant, key, is_granted));
 }
 
 Outcome Runtime::run_timer(game::Transaction& transaction, Host& host, const Timer& timer,
@@ -167,7 +105,7 @@ Outcome Runtime::run_message(game::Transaction& transaction, Host& host,
     transaction.consume_message(id, /*is_refused=*/false);
     return run_call(transaction, host,
                     make_call(HandlerType::message_return, payload.name(),
-                              {game::make_object_value(transaction.get_actor_id()), description}));
+                              transaction.get_actor_id(), {description}));
   }
   Outcome outcome =
       invoke(transaction, &host, HandlerType::message, payload.name(),
@@ -182,33 +120,16 @@ Outcome Runtime::run_message(game::Transaction& transaction, Host& host,
   return outcome;
 }
 
-Outcome Runtime::retry_call(game::Transaction& transaction, Host& host, ObjectId id) {
-  proto::ScriptState script_state = get_script_state(transaction.get_object(id));
-  const int index = find_call_to_retry(script_state, definition_version_).value();
-  const Call& call = script_state.failed_calls(index);
+Outcome Runtime::retry_call(game::Transaction& transaction, Host& host, ObjectId id, int index) {
+  proto::ScriptState state = get_script_state(transaction.get_object(id));
+  const Call call = state.failed_calls(index);
+  state.mutable_failed_calls()->DeleteSubrange(index, 1);
   // A later reload may restore the handler. No other call may wait for that.
-  if (const auto type = static_cast<HandlerType>(call.handler_type());
-      handlers_.find(type, call.name()).empty()) {
-    if (type == HandlerType::message_return || type == HandlerType::key_claim) {
-      record_retry(transaction, id, index, definition_version_);
-      return {};
-    }
-    if (type == HandlerType::create) {
-      script_state.clear_is_initialized();
-      set_script_state(transaction, id, script_state);
-    }
+  if (handlers_.find(get_handler_type(call), call.name()).empty()) {
+    if (get_handler_type(call) != HandlerType::create) return {.is_postponed = true};
+    state.clear_is_initialized();
   }
-  // The handler may send an item in a message, whose copy of it must not have the call.
-  const bool is_item = id != transaction.get_actor_id();
-  if (is_item) record_retry(transaction, id, index, std::nullopt);
-  Outcome outcome = invoke_call(transaction, host, call);
-  if (outcome.has_failed()) {
-    if (is_item) set_script_state(transaction, id, script_state);
-    record_retry(transaction, id, index, definition_version_);
-  } else if (!is_item) {
-    record_retry(transaction, id, index, std::nullopt);
-  }
-  return outcome;
+  return invoke_call(transaction, host, call, [&] { set_script_state(transaction, id, state); });
 }
 
 Outcome Runtime::run_migration(game::Transaction& transaction, ObjectId id) {
@@ -220,23 +141,34 @@ Outcome Runtime::run_migration(game::Transaction& transaction, ObjectId id) {
                 });
 }
 
-Outcome Runtime::invoke_call(game::Transaction& transaction, Host& host, const Call& call) {
-  const auto type = static_cast<HandlerType>(call.handler_type());
-  return invoke(transaction, &host, type, call.name(),
-                [&](lua_State* state, Invocation& invocation, proto::ActionResult& /*result*/) {
-                  // The root counts as read, like an actor, and its calls end with it.
-                  if (call.root() != 0 && invocation.find_object(ObjectId{call.root()}) == nullptr)
-                    return;
-                  for (const proto::Value& argument : call.arguments()) push_value(state, argument);
-                  invocation.call_handlers(handlers_.find(type, call.name()),
-                                           call.arguments_size());
-                });
+Outcome Runtime::invoke_call(game::Transaction& transaction, Host& host, const Call& call,
+                             const std::function<void()>& remove_cause) {
+  const HandlerType type = get_handler_type(call);
+  Outcome outcome =
+      invoke(transaction, &host, type, call.name(),
+             [&](lua_State* state, Invocation& invocation, proto::ActionResult& /*result*/) {
+               // First, because the handler may delete the subject or send it in a message.
+               if (remove_cause) remove_cause();
+               for (const proto::Value& argument : call.arguments()) push_value(state, argument);
+               invocation.call_handlers(handlers_.find(type, call.name()), call.arguments_size());
+             });
+  // A refusal is final, but it has undone the removal too.
+  if (remove_cause && outcome.result.code() != proto::RESULT_OK && !outcome.has_failed())
+    remove_cause();
+  return outcome;
 }
 
 Outcome Runtime::run_call(game::Transaction& transaction, Host& host, Call call) {
   Outcome outcome = invoke_call(transaction, host, call);
-  if (outcome.has_failed())
-    keep_failed_call(transaction, transaction.get_actor_id(), std::move(call), definition_version_);
+  if (!outcome.has_failed()) return outcome;
+  call.set_definition_version(definition_version_);
+  if (get_handler_type(call) == HandlerType::message_return &&
+      !can_keep_return_call(get_script_state(transaction.get_actor()), call)) {
+    outcome.is_postponed = !is_bug_planted("full_root_drops_return_call");
+    return outcome;
+  }
+  add_kept_call(transaction, get_subject(call), call);
+  outcome.kept_call = std::move(call);
   return outcome;
 }
 

@@ -23,13 +23,8 @@ void raise_definition_version(proto::ScriptState& state, std::uint64_t definitio
   state.set_definition_version(std::max(state.definition_version(), definition_version));
 }
 
-void add_trigger(proto::ScriptState& state, Trigger::Type type, const std::string& name,
-                 std::uint64_t definition_version) {
-  game::require(state.triggers_size() < max_trigger_count, proto::RESULT_LIMIT_EXCEEDED);
-  Trigger& trigger = *state.add_triggers();
-  trigger.set_type(type);
-  trigger.set_name(name);
-  trigger.set_definition_version(definition_version);
+std::uint64_t get_required_version(const proto::ServerState& state) {
+  return std::max(state.script().definition_version(), state.presence().definition_version());
 }
 
 void add_timer(proto::ScriptState& state, Timer timer) {

@@ -14,7 +14,7 @@ constexpr std::size_t max_dormancy_byte_count = std::size_t{2} << 20U;
 
 void DormancyPlanner::refresh_root(const Object& root) {
   if (root.layers != 0 || game::get_kind(root) == proto::KIND_PLAYER_CHARACTER) return;
-  if (scripts_.has_timers(root.id) || !root.data->links().empty()) {
+  if (scripts_.get_timers().has_timers(root.id) || !root.data->links().empty()) {
     account_change_times_.erase(root.id);
   } else {
     account_change_times_[root.id] = environment_.get_time();

@@ -84,23 +84,7 @@ bool FieldUpdater::is_outdated(const Object& object) const {
          game::has_outdated_offers(context_.content, object);
 }
 
-std::multimap<ObjectId, ObjectId> FieldUpdater::collect_items_to_retry() {
-  std::erase_if(retry_item_ids_, [&](ObjectId id) { return !needs_retry(id); });
-  const ObjectStore& store = writer_.get_store();
-  std::multimap<ObjectId, ObjectId> item_ids;
-  for (const ObjectId id : retry_item_ids_) item_ids.emplace(store.get_root(store.get(id)).id, id);
-  return item_ids;
-}
-
-bool FieldUpdater::needs_retry(ObjectId item) const {
-  const Object* object = writer_.get_store().find(item);
-  return object != nullptr && !object->is_root() && !object->data->server_state().empty() &&
-         script::find_call_to_retry(script::get_script_state(*object),
-                                    context_.scripts.get_definition_version());
-}
-
 bool FieldUpdater::update_object(ObjectId id, bool may_migrate) {
-  if (needs_retry(id)) retry_item_ids_.insert(id);
   const Object* object = writer_.get_store().find(id);
   if (object == nullptr) return true;
   script::Runtime* runtime = context_.scripts.get_runtime();

@@ -4,7 +4,6 @@
 #pragma once
 
 #include <deque>
-#include <map>
 #include <optional>
 #include <set>
 
@@ -30,10 +29,6 @@ class FieldUpdater {
   // Updates at least one queued object, if any, and stops at `deadline`.
   void update_queued_objects(Instant deadline);
 
-  // Returns the examined items whose kept call is to be retried, by their present roots.
-  [[nodiscard]] std::multimap<ObjectId, ObjectId> collect_items_to_retry();
-  [[nodiscard]] bool needs_retry(ObjectId item) const;
-
   // Call it before a client can see `root`. Migrations that would start after `deadline` stay
   // queued.
   void update_with_contents(ObjectId root, Instant deadline);
@@ -51,7 +46,6 @@ class FieldUpdater {
   PartitionWriter& writer_;
   std::deque<ObjectId> queued_ids_;
   std::set<ObjectId> locked_root_ids_;  // Visible ones whose update waits for their unlock.
-  std::set<ObjectId> retry_item_ids_;
   std::uint64_t dequeued_count_ = 0;
 };
 

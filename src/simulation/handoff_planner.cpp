@@ -77,7 +77,8 @@ bool HandoffPlanner::is_near_district(std::span<const ObjectId> members, ShardId
 
 bool HandoffPlanner::can_postpone_departure(std::span<const ObjectId> members) const {
   const bool is_needed =
-      (is_in_map_ && scripts_.is_pinned(members) && !has_pending_link(writer_, members)) ||
+      (is_in_map_ && scripts_.get_jobs().is_pinned(members) &&
+       !has_pending_link(writer_, members)) ||
       std::ranges::any_of(members, [&](ObjectId id) { return adoption_times_.contains(id); });
   return is_needed &&
          is_near_district(members, ShardId{context_.definition.shard()}, eviction_margin);
@@ -207,7 +208,7 @@ std::optional<PlannedHandoff> HandoffPlanner::take_due_order() {
 
 bool HandoffPlanner::can_obey(const proto::HandoffOrder& order, const Object& root,
                               std::span<const ObjectId> members) const {
-  if (is_in_map_ && scripts_.is_pinned(members, &order)) return false;
+  if (is_in_map_ && scripts_.get_jobs().is_pinned(members, &order)) return false;
   if (order.borrower() != 0) {
     return order.borrower() != root.data->borrower() && !is_loan_before_creation(order) &&
            !inputs_.is_pinned(members, order);

@@ -45,7 +45,7 @@ std::map<Slot, proto::Handoff> HandoffWriter::prepare_handoffs(
   std::map<Slot, proto::Handoff> records;
   for (const PlannedHandoff& planned : handoffs) {
     for (const ObjectId id : planned.members) {
-      scripts_.save_timers(id);
+      scripts_.get_timers().save_timers(id);
       inputs_.save_wait(id);
       loans_.return_loans(id);
     }

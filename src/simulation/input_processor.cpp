@@ -7,7 +7,6 @@
 #include "game/motion.h"
 #include "game/objects.h"
 #include "game/trade.h"
-#include "script/presence.h"
 
 namespace nimbara::simulation {
 namespace {
@@ -131,15 +130,17 @@ void InputProcessor::restart_input_timers() {
 // Nonce 0 is a logout. Either way, the unapplied inputs belong to a fenced login.
 void InputProcessor::change_login(ObjectId id, Controller& controller, std::uint64_t nonce,
                                   bool is_service) {
+  scripts_.get_presence().record_changes(id);
   writer_.run_transaction(id, nonce == 0 ? "logout" : "login", [&](game::Transaction& transaction) {
     nonce == 0 ? game::log_out(transaction) : game::log_in(transaction, nonce, is_service);
     clear_saved_wait(transaction);
   });
+  scripts_.get_presence().record_changes(id);
   discard_inputs(id, controller);
   controller.last_input_time = context_.environment.get_time();
 }
 
-// Gateways repeat a login. The saved state can represent only one whose handlers are pending.
+// Gateways repeat a login.
 void InputProcessor::defer_login(const Object& character, Controller& controller,
                                  proto::Input& input) {
   const Instant now = context_.environment.get_time();
@@ -148,8 +149,7 @@ void InputProcessor::defer_login(const Object& character, Controller& controller
   const bool replaces_session =
       input.has_login() && !input.login().is_service() && character.layers != 0;
   if (replaces_session && character.is_lent() && character.session != SessionId{} &&
-      now >= controller.login_deferral_time + max_login_deferral &&
-      !script::has_unreported_login(character)) {
+      now >= controller.login_deferral_time + max_login_deferral) {
     controller.deferred_login.reset();
     return change_login(character.id, controller, input.login().nonce());
   }
@@ -159,7 +159,7 @@ void InputProcessor::defer_login(const Object& character, Controller& controller
 void InputProcessor::discard_inputs(ObjectId id, Controller& controller) {
   controller.unapplied_move.reset();
   controller.actions.clear();
-  scripts_.finish_action(id);
+  scripts_.get_actions().finish_action(id);
   erase_waits(id);
 }
 

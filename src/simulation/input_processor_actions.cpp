@@ -73,7 +73,7 @@ void InputProcessor::retry_waiting_actions() {
     const ObjectId id = (wait++)->first;
     run_actions(id, controllers_.at(id), nullptr);
   }
-  for (const ObjectId id : scripts_.poll_jobs())
+  for (const ObjectId id : scripts_.get_actions().poll_jobs())
     run_actions(id, controllers_.at(id), nullptr, /*is_admitted=*/true);
   for (const ObjectId id : wait_tracker_.poll())
     run_actions(id, controllers_.at(id), nullptr, /*is_admitted=*/true);
@@ -86,8 +86,8 @@ void InputProcessor::retry_waiting_actions() {
 
 Instant InputProcessor::get_retry_time() const {
   if (scheduler_.has_deferred_actors()) return {};
-  Instant time = std::min(
-      {scripts_.get_poll_time(), wait_tracker_.get_poll_time(), prefetcher_.get_poll_time()});
+  Instant time = std::min({scripts_.get_actions().get_poll_time(), wait_tracker_.get_poll_time(),
+                           prefetcher_.get_poll_time()});
   for (const auto& [id, wait] : waits_) time = std::min(time, wait.next_request_time);
   return time;
 }
@@ -160,14 +160,15 @@ void InputProcessor::run_actions(ObjectId id, Controller& controller,
     if (action.sequence() != character.data->input().last_action_sequence() + 1) return;
     const bool is_locked = writer_.is_locked(character);
     if (is_locked && !await_unlock(id, controller)) return suspend_wait(id);
-    const bool has_started = waits_.contains(id) || scripts_.has_waiting_action(id);
+    const bool has_started = waits_.contains(id) || scripts_.get_actions().has_waiting_action(id);
     if (!is_admitted && !has_started && !scheduler_.admit_actor(id)) return;
     game::ParsedAction parsed =
         action.is_rate_limited()
             ? game::ParsedAction{.name = "rate_limited", .refusal = proto::RESULT_RATE_LIMITED}
             : game::parse_action(id, action.action(), action.is_privileged());
     const bool is_scripted = scripts_.prepare_action(id, action.is_privileged(), parsed);
-    if (is_locked || scripts_.has_waiting_action(id)) refuse_if_overdue(wait_tracker_, id, parsed);
+    if (is_locked || scripts_.get_actions().has_waiting_action(id))
+      refuse_if_overdue(wait_tracker_, id, parsed);
     if (!resolve_parties(id, controller, parsed, reply) || !load_doors(id, parsed)) return;
     // Many actions may have waited for the same party.
     if (!is_admitted && waits_.contains(id) && scheduler_.is_budget_spent())
@@ -175,15 +176,15 @@ void InputProcessor::run_actions(ObjectId id, Controller& controller,
     const Pose previous_pose = character.pose;
     // An action that has waited only for its actor's budget stays paced by the steps.
     const bool is_overdue = Slot{action.due_slot()} <= context_.get_current_slot() &&
-                            (waits_.contains(id) || scripts_.has_waiting_action(id) ||
+                            (waits_.contains(id) || scripts_.get_actions().has_waiting_action(id) ||
                              controller.actions.begin()->second.return_count() > 0);
     const Instant start_time = context_.environment.get_time();
     const bool is_executed = execute_action(id, action, parsed, is_scripted);
     scheduler_.record_spent_time(context_.environment.get_time() - start_time);
     if (!is_executed) {
-      if (!scripts_.has_waiting_action(id)) return;
+      if (!scripts_.get_actions().has_waiting_action(id)) return;
       if (parsed.parties.empty() &&
-          scripts_.is_awaiting_party(id, ObjectId{parsed.action.target()}))
+          scripts_.get_actions().is_awaiting_party(id, ObjectId{parsed.action.target()}))
         prefetcher_.start_prefetch(id, parsed);
       wait_tracker_.start_wait(id, action.sequence());
       if (wait_tracker_.has_timed_out(id)) continue;  // Under its former owners.
@@ -192,7 +193,7 @@ void InputProcessor::run_actions(ObjectId id, Controller& controller,
     if (is_overdue) writer_.mark_overdue();
     // The next action may run before refresh_character.
     if (writer_.get_store().get(id).pose != previous_pose) controller.mark_repositioned();
-    scripts_.finish_action(id);
+    scripts_.get_actions().finish_action(id);
     controller.has_applied_action = true;
     wait_tracker_.finish_wait(id, action.sequence());
     controller.actions.erase(controller.actions.begin());
@@ -375,7 +376,8 @@ bool InputProcessor::execute_action(ObjectId id, const proto::Input::Action& inp
   };
   if (is_scripted && parsed.refusal == proto::RESULT_OK) {
     waits_.erase(id);
-    if (!scripts_.run_action(id, input, parsed, get_priority_advance(id), record_result))
+    if (!scripts_.get_actions().run_action(id, input, parsed, get_priority_advance(id),
+                                           record_result))
       return false;
     record_missing_result();
     return true;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "script/saved_state.h"
+
 namespace nimbara::simulation {
 namespace {
 
@@ -13,6 +15,10 @@ constexpr std::size_t max_polled_claim_count = 256;
 void KeyClaimTracker::track_object(const Object& object) {
   for (const proto::KeyClaim& claim : object.data->key_claims()) {
     claims_.try_emplace(claim.id(), Claim{object.id});
+  }
+  if (!object.is_root() && !object.data->server_state().empty() &&
+      !script::get_script_state(object).failed_calls().empty()) {
+    kept_call_item_ids_.insert(object.id);
   }
 }
 

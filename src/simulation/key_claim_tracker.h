@@ -1,8 +1,11 @@
-// Asks the key directory for the outcomes of the claims that a partition's objects carry.
+// Asks the key directory for the outcomes of the claims that a partition's objects carry, and
+// finds the items that keep the on_key_claim call of an earlier outcome.
 #pragma once
 
 #include <map>
 #include <optional>
+#include <set>
+#include <utility>
 
 #include "authority/object_store.h"
 #include "simulation/outbox.h"
@@ -27,11 +30,16 @@ class KeyClaimTracker {
   [[nodiscard]] std::optional<ObjectId> handle_reply(const proto::KeyReply& reply);
   // Returns the oldest claim of `root` or of one of its contents, preferring one with an outcome.
   [[nodiscard]] std::optional<Claim> find_claim(ObjectId root) const;
+  // Returns those that track_object has found since the last call.
+  [[nodiscard]] std::set<ObjectId> take_items_with_kept_calls() {
+    return std::exchange(kept_call_item_ids_, {});
+  }
 
  private:
   const ObjectStore& store_;
   std::map<std::uint64_t, Claim> claims_;  // By KeyClaim.id.
   std::uint64_t last_polled_id_ = 0;
+  std::set<ObjectId> kept_call_item_ids_;
 };
 
 }  // namespace nimbara::simulation

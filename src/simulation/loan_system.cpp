@@ -98,7 +98,7 @@ Instant LoanSystem::get_poll_time() const {
 std::vector<PartyPin*> LoanSystem::collect_pins() {
   std::vector<PartyPin*> pins;
   inputs_.append_pins(pins);
-  scripts_.append_pins(pins);
+  scripts_.get_jobs().append_pins(pins);
   return pins;
 }
 

@@ -5,6 +5,7 @@
 #include "game/loans.h"
 #include "game/login.h"
 #include "game/objects.h"
+#include "game/presence_queue.h"
 #include "game/speed.h"
 #include "protocol/conversions.h"
 #include "protocol/packed_moves.h"
@@ -53,7 +54,8 @@ void MovementSystem::refresh_root(const Object& root) {
   get_state(root).discard_plan();
   if (!root.has_pose) return;
   get_state(root).is_stopped = game::get_public_state(*root.data).is_frozen() ||
-                               (root.is_lent() && game::is_stopped_by_loan(*root.data));
+                               (root.is_lent() && game::is_stopped_by_loan(*root.data)) ||
+                               game::has_full_presence_queue(root);
   const proto::Kind kind = game::get_kind(root);
   if (game::is_npc(kind)) {
     add_npc(root);

@@ -49,7 +49,7 @@ class MovementSystem {
     // Steps for which plan_leg would return a free NPC's current velocity. 0 for every other root.
     std::uint32_t leg_step_count = 0;
     bool is_weaving = false;      // A free NPC whose element of courses_ matches its route.
-    bool is_stopped = false;      // Frozen, or stopped by a loan.
+    bool is_stopped = false;      // Frozen, or stopped by a loan or a full presence queue.
     std::uint64_t last_pass = 0;  // The latest call of step_all or step_roots that visited it.
     Slot covered_slot{};
     Slot early_slot{};  // Of the latest step_early that moved it.

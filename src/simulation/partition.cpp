@@ -5,7 +5,6 @@
 #include "game/coupling.h"
 #include "game/objects.h"
 #include "protocol/heartbeat.h"
-#include "script/presence.h"
 
 namespace nimbara::simulation {
 namespace {
@@ -19,6 +18,12 @@ void clear_stale_parent(PartitionWriter& writer, ObjectId id) {
   const Object* root = writer.get_store().find(id);
   if (root != nullptr && game::has_stale_parent(*root) && !writer.is_locked(*root))
     writer.run_transaction(id, "clear_parent", game::clear_parent);
+}
+
+bool has_queued_login(const Object& root) {
+  const proto::ServerState state = game::get_server_state(*root.data);
+  return std::ranges::any_of(state.presence().changes(),
+                             [](const auto& change) { return change.zone().empty(); });
 }
 
 }  // namespace
@@ -110,12 +115,12 @@ bool Partition::handle_input(proto::Input& input) {
 
 // They precede the login's first action.
 void Partition::run_login_handlers(ObjectId character) {
-  while (!scripts_.must_yield() && scripts_.run_next_handler(character)) {
+  while (!scripts_.get_jobs().must_yield() && scripts_.run_next_handler(character)) {
   }
 }
 
 bool Partition::handle_target_reply(const proto::TargetReply& reply) {
-  if (scripts_.handle_target_reply(reply)) {
+  if (scripts_.get_jobs().handle_target_reply(reply)) {
     retry_handlers();
     return true;
   }
@@ -134,7 +139,7 @@ void Partition::handle_message(const proto::Message& message) {
     resume_unlocked_roots();
     return retry_handlers();
   }
-  if (scripts_.queue_message(message) || loans_.defer_message(message)) return;
+  if (scripts_.get_messages().queue_message(message) || loans_.defer_message(message)) return;
   if (attacks_.defer_message(message)) return;
   writer_.receive_message(message);
   refresh_changed_roots();
@@ -147,7 +152,7 @@ void Partition::handle_order(const proto::HandoffOrder& order) {
 
 Instant Partition::poll() {
   const Instant now = context_.environment.get_time();
-  scripts_.start_poll();
+  scripts_.get_jobs().start_poll();
   inputs_.start_poll();
   if (now >= inputs_.get_retry_time()) retry_handlers();
   for (const proto::Message& message : attacks_.take_messages()) {
@@ -158,7 +163,7 @@ Instant Partition::poll() {
   scheduler_.follow_clock(current_slot);
   const auto regressed_slot_count = static_cast<std::int64_t>(
       to_number(previous_slot) - to_number(scheduler_.get_covered_slot()));
-  scripts_.follow_clock(context_.step_duration * regressed_slot_count);
+  scripts_.get_timers().follow_clock(context_.step_duration * regressed_slot_count);
   for (const auto& [slot, root_ids] : movement_.take_resumed_roots()) catch_up(root_ids, slot);
   if (can_start_step() && scheduler_.get_covered_slot() < current_slot &&
       now >= scheduler_.get_earliest_step_time()) {
@@ -215,7 +220,7 @@ void Partition::resume_unlocked_roots() {
     fields_.update_with_contents(id, /*deadline=*/Instant::min());
     movement_.refresh_root(store_.get(id));
     refresh_scripts(store_.get(id));
-    const bool has_new_login = script::has_unreported_login(store_.get(id));
+    const bool has_new_login = has_queued_login(store_.get(id));
     scripts_.adopt_root(id);
     if (has_new_login) run_login_handlers(id);
     for (const proto::Message& message : loans_.take_deferred_messages(id)) {
@@ -266,13 +271,13 @@ void Partition::catch_up(std::span<const ObjectId> root_ids, Slot covered_slot) 
   const std::vector<ObjectId> member_ids(members.begin(), members.end());
   for (Slot slot = covered_slot; slot < last_slot;) {
     slot = get_successor(slot);
-    scripts_.record_zone_changes(member_ids);
+    scripts_.get_presence().record_zone_changes(member_ids);
     movement_.step_roots(root_ids, slot);
     const proto::Batch& batch = writer_.get_batch();
     if (batch.slices().empty() && batch.motion_states().empty()) continue;
     writer_.send_batch(proto::BATCH_CATCH_UP, slot);
   }
-  scripts_.record_zone_changes(member_ids);
+  scripts_.get_presence().record_zone_changes(member_ids);
 }
 
 bool Partition::can_start_step() {
@@ -311,12 +316,12 @@ void Partition::finish_step() {
   const auto skipped_slot_count =
       static_cast<std::int64_t>(to_number(slot) - to_number(previous_slot) - 1);
   const Duration handler_cost = scripts_.finish_step(context_.step_duration * skipped_slot_count);
-  scripts_.record_zone_changes();
+  scripts_.get_presence().record_zone_changes();
   refresh_changed_roots();
   movement_.step_all(previous_slot, slot);
   writer_.set_clock_rate(scheduler_.get_clock_rate_permille());
   unsaved_steps_.push_back(writer_.send_batch(proto::BATCH_STEP, slot));
-  scripts_.record_zone_changes();
+  scripts_.get_presence().record_zone_changes();
   scheduler_.record_step_cost(context_.environment.get_time() - start_time + handler_cost +
                               std::exchange(early_step_cost_, {}));
   refresh_changed_roots();

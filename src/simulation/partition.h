@@ -82,7 +82,7 @@ class Partition {
   HandoffWriter handoffs_{context_.outbox, writer_,   inputs_,   scripts_,
                           loans_,          movement_, scheduler_};
   DormancyPlanner dormancy_{context_.environment, store_, scripts_};
-  ScriptCostTable script_costs_{store_, scripts_.get_costs()};
+  ScriptCostTable script_costs_{store_, scripts_.get_jobs().get_costs()};
   std::deque<Sequence> unsaved_steps_;
   Duration early_step_cost_{};  // Since the latest finish_step.
   bool is_shedding_handlers_ = false;

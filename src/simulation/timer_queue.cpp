@@ -3,24 +3,37 @@
 #include <algorithm>
 
 namespace nimbara::simulation {
+namespace {
 
-void TimerQueue::refresh_root(ObjectId id, const proto::ScriptState& state, Duration world_time) {
+// Up to this difference the wall clock decides, so that a handler reads no time before its due
+// time.
+constexpr Duration regression_tolerance = 100ms;
+
+}  // namespace
+
+void TimerQueue::refresh_root(ObjectId id, const proto::ScriptState& state, Duration world_time,
+                              Instant now) {
   std::vector<Entry> previous_entries;
   if (const auto previous = entries_.find(id); previous != entries_.end()) {
     previous_entries = std::move(previous->second);
     entries_.erase(previous);
   }
-  for (const Entry& entry : previous_entries)
+  for (const Entry& entry : previous_entries) {
     get_clock(entry).timers.extract({entry.clock_time_us, id});
+    if (entry.deadline_us) monotonic_clock_.timers.extract({*entry.deadline_us, id});
+  }
   for (const script::Timer& timer : state.timers()) {
     Entry entry{timer.name(), timer.key(), timer.is_wall_time(), timer.due_time_us(),
                 timer.due_time_us() - (timer.is_wall_time() ? 0 : skipped_us_)};
     if (!entry.is_wall_time) entry.arrival_time_us = to_microseconds(world_time);
+    if (timer.has_max_remaining_us())
+      entry.deadline_us = to_microseconds(now.time_since_epoch()) + timer.max_remaining_us();
     for (const Entry& previous : previous_entries) {
       if (previous.saved_time_us == entry.saved_time_us && previous.name == entry.name &&
-          previous.key == entry.key) {
+          previous.key == entry.key && !previous.has_fired) {
         entry.clock_time_us = previous.clock_time_us;
         entry.arrival_time_us = previous.arrival_time_us;
+        entry.deadline_us = previous.deadline_us;
       }
     }
     if (entry.arrival_time_us) {
@@ -28,6 +41,7 @@ void TimerQueue::refresh_root(ObjectId id, const proto::ScriptState& state, Dura
       max_arrival_time_us_ = std::max(max_arrival_time_us_, *entry.arrival_time_us);
     }
     get_clock(entry).timers.emplace(entry.clock_time_us, id);
+    if (entry.deadline_us) monotonic_clock_.timers.emplace(*entry.deadline_us, id);
     entries_[id].push_back(std::move(entry));
   }
 }
@@ -73,11 +87,12 @@ void TimerQueue::shift_game_timer(ObjectId id, Entry& entry, std::int64_t offset
   game_clock_.timers.emplace(entry.clock_time_us, id);
 }
 
-std::vector<ObjectId> TimerQueue::advance(Duration world_time, WallTime wall_time) {
+std::vector<ObjectId> TimerQueue::advance(Duration world_time, WallTime wall_time, Instant now) {
+  monotonic_clock_.time_us = to_microseconds(now.time_since_epoch());
   game_clock_.time_us = to_microseconds(world_time) - skipped_us_;
   wall_clock_.time_us = to_microseconds(wall_time.time_since_epoch());
   std::vector<ObjectId> ids;
-  for (const Clock* clock : {&game_clock_, &wall_clock_}) {
+  for (const Clock* clock : {&game_clock_, &wall_clock_, &monotonic_clock_}) {
     for (const auto& [time_us, id] : clock->timers) {
       if (time_us > clock->time_us) break;
       ids.push_back(id);
@@ -86,31 +101,52 @@ std::vector<ObjectId> TimerQueue::advance(Duration world_time, WallTime wall_tim
   return ids;
 }
 
+std::int64_t TimerQueue::get_remaining_us(const Entry& entry) const {
+  const std::int64_t remaining_us =
+      entry.clock_time_us - (entry.is_wall_time ? wall_clock_ : game_clock_).time_us;
+  if (!entry.deadline_us) return remaining_us;
+  const std::int64_t max_remaining_us = *entry.deadline_us - monotonic_clock_.time_us;
+  return remaining_us - max_remaining_us > to_microseconds(regression_tolerance) ? max_remaining_us
+                                                                                 : remaining_us;
+}
+
 std::optional<TimerQueue::DueTimer> TimerQueue::find_due_timer(
     ObjectId id, const proto::ScriptState& state) const {
   if (state.timers().empty()) return std::nullopt;
   const std::vector<Entry>& entries = entries_.at(id);
-  const auto get_remaining_us = [&](const Entry& entry) {
-    return entry.clock_time_us - (entry.is_wall_time ? wall_clock_ : game_clock_).time_us;
-  };
-  const auto earliest = std::ranges::min_element(entries, {}, get_remaining_us);
+  const auto earliest = std::ranges::min_element(
+      entries, {}, [&](const Entry& entry) { return get_remaining_us(entry); });
   if (get_remaining_us(*earliest) > 0) return std::nullopt;
   return DueTimer{state.timers(static_cast<int>(earliest - entries.begin())),
                   get_due_time_us(*earliest)};
 }
 
-bool TimerQueue::apply_postponement(ObjectId id, proto::ScriptState& state) const {
+bool TimerQueue::apply_adjustments(ObjectId id, proto::ScriptState& state) const {
   bool has_changed = false;
   for (int index = 0; index < state.timers_size(); ++index) {
     const Entry& entry = entries_.at(id)[index];
     has_changed = has_changed || get_due_time_us(entry) != entry.saved_time_us;
-    state.mutable_timers(index)->set_due_time_us(get_due_time_us(entry));
+    script::Timer& timer = *state.mutable_timers(index);
+    timer.set_due_time_us(get_due_time_us(entry));
+    const std::int64_t remaining_us = std::max<std::int64_t>(get_remaining_us(entry), 0);
+    if (remaining_us <
+        std::min(timer.max_remaining_us(), timer.due_time_us() - wall_clock_.time_us)) {
+      timer.set_max_remaining_us(remaining_us);
+      has_changed = true;
+    }
   }
   return has_changed;
 }
 
 void TimerQueue::mark_saved(ObjectId id) {
   for (Entry& entry : entries_.at(id)) entry.saved_time_us = get_due_time_us(entry);
+}
+
+void TimerQueue::mark_fired(ObjectId id, const script::Timer& timer) {
+  for (Entry& entry : entries_.at(id)) {
+    if (entry.is_wall_time && entry.name == timer.name() && entry.key == timer.key())
+      entry.has_fired = true;
+  }
 }
 
 std::vector<ObjectId> TimerQueue::collect_game_timer_roots() const {

@@ -1,5 +1,7 @@
 // A lent character crosses a zone and then logs in again. After the restore, on_logout and on_login precede the
 // earlier zone handlers. --control resumes the borrower's node before the login.
+// With --takeover the character's node fails during the loan.
+// Variants: --takeover
 import assert from "node:assert";
 
 import { Cluster, IS_CONTROL, awaitResultCode, callAction, expectEqual, hasOption, sleep, teleportPlayer, waitUntil } from "../harness/index.js";
