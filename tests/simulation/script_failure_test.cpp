@@ -126,12 +126,13 @@ TEST_F(ScriptFailureTest, OtherFailedHandlersRunOnceAfterAReload) {
   }
   ASSERT_EQ(run_action(alice_, make_script_action("send")), proto::RESULT_OK);
   cluster_.run_for(500ms);
-  ASSERT_EQ(count_events("script_error"), 5);
+  // on_create has run once, and again for each zone change.
+  ASSERT_EQ(collect_event_names(), std::vector<std::string>(4, "script_error"));
 
   repair_script();
   repair_script();
   std::vector<std::string> names = collect_event_names();
-  names.erase(names.begin(), names.begin() + 5);
+  names.erase(names.begin(), names.begin() + 4);
   EXPECT_THAT(names, ElementsAre("create", "login", "enter", "leave", "returned 5"));
   EXPECT_EQ(get_balance(alice_), 100);
 }
@@ -162,7 +163,7 @@ TEST_F(ScriptFailureTest, NextLoginRetriesAFailedOneWithoutAReload) {
   EXPECT_EQ(count_events("in"), 2);
 }
 
-TEST_F(ScriptFailureTest, KeepsMoreFailedCallsThanFitInTheirObject) {
+TEST_F(ScriptFailureTest, ReturnedMessagesStayPendingIfTheirCallsDoNotFit) {
   const std::string source = R"(
     nimbara.on_message('order', function() nimbara.refuse() end)
     nimbara.on_message_return('order', function(_, message)
@@ -180,13 +181,15 @@ TEST_F(ScriptFailureTest, KeepsMoreFailedCallsThanFitInTheirObject) {
   const std::size_t object_count = get_store().get_object_count();
   ASSERT_EQ(run_action(bob_, make_script_action("send")), proto::RESULT_OK);
   cluster_.run_for(1s);
-  EXPECT_EQ(get_store().get_held_ids(bob_).size(), 40U);
+  EXPECT_EQ(get_store().get_held_ids(bob_).size(), 2U);
+  EXPECT_EQ(get_store().get_messages().size(), 38U);
   reload_script("local function check() error('still broken') end " + source);
   cluster_.run_for(4s);
   take_over_east();
   repair_script();
   cluster_.run_for(2s);
   EXPECT_EQ(count_events("returned"), 40);
+  EXPECT_EQ(get_store().get_held_ids(bob_).size(), 40U);
   EXPECT_EQ(get_store().get_object_count(), object_count + 40);
 }
 

@@ -65,10 +65,11 @@ TEST_F(ScriptTest, KickRunsTheLogoutHandlerAndAServiceLoginRunsNone) {
   EXPECT_THAT(list_handler_events(), ElementsAre("login", "logout"));
 }
 
-TEST_F(ScriptTest, FailingLoginHandlerRunsOnceAndDoesNotBlockTheLogin) {
+TEST_F(ScriptTest, FailingLoginHandlerBacksOffAndDoesNotBlockTheLogin) {
   start_with_script("nimbara.on_login(function(c) nimbara.mint_money(c, 1) error('broken') end)");
-  cluster_.run_for(1s);
-  EXPECT_THAT(collect_event_names(), ElementsAre("script_error", "script_error"));
+  cluster_.run_for(2s);
+  // Each of the two characters has had its first run and the retry after 1 s.
+  EXPECT_EQ(collect_event_names(), std::vector<std::string>(4, "script_error"));
   EXPECT_EQ(get_object(alice_).data->balance(), 100);
 }
 
