@@ -143,6 +143,8 @@ void TimerQueue::mark_saved(ObjectId id) {
 }
 
 void TimerQueue::mark_fired(ObjectId id, const script::Timer& timer) {
+  // The handler's transaction may have sealed the root, which refreshes it.
+  if (!has_timers(id)) return;
   for (Entry& entry : entries_.at(id)) {
     if (entry.is_wall_time && entry.name == timer.name() && entry.key == timer.key())
       entry.has_fired = true;
