@@ -152,10 +152,12 @@ std::vector<PlannedHandoff> HandoffPlanner::plan_seals(std::span<const ObjectId>
 
 bool HandoffPlanner::is_loan_before_creation(const proto::HandoffOrder& order) const {
   const CreationGate& gate = writer_.get_creation_gate();
-  if (gate.is_empty() || order.borrower() == 0 || order.is_for_on_create()) return false;
+  if (gate.is_empty() || order.borrower() == 0) return false;
+  const auto is_blocked = [&](ObjectId id) {
+    return order.is_for_on_create() ? gate.blocks_on_create(id) : gate.has_root(id);
+  };
   const Object* root = store_.find(ObjectId{order.object()});
-  return root != nullptr && std::ranges::any_of(store_.collect_group(*root),
-                                                [&](ObjectId id) { return gate.has_root(id); });
+  return root != nullptr && std::ranges::any_of(store_.collect_group(*root), is_blocked);
 }
 
 void HandoffPlanner::add_order(const proto::HandoffOrder& order) {

@@ -1,6 +1,6 @@
 // The on_create of two placements registers each in a placed account, whose own on_create then resets the count. With --visible
 // the registry is a prop of the same edit, and with --distant the placements are in another district. --control omits the reset.
-// Variants: --visible
+// Variants: --visible --distant
 import { Cluster, IS_CONTROL, callAction, expectEqual, hasOption } from "../harness/index.js";
 
 const isVisible = hasOption("--visible");
