@@ -94,6 +94,38 @@ measured separately.
   lag p99 of 2.004, 1.93 and 1.38 ms, so one missed the limit, and the decoding still fell behind
   ([starting-figures.md](starting-figures.md)). The client library does not yield inside a frame.
 
+## Third design: light bots
+
+Bots cost about as much CPU as the servers, so one machine could not generate 10,000 players.
+
+| Option | Objection |
+|---|---|
+| Discard the bytes with `MSG_TRUNC` | TLS records must be decrypted, and results share the frames. Not built. |
+| Skip every row | The own character's tick and sequences are rows, and the checker finds each bot's stalls from them. Not built. |
+| Choose targets from a sampled neighbour's view | Most players outside a crowd have no sampled neighbour. Not built. |
+| **A filter in the client's view table** | It keeps the own character, and the vehicles, shops, doors and containers, which seldom move. It reads only the headers of other rows. |
+
+All bots of a light run choose players from published positions. A simulator test swaps the sampled and the light bots, and
+gets the same log byte for byte. Two others find a stall of one light bot, and one container that the gateway omits.
+
+The figures are from a busy machine (load average 25 to 85), with `wss://`, two shared cores for each side, 12 s of load and
+alternating runs. Each row adds one change. The plaza had 400 bots and 3,000 NPCs, ran under `perf`, and saturated the servers.
+
+| Change | Half a festival: bots' cores | Divided by the servers' | Plaza: bots' cores |
+|---|---|---|---|
+| None (6b70ab8d) | 0.92, 1.01, 1.05 | 0.70, 0.61, 0.67 | 1.76, 1.56, 1.78 |
+| Light bots (aeb1e5c2) | 0.81, 1.01, 0.86 | 0.62, 0.68, 0.58 | 1.47, 1.38, 1.37 |
+| Behaviors run only when due, not after each frame (2ba8b4dc) | 0.90, 0.84, 0.92 | 0.56, 0.56, 0.70 | 1.44, 1.26, 1.44 |
+| One wake-up per 0.5 ms, not also one per move (0418a47d) | 0.78, 1.08, 0.79 | 0.51, 0.65, 0.49 | 1.47, 1.21, 1.42 |
+
+Together they save about a fifth at the median, far from the factor of 3 to 6 of a prototype without TLS, behaviors or a recorder. Only
+the light bots' gain in the plaza exceeds the spread of the runs. The last change delays a send by up to 0.5 ms, which every latency
+includes. At equal seeds, full and light bots issued 1,574, 1,620, 1,618 and 1,574, 1,617, 1,614 transactions.
+
+Before the last change, the profile of the half festival was flat: 42% in the kernel, of which 13 points were context switches and
+unlocking, 13% in OpenSSL, and 36% in our code, with no function of ours above 2%. In the plaza the largest entries of our code are now
+the sample's recording and decoding.
+
 ## Keeping the workload honest
 
 - **Reactions have their own timer.** A bot that accepted a trade inside its frame handler would
