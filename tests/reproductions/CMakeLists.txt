@@ -1,4 +1,4 @@
-add_custom_target(reproductions_tests DEPENDS nimbara nimbara_c nimbara_typescript)
+add_custom_target(reproductions_tests DEPENDS nimbara nimbara_c nimbara_interposer nimbara_typescript)
 
 # Sanitizers slow the servers about tenfold, which changes whether a trigger takes effect.
 if(NIMBARA_SANITIZERS)
@@ -6,7 +6,8 @@ if(NIMBARA_SANITIZERS)
 endif()
 
 execute_process(COMMAND id -u OUTPUT_VARIABLE user_id OUTPUT_STRIP_TRAILING_WHITESPACE)
-set(environment NIMBARA_EXECUTABLE=$<TARGET_FILE:nimbara> NIMBARA_C_LIBRARY=$<TARGET_FILE:nimbara_c>)
+set(environment NIMBARA_EXECUTABLE=$<TARGET_FILE:nimbara> NIMBARA_C_LIBRARY=$<TARGET_FILE:nimbara_c>
+    NIMBARA_INTERPOSER=$<TARGET_FILE:nimbara_interposer>)
 
 # Adds a test for each script of `directory` and each of its variants. The remaining arguments are
 # those of run.js.
