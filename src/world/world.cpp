@@ -12,6 +12,7 @@
 #include "world/object_reader.h"
 #include "world/saved_file.h"
 #include "world/script_check.h"
+#include "world/zone_overlap.h"
 
 namespace nimbara::world {
 namespace {
@@ -165,6 +166,10 @@ class WorldParser {
       *zone.mutable_area() = geometry_.read_area(section);
       zone.set_instance(geometry_.read_instance(section));
     });
+    if (const proto::Zone* zone = find_excess_zone(world_.content)) {
+      main_root_->report("zones", fmt::format("more than {} zones overlap at a point of \"{}\"",
+                                              max_overlapping_zone_count, zone->name()));
+    }
   }
 
   void read_objects() {

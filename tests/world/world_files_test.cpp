@@ -107,6 +107,20 @@ TEST(WorldFilesTest, NamesFileLineAndCause) {
   }
 }
 
+// The changes of 600 such zones exceeded the server section, so none of their handlers ran.
+TEST(WorldFilesTest, LimitsTheZonesAtOnePoint) {
+  std::string text;
+  for (int index = 0; index < 128; ++index)
+    text += "[zones.z" + std::to_string(index) + "]\narea_m = [2, 2, 4, 4]\n";
+  text += "[zones.last]\n";
+  for (const char* keys : {"area_m = [4, 2, 6, 4]", "area_m = [2, 0, 4, 2]",
+                           "area_m = [2, 2, 4, 4]\ninstance = 'apartment'"}) {
+    EXPECT_EQ(describe_mistakes(text + keys), "") << keys;
+  }
+  EXPECT_THAT(describe_mistakes(text + "area_m = [3, 1, 5, 3]"),
+              HasSubstr("zones: more than 128 zones overlap at a point of \"last\""));
+}
+
 TEST(WorldFilesTest, ListsEveryMistakeOnce) {
   const std::string text =
       "[types.x]\nkind = 'itme'\nprice = 1\n[placements.x]\ntype = 'x'\nposition_m = [1, 1]\n"
