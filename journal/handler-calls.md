@@ -37,3 +37,16 @@ A timer that ran while the clock was 2 minutes ahead saved a due time 2 minutes 
 ## Mistakes
 
 The split of `ScriptSystem` first omitted the retry of failed timers at a reload; two existing tests found that.
+
+## An independent attempt to break it
+
+On the real programs, six players on two shards claimed keys for nested items, took each other's items, had parcels returned and crossed
+zones while every handler failed. With node kills, pauses and a leader kill, the corrected script completed 210 of 210 claims and 261 of 261
+returns, and every zone change in order. Three cities that release 0.4.0 wrote with overflow accounts completed all of their 3,184
+claims and 999 returns, also with offline players and changed holders.
+
+| Fault | Fix |
+|---|---|
+| A reload without `on_message_return` consumed the waiting messages: 48 of 211 calls completed. | While the object is full, a return without a handler waits too. Nothing saved tells whether it ever had one. |
+| After a step of -0.8 s, a wall timer of 3 s stayed early, and recovered only 50 ms per repetition. Its monotonic delay was capped at the interval. | The delay reaches to the next due time, which is at most 1.5 intervals away. |
+| The changes of 600 overlapping zones exceeded the server section, and no handler ran. | At most 128 zones may overlap. A teleport between two such sets with names of 61 bytes lost no call. |

@@ -55,11 +55,12 @@ void require_claim_capacity(const Object& claimant) {
 }
 
 bool can_keep_return_call(const proto::ScriptState& state, const Call& call) {
-  std::size_t byte_count = call.ByteSizeLong();
+  std::size_t byte_count = 0;
   for (const Call& kept : state.failed_calls()) {
     if (get_handler_type(kept) == HandlerType::message_return) byte_count += kept.ByteSizeLong();
   }
-  return byte_count <= max_return_call_byte_count;
+  // The largest arguments alone exceed the limit.
+  return byte_count == 0 || byte_count + call.ByteSizeLong() <= max_return_call_byte_count;
 }
 
 }  // namespace nimbara::script

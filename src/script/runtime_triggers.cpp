@@ -102,10 +102,18 @@ Outcome Runtime::run_message(game::Transaction& transaction, Host& host,
   const MessageId id{message.id()};
   const proto::Value description = describe_message(message, payload.arguments());
   if (message.is_returned()) {
+    Call call = make_call(HandlerType::message_return, payload.name(), transaction.get_actor_id(),
+                          {description});
+    // Its call may have failed before a reload removed the handler, so it waits like a kept one.
+    if (handlers_.find(HandlerType::message_return, payload.name()).empty() &&
+        !can_keep_return_call(get_script_state(transaction.get_actor()), call)) {
+      return {.is_postponed = true,
+              .error = fmt::format("object {} is full of kept on_message_return calls, so a "
+                                   "returned '{}' waits until they complete or it has a handler",
+                                   to_number(transaction.get_actor_id()), payload.name())};
+    }
     transaction.consume_message(id, /*is_refused=*/false);
-    return run_call(transaction, host,
-                    make_call(HandlerType::message_return, payload.name(),
-                              transaction.get_actor_id(), {description}));
+    return run_call(transaction, host, std::move(call));
   }
   Outcome outcome =
       invoke(transaction, &host, HandlerType::message, payload.name(),
