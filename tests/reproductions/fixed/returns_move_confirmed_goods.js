@@ -1,7 +1,7 @@
 // Seeded transfers, previews, returns and process kills on two shards. Each return moves the goods of its preview's description or
 // nothing, the returns of a transfer stay within its goods, and the history's totals equal the city's. SEED sets the seed, and
 // SHARD_COUNT the number of shards. --control omits the kills.
-import { Cluster, IS_CONTROL, callAction, expectAtMost, expectEqual, teleportPlayer, waitUntil } from "../harness/index.js";
+import { Cluster, IS_CONTROL, expectAtMost, expectEqual, teleportPlayer, waitUntil } from "../harness/index.js";
 
 const ROUND_COUNT = 18;
 const KILL_INTERVAL = 3; // In rounds.
