@@ -66,3 +66,19 @@ With P-384 the servers used 1.8 to 1.9 of their two cores. Threads then make log
 still suffer, since a handshake thread takes a quarter of a contended core. The last row's observer p99 is worse
 than that of the row before it in all three runs. Other programs shared these cores, and whether they or the gateway's
 threads caused that was not examined.
+
+The whole festival on 32 cores, alternating, with seeds 9111 to 9113. The host was busy: both runs of the second seed
+are invalid, because the generator lagged by over 2 ms.
+
+| | 25088efa, threads for the bots | 6b70ab8d, threads on both sides |
+|---|---|---|
+| Verdict | pass, fail, pass | pass, inconclusive, pass |
+| Wait of the vCPUs for the host, s | 19, 428, 35 | 5, 114, 34 |
+| Generator lag p99, ms | 0.41, 10.6, 0.55 | 0.28, 2.23, 0.66 |
+| Login p99, ms | 1,104, 983, 1,164 | 571, 916, 856 |
+| Steady observer p99, ms | 65.5, 613, 79.5 | 61.8, 78.9, 69.4 |
+| Observer p99 over all samples, ms | 65.5, 659, 88.6 | 65.0, 116, 78.6 |
+| Servers' cores | 2.41, 3.03, 3.21 | 2.33, 3.25, 2.96 |
+
+Only the ranges of the login p99 are disjoint. Runs of dc81099a are invalid, so a comparison with 0.4.0 under TLS
+needs 25088efa's change to the generator as well.
