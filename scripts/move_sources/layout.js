@@ -85,7 +85,7 @@ const SPLIT_DIRECTORIES = {
   },
 };
 
-const UNIT_TESTS = "authority c_interface checker coordinator core districts game gateway history http log map net protocol raft script shard simulation storage world";
+const UNIT_TESTS = "authority c_interface checker coordinator core districts game gateway history http level log map net protocol raft script shard simulation storage world";
 const SYSTEM_TESTS = "bench compatibility console docs launcher package play process reproductions restore sdk typescript";
 
 /** @type {(names: string, source: string, destination: string) => [string, string][]} */
