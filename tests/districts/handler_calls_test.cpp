@@ -1,5 +1,6 @@
 // After failing handlers, gifts, loans, takeovers and a full shard, a correct script completes one
 // call for each accepted cause. NIMBARA_HANDLER_CALL_SEED_COUNT runs more seeds.
+#include "tests/districts/content_reload.h"
 #include "tests/districts/district_city.h"
 #include "tests/raft/planted_bug_scope.h"
 #include "tests/script/test_content.h"
@@ -106,14 +107,7 @@ class HandlerCallRun : DistrictCity {
   }
 
   void reload_correct_script() {
-    proto::Record record;
-    proto::WorldDefinition& definition = *record.mutable_change_definition()->mutable_definition();
-    definition = *find_authority(0)->get_metadata().definition;
-    definition.set_version(definition.version() + 1);
-    definition.set_content(make_content(0).SerializeAsString());
-    SimulatedHost& host = *find_leader(0)->host;
-    host.post([&] { host.get_process<ReplicaProcess>()->propose(record.SerializeAsString()); });
-    cluster.run_for(2s);
+    reload_content(*this, make_content(0));
     wait_until([&] { return get_driver().is_idle() && are_outboxes_empty(); });
     cluster.run_for(2s);
   }
