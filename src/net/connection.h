@@ -1,8 +1,6 @@
 // What peer links and player links share: dialling, timeouts and closing. Private to src/net.
 #pragma once
 
-#include <openssl/types.h>
-
 #include <memory>
 #include <utility>
 
@@ -10,6 +8,7 @@
 #include "core/segment_counter.h"
 #include "net/address.h"
 #include "net/asio_types.h"
+#include "net/openssl.h"
 
 namespace nimbara::net {
 
@@ -111,9 +110,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
                                                                SenderPool& senders,
                                                                SSL_CTX& tls_context);
 // Binary WebSocket messages, over TLS unless `tls_context` is null.
-[[nodiscard]] std::shared_ptr<Connection> make_player_connection(const ConnectionSetup& setup,
-                                                                 SocketPoller& poller,
-                                                                 HandshakePool& handshakes,
-                                                                 SSL_CTX* tls_context);
+[[nodiscard]] std::shared_ptr<Connection> make_player_connection(
+    const ConnectionSetup& setup, SocketPoller& poller, HandshakePool& handshakes,
+    OpenSslPointer<SSL_CTX> tls_context);
 
 }  // namespace nimbara::net

@@ -40,6 +40,11 @@ void check_openssl(bool has_succeeded, std::string_view operation);
 [[nodiscard]] std::optional<PeerIdentity> read_identity(const X509& certificate);
 // Returns a TLS 1.3 context that presents `credentials` and trusts only their authority.
 [[nodiscard]] OpenSslPointer<SSL_CTX> make_tls_context(const Credentials& credentials);
+// Returns a new reference to `context`.
+[[nodiscard]] inline OpenSslPointer<SSL_CTX> share_context(SSL_CTX& context) {
+  SSL_CTX_up_ref(&context);
+  return OpenSslPointer<SSL_CTX>(&context);
+}
 // The two ends of wss://. An empty `authority_file` or `key_exchange_groups` means the system's.
 [[nodiscard]] OpenSslPointer<SSL_CTX> make_server_context(const ServerCertificate& files);
 [[nodiscard]] OpenSslPointer<SSL_CTX> make_client_context(

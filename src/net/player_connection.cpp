@@ -22,11 +22,11 @@ constexpr std::size_t max_byte_count_per_key = std::size_t{64} << 30U;
 class PlayerConnection final : public Connection, public PolledSocket, private FrameHandler {
  public:
   PlayerConnection(const ConnectionSetup& setup, SocketPoller& poller, HandshakePool& handshakes,
-                   SSL_CTX* tls_context)
+                   OpenSslPointer<SSL_CTX> tls_context)
       : Connection(setup, player_limits),
         poller_(poller),
         handshakes_(handshakes),
-        tls_context_(tls_context) {}
+        tls_context_(std::move(tls_context)) {}
 
   void enqueue(std::string message) override { enqueue_frame(Opcode::binary, std::move(message)); }
 
@@ -177,7 +177,7 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
   SocketPoller& poller_;
   HandshakePool& handshakes_;
   std::optional<HandshakePool::StepId> latest_step_id_;
-  SSL_CTX* tls_context_;
+  OpenSslPointer<SSL_CTX> tls_context_;
   std::unique_ptr<TlsSession> tls_;  // Null for ws://.
   int descriptor_ = -1;              // Owned by poller_.
   bool is_write_blocked_ = false;
@@ -194,8 +194,8 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
 
 std::shared_ptr<Connection> make_player_connection(const ConnectionSetup& setup,
                                                    SocketPoller& poller, HandshakePool& handshakes,
-                                                   SSL_CTX* tls_context) {
-  return std::make_shared<PlayerConnection>(setup, poller, handshakes, tls_context);
+                                                   OpenSslPointer<SSL_CTX> tls_context) {
+  return std::make_shared<PlayerConnection>(setup, poller, handshakes, std::move(tls_context));
 }
 
 }  // namespace nimbara::net

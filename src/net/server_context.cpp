@@ -50,8 +50,7 @@ bool ServerContext::reload_certificate() {
 
 OpenSslPointer<SSL_CTX> ServerContext::acquire_context() const {
   const std::lock_guard lock(mutex_);
-  SSL_CTX_up_ref(context_.get());
-  return OpenSslPointer<SSL_CTX>(context_.get());
+  return share_context(*context_);
 }
 
 std::chrono::sys_seconds ServerContext::get_expiry_time() const {

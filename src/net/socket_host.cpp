@@ -141,13 +141,13 @@ std::shared_ptr<Connection> SocketHost::make_connection(ConnectionId id, const A
                                 get_player_context(address, is_accepted));
 }
 
-SSL_CTX* SocketHost::get_player_context(const Address& address, bool is_accepted) {
+OpenSslPointer<SSL_CTX> SocketHost::get_player_context(const Address& address, bool is_accepted) {
   if (!address.is_secure_websocket) return nullptr;
-  if (is_accepted) return server_context_->acquire_context().get();  // Valid until a reload.
+  if (is_accepted) return server_context_->acquire_context();
   auto& context = loop_.client_contexts[options_.gateway_authority_file];
   if (!context)
     context = make_client_context(options_.gateway_authority_file, loop_.key_exchange_groups);
-  return context.get();
+  return share_context(*context);
 }
 
 ConnectionId SocketHost::dial(const std::string& address) {

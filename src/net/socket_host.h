@@ -105,7 +105,8 @@ class SocketHost final : public Host,
   [[nodiscard]] std::shared_ptr<Connection> make_connection(ConnectionId id, const Address& address,
                                                             bool is_accepted);
   // Returns null for ws://.
-  [[nodiscard]] SSL_CTX* get_player_context(const Address& address, bool is_accepted);
+  [[nodiscard]] OpenSslPointer<SSL_CTX> get_player_context(const Address& address,
+                                                           bool is_accepted);
   [[nodiscard]] Link* find_established_link(ConnectionId id);
   std::optional<Link> remove_link(ConnectionId id);
   void accept_socket(Socket socket);
