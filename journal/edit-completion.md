@@ -67,9 +67,22 @@ offer, at its login and when a distant handler takes an item; a new player's act
 to four of their objects on 4 shards, while two nodes and a leader are killed. With a script that creates objects across two districts in
 every step, and 25 new accounts per second, `apply` took 0.48 to 0.82 s after the fixes, and 0.35 to 0.48 s before (5 edits each, on a busy machine).
 
+## Objects that a script creates
+
+The gate held no root that its partition had created. `CreationGateTest` lost an increment to `on_create` from an action in the same step, from a
+timer in the same slice, and from an action on another node. The writer now gates a root when its creation commits, because the partition
+refreshes changed roots only after a slice. Such a root is no edit work, or a script that creates objects in every step would block `apply`.
+
+The first version still failed two tests. The waiting handler asked the leader for the root, and the leader, which had not yet saved the creation,
+answered `STATUS_MISSING`. The partition now sends no such request while it gates the root, or until the root's departure is saved.
+
+A root still opens to other `on_create` handlers once its own has waited. Only a true cycle needs that, but a partition sees only its own waits,
+and a request does not carry its chain of waiting roots. A timeout in place of cycle detection would delay every cycle, and still lose the write during
+an outage. Neither is built; `KnownDefectWaitingOnCreateOverwritesAnotherOnCreate` shows the acyclic case.
+
 ## Costs and limits
 
 - `apply` fails while a district with objects has no node. `--no-wait` gives the former behaviour.
 - After an interrupted edit of several records, objects and new characters that await `on_create` are unavailable until the next `apply`.
-- A character or a script's object that is created after the last record, but before completion, is not gated. Its `find_nearby` can miss a
+- A script's object that is created after the last record, but before completion, does not search shard 0. Its `find_nearby` can miss a
   placement that is still on its way from shard 0.

@@ -1,57 +1,78 @@
 #include "simulation/creation_gate.h"
 
+#include <algorithm>
+
 #include "game/objects.h"
-#include "protocol/districts.h"
 #include "script/saved_state.h"
 
 namespace nimbara::simulation {
-namespace {
-
-// The log allocates only the ids of placements and characters.
-bool has_log_id(ObjectId id) {
-  return id == make_object_id(get_object_shard(id), {}, get_object_counter(id));
-}
-
-bool is_placement(const Object& root) {
-  return has_log_id(root.id) && game::get_kind(root) != proto::KIND_PLAYER_CHARACTER;
-}
-
-}  // namespace
 
 void CreationGate::refresh_root(const Object& root, Cause cause) {
-  if (cause == Cause::change && !context_.has_partial_edit() && !has_root(root.id)) return;
+  const bool may_be_edit_work =
+      cause == Cause::adoption || cause == Cause::reload || context_.has_partial_edit();
+  if (!may_be_edit_work && cause == Cause::change && !has_root(root.id)) return;
   if (awaits_on_create(root)) {
-    states_.try_emplace(root.id, State::independent);
+    Entry& entry = entries_[root.id];
+    entry.is_edit_work |= may_be_edit_work;
+    entry.is_created_locally |= cause == Cause::creation;
   } else {
-    states_.erase(root.id);
+    entries_.erase(root.id);
   }
 }
 
+void CreationGate::release_root(ObjectId id) {
+  const auto entry = entries_.find(id);
+  if (entry == entries_.end()) return;
+  if (entry->second.is_created_locally) {
+    std::erase_if(departure_sequences_, [&](const auto& departure) {
+      return departure.second <= context_.outbox.get_saved_sequence();
+    });
+    departure_sequences_[id] = context_.outbox.get_last_sequence();
+  }
+  entries_.erase(id);
+}
+
 void CreationGate::record_dependency(ObjectId id) {
-  if (const auto entry = states_.find(id); entry != states_.end()) entry->second = State::dependent;
+  if (const auto entry = entries_.find(id); entry != entries_.end())
+    entry->second.state = State::dependent;
+}
+
+bool CreationGate::is_edit_work(ObjectId id) const {
+  const auto entry = entries_.find(id);
+  return entry != entries_.end() && entry->second.is_edit_work;
+}
+
+bool CreationGate::has_edit_work() const {
+  return std::ranges::any_of(entries_, [](const auto& entry) { return entry.second.is_edit_work; });
+}
+
+bool CreationGate::blocks_target_request(ObjectId id) const {
+  if (const auto entry = entries_.find(id); entry != entries_.end())
+    return entry->second.is_created_locally;
+  const auto departure = departure_sequences_.find(id);
+  return departure != departure_sequences_.end() &&
+         departure->second > context_.outbox.get_saved_sequence();
 }
 
 bool CreationGate::blocks_on_create(ObjectId id) const {
-  const auto entry = states_.find(id);
-  return entry != states_.end() && entry->second == State::independent;
+  const auto entry = entries_.find(id);
+  return entry != entries_.end() && entry->second.state == State::independent;
 }
 
-// Until a placement's scripts have loaded, it is unknown whether they have an on_create for it.
+// Until a root's scripts have loaded, it is unknown whether they have an on_create for it.
 bool CreationGate::awaits_on_create(const Object& root) const {
   const proto::ScriptState state = script::get_script_state(root);
   const script::Runtime* runtime = context_.scripts.get_runtime();
   return (runtime != nullptr && runtime->needs_initialization(root, state)) ||
-         (is_placement(root) && !state.is_initialized() &&
+         (game::get_kind(root) != proto::KIND_PLAYER_CHARACTER && !state.is_initialized() &&
           state.definition_version() > context_.scripts.get_definition_version());
 }
 
 bool CreationGate::is_borrowed_before_creation(ObjectId id) const {
-  const MessageId loan = has_log_id(id) ? loans_.find_loan(id) : MessageId{};
+  const MessageId loan = loans_.find_loan(id);
   if (loan == MessageId{}) return false;
   for (const proto::Object& lent : loans_.get_entries().at(loan).message->loan().roots()) {
-    if (ObjectId{lent.id()} == id)
-      return lent.data().kind() != proto::KIND_PLAYER_CHARACTER &&
-             awaits_on_create(from_proto(lent));
+    if (ObjectId{lent.id()} == id) return awaits_on_create(from_proto(lent));
   }
   return false;
 }

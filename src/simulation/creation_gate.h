@@ -1,8 +1,9 @@
-// The roots that awaited their on_create when the partition adopted them or loaded an edit, until
-// that handler has run. Nothing may access them meanwhile, because on_create could overwrite a
-// change. Two such handlers that need each other's roots would then deadlock, so a root whose
+// The roots that await their on_create. Nothing may access them, because on_create could overwrite
+// a change. Two such handlers that need each other's roots would then deadlock, so a root whose
 // handler has waited for another object is accessible to the other roots of the gate.
 #pragma once
+
+#include <map>
 
 #include "authority/object.h"
 #include "simulation/loan_table.h"
@@ -13,18 +14,24 @@ namespace nimbara::simulation {
 // It saves nothing: the next owner of a root examines it again.
 class CreationGate {
  public:
-  enum class Cause : std::uint8_t { adoption, change, reload };
+  enum class Cause : std::uint8_t { adoption, change, creation, reload };
 
   CreationGate(const SessionContext& context, LoanTable& loans)
       : context_(context), loans_(loans) {}
 
   void refresh_root(const Object& root, Cause cause);
-  void release_root(ObjectId id) { states_.erase(id); }
+  void release_root(ObjectId id);
   // Call it when a handler of `id` has to wait for another object.
   void record_dependency(ObjectId id);
 
-  [[nodiscard]] bool is_empty() const { return states_.empty(); }
-  [[nodiscard]] bool has_root(ObjectId id) const { return states_.contains(id); }
+  [[nodiscard]] bool has_root(ObjectId id) const { return entries_.contains(id); }
+  // Returns whether the on_create of `id` may be part of an edit. That excludes the roots that the
+  // partition has created since the last edit, because a script may create some in every step.
+  [[nodiscard]] bool is_edit_work(ObjectId id) const;
+  [[nodiscard]] bool has_edit_work() const;
+  // Returns whether a TargetRequest for `id` must wait. The leader answers STATUS_MISSING for a
+  // root whose creation it has not saved.
+  [[nodiscard]] bool blocks_target_request(ObjectId id) const;
   // Returns whether an action or a handler of `requester` must wait for the on_create of `id`, an
   // owned or borrowed root.
   [[nodiscard]] bool blocks_access(ObjectId id, ObjectId requester) const {
@@ -36,13 +43,20 @@ class CreationGate {
 
  private:
   enum class State : std::uint8_t { independent, dependent };
+  struct Entry {
+    State state = State::independent;
+    bool is_edit_work = false;
+    bool is_created_locally = false;
+  };
 
   [[nodiscard]] bool awaits_on_create(const Object& root) const;
   [[nodiscard]] bool is_borrowed_before_creation(ObjectId id) const;
 
   const SessionContext& context_;
   LoanTable& loans_;
-  HashMap<ObjectId, State> states_;
+  HashMap<ObjectId, Entry> entries_;
+  // For each locally created root that has left before its on_create, the last sequence by then.
+  std::map<ObjectId, Sequence> departure_sequences_;
 };
 
 }  // namespace nimbara::simulation

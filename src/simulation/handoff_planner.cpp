@@ -152,7 +152,7 @@ std::vector<PlannedHandoff> HandoffPlanner::plan_seals(std::span<const ObjectId>
 
 bool HandoffPlanner::is_loan_before_creation(const proto::HandoffOrder& order) const {
   const CreationGate& gate = writer_.get_creation_gate();
-  if (gate.is_empty() || order.borrower() == 0) return false;
+  if (order.borrower() == 0) return false;
   const auto is_blocked = [&](ObjectId id) {
     return order.is_for_on_create() ? gate.blocks_on_create(id) : gate.has_root(id);
   };

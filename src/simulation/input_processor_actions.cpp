@@ -321,6 +321,7 @@ void InputProcessor::request_party(ObjectId id, const Controller& controller,
   if (now < wait.next_request_time) return;
   wait.next_request_time = now + request_interval;
   wait.requester = choose_requester(id, parsed);
+  if (writer_.get_creation_gate().blocks_target_request(wait.target)) return;
 
   proto::ToReplica message;
   proto::TargetRequest& request = *message.mutable_target_request();

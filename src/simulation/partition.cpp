@@ -52,7 +52,7 @@ proto::PartitionLoad Partition::get_load() const {
 }
 
 bool Partition::has_edit_work() {
-  return fields_.has_pending_updates() || !writer_.get_creation_gate().is_empty() ||
+  return fields_.has_pending_updates() || writer_.get_creation_gate().has_edit_work() ||
          planner_.has_distant_roots();
 }
 
@@ -348,7 +348,7 @@ void Partition::seal_groups(std::span<const ObjectId> root_ids) {
 }
 
 void Partition::remove_root(ObjectId id) {
-  if (writer_.get_creation_gate().has_root(id) || fields_.is_visibly_outdated(store_.get(id)))
+  if (writer_.get_creation_gate().is_edit_work(id) || fields_.is_visibly_outdated(store_.get(id)))
     ++context_.outdated_departure_count;
   std::vector<ObjectId> contents = store_.collect_contents(id);
   std::ranges::reverse(contents);

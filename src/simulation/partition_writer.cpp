@@ -299,6 +299,8 @@ void PartitionWriter::note_changed_root(const StoreEditor::TouchedObject& touche
   const Object* object = touched.before ? &*touched.before : after;
   if (object == nullptr || !object->is_root()) return;
   obstacles_.refresh_root(touched.id);
+  // The next transaction may run before the partition takes changed_roots_.
+  if (!touched.before) creation_gate_.refresh_root(*object, CreationGate::Cause::creation);
   changed_roots_.push_back(
       {touched.id, after != nullptr && (after->pose.position != object->pose.position ||
                                         after->pose.instance != object->pose.instance)});

@@ -109,7 +109,7 @@ bool ScriptJob::are_ghosts_ready(const GhostRequest& request) {
   const Cell first = get_cell({center.instance, center.position - extent}, fine_cell_shift);
   const Cell last = get_cell({center.instance, center.position + extent}, fine_cell_shift);
   const Instant now = context_.environment.get_time();
-  const bool includes_new_placements = writer_.get_creation_gate().has_root(pin_.root);
+  const bool includes_new_placements = writer_.get_creation_gate().is_edit_work(pin_.root);
   bool is_ready = true;
   for (Cell cell = first; cell.y <= last.y; ++cell.y) {
     for (cell.x = first.x; cell.x <= last.x; ++cell.x) {
@@ -144,6 +144,8 @@ void ScriptJob::send_request() {
     message.mutable_key_request()->set_key(*key);
     request_time_ = context_.environment.get_time() + key_request_interval;
   } else if (const auto* target = std::get_if<ObjectId>(&request_)) {
+    request_time_ = poll_time_;
+    if (writer_.get_creation_gate().blocks_target_request(*target)) return;
     proto::TargetRequest& request = *message.mutable_target_request();
     request.set_actor(to_number(pin_.root));
     request.set_borrower(to_number(pin_.root));
@@ -154,7 +156,6 @@ void ScriptJob::send_request() {
     request.set_needs_stopped_loan(pin_.stopped_root_ids.contains(*target));
     request.set_is_for_on_create(writer_.get_creation_gate().has_root(pin_.root));
     request.set_priority(pin_.priority);
-    request_time_ = poll_time_;
   } else {
     return;
   }
