@@ -7,6 +7,7 @@
 
 #include "cli/text_table.h"
 #include "core/geometry.h"
+#include "protocol/replica_state.h"
 #include "protocol/slow_machine.h"
 #include "protocol/stage_timers.h"
 
@@ -16,12 +17,6 @@ namespace {
 using std::to_string;
 
 constexpr int max_event_count = 10;
-
-const char* describe_state(const proto::ReplicaStatus& replica) {
-  if (replica.is_leader()) return "leader";
-  if (!replica.is_voter()) return "non-voter";
-  return replica.is_verified() ? "follower" : "unverified";
-}
 
 const char* describe_state(const proto::Status::Node& node) {
   if (node.is_closed()) return "closed";
@@ -40,7 +35,8 @@ std::string format_range(std::int32_t minimum, std::int32_t maximum) {
 std::string format_replicas(const proto::Status& status) {
   std::vector<Row> rows{{"REPLICA", "STATE", "MATCH INDEX"}};
   for (const auto& replica : status.replicas()) {
-    rows.push_back({replica.address(), describe_state(replica), to_string(replica.match_index())});
+    rows.push_back(
+        {replica.address(), describe_replica_state(replica), to_string(replica.match_index())});
   }
   return format_rows(rows);
 }

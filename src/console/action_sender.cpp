@@ -138,7 +138,11 @@ class ActionSender::Implementation final : public Process, private ClientObserve
     for (; !submissions_.empty(); submissions_.pop_front()) {
       Submission& submission = submissions_.front();
       if (is_logged_in() && sent_operations_.size() < max_action_window) {
-        submission.id.set_value(send_operation(std::move(submission.operation)));
+        try {
+          submission.id.set_value(send_operation(std::move(submission.operation)));
+        } catch (const ApiError&) {
+          submission.id.set_exception(std::current_exception());
+        }
       } else if (host_.get_time() >= submission.deadline) {
         submission.id.set_exception(std::make_exception_ptr(
             ApiError(ErrorStatus::unavailable, describe_delay() + "; nothing was sent")));
@@ -155,6 +159,11 @@ class ActionSender::Implementation final : public Process, private ClientObserve
                        session_error_.empty() ? "" : " (" + session_error_ + ")");
   }
 
+  void require_complete_keys() const {
+    const std::vector<OperationGap> gaps = log_.list_open_gaps();
+    if (!gaps.empty()) throw ApiError(ErrorStatus::unavailable, describe_gap(gaps.front()));
+  }
+
   std::int64_t send_operation(Operation operation) {
     if (const auto& key = operation.idempotency_key) {
       if (const auto earlier = log_.find_by_key(operation.staff_name, *key)) return earlier->id;
@@ -162,6 +171,8 @@ class ActionSender::Implementation final : public Process, private ClientObserve
     const ActionBacklog backlog = client_->export_actions();
     operation.actor = client_->get_character();
     operation.action_sequence = backlog.first_sequence + backlog.actions.size();
+    log_.detect_gap(operation.actor, operation.action_sequence - 1);
+    if (operation.idempotency_key) require_complete_keys();
     operation.id = log_.insert_operation(operation);
     client_->send_action(operation.action);
     return sent_operations_.emplace_back(std::move(operation)).id;

@@ -4,10 +4,13 @@
 #include <future>
 
 #include "auth/token.h"
+#include "console/api_error.h"
 #include "console/endpoint.h"
 #include "console/gateway_probe.h"
 #include "console/leader_problems.h"
+#include "history/city_state.h"
 #include "history/time_text.h"
+#include "protocol/replica_state.h"
 
 namespace nimbara::console {
 namespace {
@@ -20,12 +23,10 @@ constexpr std::uint32_t min_clock_rate_permille = 950;
 constexpr std::uint32_t max_log_silence_ms = 1'000;
 
 std::string describe_replica(const proto::ReplicaStatus& replica, const proto::Status& status) {
-  if (replica.is_leader()) return "leader";
-  if (!replica.is_voter()) return "non-voter";
-  if (!replica.is_verified()) return "unverified";
+  const std::string state = describe_replica_state(replica);
   const bool is_behind =
       replica.match_index() + max_replica_lag_entry_count < status.applied_index();
-  return is_behind ? "behind" : "follower";
+  return state == "follower" && is_behind ? "behind" : state;
 }
 
 json describe_node(const proto::Status::Node& node, const proto::Status& status) {
@@ -131,6 +132,31 @@ json describe_history(const history::HistoryService& service, json& problems) {
   return description;
 }
 
+// A `dismiss` operation has the element as its detail, so it does not cover a later failure.
+json list_failed_nodes(const Backend& backend) {
+  json nodes = json::array();
+  for (const history::FailedNode& node : backend.history.get_reader().read_failed_nodes()) {
+    const json failure{{"name", node.name}, {"time", history::format_time(node.time_us)}};
+    if (!backend.operations.has_outcome("dismiss", history::format_json(failure))) {
+      nodes.push_back(failure);
+    }
+  }
+  return nodes;
+}
+
+// The sender finds a gap only at its next action.
+std::vector<OperationGap> list_operation_gaps(const Backend& backend) {
+  const ObjectId actor = backend.city.find_account(backend.operations.get_service_account());
+  if (actor != ObjectId{}) {
+    std::uint64_t last_sequence = 0;
+    backend.history.read_present_state([&](const history::CityState& state) {
+      last_sequence = state.get_last_action_sequence(actor);
+    });
+    backend.operations.detect_gap(actor, last_sequence);
+  }
+  return backend.operations.list_open_gaps();
+}
+
 HttpResponse report_status(Backend& backend, const ApiRequest& /*request*/) {
   auto probe = std::async(std::launch::async, probe_gateways, backend.gateway_addresses,
                           backend.read_token_secret());
@@ -144,13 +170,51 @@ HttpResponse report_status(Backend& backend, const ApiRequest& /*request*/) {
     }
     shards.push_back(describe_shard(shards.size(), status, problems));
   }
-  for (const std::string& name : list_failed_nodes(statuses)) {
-    problems.push_back(fmt::format("node {} has failed, and has not returned", name));
+  const json failed_nodes = list_failed_nodes(backend);
+  for (const json& node : failed_nodes) {
+    problems.push_back(
+        fmt::format("node {} has failed, and has not returned", node["name"].get<std::string>()));
+  }
+  json operation_gaps = json::array();
+  for (const OperationGap& gap : list_operation_gaps(backend)) {
+    operation_gaps.push_back({{"id", gap.id}, {"action_count", gap.action_count}});
+    problems.push_back(describe_gap(gap));
   }
   const json history = describe_history(backend.history, problems);
   const json gateways = describe_gateways(probe.get(), problems);
-  return make_json_response(
-      {{"problems", problems}, {"shards", shards}, {"gateways", gateways}, {"history", history}});
+  return make_json_response({{"problems", problems},
+                             {"shards", shards},
+                             {"gateways", gateways},
+                             {"history", history},
+                             {"failed_nodes", failed_nodes},
+                             {"operation_gaps", operation_gaps}});
+}
+
+// Saves an operation that needs no request to the city.
+Operation save_success(Backend& backend, const ApiRequest& request,
+                       const std::string& detail = {}) {
+  Operation operation = request.make_operation();
+  operation.result = success_result;
+  operation.detail = detail;
+  return backend.operations.wait_for_result(backend.operations.insert_operation(operation),
+                                            Instant());
+}
+
+HttpResponse dismiss_failure(Backend& backend, const ApiRequest& request) {
+  const std::string name = request.arguments["node"];
+  for (const json& node : list_failed_nodes(backend)) {
+    if (node["name"] != name) continue;
+    return make_operation_response(save_success(backend, request, history::format_json(node)));
+  }
+  throw ApiError(ErrorStatus::not_found, fmt::format("no failed node is named \"{}\"", name));
+}
+
+HttpResponse acknowledge_gap(Backend& backend, const ApiRequest& request) {
+  const std::int64_t id = request.arguments["gap"];
+  if (std::ranges::count(list_operation_gaps(backend), id, &OperationGap::id) == 0) {
+    throw ApiError(ErrorStatus::not_found, fmt::format("no unacknowledged gap has the id {}", id));
+  }
+  return make_operation_response(save_success(backend, request));
 }
 
 // The operation is logged before it is requested, so that a crash can't hide it.
@@ -180,10 +244,7 @@ HttpResponse issue_token(Backend& backend, const ApiRequest& request) {
   const std::string token =
       sign_token({arguments["account"], WallTime::clock::now() + lifetime, arguments["privileged"]},
                  backend.read_token_secret());
-  Operation operation = request.make_operation();
-  operation.result = success_result;
-  json body =
-      backend.operations.wait_for_result(backend.operations.insert_operation(operation), Instant());
+  json body = save_success(backend, request);
   body["token"] = token;
   return make_json_response(body);
 }
@@ -207,6 +268,19 @@ std::vector<Endpoint> list_administration_endpoints() {
        "Make a simulation node hand off its objects and exit",
        {make_text("node", "The node's name", 256)},
        drain_node},
+      {"dismiss",
+       operation,
+       administrator,
+       "Stop reporting a failed simulation node that will not be replaced",
+       {make_text("node", "The node's name", 256)},
+       dismiss_failure},
+      {"acknowledge",
+       operation,
+       administrator,
+       "Accept new idempotency keys again; a repeated request whose key was lost then applies "
+       "twice",
+       {make_sequence("gap", "The gap's id in the status")},
+       acknowledge_gap},
       {"token",
        operation,
        administrator,

@@ -48,8 +48,10 @@ HttpResponse read_events(Backend& backend, const ApiRequest& request) {
     for (const std::string& name : query.names) request.member.require_scope(&Scope::events, name);
   }
   const history::FeedPage page = reader.read_feed(query);
-  return make_json_response(
-      {{"entries", page.entries}, {"next", page.next_after_sequence}, {"has_more", page.has_more}});
+  return make_json_response({{"entries", page.entries},
+                             {"next", page.next_after_sequence},
+                             {"has_more", page.has_more},
+                             {"has_gap", page.has_gap}});
 }
 
 HttpResponse read_scene(Backend& backend, const ApiRequest& request) {

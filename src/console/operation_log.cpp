@@ -1,5 +1,7 @@
 #include "console/operation_log.h"
 
+#include <fmt/core.h>
+
 #include <nlohmann/json.hpp>
 
 #include "history/time_text.h"
@@ -22,6 +24,14 @@ void to_json(nlohmann::json& json, const Operation& operation) {
     json["until"] = history::format_time(operation.action.staff().ban().expiry_wall_time_us());
   if (!operation.detail.empty()) json["detail"] = nlohmann::json::parse(operation.detail);
   if (operation.object != ObjectId{}) json["object"] = std::to_string(to_number(operation.object));
+}
+
+std::string describe_gap(const OperationGap& gap) {
+  return fmt::format(
+      "console.sqlite is an older copy, and lacks the idempotency keys of applied actions (count: "
+      "{}); "
+      "new keys are refused until an administrator runs `nimbara staff acknowledge {}`",
+      gap.action_count, gap.id);
 }
 
 template <typename... Values>
@@ -60,6 +70,10 @@ std::string OperationLog::get_service_account() {
 
 std::int64_t OperationLog::insert_operation(const Operation& operation) {
   const std::lock_guard lock(mutex_);
+  return insert_row(operation);
+}
+
+std::int64_t OperationLog::insert_row(const Operation& operation) {
   database_
       .prepare(
           "INSERT INTO operations (time_us, staff_name, command, arguments, idempotency_key, "
@@ -131,6 +145,38 @@ std::vector<Operation> OperationLog::list_operations(std::int64_t before_id, std
     return select_operations("id < ? ORDER BY id DESC LIMIT ?", before_id, limit);
   return select_operations("command = ? AND id < ? ORDER BY id DESC LIMIT ?", command, before_id,
                            limit);
+}
+
+// The gap's row has `last_sequence`, so that it is recorded once.
+void OperationLog::detect_gap(ObjectId actor, std::uint64_t last_sequence) {
+  const std::lock_guard lock(mutex_);
+  const std::vector<Operation> latest = select_operations(
+      "actor = ? AND result IS NOT 'ROLLED_BACK' ORDER BY id DESC LIMIT 1", actor);
+  const std::uint64_t saved_sequence = latest.empty() ? 0 : latest.front().action_sequence;
+  if (last_sequence <= saved_sequence) return;
+  insert_row({.staff_name = "local:console",
+              .command = "gap",
+              .arguments = nlohmann::json{{"action_count", last_sequence - saved_sequence}}.dump(),
+              .actor = actor,
+              .action_sequence = last_sequence,
+              .result = unknown_result});
+}
+
+std::vector<OperationGap> OperationLog::list_open_gaps() {
+  const std::lock_guard lock(mutex_);
+  history::Statement rows = database_.prepare(
+      "SELECT id, arguments ->> 'action_count' FROM operations WHERE command = 'gap' AND "
+      "result != 'ROLLED_BACK' AND id NOT IN (SELECT arguments ->> 'gap' FROM operations "
+      "WHERE command = 'acknowledge' AND result = 'OK') ORDER BY id");
+  std::vector<OperationGap> gaps;
+  while (rows.step()) gaps.push_back({rows.get_integer(0), rows.get_integer<std::uint64_t>(1)});
+  return gaps;
+}
+
+bool OperationLog::has_outcome(const std::string& command, const std::string& detail) {
+  const std::lock_guard lock(mutex_);
+  return !select_operations("command = ? AND detail = ? AND result = 'OK'", command, detail)
+              .empty();
 }
 
 }  // namespace nimbara::console

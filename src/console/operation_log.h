@@ -41,6 +41,15 @@ struct Operation {
 
 void to_json(nlohmann::json& json, const Operation& operation);
 
+// Actions that the service character has applied and the database lacks, because it is an older
+// copy. Their idempotency keys are lost.
+struct OperationGap {
+  std::int64_t id = 0;  // Of the operation that records the gap.
+  std::uint64_t action_count = 0;
+};
+
+[[nodiscard]] std::string describe_gap(const OperationGap& gap);
+
 // Thread-safe. Each change is synced before its method returns.
 class OperationLog {
  public:
@@ -69,10 +78,19 @@ class OperationLog {
   [[nodiscard]] std::vector<Operation> list_operations(std::int64_t before_id, std::size_t limit,
                                                        const std::string& command);
 
+  // Records a gap if `actor` has used sequences up to `last_sequence` that no operation has.
+  void detect_gap(ObjectId actor, std::uint64_t last_sequence);
+  // Returns the gaps without a successful `acknowledge` operation, oldest first.
+  [[nodiscard]] std::vector<OperationGap> list_open_gaps();
+  // Returns whether a successful operation has `command` and `detail`.
+  [[nodiscard]] bool has_outcome(const std::string& command, const std::string& detail);
+
  private:
   template <typename... Values>
   [[nodiscard]] std::vector<Operation> select_operations(const std::string& condition,
                                                          const Values&... values);
+
+  std::int64_t insert_row(const Operation& operation);
 
   std::mutex mutex_;
   std::condition_variable result_condition_;

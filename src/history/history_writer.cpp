@@ -7,6 +7,7 @@
 #include "history/container_search.h"
 #include "history/entry_rows.h"
 #include "history/schema.h"
+#include "history/time_text.h"
 
 namespace nimbara::history {
 namespace {
@@ -122,6 +123,21 @@ void HistoryWriter::extend_last_gap(ShardId shard, std::int64_t min_end_us) {
       .run(min_end_us, shard);
 }
 
+void HistoryWriter::add_failed_node(const FailedNode& node) {
+  begin_transaction();
+  database_.prepare("REPLACE INTO failed_nodes VALUES (NULL,?,?)").run(node.name, node.time_us);
+}
+
+bool HistoryWriter::remove_failed_node(const std::string& name) {
+  begin_transaction();
+  return database_.prepare("DELETE FROM failed_nodes WHERE name = ? RETURNING 1").bind(name).step();
+}
+
+void HistoryWriter::remove_latest_failed_node() {
+  begin_transaction();
+  database_.execute("DELETE FROM failed_nodes WHERE id = (SELECT max(id) FROM failed_nodes)");
+}
+
 void HistoryWriter::add_movement(const Cell& cell, std::int64_t start_us, std::string_view tracks) {
   begin_transaction();
   insert_movement_.run(start_us, cell.instance, cell.x, cell.y, Blob{tracks});
@@ -152,6 +168,15 @@ void HistoryWriter::prune_events(const Retention& retention) {
 
 void HistoryWriter::skip_sequences(std::uint64_t sequence) {
   last_sequence_ = std::max(last_sequence_, sequence);
+}
+
+// A city makes less than one entry per microsecond.
+void HistoryWriter::add_sequence_jump(JumpCause cause) {
+  begin_transaction();
+  const std::uint64_t previous_sequence = last_sequence_++;
+  skip_sequences(to_time_us(WallTime::clock::now()));
+  database_.prepare("INSERT INTO sequence_jumps VALUES (?,?,?)")
+      .run(last_sequence_, previous_sequence, cause == JumpCause::gap);
 }
 
 std::uint64_t HistoryWriter::register_webhook(const std::string& name) {

@@ -18,6 +18,9 @@ struct ShardCursor {
   LogIndex movement_index{};  // Movement is written up to it.
 };
 
+// Why another history of the same logs may give the next entries other sequences.
+enum class JumpCause : std::uint8_t { gap, shard_order };
+
 // What is added becomes visible and durable at the next commit, and is dropped without one.
 class HistoryWriter {
  public:
@@ -32,6 +35,10 @@ class HistoryWriter {
   void add_key(ObjectId object, const std::string& key, std::int64_t time_us);
   void add_gap(const Gap& gap);
   void extend_last_gap(ShardId shard, std::int64_t min_end_us);
+  void add_failed_node(const FailedNode& node);
+  // Returns whether the node was listed.
+  bool remove_failed_node(const std::string& name);
+  void remove_latest_failed_node();
   // `tracks` is a serialized proto::MovementWindow.
   void add_movement(const Cell& cell, std::int64_t start_us, std::string_view tracks);
   // Both drop the oldest rows that are beyond `retention`.
@@ -39,6 +46,8 @@ class HistoryWriter {
   void prune_events(const Retention& retention);
   // Later entries get sequences above `sequence`.
   void skip_sequences(std::uint64_t sequence);
+  // Later entries get sequences above all that a lost history of the city can have issued.
+  void add_sequence_jump(JumpCause cause);
   [[nodiscard]] std::uint64_t get_last_sequence() const { return last_sequence_; }
   // Returns the webhook's cursor; that of a new one starts after the latest entry.
   [[nodiscard]] std::uint64_t register_webhook(const std::string& name);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "authority/dormant_group.h"
+#include "history/failed_nodes.h"
 #include "history/time_text.h"
 #include "log/replica/replica_storage.h"
 #include "storage/encoding.h"
@@ -135,6 +136,7 @@ void Indexer::consume_entry(ShardId shard, const StreamElement& element,
   // Only a gap lets a shard pass a record that it depends on. That gap then follows this record,
   // and all that was read before it, whatever their clocks say.
   const std::vector<ShardId> dependent_shards = state_.list_shards_ahead_of(shard);
+  const std::optional<std::string> failed_node = find_failed_node(record, state.authority);
   const ApplyResult result = state.authority.apply(element.index, record);
   shards_[shard].applied_byte_count += element.bytes.size();
   shards_[shard].has_raft_entry |= record.type_case() == proto::Record::TYPE_NOT_SET;
@@ -143,7 +145,10 @@ void Indexer::consume_entry(ShardId shard, const StreamElement& element,
     cursor.log_id = state.log_id;
     cursor.log_index = element.index;
     if (record.wall_time_us() != 0) cursor.time_us = record.wall_time_us();
-    if (result.verdict == proto::VERDICT_ACCEPTED) write_entries(shard, record, result);
+    if (result.verdict == proto::VERDICT_ACCEPTED) {
+      write_entries(shard, record, result);
+      update_failed_nodes(record, failed_node, state_, writer_);
+    }
     extractor_.drop_entries();
     for (const ShardId other : dependent_shards)
       writer_.extend_last_gap(other, read_min_gap_end_us());
@@ -252,13 +257,23 @@ void Indexer::write_entries(ShardId shard, const proto::Record& record, const Ap
     entry.log_id = state.log_id;
     entry.log_index = state.get_index();
     entry.time_us = record.wall_time_us();
-    write_entry_ ? write_entry_(entry) : writer_.add_entry(entry);
+    write_entry_ ? write_entry_(entry) : add_entry(entry);
   };
   const ObjectStore& store = state.authority.get_store();
   visit_log_creations(record, result, store, write_entry);
   for (Entry& entry : extractor_.take_entries(record.session_record().batch(), store)) {
     write_entry(std::move(entry));
   }
+}
+
+void Indexer::add_entry(const Entry& entry) {
+  if (jump_state_ == JumpState::before_first_entry) {
+    jump_state_ = JumpState::after_first_entry;
+    if (state_.get_shard(entry.shard).authority.get_metadata().definition->districts_size() > 1) {
+      writer_.add_sequence_jump(JumpCause::shard_order);
+    }
+  }
+  writer_.add_entry(entry);
 }
 
 void Indexer::write_keys(const proto::Record& record, const Authority& authority) {
@@ -285,6 +300,7 @@ void Indexer::write_gap(const Gap& gap) {
       "the history has a gap: entries {} to {} of shard {} were trimmed before they were read",
       to_number(gap.first_index), to_number(gap.last_index), to_number(gap.shard));
   writer_.add_gap(gap);
+  if (jump_state_ != JumpState::disabled) writer_.add_sequence_jump(JumpCause::gap);
 }
 
 void Indexer::write_movement(ShardId shard, LogIndex index) {

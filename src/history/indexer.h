@@ -31,6 +31,9 @@ class Indexer final : public LogConsumer {
   }
   // For states from a backup: their gaps end at `time_us` instead of the present.
   void set_state_time(std::int64_t time_us) { state_time_us_ = time_us; }
+  // For a history that issues cursors. Its database may replace a lost one, so the sequences jump
+  // wherever the logs do not determine them: at a gap, and at each start with several shards.
+  void enable_sequence_jumps() { jump_state_ = JumpState::before_first_entry; }
   void commit();
   // Returns whether the entries since the shard's checkpoint exceed `interval_byte_count` and that
   // checkpoint's size, or have a change of the leader or the members. A replica that has installed
@@ -44,6 +47,8 @@ class Indexer final : public LogConsumer {
   void switch_log(ShardId shard, std::uint64_t log_id, std::string_view state);
 
  private:
+  enum class JumpState : std::uint8_t { disabled, before_first_entry, after_first_entry };
+
   struct Shard {
     MovementRecorder movement;
     LogIndex checkpoint_index{};
@@ -60,6 +65,7 @@ class Indexer final : public LogConsumer {
   [[nodiscard]] std::int64_t read_min_gap_end_us();
   void require_gap_at_cursor(ShardId shard);
   void write_entries(ShardId shard, const proto::Record& record, const ApplyResult& result);
+  void add_entry(const Entry& entry);
   void write_keys(const proto::Record& record, const Authority& authority);
   void write_gap(const Gap& gap);
   // Writes the open window, which has the samples up to `index`.
@@ -76,6 +82,7 @@ class Indexer final : public LogConsumer {
   std::map<ShardId, Shard> shards_;
   EntryExtractor extractor_;
   std::optional<std::int64_t> state_time_us_;
+  JumpState jump_state_ = JumpState::disabled;
 };
 
 }  // namespace nimbara::history

@@ -71,6 +71,44 @@ std::vector<Entry> read_entries_by_sequence(Database& database,
   return read_entries(database, rows.bind(fmt::format("[{}]", fmt::join(sequences, ","))));
 }
 
+bool has_sequence_jumps(Database& database) {
+  return database.query_integer("PRAGMA user_version") >= 4;
+}
+
+// A history that starts with a jump has issued no cursor below it, except 0.
+void check_cursor_origin(Database& database, std::uint64_t cursor) {
+  if (cursor == 0 || !has_sequence_jumps(database)) return;
+  const std::uint64_t first_cursor =
+      database.query_integer("SELECT sequence FROM sequence_jumps WHERE previous_sequence = 0");
+  if (cursor >= first_cursor) return;
+  throw std::invalid_argument(fmt::format(
+      "the cursor {} is from before the history was rebuilt; continue with after=0, and skip the "
+      "entries whose id you have handled",
+      cursor));
+}
+
+// The sequences that a jump omits do not count towards max_feed_scan_count.
+std::uint64_t find_scan_end(Database& database, std::uint64_t first_sequence) {
+  std::uint64_t end = first_sequence + max_feed_scan_count;
+  if (!has_sequence_jumps(database)) return end;
+  Statement jumps = database.prepare(
+      "SELECT previous_sequence, sequence - previous_sequence FROM sequence_jumps "
+      "WHERE sequence > ? ORDER BY sequence");
+  for (jumps.bind(first_sequence); jumps.step() && jumps.get_integer<std::uint64_t>(0) < end;) {
+    end += jumps.get_integer<std::uint64_t>(1);
+  }
+  return end;
+}
+
+bool has_gap_between(Database& database, std::uint64_t cursor, std::uint64_t next_cursor) {
+  return has_sequence_jumps(database) &&
+         database
+             .prepare(
+                 "SELECT 1 FROM sequence_jumps WHERE is_gap AND sequence > ? AND sequence <= ?")
+             .bind(cursor, next_cursor)
+             .step();
+}
+
 }  // namespace
 
 HistoryReader::HistoryReader(std::filesystem::path database_file)
@@ -179,12 +217,13 @@ FeedPage HistoryReader::read_feed(const FeedQuery& query) const {
         fmt::format("the cursor is {}, but the history ends at sequence {}; it may be a new one",
                     query.after_sequence, last_sequence));
   }
-  // A restore skips sequences, so the scan starts at the next one that exists.
+  check_cursor_origin(database, query.after_sequence);
+  // Sequences may jump, so the scan starts at the next one that exists.
   const std::uint64_t first_sequence = database.query_integer(
       fmt::format("SELECT coalesce(min(sequence), {}) FROM entries WHERE sequence > {}",
                   last_sequence, query.after_sequence));
   FeedPage page;
-  page.next_after_sequence = std::min(last_sequence, first_sequence + max_feed_scan_count);
+  page.next_after_sequence = std::min(last_sequence, find_scan_end(database, first_sequence));
   Statement rows = database.prepare(
       "WITH patterns AS MATERIALIZED (SELECT value FROM json_each(?3)) "
       "SELECT * FROM entries WHERE sequence > ?1 AND sequence <= ?2 AND "
@@ -204,6 +243,7 @@ FeedPage HistoryReader::read_feed(const FeedQuery& query) const {
   if (page.entries.size() == query.limit || byte_count >= query.max_text_byte_count) {
     page.next_after_sequence = page.entries.back().sequence;
   }
+  page.has_gap = has_gap_between(database, query.after_sequence, page.next_after_sequence);
   page.has_more = page.next_after_sequence < last_sequence;
   return page;
 }
@@ -211,6 +251,14 @@ FeedPage HistoryReader::read_feed(const FeedQuery& query) const {
 std::vector<Gap> HistoryReader::read_gaps() const {
   Database database = open_for_reading(database_file_);
   return read_gap_rows(database);
+}
+
+std::vector<FailedNode> HistoryReader::read_failed_nodes() const {
+  Database database = open_for_reading(database_file_);
+  Statement rows = database.prepare("SELECT name, time_us FROM failed_nodes ORDER BY id");
+  std::vector<FailedNode> nodes;
+  while (rows.step()) nodes.push_back({rows.get_bytes(0), rows.get_integer(1)});
+  return nodes;
 }
 
 std::vector<ShardProgress> HistoryReader::read_progress() const {

@@ -41,6 +41,7 @@ struct FeedPage {
   std::vector<Entry> entries;
   std::uint64_t next_after_sequence = 0;  // Also advances over entries that are not selected.
   bool has_more = false;
+  bool has_gap = false;  // A Gap lies between the query's cursor and next_after_sequence.
 };
 
 struct SceneQuery {
@@ -78,6 +79,11 @@ struct Gap {
 struct DroppedEvents {
   std::string name;
   std::int64_t until_us = 0;
+};
+
+struct FailedNode {
+  std::string name;
+  std::int64_t time_us = 0;  // Of its takeover.
 };
 
 struct Scene {
@@ -129,6 +135,7 @@ class HistoryReader {
   [[nodiscard]] FeedPage read_feed(const FeedQuery& query) const;
   [[nodiscard]] Scene read_scene(const SceneQuery& query) const;
   [[nodiscard]] std::vector<Gap> read_gaps() const;
+  [[nodiscard]] std::vector<FailedNode> read_failed_nodes() const;
   [[nodiscard]] std::vector<ShardProgress> read_progress() const;
 
  private:

@@ -86,6 +86,10 @@ CREATE INDEX stash_totals_by_sequence ON stash_totals (stash, is_cash, item_name
 CREATE TABLE stash_withdrawals (
   stash INTEGER NOT NULL, sequence INTEGER NOT NULL, time_us INTEGER NOT NULL,
   PRIMARY KEY (stash, sequence)) WITHOUT ROWID;
+CREATE TABLE sequence_jumps (
+  sequence INTEGER PRIMARY KEY, previous_sequence INTEGER NOT NULL, is_gap INTEGER NOT NULL);
+CREATE TABLE failed_nodes (
+  id INTEGER PRIMARY KEY, name TEXT NOT NULL UNIQUE, time_us INTEGER NOT NULL);
 PRAGMA user_version = 4;
 )";
 

@@ -90,21 +90,6 @@ std::optional<ShardAddresses> discover_shards(const std::vector<std::string>& re
   return shards;
 }
 
-std::set<std::string> list_failed_nodes(const CityStatus& statuses) {
-  std::set<std::string> names;
-  for (const auto& status : statuses) {
-    if (status)
-      names.insert(status->failed_node_names().begin(), status->failed_node_names().end());
-  }
-  for (const auto& status : statuses) {
-    if (!status) continue;
-    for (const proto::Status::Node& node : status->nodes()) {
-      if (!node.is_closed()) names.erase(node.node_name());
-    }
-  }
-  return names;
-}
-
 std::optional<proto::Status> merge_statuses(CityStatus statuses) {
   if (statuses.size() == 1) return std::move(statuses.front());
   std::optional<proto::Status> city;

@@ -1,8 +1,6 @@
 // The status of every shard of a city.
 #pragma once
 
-#include <set>
-
 #include "launcher/deployment.h"
 #include "launcher/status_client.h"
 
@@ -28,9 +26,6 @@ class CityStatusClient {
 [[nodiscard]] std::optional<ShardAddresses> discover_shards(
     const std::vector<std::string>& replica_addresses, const net::Credentials& credentials,
     Duration timeout);
-
-// Returns the nodes that have failed in one shard, and have a session in none.
-[[nodiscard]] std::set<std::string> list_failed_nodes(const CityStatus& statuses);
 
 // In a merged status, the session and partition ids of shard N start at N times this.
 inline constexpr std::uint32_t merged_id_stride = 1'000'000;

@@ -416,6 +416,7 @@ std::vector<MemberStatus> Node::describe_members() const {
       status.is_verified = replicator->is_responsive() && replicator->is_verified();
       status.match_index = replicator->get_match_index();
       status.sync_lag = replicator->get_sync_lag();
+      status.is_unresponsive = !replicator->is_responsive();
     }
     const Member* committed = find_member(get_committed_membership(), member.address);
     status.member.is_voter = committed && committed->is_voter &&

@@ -143,6 +143,7 @@ struct MemberStatus {
   bool is_verified = false;
   LogIndex match_index{};
   Duration sync_lag{};  // As SyncLag::get_lag.
+  bool is_unresponsive = false;  // Known on the leader.
 };
 
 struct Status {

@@ -167,6 +167,7 @@ void SimulationNode::send_attach() {
   attach.set_node_name(options_.node_name);
   attach.set_nonce(nonce_);
   attach.set_is_unassigned(!is_assigned_);
+  attach.set_is_first_session(!has_opened_session_);
   if (options_.pinned_shard) attach.set_pinned_shard(to_number(*options_.pinned_shard));
   if (session_) {
     session_->suspend();
@@ -223,6 +224,7 @@ void SimulationNode::handle_attached(const proto::Attached& attached) {
   if (!session_) {
     spdlog::info("node {} opened session {}", options_.node_name, attached.session());
     is_assigned_ = true;
+    has_opened_session_ = true;
     assignment_deadline_ = Instant::max();
     session_ = std::make_unique<simulation::Session>(environment_, shard_->link, clock_,
                                                      shard_->ghost_feed, attached);

@@ -85,6 +85,7 @@ class SimulationNode final : public Process {
   std::unique_ptr<simulation::Session> session_;
   std::uint64_t nonce_ = 0;  // Of the session that is open or being opened; 0 before the first.
   std::vector<std::string> former_addresses_;  // Of the shard that sent the latest assignment.
+  bool has_opened_session_ = false;            // In any shard.
   bool is_assigned_ = false;  // The pool has chosen this shard, or the node has had a session.
   std::optional<proto::Assignment> next_assignment_;  // Joined when the session has drained.
   // For that drain, or for the first session in an assigned shard.

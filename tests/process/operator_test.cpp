@@ -179,9 +179,8 @@ TEST_F(OperatorTest, P25ReclaimedNodeHandsOffItsObjectsAndExits) {
 
   city_.players.wait_for_progress();
   const proto::Status status = city_.fetch_status();
-  EXPECT_THAT(status.events(),
-              testing::Contains(testing::Property(&proto::Status::Event::description,
-                                                  HasSubstr("REASON_DRAINED"))));
+  EXPECT_THAT(status.events(), testing::Contains(testing::Property(
+                                   &proto::Status::Event::description, HasSubstr("was drained"))));
   EXPECT_EQ(city_.find_owner(world_.door), city_.find_owner(world_.far_container));
   city_.finish_and_check();
 }

@@ -44,6 +44,17 @@ function createHistoryTables({ shards, gaps, webhooks }) {
   ];
 }
 
+/**
+ * @param {{failed_nodes?: {name: string}[], operation_gaps?: {id: number}[]}} status
+ * @returns {(HTMLElement | false)[]}
+ */
+function createProblemButtons({ failed_nodes = [], operation_gaps = [] }) {
+  return [
+    ...failed_nodes.map(({ name }) => createOperationButton(`Dismiss ${name}`, "dismiss", { fixed: { node: name } })),
+    ...operation_gaps.map(({ id }) => createOperationButton(`Acknowledge gap ${id}`, "acknowledge", { fixed: { gap: id } })),
+  ];
+}
+
 // Returns the status.
 export async function updateHealthIndicator() {
   const status = await fetchStatus();
@@ -53,12 +64,13 @@ export async function updateHealthIndicator() {
 }
 
 export function showHealthPage(main, _values, signal) {
-  const [problems, nodes, replicas, gateways, history] = Array.from({ length: 5 }, () => createElement("div"));
+  const [problems, buttons, nodes, replicas, gateways, history] = Array.from({ length: 6 }, () => createElement("div"));
   const cards = [
     createCard("Simulation nodes", nodes),
     createElement("div.columns", createCard("Log replicas", replicas), createCard("Gateways", gateways), createCard("History and webhooks", history)),
   ];
-  setChildren(main, createElement("div.page", createElement("div.heading", createElement("h1", "Health"), problems), cards));
+  setChildren(main, createElement("div.page", createElement("div.heading", createElement("h1", "Health"), problems, buttons), cards));
+  const showButtons = bindContent(buttons, createProblemButtons);
   const showProblems = bindContent(problems, (texts) =>
     texts.length > 0 ? texts.map((text) => createElement("p.warning", text)) : createElement("p.good", "Everything is running."));
   const showNodes = bindContent(nodes, createNodeTable);
@@ -68,6 +80,7 @@ export function showHealthPage(main, _values, signal) {
   pollServer(signal, 2000, async () => {
     const status = await updateHealthIndicator();
     showProblems(status.problems);
+    showButtons({ failed_nodes: status.failed_nodes, operation_gaps: status.operation_gaps });
     for (const card of cards) card.hidden = status.isUnknown === true;
     if (status.isUnknown) return;
     showGateways(status.gateways);

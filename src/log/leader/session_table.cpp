@@ -146,6 +146,7 @@ void SessionTable::open_session(ConnectionId connection, const proto::Attach& at
   proto::Record record;
   proto::OpenSession& open = *record.mutable_open_session();
   open.set_node_name(attach.node_name());
+  open.set_is_first_session(attach.is_first_session());
   open.set_credential_name(peer.identity.credential_name);
   open.set_nonce(attach.nonce());
   proposer_.propose(std::move(record));

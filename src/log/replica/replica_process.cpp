@@ -111,7 +111,9 @@ class ReplicaProcess::Implementation final : public RecordLog {
       replica.set_id(to_number(member.member.id));
       replica.set_address(member.member.address);
       replica.set_is_voter(member.member.is_voter);
-      replica.set_is_verified(member.is_verified && member.sync_lag <= max_reported_sync_lag);
+      replica.set_is_unresponsive(member.is_unresponsive);
+      replica.set_is_sync_stalled(member.sync_lag > max_reported_sync_lag);
+      replica.set_is_verified(member.is_verified && !replica.is_sync_stalled());
       replica.set_is_leader(member.is_leader);
       replica.set_match_index(to_number(member.match_index));
     }

@@ -13,11 +13,10 @@ namespace nimbara::shard {
 namespace {
 
 using Event = proto::Status::Event;
+using NodeNames = std::map<SessionId, std::string>;
 using Partition = proto::PartitionMap::Partition;
 
 constexpr std::size_t max_event_count = 256;
-// A machine that has vanished never returns, so its failure is not reported for good.
-constexpr Duration node_failure_lifetime = 10min;
 constexpr Duration slow_machine_check_interval = 250ms;
 
 bool is_failure(const proto::Takeover& takeover) {
@@ -56,51 +55,72 @@ std::vector<const Partition*> collect_changed_partitions(const proto::PartitionM
   return partitions;
 }
 
-std::string describe_partition(const Partition& partition) {
-  return fmt::format("partition {} (session {})", partition.id(), partition.session());
+std::string describe_node(std::uint32_t session, const NodeNames& names) {
+  const auto name = names.find(SessionId{session});
+  if (name == names.end() || name->second.empty()) return fmt::format("session {}", session);
+  return fmt::format("node '{}'", name->second);
+}
+
+std::string describe_partition(const Partition& partition, const NodeNames& names) {
+  return fmt::format("partition {} ({})", partition.id(),
+                     describe_node(partition.session(), names));
 }
 
 std::vector<std::string> describe_contained(const Partition& outer,
-                                            const std::vector<const Partition*>& candidates) {
+                                            const std::vector<const Partition*>& candidates,
+                                            const NodeNames& names) {
   const proto::Rectangle& area = outer.area();
   std::vector<std::string> descriptions;
   for (const Partition* candidate : candidates) {
     const proto::Rectangle& inner = candidate->area();
     if (inner.min_x() >= area.min_x() && inner.max_x() <= area.max_x() &&
         inner.min_y() >= area.min_y() && inner.max_y() <= area.max_y()) {
-      descriptions.push_back(describe_partition(*candidate));
+      descriptions.push_back(describe_partition(*candidate, names));
     }
   }
   return descriptions;
 }
 
 void append_map_events(const proto::PartitionMap& old_map, const proto::PartitionMap& new_map,
-                       std::vector<Event>& events) {
+                       const NodeNames& names, std::vector<Event>& events) {
   const auto old_partitions = collect_changed_partitions(old_map, new_map);
   const auto new_partitions = collect_changed_partitions(new_map, old_map);
   for (const Partition* partition : old_partitions) {
-    const std::vector<std::string> parts = describe_contained(*partition, new_partitions);
+    const std::vector<std::string> parts = describe_contained(*partition, new_partitions, names);
     if (parts.empty()) continue;
     events.push_back(make_area_event(
         parts.size() == 1 ? "move" : "split",
-        fmt::format("{} became {}", describe_partition(*partition), fmt::join(parts, ", ")),
+        fmt::format("{} became {}", describe_partition(*partition, names), fmt::join(parts, ", ")),
         *partition));
   }
   for (const Partition* partition : new_partitions) {
-    const std::vector<std::string> parts = describe_contained(*partition, old_partitions);
+    const std::vector<std::string> parts = describe_contained(*partition, old_partitions, names);
     if (parts.size() < 2) continue;
     events.push_back(make_area_event(
         "merge",
-        fmt::format("{} became {}", fmt::join(parts, ", "), describe_partition(*partition)),
+        fmt::format("{} became {}", fmt::join(parts, ", "), describe_partition(*partition, names)),
         *partition));
   }
 }
 
+const char* describe_reason(const proto::Takeover& takeover) {
+  switch (takeover.reason()) {
+    case proto::Takeover::REASON_DISCONNECTED:
+      return "disconnected";
+    case proto::Takeover::REASON_TIMEOUT:
+      return "timed out";
+    case proto::Takeover::REASON_DRAINED:
+      return "was drained";
+    default:
+      return "was closed";
+  }
+}
+
 Event make_takeover_event(const proto::Takeover& takeover, const proto::PartitionMap& old_map,
-                          std::size_t root_count) {
-  Event event = make_event(
-      "takeover", fmt::format("session {} ended ({}); {} roots were regranted", takeover.session(),
-                              proto::Takeover::Reason_Name(takeover.reason()), root_count));
+                          const NodeNames& names, std::size_t root_count) {
+  Event event = make_event("takeover", fmt::format("{} {}; {} roots were regranted",
+                                                   describe_node(takeover.session(), names),
+                                                   describe_reason(takeover), root_count));
   for (const Partition& partition : old_map.partitions()) {
     if (partition.session() == takeover.session()) *event.mutable_area() = partition.area();
   }
@@ -111,7 +131,6 @@ Event make_takeover_event(const proto::Takeover& takeover, const proto::Partitio
 
 void EventHistory::handle_applied(LogIndex index, const proto::Record& record,
                                   const ApplyResult& result, bool is_logged) {
-  track_failed_nodes(record, result);
   state_change_count_ += result.state_change_count;
   if (record.session_record().has_handoff() || record.has_import_entries()) {
     handoff_count_ += result.granted_roots.size();
@@ -132,13 +151,14 @@ void EventHistory::handle_applied(LogIndex index, const proto::Record& record,
                                to_number(result.opened_session))));
   } else if (record.has_takeover()) {
     if (is_counted && is_failure(record.takeover())) ++failover_count_;
-    events.push_back(
-        make_takeover_event(record.takeover(), previous_map_, result.granted_roots.size()));
+    events.push_back(make_takeover_event(record.takeover(), previous_map_, node_names_,
+                                         result.granted_roots.size()));
   }
   if (result.has_map_changed) {
-    append_map_events(previous_map_, authority_.get_metadata().map, events);
+    append_map_events(previous_map_, authority_.get_metadata().map, node_names_, events);
     previous_map_ = authority_.get_metadata().map;
   }
+  if (record.has_takeover() || record.has_open_session()) copy_node_names();
   for (Event& event : events) {
     if (is_logged)
       spdlog::info("{} at index {}: {}", event.type(), to_number(index), event.description());
@@ -158,23 +178,6 @@ void EventHistory::copy_node_names() {
   node_names_.clear();
   for (const auto& [id, session] : authority_.get_metadata().sessions) {
     node_names_[id] = session.node_name();
-  }
-}
-
-void EventHistory::track_failed_nodes(const proto::Record& record, const ApplyResult& result) {
-  std::erase_if(failure_times_us_, [&](const auto& failure) {
-    return failure.second < record.wall_time_us() - to_microseconds(node_failure_lifetime);
-  });
-  if (result.verdict != proto::VERDICT_ACCEPTED) return;
-  if (!record.has_takeover() && !record.has_open_session()) return;
-  const auto name = node_names_.find(SessionId{record.takeover().session()});
-  if (name != node_names_.end() && is_failure(record.takeover())) {
-    failure_times_us_[name->second] = record.wall_time_us();
-  }
-  copy_node_names();
-  // A restarted node may open its session before or after the takeover of its former one.
-  for (const auto& [id, session] : authority_.get_metadata().sessions) {
-    if (!session.is_closed()) failure_times_us_.erase(session.node_name());
   }
 }
 
@@ -206,7 +209,6 @@ void EventHistory::describe_events(LogIndex after_index, proto::Status& status) 
   status.set_handoff_count(handoff_count_);
   status.set_failover_count(failover_count_);
   status.set_rejected_batch_count(rejected_batch_count_);
-  for (const auto& [name, time_us] : failure_times_us_) status.add_failed_node_names(name);
   for (const Event& event : events_) {
     if (LogIndex{event.index()} > after_index) *status.add_events() = event;
   }

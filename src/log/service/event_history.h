@@ -26,18 +26,16 @@ class EventHistory {
   // Each change of status.slow_machines becomes an event of the next applied record.
   void handle_slow_machines(const proto::Status& status);
   void handle_state_replaced();
-  // Sets the totals, the failed nodes and the events above `after_index`.
+  // Sets the totals and the events above `after_index`.
   void describe_events(LogIndex after_index, proto::Status& status) const;
 
  private:
-  void track_failed_nodes(const proto::Record& record, const ApplyResult& result);
   void copy_node_names();
 
   const Authority& authority_;
   std::int64_t start_time_us_;
   proto::PartitionMap previous_map_;
   std::map<SessionId, std::string> node_names_;  // A takeover removes its session from the state.
-  std::map<std::string, std::int64_t> failure_times_us_;  // By node name.
   std::deque<proto::Status::Event> events_;
   std::vector<proto::Status::Event> pending_events_;
   std::map<std::string, std::string> slow_machine_actions_;  // By role and name.
