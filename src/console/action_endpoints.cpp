@@ -205,8 +205,20 @@ proto::Action build_spawn(Backend& /*backend*/, const ApiRequest& request) {
 }
 
 proto::Action build_deletion(Backend& backend, const ApiRequest& request) {
+  const ObjectId id = backend.city.resolve_object(request.arguments["object"]);
+  // A node reports any target without a position as unknown.
+  if (const auto target = backend.history.find_object(id)) {
+    if (target->object.data().kind() == proto::KIND_PLAYER_CHARACTER) {
+      throw std::invalid_argument("a player's character can't be deleted; ban its account instead");
+    }
+    if (target->object.holder() != 0) {
+      throw std::invalid_argument(fmt::format(
+          "object {} is held by object {}; only an object with a position can be deleted",
+          to_number(id), target->object.holder()));
+    }
+  }
   proto::Action action;
-  action.set_target(to_number(backend.city.resolve_object(request.arguments["object"])));
+  action.set_target(to_number(id));
   action.mutable_delete_object();
   return action;
 }

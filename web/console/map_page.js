@@ -6,7 +6,7 @@ import { createEntryItem } from "./entries.js";
 import { followEvents } from "./event_feed.js";
 import { createObjectLink, formatNumber, formatPosition, makeRecentReplayRoute } from "./format.js";
 import { LiveView, pollIntervalMs } from "./map/live_view.js";
-import { Kind, requireEveryShard } from "./map/snapshot.js";
+import { Kind, describeMissingShards } from "./map/snapshot.js";
 import { createOperationButton } from "./operations.js";
 import { findNearest, listenForClicks } from "./scene_canvas.js";
 
@@ -42,7 +42,8 @@ export function showMapPage(main, _values, signal) {
       "Players online": formatNumber(partitions.reduce((sum, { player_count }) => sum + player_count, 0)),
       Objects: formatNumber(object_count),
     });
-    requireEveryShard(view.snapshots.at(-1));
+    const warning = describeMissingShards(view.snapshots.at(-1));
+    if (warning) throw new Error(warning);
   });
   animateFrames(signal, (now) => view.drawFrame(now));
   followEvents(signal, { limit: 40 }, bindContent(events, (entries) => entries.map(createEntryItem)));

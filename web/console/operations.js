@@ -2,8 +2,9 @@
 
 import { ApiError, postOperation, session } from "./api.js";
 import { createBadge, createButton, createElement, setChildren, showToast } from "./dom.js";
+import { describeResult } from "./results.js";
 
-const dangerousEndpoints = new Set(["ban", "kick", "delete", "drain"]);
+const dangerousEndpoints = new Set(["ban", "kick", "delete", "drain", "acknowledge"]);
 const inputTypes = { text: "text", json: "text", integer: "number", number: "number", boolean: "checkbox" };
 
 export function createResultBadge(result) {
@@ -78,7 +79,7 @@ export function openOperationDialog(endpoint, title, fixed = {}, initial = {}, {
       message.textContent = `Not known whether it was applied${detailText}`;
       cancelButton.textContent = "Close";
     } else {
-      message.textContent = `Refused${result === "REFUSED" ? "" : ` with ${result}`}${detailText}`;
+      message.textContent = `Refused${result === "REFUSED" ? "" : `: ${describeResult(result)}`}${detailText}`;
     }
   }
 

@@ -1,6 +1,7 @@
 // A canvas that animates between the snapshots of a city.
 
 import { Camera } from "./camera.js";
+import { assignSessionColors } from "./colors.js";
 import { Renderer } from "./renderer.js";
 import { decodeSnapshot, listShards, trackObjects } from "./snapshot.js";
 
@@ -37,6 +38,7 @@ export class LiveView {
   addSnapshot(buffer) {
     const snapshot = decodeSnapshot(buffer, performance.now());
     const previous = this.snapshots.at(-1);
+    assignSessionColors(snapshot.status.nodes.map(({ session }) => session));
     snapshot.tracks = trackObjects(snapshot, previous);
     for (const event of snapshot.status.events) {
       if (Number(event.index) > this.#appliedIndexes[event.shard]) {

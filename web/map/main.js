@@ -2,7 +2,7 @@
 
 import { LiveView, pollIntervalMs } from "./live_view.js";
 import { updatePanel } from "./panel.js";
-import { requireEveryShard } from "./snapshot.js";
+import { describeMissingShards } from "./snapshot.js";
 
 const notice = document.getElementById("notice");
 const view = new LiveView(document.getElementById("map"));
@@ -17,14 +17,13 @@ async function updateSnapshot() {
   view.addSnapshot(await (await fetchResource("snapshot")).arrayBuffer());
   await view.updateWorld(async () => (await fetchResource("world")).json());
   updatePanel(view.snapshots.at(-1), view.snapshots[0]);
-  requireEveryShard(view.snapshots.at(-1));
+  notice.textContent = describeMissingShards(view.snapshots.at(-1));
 }
 
 async function pollServer() {
   const startTime = performance.now();
   try {
     if (!document.hidden) await updateSnapshot();
-    notice.textContent = "";
   } catch (error) {
     notice.textContent = `No live data: ${error.message}`;
   }

@@ -39,6 +39,8 @@ function describeReplica(replica, status) {
   const shard = listShards(status)[replica.shard];
   if (replica.is_leader) return ["good", `leader, term ${shard.term}`];
   if (!replica.is_voter) return ["warning", "non-voter"];
+  if (replica.is_unresponsive) return ["warning", "unresponsive"];
+  if (replica.is_sync_stalled) return ["warning", "disk-stalled"];
   if (!replica.is_verified) return ["warning", "unverified"];
   const lag = shard.applied_index - replica.match_index;
   return lag > 200 ? ["warning", `${numberFormat.format(lag)} behind`] : ["muted", "follower"];

@@ -56,10 +56,13 @@ export function listShards(status) {
   return status.merged_shards.length > 0 ? status.merged_shards : [status];
 }
 
-// Throws if the snapshot lacks a shard.
-export function requireEveryShard({ status }) {
+/**
+ * @param {{status: {merged_shards: {term: string}[]}}} snapshot
+ * @returns {string} Empty if the snapshot has every shard.
+ */
+export function describeMissingShards({ status }) {
   const missingShards = status.merged_shards.flatMap(({ term }, shard) => (Number(term) === 0 ? [`shard ${shard}`] : []));
-  if (missingShards.length > 0) throw new Error(`no leader answers for ${missingShards.join(", ")}`);
+  return missingShards.length > 0 ? `No leader answers for ${missingShards.join(", ")}. The rest of the map is live.` : "";
 }
 
 // Returns the clock rate from 0 to 1, or null before the owner's first report.
