@@ -142,7 +142,7 @@ struct MemberStatus {
   // Known for this replica, and on the leader for every member that responds.
   bool is_verified = false;
   LogIndex match_index{};
-  Duration sync_lag{};  // As SyncLag::get_lag.
+  Duration sync_lag{};           // As SyncLag::get_lag.
   bool is_unresponsive = false;  // Known on the leader.
 };
 
