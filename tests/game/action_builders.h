@@ -25,15 +25,16 @@ namespace nimbara::game {
 // `name` is an action whose argument is an Action.Item.
 [[nodiscard]] inline proto::Action make_item_action(ObjectId target, const std::string& name,
                                                     ObjectId item) {
-  return make_action(target, fmt::format("{} {{ item: {} }}", name, to_number(item)));
+  return game::make_action(target, fmt::format("{} {{ item: {} }}", name, to_number(item)));
 }
 
 [[nodiscard]] inline proto::Action make_attach_action(ObjectId target, ObjectId parent) {
-  return make_action(target, fmt::format("attach_object {{ parent: {} }}", to_number(parent)));
+  return game::make_action(target,
+                           fmt::format("attach_object {{ parent: {} }}", to_number(parent)));
 }
 
 [[nodiscard]] inline proto::Action make_teleport_action(ObjectId target, const Pose& pose) {
-  proto::Action action = make_action(target, "");
+  proto::Action action = game::make_action(target, "");
   *action.mutable_teleport() = to_proto(pose);
   return action;
 }
