@@ -99,6 +99,8 @@ await test("idempotency keys", (context) => runInCity({ initOptions: ["--simulat
     await killProcess(city, "console");
     await waitForConsole(city);
     assert.equal((await pay(7, "order-3")).result, "UNKNOWN");
+    assert.match((await city.post("invoke", makePayment(1), { key: "order-4", token: integration })).body.error, /older copy/);
+    await city.runOperation("acknowledge", { gap: (await city.get("status")).body.operation_gaps[0].id });
     assert.equal(await readBalance(), expectedBalance);
   });
 }));
