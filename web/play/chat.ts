@@ -54,6 +54,9 @@ export class Chat {
     const [, command, rest = ""] = /^\/(\S+)\s*(.*)$/.exec(line) ?? [];
     if (command === "help") return HELP_LINES.forEach((text) => addMessage("muted", text));
     const result = await this.#actionSender.sendAction({ label: line, send: () => this.#sendLine(line, command, rest) });
+    if (command === "join" && result.code === "not_permitted") {
+      throw new Error("No open channel has this name");
+    }
     if (!result.isOk) addMessage("failure", `${line}: ${describeRefusal(result)}`);
     else if (command && command !== "me" && command !== "to") {
       addMessage("muted", `/${command}: ${formatValue(result.detail ?? "done")}`);
