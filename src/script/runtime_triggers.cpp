@@ -7,24 +7,12 @@
 #include "game/objects.h"
 #include "game/stacks.h"
 #include "script/api.h"
+#include "script/message_calls.h"
 #include "script/runtime.h"
 #include "script/timers.h"
 
 namespace nimbara::script {
 namespace {
-
-// Returns the Message of sdk/lua/nimbara.lua.
-proto::Value describe_message(const proto::Message& message, const proto::Value& arguments) {
-  proto::Value items;
-  proto::Value::List& list = *items.mutable_list();
-  for (const proto::Object& item : message.items()) {
-    if (item.holder() == 0) list.add_elements()->set_object(item.id());
-  }
-  return game::make_table_value({{"sender", game::make_object_value(ObjectId{message.sender()})},
-                                 {"arguments", arguments},
-                                 {"money", game::make_integer_value(message.amount())},
-                                 {"items", items}});
-}
 
 void replace_timer(game::Transaction& transaction, const Timer& timer,
                    std::optional<Timer> replacement) {
@@ -100,21 +88,17 @@ Outcome Runtime::run_message(game::Transaction& transaction, Host& host,
                              const proto::Message& message,
                              const proto::MessagePayload::Script& payload) {
   const MessageId id{message.id()};
-  const proto::Value description = describe_message(message, payload.arguments());
   if (message.is_returned()) {
-    Call call = make_call(HandlerType::message_return, payload.name(), transaction.get_actor_id(),
-                          {description});
+    Call call = make_return_call(message, payload);
     // Its call may have failed before a reload removed the handler, so it waits like a kept one.
     if (handlers_.find(HandlerType::message_return, payload.name()).empty() &&
         !can_keep_return_call(get_script_state(transaction.get_actor()), call)) {
-      return {.is_postponed = true,
-              .error = fmt::format("object {} is full of kept on_message_return calls, so a "
-                                   "returned '{}' waits until they complete or it has a handler",
-                                   to_number(transaction.get_actor_id()), payload.name())};
+      return {.is_postponed = true, .error = describe_waiting_return(call)};
     }
     transaction.consume_message(id, /*is_refused=*/false);
     return run_call(transaction, host, std::move(call));
   }
+  const proto::Value description = describe_message(message, payload.arguments());
   Outcome outcome =
       invoke(transaction, &host, HandlerType::message, payload.name(),
              [&](lua_State* state, Invocation& invocation, proto::ActionResult& /*result*/) {

@@ -1,6 +1,10 @@
 #include "simulation/message_source.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+
+#include "script/message_calls.h"
 
 namespace nimbara::simulation {
 namespace {
@@ -71,6 +75,15 @@ Progress MessageSource::run_next_message(ObjectId id) {
 
 JobResult MessageSource::run_message(const proto::Message& message) {
   if (get_runtime() == nullptr) {
+    // Its call may have failed before the scripts were removed, so it waits like a kept one.
+    if (message.is_returned()) {
+      const script::Call call = script::make_return_call(message, parse_payload(message).script());
+      const Object& target = writer_.get_store().get(ObjectId{message.target()});
+      if (!script::can_keep_return_call(script::get_script_state(target), call)) {
+        spdlog::warn("{}", script::describe_waiting_return(call));
+        return JobResult::postponed;
+      }
+    }
     writer_.receive_message(message);
     return JobResult::completed;
   }
