@@ -4,16 +4,11 @@
 #include "game/objects.h"
 
 namespace nimbara::game {
-namespace {
-
-// The server section has further capacity for the changes of the last step and of a logout.
-constexpr std::size_t max_queue_byte_count = 12'288;
-
-}  // namespace
 
 bool has_full_presence_queue(const Object& root) {
-  return root.data->server_state().size() >= max_queue_byte_count &&
-         count_bytes(get_server_state(*root.data).presence().changes()) >= max_queue_byte_count;
+  return root.data->server_state().size() >= max_presence_queue_byte_count &&
+         count_bytes(get_server_state(*root.data).presence().changes()) >=
+             max_presence_queue_byte_count;
 }
 
 void require_presence_capacity(Transaction& transaction, const Object& root) {
@@ -22,7 +17,7 @@ void require_presence_capacity(Transaction& transaction, const Object& root) {
                            name == trigger_transaction_name,
                        "the zone changes of character {} whose handlers have not completed exceed "
                        "the limit of {} bytes",
-                       to_number(root.id), max_queue_byte_count);
+                       to_number(root.id), max_presence_queue_byte_count);
 }
 
 }  // namespace nimbara::game

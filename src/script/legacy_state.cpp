@@ -122,11 +122,16 @@ void convert_presence(const PresenceRules& rules, proto::ServerState& state) {
     *presence.mutable_zones() = state.script().zones();
     presence.set_login_epoch(state.script().login_epoch());
   }
-  for (const proto::Pose& pose : state.zone_change_poses())
-    rules.record_changes({rules.find_zones(from_proto(pose)), presence.login_epoch()}, presence);
+  int converted_count = 0;
+  for (const proto::Pose& pose : state.zone_change_poses()) {
+    const std::vector<std::string> zones = rules.find_zones(from_proto(pose));
+    rules.record_changes({zones, presence.login_epoch()}, presence);
+    if (!std::ranges::equal(zones, presence.zones())) break;
+    ++converted_count;
+  }
   state.mutable_script()->clear_zones();
   state.mutable_script()->clear_login_epoch();
-  state.clear_zone_change_poses();
+  state.mutable_zone_change_poses()->DeleteSubrange(0, converted_count);
 }
 
 bool is_legacy_call(ObjectId id, const Call& call) {

@@ -2,12 +2,25 @@
 
 #include <algorithm>
 
+#include "game/presence_queue.h"
 #include "protocol/conversions.h"
 #include "script/limits.h"
 #include "script/saved_state.h"
 
 namespace nimbara::script {
 namespace {
+
+// It suffices for a full queue and a step between two points with the most zones that world files
+// allow. A world that an earlier release saved may have more.
+constexpr std::size_t max_state_byte_count = 40'960;
+constexpr std::size_t max_element_byte_count = 128;
+
+// Without capacity the queue is full even after its next handler, so the character stands still.
+bool has_zone_change_capacity(const proto::PresenceState& state) {
+  return game::count_bytes(state.changes()) <
+             game::max_presence_queue_byte_count + max_element_byte_count ||
+         state.ByteSizeLong() < max_state_byte_count;
+}
 
 // Beyond max_ordered_change_byte_count the queue grows by at most one element per zone.
 void queue_change(proto::PresenceState& state, PresenceChange change) {
@@ -91,7 +104,8 @@ Presence PresenceRules::find_presence(const Object& character,
           character.data->input().login_epoch()};
 }
 
-// The order is: leave zones, log out, log in, enter zones.
+// The order is: leave zones, log out, log in, enter zones. A zone change that does not fit remains
+// a difference between `state` and `presence`, which a later call queues.
 std::vector<std::string> PresenceRules::record_changes(const Presence& presence,
                                                        proto::PresenceState& state) const {
   std::vector<std::string> changed_zones;
@@ -104,8 +118,15 @@ std::vector<std::string> PresenceRules::record_changes(const Presence& presence,
     if (!handlers_.find(get_handler_type(change), zone).empty())
       queue_change(state, std::move(change));
   };
-  for (const std::string& zone : state.zones()) {
-    if (!std::ranges::binary_search(presence.zones, zone)) record_change(zone, /*is_entry=*/false);
+  std::vector<std::string> left_zones;
+  std::vector<std::string> entered_zones;
+  auto& zones = *state.mutable_zones();
+  std::ranges::set_difference(state.zones(), presence.zones, std::back_inserter(left_zones));
+  std::ranges::set_difference(presence.zones, state.zones(), std::back_inserter(entered_zones));
+  for (const std::string& zone : left_zones) {
+    if (!has_zone_change_capacity(state)) break;
+    record_change(zone, /*is_entry=*/false);
+    zones.erase(std::find(zones.begin(), zones.end(), zone));
   }
   if (state.login_epoch() != 0 && state.login_epoch() != presence.login_epoch) {
     record_change("", /*is_entry=*/false);
@@ -116,12 +137,13 @@ std::vector<std::string> PresenceRules::record_changes(const Presence& presence,
     record_change("", /*is_entry=*/true);
     state.set_login_epoch(presence.login_epoch);
   }
-  for (const std::string& zone : presence.zones) {
-    if (!std::binary_search(state.zones().begin(), state.zones().end(), zone))
-      record_change(zone, /*is_entry=*/true);
+  for (const std::string& zone : entered_zones) {
+    if (!has_zone_change_capacity(state)) break;
+    record_change(zone, /*is_entry=*/true);
+    state.add_zones(zone);
   }
   if (!changed_zones.empty()) {
-    state.mutable_zones()->Assign(presence.zones.begin(), presence.zones.end());
+    std::sort(zones.begin(), zones.end());
     state.set_definition_version(std::max(state.definition_version(), definition_version_));
   }
   return changed_zones;

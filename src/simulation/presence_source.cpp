@@ -87,16 +87,23 @@ bool PresenceSource::update_state(const Object& character, proto::ServerState& s
     return discards_queue;
   }
   const script::PresenceRules& rules = get_runtime()->get_presence_rules();
-  const bool is_legacy = script::has_legacy_presence(state);
-  if (is_legacy) script::convert_presence(rules, state);
-  const script::Presence presence = rules.find_presence(character, state);
+  bool has_converted = false;
+  if (script::has_legacy_presence(state)) {
+    const std::string previous_bytes = state.SerializeAsString();
+    script::convert_presence(rules, state);
+    has_converted = state.SerializeAsString() != previous_bytes;
+  }
+  script::Presence presence = rules.find_presence(character, state);
+  // The zone changes of the remaining poses come first.
+  if (!state.zone_change_poses().empty())
+    presence.zones.assign(state.presence().zones().begin(), state.presence().zones().end());
   const std::vector<std::string> zones = rules.record_changes(presence, *state.mutable_presence());
   // A new change retries the calls that it waits for.
   for (const std::string& zone : zones) {
     retries_.end_delay(character.id, {RetryKey::Type::creation});
     retries_.end_delay(character.id, {RetryKey::Type::presence, zone});
   }
-  return is_legacy || !zones.empty();
+  return has_converted || !zones.empty();
 }
 
 void PresenceSource::watch_zones(const Object& character, bool has_unsaved_change) {
