@@ -1,4 +1,6 @@
 // The limits of pending calls, the calls that earlier releases saved, and wall clock steps.
+#include <gtest/gtest-spi.h>
+
 #include "script/failures.h"
 #include "tests/simulation/script_fixture.h"
 
@@ -23,6 +25,11 @@ class KeptCallTest : public ScriptFixture {
   }
   [[nodiscard]] std::int64_t count_events(const std::string& name) const {
     return std::ranges::count(collect_event_names(), name);
+  }
+  void install_content(const proto::Content& content) {
+    definition_.set_version(definition_.version() + 1);
+    definition_.set_content(content.SerializeAsString());
+    install_definition(definition_);
   }
   void step_wall_clocks(Duration offset) {
     for (SimulatedHost* host : {&west_host_, &east_host_}) host->step_wall_clock(offset);
@@ -83,6 +90,124 @@ TEST_F(KeptCallTest, FullPresenceQueueStopsItsCharacterUntilTheHandlersComplete)
   cluster_.run_for(1s);
   EXPECT_EQ(count_events("leave"), 800);
   EXPECT_EQ(run_action(carol, teleport), proto::RESULT_OK);
+}
+
+TEST_F(KeptCallTest, WaitingReturnsSurviveTheRemovalOfEveryScript) {
+  start_with_script(R"(
+    nimbara.define_action('send', function(actor)
+      for _ = 1, 20 do
+        nimbara.send_message(actor, actor, 'order', {money = 1, arguments = string.rep('x', 900)})
+      end
+    end)
+    nimbara.on_message('order', function() nimbara.refuse('full') end)
+    nimbara.on_message_return('order', function() error('broken') end))");
+  ASSERT_EQ(run_action(alice_, make_script_action("send")), proto::RESULT_OK);
+  cluster_.run_for(1s);
+  ASSERT_EQ(get_object(alice_).data->balance(), 88);
+
+  proto::Content content = script::make_content("");
+  content.clear_scripts();
+  install_content(content);
+  cluster_.run_for(4s);
+  reload_script(recording_source);
+  cluster_.run_for(1s);
+  EXPECT_EQ(count_events("returned"), 20);
+  EXPECT_EQ(get_object(alice_).data->balance(), 100);
+}
+
+// Earlier releases saved such worlds. The changes of one boundary exceed the server section.
+class OverlappingZoneTest : public KeptCallTest {
+ protected:
+  static constexpr int zone_count = 600;
+
+  // The zones have the area of "plaza". `body` is the Lua source of all their handlers.
+  static proto::Content make_zone_content(const std::string& body = "nimbara.emit_event(name)") {
+    std::string source = "local function record(name) return function() " + body + " end end";
+    source += " for index = 1001, " + std::to_string(1'000 + zone_count) + R"( do
+      nimbara.on_zone_enter(string.rep('z', 60) .. index, record('enter' .. index))
+      nimbara.on_zone_leave(string.rep('z', 60) .. index, record('leave' .. index))
+    end)";
+    proto::Content content = script::make_content(source);
+    proto::Zone zone = content.zones(0);
+    for (int index = 1'001; index <= 1'000 + zone_count; ++index) {
+      zone.set_name(std::string(60, 'z') + std::to_string(index));
+      *content.add_zones() = zone;
+    }
+    return content;
+  }
+
+  void expect_crossings(std::initializer_list<std::string> directions) const {
+    std::vector<std::string> expected_names;
+    for (const std::string& direction : directions) {
+      for (int index = 1'001; index <= 1'000 + zone_count; ++index)
+        expected_names.push_back(direction + std::to_string(index));
+    }
+    std::vector<std::string> names = collect_event_names();
+    std::erase(names, "script_error");
+    ASSERT_EQ(names.size(), expected_names.size());
+    EXPECT_EQ(names, expected_names);
+  }
+
+  auto teleport_alice(double x_m) {
+    return run_action(alice_, game::make_teleport_action({}, make_pose(x_m, 100)));
+  }
+};
+
+TEST_F(OverlappingZoneTest, EveryHandlerRunsAtAnEntryAndAtALogout) {
+  start_with_script("");
+  install_content(make_zone_content());
+  ASSERT_EQ(teleport_alice(495), proto::RESULT_OK);
+  cluster_.run_for(2s);
+  log_out(alice_);
+  cluster_.run_for(2s);
+  expect_crossings({"enter", "leave"});
+}
+
+TEST_F(OverlappingZoneTest, CharacterStandsStillUntilEveryChangeIsQueued) {
+  start_with_script("");
+  install_content(make_zone_content("error('broken')"));
+  ASSERT_EQ(teleport_alice(491), proto::RESULT_OK);
+  send_move(alice_, {-5'000, 0, 0});
+  cluster_.run_for(500ms);
+  EXPECT_EQ(teleport_alice(400), proto::RESULT_LIMIT_EXCEEDED);
+  EXPECT_EQ(get_x_m(alice_), 491);
+
+  send_move(alice_, {-5'000, 0, 0});
+  install_content(make_zone_content());
+  cluster_.run_for(2s);
+  ASSERT_EQ(teleport_alice(400), proto::RESULT_OK);
+  cluster_.run_for(2s);
+  expect_crossings({"enter", "leave"});
+}
+
+TEST_F(OverlappingZoneTest, EveryHandlerRunsForLegacyPoses) {
+  proto::ServerState state;
+  *state.add_zone_change_poses() = to_proto(make_pose(495, 100));
+  add_character_with_state(state);
+  definition_.set_content(make_zone_content("error('broken')").SerializeAsString());
+  start_cluster();
+  cluster_.run_for(500ms);
+  install_content(make_zone_content());
+  cluster_.run_for(3s);
+  const std::vector<std::string> names = collect_event_names();
+  for (int index = 1'001; index <= 1'000 + zone_count; ++index) {
+    for (const std::string direction : {"enter", "leave"})
+      ASSERT_EQ(std::ranges::count(names, direction + std::to_string(index)), 1) << index;
+  }
+}
+
+// Expected to fail: docs/known-issues.md lists it.
+TEST_F(OverlappingZoneTest, KnownDefectLogoutOmitsTheZonesWhoseEntryIsNotYetQueued) {
+  start_with_script("");
+  install_content(make_zone_content("error('broken')"));
+  ASSERT_EQ(teleport_alice(495), proto::RESULT_OK);
+  log_out(alice_);
+  install_content(make_zone_content("nimbara.emit_event(name:sub(1, 5))"));
+  cluster_.run_for(2s);
+  const std::int64_t entry_count = count_events("enter");
+  EXPECT_GT(entry_count, 128);
+  EXPECT_EQ(count_events("leave"), entry_count);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(entry_count, zone_count), "entry_count");
 }
 
 using WallTimerTest = KeptCallTest;
