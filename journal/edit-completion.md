@@ -73,8 +73,9 @@ The gate held no root that its partition had created. `CreationGateTest` lost an
 timer in the same slice, and from an action on another node. The writer now gates a root when its creation commits, because the partition
 refreshes changed roots only after a slice. Such a root is no edit work, or a script that creates objects in every step would block `apply`.
 
-The first version still failed two tests. The waiting handler asked the leader for the root, and the leader, which had not yet saved the creation,
-answered `STATUS_MISSING`. The partition now sends no such request while it gates the root, or until the root's departure is saved.
+The first version still failed two tests. The waiting handler asked the leader for the root, and the leader, which had not yet received the creation,
+answered `STATUS_MISSING`. The partition now sends no such request while it gates the root. A draft also held the request until a departure was saved.
+No test needed that, because `TargetResolver` defers a query behind the records that it has received.
 
 A root still opens to other `on_create` handlers once its own has waited. Only a true cycle needs that, but a partition sees only its own waits,
 and a request does not carry its chain of waiting roots. A timeout in place of cycle detection would delay every cycle, and still lose the write during

@@ -20,18 +20,6 @@ void CreationGate::refresh_root(const Object& root, Cause cause) {
   }
 }
 
-void CreationGate::release_root(ObjectId id) {
-  const auto entry = entries_.find(id);
-  if (entry == entries_.end()) return;
-  if (entry->second.is_created_locally) {
-    std::erase_if(departure_sequences_, [&](const auto& departure) {
-      return departure.second <= context_.outbox.get_saved_sequence();
-    });
-    departure_sequences_[id] = context_.outbox.get_last_sequence();
-  }
-  entries_.erase(id);
-}
-
 void CreationGate::record_dependency(ObjectId id) {
   if (const auto entry = entries_.find(id); entry != entries_.end())
     entry->second.state = State::dependent;
@@ -47,11 +35,8 @@ bool CreationGate::has_edit_work() const {
 }
 
 bool CreationGate::blocks_target_request(ObjectId id) const {
-  if (const auto entry = entries_.find(id); entry != entries_.end())
-    return entry->second.is_created_locally;
-  const auto departure = departure_sequences_.find(id);
-  return departure != departure_sequences_.end() &&
-         departure->second > context_.outbox.get_saved_sequence();
+  const auto entry = entries_.find(id);
+  return entry != entries_.end() && entry->second.is_created_locally;
 }
 
 bool CreationGate::blocks_on_create(ObjectId id) const {

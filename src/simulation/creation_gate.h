@@ -3,8 +3,6 @@
 // handler has waited for another object is accessible to the other roots of the gate.
 #pragma once
 
-#include <map>
-
 #include "authority/object.h"
 #include "simulation/loan_table.h"
 #include "simulation/session_context.h"
@@ -20,7 +18,7 @@ class CreationGate {
       : context_(context), loans_(loans) {}
 
   void refresh_root(const Object& root, Cause cause);
-  void release_root(ObjectId id);
+  void release_root(ObjectId id) { entries_.erase(id); }
   // Call it when a handler of `id` has to wait for another object.
   void record_dependency(ObjectId id);
 
@@ -30,7 +28,7 @@ class CreationGate {
   [[nodiscard]] bool is_edit_work(ObjectId id) const;
   [[nodiscard]] bool has_edit_work() const;
   // Returns whether a TargetRequest for `id` must wait. The leader answers STATUS_MISSING for a
-  // root whose creation it has not saved.
+  // root whose creation it has not received.
   [[nodiscard]] bool blocks_target_request(ObjectId id) const;
   // Returns whether an action or a handler of `requester` must wait for the on_create of `id`, an
   // owned or borrowed root.
@@ -55,8 +53,6 @@ class CreationGate {
   const SessionContext& context_;
   LoanTable& loans_;
   HashMap<ObjectId, Entry> entries_;
-  // For each locally created root that has left before its on_create, the last sequence by then.
-  std::map<ObjectId, Sequence> departure_sequences_;
 };
 
 }  // namespace nimbara::simulation

@@ -66,15 +66,6 @@ TEST_F(CreationGateTest, HandlerInTheSliceOfTheCreationWaits) {
   EXPECT_EQ(read_count_event(), "count_11");
 }
 
-TEST_F(CreationGateTest, ActionFindsAnObjectThatLeavesBeforeItsCreationIsSaved) {
-  start_with_script(common_source + reset_source +
-                    "nimbara.define_action('start', function(actor) create_sign(actor, 800) end)");
-  get_leader().commit_delay = 60ms;
-  send_input(make_action_input(alice_, 1, make_script_action("start")));
-  send_input(make_action_input(alice_, 2, make_script_action("increment")));
-  EXPECT_EQ(read_count_event(), "count_11");
-}
-
 TEST_F(CreationGateTest, ContinuousCreationDoesNotDelayAnEdit) {
   const std::string source = R"(
     local function create_sign() nimbara.create_object('sign', {position = {x = 400, y = 100}}) end
@@ -101,11 +92,14 @@ TEST_F(CreationGateTest, ActionOnAnotherNodeWaits) {
   EXPECT_EQ(read_count_event(), "count_11");
 }
 
+// A timer creates the sign within a step, so the sign leaves the west node before its on_create.
 TEST_F(CreationGateTest, ActionWaitsOnANodeThatHasNotLoadedTheOnCreate) {
   start_with_script(common_source);
   east_host_.background_delay = {1s, 1s};
   reload_script(common_source + reset_source +
-                "nimbara.define_action('start', function(actor) create_sign(actor, 899) end)");
+                R"(
+    nimbara.on_timer('create', function(actor) create_sign(actor, 899) end)
+    nimbara.define_action('start', function(actor) nimbara.set_timer(actor, 'create', 0.1) end))");
   ASSERT_EQ(run_action(alice_, make_script_action("start")), proto::RESULT_OK);
   cluster_.run_for(300ms);
   ASSERT_EQ(run_action(bob_, make_script_action("increment_target", find_sign())),
