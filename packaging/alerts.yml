@@ -42,6 +42,8 @@ groups:
         for: 2m
       - alert: NimbaraGatewayLagging
         expr: avg_over_time(nimbara_gateway_is_lagging[2m]) > 0.5
+      - alert: NimbaraCertificateExpiring
+        expr: nimbara_certificate_expiry_timestamp_seconds - time() < 7 * 86400
       - alert: NimbaraHistoryBehind
         expr: nimbara_history_lag_entries > 10000 or nimbara_history_lag_seconds > 10 or nimbara_history_log_silence_seconds > 10
         for: 5m

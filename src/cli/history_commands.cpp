@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <atomic>
 #include <iostream>
 #include <nlohmann/json.hpp>
 
@@ -10,6 +11,7 @@
 #include "cli/text_table.h"
 #include "history/service.h"
 #include "history/time_text.h"
+#include "monitoring/metrics_server.h"
 
 namespace nimbara::cli {
 namespace {
@@ -101,14 +103,22 @@ void run_console(const ConsoleArguments& arguments) {
   const TerminationSignals signals([&] { is_reload_requested = true; });
   const auto directory = history::get_history_directory(arguments.cluster.directory);
   const console::ServerOptions options = make_server_options(arguments.cluster, arguments.server);
+  std::atomic<std::chrono::sys_seconds> certificate_expiry_time;  // The epoch without TLS.
+  const auto add_certificate = [&](HealthReport& report) {
+    const std::chrono::sys_seconds expiry_time = certificate_expiry_time;
+    if (expiry_time != std::chrono::sys_seconds()) add_certificate_health(expiry_time, report);
+  };
   const history::HistoryService service(
       {directory, get_first_shard_addresses(arguments.cluster), load_credentials(arguments.cluster),
-       load_console_configuration(arguments), arguments.cluster.access.metrics_address});
+       load_console_configuration(arguments), arguments.cluster.access.metrics_address,
+       add_certificate});
   spdlog::info("recording the history in {}", directory.string());
   console::Server server(options, service);
   spdlog::info("serving the console at {}", server.get_url());
   while (!signals.wait_for_signal(50ms)) {
     if (std::exchange(is_reload_requested, false)) server.reload_certificate();
+    certificate_expiry_time =
+        server.get_certificate_expiry_time().value_or(std::chrono::sys_seconds());
     service.check_running();
     server.poll();
   }

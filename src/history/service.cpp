@@ -110,7 +110,11 @@ class HistoryService::Implementation final : public FollowerProcess {
       initial_database_indexes_[progress.shard] = progress.log_index;
     }
     if (!options_.metrics_address.empty()) {
-      metrics_server_.emplace(options_.metrics_address, loop_, [this] { return report_health(); });
+      metrics_server_.emplace(options_.metrics_address, loop_, [this] {
+        HealthReport report = report_health();
+        if (options_.extend_health_report) options_.extend_health_report(report);
+        return report;
+      });
     }
     host_.start(*this);
     result_ = std::async(std::launch::async, [this] { loop_.run(); }).share();

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 
+#include "core/health_report.h"
 #include "history/state_age.h"
 #include "history/webhook_sender.h"
 #include "net/credentials.h"
@@ -19,6 +20,8 @@ struct ServiceOptions {
   net::Credentials credentials;                // An administrator's.
   Configuration configuration;
   std::string metrics_address;  // Empty: no health and metrics endpoints.
+  // Extends the report of those endpoints. It runs on a thread of the service.
+  std::function<void(HealthReport&)> extend_health_report;
 };
 
 struct ObjectState {

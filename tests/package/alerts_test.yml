@@ -30,3 +30,17 @@ tests:
         alertname: NimbaraHistoryBehind
         exp_alerts:
           - exp_labels: { shard: "0" }
+  - interval: 10m
+    input_series:
+      - series: nimbara_certificate_expiry_timestamp_seconds{instance="expired"}
+        values: 0x3
+      - series: nimbara_certificate_expiry_timestamp_seconds{instance="in_6_days"}
+        values: 518400x3
+      - series: nimbara_certificate_expiry_timestamp_seconds{instance="in_8_days"}
+        values: 691200x3
+    alert_rule_test:
+      - eval_time: 30m
+        alertname: NimbaraCertificateExpiring
+        exp_alerts:
+          - exp_labels: { instance: expired }
+          - exp_labels: { instance: in_6_days }

@@ -9,6 +9,7 @@
 #include "http/http_server.h"
 #include "net/files.h"
 #include "tests/process/history_support.h"
+#include "tests/support/server_certificate.h"
 #include "tests/support/tcp_exchange.h"
 
 namespace nimbara {
@@ -33,8 +34,13 @@ class MonitoringTest : public testing::Test {
   }
 
   void wait_for_text(ProcessId id, const std::string& path, const std::string& text) {
-    wait_until(fmt::format("{} of {} has '{}'", path, get_process_name(id), text),
-               [&] { return fetch_page(id, path).find(text) != std::string::npos; });
+    wait_until(fmt::format("{} of {} has '{}'", path, get_process_name(id), text), [&] {
+      try {
+        return fetch_page(id, path).find(text) != std::string::npos;
+      } catch (const boost::system::system_error&) {
+        return false;  // The process does not listen yet.
+      }
+    });
   }
 
   // Returns the page that has `line`. The leadership can move at any time on a loaded machine.
@@ -92,8 +98,17 @@ TEST_F(MonitoringTest, EveryAlertHasItsMetricsAndARunbook) {
   ConsoleProcess console(city_.directory);
   console.start_process(city_.get_extra_arguments(console_id));
   wait_for_text(console_id, "/metrics", "\nnimbara_history_lag_entries");
+  const ProcessId secure_gateway_id{Role::gateway,
+                                    city_.get_cluster().get_process_ids(Role::gateway).size()};
+  const auto credentials_directory = city_.directory.get_credentials_directory(Role::gateway);
+  make_server_certificate(credentials_directory / "tls");
+  std::ignore = city_.commands.start_nimbara(
+      {"gateway", "--listen", "wss://127.0.0.1:0", "--replicas",
+       city_.get_cluster().get_address({Role::replica, 0}), "--credentials", credentials_directory,
+       "--metrics", city_.get_extra_arguments(secure_gateway_id).back()});
+  wait_for_text(secure_gateway_id, "/healthz", "200 OK");
   const std::string metrics = wait_for_leader_metric("nimbara_log_players 6") +
-                              fetch_page({Role::gateway, 0}, "/metrics") +
+                              fetch_page(secure_gateway_id, "/metrics") +
                               fetch_page(console_id, "/metrics");
   const std::string alerts = net::read_file(NIMBARA_SOURCE_DIRECTORY "/packaging/alerts.yml");
   const std::string manual = net::read_file(NIMBARA_SOURCE_DIRECTORY "/docs/monitoring.md");

@@ -1,6 +1,6 @@
 // A gateway with an expired certificate logs nothing, is ready and has no metric for it, and a reload replaces a valid
-// certificate with an expired one. --console checks the console, which still lacks
-// the metric and the readiness check. --control checks only a valid certificate's readiness.
+// certificate with an expired one. --control checks only a valid certificate's readiness.
+// Variants: --console
 import { fetchCertificate, writeCertificate } from "../harness/certificates.js";
 import { Cluster, IS_CONTROL, allocateAddress, expectEqual, hasOption, pollCondition, waitUntil } from "../harness/index.js";
 
