@@ -76,6 +76,13 @@ export function writeBuildFiles() {
   }
   replaceText("src/protocol/CMakeLists.txt", "(protocol ", "(protocol RECURSIVE ");
   replaceText("src/operations/launcher/CMakeLists.txt", "nimbara_log ", "nimbara_coordinator nimbara_log_client nimbara_log_store\n  ");
+  // These got their libraries through directories that are now split.
+  replaceText("src/cli/CMakeLists.txt", "nimbara_console ", "$&nimbara_log ");
+  replaceText("bench/micro/CMakeLists.txt", "apply_benchmark PRIVATE nimbara_authority", "$& nimbara_log_client");
+  replaceText("tests/fuzz/targets/CMakeLists.txt", "nimbara_level", "$& nimbara_log");
+  for (const [name, library] of Object.entries({ authority: "log_client", log: "log", simulation: "authority", world: "authority" })) {
+    replaceText(`tests/unit/${name}/CMakeLists.txt`, `nimbara_add_tests(${name}`, `$& nimbara_${library}`);
+  }
   replaceText("CMakeLists.txt", /foreach\(directory[^)]*\)/, "foreach(directory src sdk/cpp sdk/c sdk/typescript tools bench)");
   replaceText("CMakeLists.txt", /file\(GLOB test_lists[^]*/, "add_subdirectory(tests)\n");
   fs.appendFileSync("cmake/dependencies.cmake", `add_library(lua_library INTERFACE IMPORTED)
