@@ -80,6 +80,7 @@ export function writeBuildFiles() {
   replaceText("src/cli/CMakeLists.txt", "nimbara_console ", "$&nimbara_log ");
   replaceText("bench/micro/CMakeLists.txt", "apply_benchmark PRIVATE nimbara_authority", "$& nimbara_log_client");
   replaceText("tests/fuzz/targets/CMakeLists.txt", "nimbara_level", "$& nimbara_log");
+  replaceText("tests/system/bench/CMakeLists.txt", "nimbara_add_tests(bench", "$& nimbara_log");
   for (const [name, library] of Object.entries({ authority: "log_client", log: "log", simulation: "authority", world: "authority" })) {
     replaceText(`tests/unit/${name}/CMakeLists.txt`, `nimbara_add_tests(${name}`, `$& nimbara_${library}`);
   }
