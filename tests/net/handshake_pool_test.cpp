@@ -101,7 +101,8 @@ class BlockedHandshakeTest : public HandshakePoolTest, private ConnectionObserve
 
   std::shared_ptr<Connection> make_connection(HandshakePool& pool, SSL_CTX* tls_context) {
     return make_player_connection({context_.get_executor(), {}, this, 60s, &open_connection_count_},
-                                  poller_, pool, tls_context);
+                                  poller_, pool,
+                                  tls_context == nullptr ? nullptr : share_context(*tls_context));
   }
 
   void handle_established(ConnectionId /*id*/, const PeerIdentity& /*peer*/) override {
