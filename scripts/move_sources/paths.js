@@ -14,7 +14,7 @@ const rewriteInclude = (name) => (fs.existsSync(`src/${name}`) ? getDestination(
  */
 function rewriteRelativePath(file, reference) {
   const target = path.join(path.dirname(file), reference).replace(/\/$/, "");
-  if (target.startsWith("..") || !(fs.existsSync(target) || /^(build|node_modules)\b/.test(target))) return reference;
+  if (target.startsWith("..") || !(fs.existsSync(target) || /^(build|node_modules|sdk)\b/.test(target))) return reference;
   if (getDestination(file) === file && getDestination(target) === target) return reference;
   const relativePath = path.relative(path.dirname(getDestination(file)), getDestination(target)) || ".";
   return relativePath + (reference.endsWith("/") ? "/" : "");
@@ -33,6 +33,8 @@ const PATH_PATTERN = new RegExp([
  * @returns {string}
  */
 export function rewritePaths(file, text) {
+  // This test has a link that is relative to docs/.
+  if (file === "tests/docs/docs_test.js") text = text.replace("(../tests/reproductions", `(../${getDestination("tests/reproductions")}`);
   return text.replace(PATH_PATTERN, (reference, include, relative) => {
     if (include) return rewriteInclude(reference);
     if (relative) return rewriteRelativePath(file, reference);
