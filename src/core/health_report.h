@@ -28,8 +28,8 @@ struct HealthReport {
         Metric{std::move(name), std::move(help), static_cast<double>(value)});
   }
 
-  std::string unready_reason;   // Empty while the process does its job.
-  std::vector<Metric> metrics;  // Those with one name are adjacent.
+  std::string unready_reason;  // Empty while the process does its job.
+  std::vector<Metric> metrics;
 };
 
 }  // namespace nimbara
