@@ -73,7 +73,7 @@ const SPLIT_DIRECTORIES = {
   },
   "src/history": {
     "src/operations/history/follower": "city_* state_age stream_client follower_process",
-    "src/operations/history/service": "service indexer present_state entry_extractor history_writer event_budget configuration webhook_*",
+    "src/operations/history/service": "service indexer failed_nodes present_state entry_extractor history_writer event_budget configuration webhook_*",
     "src/operations/history/database": "*",
   },
   "bench/checker": {
