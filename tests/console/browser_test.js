@@ -98,7 +98,7 @@ async function testSharedStash(context, city, staff, [ada, suspect]) {
     await staff.expectText("main tr", `Sandwich from ${MARKUP_NAME} to bob`);
     await staff.page.fill("dialog [name=reason]", "theft");
     await staff.find("dialog button", "Confirm").click();
-    await staff.expectText("dialog", "PREVIEW_OUTDATED");
+    await staff.expectText("dialog", "Refused: preview outdated");
     await staff.expectText("dialog .receipts", `Sandwich from ${MARKUP_NAME} to bob`);
     await staff.find("dialog .source", `1 x Sandwich from ${MARKUP_NAME}`).locator("input").check();
     await staff.saveScreenshot("return");
@@ -114,7 +114,7 @@ async function testSharedStash(context, city, staff, [ada, suspect]) {
     assert.ok((await ada.actions.store(stash, stack, 2)).isOk);
     await staff.expectText("tr", "ada stored 4");
     await staff.confirmDialog(staff.find("button", "Return goods"), { item: `id:${stack.id}`, quantity: "1", reason: "by item" });
-    await staff.expectText("dialog", /ada stored 4, took 2.*CONFIRMATION_REQUIRED/);
+    await staff.expectText("dialog", /ada stored 4, took 2.*Refused: confirmation required/);
     await staff.saveScreenshot("return_by_item");
     await staff.find("dialog button", "Confirm").click();
     await staff.expectText("tr", "done: by item");

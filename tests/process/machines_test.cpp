@@ -60,7 +60,7 @@ TEST_F(MachinesTest, DrainedNodeExitsCleanly) {
 
   const CommandResult result = city_.commands.wait_for_exit(pid);
   EXPECT_EQ(result.exit_code, 0);
-  EXPECT_THAT(result.output, HasSubstr("was drained"));
+  EXPECT_THAT(result.output, HasSubstr("REASON_DRAINED"));
   city_.finish_and_check();
 }
 
