@@ -16,7 +16,7 @@ await callAction(thief, "pay", 700, accomplice.self);
 await cluster.waitForHistory(victim);
 if (!IS_CONTROL) {
   await page.getByRole("button", { name: "Confirm" }).click();
-  await page.locator("dialog", { hasText: "INSUFFICIENT_FUNDS" }).waitFor();
+  await page.locator("dialog", { hasText: "Refused: the holder has too little cash" }).waitFor();
 }
 await callAction(accomplice, "pay", 700, thief.self);
 await callAction(thief, "pay", 200, victim.self);
