@@ -591,6 +591,29 @@ TEST_F(EventDeliveryTest, SendsAnEventBetweenTwoTeleportsOfOneRound) {
   }
 }
 
+// The character visits x = 0 and returns to its shard through another one, whose feed arrives
+// first. The mirror ignores the poses of the outdated epoch, so it counts at most one teleport.
+TEST_F(EventDeliveryTest, SendsAnEventAtAPoseThatTheMirrorIgnoredAsOutdated) {
+  std::uint64_t index = 0;
+  move_character(to_quanta(500));
+  for (const std::int32_t final_x : {to_quanta(500), to_quanta(600)}) {
+    now_ += 1s;
+    read_frame(delivery_);
+    const std::uint32_t observed_teleport_count =
+        teleport_count_ + (final_x == character_.pose.position.x ? 0 : 1);
+    now_ += 10ms;
+    move_character(0);
+    add_events({{++index, nearby}});
+    now_ += 10ms;
+    move_character(final_x);
+    character_.epoch = Epoch{to_number(character_.epoch) + 2};
+    teleport_count_ = observed_teleport_count;
+    now_ += 1ms;
+    EXPECT_THAT(read_frame(delivery_), ElementsAre(index)) << "final_x " << final_x;
+    EXPECT_FALSE(frame_.has_event_gap());
+  }
+}
+
 TEST_F(EventDeliveryTest, NextGatewaySearchesTheRouteWhileAFormerDistrictIsUnread) {
   character_.tick = Tick{10};
   read_frame(delivery_);
