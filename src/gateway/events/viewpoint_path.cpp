@@ -29,8 +29,12 @@ std::optional<Tick> ViewpointPath::add_pose(const RootCopy& viewpoint, Instant n
       ((was_feed_late || is_feed_late_) &&
        to_number(object.tick) - to_number(tick_) > max_tick_increase);
   // After a jump to another shard, the mirror counts no teleport until it has subscribed there.
+  // It also ignores the poses of an epoch once another feed has reported a later one. Each crossing
+  // raises the epoch, so an increase above 1 may hide a stay in another shard, even if `shard_` and
+  // the position are unchanged.
   const bool has_skipped_teleport =
       viewpoint.teleport_count - teleport_count_ > 1 ||
+      to_number(object.epoch) - to_number(epoch_) > 1 ||
       (point.shard != shard_ &&
        measure_distance_from_last_sample(object.pose) >= min_jump_distance);
   std::optional<Tick> seen_tick;
@@ -41,6 +45,7 @@ std::optional<Tick> ViewpointPath::add_pose(const RootCopy& viewpoint, Instant n
   }
   pose_time_ = now;
   id_ = object.id;
+  epoch_ = object.epoch;
   tick_ = object.tick;
   shard_ = point.shard;
   teleport_count_ = viewpoint.teleport_count;

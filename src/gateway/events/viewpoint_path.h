@@ -41,6 +41,7 @@ class ViewpointPath {
   // The state at the latest add_pose.
   Instant pose_time_;
   ObjectId id_{};
+  Epoch epoch_{};
   Tick tick_{};
   std::optional<ShardId> shard_;
   std::uint32_t teleport_count_ = 0;
