@@ -153,6 +153,9 @@ await test("the console of four shards", async (context) => {
       assert.match((await city.post("return", values)).body.error, /returned already/);
     });
     await waitUntil("ada has the gem", async () => countGems((await city.get("object", { object: "ada" })).body) === countGems(before) + 1);
+    for (const account of ["bob", "carl"]) await lookUpTrader(city, account);
+    // Four lookups are no snapshot, so the console must first have the last trades, as in checkTrades.
+    for (const account of ACCOUNTS) await city.runOperation("revive", { account });
     const traders = await Promise.all(ACCOUNTS.map((object) => city.get("object", { object })));
     assert.equal(sumValues(traders.map(({ body }) => countGems(body))), ACCOUNTS.length * INITIAL_GEM_COUNT);
   });
