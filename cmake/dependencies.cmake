@@ -22,3 +22,6 @@ find_library(DETOUR_LIBRARY Detour REQUIRED)
 # The variant that is compiled as C++: its errors are exceptions, which run destructors.
 find_library(LUA_LIBRARY lua5.4-c++ REQUIRED)
 find_path(LUA_INCLUDE_DIRECTORY lua.hpp PATH_SUFFIXES lua5.4 REQUIRED)
+add_library(lua_library INTERFACE IMPORTED)
+target_link_libraries(lua_library INTERFACE ${LUA_LIBRARY})
+target_include_directories(lua_library INTERFACE ${LUA_INCLUDE_DIRECTORY})

@@ -25,3 +25,21 @@ function(nimbara_add_tests name)
   file(GLOB property_file CONFIGURE_DEPENDS test_properties.cmake)
   set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${property_file})
 endfunction()
+
+# Adds each subdirectory that has a CMakeLists.txt.
+function(nimbara_add_subdirectories)
+  file(GLOB list_files CONFIGURE_DEPENDS */CMakeLists.txt)
+  foreach(list_file ${list_files})
+    get_filename_component(directory ${list_file} DIRECTORY)
+    add_subdirectory(${directory})
+  endforeach()
+endfunction()
+
+# Adds the subdirectories, and nimbara_<name>, which links their nimbara_<name>_<subdirectory>.
+function(nimbara_add_library_group name)
+  nimbara_add_subdirectories()
+  get_directory_property(libraries SUBDIRECTORIES)
+  list(TRANSFORM libraries REPLACE ".*/" nimbara_${name}_)
+  add_library(nimbara_${name} INTERFACE)
+  target_link_libraries(nimbara_${name} INTERFACE ${libraries})
+endfunction()

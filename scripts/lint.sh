@@ -21,6 +21,9 @@ echo "clang-format"
 echo "TypeScript and ESLint"
 npm run --silent lint || exit_code=1
 
+echo "Include cycles"
+node scripts/check_includes.js src sdk tools bench || exit_code=1
+
 echo "ShellCheck"
 list_files '*.sh' | xargs -0 shellcheck --severity=warning .ci/run || exit_code=1
 

@@ -5,9 +5,9 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
-#include "bench/harness/core_plan.h"
-#include "bench/harness/run_directory.h"
 #include "bench/log_benchmark/load.h"
+#include "tools/harness/core_plan.h"
+#include "tools/harness/run_directory.h"
 
 namespace nimbara::bench {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "protocol/conversions.h"
+#include "protocol/codec/conversions.h"
 
 namespace nimbara::bench {
 namespace {

@@ -6,9 +6,9 @@
 #include <random>
 
 #include "bench/log_benchmark/load.h"
-#include "protocol/log_link.h"
-#include "protocol/step_history.h"
-#include "simulation/slice_builder.h"
+#include "log_client/log_link.h"
+#include "protocol/codec/step_history.h"
+#include "simulation/movement/slice_builder.h"
 
 namespace nimbara::bench {
 

@@ -3,10 +3,10 @@
 
 #include "bench/log_benchmark/movement_writer.h"
 #include "core/containers.h"
-#include "launcher/local_cluster.h"
-#include "launcher/status_client.h"
 #include "net/event_loop.h"
-#include "protocol/conversions.h"
+#include "operations/launcher/local_cluster.h"
+#include "operations/launcher/status_client.h"
+#include "protocol/codec/conversions.h"
 #include "protocol/game.pb.h"
 
 namespace nimbara::bench {

@@ -12,8 +12,8 @@
 
 #include "bench/log_benchmark/load.h"
 #include "bench/log_benchmark/valkey_connection.h"
-#include "launcher/deployment.h"
-#include "launcher/process_spawner.h"
+#include "operations/launcher/deployment.h"
+#include "operations/launcher/process_spawner.h"
 
 namespace nimbara::bench {
 namespace {

@@ -2,7 +2,7 @@ add_executable(gateway_benchmark gateway_benchmark.cpp)
 target_link_libraries(gateway_benchmark PRIVATE nimbara_gateway_test_support CLI11::CLI11)
 
 add_executable(apply_benchmark apply_benchmark.cpp)
-target_link_libraries(apply_benchmark PRIVATE nimbara_authority)
+target_link_libraries(apply_benchmark PRIVATE nimbara_authority nimbara_log_client)
 
 add_executable(feed_benchmark feed_benchmark.cpp)
 target_link_libraries(feed_benchmark PRIVATE nimbara_log)

@@ -8,7 +8,7 @@
 #include <map>
 #include <random>
 
-#include "authority/feed_mirror.h"
+#include "log_client/feed_mirror.h"
 #include "owned_world.h"
 
 namespace nimbara {

@@ -7,13 +7,13 @@
 #include <future>
 #include <random>
 
-#include "bench/checker/checker.h"
-#include "bench/history/client_recorder.h"
-#include "bench/scenario/scenario.h"
-#include "game/objects.h"
-#include "protocol/conversions.h"
-#include "protocol/movement.h"
+#include "game/transaction/objects.h"
+#include "protocol/codec/conversions.h"
+#include "protocol/codec/movement.h"
 #include "tests/support/world_definition.h"
+#include "tools/checker/driver/checker.h"
+#include "tools/history/client_recorder.h"
+#include "tools/scenario/scenario.h"
 
 namespace nimbara::bench {
 namespace {

@@ -3,14 +3,14 @@
 #include <fmt/core.h>
 #include <malloc.h>
 
-#include "bench/scenario/parser.h"
-#include "bench/world_generator.h"
 #include "coordinator/census.h"
+#include "log/control/shard_status.h"
 #include "log/feed/feed_topics.h"
-#include "log/replica/checkpointer.h"
-#include "log/replica/replica_storage.h"
-#include "log/service/shard_status.h"
-#include "protocol/partition_map.h"
+#include "log_store/checkpointer.h"
+#include "log_store/replica_storage.h"
+#include "protocol/codec/partition_map.h"
+#include "tools/scenario/parser.h"
+#include "tools/world/world_generator.h"
 
 namespace nimbara {
 namespace {

@@ -8,9 +8,9 @@
 
 #include "auth/token.h"
 #include "client.h"
-#include "gateway/gateway.h"
-#include "tests/gateway/support/fake_log.h"
+#include "gateway/server/gateway.h"
 #include "tests/support/simulated_cluster.h"
+#include "tests/unit/gateway/support/fake_log.h"
 
 namespace nimbara {
 namespace {

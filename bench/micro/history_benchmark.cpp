@@ -9,7 +9,7 @@
 #include <functional>
 #include <random>
 
-#include "history/history_writer.h"
+#include "operations/history/service/history_writer.h"
 
 namespace nimbara::history {
 namespace {

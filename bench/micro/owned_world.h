@@ -1,10 +1,10 @@
 // A shard in which one partition of one session owns every object.
 #pragma once
 
-#include "authority/authority.h"
+#include "authority/apply/authority.h"
 #include "core/check.h"
-#include "protocol/conversions.h"
-#include "protocol/partition_map.h"
+#include "protocol/codec/conversions.h"
+#include "protocol/codec/partition_map.h"
 
 namespace nimbara {
 

@@ -6,10 +6,10 @@
 #include <random>
 #include <thread>
 
-#include "simulation/ghost_feed.h"
-#include "simulation/partition.h"
-#include "tests/script/test_content.h"
-#include "tests/simulation/benchmark/offline_environment.h"
+#include "simulation/feed/ghost_feed.h"
+#include "simulation/node/partition.h"
+#include "tests/unit/script/test_content.h"
+#include "tests/unit/simulation/benchmark/offline_environment.h"
 
 namespace nimbara::simulation {
 namespace {

@@ -4,8 +4,8 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { Client, getDistance } from "@nimbara/client";
 import WebSocket from "ws";
-import { createScriptedClient } from "../../tests/typescript/fake_socket.js";
-import { LocalCity, waitUntil } from "../../tests/typescript/local_city.js";
+import { createScriptedClient } from "../../tests/system/typescript/fake_socket.js";
+import { LocalCity, waitUntil } from "../../tests/system/typescript/local_city.js";
 
 const PLAZA_CENTER = { x: 850, y: 1150, z: 0 };
 const CROWD_SIZE = 400;

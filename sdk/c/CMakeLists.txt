@@ -8,7 +8,7 @@ endforeach()
 # It compiles the C++ client again, against its own copy of the schemas.
 get_target_property(client_sources nimbara_client SOURCES)
 add_library(nimbara_c SHARED nimbara.cpp update_collector.cpp ${client_sources}
-            ../../src/protocol/client_rows.cpp ../../src/protocol/conversions.cpp)
+            ../../src/protocol/codec/client_rows.cpp ../../src/protocol/codec/conversions.cpp)
 include(private_schemas.cmake)
 target_include_directories(nimbara_c PRIVATE ../cpp)
 target_compile_options(nimbara_c PRIVATE -fno-semantic-interposition)

@@ -4,9 +4,9 @@
 
 #include "core/check.h"
 #include "core/limits.h"
-#include "game/constants.h"
+#include "game/transaction/constants.h"
 #include "gateway_pair.h"
-#include "protocol/conversions.h"
+#include "protocol/codec/conversions.h"
 #include "view_table.h"
 
 namespace nimbara {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/client_rows.h"
+#include "protocol/codec/client_rows.h"
 
 namespace nimbara::sdk {
 namespace {

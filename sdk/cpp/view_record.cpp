@@ -4,8 +4,8 @@
 #include <boost/container_hash/hash.hpp>
 
 #include "protocol/client.pb.h"
-#include "protocol/client_rows.h"
-#include "protocol/varint.h"
+#include "protocol/codec/client_rows.h"
+#include "protocol/codec/varint.h"
 
 namespace nimbara::sdk {
 namespace {

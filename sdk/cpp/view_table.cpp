@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "protocol/varint.h"
+#include "protocol/codec/varint.h"
 
 namespace nimbara::sdk {
 namespace {

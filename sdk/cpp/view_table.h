@@ -8,7 +8,7 @@
 #include "client_state.h"
 #include "core/containers.h"
 #include "protocol/client.pb.h"
-#include "protocol/client_rows.h"
+#include "protocol/codec/client_rows.h"
 #include "view_record.h"
 
 namespace nimbara::sdk {

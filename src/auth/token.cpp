@@ -7,7 +7,7 @@
 #include <jwt/jwt.hpp>
 
 #include "core/limits.h"
-#include "protocol/accounts.h"
+#include "protocol/codec/accounts.h"
 
 namespace nimbara {
 namespace {

@@ -1,1 +1,1 @@
-nimbara_add_library(authority nimbara_protocol ${ZSTD_LIBRARY})
+nimbara_add_library_group(authority)

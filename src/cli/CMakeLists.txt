@@ -1,7 +1,7 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(nimbara ${sources})
-target_link_libraries(nimbara PRIVATE nimbara_bench nimbara_gateway nimbara_map nimbara_monitoring nimbara_simulation
-                                      nimbara_backup nimbara_console nimbara_level nimbara_world CLI11::CLI11)
+target_link_libraries(nimbara PRIVATE nimbara_bench_remote nimbara_gateway nimbara_map nimbara_monitoring nimbara_simulation
+                                      nimbara_backup nimbara_console nimbara_log nimbara_level nimbara_world CLI11::CLI11)
 # jemalloc halves the time spent in malloc and free (journal/transport.md). A sanitizer has its own.
 if(NOT NIMBARA_SANITIZERS)
   target_link_libraries(nimbara PRIVATE ${JEMALLOC_LIBRARY})

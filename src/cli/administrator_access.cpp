@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "launcher/city_status.h"
+#include "operations/launcher/city_status.h"
 
 namespace nimbara::cli {
 

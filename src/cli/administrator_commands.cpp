@@ -9,7 +9,7 @@
 #include "cli/status_table.h"
 #include "cli/termination_signals.h"
 #include "cli/world_updater.h"
-#include "map/live_map.h"
+#include "operations/map/live_map.h"
 #include "storage/posix_file_system.h"
 
 namespace nimbara::cli {

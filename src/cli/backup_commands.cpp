@@ -3,15 +3,15 @@
 
 #include <iostream>
 
-#include "backup/backup_set.h"
-#include "backup/restore.h"
 #include "cli/administrator_access.h"
 #include "cli/history_commands.h"
 #include "cli/termination_signals.h"
 #include "cli/text_table.h"
-#include "console/database.h"
-#include "history/configuration.h"
-#include "history/time_text.h"
+#include "operations/backup/backup_set.h"
+#include "operations/backup/restore.h"
+#include "operations/console/database.h"
+#include "operations/history/database/time_text.h"
+#include "operations/history/service/configuration.h"
 #include "storage/posix_file_system.h"
 
 namespace nimbara::cli {

@@ -1,7 +1,7 @@
 // The command lines of `bench` and `rehearse`.
-#include "bench/bench_command.h"
-#include "bench/remote/rehearsal_commands.h"
 #include "cli/options.h"
+#include "tools/harness/bench_command.h"
+#include "tools/remote/rehearsal_commands.h"
 
 namespace nimbara::cli {
 namespace {

@@ -6,17 +6,17 @@
 #include <iostream>
 
 #include "auth/token.h"
-#include "bench/demo_bots.h"
 #include "cli/cluster_preparation.h"
 #include "cli/commands.h"
 #include "cli/console_server.h"
 #include "cli/demo_city.h"
 #include "cli/termination_signals.h"
 #include "cli/world_watcher.h"
-#include "console/database.h"
-#include "history/configuration.h"
-#include "launcher/local_cluster.h"
-#include "map/live_map.h"
+#include "operations/console/database.h"
+#include "operations/history/service/configuration.h"
+#include "operations/launcher/local_cluster.h"
+#include "operations/map/live_map.h"
+#include "tools/harness/demo_bots.h"
 
 namespace nimbara::cli {
 namespace {

@@ -1,7 +1,7 @@
 // The command lines of `init`, `up`, `validate` and `apply`.
-#include "bench/demo_bots.h"
 #include "cli/options.h"
-#include "protocol/districts.h"
+#include "protocol/codec/districts.h"
+#include "tools/harness/demo_bots.h"
 
 namespace nimbara::cli {
 namespace {

@@ -6,8 +6,8 @@
 #include <iostream>
 
 #include "cli/commands.h"
-#include "history/configuration.h"
 #include "net/files.h"
+#include "operations/history/service/configuration.h"
 #include "storage/posix_file_system.h"
 #include "world/world.h"
 

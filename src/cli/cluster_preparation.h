@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <optional>
 
-#include "launcher/deployment.h"
+#include "operations/launcher/deployment.h"
 
 namespace nimbara::cli {
 

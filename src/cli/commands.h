@@ -6,10 +6,10 @@
 #include <string>
 #include <vector>
 
-#include "gateway/gateway.h"
-#include "launcher/deployment.h"
-#include "log/export/dump.h"
+#include "gateway/server/gateway.h"
 #include "log/replica/replica_process.h"
+#include "log_store/dump.h"
+#include "operations/launcher/deployment.h"
 
 namespace nimbara::cli {
 

@@ -5,9 +5,9 @@
 #include "cli/administrator_access.h"
 #include "cli/history_commands.h"
 #include "cli/options.h"
-#include "console/api_client.h"
-#include "console/members.h"
 #include "net/address.h"
+#include "operations/console/api_client.h"
+#include "operations/console/members.h"
 
 namespace nimbara::cli {
 namespace {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cli/commands.h"
-#include "console/server.h"
+#include "operations/console/server.h"
 
 namespace CLI {  // NOLINT(readability-identifier-naming)
 class App;

@@ -4,10 +4,10 @@
 #include <array>
 #include <random>
 
-#include "bench/world_generator.h"
 #include "cli/demo_plaza.h"
-#include "game/objects.h"
-#include "protocol/conversions.h"
+#include "game/transaction/objects.h"
+#include "protocol/codec/conversions.h"
+#include "tools/world/world_generator.h"
 
 namespace nimbara::cli {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <array>
 
-#include "game/objects.h"
+#include "game/transaction/objects.h"
+#include "protocol/codec/conversions.h"
 #include "protocol/content.pb.h"
-#include "protocol/conversions.h"
 
 namespace nimbara::cli {
 namespace {

@@ -9,9 +9,9 @@
 #include "cli/administrator_access.h"
 #include "cli/termination_signals.h"
 #include "cli/text_table.h"
-#include "history/service.h"
-#include "history/time_text.h"
 #include "monitoring/metrics_server.h"
+#include "operations/history/database/time_text.h"
+#include "operations/history/service/service.h"
 
 namespace nimbara::cli {
 namespace {

@@ -1,9 +1,9 @@
 // The subcommands `console`, `history`, `backup`, `verify-backup` and `restore`.
 #pragma once
 
-#include "backup/backup.h"
 #include "cli/commands.h"
 #include "cli/console_server.h"
+#include "operations/backup/backup.h"
 
 namespace nimbara::cli {
 

@@ -1,8 +1,8 @@
 // The command lines of history_commands.h.
 #include "cli/history_commands.h"
 #include "cli/options.h"
-#include "history/queries.h"
-#include "history/time_text.h"
+#include "operations/history/database/queries.h"
+#include "operations/history/database/time_text.h"
 
 namespace nimbara::cli {
 namespace {

@@ -6,8 +6,8 @@
 
 #include "cli/administrator_access.h"
 #include "cli/options.h"
-#include "launcher/city_status.h"
-#include "launcher/join_token.h"
+#include "operations/launcher/city_status.h"
+#include "operations/launcher/join_token.h"
 
 namespace nimbara::cli {
 namespace {

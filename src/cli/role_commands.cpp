@@ -9,13 +9,13 @@
 
 #include "cli/archive_check.h"
 #include "cli/commands.h"
-#include "launcher/join_token.h"
 #include "monitoring/metrics_server.h"
 #include "monitoring/timing_recorder.h"
 #include "net/address.h"
 #include "net/event_loop.h"
-#include "protocol/addresses.h"
-#include "simulation/simulation_node.h"
+#include "operations/launcher/join_token.h"
+#include "protocol/codec/addresses.h"
+#include "simulation/node/simulation_node.h"
 #include "storage/posix_file_system.h"
 
 namespace nimbara::cli {

@@ -1,6 +1,6 @@
 // The command lines of the server roles.
 #include "cli/options.h"
-#include "protocol/districts.h"
+#include "protocol/codec/districts.h"
 
 namespace nimbara::cli {
 namespace {

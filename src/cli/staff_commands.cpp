@@ -11,9 +11,9 @@
 #include "cli/options.h"
 #include "cli/return_preview_text.h"
 #include "cli/text_table.h"
-#include "console/api_client.h"
-#include "console/endpoint.h"
-#include "history/time_text.h"
+#include "operations/console/api_client.h"
+#include "operations/console/endpoint.h"
+#include "operations/history/database/time_text.h"
 
 namespace nimbara::cli {
 namespace {

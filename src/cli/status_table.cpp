@@ -7,9 +7,9 @@
 
 #include "cli/text_table.h"
 #include "core/geometry.h"
-#include "protocol/replica_state.h"
-#include "protocol/slow_machine.h"
-#include "protocol/stage_timers.h"
+#include "protocol/codec/replica_state.h"
+#include "protocol/codec/slow_machine.h"
+#include "protocol/codec/stage_timers.h"
 
 namespace nimbara::cli {
 namespace {

@@ -5,8 +5,8 @@
 #include <iostream>
 #include <thread>
 
-#include "protocol/districts.h"
-#include "protocol/type_lineage.h"
+#include "protocol/codec/districts.h"
+#include "protocol/codec/type_lineage.h"
 
 namespace nimbara::cli {
 namespace {

@@ -1,7 +1,7 @@
 // Applies a world's files to its running shards.
 #pragma once
 
-#include "launcher/city_status.h"
+#include "operations/launcher/city_status.h"
 #include "world/change_planner.h"
 #include "world/edit_barrier.h"
 

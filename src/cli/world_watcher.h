@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cli/world_updater.h"
-#include "launcher/local_cluster.h"
+#include "operations/launcher/local_cluster.h"
 
 namespace nimbara::cli {
 

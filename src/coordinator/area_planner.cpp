@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/area_keys.h"
+#include "protocol/codec/area_keys.h"
 
 namespace nimbara::coordinator {
 namespace {

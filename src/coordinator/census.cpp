@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "protocol/conversions.h"
-#include "protocol/partition_map.h"
+#include "protocol/codec/conversions.h"
+#include "protocol/codec/partition_map.h"
 
 namespace nimbara::coordinator {
 namespace {

@@ -4,8 +4,8 @@
 
 #include <vector>
 
-#include "authority/authority.h"
-#include "authority/element_sample.h"
+#include "authority/apply/authority.h"
+#include "objects/element_sample.h"
 #include "protocol/record.pb.h"
 
 namespace nimbara::coordinator {

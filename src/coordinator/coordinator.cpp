@@ -6,10 +6,10 @@
 
 #include "coordinator/balancing.h"
 #include "coordinator/overload.h"
-#include "protocol/conversions.h"
-#include "protocol/districts.h"
-#include "protocol/heartbeat.h"
-#include "protocol/partition_map.h"
+#include "protocol/codec/conversions.h"
+#include "protocol/codec/districts.h"
+#include "protocol/codec/heartbeat.h"
+#include "protocol/codec/partition_map.h"
 
 namespace nimbara::coordinator {
 namespace {

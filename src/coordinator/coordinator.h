@@ -4,7 +4,7 @@
 
 #include <optional>
 
-#include "authority/authority.h"
+#include "authority/apply/authority.h"
 #include "coordinator/census.h"
 #include "coordinator/failure_detector.h"
 #include "coordinator/isolated_node_detector.h"

@@ -5,7 +5,7 @@
 #include <ranges>
 
 #include "coordinator/median.h"
-#include "protocol/heartbeat.h"
+#include "protocol/codec/heartbeat.h"
 
 namespace nimbara::coordinator {
 namespace {

@@ -7,7 +7,7 @@
 #include <set>
 #include <vector>
 
-#include "authority/authority.h"
+#include "authority/apply/authority.h"
 #include "coordinator/coordinator_options.h"
 #include "coordinator/timeout_series.h"
 #include "coordinator/windowed_maximum.h"

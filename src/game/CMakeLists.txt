@@ -1,1 +1,1 @@
-nimbara_add_library(game nimbara_authority OpenSSL::Crypto)
+nimbara_add_library_group(game)

@@ -1,1 +1,1 @@
-nimbara_add_library(gateway RECURSIVE nimbara_auth nimbara_game)
+nimbara_add_library_group(gateway)

@@ -1,2 +1,1 @@
-nimbara_add_library(log RECURSIVE nimbara_authority nimbara_coordinator nimbara_raft nimbara_storage
-                    nlohmann_json::nlohmann_json)
+nimbara_add_library_group(log)

@@ -8,8 +8,8 @@
 #include <sstream>
 #include <utility>
 
-#include "protocol/message_fingerprint.h"
-#include "protocol/packed_moves.h"
+#include "protocol/codec/message_fingerprint.h"
+#include "protocol/codec/packed_moves.h"
 
 namespace nimbara {
 namespace {

@@ -1,4 +1,4 @@
-nimbara_add_library(protocol nimbara_core protobuf::libprotobuf)
+nimbara_add_library(protocol RECURSIVE nimbara_core protobuf::libprotobuf)
 
 file(GLOB schemas CONFIGURE_DEPENDS *.proto)
 set(generated_directory ${CMAKE_BINARY_DIR}/generated)

@@ -1,2 +1,1 @@
-nimbara_add_library(script nimbara_game ${LUA_LIBRARY})
-target_include_directories(nimbara_script SYSTEM PRIVATE ${LUA_INCLUDE_DIRECTORY})
+nimbara_add_library_group(script)

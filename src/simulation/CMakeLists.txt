@@ -1,1 +1,1 @@
-nimbara_add_library(simulation nimbara_script)
+nimbara_add_library_group(simulation)

@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "core/limits.h"
-#include "game/objects.h"
-#include "script/validation.h"
+#include "game/transaction/objects.h"
+#include "script/bindings/validation.h"
 #include "world/edit_checks.h"
 #include "world/type_history.h"
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "core/limits.h"
-#include "game/custom_fields.h"
+#include "game/transaction/custom_fields.h"
 
 namespace nimbara::world {
 namespace {

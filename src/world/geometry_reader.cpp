@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "game/constants.h"
-#include "protocol/conversions.h"
+#include "game/transaction/constants.h"
+#include "protocol/codec/conversions.h"
 
 namespace nimbara::world {
 namespace {

@@ -1,7 +1,7 @@
 // Positions, areas and instances in world files, whose lengths are in metres.
 #pragma once
 
-#include "game/terrain.h"
+#include "game/space/terrain.h"
 #include "world/section.h"
 
 namespace nimbara::world {

@@ -6,9 +6,9 @@
 #include <boost/crc.hpp>
 
 #include "core/limits.h"
-#include "game/content.h"
-#include "game/objects.h"
-#include "protocol/conversions.h"
+#include "game/transaction/content.h"
+#include "game/transaction/objects.h"
+#include "protocol/codec/conversions.h"
 
 namespace nimbara::world {
 namespace {

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <boost/algorithm/string/replace.hpp>
 
-#include "script/source_checks.h"
+#include "script/bindings/source_checks.h"
 
 namespace nimbara::world {
 

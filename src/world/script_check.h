@@ -1,7 +1,7 @@
 // The scripts of a world directory.
 #pragma once
 
-#include "script/validation.h"
+#include "script/bindings/validation.h"
 #include "world/mistake.h"
 #include "world/source_files.h"
 

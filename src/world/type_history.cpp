@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <set>
 
-#include "game/custom_fields.h"
-#include "game/objects.h"
-#include "protocol/type_lineage.h"
+#include "game/transaction/custom_fields.h"
+#include "game/transaction/objects.h"
+#include "protocol/codec/type_lineage.h"
 
 namespace nimbara::world {
 namespace {

@@ -7,8 +7,8 @@
 
 #include "core/time.h"
 #include "core/toml_document.h"
-#include "game/constants.h"
-#include "game/content.h"
+#include "game/transaction/constants.h"
+#include "game/transaction/content.h"
 #include "world/object_reader.h"
 #include "world/saved_file.h"
 #include "world/script_check.h"

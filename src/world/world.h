@@ -6,7 +6,7 @@
 
 #include "protocol/content.pb.h"
 #include "protocol/object.pb.h"
-#include "script/validation.h"
+#include "script/bindings/validation.h"
 #include "world/source_files.h"
 
 namespace nimbara::world {

@@ -1,5 +1,5 @@
 // A character that players of several districts keep pulling into their shards.
-#include "launcher/world_division.h"
+#include "operations/launcher/world_division.h"
 #include "tests/simulator/scripted_city.h"
 
 namespace nimbara {

@@ -3,8 +3,8 @@
 #include <random>
 #include <set>
 
-#include "game/objects.h"
-#include "launcher/world_division.h"
+#include "game/transaction/objects.h"
+#include "operations/launcher/world_division.h"
 #include "protocol/content.pb.h"
 #include "tests/simulator/world_builder.h"
 

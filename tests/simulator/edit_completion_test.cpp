@@ -4,9 +4,9 @@
 #include <fmt/format.h>
 
 #include "core/planted_bugs.h"
-#include "game/custom_fields.h"
-#include "game/objects.h"
-#include "launcher/world_division.h"
+#include "game/transaction/custom_fields.h"
+#include "game/transaction/objects.h"
+#include "operations/launcher/world_division.h"
 #include "tests/simulator/scripted_city.h"
 #include "tests/simulator/simulated_administrator.h"
 #include "tests/support/environment_variables.h"

@@ -2,12 +2,12 @@
 // delivered to a member of its audience, skipped for a non-member, or covered by a gap flag.
 #include <ranges>
 
-#include "launcher/world_division.h"
+#include "operations/launcher/world_division.h"
 #include "protocol/content.pb.h"
-#include "tests/raft/planted_bug_scope.h"
 #include "tests/simulator/event_oracle.h"
 #include "tests/simulator/scripted_city.h"
 #include "tests/support/environment_variables.h"
+#include "tests/unit/raft/planted_bug_scope.h"
 
 namespace nimbara {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "protocol/conversions.h"
+#include "protocol/codec/conversions.h"
 
 namespace nimbara {
 namespace {

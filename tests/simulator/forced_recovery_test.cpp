@@ -3,15 +3,15 @@
 #include <fmt/ranges.h>
 #include <gmock/gmock.h>
 
-#include "authority/cut_repair.h"
-#include "authority/state_codec.h"
-#include "bench/checker/checker.h"
+#include "authority/repair/cut_repair.h"
 #include "core/planted_bugs.h"
-#include "log/replica/bootstrap.h"
-#include "log/replica/replica_storage.h"
+#include "log_store/bootstrap.h"
+#include "log_store/replica_storage.h"
+#include "objects/state_codec.h"
 #include "tests/simulator/random_workload.h"
 #include "tests/support/city_inventory.h"
 #include "tests/support/environment_variables.h"
+#include "tools/checker/driver/checker.h"
 
 namespace nimbara {
 namespace {

@@ -1,6 +1,6 @@
 // Faults that duplicate or lose items in other persistent worlds.
 #include "core/limits.h"
-#include "game/constants.h"
+#include "game/transaction/constants.h"
 #include "tests/simulator/scripted_city.h"
 
 namespace nimbara {

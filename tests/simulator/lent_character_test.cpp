@@ -1,5 +1,5 @@
 // A gateway switch of a character that is lent to a stopped shard.
-#include "launcher/world_division.h"
+#include "operations/launcher/world_division.h"
 #include "tests/simulator/scripted_city.h"
 
 namespace nimbara {

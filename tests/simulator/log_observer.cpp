@@ -3,9 +3,9 @@
 #include <boost/container_hash/hash.hpp>
 
 #include "core/recovery_term.h"
-#include "log/export/dump.h"
-#include "log/replica/checkpointer.h"
-#include "log/replica/replica_storage.h"
+#include "log_store/checkpointer.h"
+#include "log_store/dump.h"
+#include "log_store/replica_storage.h"
 
 namespace nimbara {
 namespace {

@@ -1,6 +1,6 @@
 // Concurrent logins of one character, and the end of a login.
-#include "game/motion.h"
-#include "launcher/world_division.h"
+#include "game/space/motion.h"
+#include "operations/launcher/world_division.h"
 #include "tests/simulator/scripted_city.h"
 
 namespace nimbara {

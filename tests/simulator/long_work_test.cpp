@@ -1,8 +1,8 @@
 // A server that computes, receives or sends for long is kept, and a paused or hung one is replaced.
 #include <gtest/gtest-spi.h>
 
-#include "tests/script/test_content.h"
 #include "tests/simulator/scripted_city.h"
+#include "tests/unit/script/test_content.h"
 
 namespace nimbara {
 namespace {

@@ -102,7 +102,7 @@ void PrintTo(const PlantedBug& bug, std::ostream* output) { *output << bug.name;
 
 class PlantedBugDeathTest : public testing::TestWithParam<PlantedBug> {};
 
-// The bugs of consensus alone are in tests/raft, whose simulator covers far more elections.
+// The bugs of consensus alone are in tests/unit/raft, whose simulator covers far more elections.
 TEST_P(PlantedBugDeathTest, IsCaught) {
   if (!can_plant_bugs) GTEST_SKIP() << "needs the CMake option NIMBARA_PLANTED_BUGS";
   EXPECT_DEATH(abort_on_first_violation(GetParam()), GetParam().expected_message);

@@ -1,7 +1,7 @@
 #include "tests/simulator/random_workload.h"
 
-#include "protocol/conversions.h"
-#include "protocol/districts.h"
+#include "protocol/codec/conversions.h"
+#include "protocol/codec/districts.h"
 
 namespace nimbara {
 namespace {

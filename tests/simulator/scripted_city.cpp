@@ -3,8 +3,8 @@
 #include <google/protobuf/text_format.h>
 
 #include "core/check.h"
-#include "protocol/conversions.h"
-#include "protocol/partition_map.h"
+#include "protocol/codec/conversions.h"
+#include "protocol/codec/partition_map.h"
 
 namespace nimbara {
 namespace {

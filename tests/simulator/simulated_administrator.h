@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "protocol/log_link.h"
+#include "log_client/log_link.h"
 
 namespace nimbara {
 

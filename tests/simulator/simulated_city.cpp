@@ -6,14 +6,14 @@
 #include <algorithm>
 
 #include "auth/token.h"
-#include "bench/checker/checker.h"
-#include "gateway/gateway.h"
-#include "launcher/world_division.h"
-#include "log/replica/bootstrap.h"
-#include "protocol/districts.h"
-#include "simulation/simulation_node.h"
+#include "gateway/server/gateway.h"
+#include "log_store/bootstrap.h"
+#include "operations/launcher/world_division.h"
+#include "protocol/codec/districts.h"
+#include "simulation/node/simulation_node.h"
 #include "tests/simulator/world_builder.h"
 #include "tests/support/all_objects.h"
+#include "tools/checker/driver/checker.h"
 
 namespace nimbara {
 namespace {

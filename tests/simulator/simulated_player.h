@@ -6,8 +6,8 @@
 #include <memory>
 #include <optional>
 
-#include "bench/bots/session_recorder.h"
 #include "client.h"
+#include "tools/bots/session_recorder.h"
 
 namespace nimbara {
 

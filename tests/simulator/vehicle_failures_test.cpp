@@ -1,7 +1,7 @@
 // Faults that split, lose or duplicate vehicles in other persistent worlds.
-#include "game/objects.h"
-#include "protocol/conversions.h"
-#include "protocol/partition_map.h"
+#include "game/transaction/objects.h"
+#include "protocol/codec/conversions.h"
+#include "protocol/codec/partition_map.h"
 #include "tests/simulator/scripted_city.h"
 
 namespace nimbara {

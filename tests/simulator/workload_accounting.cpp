@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "protocol/districts.h"
-#include "script/saved_state.h"
+#include "protocol/codec/districts.h"
+#include "script/bindings/saved_state.h"
 #include "tests/support/all_objects.h"
 
 namespace nimbara {

@@ -1,7 +1,7 @@
 #include "tests/simulator/world_builder.h"
 
-#include "game/objects.h"
-#include "protocol/conversions.h"
+#include "game/transaction/objects.h"
+#include "protocol/codec/conversions.h"
 #include "tests/support/world_definition.h"
 
 namespace nimbara {

@@ -1,8 +1,8 @@
 // The objects of a store, including the packed dormant ones that get_elements omits.
 #pragma once
 
-#include "authority/dormant_group.h"
-#include "authority/object_store.h"
+#include "objects/dormant_group.h"
+#include "objects/object_store.h"
 
 namespace nimbara {
 

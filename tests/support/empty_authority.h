@@ -1,7 +1,7 @@
 // An Authority for fixtures that have no leader to activate the rules.
 #pragma once
 
-#include "authority/authority.h"
+#include "authority/apply/authority.h"
 
 namespace nimbara {
 

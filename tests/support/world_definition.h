@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/conversions.h"
+#include "protocol/codec/conversions.h"
 
 namespace nimbara {
 

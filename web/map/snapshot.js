@@ -1,4 +1,4 @@
-// Decodes /snapshot (see src/map/map_site.h) and relates consecutive snapshots.
+// Decodes /snapshot (see src/operations/map/map_site.h) and relates consecutive snapshots.
 
 export const quantaPerMeter = 4096;
 // Values of Kind in src/protocol/game.proto.

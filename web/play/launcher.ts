@@ -1,4 +1,4 @@
-/** Requests a resource of src/map/play_site.h. Throws an Error with the launcher's message. */
+/** Requests a resource of src/operations/map/play_site.h. Throws an Error with the launcher's message. */
 export async function requestLauncher<Response>(
   method: "GET" | "POST",
   path: string,

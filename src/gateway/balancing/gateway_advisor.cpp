@@ -4,9 +4,9 @@
 #include <array>
 #include <tuple>
 
-#include "protocol/addresses.h"
-#include "protocol/area_keys.h"
-#include "protocol/districts.h"
+#include "protocol/codec/addresses.h"
+#include "protocol/codec/area_keys.h"
+#include "protocol/codec/districts.h"
 
 namespace nimbara::gateway {
 namespace {

@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "authority/object.h"
 #include "gateway/upstream/shard_links.h"
+#include "objects/object.h"
 #include "protocol/gateway_directory.pb.h"
 
 namespace nimbara::gateway {

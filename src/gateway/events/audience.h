@@ -3,8 +3,8 @@
 
 #include <optional>
 
-#include "authority/object.h"
-#include "protocol/event_window.h"
+#include "objects/object.h"
+#include "protocol/codec/event_window.h"
 
 namespace nimbara::gateway {
 

@@ -4,8 +4,8 @@
 
 #include "core/check.h"
 #include "core/planted_bugs.h"
-#include "protocol/districts.h"
-#include "protocol/event_index.h"
+#include "protocol/codec/districts.h"
+#include "protocol/codec/event_index.h"
 
 namespace nimbara::gateway {
 namespace {

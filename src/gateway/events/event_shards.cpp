@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/districts.h"
+#include "protocol/codec/districts.h"
 
 namespace nimbara::gateway {
 

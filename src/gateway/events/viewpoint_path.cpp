@@ -4,7 +4,7 @@
 #include <limits>
 
 #include "core/planted_bugs.h"
-#include "protocol/conversions.h"
+#include "protocol/codec/conversions.h"
 
 namespace nimbara::gateway {
 namespace {

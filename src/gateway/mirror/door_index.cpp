@@ -1,7 +1,7 @@
 #include "gateway/mirror/door_index.h"
 
-#include "game/objects.h"
-#include "game/obstacle_map.h"
+#include "game/space/obstacle_map.h"
+#include "game/transaction/objects.h"
 
 namespace nimbara::gateway {
 

@@ -1,8 +1,8 @@
 // The closed doors among the mirrored objects.
 #pragma once
 
-#include "authority/object_store.h"
-#include "game/terrain.h"
+#include "game/space/terrain.h"
+#include "objects/object_store.h"
 
 namespace nimbara::gateway {
 

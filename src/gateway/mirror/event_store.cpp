@@ -1,6 +1,6 @@
 #include "gateway/mirror/event_store.h"
 
-#include "protocol/event_index.h"
+#include "protocol/codec/event_index.h"
 
 namespace nimbara::gateway {
 namespace {

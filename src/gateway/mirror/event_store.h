@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "protocol/event_window.h"
+#include "protocol/codec/event_window.h"
 
 namespace nimbara::gateway {
 

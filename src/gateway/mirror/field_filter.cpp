@@ -1,6 +1,6 @@
 #include "gateway/mirror/field_filter.h"
 
-#include "game/goods.h"
+#include "game/items/goods.h"
 
 namespace nimbara::gateway {
 

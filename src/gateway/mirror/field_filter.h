@@ -3,7 +3,7 @@
 #pragma once
 
 #include "core/containers.h"
-#include "game/content.h"
+#include "game/transaction/content.h"
 
 namespace nimbara::gateway {
 

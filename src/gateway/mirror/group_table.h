@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "authority/object_store.h"
+#include "objects/object_store.h"
 
 namespace nimbara::gateway {
 

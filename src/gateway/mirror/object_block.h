@@ -8,8 +8,8 @@
 #include <mutex>
 #include <vector>
 
-#include "authority/feed_mirror.h"
-#include "protocol/client_rows.h"
+#include "log_client/feed_mirror.h"
+#include "protocol/codec/client_rows.h"
 
 namespace nimbara::gateway {
 

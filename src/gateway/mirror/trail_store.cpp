@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/conversions.h"
+#include "protocol/codec/conversions.h"
 
 namespace nimbara::gateway {
 namespace {

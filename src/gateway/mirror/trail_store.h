@@ -6,7 +6,7 @@
 
 #include "core/containers.h"
 #include "core/geometry.h"
-#include "protocol/event_window.h"
+#include "protocol/codec/event_window.h"
 
 namespace nimbara::gateway {
 

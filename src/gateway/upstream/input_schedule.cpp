@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/packed_moves.h"
+#include "protocol/codec/packed_moves.h"
 
 namespace nimbara::gateway {
 namespace {

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <functional>
 
-#include "authority/feed_subscription.h"
+#include "log_client/feed_subscription.h"
 #include "protocol/client.pb.h"
 
 namespace nimbara::gateway {

@@ -4,8 +4,8 @@
 #include <map>
 #include <set>
 
-#include "authority/merged_store.h"
 #include "gateway/upstream/topic_router.h"
+#include "log_client/merged_store.h"
 
 namespace nimbara::gateway {
 

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "core/check.h"
-#include "protocol/districts.h"
+#include "protocol/codec/districts.h"
 
 namespace nimbara::gateway {
 namespace {

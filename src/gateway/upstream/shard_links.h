@@ -6,7 +6,7 @@
 
 #include "gateway/upstream/input_schedule.h"
 #include "gateway/upstream/log_monitor.h"
-#include "protocol/shard_link_pool.h"
+#include "log_client/shard_link_pool.h"
 
 namespace nimbara::gateway {
 

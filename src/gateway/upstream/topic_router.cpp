@@ -1,6 +1,6 @@
 #include "gateway/upstream/topic_router.h"
 
-#include "protocol/districts.h"
+#include "protocol/codec/districts.h"
 
 namespace nimbara::gateway {
 

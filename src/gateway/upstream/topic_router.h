@@ -4,9 +4,9 @@
 #include <map>
 #include <span>
 
-#include "authority/object.h"
 #include "core/containers.h"
 #include "gateway/upstream/shard_links.h"
+#include "objects/object.h"
 
 namespace nimbara::gateway {
 

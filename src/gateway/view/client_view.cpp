@@ -1,6 +1,6 @@
 #include "gateway/view/client_view.h"
 
-#include "protocol/varint.h"
+#include "protocol/codec/varint.h"
 
 namespace nimbara::gateway {
 namespace {

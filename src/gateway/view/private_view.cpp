@@ -1,8 +1,8 @@
 #include "gateway/view/private_view.h"
 
-#include "game/constants.h"
-#include "protocol/conversions.h"
-#include "protocol/districts.h"
+#include "game/transaction/constants.h"
+#include "protocol/codec/conversions.h"
+#include "protocol/codec/districts.h"
 #include "protocol/game.pb.h"
 
 namespace nimbara::gateway {

@@ -2,8 +2,8 @@
 
 #include <array>
 
-#include "protocol/client_rows.h"
-#include "protocol/varint.h"
+#include "protocol/codec/client_rows.h"
+#include "protocol/codec/varint.h"
 
 namespace nimbara::gateway {
 

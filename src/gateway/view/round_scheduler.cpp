@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/partition_map.h"
+#include "protocol/codec/partition_map.h"
 
 namespace nimbara::gateway {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "protocol/client_rows.h"
-#include "protocol/conversions.h"
+#include "protocol/codec/client_rows.h"
+#include "protocol/codec/conversions.h"
 
 namespace nimbara::gateway {
 namespace {

@@ -1,8 +1,8 @@
 #include "log/directory/account_registry.h"
 
 #include "core/limits.h"
-#include "protocol/accounts.h"
-#include "protocol/districts.h"
+#include "protocol/codec/accounts.h"
+#include "protocol/codec/districts.h"
 
 namespace nimbara::shard {
 

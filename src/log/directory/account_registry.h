@@ -5,9 +5,9 @@
 #include <set>
 #include <string>
 
-#include "authority/authority.h"
-#include "log/leader/record_proposer.h"
-#include "log/service/peer_table.h"
+#include "authority/apply/authority.h"
+#include "log/peers/peer_table.h"
+#include "log/pipeline/record_proposer.h"
 
 namespace nimbara::shard {
 

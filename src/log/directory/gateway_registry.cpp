@@ -4,8 +4,8 @@
 
 #include "coordinator/area_planner.h"
 #include "coordinator/gateway_planner.h"
-#include "protocol/addresses.h"
-#include "protocol/districts.h"
+#include "protocol/codec/addresses.h"
+#include "protocol/codec/districts.h"
 
 namespace nimbara::shard {
 namespace {

@@ -3,9 +3,9 @@
 
 #include <map>
 
-#include "authority/authority.h"
+#include "authority/apply/authority.h"
 #include "log/directory/slow_gateways.h"
-#include "log/service/peer_table.h"
+#include "log/peers/peer_table.h"
 #include "protocol/gateway_directory.pb.h"
 
 namespace nimbara::shard {

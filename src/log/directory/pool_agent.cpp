@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "protocol/districts.h"
+#include "protocol/codec/districts.h"
 
 namespace nimbara::shard {
 namespace {

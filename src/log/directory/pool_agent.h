@@ -6,8 +6,8 @@
 
 #include "coordinator/coordinator.h"
 #include "coordinator/node_pool.h"
-#include "log/districts/shard_links.h"
-#include "log/leader/session_table.h"
+#include "log/peers/shard_links.h"
+#include "log/pipeline/session_table.h"
 
 namespace nimbara::shard {
 

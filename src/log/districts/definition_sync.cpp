@@ -4,8 +4,8 @@
 
 #include <set>
 
-#include "protocol/districts.h"
-#include "protocol/type_lineage.h"
+#include "protocol/codec/districts.h"
+#include "protocol/codec/type_lineage.h"
 
 namespace nimbara::shard {
 namespace {

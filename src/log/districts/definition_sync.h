@@ -3,8 +3,8 @@
 
 #include <map>
 
-#include "log/districts/shard_links.h"
-#include "log/leader/record_proposer.h"
+#include "log/peers/shard_links.h"
+#include "log/pipeline/record_proposer.h"
 
 namespace nimbara::shard {
 

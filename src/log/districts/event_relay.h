@@ -3,8 +3,8 @@
 // number of links linear in the number of shards.
 #pragma once
 
-#include "log/districts/shard_links.h"
 #include "log/feed/recent_events.h"
+#include "log/peers/shard_links.h"
 
 namespace nimbara::shard {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "authority/cut_verification.h"
+#include "authority/state/cut_verification.h"
 #include "protocol/game.pb.h"
 
 namespace nimbara::shard {

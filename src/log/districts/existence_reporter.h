@@ -4,7 +4,7 @@
 #include <deque>
 #include <map>
 
-#include "log/leader/record_proposer.h"
+#include "log/pipeline/record_proposer.h"
 #include "protocol/shard.pb.h"
 
 namespace nimbara::shard {

@@ -4,8 +4,8 @@
 
 #include <deque>
 
-#include "log/districts/shard_links.h"
-#include "log/leader/record_proposer.h"
+#include "log/peers/shard_links.h"
+#include "log/pipeline/record_proposer.h"
 
 namespace nimbara::shard {
 

@@ -1,8 +1,8 @@
 #include "log/districts/object_searcher.h"
 
-#include "authority/cut_verification.h"
+#include "authority/state/cut_verification.h"
 #include "log/districts/query_interval.h"
-#include "protocol/districts.h"
+#include "protocol/codec/districts.h"
 
 namespace nimbara::shard {
 namespace {

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "log/districts/existence_reporter.h"
-#include "log/districts/shard_links.h"
+#include "log/peers/shard_links.h"
 
 namespace nimbara::shard {
 

@@ -1,6 +1,6 @@
 #include "log/districts/restriction_relay.h"
 
-#include "protocol/districts.h"
+#include "protocol/codec/districts.h"
 
 namespace nimbara::shard {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "log/districts/shard_links.h"
+#include "log/peers/shard_links.h"
 
 namespace nimbara::shard {
 

@@ -1,9 +1,9 @@
 #include "log/districts/target_locator.h"
 
 #include "log/districts/query_interval.h"
-#include "protocol/conversions.h"
-#include "protocol/districts.h"
-#include "protocol/partition_map.h"
+#include "protocol/codec/conversions.h"
+#include "protocol/codec/districts.h"
+#include "protocol/codec/partition_map.h"
 
 namespace nimbara::shard {
 namespace {

@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "log/districts/shard_links.h"
+#include "log/peers/shard_links.h"
 
 namespace nimbara::shard {
 

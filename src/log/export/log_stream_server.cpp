@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "log/replica/checkpointer.h"
+#include "log_store/checkpointer.h"
 #include "protocol/log_stream.pb.h"
 #include "protocol/peer.pb.h"
 #include "raft/log.h"

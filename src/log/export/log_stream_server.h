@@ -4,7 +4,7 @@
 #include <deque>
 #include <map>
 
-#include "authority/authority.h"
+#include "authority/apply/authority.h"
 #include "core/process.h"
 #include "raft/types.h"
 #include "storage/data_directory.h"

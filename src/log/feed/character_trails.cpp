@@ -1,8 +1,8 @@
 #include "log/feed/character_trails.h"
 
-#include "protocol/conversions.h"
-#include "protocol/districts.h"
-#include "protocol/event_window.h"
+#include "protocol/codec/conversions.h"
+#include "protocol/codec/districts.h"
+#include "protocol/codec/event_window.h"
 
 namespace nimbara::shard {
 namespace {

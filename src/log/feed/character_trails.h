@@ -2,7 +2,7 @@
 // area of a delayed event. Followers record them too.
 #pragma once
 
-#include "authority/authority.h"
+#include "authority/apply/authority.h"
 #include "log/feed/trail.h"
 #include "protocol/peer.pb.h"
 

@@ -13,7 +13,7 @@
 #include "log/feed/recent_events.h"
 #include "log/feed/reset_pacer.h"
 #include "log/feed/sealed_roots.h"
-#include "log/service/peer_table.h"
+#include "log/peers/peer_table.h"
 
 namespace nimbara::shard {
 

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "log/feed/message_encoding.h"
 #include "log/feed/sealed_roots.h"
-#include "protocol/pose_rows.h"
+#include "log/peers/message_encoding.h"
+#include "protocol/codec/pose_rows.h"
 
 namespace nimbara::shard {
 namespace {

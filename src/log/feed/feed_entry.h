@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "authority/authority.h"
+#include "authority/apply/authority.h"
 #include "protocol/peer.pb.h"
 
 namespace nimbara::shard {

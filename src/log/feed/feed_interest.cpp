@@ -1,6 +1,6 @@
 #include "log/feed/feed_interest.h"
 
-#include "protocol/conversions.h"
+#include "protocol/codec/conversions.h"
 
 namespace nimbara::shard {
 namespace {

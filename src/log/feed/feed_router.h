@@ -6,7 +6,7 @@
 
 #include "log/feed/feed_entry.h"
 #include "log/feed/feed_topics.h"
-#include "log/feed/message_encoding.h"
+#include "log/peers/message_encoding.h"
 
 namespace nimbara::shard {
 

@@ -4,8 +4,8 @@
 #include <boost/container/static_vector.hpp>
 #include <boost/container_hash/hash.hpp>
 
-#include "authority/authority.h"
-#include "authority/feed_mirror.h"
+#include "authority/apply/authority.h"
+#include "log_client/feed_mirror.h"
 
 namespace nimbara::shard {
 

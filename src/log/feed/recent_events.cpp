@@ -1,9 +1,9 @@
 #include "log/feed/recent_events.h"
 
 #include "log/feed/transient_poses.h"
-#include "protocol/conversions.h"
-#include "protocol/districts.h"
-#include "protocol/event_index.h"
+#include "protocol/codec/conversions.h"
+#include "protocol/codec/districts.h"
+#include "protocol/codec/event_index.h"
 
 namespace nimbara::shard {
 namespace {

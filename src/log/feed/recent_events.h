@@ -4,9 +4,9 @@
 #include <functional>
 #include <vector>
 
-#include "authority/authority.h"
+#include "authority/apply/authority.h"
 #include "core/process.h"
-#include "protocol/event_window.h"
+#include "protocol/codec/event_window.h"
 
 namespace nimbara::shard {
 

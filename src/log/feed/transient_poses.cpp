@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "core/containers.h"
-#include "protocol/conversions.h"
+#include "protocol/codec/conversions.h"
 
 namespace nimbara::shard {
 

@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "authority/object_store.h"
+#include "objects/object_store.h"
 #include "protocol/record.pb.h"
 
 namespace nimbara::shard {

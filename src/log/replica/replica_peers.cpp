@@ -5,7 +5,7 @@
 
 #include <boost/endian/conversion.hpp>
 
-#include "authority/authority.h"
+#include "authority/apply/authority.h"
 #include "core/limits.h"
 #include "protocol/peer.pb.h"
 #include "raft/quorum.h"

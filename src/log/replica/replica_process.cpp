@@ -5,12 +5,12 @@
 #include <algorithm>
 
 #include "log/export/log_stream_server.h"
-#include "log/replica/checkpointer.h"
-#include "log/replica/group_committer.h"
-#include "log/replica/leader_selector.h"
+#include "log/failover/leader_selector.h"
+#include "log/peers/message_arena.h"
 #include "log/replica/replica_peers.h"
 #include "log/replica/replica_startup.h"
-#include "log/service/message_arena.h"
+#include "log_store/checkpointer.h"
+#include "log_store/group_committer.h"
 #include "raft/quorum.h"
 
 namespace nimbara {

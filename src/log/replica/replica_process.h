@@ -4,9 +4,9 @@
 #include <functional>
 #include <memory>
 
-#include "authority/authority.h"
+#include "authority/apply/authority.h"
 #include "core/process.h"
-#include "log/service/shard_service.h"
+#include "log/replica/shard_service.h"
 #include "raft/types.h"
 #include "storage/data_directory.h"
 

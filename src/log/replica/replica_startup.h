@@ -2,7 +2,7 @@
 #pragma once
 
 #include "log/replica/replica_process.h"
-#include "log/replica/replica_storage.h"
+#include "log_store/replica_storage.h"
 
 namespace nimbara {
 

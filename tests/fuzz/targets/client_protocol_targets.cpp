@@ -1,12 +1,12 @@
 // Both directions of the client protocol, into a real Gateway and a real Client.
 #include "auth/token.h"
 #include "client.h"
-#include "gateway/gateway.h"
+#include "gateway/server/gateway.h"
 #include "protocol/client.pb.h"
-#include "protocol/client_rows.h"
+#include "protocol/codec/client_rows.h"
 #include "tests/fuzz/targets/support.h"
-#include "tests/gateway/support/fake_log.h"
 #include "tests/support/simulated_cluster.h"
+#include "tests/unit/gateway/support/fake_log.h"
 
 namespace nimbara::fuzz {
 namespace {

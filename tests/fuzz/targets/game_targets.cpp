@@ -1,6 +1,6 @@
 // The actions of players, through the game's rules.
 #include "tests/fuzz/targets/support.h"
-#include "tests/game/roleplay_fixture.h"
+#include "tests/unit/game/roleplay_fixture.h"
 
 namespace nimbara::fuzz {
 namespace {

@@ -2,7 +2,7 @@
 #include "core/check.h"
 #include "level/json_element.h"
 #include "tests/fuzz/targets/fuzz_target.h"
-#include "tests/level/gltf_builder.h"
+#include "tests/unit/level/gltf_builder.h"
 
 namespace nimbara::fuzz {
 namespace {

@@ -3,10 +3,10 @@
 
 #include <sstream>
 
-#include "backup/backup_set.h"
-#include "history/time_text.h"
 #include "http/http_server.h"
-#include "launcher/join_token.h"
+#include "operations/backup/backup_set.h"
+#include "operations/history/database/time_text.h"
+#include "operations/launcher/join_token.h"
 #include "protocol/join.pb.h"
 #include "storage/encoding.h"
 #include "storage/files.h"

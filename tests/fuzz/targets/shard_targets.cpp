@@ -1,14 +1,14 @@
 // Log records, movement slices, and both directions of the peer protocol.
-#include "authority/log_lineage.h"
-#include "history/entry_extractor.h"
-#include "log/replica/replica_storage.h"
-#include "log/service/shard_service.h"
-#include "protocol/log_link.h"
-#include "protocol/rules_version.h"
+#include "authority/state/log_lineage.h"
+#include "log/replica/shard_service.h"
+#include "log_client/log_link.h"
+#include "log_store/replica_storage.h"
+#include "operations/history/service/entry_extractor.h"
+#include "protocol/codec/rules_version.h"
 #include "protocol/shard.pb.h"
-#include "tests/authority/transfer_fixture.h"
 #include "tests/fuzz/targets/support.h"
 #include "tests/support/all_objects.h"
+#include "tests/unit/authority/transfer_fixture.h"
 
 namespace nimbara::fuzz {
 namespace {

@@ -1,6 +1,6 @@
 // The recovery of a replica from segments, checkpoints and the identity file. The targets compute
 // the checksums, which a fuzzer can't guess, unless raw_bit is set.
-#include "log/replica/replica_storage.h"
+#include "log_store/replica_storage.h"
 #include "raft/raft.h"
 #include "storage/files.h"
 #include "tests/fuzz/targets/support.h"

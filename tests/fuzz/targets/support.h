@@ -5,8 +5,8 @@
 #include <set>
 
 #include "core/process.h"
-#include "tests/authority/authority_fixture.h"
 #include "tests/fuzz/targets/fuzz_target.h"
+#include "tests/unit/authority/authority_fixture.h"
 
 namespace nimbara::fuzz {
 

@@ -3,8 +3,8 @@
 #include <jwt/jwt.hpp>
 
 #include "auth/token.h"
-#include "bench/scenario/parser.h"
 #include "tests/fuzz/targets/support.h"
+#include "tools/scenario/parser.h"
 
 namespace nimbara::fuzz {
 namespace {

@@ -1,1 +1,0 @@
-nimbara_add_library(bench_bots nimbara_bench_world nimbara_history nimbara_client)

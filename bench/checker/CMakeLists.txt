@@ -1,1 +1,0 @@
-nimbara_add_library(checker nimbara_authority nimbara_history nimbara_bench_scenario nlohmann_json::nlohmann_json Threads::Threads)

@@ -1,1 +1,0 @@
-nimbara_add_library(history nimbara_core nimbara_protocol)

@@ -1,0 +1,1 @@
+nimbara_add_library(authority_editor nimbara_core nimbara_objects nimbara_protocol)

@@ -1,0 +1,180 @@
+#include "authority/repair/cut_repair.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <functional>
+
+#include "authority/apply/authority.h"
+#include "authority/repair/duplicate_remover.h"
+#include "authority/state/cut_verification.h"
+#include "protocol/codec/districts.h"
+
+namespace nimbara {
+namespace {
+
+using States = std::vector<proto::ShardState>;
+
+std::vector<std::string> list_all_gaps(std::span<const AuthoritySnapshot> shards) {
+  std::vector<std::string> gaps;
+  for (std::uint32_t subject = 0; subject < shards.size(); ++subject) {
+    for (std::uint32_t dependent = 0; dependent < shards.size(); ++dependent) {
+      if (dependent == subject) continue;
+      std::ranges::move(
+          list_cut_gaps(shards[subject].metadata, ShardId{dependent},
+                        describe_dependencies(shards[dependent].metadata, ShardId{subject})),
+          std::back_inserter(gaps));
+    }
+  }
+  return gaps;
+}
+
+// Visits a lent root twice: in its shard, and in its loan.
+void visit_objects(States& states,
+                   const std::function<void(const proto::ShardState&, proto::Object&)>& visit) {
+  for (proto::ShardState& state : states) {
+    for (proto::Object& object : *state.mutable_objects()) visit(state, object);
+    for (proto::Message& message : *state.mutable_messages()) {
+      for (proto::Object& item : *message.mutable_items()) visit(state, item);
+      if (!message.has_loan()) continue;
+      for (proto::Object& root : *message.mutable_loan()->mutable_roots()) visit(state, root);
+    }
+  }
+}
+
+// Only a tombstone or a key is evidence of an object that no shard has.
+void report_lost_objects(RepairedCut& cut) {
+  std::map<std::uint64_t, std::string> lost_keys;
+  for (const proto::ShardState& state : cut.states) {
+    for (const proto::Tombstone& tombstone : state.tombstones()) {
+      if (tombstone.has_destination_shard()) lost_keys.try_emplace(tombstone.object());
+    }
+    for (const proto::ClaimKey& claim : state.remote_keys())
+      lost_keys[claim.object()] = claim.key();
+  }
+  for (const proto::ShardState& state : cut.states) {
+    for (const proto::ForwardedMessage& notice : state.forwarded_messages())
+      lost_keys.erase(notice.deleted_object());
+  }
+  visit_objects(cut.states, [&](const auto&, const auto& object) { lost_keys.erase(object.id()); });
+  for (const auto& [id, key] : lost_keys) {
+    cut.losses.push_back(fmt::format("object {}{} is in no shard, and is lost with its contents",
+                                     id,
+                                     key.empty() ? "" : fmt::format(" with the key '{}'", key)));
+  }
+}
+
+// A shard without a tombstone asks the shard in the root's id.
+void rebuild_tombstones(States& states) {
+  for (proto::ShardState& state : states) state.clear_tombstones();
+  for (std::uint32_t shard = 0; shard < states.size(); ++shard) {
+    for (const proto::Object& root : states[shard].objects()) {
+      const std::uint32_t origin = to_number(get_object_shard(ObjectId{root.id()}));
+      if (root.holder() != 0 || origin == shard) continue;
+      proto::Tombstone tombstone;
+      tombstone.set_object(root.id());
+      tombstone.set_epoch(root.epoch());
+      tombstone.set_is_removable(true);
+      (*states.at(origin).add_tombstones() = tombstone).set_destination_shard(shard);
+      (*states[shard].add_tombstones() = tombstone).add_source_shards(origin);
+    }
+  }
+}
+
+// Lost records may have freed a key, so an owner in a fenced shard yields to any other. Every open
+// claim is decided again.
+void rebuild_key_directory(RepairedCut& cut) {
+  struct Owner {
+    bool is_log_complete = false;
+    std::uint64_t id = 0;
+  };
+  std::map<std::string, Owner> owners;
+  visit_objects(cut.states, [&](const proto::ShardState& state, const proto::Object& object) {
+    if (object.data().unique_key().empty()) return;
+    Owner& owner = owners[object.data().unique_key()];
+    if (std::pair(!state.is_fenced(), object.id()) > std::pair(owner.is_log_complete, owner.id))
+      owner = {!state.is_fenced(), object.id()};
+  });
+  proto::ShardState& directory = cut.states.front();
+  directory.clear_remote_keys();
+  directory.clear_open_key_claims();
+  directory.clear_contested_key_claims();
+  visit_objects(cut.states, [&](const proto::ShardState& state, proto::Object& object) {
+    const std::string& key = object.data().unique_key();
+    if (!key.empty() && owners.at(key).id != object.id()) {
+      cut.losses.push_back(fmt::format("object {} loses the key '{}' to object {}", object.id(),
+                                       key, owners.at(key).id));
+      object.mutable_data()->clear_unique_key();
+    } else if (!key.empty() && &state != &directory) {
+      proto::ClaimKey& grant = *directory.add_remote_keys();
+      grant.set_key(key);
+      grant.set_object(object.id());
+    }
+    for (const proto::KeyClaim& claim : object.data().key_claims()) {
+      if (object.data().borrower() != 0) break;  // The loan has the current claims.
+      directory.add_open_key_claims(claim.id());
+      proto::KeyClaimNotice& notice = *directory.add_contested_key_claims();
+      notice.set_claim(claim.id());
+      notice.set_object(object.id());
+      notice.set_key(claim.key());
+    }
+  });
+}
+
+// An account's latest copy may be in another shard than the list that has it.
+void rebuild_recovery_accounts(States& states) {
+  std::set<std::uint64_t> ids;
+  for (proto::ShardState& state : states) {
+    ids.insert(state.recovery_accounts().begin(), state.recovery_accounts().end());
+    for (const proto::SealedGroup& group : state.sealed_groups()) {
+      if (group.is_recovery_account()) ids.insert(group.objects(0).id());
+    }
+    state.clear_recovery_accounts();
+  }
+  for (proto::ShardState& state : states) {
+    for (const proto::Object& object : state.objects()) {
+      if (ids.contains(object.id())) state.add_recovery_accounts(object.id());
+    }
+  }
+}
+
+void copy_newest_definition(States& states) {
+  const proto::WorldDefinition newest =
+      std::ranges::max_element(states, {}, [](const proto::ShardState& state) {
+        return state.definition().version();
+      })->definition();
+  for (std::uint32_t shard = 0; shard < states.size(); ++shard)
+    (*states[shard].mutable_definition() = newest).set_shard(shard);
+}
+
+}  // namespace
+
+RepairedCut repair_cut(std::span<const AuthoritySnapshot> shards) {
+  RepairedCut cut{.gaps = list_all_gaps(shards)};
+  cut.states.resize(shards.size());
+  std::ranges::transform(shards, cut.states.begin(), &AuthoritySnapshot::to_proto);
+  // A forced recovery of release 0.4.0 may have left duplicates without a gap.
+  cut.losses = remove_duplicates(cut.states);
+  if (cut.gaps.empty() && cut.losses.empty()) {
+    std::ranges::transform(shards, cut.states.begin(), &AuthoritySnapshot::to_packed_proto);
+  } else {
+    report_lost_objects(cut);
+    rebuild_tombstones(cut.states);
+    rebuild_key_directory(cut);
+    rebuild_recovery_accounts(cut.states);
+    copy_newest_definition(cut.states);
+    for (proto::ShardState& state : cut.states) {
+      state.clear_sealed_groups();
+      state.clear_forwarded_messages();
+      state.clear_shard_sequences();
+      state = Authority(state).take_snapshot().to_proto();  // Validates and sorts it.
+    }
+  }
+  for (proto::ShardState& state : cut.states) {
+    state.clear_is_fenced();
+    state.clear_surviving_index();
+  }
+  return cut;
+}
+
+}  // namespace nimbara

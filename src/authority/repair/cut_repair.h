@@ -1,0 +1,21 @@
+// Turns the states of stopped shards into a consistent cut.
+#pragma once
+
+#include <span>
+
+#include "authority/state/authority_state.h"
+
+namespace nimbara {
+
+struct RepairedCut {
+  std::vector<proto::ShardState> states;  // By shard. None is fenced.
+  std::vector<std::string> gaps;          // Of list_cut_gaps.
+  std::vector<std::string> losses;        // The changes that may lose or duplicate goods.
+};
+
+// Afterwards each id and each key exists at most once, every lent group has its loan, and every
+// root can be located. Money has no identity, so a gap may have changed its total. `shards` is
+// indexed by shard.
+[[nodiscard]] RepairedCut repair_cut(std::span<const AuthoritySnapshot> shards);
+
+}  // namespace nimbara

@@ -1,0 +1,305 @@
+#include "authority/repair/duplicate_remover.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <deque>
+#include <functional>
+
+#include "authority/apply/message_router.h"
+#include "core/planted_bugs.h"
+
+namespace nimbara {
+namespace {
+
+using ObjectList = google::protobuf::RepeatedPtrField<proto::Object>;
+
+// A shard's store, a group in transit, or a message. Each has an id at most once.
+struct Container {
+  std::uint32_t shard = 0;
+  ObjectList objects;
+  std::optional<proto::Message> message;                                // Without its items.
+  bool is_discarded = false;                                            // Only a message.
+  std::map<std::uint64_t, std::vector<const proto::Object*>> contents;  // By holder.
+};
+
+// Of an item's copies, the greatest stays.
+struct ItemRank {
+  bool is_root_kept = false;
+  std::uint64_t tick = 0;  // The highest of the item and the items that hold it.
+  bool is_log_complete = false;
+  auto operator<=>(const ItemRank&) const = default;
+};
+
+std::string describe_goods(const proto::Object& object) {
+  return fmt::format("balance {}, quantity {}", object.data().balance(), object.data().quantity());
+}
+
+class DuplicateRemover {
+ public:
+  explicit DuplicateRemover(std::vector<proto::ShardState>& states) : states_(states) {}
+
+  std::vector<std::string> remove_duplicates() && {
+    collect_containers();
+    select_roots();
+    select_messages();
+    select_loans();
+    select_items();
+    for (const Container& container : containers_) write_container(container);
+    return std::move(losses_);
+  }
+
+ private:
+  struct RootCopy {
+    proto::Object* object = nullptr;
+    const Container* container = nullptr;
+  };
+  struct ItemCopy {
+    const proto::Object* object = nullptr;
+    ItemRank rank;
+  };
+
+  void collect_containers() {
+    std::vector<TransferState> transfers;
+    for (proto::ShardState& state : states_) {
+      const std::uint32_t shard = state.definition().shard();
+      transfers.push_back(load_transfer_state(state));
+      add_container(shard, std::exchange(*state.mutable_objects(), {}));
+      for (proto::Message& message : std::exchange(*state.mutable_messages(), {}))
+        add_message(shard, std::move(message));
+    }
+    for (const proto::ShardState& state : states_) {
+      const ShardId source{state.definition().shard()};
+      for (const proto::SealedGroup& group : state.sealed_groups()) {
+        if (group.sequence() == 0 ||
+            !transfers[group.destination_shard()].has_imported_group(source, group.sequence())) {
+          add_arriving_group(group);
+        }
+      }
+      for (const proto::ForwardedMessage& forwarded : state.forwarded_messages()) {
+        const std::uint32_t shard = forwarded.destination_shard();
+        if (forwarded.has_message() &&
+            forwarded.sequence() > transfers[shard].get_last_imported_sequence(source)) {
+          add_message(shard, forwarded.message());
+        }
+      }
+    }
+  }
+
+  Container& add_container(std::uint32_t shard, ObjectList objects) {
+    Container& container = containers_.emplace_back(Container{shard, std::move(objects)});
+    for (const proto::Object& object : container.objects)
+      container.contents[object.holder()].push_back(&object);
+    return container;
+  }
+
+  void add_message(std::uint32_t shard, proto::Message message) {
+    Container& container = add_container(shard, std::exchange(*message.mutable_items(), {}));
+    container.message = std::move(message);
+  }
+
+  // Like an import into a district without nodes.
+  void add_arriving_group(const proto::SealedGroup& group) {
+    for (proto::Object& object :
+         add_container(group.destination_shard(), group.objects()).objects) {
+      if (object.holder() == 0) object.set_session(to_number(genesis_session));
+    }
+    proto::ShardState& state = states_[group.destination_shard()];
+    if (std::ranges::count(state.sessions(), to_number(genesis_session), &proto::Session::id) > 0)
+      return;
+    proto::Session& session = *state.add_sessions();
+    session.set_id(to_number(genesis_session));
+    session.set_is_closed(true);
+  }
+
+  // A fenced shard has granted nothing since its loss, so the highest epoch is the latest.
+  void select_roots() {
+    for (Container& container : containers_) {
+      for (proto::Object& object : container.objects) {
+        if (container.message || object.holder() != 0) continue;
+        RootCopy& kept = roots_[object.id()];
+        if (kept.object == nullptr || object.epoch() > kept.object->epoch())
+          kept = {&object, &container};
+      }
+    }
+  }
+
+  // A message has been consumed if one of its items has a later copy.
+  void select_messages() {
+    HashMap<std::uint64_t, std::uint64_t> latest_ticks;
+    for (const Container& container : containers_) {
+      for (const proto::Object& object : container.objects)
+        latest_ticks[object.id()] = std::max(latest_ticks[object.id()], object.tick());
+    }
+    const auto get_rank = [&](const Container& container) {
+      return std::tuple(container.message->is_recovered(), container.message->is_returned(),
+                        !states_[container.shard].is_fenced());
+    };
+    std::map<std::uint64_t, const Container*> latest_copies;
+    for (const Container& container : containers_) {
+      if (!container.message) continue;
+      const Container*& latest = latest_copies[container.message->id()];
+      if (latest == nullptr || get_rank(container) > get_rank(*latest)) latest = &container;
+    }
+    const auto is_outdated = [&](const proto::Object& item) {
+      return item.tick() < latest_ticks.at(item.id());
+    };
+    for (Container& container : containers_) {
+      container.is_discarded =
+          container.message &&
+          (latest_copies.at(container.message->id()) != &container ||
+           (!container.message->has_loan() && std::ranges::any_of(container.objects, is_outdated)));
+    }
+  }
+
+  // Keeps the latest loan for which a group is locked, and unlocks the groups without one.
+  void select_loans() {
+    std::vector<Container*> loans;
+    for (Container& container : containers_) {
+      if (container.message && container.message->has_loan() && !container.is_discarded)
+        loans.push_back(&container);
+    }
+    std::ranges::stable_sort(loans, std::greater(), [](const Container* container) {
+      return container->message->loan().lent_roots(0).tick();
+    });
+    HashSet<std::uint64_t> lent_ids;
+    for (Container* container : loans) {
+      const proto::Message& message = *container->message;
+      const auto is_awaiting_loan = [&](const proto::Object& lent) {
+        const auto root = roots_.find(lent.id());
+        return root != roots_.end() && !lent_ids.contains(lent.id()) &&
+               is_locked_for_loan(root->second.object->data(), lent.data(), message);
+      };
+      container->is_discarded = !std::ranges::all_of(message.loan().lent_roots(), is_awaiting_loan);
+      if (container->is_discarded) continue;
+      for (const proto::Object& lent : message.loan().lent_roots()) lent_ids.insert(lent.id());
+    }
+    for (const auto& [id, root] : roots_) {
+      if (root.object->data().borrower() == 0 || lent_ids.contains(id)) continue;
+      root.object->mutable_data()->clear_borrower();
+      losses_.push_back(
+          fmt::format("the loan of object {} is lost; it is unlocked without its items", id));
+    }
+  }
+
+  void select_items() {
+    for (const Container& container : containers_) {
+      for (const auto& [holder, is_kept] : list_top_holders(container)) {
+        rank_contents(
+            container, holder,
+            {.is_root_kept = is_kept, .is_log_complete = !states_[container.shard].is_fenced()});
+      }
+    }
+  }
+
+  void rank_contents(const Container& container, std::uint64_t holder,
+                     const ItemRank& holder_rank) {
+    for (const proto::Object* item : get_contents(container, holder)) {
+      ItemRank rank = holder_rank;
+      rank.tick = std::max(rank.tick, item->tick());
+      ItemCopy& kept = items_[item->id()];
+      if (kept.object == nullptr || rank > kept.rank) kept = {item, rank};
+      rank_contents(container, item->id(), rank);
+    }
+  }
+
+  // Returns the holders that are no items, each with whether this copy of it stays.
+  [[nodiscard]] std::map<std::uint64_t, bool> list_top_holders(const Container& container) const {
+    std::map<std::uint64_t, bool> holders;
+    if (container.message) {
+      holders[0] = !container.is_discarded;
+      for (const proto::Object& root : container.message->loan().roots())
+        holders[root.id()] = !container.is_discarded;
+      return holders;
+    }
+    for (const proto::Object* root : get_contents(container, 0))
+      holders[root->id()] = roots_.at(root->id()).object == root;
+    return holders;
+  }
+
+  static std::span<const proto::Object* const> get_contents(const Container& container,
+                                                            std::uint64_t holder) {
+    const auto entry = container.contents.find(holder);
+    if (entry == container.contents.end()) return {};
+    return entry->second;
+  }
+
+  void write_container(const Container& container) {
+    proto::ShardState& state = states_[container.shard];
+    ObjectList* output = state.mutable_objects();
+    if (!container.message) {
+      for (const proto::Object* root : get_contents(container, 0)) write_root(container, *root);
+    } else if (!container.is_discarded) {
+      output = (*state.add_messages() = *container.message).mutable_items();
+    } else {
+      const proto::Message& message = *container.message;
+      losses_.push_back(
+          fmt::format("shard {} drops the outdated {} {} from object {} to object {} (amount {})",
+                      container.shard, message.has_loan() ? "loan" : "message", message.id(),
+                      message.sender(), message.target(), message.amount()));
+    }
+    for (const auto& [holder, is_kept] : list_top_holders(container))
+      write_contents(container, holder, is_kept ? output : nullptr);
+  }
+
+  void write_root(const Container& container, const proto::Object& root) {
+    const proto::Object* kept = roots_.at(root.id()).object;
+    if (kept != &root) return report_duplicate(container, root, *kept);
+    proto::Object& output = *states_[container.shard].add_objects() = root;
+    auto& links = *output.mutable_data()->mutable_links();
+    const auto has_left = [&](std::uint64_t id) { return roots_.at(id).container != &container; };
+    links.erase(std::ranges::remove_if(links, has_left).begin(), links.end());
+  }
+
+  // `output` is null if this copy of `holder` is discarded.
+  void write_contents(const Container& container, std::uint64_t holder, ObjectList* output) {
+    const bool is_holder_kept = output != nullptr;
+    for (const proto::Object* item : get_contents(container, holder)) {
+      const proto::Object* kept = items_.at(item->id()).object;
+      if (kept != item && !is_bug_planted("repair_keeps_duplicate_items")) {
+        report_duplicate(container, *item, *kept);
+        write_contents(container, item->id(), nullptr);
+        continue;
+      }
+      if (output == nullptr) output = add_undeliverable_message(container.shard).mutable_items();
+      proto::Object& copy = *output->Add() = *item;
+      if (!is_holder_kept) {
+        copy.clear_holder();
+        losses_.push_back(
+            fmt::format("item {} ({}) is only in a dropped holder, and goes to a recovery account",
+                        item->id(), describe_goods(*item)));
+      }
+      write_contents(container, item->id(), output);
+    }
+  }
+
+  proto::Message& add_undeliverable_message(std::uint32_t shard) {
+    proto::ShardState& state = states_[shard];
+    state.set_last_counter(state.last_counter() + 1);
+    proto::Message& message = *state.add_messages();
+    message.set_id(to_number(make_object_id(ShardId{shard}, {}, state.last_counter())));
+    message.set_is_returned(true);
+    return message;
+  }
+
+  void report_duplicate(const Container& container, const proto::Object& dropped,
+                        const proto::Object& kept) {
+    losses_.push_back(fmt::format("shard {} drops its copy of object {} ({}); the other has {}",
+                                  container.shard, dropped.id(), describe_goods(dropped),
+                                  describe_goods(kept)));
+  }
+
+  std::vector<proto::ShardState>& states_;
+  std::deque<Container> containers_;
+  std::map<std::uint64_t, RootCopy> roots_;  // The copies that stay, as in items_.
+  HashMap<std::uint64_t, ItemCopy> items_;
+  std::vector<std::string> losses_;
+};
+
+}  // namespace
+
+std::vector<std::string> remove_duplicates(std::vector<proto::ShardState>& states) {
+  return DuplicateRemover(states).remove_duplicates();
+}
+
+}  // namespace nimbara

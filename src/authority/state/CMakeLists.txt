@@ -1,0 +1,2 @@
+nimbara_add_library(authority_state nimbara_authority_editor nimbara_core nimbara_objects
+  nimbara_protocol)

@@ -1,0 +1,111 @@
+#include "game/actions/chat.h"
+
+#include <algorithm>
+#include <boost/locale/encoding_utf.hpp>
+#include <boost/locale/utf.hpp>
+
+#include "game/transaction/events.h"
+#include "game/transaction/objects.h"
+#include "game/transaction/rate_limit.h"
+#include "protocol/codec/conversions.h"
+#include "protocol/codec/event_window.h"
+
+namespace nimbara::game {
+namespace {
+
+constexpr std::string_view emote_prefix = "/me ";
+
+bool is_printable(boost::locale::utf::code_point code) {
+  return boost::locale::utf::is_valid_codepoint(code) && code >= 0x20 &&
+         (code < 0x7F || code > 0x9F);
+}
+
+// Returns whether `text` has only Unicode separators (general category Z).
+bool is_blank(const std::string& text) {
+  constexpr std::u32string_view separators =
+      U" \u00A0\u1680\u2000\u2001\u2002\u2003\u2004\u2005\u2006\u2007\u2008\u2009\u200A"
+      U"\u2028\u2029\u202F\u205F\u3000";
+  return boost::locale::conv::utf_to_utf<char32_t>(text).find_first_not_of(separators) ==
+         std::u32string::npos;
+}
+
+}  // namespace
+
+void require_text(const std::string& text, std::size_t max_byte_count) {
+  require_within_limit(text.size() <= max_byte_count, "a text has {} bytes; the limit is {}",
+                       text.size(), max_byte_count);
+  require(text.find_first_not_of(' ') != std::string::npos, proto::RESULT_MALFORMED);
+  for (auto position = text.begin(); position != text.end();) {
+    require(is_printable(boost::locale::utf::utf_traits<char>::decode(position, text.end())),
+            proto::RESULT_MALFORMED);
+  }
+}
+
+bool is_channel_member(const Object& character, const std::string& channel) {
+  return std::ranges::binary_search(get_controller_state(*character.data).channels(), channel);
+}
+
+void set_channel_membership(Transaction& transaction, ObjectId character,
+                            const std::string& channel, bool is_member) {
+  require_text(channel, max_name_byte_count);
+  require(channel != broadcast_channel, proto::RESULT_NOT_PERMITTED);
+  const Object object = transaction.get_object(character);
+  require(get_kind(object) == proto::KIND_PLAYER_CHARACTER, proto::RESULT_WRONG_KIND);
+  if (is_channel_member(object, channel) == is_member) return;
+  proto::ControllerState state = get_controller_state(*object.data);
+  auto& channels = *state.mutable_channels();
+  auto& join_times = *state.mutable_join_world_times_us();
+  join_times.Resize(channels.size(), 0);
+  const auto index = std::lower_bound(channels.begin(), channels.end(), channel) - channels.begin();
+  if (is_member) {
+    require_within_limit(static_cast<std::size_t>(channels.size()) < max_membership_count,
+                         "a character would exceed the limit of {} channels", max_membership_count);
+    *channels.Add() = channel;
+    join_times.Add(transaction.get_world_time_us());
+    std::rotate(channels.begin() + index, channels.end() - 1, channels.end());
+    std::rotate(join_times.begin() + index, join_times.end() - 1, join_times.end());
+  } else {
+    channels.erase(channels.begin() + index);
+    join_times.erase(join_times.begin() + index);
+    state.set_channel_removal_count(state.channel_removal_count() + 1);
+  }
+  transaction.set_state(character, state);
+}
+
+void send_chat(Transaction& transaction, const proto::Action::Chat& chat) {
+  const Object actor = transaction.get_actor();
+  const bool is_emote = chat.text().starts_with(emote_prefix);
+  const std::string text = chat.text().substr(is_emote ? emote_prefix.size() : 0);
+  require_text(text, max_chat_byte_count);
+  require(!is_blank(text), proto::RESULT_MALFORMED);
+  require(chat.channel().empty() || is_channel_member(actor, chat.channel()),
+          proto::RESULT_NOT_A_MEMBER);
+  proto::ServerState state = get_server_state(*actor.data);
+  state.set_chat_world_time_us(
+      consume_rate(transaction, state.chat_world_time_us(), chat_interval, chat_burst_count));
+  transaction.set_state(actor.id, state);
+
+  proto::Event event =
+      make_event("chat", {{"is_emote", make_boolean_value(is_emote)},
+                          {"name", make_text_value(get_public_state(*actor.data).name())},
+                          {"text", make_text_value(text)}});
+  if (chat.channel().empty()) {
+    proto::Event::Area& area = *event.mutable_area();
+    area.set_instance(to_number(actor.pose.instance));
+    *area.mutable_center() = to_proto(actor.pose.position);
+    area.set_radius(chat_radius_m * quanta_per_meter);
+  } else {
+    event.set_channel(chat.channel());
+  }
+  transaction.emit_event(std::move(event));
+}
+
+void join_open_channel(Transaction& transaction, const std::string& channel) {
+  const bool is_open = std::ranges::any_of(
+      transaction.get_content().get_message().channels(),
+      [&](const auto& defined) { return defined.name() == channel && defined.is_open(); });
+  require(is_open, proto::RESULT_NOT_PERMITTED);
+  set_channel_membership(transaction, transaction.get_actor_id(), channel, /*is_member=*/true);
+}
+
+}  // namespace nimbara::game

@@ -1,0 +1,191 @@
+#include "game/actions/coupling.h"
+
+#include <algorithm>
+
+#include "game/actions/doors.h"
+#include "game/actions/health.h"
+#include "game/actions/loans.h"
+#include "game/space/motion.h"
+#include "game/space/speed.h"
+#include "game/transaction/objects.h"
+
+namespace nimbara::game {
+namespace {
+
+constexpr std::size_t max_detached_state_byte_count = max_transaction_byte_count / 4;
+
+bool is_linked(const Object& object, ObjectId other) {
+  return std::ranges::binary_search(object.data->links(), to_number(other));
+}
+
+// Returns nullptr for a free object.
+const Object* find_parent(const ObjectStore& store, const Object& object) {
+  const ObjectId parent{get_public_state(*object.data).parent()};
+  return is_linked(object, parent) ? store.find(parent) : nullptr;
+}
+
+bool has_parent_of_kind(const ObjectStore& store, const Object& object, proto::Kind kind) {
+  const Object* parent = find_parent(store, object);
+  return parent != nullptr && get_kind(*parent) == kind;
+}
+
+std::vector<ObjectId> collect_children(const ObjectStore& store, const Object& object) {
+  std::vector<ObjectId> children;
+  for (const std::uint64_t link : object.data->links()) {
+    const Object* parent = find_parent(store, *store.find(ObjectId{link}));
+    if (parent != nullptr && parent->id == object.id) children.push_back(ObjectId{link});
+  }
+  return children;
+}
+
+// Returns the member without a parent, or the preferred anchor among the members of the cycle.
+const Object& find_root(const ObjectStore& store, const Object& member) {
+  if (member.data->links().empty()) return member;
+  HashSet<ObjectId> visited_ids;
+  const Object* current = &member;
+  while (visited_ids.insert(current->id).second) {
+    const Object* parent = find_parent(store, *current);
+    if (parent == nullptr) return *current;
+    current = parent;
+  }
+  const Object* root = current;
+  for (const Object* other = find_parent(store, *current); other != current;
+       other = find_parent(store, *other)) {
+    if (is_preferred_anchor(*other, *root)) root = other;
+  }
+  return *root;
+}
+
+bool is_vehicle(const Object& object) {
+  return get_kind(object) == proto::KIND_PLAYER_VEHICLE ||
+         get_kind(object) == proto::KIND_NPC_VEHICLE;
+}
+
+bool is_incapacitated(const Object& character) {
+  return get_health(get_public_state(*character.data)) == 0;
+}
+
+void set_parent(Transaction& transaction, const Object& child, ObjectId parent) {
+  proto::PublicState state = get_public_state(*child.data);
+  state.set_parent(to_number(parent));
+  transaction.set_state(child.id, state);
+}
+
+// Does nothing unless `rider` has a seat in `vehicle`.
+void vacate_seat(Transaction& transaction, const Object& rider, const Object& vehicle) {
+  proto::PublicState vehicle_state = get_public_state(*vehicle.data);
+  const auto seat = std::ranges::find(vehicle_state.riders(), to_number(rider.id));
+  if (seat == vehicle_state.riders().end()) return;
+  vehicle_state.mutable_riders()->erase(seat);
+  transaction.set_state(vehicle.id, vehicle_state);
+  start_momentum(transaction, rider.id,
+                 get_speed_mm_per_s(vehicle.pose.velocity, transaction.get_definition().tick_hz()));
+}
+
+}  // namespace
+
+Steering find_steering(const ObjectStore& store, const Object& member) {
+  const Object& root = find_root(store, member);
+  const proto::Kind kind = get_kind(root);
+  if (kind == proto::KIND_PLAYER_CHARACTER || is_npc(kind)) return {root.id, root.id};
+  const proto::PublicState state = get_public_state(*root.data);
+  for (const std::uint64_t number : state.riders()) {
+    const ObjectId rider{number};
+    if (is_linked(root, rider) && !is_incapacitated(store.get(rider))) return {root.id, rider};
+  }
+  return {root.id, ObjectId{}};
+}
+
+void couple_objects(Transaction& transaction, const Object& child, const Object& parent) {
+  require(find_parent(transaction.get_store(), child) == nullptr && !is_linked(child, parent.id),
+          proto::RESULT_ALREADY_COUPLED);
+  require(!get_public_state(*child.data).is_frozen(), proto::RESULT_FROZEN);
+  transaction.link_objects(child.id, parent.id);
+  set_parent(transaction, child, parent.id);
+}
+
+void mount(Transaction& transaction, const Object& vehicle) {
+  const Object rider = transaction.get_actor();
+  require(rider.data->links().empty(), proto::RESULT_ALREADY_COUPLED);
+  proto::PublicState state = get_public_state(*vehicle.data);
+  require(static_cast<std::uint32_t>(state.riders_size()) < state.seat_count(),
+          proto::RESULT_NO_FREE_SEAT);
+  reposition_root(transaction, rider.id, vehicle.pose);  // First, so that the link widens no group.
+  couple_objects(transaction, rider, vehicle);
+  state.add_riders(to_number(rider.id));
+  transaction.set_state(vehicle.id, state);
+}
+
+void dismount(Transaction& transaction) {
+  const Object rider = transaction.get_actor();
+  require(has_parent_of_kind(transaction.get_store(), rider, proto::KIND_PLAYER_VEHICLE),
+          proto::RESULT_NOT_COUPLED);
+  detach_object(transaction, rider);
+}
+
+void grapple(Transaction& transaction, const Object& target) {
+  const Object actor = transaction.get_actor();
+  const ObjectStore& store = transaction.get_store();
+  require(!has_parent_of_kind(store, actor, proto::KIND_PLAYER_VEHICLE) &&
+              collect_children(store, actor).empty(),
+          proto::RESULT_ALREADY_COUPLED);
+  if (is_incapacitated(target) && has_parent_of_kind(store, target, proto::KIND_PLAYER_VEHICLE)) {
+    require_unlocked(*find_parent(store, target));
+    detach_object(transaction, target);
+  }
+  couple_objects(transaction, transaction.get_object(target.id), actor);
+}
+
+void release(Transaction& transaction) {
+  const Object actor = transaction.get_actor();
+  const std::vector<ObjectId> children = collect_children(transaction.get_store(), actor);
+  if (!children.empty()) {
+    detach_object(transaction, transaction.get_object(children.front()));
+    return;
+  }
+  require(has_parent_of_kind(transaction.get_store(), actor, proto::KIND_PLAYER_CHARACTER),
+          proto::RESULT_NOT_COUPLED);
+  detach_object(transaction, actor);
+}
+
+void attach_object(Transaction& transaction, const Object& target, const Object& parent) {
+  require((is_vehicle(target) || get_kind(target) == proto::KIND_CONTAINER) && is_vehicle(parent),
+          proto::RESULT_WRONG_KIND);
+  require(target.pose.instance == parent.pose.instance, proto::RESULT_OUT_OF_RANGE);
+  couple_objects(transaction, target, parent);
+}
+
+void detach_object(Transaction& transaction, const Object& target) {
+  const Object* parent = find_parent(transaction.get_store(), target);
+  if (parent == nullptr) throw Refusal{proto::RESULT_NOT_COUPLED};
+  const ObjectId parent_id = parent->id;
+  transaction.unlink_objects(target.id, parent_id);
+  set_parent(transaction, target, ObjectId{});
+  vacate_seat(transaction, target, transaction.get_object(parent_id));
+}
+
+void remove_couplings(Transaction& transaction, ObjectId id) {
+  const ObjectStore& store = transaction.get_store();
+  std::size_t state_byte_count = 0;
+  for (const ObjectId child_id : collect_children(store, transaction.get_object(id))) {
+    const Object child = transaction.get_object(child_id);
+    transaction.unlink_objects(child_id, id);
+    state_byte_count += child.data->public_state().size();
+    if (state_byte_count <= max_detached_state_byte_count)
+      set_parent(transaction, child, ObjectId{});
+    vacate_seat(transaction, child, transaction.get_object(id));
+  }
+  const Object object = transaction.get_object(id);
+  if (find_parent(store, object) != nullptr) detach_object(transaction, object);
+}
+
+bool has_stale_parent(const Object& root) {
+  const ObjectId parent{get_public_state(*root.data).parent()};
+  return parent != ObjectId{} && !is_linked(root, parent) && !has_pending_links(*root.data);
+}
+
+void clear_parent(Transaction& transaction) {
+  set_parent(transaction, transaction.get_actor(), ObjectId{});
+}
+
+}  // namespace nimbara::game

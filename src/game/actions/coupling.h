@@ -1,0 +1,36 @@
+// Coupled groups. Every link joins an object to its PublicState.parent, so a group is a tree, or a
+// tree around one cycle.
+#pragma once
+
+#include "game/transaction/transaction.h"
+
+namespace nimbara::game {
+
+struct Steering {
+  ObjectId root{};  // The member whose displacement the group follows.
+  // The character whose moves, or the NPC whose route, decide it; 0 if the group stands still.
+  ObjectId driver{};
+};
+
+[[nodiscard]] Steering find_steering(const ObjectStore& store, const Object& member);
+
+// The rules of the actions with the same names. They throw Refusal.
+void mount(Transaction& transaction, const Object& vehicle);
+void dismount(Transaction& transaction);
+void grapple(Transaction& transaction, const Object& target);
+void release(Transaction& transaction);
+void attach_object(Transaction& transaction, const Object& target, const Object& parent);
+void detach_object(Transaction& transaction, const Object& target);
+
+// Makes `child`, which must be free, follow `parent`.
+void couple_objects(Transaction& transaction, const Object& child, const Object& parent);
+// Detaches the object from its parent, and its children from it. If the children's public sections
+// are too large for one transaction, some lose only their link, and keep a stale
+// PublicState.parent.
+void remove_couplings(Transaction& transaction, ObjectId id);
+// Returns whether PublicState.parent has neither a link nor a pending one. The owner of `root` then
+// calls clear_parent, in a transaction of its own.
+[[nodiscard]] bool has_stale_parent(const Object& root);
+void clear_parent(Transaction& transaction);
+
+}  // namespace nimbara::game

@@ -1,0 +1,167 @@
+#include "game/actions/loans.h"
+
+#include <google/protobuf/util/message_differencer.h>
+
+#include <algorithm>
+
+#include "game/space/motion.h"
+#include "game/transaction/objects.h"
+#include "protocol/codec/conversions.h"
+
+namespace nimbara::game {
+namespace {
+
+void set_pending_link(Transaction& transaction, ObjectId first, ObjectId second, bool is_pending) {
+  for (const auto& [id, other] : {std::pair{first, second}, std::pair{second, first}}) {
+    proto::ServerState state = get_server_state(*transaction.get_object(id).data);
+    auto& links = *state.mutable_pending_links();
+    links.erase(std::remove(links.begin(), links.end(), to_number(other)), links.end());
+    if (is_pending) links.Add(to_number(other));
+    transaction.set_state(id, state);
+  }
+}
+
+// The restored root has the borrower's section. The lender's changes since `lent`, such as an NPC's
+// next waypoint, replace the fields that the borrower has not changed.
+void merge_server_state(Transaction& transaction, const Object& lent, const Object& locked) {
+  if (locked.data->server_state() == lent.data->server_state()) return;
+  const proto::ServerState original = get_server_state(*lent.data);
+  proto::ServerState lender_state = get_server_state(*locked.data);
+  proto::ServerState merged = get_server_state(*transaction.get_object(lent.id).data);
+  for (int index = 0; index < proto::ServerState::descriptor()->field_count(); ++index) {
+    const std::vector fields{proto::ServerState::descriptor()->field(index)};
+    if (google::protobuf::util::MessageDifferencer().CompareWithFields(original, merged, fields,
+                                                                       fields)) {
+      proto::ServerState::GetReflection()->SwapFields(&merged, &lender_state, fields);
+    }
+  }
+  transaction.set_state(lent.id, merged);
+}
+
+void set_stopped_by_loan(Transaction& transaction, ObjectId id, bool is_stopped) {
+  proto::ServerState state = get_server_state(*transaction.get_object(id).data);
+  if (state.is_stopped_by_loan() == is_stopped) return;
+  state.set_is_stopped_by_loan(is_stopped);
+  transaction.set_state(id, state);
+}
+
+bool is_same_location(const Pose& first, const Pose& second) {
+  return first.instance == second.instance && first.position == second.position;
+}
+
+Object get_lent_root(const proto::Loan& loan, ObjectId id) {
+  return from_proto(
+      *std::ranges::lower_bound(loan.lent_roots(), to_number(id), {}, &proto::Object::id));
+}
+
+// Up to the walking speed, momentum has no step count, and only replaces the move.
+bool has_started_momentum(const Object& lent, const Object& borrowed) {
+  const CharacterMotion before = decode_motion(lent);
+  const CharacterMotion after = decode_motion(borrowed);
+  return after.momentum_step_count > before.momentum_step_count ||
+         (after.vector != Vector3{} &&
+          (after.vector != before.vector || after.move_age != before.move_age));
+}
+
+// A root that the borrower has only turned keeps the position that it has reached meanwhile.
+void repeat_motion(Transaction& transaction, const Object& lent, const Object& borrowed,
+                   bool was_stopped) {
+  if (borrowed.pose != lent.pose) {
+    const Pose current_pose = transaction.get_object(lent.id).pose;
+    Pose pose = is_same_location(borrowed.pose, lent.pose) ? current_pose : borrowed.pose;
+    pose.heading = borrowed.pose.heading;
+    pose.velocity = current_pose.velocity;
+    reposition_root(transaction, lent.id, pose);
+  }
+  if (get_kind(lent) == proto::KIND_PLAYER_CHARACTER && has_started_momentum(lent, borrowed)) {
+    // The momentum continues the velocity from before the stop.
+    if (was_stopped) {
+      Pose pose = transaction.get_object(lent.id).pose;
+      pose.velocity = lent.pose.velocity;
+      reposition_root(transaction, lent.id, pose);
+    }
+    start_momentum(transaction, lent.id, get_server_state(*borrowed.data).momentum_mm_per_s());
+  }
+}
+
+}  // namespace
+
+bool has_pending_links(const proto::ObjectData& data) {
+  return !get_server_state(data).pending_links().empty();
+}
+
+void stop_for_loan(Transaction& transaction) {
+  set_stopped_by_loan(transaction, transaction.get_actor_id(), /*is_stopped=*/true);
+}
+
+bool is_stopped_by_loan(const proto::ObjectData& data) {
+  return get_server_state(data).is_stopped_by_loan();
+}
+
+bool depends_on_lent_poses(const Transaction& transaction, const proto::Loan& loan) {
+  HashSet<ObjectId> linked_ids;
+  for (const proto::Operation& operation : transaction.get_record().operations()) {
+    if (!operation.has_link()) continue;
+    linked_ids.insert(ObjectId{operation.link().first()});
+    linked_ids.insert(ObjectId{operation.link().second()});
+  }
+  bool is_linked = false;
+  bool keeps_lent_location = false;
+  bool is_pose_read = false;
+  bool is_teleported = false;
+  for (const proto::Object& copy : loan.roots()) {
+    const ObjectId id{copy.id()};
+    if (transaction.has_read_pose(id)) is_pose_read = true;
+    const Object* root = transaction.get_store().find(id);
+    if (root == nullptr) continue;
+    if (linked_ids.contains(id)) is_linked = true;
+    if (is_same_location(root->pose, get_lent_root(loan, id).pose)) keeps_lent_location = true;
+    if (!is_same_location(root->pose, from_proto(copy.pose()))) is_teleported = true;
+  }
+  return (is_linked && keeps_lent_location) || (is_pose_read && is_teleported);
+}
+
+void defer_links(Transaction& transaction, const std::function<MessageId(ObjectId)>& find_loan) {
+  const int operation_count = transaction.get_record().operations_size();
+  for (int index = 0; index < operation_count; ++index) {
+    const proto::Operation::Link& link = transaction.get_record().operations(index).link();
+    const ObjectId first{link.first()};
+    const ObjectId second{link.second()};
+    const Object* root = transaction.get_store().find(first);
+    if (root == nullptr || find_loan(first) == find_loan(second) ||
+        !std::ranges::binary_search(root->data->links(), link.second())) {
+      continue;
+    }
+    transaction.unlink_objects(first, second);
+    set_pending_link(transaction, first, second, /*is_pending=*/true);
+  }
+}
+
+void complete_link(Transaction& transaction, ObjectId other) {
+  transaction.link_objects(transaction.get_actor_id(), other);
+  set_pending_link(transaction, transaction.get_actor_id(), other, /*is_pending=*/false);
+}
+
+void cancel_link(Transaction& transaction, ObjectId other) {
+  set_pending_link(transaction, transaction.get_actor_id(), other, /*is_pending=*/false);
+}
+
+void restore_loan(Transaction& transaction, const proto::Message& message) {
+  const proto::Loan& loan = message.loan();
+  std::vector<Object> locked_roots;
+  for (const proto::Object& root : loan.roots()) {
+    locked_roots.push_back(transaction.get_object(ObjectId{root.id()}));
+  }
+  const bool was_stopped = std::ranges::any_of(
+      locked_roots, [](const Object& root) { return is_stopped_by_loan(*root.data); });
+  transaction.consume_message(MessageId{message.id()}, /*is_refused=*/false);
+
+  for (int index = 0; const Object& locked : locked_roots) {
+    const Object lent = get_lent_root(loan, locked.id);
+    merge_server_state(transaction, lent, locked);
+    set_stopped_by_loan(transaction, lent.id, /*is_stopped=*/false);
+    repeat_motion(transaction, lent, from_proto(loan.roots(index++)), was_stopped);
+  }
+}
+
+}  // namespace nimbara::game

@@ -1,0 +1,46 @@
+#include "game/actions/login.h"
+
+#include "game/actions/coupling.h"
+#include "game/space/motion.h"
+#include "game/transaction/objects.h"
+#include "protocol/codec/accounts.h"
+
+namespace nimbara::game {
+namespace {
+
+// Any other account's name may be private, so only a script publishes it.
+void set_guest_name(Transaction& transaction, const Object& character) {
+  const std::string prefix = make_account_key(std::string{guest_account_prefix});
+  proto::PublicState state = get_public_state(*character.data);
+  if (!state.name().empty() || !character.data->unique_key().starts_with(prefix)) return;
+  state.set_name(character.data->unique_key().substr(prefix.size()));
+  transaction.set_state(character.id, state);
+}
+
+}  // namespace
+
+void log_in(Transaction& transaction, std::uint64_t nonce, bool is_service) {
+  const Object character = transaction.get_actor();
+  transaction.change_login(nonce);
+  if (character.is_lent()) return;  // It is online already.
+  // Even an unchanged pose: the log needs it for area events if `on_login` teleports.
+  transaction.set_pose(character.id, character.pose, encode_motion({}, character.pose));
+  set_guest_name(transaction, character);
+  if (!is_service) return transaction.set_layers(character.id, online_character_layers);
+  proto::ControllerState state = get_controller_state(*character.data);
+  state.mutable_access()->set_is_service(true);
+  state.clear_spectated();
+  transaction.set_state(character.id, state);
+}
+
+void log_out(Transaction& transaction) {
+  const ObjectId id = transaction.get_actor_id();
+  remove_couplings(transaction, id);
+  Pose pose = transaction.get_actor().pose;
+  pose.velocity = {};
+  transaction.set_pose(id, pose, {});
+  transaction.set_layers(id, proto::LAYER_NONE);
+  transaction.change_login(0);
+}
+
+}  // namespace nimbara::game

@@ -1,0 +1,44 @@
+#include "game/actions/messages.h"
+
+#include "game/actions/health.h"
+#include "game/actions/staff.h"
+#include "game/transaction/objects.h"
+
+namespace nimbara::game {
+namespace {
+
+void apply_payload(Transaction& transaction, const proto::Message& message,
+                   const proto::MessagePayload& payload) {
+  // The sender of a gift or an attack may not have learned the target's kind.
+  require(message.is_returned() || payload.has_staff() || payload.has_script() ||
+              get_kind(transaction.get_actor()) == proto::KIND_PLAYER_CHARACTER,
+          proto::RESULT_WRONG_KIND);
+  if (payload.has_staff() && message.is_returned()) {
+    emit_outcome(
+        transaction, payload.staff(),
+        payload.staff().is_delivery() ? proto::RESULT_REFUSED : proto::RESULT_UNKNOWN_TARGET);
+  } else if (payload.has_staff()) {
+    execute_command(transaction, payload.staff());
+  } else if (payload.has_health_change() && !message.is_returned()) {
+    receive_health_change(transaction, ObjectId{message.sender()}, payload.health_change());
+  }
+}
+
+}  // namespace
+
+void receive_message(Transaction& transaction, MessageId id) {
+  const std::shared_ptr<const proto::Message> message =
+      transaction.get_store().get_messages().at(id);
+  proto::MessagePayload payload;
+  if (!payload.ParseFromString(message->payload())) payload.Clear();
+  const proto::ResultCode code = transaction.attempt([&] {
+    transaction.consume_message(id, /*is_refused=*/false);
+    apply_payload(transaction, *message, payload);
+  });
+  transaction.get_record().set_result(code);
+  if (code == proto::RESULT_OK) return;
+  transaction.consume_message(id, /*is_refused=*/has_goods(*message));
+  if (payload.has_staff() && !has_goods(*message)) emit_outcome(transaction, payload.staff(), code);
+}
+
+}  // namespace nimbara::game

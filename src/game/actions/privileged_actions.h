@@ -1,0 +1,22 @@
+// The rules of the privileged actions with the same names. They throw Refusal.
+#pragma once
+
+#include "game/transaction/transaction.h"
+
+namespace nimbara::game {
+
+void require_in_bounds(const Transaction& transaction, Vector3 position);
+// Requires that the world defines `instance`, or that `occupant` is already in it.
+void require_instance(const Transaction& transaction, InstanceId instance, ObjectId occupant);
+// For a price or for cash that is created.
+void require_valid_amount(std::int64_t amount);
+
+void teleport(Transaction& transaction, const Object& target, const Pose& destination);
+void set_route(Transaction& transaction, const Object& npc, const proto::Route& route);
+// `holder` receives an item, and is ignored for other kinds. Returns the new id.
+ObjectId create_object(Transaction& transaction, const Object& holder,
+                       const proto::Action::CreateObject& request);
+void delete_object(Transaction& transaction, const Object& target);
+void set_script_cost(Transaction& transaction, const Object& target, std::uint32_t cost_us);
+
+}  // namespace nimbara::game

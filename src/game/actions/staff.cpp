@@ -1,0 +1,235 @@
+#include "game/actions/staff.h"
+
+#include "game/actions/chat.h"
+#include "game/actions/coupling.h"
+#include "game/actions/health.h"
+#include "game/actions/item_actions.h"
+#include "game/actions/login.h"
+#include "game/actions/privileged_actions.h"
+#include "game/items/returned_goods.h"
+#include "game/transaction/events.h"
+#include "game/transaction/objects.h"
+#include "protocol/codec/conversions.h"
+#include "protocol/codec/event_window.h"
+
+namespace nimbara::game {
+namespace {
+
+using Command = proto::StaffCommand;
+using Staff = proto::MessagePayload::Staff;
+
+// Returns nothing for a command without a boolean argument.
+std::optional<bool> find_enabled_flag(const Command& command) {
+  if (command.has_freeze()) return command.freeze().is_enabled();
+  if (command.has_allowlist()) return command.allowlist().is_enabled();
+  if (command.has_set_membership()) return command.set_membership().is_member();
+  return std::nullopt;
+}
+
+void emit_staff_event(Transaction& transaction, const char* name, const Staff& staff,
+                      proto::ResultCode result) {
+  const Command& command = staff.command();
+  const auto* type = Command::descriptor()->FindFieldByNumber(command.type_case());
+  const auto sequence = static_cast<std::int64_t>(staff.action_sequence());
+  proto::Value payload =
+      make_table_value({{"action_sequence", make_integer_value(sequence)},
+                        {"actor", make_object_value(ObjectId{staff.actor()})},
+                        {"command", make_text_value(type == nullptr ? "unknown" : type->name())},
+                        {"reason", make_text_value(command.reason())},
+                        {"result", make_integer_value(result)},
+                        {"staff_name", make_text_value(command.staff_name())},
+                        {"target", make_object_value(ObjectId{staff.target()})}});
+  if (const std::optional<bool> is_enabled = find_enabled_flag(command)) {
+    auto& fields = *payload.mutable_table()->mutable_fields();
+    proto::Field& field = *fields.Add();
+    field.set_name("enabled");
+    field.mutable_value()->set_boolean(*is_enabled);
+    std::ranges::sort(fields, {}, &proto::Field::name);
+  }
+  proto::Event event;
+  event.set_name(name);
+  event.set_payload(payload.SerializeAsString());
+  transaction.emit_event(std::move(event));
+}
+
+void send_staff_message(Transaction& transaction, ObjectId target, const Staff& staff,
+                        std::int64_t amount = 0, std::span<const ObjectId> items = {}) {
+  proto::MessagePayload payload;
+  *payload.mutable_staff() = staff;
+  transaction.send_message(transaction.get_actor_id(), target, amount, items, payload);
+}
+
+// Checks what does not depend on the target's state.
+void validate_command(const Transaction& transaction, const Command& command, ObjectId target) {
+  require(command.type_case() != Command::TYPE_NOT_SET, proto::RESULT_MALFORMED);
+  require_text(command.staff_name(), max_name_byte_count);
+  require_text(command.reason(), max_chat_byte_count);
+  if (command.has_announce()) require_text(command.announce().text(), max_chat_byte_count);
+  if (command.has_ban()) require(command.ban().expiry_wall_time_us() > 0, proto::RESULT_MALFORMED);
+  if (command.has_teleport()) {
+    require_in_bounds(transaction, from_proto(command.teleport().position()));
+    require_instance(transaction, InstanceId{command.teleport().instance()},
+                     transaction.get_actor_id());
+  }
+  if (command.has_restore()) {
+    const Command::Restore& restore = command.restore();
+    require(restore.recipient() != 0 && ObjectId{restore.recipient()} != target &&
+                restore.quantity() >= 0 && restore.amount() >= 0 &&
+                (restore.item() != 0 || restore.amount() > 0),
+            proto::RESULT_MALFORMED);
+    validate_contents(restore.contents());
+  }
+  if (command.has_mint()) {
+    const Command::Mint& mint = command.mint();
+    require_valid_amount(mint.amount());
+    require(mint.amount() > 0 || !mint.type_name().empty(), proto::RESULT_MALFORMED);
+  }
+}
+
+void announce_text(Transaction& transaction, const Command& command) {
+  proto::Event event =
+      make_event("announcement", {{"staff_name", make_text_value(command.staff_name())},
+                                  {"text", make_text_value(command.announce().text())}});
+  event.set_channel(std::string(broadcast_channel));
+  transaction.emit_event(std::move(event));
+}
+
+void spectate_character(Transaction& transaction, ObjectId target) {
+  proto::ControllerState state = get_controller_state(*transaction.get_actor().data);
+  require(state.access().is_service(), proto::RESULT_NOT_PERMITTED);
+  state.set_spectated(to_number(target));
+  transaction.set_state(transaction.get_actor_id(), state);
+}
+
+// A ban raises the login epoch even of an offline character. That fences a login whose gateway has
+// yet to see the ban.
+void change_access(Transaction& transaction, const Command& command) {
+  const Object character = transaction.get_actor();
+  const proto::InputState& input = character.data->input();
+  proto::ControllerState state = get_controller_state(*character.data);
+  proto::Access& access = *state.mutable_access();
+  if (command.has_kick()) {
+    require(input.login_nonce() != 0, proto::RESULT_UNKNOWN_TARGET);
+    access.set_kicked_login_epoch(input.login_epoch());
+    access.set_kick_reason(command.reason());
+  } else {
+    apply_access_command(command, access);
+  }
+  transaction.set_state(character.id, state);
+  if (!command.has_kick() && !command.has_ban()) return;
+  input.login_nonce() != 0 ? log_out(transaction) : transaction.change_login(0);
+}
+
+void set_frozen(Transaction& transaction, bool is_frozen) {
+  const ObjectId id = transaction.get_actor_id();
+  if (is_frozen) remove_couplings(transaction, id);
+  proto::PublicState state = get_public_state(*transaction.get_actor().data);
+  state.set_is_frozen(is_frozen);
+  transaction.set_state(id, state);
+}
+
+void send_goods(Transaction& transaction, Staff staff) {
+  const Command::Restore& restore = staff.command().restore();
+  require_cash(transaction, transaction.get_actor_id(), restore.amount());
+  std::vector<ObjectId> items;
+  if (restore.item() != 0) items.push_back(isolate_returned_goods(transaction, restore));
+  staff.set_is_delivery(true);
+  send_staff_message(transaction, ObjectId{restore.recipient()}, staff, restore.amount(), items);
+}
+
+void mint_goods(Transaction& transaction, const Command::Mint& mint) {
+  if (mint.amount() > 0) transaction.mint(transaction.get_actor_id(), mint.amount(), 0);
+  if (mint.type_name().empty()) return;
+  const proto::TypeDefinition* type = transaction.get_content().find_type(mint.type_name());
+  require(type == nullptr || type->kind() == proto::KIND_ITEM, proto::RESULT_WRONG_KIND);
+  proto::Action::CreateObject request;
+  request.set_type_name(mint.type_name());
+  request.set_quantity(mint.quantity());
+  create_object(transaction, transaction.get_actor(), request);
+}
+
+void apply_to_character(Transaction& transaction, const Command& command) {
+  const Object character = transaction.get_actor();
+  require(get_kind(character) == proto::KIND_PLAYER_CHARACTER &&
+              !get_controller_state(*character.data).access().is_service(),
+          proto::RESULT_WRONG_KIND);
+  switch (command.type_case()) {
+    case Command::kKick:
+    case Command::kBan:
+    case Command::kUnban:
+    case Command::kAllowlist:
+      return change_access(transaction, command);
+    case Command::kFreeze:
+      return set_frozen(transaction, command.freeze().is_enabled());
+    case Command::kTeleport:
+      return teleport(transaction, character, from_proto(command.teleport()));
+    case Command::kMint:
+      return mint_goods(transaction, command.mint());
+    case Command::kSetMembership:
+      return set_channel_membership(transaction, character.id, command.set_membership().channel(),
+                                    command.set_membership().is_member());
+    case Command::kRevive:
+      return restore_health(transaction, character.id);
+    case Command::kRestore:
+      return;  // The delivery: consuming the message has moved the goods.
+    default:
+      throw Refusal{proto::RESULT_MALFORMED};
+  }
+}
+
+}  // namespace
+
+void apply_access_command(const Command& command, proto::Access& access) {
+  if (command.has_allowlist()) {
+    access.set_is_allowlisted(command.allowlist().is_enabled());
+    access.set_is_removed_from_allowlist(!access.is_allowlisted());
+    access.clear_removal_cut_time_us();
+  } else if (command.has_ban()) {
+    if (command.ban().expiry_wall_time_us() >= access.ban_expiry_wall_time_us()) {
+      access.set_ban_expiry_wall_time_us(command.ban().expiry_wall_time_us());
+      access.set_ban_reason(command.reason());
+    }
+    access.clear_ban_cut_time_us();
+  } else if (command.has_unban()) {
+    access.clear_ban_expiry_wall_time_us();
+    access.clear_ban_reason();
+    access.clear_ban_cut_time_us();
+  }
+}
+
+bool needs_target(const Command& command, ObjectId target) {
+  return !command.has_announce() && !(command.has_spectate() && target == ObjectId{});
+}
+
+void issue_command(Transaction& transaction, const Command& command, ObjectId target,
+                   proto::Kind target_kind) {
+  validate_command(transaction, command, target);
+  require(
+      target == ObjectId{} || command.has_restore() || target_kind == proto::KIND_PLAYER_CHARACTER,
+      proto::RESULT_WRONG_KIND);
+  Staff staff;
+  *staff.mutable_command() = command;
+  staff.mutable_command()->DiscardUnknownFields();
+  staff.set_actor(to_number(transaction.get_actor_id()));
+  staff.set_action_sequence(transaction.get_record().action_sequence());
+  staff.set_target(to_number(target));
+  emit_staff_event(transaction, "staff_action", staff, proto::RESULT_OK);
+  if (!command.has_announce() && !command.has_spectate()) {
+    return send_staff_message(transaction, target, staff);
+  }
+  command.has_announce() ? announce_text(transaction, command)
+                         : spectate_character(transaction, target);
+  emit_outcome(transaction, staff, proto::RESULT_OK);
+}
+
+void execute_command(Transaction& transaction, const Staff& staff) {
+  if (staff.command().has_restore() && !staff.is_delivery()) return send_goods(transaction, staff);
+  apply_to_character(transaction, staff.command());
+  emit_outcome(transaction, staff, proto::RESULT_OK);
+}
+
+void emit_outcome(Transaction& transaction, const Staff& staff, proto::ResultCode result) {
+  emit_staff_event(transaction, "staff_outcome", staff, result);
+}
+
+}  // namespace nimbara::game

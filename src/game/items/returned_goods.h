@@ -1,0 +1,16 @@
+// Separates the goods of a staff return from their holder's other goods. The functions throw
+// Refusal.
+#pragma once
+
+#include "game/transaction/transaction.h"
+#include "protocol/game.pb.h"
+
+namespace nimbara::game {
+
+void validate_contents(const proto::StaffCommand::Restore::Contents& contents);
+
+// Returns an item with exactly the goods of `restore`. The actor may hold it indirectly.
+[[nodiscard]] ObjectId isolate_returned_goods(Transaction& transaction,
+                                              const proto::StaffCommand::Restore& restore);
+
+}  // namespace nimbara::game

@@ -1,0 +1,34 @@
+// What decides a character's next step. Object.motion_state saves it relative to the pose, so it
+// does not change while a player sends a move for each step, and that step fulfils the move.
+//
+//   counters  bits 0-6 move_age, 7 is_report, 8-13 silent_second_count, 14-22 momentum_step_count
+//   offset    21 zigzag bits each for x, y and z: `vector`, minus pose.velocity unless is_report
+#pragma once
+
+#include "game/transaction/transaction.h"
+
+namespace nimbara::game {
+
+struct CharacterMotion {
+  // The velocity in quanta per step, before the speed limit of the group; with is_report, the
+  // offset to the reported position. Its length is at most 128 m.
+  Vector3 vector;
+  bool is_report = false;
+  std::uint32_t move_age = 0;  // Steps since the one that took the latest move.
+  // Steps for which ServerState.momentum_mm_per_s is still the speed limit.
+  std::uint32_t momentum_step_count = 0;
+  // Seconds of the world clock that have begun in the character's steps since its latest input.
+  std::uint32_t silent_second_count = 0;
+  bool operator==(const CharacterMotion&) const = default;
+};
+
+[[nodiscard]] CharacterMotion decode_motion(const Object& character);
+[[nodiscard]] MotionState encode_motion(CharacterMotion motion, const Pose& pose);
+
+// Sets the pose of a root. A character keeps its commanded velocity, and forgets a pose report.
+void reposition_root(Transaction& transaction, ObjectId id, const Pose& pose);
+// The character keeps its velocity until its next move, and may move at `speed_mm_per_s`, both for
+// momentum_duration of game time.
+void start_momentum(Transaction& transaction, ObjectId character, std::uint32_t speed_mm_per_s);
+
+}  // namespace nimbara::game

@@ -1,0 +1,38 @@
+// Everything that blocks movement and reach in one partition: the buildings and the closed doors.
+#pragma once
+
+#include "game/space/terrain.h"
+#include "objects/object_store.h"
+
+namespace nimbara::game {
+
+// A door in `store` counts by its state there, and any other by its state in `saved_doors`.
+class ObstacleMap {
+ public:
+  ObstacleMap(const Terrain& terrain, const ObstacleGrid& saved_doors, const ObjectStore& store)
+      : terrain_(terrain), saved_doors_(saved_doors), store_(store) {}
+
+  // Call it after a root has entered or left the store, or a transaction has changed it.
+  void refresh_root(ObjectId id);
+
+  // Like ObstacleGrid::visit_boxes.
+  template <typename Visitor>
+  void visit_doors(const Pose& pose, Vector3 displacement, const Visitor& visit) const {
+    own_doors_.visit_boxes(pose, displacement, visit);
+    saved_doors_.visit_boxes(pose, displacement, [&](ObjectId door, const Box& box) {
+      if (store_.find(door) == nullptr) visit(door, box);
+    });
+  }
+
+  // Returns whether the line from `pose` to `end` crosses an obstacle that contains neither of
+  // them.
+  [[nodiscard]] bool is_line_obstructed(const Pose& pose, Vector3 end) const;
+
+ private:
+  const Terrain& terrain_;
+  const ObstacleGrid& saved_doors_;
+  const ObjectStore& store_;
+  ObstacleGrid own_doors_;
+};
+
+}  // namespace nimbara::game

@@ -1,0 +1,219 @@
+#include "game/space/route.h"
+
+#include <algorithm>
+#include <numbers>
+#include <optional>
+#include <ranges>
+
+#include "game/space/speed.h"
+#include "protocol/codec/conversions.h"
+
+namespace nimbara::game {
+namespace {
+
+constexpr int max_waypoint_attempt_count = 32;
+// A velocity is rounded to whole quanta, which changes it by less than this.
+constexpr double max_rounding_error = 0.9;
+constexpr double negligible_miss_distance = 0.03 * quanta_per_meter;
+constexpr std::uint32_t base_leg_step_count = 128;
+constexpr double max_leg_length = 128.0 * quanta_per_meter;  // Bounds the building query.
+// The offset of a more distant waypoint may overflow.
+constexpr double max_aim_distance = 500'000.0 * quanta_per_meter;
+constexpr double detour_length = 64.0 * quanta_per_meter;
+constexpr double full_turn = 2 * std::numbers::pi;
+constexpr double heading_units_per_radian = 65'536 / full_turn;
+constexpr double heading_units_per_degree = 65'536 / 360.0;
+
+// Returns a value in [0, 1) that depends on every bit of the three arguments.
+double draw_fraction(std::uint64_t seed, ObjectId id, std::uint64_t stream) {
+  constexpr std::uint64_t multiplier = 0x9E3779B97F4A7C15U;  // 2^64 divided by the golden ratio.
+  std::uint64_t state = 0;
+  for (const std::uint64_t word : {seed, to_number(id), stream, seed}) {
+    state = (state + word + 1) * multiplier;
+    state ^= state >> 29U;
+  }
+  return static_cast<double>(state >> 11U) * 0x1p-53;
+}
+
+bool has_wander_area(const proto::Route& route) {
+  return route.is_wandering_city() || route.wander_radius() > 0;
+}
+
+Vector3 make_offset(double length, double turn_fraction) {
+  return {static_cast<std::int32_t>(std::lround(length * std::cos(turn_fraction * full_turn))),
+          static_cast<std::int32_t>(std::lround(length * std::sin(turn_fraction * full_turn))), 0};
+}
+
+Vector3 draw_waypoint(const Rectangle& bounds, ObjectId id, const proto::Route& route) {
+  const double first = draw_fraction(route.wander_seed(), id, 0);
+  const double second = draw_fraction(route.wander_seed(), id, 1);
+  if (route.is_wandering_city()) {
+    return {static_cast<std::int32_t>(std::lerp(bounds.min_x, bounds.max_x, first)),
+            static_cast<std::int32_t>(std::lerp(bounds.min_y, bounds.max_y, second)), 0};
+  }
+  return from_proto(route.wander_center()) +
+         make_offset(route.wander_radius() * std::sqrt(first), second);
+}
+
+// Outside the wander circle, one wall can obstruct every waypoint in it.
+void add_detour(const Object& npc, double step_length, proto::Route& route) {
+  if (!route.waypoints().empty() || route.is_wandering_city() || route.wander_radius() == 0 ||
+      get_distance(npc.pose.position, from_proto(route.wander_center())) <=
+          route.wander_radius() + step_length) {
+    return;
+  }
+  const double direction = draw_fraction(route.wander_seed(), npc.id, 2);
+  *route.add_waypoints() = to_proto(npc.pose.position + make_offset(detour_length, direction));
+}
+
+std::optional<Vector3> get_waypoint(const Rectangle& bounds, ObjectId id,
+                                    const proto::Route& route) {
+  if (!route.waypoints().empty()) return clamp_position(bounds, from_proto(route.waypoints(0)));
+  if (has_wander_area(route)) return clamp_position(bounds, draw_waypoint(bounds, id, route));
+  return std::nullopt;
+}
+
+// Returns the point at `length` from `origin` toward `target`, or `target` if that is nearer.
+Vector3 advance_toward(Vector3 origin, Vector3 target, double length) {
+  const double distance = get_distance(origin, target);
+  if (distance <= length) return target;
+  const auto interpolate_axis = [&](std::int32_t Vector3::*axis) {
+    return static_cast<std::int32_t>(std::lerp(origin.*axis, target.*axis, length / distance));
+  };
+  return {interpolate_axis(&Vector3::x), interpolate_axis(&Vector3::y),
+          interpolate_axis(&Vector3::z)};
+}
+
+// Returns whether the straight path to the route's second waypoint, if any, is clear.
+bool can_cut_corner(const Terrain& terrain, Pose pose, const proto::Route& route) {
+  if (route.waypoints_size() < 2) return true;
+  const Vector3 target = clamp_position(terrain.get_bounds(), from_proto(route.waypoints(1)));
+  while (pose.position != target) {
+    const Vector3 next = advance_toward(pose.position, target, max_leg_length);
+    if (!terrain.is_path_clear(pose, next - pose.position)) return false;
+    pose.position = next;
+  }
+  return true;
+}
+
+std::uint16_t get_heading(Vector3 direction) {
+  return static_cast<std::uint16_t>(
+      std::lround(std::atan2(direction.y, direction.x) * heading_units_per_radian));
+}
+
+// Returns whether `velocity` leads to the waypoint at `offset` about as well as a new aim would.
+// Once false, it stays false for further steps with that velocity.
+bool is_on_course(Vector3 offset, Vector3 velocity, double step_length) {
+  const double distance = get_distance({}, offset);
+  const double speed = get_distance({}, velocity);
+  if (distance < step_length || std::abs(speed - step_length) > max_rounding_error) return false;
+  const double x = offset.x;
+  const double y = offset.y;
+  const double z = offset.z;
+  const double miss_distance =
+      std::hypot(y * velocity.z - z * velocity.y, z * velocity.x - x * velocity.z,
+                 x * velocity.y - y * velocity.x) /
+      speed;
+  return x * velocity.x + y * velocity.y + z * velocity.z > 0 &&
+         miss_distance <= std::max(distance / step_length * max_rounding_error,
+                                   std::min(step_length / 4, negligible_miss_distance));
+}
+
+// Returns a leg with step_count 0 if the first step is obstructed. It keeps a velocity that is on
+// course, so a new owner that plans in the middle of a leg continues that leg exactly.
+Leg aim_at(const Terrain& terrain, const Object& npc, Vector3 waypoint, double step_length) {
+  const Vector3 offset = waypoint - npc.pose.position;
+  const Vector3 velocity =
+      is_on_course(offset, npc.pose.velocity, step_length)
+          ? npc.pose.velocity
+          : scale_vector(offset, std::min(1.0, step_length / get_distance({}, offset)));
+  // The id spreads the next planning of NPCs that were adopted together over many steps.
+  const auto max_step_count = static_cast<std::uint32_t>(
+      std::min(max_leg_length / step_length,
+               static_cast<double>(base_leg_step_count + to_number(npc.id) % base_leg_step_count)));
+  const auto later_steps = std::views::iota(1U, std::max(1U, max_step_count));
+  const auto first_off_course = std::ranges::partition_point(later_steps, [&](std::uint32_t step) {
+    return is_on_course(offset - scale_vector(velocity, step), velocity, step_length);
+  });
+  Leg leg{velocity, get_heading(velocity),
+          1 + static_cast<std::uint32_t>(first_off_course - later_steps.begin())};
+  while (leg.step_count > 0 &&
+         !terrain.is_path_clear(npc.pose, scale_vector(leg.velocity, leg.step_count))) {
+    leg.step_count /= 2;
+  }
+  return leg;
+}
+
+Leg steer_along(const Terrain& terrain, const Object& npc, const Course& course) {
+  if (course.weave_degrees == 0 || course.waypoint.z != npc.pose.position.z) {
+    return aim_at(terrain, npc, course.waypoint, course.step_length);
+  }
+  Leg leg = weave_along(terrain, npc, course);
+  if (leg.step_count == 0) leg = aim_at(terrain, npc, course.waypoint, course.step_length);
+  leg.step_count = std::min(leg.step_count, 1U);
+  return leg;
+}
+
+}  // namespace
+
+void advance_route(proto::Route& route) {
+  if (route.waypoints().empty()) {
+    route.set_wander_seed(route.wander_seed() + 1);
+  } else {
+    route.mutable_waypoints()->DeleteSubrange(0, 1);
+  }
+}
+
+Leg plan_leg(const Terrain& terrain, std::uint32_t tick_hz, const Object& npc,
+             proto::Route& route) {
+  if (route.speed_mm_per_s() == 0) return {.heading = npc.pose.heading};
+  const double step_length = std::max(1.0, get_step_length(route.speed_mm_per_s(), tick_hz));
+  for (int attempt = 0; attempt < max_waypoint_attempt_count; ++attempt) {
+    const std::optional<Vector3> waypoint = get_waypoint(terrain.get_bounds(), npc.id, route);
+    if (!waypoint) return {.heading = npc.pose.heading, .has_route_changed = attempt > 0};
+    // Only the end of a route, or a corner beside a building, is reached by a shorter step, so the
+    // speed is constant elsewhere.
+    const bool is_last = route.waypoints_size() == 1 && !has_wander_area(route);
+    const double distance = get_distance(npc.pose.position, *waypoint);
+    if (distance >= step_length ||
+        (distance >= 1 && (is_last || !can_cut_corner(terrain, npc.pose, route)))) {
+      const Course course{advance_toward(npc.pose.position, *waypoint, max_aim_distance),
+                          route.weave_degrees(), step_length, route.wander_seed()};
+      Leg leg = steer_along(terrain, npc, course);
+      leg.course = course;
+      leg.has_route_changed = attempt > 0;
+      if (leg.step_count > 0) return leg;
+    }
+    advance_route(route);
+  }
+  add_detour(npc, step_length, route);
+  return {{}, npc.pose.heading, /*step_count=*/1, /*has_route_changed=*/true};
+}
+
+// The deviation from the waypoint's bearing is a random walk that depends only on the saved pose
+// and route. Angles are in the units of Pose::heading, which wrap by themselves.
+Leg weave_along(const Terrain& terrain, const Object& npc, const Course& course) {
+  constexpr auto max_deviation = static_cast<int>(max_weave_degrees * heading_units_per_degree);
+  const Vector3 position = npc.pose.position;
+  const Vector3 offset = course.waypoint - position;
+  if (offset.z != 0 || get_distance({}, offset) < course.step_length) return {};
+  const auto bearing =
+      static_cast<int>(std::atan2(static_cast<float>(offset.y), static_cast<float>(offset.x)) *
+                       heading_units_per_radian);
+  const int deviation = std::clamp<int>(static_cast<std::int16_t>(npc.pose.heading - bearing),
+                                        -max_deviation, max_deviation);
+  const std::uint64_t position_bits =
+      static_cast<std::uint64_t>(position.x) << 32U | static_cast<std::uint32_t>(position.y);
+  const double fraction = draw_fraction(course.wander_seed, npc.id, position_bits) - 0.5;
+  auto turn = static_cast<int>((fraction + std::copysign(0.5, fraction)) * course.weave_degrees *
+                               heading_units_per_degree);
+  if (std::abs(deviation + turn) > max_deviation) turn = -turn;
+  const auto heading = static_cast<std::uint16_t>(bearing + deviation + turn);
+  const auto angle = static_cast<float>(heading * (1 / heading_units_per_radian));
+  const Vector3 velocity{
+      static_cast<std::int32_t>(std::lrint(course.step_length * std::cos(angle))),
+      static_cast<std::int32_t>(std::lrint(course.step_length * std::sin(angle))), 0};
+  return {velocity, heading, terrain.is_path_clear(npc.pose, velocity) ? 1U : 0U};
+}
+
+}  // namespace nimbara::game

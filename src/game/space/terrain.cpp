@@ -1,0 +1,65 @@
+#include "game/space/terrain.h"
+
+#include "game/transaction/constants.h"
+#include "protocol/codec/conversions.h"
+
+namespace nimbara::game {
+namespace {
+
+// Unlike std::clamp, it is defined for an empty range.
+std::int32_t clamp_coordinate(std::int32_t value, std::int32_t min, std::int64_t excluded_max) {
+  return static_cast<std::int32_t>(
+      std::max<std::int64_t>(min, std::min<std::int64_t>(value, excluded_max - 1)));
+}
+
+std::int32_t shorten_component(std::int32_t requested, std::int32_t allowed) {
+  return std::clamp(allowed, std::min(0, requested), std::max(0, requested));
+}
+
+}  // namespace
+
+Vector3 clamp_position(const Rectangle& bounds, Vector3 position) {
+  constexpr auto max_altitude = static_cast<std::int32_t>(max_altitude_m * quanta_per_meter);
+  return {clamp_coordinate(position.x, bounds.min_x, bounds.max_x),
+          clamp_coordinate(position.y, bounds.min_y, bounds.max_y),
+          std::clamp(position.z, 0, max_altitude)};
+}
+
+Terrain::Terrain(const proto::WorldDefinition& definition)
+    : bounds_(from_proto(definition.bounds())),
+      flight_ceiling_(to_quanta(std::clamp(definition.flight_ceiling_m(), 0.0, max_altitude_m))) {
+  ObjectId id{};
+  for (const proto::Building& building : definition.buildings()) {
+    // A footprint includes its minimum edges, and a Box excludes all its faces.
+    const Rectangle footprint = from_proto(building.footprint());
+    const Vector3 min{std::max(footprint.min_x, bounds_.min_x),
+                      std::max(footprint.min_y, bounds_.min_y), 0};
+    const Vector3 max{std::min(footprint.max_x, bounds_.max_x),
+                      std::min(footprint.max_y, bounds_.max_y), building.height()};
+    if (min.x >= max.x || min.y >= max.y) continue;
+    id = get_successor(id);
+    buildings_.put(id, InstanceId{building.instance()}, {min - Vector3{1, 1, 1}, max});
+  }
+}
+
+Vector3 Terrain::clip_to_bounds(Vector3 position, Vector3 displacement) const {
+  const Vector3 allowed = clamp_position(bounds_, position + displacement) - position;
+  return {shorten_component(displacement.x, allowed.x),
+          shorten_component(displacement.y, allowed.y),
+          shorten_component(displacement.z, allowed.z)};
+}
+
+Vector3 Terrain::clip_climb(Vector3 position, Vector3 displacement) const {
+  displacement.z = std::min(displacement.z, std::max(0, flight_ceiling_ - position.z));
+  return displacement;
+}
+
+bool Terrain::is_path_clear(const Pose& pose, Vector3 displacement) const {
+  bool is_clear = clip_to_bounds(pose.position, displacement) == displacement;
+  buildings_.visit_boxes(pose, displacement, [&](ObjectId /*id*/, const Box& box) {
+    is_clear = is_clear && clip_displacement(displacement, {&box, 1}) == displacement;
+  });
+  return is_clear;
+}
+
+}  // namespace nimbara::game

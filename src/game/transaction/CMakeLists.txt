@@ -1,0 +1,2 @@
+nimbara_add_library(game_transaction nimbara_authority_editor nimbara_core nimbara_objects
+  nimbara_protocol)

@@ -1,0 +1,150 @@
+// The only interface through which game rules read and change the world.
+#pragma once
+
+#include <fmt/core.h>
+
+#include <memory>
+#include <set>
+
+#include "authority/editor/store_editor.h"
+#include "game/transaction/content.h"
+#include "game/transaction/growth_guard.h"
+
+namespace nimbara::game {
+
+class ObstacleMap;
+
+// Keeps a batch below max_session_record_byte_count, above which the log would never take it.
+inline constexpr std::size_t max_transaction_byte_count = std::size_t{2} << 20U;
+
+// Thrown by a rule or a Transaction method; Transaction::attempt catches it.
+struct Refusal {
+  proto::ResultCode code = proto::RESULT_MALFORMED;
+  std::string cause{};  // With RESULT_LIMIT_EXCEEDED: the limit, for the author of a script.
+};
+
+inline void require(bool condition, proto::ResultCode code) {
+  if (!condition) throw Refusal{code};
+}
+
+template <typename... Arguments>
+void require_within_limit(bool condition, fmt::format_string<Arguments...> cause,
+                          Arguments&&... arguments) {
+  if (condition) return;
+  throw Refusal{proto::RESULT_LIMIT_EXCEEDED,
+                fmt::format(cause, std::forward<Arguments>(arguments)...)};
+}
+
+// Applies each change to the store at once and records it as a proto::Operation. A change that the
+// log would reject, or that GrowthGuard does not admit, throws Refusal with RESULT_LIMIT_EXCEEDED,
+// and leaves the store as it was.
+class Transaction {
+ public:
+  Transaction(ObjectStore& store, const Writer& writer, const proto::WorldDefinition& definition,
+              const Content& content, std::int64_t world_time_us, ObjectId actor);
+
+  void set_restrictions(const proto::GrowthRestrictions& restrictions) {
+    growth_guard_.set_restrictions(restrictions);
+  }
+
+  // Without obstacles, nothing blocks an action's reach.
+  void set_obstacles(const ObstacleMap& obstacles) { obstacles_ = &obstacles; }
+  [[nodiscard]] const ObstacleMap* get_obstacles() const { return obstacles_; }
+
+  struct Savepoint {
+    int operation_count = 0;
+    int event_count = 0;
+  };
+  [[nodiscard]] Savepoint get_savepoint() const {
+    return {record_.operations_size(), record_.events_size()};
+  }
+  // Undoes the operations and events after `savepoint`, in time linear in all operations.
+  void roll_back(Savepoint savepoint);
+  // No id that has been assigned so far is assigned again after a rollback.
+  void reserve_used_ids() { reserved_counter_ = get_last_counter(); }
+  [[nodiscard]] std::uint32_t get_last_counter() const;
+
+  // Runs `rule`. If it throws Refusal, undoes the whole transaction and returns the code.
+  template <typename Rule>
+  [[nodiscard]] proto::ResultCode attempt(const Rule& rule) {
+    try {
+      rule();
+      require(record_.ByteSizeLong() <= max_transaction_byte_count, proto::RESULT_LIMIT_EXCEEDED);
+      return proto::RESULT_OK;
+    } catch (const Refusal& refusal) {
+      roll_back({});
+      return refusal.code;
+    }
+  }
+
+  [[nodiscard]] const ObjectStore& get_store() const { return store_; }
+  [[nodiscard]] const proto::WorldDefinition& get_definition() const { return definition_; }
+  [[nodiscard]] const Content& get_content() const { return content_; }
+  [[nodiscard]] std::int64_t get_world_time_us() const { return world_time_us_; }
+  [[nodiscard]] ObjectId get_actor_id() const { return ObjectId{record_.actor()}; }
+  // Both return a copy, which later changes do not affect.
+  [[nodiscard]] Object get_object(ObjectId id) const;
+  [[nodiscard]] Object get_actor() const { return get_object(get_actor_id()); }
+  // A script has read the root's pose, and may derive a teleport's destination from it.
+  void record_pose_read(ObjectId root) { read_pose_ids_.insert(root); }
+  [[nodiscard]] bool has_read_pose(ObjectId root) const { return read_pose_ids_.contains(root); }
+
+  // Assigns a new id to `object` and returns it.
+  ObjectId create_object(proto::Object object);
+  void delete_with_contents(ObjectId id);
+  // Rules call it through game/motion.h, which derives `motion_state`.
+  void set_pose(ObjectId id, const Pose& pose, MotionState motion_state);
+  void set_layers(ObjectId id, std::uint8_t layers);
+  void set_state(ObjectId id, const proto::PublicState& state);
+  void set_state(ObjectId id, const proto::ControllerState& state);
+  void set_state(ObjectId id, const proto::ServerState& state);
+  // Replaces state sections between which bytes have only moved, whatever GrowthGuard would admit.
+  void rearrange_state(ObjectId id, proto::Operation::Update update);
+  void set_state_version(ObjectId id, std::uint32_t version);
+  void transfer_cash(ObjectId source, ObjectId destination, std::int64_t amount);
+  void transfer_quantity(ObjectId source, ObjectId destination, std::int64_t quantity);
+  // A negative amount burns.
+  void mint(ObjectId id, std::int64_t balance, std::int64_t quantity);
+  // With `is_exchange` the caller checks the number of objects that `destination` finally holds.
+  void move_item(ObjectId item, ObjectId source, ObjectId destination, bool is_exchange = false);
+  void link_objects(ObjectId first, ObjectId second);
+  void unlink_objects(ObjectId first, ObjectId second);
+  // Sends from the actor; `item` may be 0.
+  void send_message(ObjectId target, std::int64_t amount, ObjectId item);
+  // `sender` is a root that holds `items` directly.
+  void send_message(ObjectId sender, ObjectId target, std::int64_t amount,
+                    std::span<const ObjectId> items, const proto::MessagePayload& payload);
+  void begin_key_claim(ObjectId id, const std::string& key);
+  // Ends the object's oldest claim.
+  void finish_key_claim(ObjectId id, bool is_granted);
+  void emit_event(proto::Event event);
+  void consume_message(MessageId id, bool is_refused);
+  // Lends the group of the actor.
+  void lend_group(ObjectId borrower, ShardId borrower_shard);
+  void change_login(std::uint64_t nonce);
+  void record_result(const proto::ActionResult& result, std::uint64_t acknowledged_sequence);
+
+  [[nodiscard]] proto::Transaction& get_record() { return record_; }
+  [[nodiscard]] const proto::Transaction& get_record() const { return record_; }
+  [[nodiscard]] const StoreEditor& get_editor() const { return *editor_; }
+
+ private:
+  void apply_operation(proto::Operation operation);
+  void apply_admitted_operation(proto::Operation operation);
+  void apply_update(ObjectId id, proto::Operation::Update update);
+  [[nodiscard]] ObjectId get_next_id() const;
+
+  ObjectStore& store_;
+  Writer writer_;
+  const proto::WorldDefinition& definition_;
+  const Content& content_;
+  const ObstacleMap* obstacles_ = nullptr;
+  std::int64_t world_time_us_;
+  std::unique_ptr<StoreEditor> editor_;
+  GrowthGuard growth_guard_{store_};
+  std::uint32_t reserved_counter_ = 0;
+  proto::Transaction record_;
+  std::set<ObjectId> read_pose_ids_;
+};
+
+}  // namespace nimbara::game

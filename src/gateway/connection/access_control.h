@@ -1,0 +1,25 @@
+// Decides from a character's saved state whether a token may control it.
+#pragma once
+
+#include <optional>
+
+#include "auth/token.h"
+#include "objects/object.h"
+#include "protocol/client.pb.h"
+
+namespace nimbara::gateway {
+
+// Why the session can't start or continue.
+struct Denial {
+  proto::FromGateway::Close::Reason reason{};
+  std::string detail;
+};
+
+[[nodiscard]] bool is_allowlist_required(const proto::WorldDefinition& definition);
+
+// `login_epoch` is that of the session, or 0 before its login.
+[[nodiscard]] std::optional<Denial> find_denial(const Object& character, const TokenClaims& claims,
+                                                std::uint64_t login_epoch,
+                                                bool is_allowlist_required, WallTime now);
+
+}  // namespace nimbara::gateway

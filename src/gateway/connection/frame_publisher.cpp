@@ -1,0 +1,188 @@
+#include "gateway/connection/frame_publisher.h"
+
+namespace nimbara::gateway {
+namespace {
+
+// An import may take any time, as when the link between two running shards is cut.
+constexpr Duration member_transit_timeout = 1s;
+// A first frame waits this long for a late feed to agree with another on a group.
+constexpr Duration divided_group_timeout = 300ms;
+// The service must be able to act while its target's shard is down.
+constexpr Duration spectated_target_timeout = 3s;
+
+bool has_content(const proto::Frame& frame) {
+  return !frame.rows().empty() || !frame.records().empty() || !frame.vacated_handles().empty() ||
+         frame.has_welcome() || frame.has_own_pose() || !frame.results().empty() ||
+         frame.has_definition() || frame.has_private_change() || frame.has_inspection_change() ||
+         !frame.events().empty() || frame.has_event_gap();
+}
+
+}  // namespace
+
+FramePublisher::FramePublisher(GatewayContext& context, PlayerChannel& channel,
+                               const CharacterLookup& lookup, FeedPositions& positions,
+                               bool can_spectate)
+    : context_(context),
+      channel_(channel),
+      lookup_(lookup),
+      positions_(positions),
+      can_spectate_(can_spectate),
+      subscription_(context.world.get_mirror(), context.links, context.policy,
+                    context.options.limits.max_topic_count),
+      view_(context.world),
+      private_view_(context.world),
+      spectator_(context.world) {}
+
+void FramePublisher::follow_character(const Object& character) {
+  const Object& viewpoint = can_spectate_ ? spectator_.follow_target(character) : character;
+  // The first call precedes the login's request, and follows any backlog of the character's feed.
+  if (std::exchange(viewpoint_, &viewpoint) == nullptr && !is_resumed_)
+    events_.get_delivery().skip_events_before(context_.environment.get_time());
+  const GroupTable& groups = context_.world.get_groups();
+  const GroupTable::GroupNumber number =
+      groups.find_group_number(context_.world.get_store().get_index(viewpoint));
+  subscription_.follow_character(
+      viewpoint, context_.world.get_mirror().get_holder_shard(viewpoint.id),
+      number == GroupTable::no_group ? std::span<const ObjectId>() : groups.get_group(number).ids);
+  if (subscription_.is_refused()) {
+    channel_.close_connection(CloseMessage::REASON_UNAVAILABLE,
+                              "the views of this gateway's players cover too many cells");
+  }
+}
+
+bool FramePublisher::can_start_view(Instant now) {
+  if (spectator_.is_awaiting_target()) {
+    target_deadline_ = std::min(target_deadline_, now + spectated_target_timeout);
+    if (now < target_deadline_) return false;
+    events_.get_delivery().report_gap();
+  }
+  return subscription_.is_ready() && positions_.can_start_view(subscription_.get_shards(), now);
+}
+
+void FramePublisher::set_welcome(const proto::SessionProof& proof,
+                                 std::uint64_t pending_action_limit) {
+  *welcome_.mutable_session() = proof;
+  welcome_.set_max_pending_action_count(pending_action_limit);
+}
+
+void FramePublisher::prepare_round(const Object* character) {
+  round_character_ = character;
+  if (round_character_ == nullptr || !context_.definition) return;
+  follow_character(*round_character_);
+  events_.prepare_round(*round_character_, *viewpoint_, subscription_.get_shards());
+  if (auto cells = subscription_.take_view_cells()) view_.replace_cells(std::move(*cells));
+  if (private_view_.resolve_inspected_holder(subscription_, context_.links,
+                                             round_character_->pose.position,
+                                             context_.definition->interaction_radius_m())) {
+    private_view_.follow_inspection(*round_character_, context_.definition->interaction_radius_m(),
+                                    context_.terrain);
+  }
+  if (subscription_.is_refused()) return;
+  const MemberWait wait = find_member_wait(context_.world, context_.links, *viewpoint_);
+  if (wait == MemberWait::holder_topic) round_character_ = nullptr;
+  if (wait != MemberWait::transit) {
+    transit_deadline_ = Instant::max();
+    return;
+  }
+  const Instant now = context_.environment.get_time();
+  transit_deadline_ = std::min(transit_deadline_, now + member_transit_timeout);
+  if (now < transit_deadline_) round_character_ = nullptr;
+}
+
+void FramePublisher::publish_round(const std::optional<Round>& round, FrameWorker& worker,
+                                   Instant now) {
+  view_.read_changes(worker.workspace);
+  events_.get_delivery().start_round(now, context_.policy.slot_duration);
+  if (round_character_ == nullptr) return;
+  if (!is_established_) {
+    if (!can_send_welcome(*round_character_)) return;
+    constexpr LayerPlan all_work{true, true, true};
+    const FramePlan plan{.is_first_frame = true, .fine = all_work, .coarse = all_work};
+    worker.selector.select_objects(view_, *viewpoint_, plan);
+    group_deadline_ = std::min(group_deadline_, now + divided_group_timeout);
+    if (worker.selector.has_withheld_group() && now < group_deadline_) {
+      for (ViewedBlock& viewed : view_.get_blocks()) viewed.selected = 0;
+      return;
+    }
+    is_established_ = true;
+    view_phase_ = to_number(round_character_->id);
+    send_frame(plan, *round_character_, worker, now);
+  } else if (round) {
+    if (const auto plan = plan_frame(*round, *round_character_, now)) {
+      worker.selector.select_objects(view_, *viewpoint_, *plan);
+      send_frame(*plan, *round_character_, worker, now);
+    }
+  }
+}
+
+// The contents of a lent character are unavailable for as long as the borrower's shard is down.
+bool FramePublisher::can_send_welcome(const Object& character) const {
+  return is_resumed_ || allows_incomplete_inventory_
+             ? context_.world.has_controller_sections(character)
+             : context_.world.has_private_state(character);
+}
+
+std::optional<FramePlan> FramePublisher::plan_frame(const Round& round, const Object& character,
+                                                    Instant now) {
+  const bool is_congested = channel_.is_congested();
+  if (!is_congested && channel_.has_bandwidth(now)) {
+    return make_frame_plan(context_.policy, round, view_phase_);
+  }
+  // The outer tiers are postponed and not skipped, so that no layer starves.
+  view_phase_ -= round.new_slot_count;
+  if (is_congested && !private_view_.has_unsent_results(character)) return std::nullopt;
+  return FramePlan{.slot = round.slot, .has_near_set = !is_congested, .is_throttled = true};
+}
+
+void FramePublisher::send_frame(const FramePlan& plan, const Object& character, FrameWorker& worker,
+                                Instant now) {
+  proto::Frame& frame = *worker.message.mutable_frame();
+  frame.Clear();
+  if (plan.is_first_frame) write_welcome(character, *frame.mutable_welcome());
+  if (std::exchange(sent_definition_change_count_, context_.definition_change_count) !=
+          context_.definition_change_count &&
+      !plan.is_first_frame && context_.definition) {
+    *frame.mutable_definition() = *context_.definition;
+  }
+  positions_.withhold_objects(character.id, view_);
+  view_.write_frame(worker.workspace, frame);
+  if (plan.is_first_frame && !is_resumed_ && !context_.world.has_private_state(character))
+    private_view_.write_lent_character(character, frame);
+  private_view_.write_character(character, plan.is_throttled, frame);
+  // An item that moves between the two must not show in both.
+  if (!plan.is_throttled || frame.has_private_change())
+    private_view_.write_inspection(character, plan.is_throttled, frame);
+  events_.write_events(character, *viewpoint_, frame);
+  const ShardId shard = lookup_.get_shard();
+  const std::uint32_t rate =
+      context_.scheduler.get_clock_rate_permille(shard, character.pose.position);
+  if (std::exchange(sent_clock_rate_permille_, rate) == rate && !has_content(frame) &&
+      !events_.get_delivery().are_positions_due(now)) {
+    return;
+  }
+  events_.get_delivery().write_positions(frame);
+  positions_.write_positions(subscription_.get_shards(), frame);
+  frame.set_shard(to_number(shard));
+  frame.set_slot(to_number(context_.scheduler.get_slot()));
+  frame.set_clock_rate_permille(rate);
+  frame.set_log_silence_ms(context_.links.find_feed(shard)->monitor.get_silence_ms());
+  const DelayRange delays = context_.delays.get_delays(shard);
+  write_delays(delays, channel_.get_min_round_trip(), frame);
+  frame.set_is_slow(delays.is_slow() && context_.delays.is_departure_allowed(character.id));
+  frame.set_session_count(context_.session_count);
+  channel_.send_message(worker.message, now);
+}
+
+void FramePublisher::write_welcome(const Object& character, proto::Frame::Welcome& welcome) const {
+  if (!context_.definition) return;
+  welcome = welcome_;
+  welcome.set_character(to_number(character.id));
+  welcome.set_last_move_sequence(character.last_move_sequence);
+  // A client stops waiting for the results up to this sequence, which come with the private state.
+  if (!is_resumed_ || context_.world.has_private_state(character)) {
+    welcome.set_last_action_sequence(character.data->input().last_action_sequence());
+  }
+  *welcome.mutable_definition() = *context_.definition;
+}
+
+}  // namespace nimbara::gateway

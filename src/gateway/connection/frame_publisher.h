@@ -1,0 +1,75 @@
+// The frames of one session: its subscriptions, what its client has seen, and what it gets next.
+#pragma once
+
+#include <optional>
+
+#include "gateway/connection/character_lookup.h"
+#include "gateway/connection/player_channel.h"
+#include "gateway/connection/session_events.h"
+#include "gateway/view/private_view.h"
+#include "gateway/view/spectator.h"
+
+namespace nimbara::gateway {
+
+class FramePublisher {
+ public:
+  FramePublisher(GatewayContext& context, PlayerChannel& channel, const CharacterLookup& lookup,
+                 FeedPositions& positions, bool can_spectate);
+
+  // True from the first frame on.
+  [[nodiscard]] bool is_established() const { return is_established_; }
+  [[nodiscard]] std::size_t count_visible_objects() const { return view_.count_objects(); }
+  // Sessions of equal phase get their outer tiers in the same slots.
+  [[nodiscard]] std::uint64_t get_view_phase() const { return view_phase_; }
+  [[nodiscard]] PrivateView& get_private_view() { return private_view_; }
+
+  void resume_session(const proto::ToGateway::Activate& activation) {
+    is_resumed_ = true;
+    events_.resume_after(activation);
+  }
+  void report_event_gap() { events_.get_delivery().report_gap(); }
+  // Returns whether the mirror has enough of `character` for a login or a resumption.
+  [[nodiscard]] bool can_send_welcome(const Object& character) const;
+  void allow_incomplete_inventory() { allows_incomplete_inventory_ = true; }
+  // Subscribes to the view of `character`, or closes the channel if that is refused.
+  void follow_character(const Object& character);
+  // Returns whether the mirror has everything for the first frame.
+  [[nodiscard]] bool can_start_view(Instant now);
+  // Sets what the first frame tells about the session.
+  void set_welcome(const proto::SessionProof& proof, std::uint64_t pending_action_limit);
+
+  // As in PlayerSession. Without `character` the round sends nothing.
+  void prepare_round(const Object* character);
+  void publish_round(const std::optional<Round>& round, FrameWorker& worker, Instant now);
+
+ private:
+  [[nodiscard]] std::optional<FramePlan> plan_frame(const Round& round, const Object& character,
+                                                    Instant now);
+  void send_frame(const FramePlan& plan, const Object& character, FrameWorker& worker, Instant now);
+  void write_welcome(const Object& character, proto::Frame::Welcome& welcome) const;
+
+  GatewayContext& context_;
+  PlayerChannel& channel_;
+  const CharacterLookup& lookup_;
+  FeedPositions& positions_;
+  bool can_spectate_;
+  bool is_resumed_ = false;  // The client has private state from an earlier connection.
+  bool allows_incomplete_inventory_ = false;
+  bool is_established_ = false;
+  const Object* round_character_ = nullptr;  // From prepare_round until the end of that round.
+  const Object* viewpoint_ = nullptr;  // Likewise: the character, or the one that it spectates.
+  std::uint64_t view_phase_ = 0;
+  std::uint64_t sent_definition_change_count_ = 0;
+  std::uint32_t sent_clock_rate_permille_ = 0;
+  ViewSubscription subscription_;
+  ClientView view_;
+  PrivateView private_view_;
+  SessionEvents events_{context_};
+  Spectator spectator_;
+  proto::Frame::Welcome welcome_;
+  Instant target_deadline_ = Instant::max();   // Of the wait for a spectated character.
+  Instant transit_deadline_ = Instant::max();  // Of the present MemberWait::transit.
+  Instant group_deadline_ = Instant::max();    // Of the first frame's wait for a withheld group.
+};
+
+}  // namespace nimbara::gateway

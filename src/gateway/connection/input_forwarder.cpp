@@ -1,0 +1,59 @@
+#include "gateway/connection/input_forwarder.h"
+
+namespace nimbara::gateway {
+namespace {
+
+constexpr Duration keep_alive_interval = 5s;
+// Each input of the client causes a check too, so a client that moves at 20 Hz needs no other.
+constexpr Duration resend_check_interval = 60ms;
+// Nothing is sent to the log for a client that has been silent for longer: it may have left.
+constexpr Duration liveness_timeout = 2s;
+
+}  // namespace
+
+InputForwarder::InputForwarder(GatewayContext& context, const PlayerChannel& channel,
+                               const CharacterLookup& lookup, const TokenClaims& claims)
+    : context_(context),
+      channel_(channel),
+      lookup_(lookup),
+      queue_(context.options.limits, claims.is_privileged,
+             context.action_quotas.acquire_quota(claims.account, claims.is_privileged,
+                                                 context.options.limits,
+                                                 context.environment.get_time()),
+             context.environment.get_time()) {}
+
+InputWriter InputForwarder::make_input_writer(std::uint64_t login_epoch) {
+  return {*context_.links.get_feeds().at(lookup_.get_shard()).input_message.mutable_inputs(),
+          lookup_.get_id(), login_epoch};
+}
+
+void InputForwarder::forward_inputs(const Object& character, std::uint64_t login_epoch,
+                                    Instant now) {
+  if (!is_client_live(now)) return;
+  const InputWriter writer = make_input_writer(login_epoch);
+  queue_.forward_inputs(character, now, writer);
+  resend_check_time_ = now + resend_check_interval;
+  if (now >= keep_alive_time_) {
+    keep_alive_time_ = now + keep_alive_interval;
+    writer.add_input().mutable_keep_alive();
+  }
+}
+
+bool InputForwarder::try_send_request(Instant now) {
+  if (now < request_time_ || !is_client_live(now)) return false;
+  request_time_ = now + input_resend_interval;
+  return true;
+}
+
+void InputForwarder::expire_requests() {
+  request_time_ = Instant::min();
+  resend_check_time_ = Instant::min();
+  keep_alive_time_ = Instant::min();  // A leader keeps an imported character until its first input.
+  queue_.expire_inputs();
+}
+
+bool InputForwarder::is_client_live(Instant now) const {
+  return now - channel_.get_receive_time() <= liveness_timeout;
+}
+
+}  // namespace nimbara::gateway

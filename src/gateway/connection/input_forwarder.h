@@ -1,0 +1,40 @@
+// Decides when a session's inputs and requests go to the log.
+#pragma once
+
+#include "auth/token.h"
+#include "gateway/connection/character_lookup.h"
+#include "gateway/connection/input_queue.h"
+#include "gateway/connection/player_channel.h"
+
+namespace nimbara::gateway {
+
+class InputForwarder {
+ public:
+  InputForwarder(GatewayContext& context, const PlayerChannel& channel,
+                 const CharacterLookup& lookup, const TokenClaims& claims);
+
+  [[nodiscard]] InputQueue& get_queue() { return queue_; }
+  [[nodiscard]] bool is_resend_check_due(Instant now) const { return now >= resend_check_time_; }
+
+  [[nodiscard]] InputWriter make_input_writer(std::uint64_t login_epoch);
+  void forward_inputs(const Object& character, std::uint64_t login_epoch, Instant now);
+  // Returns whether the caller must send its account, login or logout request now.
+  [[nodiscard]] bool try_send_request(Instant now);
+  // Makes the next request due at once.
+  void finish_request() { request_time_ = Instant::min(); }
+  // Makes everything due again, since it may be lost.
+  void expire_requests();
+
+ private:
+  [[nodiscard]] bool is_client_live(Instant now) const;
+
+  GatewayContext& context_;
+  const PlayerChannel& channel_;
+  const CharacterLookup& lookup_;
+  InputQueue queue_;
+  Instant request_time_ = Instant::min();
+  Instant keep_alive_time_ = Instant::min();
+  Instant resend_check_time_ = Instant::min();
+};
+
+}  // namespace nimbara::gateway

@@ -1,0 +1,100 @@
+#include "gateway/connection/input_queue.h"
+
+#include <fmt/core.h>
+
+#include "core/limits.h"
+#include "protocol/codec/conversions.h"
+#include "protocol/codec/packed_moves.h"
+
+namespace nimbara::gateway {
+
+proto::Input& InputWriter::add_input() const {
+  proto::Input& input = *batch.add_inputs();
+  input.set_character(to_number(character));
+  input.set_login_epoch(login_epoch);
+  return input;
+}
+
+InputQueue::InputQueue(const GatewayLimits& limits, bool is_privileged,
+                       std::shared_ptr<ActionQuota> quota, Instant now)
+    : is_privileged_(is_privileged),
+      rate_factor_(is_privileged ? limits.privileged_rate_factor : 1),
+      move_limiter_(limits.moves_per_second * rate_factor_, limits.moves_per_second * rate_factor_,
+                    now),
+      quota_(std::move(quota)) {}
+
+std::uint64_t InputQueue::get_max_pending_action_count() const {
+  return static_cast<std::uint64_t>(max_pending_action_count * rate_factor_);
+}
+
+void InputQueue::add_move(const proto::ToGateway::Move& move) {
+  if (move.sequence() <= move_.sequence()) return;
+  move_.set_sequence(move.sequence());
+  // The conversion drops unknown fields, so the size of an input is bounded.
+  *move_.mutable_velocity_mm_per_s() = to_proto(from_proto(move.velocity_mm_per_s()));
+  move_.set_heading(move.keeps_heading() ? unchanged_heading : move.heading() % unchanged_heading);
+  move_.clear_position();
+  if (move.has_position()) *move_.mutable_position() = to_proto(from_proto(move.position()));
+  move_.set_instance(move.instance());
+  move_delivery_ = {};
+}
+
+std::optional<std::string> InputQueue::add_action(const proto::ToGateway::Action& action) {
+  if (action.action().size() > max_action_byte_count) {
+    return fmt::format("action {} has {} bytes; the limit is {}", action.sequence(),
+                       action.action().size(), max_action_byte_count);
+  }
+  acknowledged_sequence_ = std::max(acknowledged_sequence_, action.acknowledged_sequence());
+  actions_.erase(actions_.begin(), actions_.upper_bound(acknowledged_sequence_));
+  if (action.sequence() <= acknowledged_sequence_) return std::nullopt;
+  if (action.sequence() - acknowledged_sequence_ > max_action_window) {
+    return fmt::format("action {} is more than {} above acknowledged_sequence {}",
+                       action.sequence(), max_action_window, acknowledged_sequence_);
+  }
+  actions_.try_emplace(action.sequence(), PendingAction{action.action()});
+  return std::nullopt;
+}
+
+void InputQueue::forward_inputs(const Object& character, Instant now, const InputWriter& writer) {
+  forward_move(character, now, writer);
+  if (actions_.empty()) return;
+  const std::uint64_t applied_sequence = character.data->input().last_action_sequence();
+  max_applied_sequence_ = std::max(max_applied_sequence_, applied_sequence);
+  actions_.erase(actions_.begin(), actions_.upper_bound(applied_sequence));
+  std::uint64_t expected_sequence = applied_sequence + 1;
+  for (auto& [sequence, pending] : actions_) {
+    if (sequence != expected_sequence++) break;  // An action after a gap can't apply.
+    if (!pending.delivery.send_time)
+      pending.is_rate_limited = !quota_->action_limiter.has_capacity(now);
+    RateLimiter& limiter =
+        pending.is_rate_limited ? quota_->refusal_limiter : quota_->action_limiter;
+    if (!try_send(pending.delivery, limiter, now)) continue;
+    proto::Input::Action& action = *writer.add_input().mutable_action();
+    action.set_sequence(sequence);
+    action.set_acknowledged_sequence(std::min(acknowledged_sequence_, applied_sequence));
+    if (!pending.is_rate_limited) action.set_action(pending.action);
+    action.set_is_rate_limited(pending.is_rate_limited);
+    action.set_is_privileged(is_privileged_);
+  }
+}
+
+// Only the first transmission counts against the rate limit.
+bool InputQueue::try_send(Delivery& delivery, RateLimiter& limiter, Instant now) const {
+  const bool is_due = delivery.send_time ? delivery.expiry_count != expiry_count_ ||
+                                               now - *delivery.send_time >= input_resend_interval
+                                         : limiter.try_consume_unit(now);
+  if (is_due) delivery = {now, expiry_count_};
+  return is_due;
+}
+
+// A saved move is still repeated while it has a velocity, because its owner times it out.
+void InputQueue::forward_move(const Object& character, Instant now, const InputWriter& writer) {
+  const Vector3 velocity = move_.has_position() ? Vector3{} : from_proto(move_.velocity_mm_per_s());
+  const bool is_obsolete =
+      move_.sequence() < character.last_move_sequence ||
+      (move_.sequence() == character.last_move_sequence && velocity == Vector3{});
+  if (is_obsolete || !try_send(move_delivery_, move_limiter_, now)) return;
+  append_packed_move(writer.character, writer.login_epoch, move_, *writer.batch.mutable_moves());
+}
+
+}  // namespace nimbara::gateway

@@ -1,0 +1,64 @@
+#include "gateway/connection/load_report.h"
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/codec/districts.h"
+
+namespace nimbara::gateway {
+namespace {
+
+std::uint32_t to_report_microseconds(Duration duration) {
+  return static_cast<std::uint32_t>(to_microseconds(std::min<Duration>(duration, 1h)));
+}
+
+}  // namespace
+
+void LoadReport::add_session(Location location, std::size_t visible_object_count) {
+  proto::GatewayReport::Load& load = loads_[location.district];
+  load.set_shard(to_number(location.district));
+  load.set_session_count(load.session_count() + 1);
+  load.set_visible_object_count(load.visible_object_count() + visible_object_count);
+  ++tile_session_counts_[location.district][location.tile];
+}
+
+void LoadReport::send_report(GatewayContext& context, bool is_leaving) const {
+  const std::string& address = context.options.advertised_address;
+  if (!address.empty()) context.links.open_feed(directory_shard);
+  DelayRange delays{Duration::max()};  // Of the fastest shard.
+  for (const auto& [shard, feed] : context.links.get_feeds()) {
+    delays = std::ranges::min(delays, context.delays.get_delays(shard), {}, &DelayRange::minimum);
+  }
+  const Instant now = context.environment.get_time();
+  context.recovery.record_sessions(context.session_count, delays.is_slow(), now);
+  spdlog::debug("{} sessions; delay of {} to {} ms, with {} ms of lateness", context.session_count,
+                delays.minimum / 1ms, delays.maximum / 1ms, context.delays.get_lateness() / 1ms);
+  if (context.delays.is_lossy()) context.recovery.record_fault(now);
+  for (auto& [shard, feed] : context.links.get_feeds()) {
+    proto::GatewayReport report;
+    report.set_address(address.empty() ? context.options.name : address);
+    report.set_is_unadvertised(address.empty() || shard != directory_shard);
+    report.set_is_leaving(is_leaving);
+    report.set_delay_us(to_report_microseconds(context.delays.get_delays(shard).minimum));
+    report.set_lateness_us(to_report_microseconds(context.delays.get_lateness()));
+    report.set_has_lost_clients(context.recovery.has_lost_clients());
+    if (!report.is_unadvertised()) {
+      write_loads(report);
+      context.advisor.write_assignment(report);
+    }
+    proto::ToReplica message;
+    message.set_gateway_report(report.SerializeAsString());
+    feed.link.send(message);
+  }
+}
+
+void LoadReport::write_loads(proto::GatewayReport& report) const {
+  for (const auto& [district, session_counts] : tile_session_counts_) {
+    proto::GatewayReport::Load& load = *report.add_loads() = loads_.at(district);
+    for (const auto& [tile, count] : session_counts) {
+      load.add_tiles(tile);
+      load.add_tile_session_counts(count);
+    }
+  }
+}
+
+}  // namespace nimbara::gateway

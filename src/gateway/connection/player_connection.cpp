@@ -1,0 +1,293 @@
+#include "gateway/connection/player_connection.h"
+
+#include <fmt/core.h>
+
+#include "core/limits.h"
+#include "gateway/connection/session_proof.h"
+#include "protocol/codec/accounts.h"
+
+namespace nimbara::gateway {
+namespace {
+
+constexpr Duration heartbeat_interval = 100ms;
+constexpr Duration idle_timeout = 30s;
+// Inputs above their own rates only wait. Messages above this rate close the connection.
+constexpr double max_messages_per_second = 2'000;
+constexpr Duration initial_burst_duration = 2s;
+// Each activation costs subscriptions and a first frame.
+constexpr double max_deactivations_per_second = 1;
+constexpr double deactivation_burst = 4;
+constexpr std::size_t max_padding_byte_count = 8'000;
+
+// After a stall of the link or the gateway, the messages of up to idle_timeout arrive together.
+RateLimiter make_message_limiter(double factor, Instant now) {
+  const double rate = max_messages_per_second * factor;
+  RateLimiter limiter(rate, rate * to_seconds(idle_timeout + initial_burst_duration), now);
+  limiter.consume_units(rate * to_seconds(idle_timeout));
+  return limiter;
+}
+
+bool has_log_contact(ShardLinks& links) {
+  return std::ranges::any_of(links.get_feeds(),
+                             [](const auto& entry) { return !entry.second.monitor.is_stalled(); });
+}
+
+}  // namespace
+
+PlayerConnection::PlayerConnection(GatewayContext& context, ConnectionId connection)
+    : context_(context),
+      channel_(context.environment, connection, context.options.limits.max_queued_byte_count),
+      accept_time_(context.environment.get_time()),
+      message_limiter_(make_message_limiter(1, accept_time_)),
+      deactivation_limiter_(max_deactivations_per_second, deactivation_burst, accept_time_) {}
+
+PlayerConnection::~PlayerConnection() {
+  if (Redundancy* offer = find_offer(accepted_key_)) offer->withdraw_offer();
+  if (!claims_) return;
+  const auto entry = context_.account_connections.find(claims_->account);
+  if (entry == context_.account_connections.end()) return;
+  std::erase(entry->second, this);
+  if (entry->second.empty()) context_.account_connections.erase(entry);
+}
+
+void PlayerConnection::handle_message(std::string_view bytes, Instant now) {
+  if (channel_.is_closed()) return;
+  proto::ToGateway message;
+  if (bytes.size() > max_client_message_byte_count ||
+      !message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    reject_message(fmt::format("a message of {} bytes is not a valid ToGateway", bytes.size()));
+  } else if (!message_limiter_.try_consume_unit(now)) {
+    reject_message(
+        fmt::format("the client sent more than {} messages per second", max_messages_per_second));
+  } else if (accepted_key_ != 0) {
+    forward_copy(message, now);
+  } else {
+    if (const auto sample = channel_.measure_round_trip(message, now); sample && claims_) {
+      context_.delays.record_client_sample(claims_->account, *sample, now);
+      if (session_)
+        context_.delays.record_active_connection(claims_->account, channel_.get_connection(), now);
+      if (redundancy_) redundancy_->record_round_trip(sample->round_trip, now);
+    }
+    channel_.record_receipt(message.received_byte_count(), now);
+    dispatch_message(message, now);
+  }
+}
+
+void PlayerConnection::check_limits(Instant now) {
+  if (redundancy_) redundancy_->check_offer(now);
+  if (accepted_key_ != 0) {
+    if (find_offer(accepted_key_) == nullptr)
+      channel_.close_connection(CloseMessage::REASON_UNAVAILABLE, "");
+  } else if (!claims_ && now - accept_time_ >= context_.options.limits.hello_timeout) {
+    channel_.close_connection(CloseMessage::REASON_UNAVAILABLE, "no hello before the timeout");
+  } else if (now - channel_.get_receive_time() >= idle_timeout) {
+    channel_.close_connection(CloseMessage::REASON_UNAVAILABLE,
+                              fmt::format("no message for {} s", to_seconds(idle_timeout)));
+  } else {
+    channel_.check_queue_limit();
+    if (PlayerSession* session = find_session()) session->check_record_loss(now);
+  }
+}
+
+void PlayerConnection::check_session(Instant now) {
+  PlayerSession* session = find_session();
+  if (session == nullptr) return;
+  session->advance_session(now);
+  if (now - channel_.get_send_time() >= heartbeat_interval) send_heartbeat(now);
+}
+
+void PlayerConnection::dispatch_message(const proto::ToGateway& message, Instant now) {
+  if (!claims_) {
+    message.has_hello() ? handle_hello(message.hello(), now)
+                        : reject_message("the first message is not a hello");
+  } else if (message.has_hello()) {
+    reject_message("the connection has had a hello");
+  } else if (message.type_case() == proto::ToGateway::TYPE_NOT_SET) {
+    reject_message("the message has no known type");
+  } else if (message.has_ping()) {
+    if (message.ping().has_shard()) pinged_shard_ = ShardId{message.ping().shard()};
+    if (!session_ || message.ping().has_padding_byte_count()) {
+      send_heartbeat(now, message.ping().padding_byte_count());
+    }
+  } else if (message.has_activate()) {
+    !session_ ? start_session(*claims_, message.activate(), now)
+              : reject_message("the connection is already active");
+  } else if (message.has_deactivate() && session_) {
+    stop_session(now);
+  } else {
+    session_ ? session_->handle_request(message, now)
+             : reject_message("a standby connection accepts only ping and activate");
+  }
+}
+
+void PlayerConnection::handle_hello(const proto::ToGateway::Hello& hello, Instant now) {
+  if (hello.protocol_version() != client_protocol_version) {
+    reject_message(fmt::format("protocol_version is {}; the gateway supports {}",
+                               hello.protocol_version(), client_protocol_version));
+    return;
+  }
+  claims_ = authenticate_hello(hello);
+  if (!claims_) return;
+  const TokenClaims& claims = *claims_;
+  if (claims.is_privileged) {
+    message_limiter_ = make_message_limiter(context_.options.limits.privileged_rate_factor, now);
+  }
+  login_id_ = hello.login_id();
+  if (hello.follows_advice()) {
+    advice_mode_ = hello.accepts_redirect() ? AdviceMode::redirect : AdviceMode::advice;
+  }
+  if (hello.redundancy_key() != 0) return accept_offer(hello.redundancy_key(), claims.account, now);
+  register_connection(claims.account);
+  if (channel_.is_closed()) return;
+  proof_ ? send_heartbeat(now) : start_session(claims, {}, now);
+}
+
+std::optional<TokenClaims> PlayerConnection::authenticate_hello(
+    const proto::ToGateway::Hello& hello) {
+  const std::string& secret = context_.options.token_secret;
+  if (hello.has_session()) {
+    // A session outlives its token, which then only names the account.
+    const TokenVerdict identity = verify_token(hello.token(), secret, std::nullopt);
+    const auto* token = std::get_if<TokenClaims>(&identity);
+    auto claims = token ? verify_session_proof(hello.session(), *token, secret) : std::nullopt;
+    is_proof_unsigned_ = !claims;
+    proof_.emplace(hello.session()).set_character(claims ? hello.session().character() : 0);
+    if (claims) return claims;
+  }
+  // A proof that `secret` has not signed needs a token that could log in, so it gains nothing. The
+  // activation compares it with the saved login.
+  const TokenVerdict verdict =
+      verify_token(hello.token(), secret, context_.environment.get_wall_time());
+  if (const auto* claims = std::get_if<TokenClaims>(&verdict)) return *claims;
+  const auto& error = std::get<TokenError>(verdict);
+  // Only the log tells a gateway that it is revoked, after which `secret` may have been rotated.
+  if (error.is_signature_mismatch && !has_log_contact(context_.links)) {
+    channel_.close_connection(
+        CloseMessage::REASON_UNAVAILABLE,
+        error.reason + ", but this gateway can't reach the log, so its secret may be outdated");
+  } else {
+    channel_.close_connection(CloseMessage::REASON_TOKEN_REJECTED, error.reason);
+  }
+  return std::nullopt;
+}
+
+// A standby's proof is not compared with the log, so it may be that of an ended session or of a
+// banned account. Such a connection never displaces one of a later login.
+void PlayerConnection::register_connection(const std::string& account) {
+  std::vector<PlayerConnection*>& connections = context_.account_connections[account];
+  std::erase_if(connections,
+                [](const auto* connection) { return connection->channel_.is_closed(); });
+  connections.push_back(this);
+  const std::size_t limit = context_.options.limits.max_account_connection_count;
+  if (connections.size() <= limit) return;
+  PlayerConnection* oldest = std::ranges::min(connections, {}, [](const auto* connection) {
+    return std::pair(connection->get_login_epoch(), connection->channel_.get_receive_time());
+  });
+  oldest->channel_.close_connection(
+      CloseMessage::REASON_UNAVAILABLE,
+      fmt::format("the account has more than {} connections to this gateway", limit));
+}
+
+// A login that is not saved yet will have a higher epoch than any other.
+std::uint64_t PlayerConnection::get_login_epoch() const {
+  if (is_proof_unsigned_) return 0;
+  const std::optional<proto::SessionProof>& proof = session_ ? session_->get_proof() : proof_;
+  return proof ? proof->login_epoch() : UINT64_MAX;
+}
+
+Redundancy* PlayerConnection::find_offer(std::uint64_t key) const {
+  const auto entry = context_.redundancy_offers.find(key);
+  return entry == context_.redundancy_offers.end() ? nullptr : entry->second;
+}
+
+void PlayerConnection::accept_offer(std::uint64_t key, const std::string& account, Instant now) {
+  Redundancy* offer = find_offer(key);
+  const PlayerSession* session = offer == nullptr ? nullptr : offer->find_session();
+  if (session != nullptr && session->get_account() == account &&
+      offer->accept_offer(channel_, now)) {
+    accepted_key_ = key;
+  } else {
+    channel_.close_connection(CloseMessage::REASON_UNAVAILABLE,
+                              "redundancy_key matches no open offer to the account");
+  }
+}
+
+void PlayerConnection::forward_copy(const proto::ToGateway& message, Instant now) {
+  if (!message.has_move() && !message.has_action()) {
+    return reject_message("a redundant connection accepts only move and action");
+  }
+  Redundancy* offer = find_offer(accepted_key_);
+  PlayerSession* session = offer == nullptr ? nullptr : offer->find_session();
+  if (session != nullptr) session->handle_request(message, now);
+}
+
+void PlayerConnection::start_session(const TokenClaims& claims,
+                                     const proto::ToGateway::Activate& activation, Instant now) {
+  if (claims.account.starts_with(console_account_prefix) && !claims.is_service) {
+    return channel_.close_connection(
+        CloseMessage::REASON_TOKEN_REJECTED,
+        fmt::format("an account with the prefix '{}' needs a token with claim 'service'",
+                    console_account_prefix));
+  }
+  PlayerSession& session =
+      session_.emplace(context_, channel_, claims, proof_, login_id_, activation, advice_mode_);
+  redundancy_.emplace(context_, channel_, session);
+  session.advance_session(now);
+}
+
+void PlayerConnection::stop_session(Instant now) {
+  proof_ = session_ ? session_->get_proof() : std::nullopt;
+  if (!proof_) {
+    reject_message("deactivate precedes the login's first frame");
+  } else if (!deactivation_limiter_.try_consume_unit(now)) {
+    reject_message(fmt::format("the client sent more than {} deactivate per second",
+                               max_deactivations_per_second));
+  } else {
+    redundancy_.reset();
+    session_.reset();
+    proto::FromGateway message;
+    message.mutable_deactivated();
+    channel_.send_message(message, now);
+  }
+}
+
+// A standby that doesn't know the character's shard reports its worst link, so that a client never
+// comes here to escape a shard that is down.
+const ShardFeed& PlayerConnection::select_reported_feed(Instant now) {
+  ShardLinks& links = context_.links;
+  if (session_ && context_.definition) return links.open_feed(session_->get_shard());
+  if (pinged_shard_ && links.has_shard(*pinged_shard_)) return links.open_feed(*pinged_shard_);
+  return std::ranges::max_element(links.get_feeds(), {},
+                                  [now](const auto& entry) {
+                                    const proto::FromGateway::Heartbeat heartbeat =
+                                        entry.second.monitor.make_heartbeat(now);
+                                    return std::pair(!heartbeat.is_log_stable(),
+                                                     heartbeat.log_silence_ms());
+                                  })
+      ->second;
+}
+
+void PlayerConnection::send_heartbeat(Instant now, std::size_t padding_byte_count) {
+  const ShardFeed& feed = select_reported_feed(now);
+  proto::FromGateway message;
+  proto::FromGateway::Heartbeat& heartbeat = *message.mutable_heartbeat();
+  heartbeat = feed.monitor.make_heartbeat(now);
+  // The client measures a standby's round trip itself.
+  const DelayRange delays = context_.delays.get_delays(feed.shard);
+  write_delays(delays, session_ ? channel_.get_min_round_trip() : Duration{}, heartbeat);
+  heartbeat.set_is_slow(delays.is_slow() && (!session_ || context_.delays.is_departure_allowed(
+                                                              session_->get_character())));
+  heartbeat.set_is_recovering(context_.recovery.is_recovering(now));
+  heartbeat.set_shard(to_number(feed.shard));
+  heartbeat.set_session_count(context_.session_count);
+  if (padding_byte_count > 0 && channel_.has_bandwidth(now)) {
+    heartbeat.mutable_padding()->resize(std::min(padding_byte_count, max_padding_byte_count));
+  }
+  channel_.send_message(message, now);
+}
+
+void PlayerConnection::reject_message(const std::string& detail) {
+  channel_.close_connection(CloseMessage::REASON_PROTOCOL_ERROR, detail);
+}
+
+}  // namespace nimbara::gateway

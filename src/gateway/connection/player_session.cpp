@@ -1,0 +1,175 @@
+#include "gateway/connection/player_session.h"
+
+#include "protocol/codec/districts.h"
+
+namespace nimbara::gateway {
+namespace {
+
+// A client whose downlink is stalled has switched gateways by then, if it can. Its own timeout
+// is 5 s.
+constexpr Duration logout_result_timeout = 4s;
+// After it, a login no longer waits for the inventory of a lent character.
+constexpr Duration lent_inventory_timeout = 2s;
+
+}  // namespace
+
+PlayerSession::PlayerSession(GatewayContext& context, PlayerChannel& channel, TokenClaims claims,
+                             std::optional<proto::SessionProof> proof, std::uint32_t login_id,
+                             const proto::ToGateway::Activate& activation, AdviceMode advice_mode)
+    : context_(context),
+      channel_(channel),
+      positions_(context.links, context.world.get_mirror(), activation,
+                 context.environment.get_time()),
+      lookup_(context, positions_, activation),
+      login_(context, channel, lookup_, std::move(claims), std::move(proof), login_id),
+      inputs_(context, channel, lookup_, login_.get_claims()),
+      frames_(context, channel, lookup_, positions_, login_.get_claims().is_service),
+      advice_mode_(advice_mode) {
+  const std::optional<proto::SessionProof>& resumed = get_proof();
+  if (!resumed) return;
+  frames_.resume_session(activation);
+  if (resumed->character() != 0 && context.links.has_districts()) {
+    lookup_.set_id(ObjectId{resumed->character()}, /*is_claimed=*/true);
+  }
+}
+
+void PlayerSession::set_character(ObjectId character) {
+  if (!needs_character()) return;
+  if (character == ObjectId{}) return refuse_login();
+  lookup_.set_id(character, /*is_claimed=*/false);
+  inputs_.finish_request();
+}
+
+// After any other reason, clients would repeat the login or blame the account.
+void PlayerSession::refuse_login() {
+  if (get_proof()) return;
+  channel_.close_connection(CloseMessage::REASON_KICKED, "the city is full; log in again later");
+}
+
+void PlayerSession::handle_request(const proto::ToGateway& request, Instant now) {
+  if (request.has_move()) inputs_.get_queue().add_move(request.move());
+  if (request.has_inspect()) frames_.get_private_view().start_inspection(request.inspect());
+  if (request.has_logout() && !login_.is_logging_out()) {
+    login_.start_logout();
+    result_deadline_ = now + logout_result_timeout;
+  }
+  if (request.logout().is_immediate() && find_controlled_character() != nullptr)
+    forward_immediate_logout();
+  if (request.has_action() && !login_.is_logging_out()) {
+    if (const auto error = inputs_.get_queue().add_action(request.action())) {
+      channel_.close_connection(CloseMessage::REASON_PROTOCOL_ERROR, *error);
+      return;
+    }
+  }
+  forward_inputs(now);
+}
+
+void PlayerSession::advance_session(Instant now) {
+  if (frames_.is_established() && !inputs_.is_resend_check_due(now)) return;
+  if (needs_character()) {
+    if (!context_.definition || !inputs_.try_send_request(now)) return;
+    proto::ToReplica message;
+    message.mutable_account_request()->set_account(get_account());
+    context_.links.open_feed(directory_shard).link.send(message);
+    return;
+  }
+  lookup_.check_mirror(get_account());
+  if (now >= start_time_ + lent_inventory_timeout) frames_.allow_incomplete_inventory();
+  if (!get_proof()) advance_login(now);
+  forward_inputs(now);
+}
+
+bool PlayerSession::try_complete_join(Instant now) {
+  advance_session(now);
+  const Object* character = find_controlled_character();
+  const std::optional<proto::SessionProof>& proof = get_proof();
+  if (character == nullptr || !proof) return false;
+  frames_.follow_character(*character);
+  if (!frames_.can_start_view(now)) return false;
+  frames_.set_welcome(*proof, inputs_.get_queue().get_max_pending_action_count());
+  return true;
+}
+
+// The client never resends an action that had its result, so no later one could apply.
+void PlayerSession::check_record_loss(Instant now) {
+  if (!get_proof() || !lookup_.detect_record_loss(inputs_.get_queue().get_applied_sequence(), now))
+    return;
+  channel_.close_connection(CloseMessage::REASON_EXPIRED,
+                            "the log has lost records that this session has seen");
+}
+
+void PlayerSession::send_advice(Instant now) {
+  const Object* character = lookup_.find_character();
+  if (character == nullptr) return;
+  auto advice = context_.advisor.update_advice(*character, advice_);
+  if (!advice || advice_mode_ == AdviceMode::none) return;
+  proto::FromGateway message;
+  *message.mutable_advice() = *std::move(advice);
+  channel_.send_message(message, now);
+}
+
+void PlayerSession::report_load(LoadReport& report) const {
+  if (advice_.location) report.add_session(*advice_.location, frames_.count_visible_objects());
+}
+
+// Only before the login's first request, and before any cell is subscribed.
+bool PlayerSession::try_redirect(Instant now) {
+  send_advice(now);
+  if (advice_mode_ != AdviceMode::redirect) return false;
+  advice_mode_ = AdviceMode::advice;
+  if (advice_.addresses.empty() || advice_.addresses.front() == context_.options.advertised_address)
+    return false;
+  channel_.close_connection(CloseMessage::REASON_UNAVAILABLE,
+                            "another gateway suits the character");
+  return true;
+}
+
+// The login is a compare-and-set on login_epoch. After a lost race it names the new epoch.
+void PlayerSession::advance_login(Instant now) {
+  const Object* character = lookup_.find_character();
+  if (character == nullptr || try_redirect(now)) return;
+  frames_.follow_character(*character);
+  if (!frames_.can_send_welcome(*character)) return;
+  if (login_.try_complete_login(*character)) {
+    // An earlier connection has logged in, and the events since then went there.
+    if (!login_.has_written_request()) frames_.report_event_gap();
+    return;
+  }
+  if (!login_.check_access(*character) || !login_.can_request_login(*character) ||
+      !inputs_.try_send_request(now)) {
+    return;
+  }
+  const std::uint64_t login_epoch = character->data->input().login_epoch();
+  login_.write_request(*character,
+                       *inputs_.make_input_writer(login_epoch).add_input().mutable_login());
+}
+
+void PlayerSession::forward_inputs(Instant now) {
+  const Object* character = find_controlled_character();
+  const std::optional<proto::SessionProof>& proof = get_proof();
+  if (character == nullptr || !proof) return;
+  inputs_.forward_inputs(*character, proof->login_epoch(), now);
+  // After the logout no gateway sends results, so the client must have read them all.
+  if (login_.is_logging_out() && !inputs_.get_queue().has_actions() &&
+      (!channel_.has_unread_results() || now >= result_deadline_) &&
+      !frames_.get_private_view().has_unsent_results(*character) && inputs_.try_send_request(now)) {
+    inputs_.make_input_writer(proof->login_epoch()).add_input().mutable_logout();
+  }
+}
+
+const Object* PlayerSession::find_controlled_character() {
+  const Object* character = login_.find_controlled_character();
+  if (login_.is_denied_while_online()) forward_immediate_logout();
+  return character;
+}
+
+// The connection is about to close, so the session can't repeat the logout itself.
+void PlayerSession::forward_immediate_logout() {
+  const std::optional<proto::SessionProof>& proof = get_proof();
+  if (!proof || std::exchange(has_forwarded_immediate_logout_, true)) return;
+  inputs_.make_input_writer(proof->login_epoch()).add_input().mutable_logout();
+  context_.logouts.add_logout(get_character(), proof->login_epoch(),
+                              context_.environment.get_time());
+}
+
+}  // namespace nimbara::gateway

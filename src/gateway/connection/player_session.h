@@ -1,0 +1,87 @@
+// A session on its active connection: login or resumption, inputs and frames.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "gateway/connection/frame_publisher.h"
+#include "gateway/connection/input_forwarder.h"
+#include "gateway/connection/load_report.h"
+#include "gateway/connection/session_login.h"
+
+namespace nimbara::gateway {
+
+// What a client's Hello asks for.
+enum class AdviceMode : std::uint8_t { none, advice, redirect };
+
+// Every method that ends the session does so by closing the channel.
+class PlayerSession {
+ public:
+  // Resumes the session of `proof` at the state of `activation` or later, or logs in if there is no
+  // proof.
+  PlayerSession(GatewayContext& context, PlayerChannel& channel, TokenClaims claims,
+                std::optional<proto::SessionProof> proof, std::uint32_t login_id,
+                const proto::ToGateway::Activate& activation, AdviceMode advice_mode);
+
+  [[nodiscard]] const std::string& get_account() const { return login_.get_claims().account; }
+  [[nodiscard]] const std::optional<proto::SessionProof>& get_proof() const {
+    return login_.get_proof();
+  }
+
+  [[nodiscard]] ObjectId get_character() const { return lookup_.get_id(); }
+  // Returns the shard that gets the session's requests.
+  [[nodiscard]] ShardId get_shard() const { return lookup_.get_shard(); }
+  [[nodiscard]] std::uint64_t get_view_phase() const { return frames_.get_view_phase(); }
+  [[nodiscard]] std::size_t count_visible_objects() const {
+    return frames_.count_visible_objects();
+  }
+  // Returns whether an AccountReply for the account would help.
+  [[nodiscard]] bool needs_character() const { return lookup_.get_id() == ObjectId{}; }
+
+  void set_character(ObjectId character);
+  // The log has no capacity to register or wake the character.
+  void refuse_login();
+  // Handles a move, an action, an inspection or a logout.
+  void handle_request(const proto::ToGateway& request, Instant now);
+  // Continues the login or resumption, and sends the inputs that are due.
+  void advance_session(Instant now);
+  // Advances the session, and returns whether the mirror has everything for its first frame.
+  [[nodiscard]] bool try_complete_join(Instant now);
+  // Ends the session if a forced recovery or a restore has undone what its client has seen.
+  void check_record_loss(Instant now);
+  // Tells the client of the gateways that suit its character, if they have changed.
+  void send_advice(Instant now);
+  // Call it after send_advice.
+  void report_load(LoadReport& report) const;
+  // What was sent to the log may be lost; the next advance_session repeats it.
+  void expire_requests() { inputs_.expire_requests(); }
+
+  // Call both once in every round of the world, from a successful try_complete_join on. The second
+  // may run concurrently for different sessions. Without `round` it sends only a first frame.
+  void prepare_round() { frames_.prepare_round(find_controlled_character()); }
+  void publish_round(const std::optional<Round>& round, FrameWorker& worker, Instant now) {
+    frames_.publish_round(round, worker, now);
+  }
+
+ private:
+  [[nodiscard]] bool try_redirect(Instant now);
+  void advance_login(Instant now);
+  void forward_inputs(Instant now);
+  [[nodiscard]] const Object* find_controlled_character();
+  void forward_immediate_logout();
+
+  GatewayContext& context_;
+  PlayerChannel& channel_;
+  FeedPositions positions_;
+  CharacterLookup lookup_;
+  SessionLogin login_;
+  InputForwarder inputs_;
+  FramePublisher frames_;
+  Instant start_time_ = context_.environment.get_time();
+  Instant result_deadline_;  // Until then, a logout waits for the client to read its results.
+  bool has_forwarded_immediate_logout_ = false;
+  AdviceMode advice_mode_;
+  AdviceState advice_;
+};
+
+}  // namespace nimbara::gateway

@@ -1,0 +1,49 @@
+// Supplies one session's EventDelivery with its evidence: the mirror's copies, the shards whose
+// area events the session needs, and trails from the log.
+#pragma once
+
+#include <optional>
+
+#include "gateway/connection/gateway_context.h"
+#include "gateway/events/event_shards.h"
+
+namespace nimbara::gateway {
+
+class SessionEvents {
+ public:
+  explicit SessionEvents(GatewayContext& context)
+      : context_(context),
+        delivery_(context.events, context.trails, context.environment.get_time()) {}
+
+  [[nodiscard]] EventDelivery& get_delivery() { return delivery_; }
+  void resume_after(const proto::ToGateway::Activate& activate);
+  // Call it on the gateway's thread before each round. It sends requests to the log.
+  void prepare_round(const Object& character, const Object& viewpoint,
+                     std::span<const ShardId> nearby_shards);
+  // Calls for different sessions may run concurrently.
+  void write_events(const Object& character, const Object& viewpoint, proto::Frame& frame);
+
+ private:
+  // The fetch of a part of the viewpoint's route that no frame has shown.
+  struct RouteSearch {
+    SaveTime start_time;
+    std::int64_t min_start_time_us = 0;  // Earlier events have expired.
+    std::int64_t seen_time_us = 0;       // A trail that starts later lacks a part of the route.
+    // A route that ends earlier means that the viewpoint's tick may lead the slots.
+    std::int64_t expected_end_time_us = 0;
+  };
+
+  [[nodiscard]] RootCopy make_root_copy(const Object& root) const;
+  [[nodiscard]] FeedPoint find_confirmed_point(const Object& root) const;
+  [[nodiscard]] RouteSearch make_route_search(Tick seen_tick, const Object& viewpoint,
+                                              bool is_spectating) const;
+  void search_route(const Object& viewpoint, bool is_spectating);
+  void request_trail(const Object& viewpoint, SaveTime time);
+
+  GatewayContext& context_;
+  EventDelivery delivery_;
+  EventShards shards_{context_.links, delivery_};
+  std::optional<RouteSearch> route_search_;
+};
+
+}  // namespace nimbara::gateway

@@ -1,0 +1,62 @@
+#include "gateway/connection/session_proof.h"
+
+#include <fmt/core.h>
+#include <openssl/hmac.h>
+
+#include <array>
+#include <boost/endian/conversion.hpp>
+
+#include "core/check.h"
+
+namespace nimbara::gateway {
+namespace {
+
+constexpr unsigned hmac_bit_count = 38;
+constexpr unsigned salt_bit_count = 24;
+constexpr std::uint64_t player_rights = 1;
+constexpr std::uint64_t privileged_rights = 2;
+constexpr std::uint64_t service_rights = 3;
+
+std::uint64_t encode_rights(const TokenClaims& claims) {
+  if (claims.is_service) return service_rights;
+  return claims.is_privileged ? privileged_rights : player_rights;
+}
+
+std::uint64_t compute_hmac(const std::string& text, const std::string& secret) {
+  std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
+  const unsigned char* result = HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()),
+                                     reinterpret_cast<const unsigned char*>(text.data()),
+                                     text.size(), digest.data(), nullptr);
+  NIMBARA_CHECK(result != nullptr, "HMAC-SHA256 of a session proof failed");
+  return boost::endian::load_big_u64(digest.data()) >> (64U - hmac_bit_count);
+}
+
+}  // namespace
+
+proto::SessionProof sign_session_proof(const TokenClaims& claims, ObjectId character,
+                                       std::uint64_t login_epoch, std::uint64_t random_number,
+                                       const std::string& secret) {
+  const std::uint64_t prefix =
+      (encode_rights(claims) << salt_bit_count) | (random_number % (1U << salt_bit_count));
+  // The signed part of a token has no space, so the two uses of `secret` can't be confused.
+  const std::string text =
+      fmt::format("session {} {} {} {}", prefix, login_epoch, to_number(character), claims.account);
+  proto::SessionProof proof;
+  proof.set_login_epoch(login_epoch);
+  proof.set_login_nonce((prefix << hmac_bit_count) | compute_hmac(text, secret));
+  proof.set_character(to_number(character));
+  return proof;
+}
+
+std::optional<TokenClaims> verify_session_proof(const proto::SessionProof& proof,
+                                                TokenClaims claims, const std::string& secret) {
+  const std::uint64_t prefix = proof.login_nonce() >> hmac_bit_count;
+  claims.is_privileged = prefix >> salt_bit_count >= privileged_rights;
+  claims.is_service = prefix >> salt_bit_count == service_rights;
+  const proto::SessionProof expected =
+      sign_session_proof(claims, ObjectId{proof.character()}, proof.login_epoch(), prefix, secret);
+  if (proof.login_nonce() != expected.login_nonce()) return std::nullopt;
+  return claims;
+}
+
+}  // namespace nimbara::gateway

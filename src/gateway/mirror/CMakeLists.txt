@@ -1,0 +1,3 @@
+nimbara_add_library(gateway_mirror nimbara_core nimbara_game_items nimbara_game_space
+  nimbara_game_transaction nimbara_gateway_upstream nimbara_log_client nimbara_objects
+  nimbara_protocol)

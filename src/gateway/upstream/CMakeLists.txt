@@ -1,0 +1,2 @@
+nimbara_add_library(gateway_upstream nimbara_core nimbara_log_client nimbara_objects
+  nimbara_protocol)

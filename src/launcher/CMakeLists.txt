@@ -1,1 +1,0 @@
-nimbara_add_library(launcher nimbara_log nimbara_net tomlplusplus::tomlplusplus)

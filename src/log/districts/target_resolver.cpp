@@ -1,0 +1,322 @@
+#include "log/districts/target_resolver.h"
+
+#include <limits>
+
+#include "objects/group_extent.h"
+#include "protocol/codec/accounts.h"
+#include "protocol/codec/conversions.h"
+#include "protocol/codec/districts.h"
+#include "protocol/codec/partition_map.h"
+#include "protocol/game.pb.h"
+
+namespace nimbara::shard {
+namespace {
+
+// Saved positions lag the owners' by a step or two, and the owner checks the range exactly.
+constexpr double range_slack = 2.0 * quanta_per_meter;
+constexpr double range_slack_step_count = 2;
+// A request follows tombstones only after this time, since a neighbour usually has the target.
+constexpr Duration probe_duration = 25ms;
+// The tombstones may lead through a shard that is down. So a request probes every shard during the
+// last city_probe_duration of each city_probe_interval of its wait.
+constexpr Duration city_probe_interval = 250ms;
+constexpr Duration city_probe_duration = 25ms;
+constexpr std::size_t max_deferred_query_count = 4'096;  // Requesters repeat the dropped ones.
+// Each server on a loan's route copies it in one call. A single root never has more objects.
+constexpr std::size_t max_script_loan_object_count = 65'536;
+
+std::size_t count_group_objects(const ObjectStore& store, const Object& root) {
+  std::size_t object_count = 0;
+  for (const ObjectId id : store.collect_group(root))
+    object_count += 1 + store.collect_contents(id).size();
+  return object_count;
+}
+
+bool is_in_range(const proto::TargetParty& actor, const Object& target,
+                 std::uint32_t max_distance) {
+  if (max_distance == 0) return true;
+  const Pose pose = from_proto(actor.pose());
+  if (!actor.has_pose() || !target.has_pose || pose.instance != target.pose.instance) return false;
+  const double relative_speed = get_distance(pose.velocity, target.pose.velocity);
+  return get_distance(pose.position, target.pose.position) <=
+         max_distance + range_slack + range_slack_step_count * relative_speed;
+}
+
+// As is_preferred_anchor, except that a partition that has left its map never receives a group.
+bool should_stay(const proto::TargetParty& first, const proto::TargetParty& second) {
+  return std::tuple{first.is_mapped(), first.anchor_rank(), second.anchor()} >
+         std::tuple{second.is_mapped(), second.anchor_rank(), first.anchor()};
+}
+
+bool can_visit(const proto::WorldDefinition& definition, const proto::TargetParty& visitor,
+               const proto::TargetParty& host) {
+  return visitor.shard() == host.shard() || !visitor.has_extent() ||
+         is_within_margin(from_proto(visitor.extent()),
+                          get_district_area(definition, ShardId{host.shard()}), visit_margin);
+}
+
+// An actor changes its shard only for a nearby target.
+bool must_actor_stay(const proto::WorldDefinition& definition, const proto::TargetRequest& request,
+                     const proto::TargetParty& actor, const proto::TargetParty& target) {
+  return request.pulls_target() ||
+         (request.borrower() != 0 && actor.shard() != target.shard() &&
+          (request.max_distance() == 0 || !can_visit(definition, actor, target)));
+}
+
+std::optional<proto::TargetResolution> order_colocation(const proto::WorldDefinition& definition,
+                                                        const proto::TargetRequest& request,
+                                                        const proto::TargetParty& actor,
+                                                        const proto::TargetParty& target) {
+  if (actor.shard() == target.shard() && actor.partition() == target.partition()) {
+    return std::nullopt;
+  }
+  const bool is_pull = must_actor_stay(definition, request, actor, target);
+  const proto::TargetParty& staying = is_pull || should_stay(actor, target) ? actor : target;
+  const proto::TargetParty& moving = &staying == &actor ? target : actor;
+  const bool is_loan = !can_visit(definition, moving, staying);
+  if (is_pull && !actor.is_mapped()) return std::nullopt;  // The actor leaves first.
+  if (is_loan && request.borrower() == 0) return std::nullopt;
+  // If neither partition is in the map, the repeated request moves the other group after this one.
+  const std::uint32_t destination =
+      staying.is_mapped() ? staying.partition() : staying.home_partition();
+  if (destination == 0) return std::nullopt;
+
+  proto::TargetResolution resolution;
+  resolution.set_shard(moving.shard());
+  resolution.set_session(moving.session());
+  proto::HandoffOrder& order = *resolution.mutable_message()->mutable_handoff_order();
+  order.set_object(moving.anchor());
+  order.set_epoch(moving.anchor_epoch());
+  order.set_destination(destination);
+  if (moving.shard() != staying.shard()) order.set_destination_shard(staying.shard());
+  if (is_loan) order.set_borrower(request.borrower());
+  order.set_needs_stopped_loan(is_loan && request.needs_stopped_loan());
+  order.set_is_for_on_create(request.is_for_on_create());
+  order.set_priority(request.priority());
+  order.set_actor(request.actor());
+  return resolution;
+}
+
+// The only one-sided action of a hidden actor, such as a service character, is a staff command. It
+// needs only the target's kind, and no rule deletes an account's character, so the key directory
+// can answer for a shard that is down. A player's payment or attack still times out instead of
+// staying pending for the whole outage.
+bool can_answer_from_directory(const KeyIndex& keys, const proto::TargetQuery& query) {
+  const ObjectId target{query.request().target()};
+  return !query.request().needs_colocation() && !query.actor().has_extent() &&
+         keys.has_key(target) && keys.get_key(target).starts_with(account_key_prefix);
+}
+
+}  // namespace
+
+void TargetResolver::handle_request(SessionId requester, const proto::TargetRequest& request) {
+  const ObjectStore& store = authority_.get_store();
+  const Object* actor = store.find(ObjectId{request.actor()});
+  if (actor == nullptr || actor->session != requester) return;
+  proto::TargetQuery query;
+  *query.mutable_request() = request;
+  *query.mutable_actor() = describe_party(*actor);
+
+  const ObjectId target{request.target()};
+  const bool is_elsewhere = store.find(target) == nullptr && authority_.locate_object(target).shard;
+  if (is_elsewhere) {
+    const std::int64_t now_us = proposer_.get_world_time_us();
+    const std::chrono::microseconds age{now_us -
+                                        std::clamp(request.priority(), -max_world_time_us, now_us)};
+    const std::vector<ShardId> neighbours = find_neighbours(*actor);
+    const bool probes_city = age % city_probe_interval >= city_probe_interval - city_probe_duration;
+    send_probes(query, probes_city ? find_nearby_districts(*authority_.get_metadata().definition,
+                                                           whole_area, 0)
+                                   : neighbours);
+    if (!neighbours.empty() && request.needs_colocation() && age < probe_duration) return;
+  }
+  handle_query(std::move(query));
+}
+
+// A node sends the batch that creates and seals an object before its request for that object.
+void TargetResolver::handle_query(proto::TargetQuery query) {
+  if (!may_be_created(ObjectId{query.request().target()})) return route_query(std::move(query));
+  if (deferred_queries_.size() == max_deferred_query_count) return;
+  deferred_queries_.push_back(
+      {applied_record_count_ + proposer_.get_unapplied_record_count(), std::move(query)});
+}
+
+void TargetResolver::handle_applied() {
+  ++applied_record_count_;
+  for (; !deferred_queries_.empty() &&
+         deferred_queries_.front().due_record_count <= applied_record_count_;
+       deferred_queries_.pop_front()) {
+    route_query(std::move(deferred_queries_.front().query));
+  }
+}
+
+bool TargetResolver::may_be_created(ObjectId id) const {
+  const SessionId creator{static_cast<std::uint32_t>(to_number(id) >> object_counter_bit_count) &
+                          max_session_number};
+  const proto::Session* session = authority_.find_open_session(creator);
+  return proposer_.get_unapplied_record_count() > 0 && session != nullptr &&
+         get_object_shard(id) == ShardId{authority_.get_metadata().definition->shard()} &&
+         get_object_counter(id) > session->last_counter();
+}
+
+void TargetResolver::route_query(proto::TargetQuery query) {
+  const ObjectId id{query.request().target()};
+  if (const Object* target = authority_.get_store().find(id)) return resolve_query(query, *target);
+  const ObjectLocation location = authority_.locate_object(id);
+  if (location.shard && can_answer_from_directory(authority_.get_state().keys, query))
+    return send_reply(query, proto::TargetReply::STATUS_FOUND, nullptr);
+  if (query.is_probe()) return;
+  const bool is_deleted = !location.shard && location.epoch != Epoch{};
+  // The tombstone that led here is newer than what this shard knows: the target is in transit.
+  if (query.tombstone_epoch() != 0 && location.epoch <= Epoch{query.tombstone_epoch()} &&
+      !is_deleted) {
+    return;
+  }
+  if (!location.shard) return send_reply(query, proto::TargetReply::STATUS_MISSING, nullptr);
+  query.set_tombstone_epoch(to_number(location.epoch));
+  send_query(*location.shard, query);
+}
+
+void TargetResolver::deliver_resolution(const proto::TargetResolution& resolution) {
+  const proto::WorldDefinition& definition = *authority_.get_metadata().definition;
+  if (resolution.shard() == definition.shard()) {
+    const proto::HandoffOrder& order = resolution.message().handoff_order();
+    const bool is_seal = order.has_destination_shard() && order.borrower() == 0;
+    if (is_seal && router_.is_awaiting_inputs(ObjectId{order.object()})) return;
+    sessions_.send(SessionId{resolution.session()}, resolution.message());
+  } else if (resolution.shard() < get_shard_count(definition)) {
+    proto::ShardMessage message;
+    *message.mutable_target_resolution() = resolution;
+    links_.send(ShardId{resolution.shard()}, std::move(message));
+  }
+}
+
+proto::TargetParty TargetResolver::describe_party(const Object& root) const {
+  const ShardMetadata& metadata = authority_.get_metadata();
+  const ObjectStore& store = authority_.get_store();
+  const Object& anchor = store.get_anchor(root);
+  proto::TargetParty party;
+  party.set_shard(metadata.definition->shard());
+  party.set_session(to_number(root.session));
+  party.set_partition(to_number(root.partition));
+  party.set_is_mapped(find_partition(metadata.map, root.partition) != nullptr);
+  if (const auto* home = find_partition(metadata.map, anchor.pose.position)) {
+    party.set_home_partition(home->id());
+  }
+  if (root.has_pose) *party.mutable_pose() = to_proto(root.pose);
+  party.set_anchor(to_number(anchor.id));
+  party.set_anchor_rank(anchor.data->anchor_rank());
+  party.set_anchor_epoch(to_number(anchor.epoch));
+  const std::vector<ObjectId> members = store.collect_group(root);
+  if (find_obstacle(store, members) != nullptr) {
+    // A door visits no other shard: the other party moves to it, or borrows it.
+    party.set_anchor_rank(std::numeric_limits<std::uint32_t>::max());
+    *party.mutable_extent() = to_proto(whole_area);
+  } else if (const auto extent = find_visible_extent(store, members)) {
+    *party.mutable_extent() = to_proto(*extent);
+  }
+  return party;
+}
+
+// An action across a border then needs no third shard, such as the one that created the target.
+std::vector<ShardId> TargetResolver::find_neighbours(const Object& actor) const {
+  if (!actor.has_pose) return {};
+  const proto::WorldDefinition& definition = *authority_.get_metadata().definition;
+  const Vector3 position = actor.pose.position;
+  std::vector<ShardId> shards = find_nearby_districts(
+      definition, {position.x, position.y, position.x, position.y}, district_margin);
+  std::erase(shards, ShardId{definition.shard()});
+  return shards;
+}
+
+void TargetResolver::send_probes(proto::TargetQuery query, std::span<const ShardId> shards) {
+  query.set_is_probe(true);
+  for (const ShardId shard : shards) {
+    if (shard != ShardId{query.actor().shard()}) send_query(shard, query);
+  }
+}
+
+void TargetResolver::resolve_query(const proto::TargetQuery& query, const Object& target) {
+  if (query.recalled_root() != 0) return order_return(query, target);
+  const proto::TargetRequest& request = query.request();
+  if (request.is_prefetch() &&
+      query.actor().shard() == authority_.get_metadata().definition->shard())
+    return;
+  const bool is_hidden =
+      request.needs_colocation() && target.layers == 0 && !request.pulls_target();
+  if (!target.is_root() || is_hidden) {
+    return send_reply(query, proto::TargetReply::STATUS_MISSING, nullptr);
+  }
+  // A loan may hold a saved teleport, so only the rule can tell the distance to a lent target.
+  if (!target.is_lent() && !is_in_range(query.actor(), target, request.max_distance())) {
+    return send_reply(query, proto::TargetReply::STATUS_OUT_OF_RANGE, &target);
+  }
+  if (!request.needs_colocation()) {
+    return send_reply(query, proto::TargetReply::STATUS_FOUND, &target);
+  }
+  if (target.is_lent()) {
+    if (target.data->borrower() == request.borrower()) return;
+    recall_loan(query, target);
+  }
+  waker_.wake_if_dormant(target);
+  if (authority_.find_open_session(target.session) == nullptr) return;
+  if (const auto order = order_colocation(*authority_.get_metadata().definition, request,
+                                          query.actor(), describe_party(target))) {
+    if (request.pulls_target() && order->message().handoff_order().borrower() != 0 &&
+        count_group_objects(authority_.get_store(), target) > max_script_loan_object_count) {
+      return send_reply(query, proto::TargetReply::STATUS_FOUND, &target);
+    }
+    deliver_resolution(*order);
+  }
+}
+
+void TargetResolver::recall_loan(proto::TargetQuery query, const Object& target) {
+  query.set_recalled_root(to_number(target.id));
+  query.mutable_request()->set_target(target.data->borrower());
+  query.clear_is_probe();
+  query.clear_tombstone_epoch();
+  handle_query(std::move(query));
+}
+
+void TargetResolver::order_return(const proto::TargetQuery& query, const Object& borrower) {
+  proto::FromReplica message;
+  proto::HandoffOrder& order = *message.mutable_handoff_order();
+  order.set_object(to_number(borrower.id));
+  order.set_recalled_root(query.recalled_root());
+  order.set_priority(query.request().priority());
+  order.set_actor(query.request().actor());
+  sessions_.send(borrower.session, message);
+}
+
+void TargetResolver::send_reply(const proto::TargetQuery& query, proto::TargetReply::Status status,
+                                const Object* target) {
+  if (query.recalled_root() != 0) return;
+  proto::TargetResolution resolution;
+  resolution.set_shard(query.actor().shard());
+  resolution.set_session(query.actor().session());
+  proto::TargetReply& reply = *resolution.mutable_message()->mutable_target_reply();
+  // The waiting root is `borrower`. The request's `actor` may be another party of the action.
+  const proto::TargetRequest& request = query.request();
+  reply.set_actor(request.borrower() != 0 ? request.borrower() : request.actor());
+  reply.set_request_number(request.request_number());
+  reply.set_status(status);
+  if (target != nullptr) {
+    reply.set_kind(target->data->kind());
+    reply.set_is_lent(target->is_lent());
+    if (status == proto::TargetReply::STATUS_OUT_OF_RANGE &&
+        query.actor().shard() != authority_.get_metadata().definition->shard()) {
+      *reply.mutable_target_pose() = to_proto(target->pose);
+    }
+  } else if (status == proto::TargetReply::STATUS_FOUND) {  // In the key directory.
+    reply.set_kind(proto::KIND_PLAYER_CHARACTER);
+  }
+  deliver_resolution(resolution);
+}
+
+void TargetResolver::send_query(ShardId shard, const proto::TargetQuery& query) {
+  proto::ShardMessage message;
+  *message.mutable_target_query() = query;
+  links_.send(shard, std::move(message));
+}
+
+}  // namespace nimbara::shard

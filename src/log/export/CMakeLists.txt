@@ -1,0 +1,2 @@
+nimbara_add_library(log_export nimbara_authority_apply nimbara_core nimbara_log_store
+  nimbara_protocol nimbara_raft nimbara_storage)

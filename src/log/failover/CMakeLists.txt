@@ -1,0 +1,2 @@
+nimbara_add_library(log_failover nimbara_core nimbara_log_client nimbara_log_peers
+  nimbara_protocol nimbara_raft)

@@ -1,0 +1,202 @@
+#include "log/failover/leader_selector.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "protocol/codec/slow_machine.h"
+
+namespace nimbara {
+namespace {
+
+constexpr Duration comparison_interval = 100ms;
+constexpr Duration report_timeout = 500ms;
+// How long probes repeat a transfer, and the least time for which the status shows it.
+constexpr Duration announcement_duration = 3s;
+constexpr std::size_t min_voter_count = 3;  // The followers need a link to each other.
+constexpr int smoothed_comparison_count = 50;
+constexpr int deviation_factor = 3;
+
+}  // namespace
+
+LeaderSelector::LeaderSelector(Environment& environment, raft::Node& node, std::string address,
+                               LinkProber::SendProbe send_probe)
+    : environment_(environment),
+      node_(node),
+      address_(std::move(address)),
+      prober_(environment, std::move(send_probe)) {}
+
+void LeaderSelector::handle_probe(const std::string& address, const proto::LinkProbe& probe) {
+  const auto voter = voters_.find(address);
+  if (voter == voters_.end()) return;
+  prober_.handle_probe(address, probe);
+  const Instant now = environment_.get_time();
+  voter->second.report = probe;
+  voter->second.report_time = now;
+  if (Term{probe.transfer().term()} > transfer_term_) adopt_transfer(probe.transfer(), now);
+}
+
+void LeaderSelector::handle_cpu_wait(const std::string& address, Duration cpu_wait) {
+  const auto voter = voters_.find(address);
+  if (voter == voters_.end()) return;
+  const Instant now = environment_.get_time();
+  voter->second.starvation.record_cpu_wait(now, cpu_wait);
+  if (address != node_.get_leader_address() || !voter->second.starvation.is_starved(now) ||
+      !has_unstarved_candidate(now)) {
+    return;
+  }
+  if (const Term term = node_.get_status().term; term != starved_term_) {
+    if (starvation_backoff_.is_holding(now)) return;
+    starvation_backoff_.start_hold(now, starvation_backoff_.get_next_hold(now));
+    starved_term_ = term;
+    spdlog::warn("the leader {} waits for a CPU, and another voter does not; starting an election",
+                 address);
+  }
+  node_.suspect_leader(now);
+}
+
+Instant LeaderSelector::poll(LogIndex applied_index) {
+  const Instant deadline = prober_.poll(report_);
+  const Instant now = environment_.get_time();
+  if (now < comparison_time_) return deadline;
+  comparison_time_ = now + comparison_interval;
+  const raft::Status status = node_.get_status();
+  update_voters();
+  if (voters_.empty()) return deadline;
+  update_report(status, applied_index, now);
+  const std::vector<Rating> ratings = rank_voters(now);
+  compare_voters(ratings, now);
+  if (status.can_propose && voters_.at(address_).detector.should_move_work() &&
+      !transfer_backoff_.is_holding(now)) {
+    transfer_leadership(ratings, status.term, now);
+  }
+  return deadline;
+}
+
+void LeaderSelector::suspend_candidacy() {
+  const Instant now = environment_.get_time();
+  report_.set_is_candidate(false);
+  if (candidacy_backoff_.is_holding(now)) return;
+  candidacy_backoff_.start_hold(now, candidacy_backoff_.get_next_hold(now));
+}
+
+void LeaderSelector::describe_slow_machines(proto::Status& status) const {
+  for (const auto& [address, voter] : voters_) {
+    if (voter.description) *status.add_slow_machines() = *voter.description;
+  }
+}
+
+void LeaderSelector::update_voters() {
+  std::vector<std::string> addresses;
+  for (const raft::Member& member : node_.get_membership()) {
+    if (member.is_voter) addresses.push_back(member.address);
+  }
+  if (addresses.size() < min_voter_count || std::ranges::count(addresses, address_) == 0) {
+    addresses.clear();
+  }
+  std::erase_if(voters_,
+                [&](const auto& entry) { return std::ranges::count(addresses, entry.first) == 0; });
+  for (const std::string& address : addresses) voters_.try_emplace(address);
+  std::erase(addresses, address_);
+  prober_.set_peers(addresses);
+}
+
+// A replica with a slow disk, or with a backlog to apply, would make the transfer slow.
+void LeaderSelector::update_report(const raft::Status& status, LogIndex applied_index,
+                                   Instant now) {
+  const raft::Status earlier_status = std::exchange(compared_status_, status);
+  report_.set_is_candidate(status.is_verified && !candidacy_backoff_.is_holding(now) &&
+                           status.synced_index >= earlier_status.last_index &&
+                           applied_index >= earlier_status.commit_index);
+  report_.set_lateness_us(to_microseconds(prober_.get_lateness()));
+  report_.clear_quorum_delay_us();
+  if (const std::optional<Duration> delay = prober_.get_quorum_delay()) {
+    report_.set_quorum_delay_us(to_microseconds(*delay));
+  }
+  if (now >= announcement_end_time_) report_.clear_transfer();
+  Voter& self = voters_.at(address_);
+  self.report = report_;
+  self.report_time = now;
+}
+
+std::vector<LeaderSelector::Rating> LeaderSelector::rank_voters(Instant now) const {
+  std::vector<Rating> ratings;
+  for (const auto& [address, voter] : voters_) {
+    if (!voter.report.has_quorum_delay_us() || now - voter.report_time > report_timeout) continue;
+    ratings.push_back(
+        {1us * voter.report.quorum_delay_us() + 1us * voter.report.lateness_us(), address});
+  }
+  std::ranges::sort(ratings);
+  return ratings;
+}
+
+// A voter without a rating has too few samples of its lateness.
+bool LeaderSelector::has_unstarved_candidate(Instant now) const {
+  return std::ranges::any_of(rank_voters(now), [&](const Rating& rating) {
+    const Voter& voter = voters_.at(rating.address);
+    return voter.report.is_candidate() && !voter.starvation.has_recent_wait(now) &&
+           1us * voter.report.lateness_us() <= max_successor_lateness;
+  });
+}
+
+// When every machine has random stalls, one of them is the fastest by chance. The reference is
+// therefore the upper end of the range in which the fastest has recently been.
+void LeaderSelector::compare_voters(const std::vector<Rating>& ratings, Instant now) {
+  Duration peer_delay{};
+  if (!ratings.empty()) {
+    const Duration best_delay = ratings.front().delay;
+    const Duration error = best_delay - best_delay_mean_.value_or(best_delay);
+    best_delay_mean_ = best_delay_mean_.value_or(best_delay) + error / smoothed_comparison_count;
+    best_delay_deviation_ +=
+        (std::chrono::abs(error) - best_delay_deviation_) / smoothed_comparison_count;
+    peer_delay = *best_delay_mean_ + deviation_factor * std::max(best_delay_deviation_, error);
+  }
+  for (auto& [address, voter] : voters_) {
+    const auto rating = std::ranges::find(ratings, address, &Rating::address);
+    const Duration delay = rating == ratings.end() ? peer_delay : rating->delay;
+    voter.detector.compare_delays(now, delay, peer_delay);
+    if (voter.detector.should_move_work()) {
+      proto::SlowMachine& machine =
+          voter.description ? *voter.description : voter.description.emplace();
+      machine.set_role(proto::SlowMachine::ROLE_REPLICA);
+      machine.set_name(address);
+      machine.set_delay_us(to_microseconds(delay));
+      machine.set_peer_delay_us(to_microseconds(peer_delay));
+      machine.set_lateness_us(voter.report.lateness_us());
+    } else if (!voter.detector.is_slow() && now >= voter.min_description_end_time) {
+      voter.description.reset();
+    }
+  }
+}
+
+// The successor is nearer to the fastest voter, which may be no candidate, than to this leader.
+void LeaderSelector::transfer_leadership(const std::vector<Rating>& ratings, Term term,
+                                         Instant now) {
+  const proto::SlowMachine& self = *voters_.at(address_).description;
+  for (const auto& [delay, address] : ratings) {
+    if (2 * delay >= ratings.front().delay + 1us * self.delay_us()) return;
+    if (!voters_.at(address).report.is_candidate() ||
+        !node_.transfer_leadership(raft::Successor::most_advanced, address)) {
+      continue;
+    }
+    proto::SlowLeaderTransfer& transfer = *report_.mutable_transfer();
+    transfer.set_term(to_number(term));
+    transfer.set_hold_ms(transfer_backoff_.get_next_hold(now) / 1ms);
+    *transfer.mutable_leader() = self;
+    transfer.mutable_leader()->set_action("leadership transfer to " + address);
+    spdlog::warn("{}", describe_slow_machine(transfer.leader()));
+    announcement_end_time_ = now + announcement_duration;
+    return adopt_transfer(transfer, now);
+  }
+}
+
+void LeaderSelector::adopt_transfer(const proto::SlowLeaderTransfer& transfer, Instant now) {
+  transfer_term_ = Term{transfer.term()};
+  transfer_backoff_.start_hold(now, 1ms * transfer.hold_ms());
+  const auto voter = voters_.find(transfer.leader().name());
+  if (voter == voters_.end()) return;
+  voter->second.description = transfer.leader();
+  voter->second.min_description_end_time = now + announcement_duration;
+}
+
+}  // namespace nimbara

@@ -1,0 +1,72 @@
+// Moves the leadership from a slow replica to the one that would commit and feed soonest.
+#pragma once
+
+#include "core/backoff.h"
+#include "core/slowness_detector.h"
+#include "core/starvation_detector.h"
+#include "log/failover/link_prober.h"
+#include "raft/raft.h"
+
+namespace nimbara {
+
+// A voter's delay is its round trip to the nearest majority plus its lateness. Every voter compares
+// all of them, so a new leader continues where its predecessor stopped.
+class LeaderSelector {
+ public:
+  LeaderSelector(Environment& environment, raft::Node& node, std::string address,
+                 LinkProber::SendProbe send_probe);
+
+  void handle_probe(const std::string& address, const proto::LinkProbe& probe);
+  // For each busy notice. It starts an election if the leader is too starved to start a transfer.
+  void handle_cpu_wait(const std::string& address, Duration cpu_wait);
+  // Call it first in each Process::poll. It may start a leadership transfer.
+  [[nodiscard]] Instant poll(LogIndex applied_index);
+  // Call it when this replica gives up the leadership for another reason than its speed.
+  void suspend_candidacy();
+  void describe_slow_machines(proto::Status& status) const;
+
+ private:
+  struct Voter {
+    proto::LinkProbe report;  // The latest.
+    Instant report_time;
+    // The reference of compare_voters already includes the noise.
+    SlownessDetector detector{{.ratio = 1.4, .margin = 2ms}};
+    std::optional<proto::SlowMachine> description;  // While it is slow.
+    Instant min_description_end_time;
+    StarvationDetector starvation;
+  };
+  struct Rating {
+    Duration delay{};
+    std::string address;
+    auto operator<=>(const Rating&) const = default;
+  };
+
+  void update_voters();
+  void update_report(const raft::Status& status, LogIndex applied_index, Instant now);
+  // Returns the voters with a current delay, fastest first.
+  [[nodiscard]] std::vector<Rating> rank_voters(Instant now) const;
+  [[nodiscard]] bool has_unstarved_candidate(Instant now) const;
+  void compare_voters(const std::vector<Rating>& ratings, Instant now);
+  void transfer_leadership(const std::vector<Rating>& ratings, Term term, Instant now);
+  void adopt_transfer(const proto::SlowLeaderTransfer& transfer, Instant now);
+
+  Environment& environment_;
+  raft::Node& node_;
+  std::string address_;
+  LinkProber prober_;
+  std::map<std::string, Voter> voters_;  // Empty unless this replica is one of at least three.
+  proto::LinkProbe report_;
+  Instant comparison_time_;
+  raft::Status compared_status_;  // At the previous comparison.
+  // Of the fastest voter's delay, smoothed.
+  std::optional<Duration> best_delay_mean_;
+  Duration best_delay_deviation_{};
+  Term transfer_term_{};
+  Instant announcement_end_time_;
+  Backoff transfer_backoff_{2s, 10min, 20s};
+  Backoff candidacy_backoff_{1min, 1h, 10min};
+  Backoff starvation_backoff_ = make_starvation_backoff();
+  Term starved_term_{};  // Of the latest leader that this replica has suspected for starvation.
+};
+
+}  // namespace nimbara

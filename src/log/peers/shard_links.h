@@ -1,0 +1,95 @@
+// A leader's connections to the leaders of other shards.
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "authority/apply/authority.h"
+#include "log/peers/leader_clock.h"
+#include "log/peers/peer_table.h"
+#include "log/peers/reachability_monitor.h"
+#include "log_client/shard_link_pool.h"
+#include "protocol/shard.pb.h"
+
+namespace nimbara::shard {
+
+// Links to the neighbouring districts, and from shard 0 to all, always exist; others are dialled on
+// demand and closed when idle. Every message carries the sender's world time, which keeps the
+// clocks in phase.
+class ShardLinks {
+ public:
+  ShardLinks(Environment& environment, const Authority& authority, PeerTable& peers,
+             LeaderClock& clock);
+
+  // For the connections that this leader has dialled.
+  [[nodiscard]] bool owns_connection(ConnectionId connection) {
+    return pool_.find_link(connection) != nullptr || monitor_.owns_connection(connection);
+  }
+  void handle_connect(ConnectionId connection, const PeerIdentity& peer);
+  [[nodiscard]] std::optional<proto::ShardMessage> handle_answer(ConnectionId connection,
+                                                                 std::string_view bytes);
+  void handle_disconnect(ConnectionId connection) {
+    pool_.handle_disconnect(connection);
+    monitor_.handle_disconnect(connection);
+  }
+  // For a connection that another leader has dialled. Refuses it if the message is invalid.
+  [[nodiscard]] std::optional<proto::ShardMessage> handle_request(ConnectionId connection,
+                                                                  const std::string& bytes);
+  // For an element of ProbeReply.pings.
+  void handle_forwarded_ping(const std::string& bytes);
+
+  // Dials if necessary, and returns whether the shard's leader is connected.
+  bool request_link(ShardId shard);
+  // Like request_link, but also false while the link's queue is full.
+  bool can_send(ShardId shard);
+  // Like request_link, but also false while the link is silent, and for an invalid or fenced shard.
+  bool check_responsiveness(ShardId shard);
+  // Drops an import unless request_link returns true, and another message unless can_send does.
+  void send(ShardId shard, proto::ShardMessage message);
+  // `connection` is one that the leader of `shard` has dialled.
+  void send_answer(ConnectionId connection, ShardId shard, proto::ShardMessage message);
+  // Returns the shards with a new leader or connection; whatever was sent to them may be lost.
+  [[nodiscard]] std::set<ShardId> take_leader_changes() {
+    return std::exchange(leader_changes_, {});
+  }
+
+  // From now on, drops the messages that `shard` has sent before that many forced recoveries.
+  void fence_shard(ShardId shard, std::uint32_t recovery_count);
+
+  [[nodiscard]] const ReachabilityMonitor& get_monitor() const { return monitor_; }
+  // Returns the neighbours, and then every shard with a link, which may repeat them.
+  [[nodiscard]] std::vector<ShardId> collect_linked_shards() const;
+
+  void handle_definition_change() { pool_.install_layout(*authority_.get_metadata().definition); }
+  [[nodiscard]] Instant poll();
+  void close_links() {
+    pool_.close_links();
+    monitor_.close_connections();
+  }
+
+ private:
+  // Returns why the message is invalid, or adopts its world time and returns an empty string.
+  [[nodiscard]] std::string parse_message(const std::string& bytes, proto::ShardMessage& message);
+  [[nodiscard]] bool precedes_fence(const proto::ShardMessage& message) const;
+  [[nodiscard]] std::string serialize_message(ShardId destination, proto::ShardMessage message);
+  [[nodiscard]] bool is_other_shard(std::uint32_t shard) const;
+  void send_on_link(ShardLink& destination, proto::ShardMessage message);
+  void send_ping(ShardLink& destination);
+  void handle_report(ShardId source, const proto::ReachabilityReport& report);
+  [[nodiscard]] std::vector<ShardId> collect_silent_shards() const;
+  void check_links(Instant now);
+
+  Environment& environment_;
+  const Authority& authority_;
+  PeerTable& peers_;
+  LeaderClock& clock_;
+  std::vector<ShardId> neighbours_;
+  ShardLinkPool<ShardLink> pool_;
+  ReachabilityMonitor monitor_;
+  std::set<ShardId> leader_changes_;
+  std::map<ShardId, std::uint32_t> min_recovery_counts_;
+  std::set<ShardId> fenced_shards_;  // By their latest answers.
+  Instant next_check_time_;
+};
+
+}  // namespace nimbara::shard

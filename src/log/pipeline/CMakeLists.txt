@@ -1,0 +1,2 @@
+nimbara_add_library(log_pipeline nimbara_authority_apply nimbara_authority_state
+  nimbara_coordinator nimbara_core nimbara_log_peers nimbara_objects nimbara_protocol)

@@ -1,0 +1,50 @@
+// The groups that are granted to one session and not yet sent to its node.
+#pragma once
+
+#include <deque>
+
+#include "log/peers/message_encoding.h"
+#include "log/pipeline/recent_grants.h"
+#include "objects/object_store.h"
+
+namespace nimbara::shard {
+
+// It holds only ids. Nobody but the owner changes a group, so its state may be read much later.
+class GrantQueue {
+ public:
+  explicit GrantQueue(const ObjectStore& store) : store_(store) {}
+
+  // `roots` are the whole groups that the record at `index` has granted.
+  void add_roots(std::vector<ObjectId> roots, LogIndex index, std::uint64_t covered_slot,
+                 const HashSet<ObjectId>& advanced_roots);
+  // Adds the session's roots that `attach` does not report as adopted. `index` is the applied one.
+  void add_missing_roots(const proto::Attach& attach, const RecentGrants& recent_grants,
+                         LogIndex index);
+
+  [[nodiscard]] bool is_empty() const { return grants_.empty(); }
+  // Returns the next serialized FromReplica. It ends with the object that reaches chunk_byte_count.
+  [[nodiscard]] std::string take_chunk();
+
+ private:
+  struct PendingGrant {
+    LogIndex index{};
+    std::uint64_t covered_slot = 0;
+    std::vector<ObjectId> roots;  // In reverse order of sending.
+    HashSet<ObjectId> advanced_roots;
+  };
+
+  void start_group(PendingGrant& grant);
+
+  const ObjectStore& store_;
+  ObjectEncoder encoder_;
+  std::deque<PendingGrant> grants_;
+  std::deque<ObjectId> unsent_ids_;            // Of the current group.
+  proto::Grant group_position_;                // Its `index` and `last_root`.
+  bool is_continuation_ = false;               // The previous chunk ended within it.
+  std::vector<std::uint64_t> advanced_roots_;  // Since the last chunk that was not partial.
+  // Members of started groups that are still among the roots of the first grant. The node may have
+  // changed their links, so the store no longer identifies them.
+  HashSet<ObjectId> started_roots_;
+};
+
+}  // namespace nimbara::shard

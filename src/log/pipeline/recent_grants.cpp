@@ -1,0 +1,58 @@
+#include "log/pipeline/recent_grants.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace nimbara::shard {
+
+void RecentGrants::handle_applied(const ApplyResult& result) {
+  for (const ObjectId id : result.granted_roots) {
+    const Object* root = find_owned_root(id);
+    if (root == nullptr) continue;
+    SessionGrants& grants = sessions_[root->session];
+    grants.positions.emplace_back(root->grant_index, id);
+    if (grants.positions.size() <= max_recent_grant_count) continue;
+    grants.dropped_position = std::max(grants.dropped_position, grants.positions.front());
+    grants.positions.pop_front();
+  }
+  sessions_.erase(result.closed_session);
+}
+
+void RecentGrants::handle_state_replaced() {
+  sessions_.clear();
+  for (const Object& object : store_.get_elements()) {
+    if (object.session == SessionId{}) continue;
+    Position& position = sessions_[object.session].dropped_position;
+    position = std::max(position, {object.grant_index, object.id});
+  }
+}
+
+std::vector<RecentGrants::Position> RecentGrants::collect_roots_after(SessionId session,
+                                                                      Position position) const {
+  const auto grants = sessions_.find(session);
+  if (grants == sessions_.end()) return {};
+  std::vector<Position> positions;
+  const auto add_if_later = [&](const Object& object) {
+    const Position current{object.grant_index, object.id};
+    if (object.session == session && current > position) positions.push_back(current);
+  };
+  if (position < grants->second.dropped_position) {
+    std::ranges::for_each(store_.get_elements(), add_if_later);
+  } else {
+    for (const auto& [index, id] : std::views::reverse(grants->second.positions)) {
+      if (index < position.first) break;
+      if (const Object* root = find_owned_root(id)) add_if_later(*root);
+    }
+  }
+  std::ranges::sort(positions, std::greater{});
+  positions.erase(std::unique(positions.begin(), positions.end()), positions.end());
+  return positions;
+}
+
+const Object* RecentGrants::find_owned_root(ObjectId id) const {
+  // A lookup would unpack a dormant group.
+  const Object* root = store_.get_dormant_table().contains(id) ? nullptr : store_.find(id);
+  return root != nullptr && root->session != SessionId{} ? root : nullptr;
+}
+
+}  // namespace nimbara::shard

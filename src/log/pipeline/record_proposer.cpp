@@ -1,0 +1,96 @@
+#include "log/pipeline/record_proposer.h"
+
+#include "coordinator/failure_detector.h"
+#include "log/peers/message_encoding.h"
+#include "protocol/codec/varint.h"
+
+namespace nimbara::shard {
+namespace {
+
+// As fractions of the step. No player waits for the early batches (journal/leader-cost.md).
+constexpr int collection_divisor = 50;
+constexpr int early_collection_divisor = 25;
+
+// Returns the bytes of session_record, if it is the only field of the ToReplica `message`.
+std::optional<std::string_view> find_session_record(std::string_view message) {
+  constexpr std::uint64_t tag = proto::ToReplica::kSessionRecordFieldNumber << 3U | 2U;
+  VarintReader reader(message);
+  if (reader.read_varint() != tag) return std::nullopt;
+  const std::string_view field = reader.read_bytes(reader.read_varint());
+  if (reader.has_failed() || reader.get_remaining_byte_count() > 0) return std::nullopt;
+  return field;
+}
+
+}  // namespace
+
+void RecordProposer::propose(proto::Record record) {
+  queue_record(serialize_with_times(std::move(record)));
+  flush_records();
+}
+
+void RecordProposer::propose_session_record(const proto::SessionRecord& session_record,
+                                            std::string_view message,
+                                            const ShardMetadata& metadata) {
+  std::string bytes = serialize_with_times({});
+  const std::optional<std::string_view> received = find_session_record(message);
+  append_bytes_field(proto::Record::kSessionRecordFieldNumber,
+                     received ? *received : session_record.SerializeAsString(), bytes);
+  queue_record(std::move(bytes));
+  const bool may_wait =
+      session_record.has_batch() && collect_batch(session_record.batch().header(), metadata);
+  // The handoffs that follow a partition's step join the final batches, which wait only briefly.
+  const bool follows_step =
+      waiting_records_.size() > 1 && collected_step_.is_final && missing_batch_count_ > 0;
+  if (!may_wait && !follows_step) flush_records();
+}
+
+Instant RecordProposer::poll(Instant now) {
+  if (now >= collection_deadline_) flush_records();
+  return waiting_records_.empty() ? Instant::max() : collection_deadline_;
+}
+
+bool RecordProposer::collect_batch(const proto::BatchHeader& header,
+                                   const ShardMetadata& metadata) {
+  const Step step{Slot{header.slot()}, header.type() == proto::BATCH_STEP};
+  if (!step.is_final && header.type() != proto::BATCH_EARLY_STEP) return false;
+  const Duration step_duration = coordinator::get_step_duration(metadata);
+  const std::int64_t next_slot = std::chrono::microseconds{get_world_time_us()} / step_duration + 1;
+  if (step > collected_step_ && std::cmp_less_equal(header.slot(), next_slot)) {
+    collected_step_ = step;
+    missing_batch_count_ = metadata.map.partitions_size();
+    collection_deadline_ =
+        environment_.get_time() +
+        step_duration / (step.is_final ? collection_divisor : early_collection_divisor);
+  }
+  if (step != collected_step_ || missing_batch_count_ == 0) return false;
+  return --missing_batch_count_ > 0;
+}
+
+std::string RecordProposer::serialize_with_times(proto::Record record) {
+  record.set_is_leader_start(!has_stamped_record_);
+  record.set_leader_term(has_stamped_record_ ? 0 : to_number(term_));
+  has_stamped_record_ = true;
+  record.set_wall_time_us(to_microseconds(environment_.get_wall_time().time_since_epoch()));
+  record.set_world_time_us(get_world_time_us());
+  return record.SerializeAsString();
+}
+
+void RecordProposer::queue_record(std::string bytes) {
+  unapplied_records_.push_back({bytes.size(), environment_.get_time()});
+  unapplied_byte_count_ += bytes.size();
+  waiting_records_.push_back(std::move(bytes));
+}
+
+void RecordProposer::flush_records() {
+  for (std::string& record : waiting_records_) log_.propose(std::move(record));
+  waiting_records_.clear();
+}
+
+void RecordProposer::handle_applied() {
+  // The host proposes CreateWorld itself.
+  if (unapplied_records_.empty()) return;
+  unapplied_byte_count_ -= unapplied_records_.front().byte_count;
+  unapplied_records_.pop_front();
+}
+
+}  // namespace nimbara::shard

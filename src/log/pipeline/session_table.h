@@ -1,0 +1,91 @@
+// Attaches simulation nodes to sessions, and tells them the outcome of each applied record.
+#pragma once
+
+#include <map>
+
+#include "authority/apply/authority.h"
+#include "log/peers/peer_table.h"
+#include "log/pipeline/grant_queue.h"
+#include "log/pipeline/handler_quarantine.h"
+#include "log/pipeline/record_proposer.h"
+#include "log/pipeline/step_tracker.h"
+
+namespace nimbara::shard {
+
+// Lives for one leadership. An attachment outlasts its session, so that the records of a stale
+// writer reach the state machine.
+class SessionTable {
+ public:
+  SessionTable(const Authority& authority, const RecentGrants& recent_grants, PeerTable& peers,
+               RecordProposer& proposer)
+      : authority_(authority), recent_grants_(recent_grants), peers_(peers), proposer_(proposer) {
+    steps_.record_earlier_steps(authority.get_metadata().steps);
+  }
+
+  void handle_attach(ConnectionId connection, const proto::Attach& attach);
+  void handle_disconnect(ConnectionId connection);
+  void handle_applied(const proto::Record& record, const ApplyResult& result);
+  // Continues the grants that did not fit their connections' queues.
+  [[nodiscard]] Instant poll(Instant now);
+
+  // Returns 0 if the connection is not attached.
+  [[nodiscard]] SessionId get_session(ConnectionId connection) const;
+  [[nodiscard]] bool is_attached(SessionId session) const { return connections_.contains(session); }
+  // Drops the message unless the session is open and attached.
+  void send(SessionId session, const proto::FromReplica& message);
+  // Returns 0 if the session has been told of all its saved records.
+  [[nodiscard]] Sequence take_unreported_sequence(SessionId session);
+  [[nodiscard]] bool has_unsent_grants(SessionId session) const {
+    return grant_queues_.contains(session);
+  }
+  // Returns the sessions of which more bytes of an incomplete message have arrived since the last
+  // call. Their heartbeats are queued behind that message.
+  [[nodiscard]] std::vector<SessionId> collect_sending_sessions(Environment& environment);
+  // Returns the sessions that have attached since the last call.
+  [[nodiscard]] std::vector<SessionId> take_new_attachments() {
+    return std::exchange(new_attachments_, {});
+  }
+
+  // Every node gets them, now if they have changed, and when it attaches.
+  void set_restrictions(proto::GrowthRestrictions restrictions);
+  [[nodiscard]] const proto::GrowthRestrictions& get_restrictions() const { return restrictions_; }
+  [[nodiscard]] const proto::Quarantine& get_quarantine() const {
+    return quarantine_.get_message();
+  }
+
+ private:
+  void open_session(ConnectionId connection, const proto::Attach& attach, const Peer& peer);
+  void complete_openings(std::uint64_t nonce, const ApplyResult& result);
+  void attach_session(ConnectionId connection, const proto::Attach& attach);
+  void detach_connection(ConnectionId connection);
+  void send_session_closed(ConnectionId connection, SessionId session, const std::string& reason,
+                           bool is_drained = false);
+  [[nodiscard]] bool can_await_heartbeat(const proto::BatchHeader& header) const;
+  void send_saved(SessionId session);
+  void send_quarantine(ConnectionId connection);
+  void broadcast_map();
+  void broadcast_definition();
+  // Returns that of the grants of a record of `current_slot`.
+  [[nodiscard]] StepTracker::Coverage take_coverage(const proto::Record& record,
+                                                    const ApplyResult& result,
+                                                    std::uint64_t current_slot);
+  void queue_grants(const proto::Record& record, const ApplyResult& result);
+  void send_grants(SessionId session);
+
+  const Authority& authority_;
+  const RecentGrants& recent_grants_;
+  PeerTable& peers_;
+  RecordProposer& proposer_;
+  std::map<ConnectionId, SessionId> sessions_;
+  std::map<SessionId, ConnectionId> connections_;  // Of open sessions only.
+  std::map<ConnectionId, std::uint64_t> opening_nonces_;
+  std::map<SessionId, GrantQueue> grant_queues_;       // Of attached sessions; never empty.
+  HashMap<SessionId, Sequence> unreported_sequences_;  // Of attached sessions.
+  StepTracker steps_{authority_.get_store()};
+  HashMap<ConnectionId, std::size_t> partial_byte_counts_;  // Of attached connections.
+  std::vector<SessionId> new_attachments_;
+  proto::GrowthRestrictions restrictions_;
+  HandlerQuarantine quarantine_;
+};
+
+}  // namespace nimbara::shard

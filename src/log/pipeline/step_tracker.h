@@ -1,0 +1,52 @@
+// The steps that each session's roots have taken, so that a takeover adds none.
+#pragma once
+
+#include <map>
+
+#include "authority/state/apply_result.h"
+#include "objects/object_store.h"
+#include "protocol/codec/step_history.h"
+
+namespace nimbara::shard {
+
+class StepTracker {
+ public:
+  // As in Grant.
+  struct Coverage {
+    std::uint64_t covered_slot = 0;
+    HashSet<ObjectId> advanced_roots;
+  };
+
+  explicit StepTracker(const ObjectStore& store) : store_(store) {}
+
+  // Call it first. `history` has the steps that were saved before this leadership.
+  void record_earlier_steps(const StepHistory& history);
+  void record_batch(SessionId session, const proto::BatchHeader& header);
+  void record_grant(SessionId session, std::span<const ObjectId> roots, std::uint64_t covered_slot,
+                    std::uint64_t current_slot);
+  // Call it after record_grant, with the same `roots`.
+  void record_advanced_roots(SessionId session, std::span<const ObjectId> roots,
+                             const Coverage& coverage);
+  // `result` is that of the takeover of `session`, which this forgets.
+  [[nodiscard]] Coverage take_coverage(SessionId session, const ApplyResult& result,
+                                       std::uint64_t current_slot);
+
+ private:
+  struct PartitionSteps {
+    std::uint64_t slot = 0;        // Of the latest BATCH_STEP.
+    std::uint64_t early_slot = 0;  // Both of the latest BATCH_EARLY_STEP.
+    Tick early_tick{};
+  };
+  struct SessionSteps {
+    std::map<PartitionId, PartitionSteps> partitions;
+    // By the highest slot that their former owner can have stepped; without past slots.
+    std::map<std::uint64_t, std::vector<ObjectId>> granted_roots;
+    // The roots that were granted one step ahead of the others, by the slot that they skip.
+    std::map<std::uint64_t, HashSet<ObjectId>> advanced_roots;
+  };
+
+  const ObjectStore& store_;
+  std::map<SessionId, SessionSteps> sessions_;
+};
+
+}  // namespace nimbara::shard

@@ -1,0 +1,2 @@
+nimbara_add_library(log_recovery nimbara_authority_state nimbara_core nimbara_log_peers
+  nimbara_log_pipeline nimbara_protocol)

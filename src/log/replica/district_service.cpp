@@ -1,0 +1,128 @@
+#include "log/replica/district_service.h"
+
+#include "protocol/codec/districts.h"
+
+namespace nimbara::shard {
+
+DistrictService::DistrictService(Environment& environment, const Authority& authority,
+                                 const RecordLog& log, PeerTable& peers, LeaderClock& clock,
+                                 RecordProposer& proposer, SessionTable& sessions,
+                                 DormantWaker& waker, const InputRouter& router,
+                                 RecentEvents& events, const coordinator::Coordinator& coordinator)
+    : environment_(environment),
+      authority_(authority),
+      peers_(peers),
+      sessions_(sessions),
+      links_(environment, authority, peers, clock),
+      definitions_(authority, log, links_, proposer),
+      outbox_(authority, links_, proposer),
+      searcher_(environment, authority, links_, proposer),
+      targets_(authority, sessions, waker, router, links_, proposer),
+      keys_(authority, peers, links_, proposer),
+      claims_(authority, searcher_, proposer),
+      fences_(authority, links_, proposer),
+      pool_(environment, authority, peers, links_, sessions, coordinator),
+      relay_(authority, events, links_),
+      imports_(authority, peers, links_, proposer) {}
+
+void DistrictService::handle_message(ConnectionId connection, const proto::ToReplica& message) {
+  if (message.has_attach()) {
+    pool_.handle_attach(connection, message.attach());
+  } else if (message.has_target_request()) {
+    const SessionId session = sessions_.get_session(connection);
+    if (sessions_.is_attached(session)) targets_.handle_request(session, message.target_request());
+  } else if (message.has_locate_request()) {
+    send_location(connection, ObjectId{message.locate_request().object()});
+  } else if (message.has_key_request()) {
+    keys_.handle_request({connection}, message.key_request());
+  } else if (auto request = links_.handle_request(connection, message.shard_message())) {
+    handle_shard_request(connection, std::move(*request));
+  }
+}
+
+void DistrictService::handle_disconnect(ConnectionId connection) {
+  pool_.handle_disconnect(connection);
+}
+
+void DistrictService::handle_link_message(ConnectionId connection, std::string_view bytes) {
+  const std::optional<proto::ShardMessage> answer = links_.handle_answer(connection, bytes);
+  for (const ShardId shard : links_.take_leader_changes()) {
+    outbox_.restart_destination(shard);
+    relay_.restart_destination(shard);
+    if (shard == directory_shard) pool_.schedule_report();
+  }
+  if (!answer) return;
+  if (answer->has_imported_entries()) {
+    outbox_.handle_acknowledgment(ShardId{answer->source_shard()}, answer->imported_entries());
+  } else if (answer->has_definition()) {
+    definitions_.copy_definition(answer->definition());
+  } else if (answer->has_key_answer()) {
+    keys_.handle_answer(answer->key_answer());
+  } else if (answer->has_location_answer()) {
+    locator_.handle_answer(ShardId{answer->source_shard()}, answer->location_answer());
+  } else if (answer->has_existence_answer()) {
+    searcher_.handle_answer(ShardId{answer->source_shard()}, answer->existence_answer());
+  } else if (answer->has_placement() || answer->has_node_moves()) {
+    pool_.handle_answer(*answer);
+  }
+}
+
+void DistrictService::handle_applied(const proto::Record& record, const ApplyResult& result) {
+  imports_.handle_applied(record, result);
+  if (result.has_definition_changed) links_.handle_definition_change();
+  definitions_.handle_applied(record, result);
+  outbox_.handle_applied(result);
+  pool_.handle_applied(record, result);
+  searcher_.handle_applied(record, result);
+  claims_.handle_applied(record);
+  keys_.handle_applied(record);
+  targets_.handle_applied();
+}
+
+Instant DistrictService::poll() {
+  const Instant now = environment_.get_time();
+  searcher_.erase_abandoned_searches(now);
+  const Instant claim_deadline = claims_.poll(now);
+  if (get_shard_count(*authority_.get_metadata().definition) == 1) return claim_deadline;
+  relay_.poll();
+  const Instant deadline = std::min({outbox_.poll(now), pool_.poll(), definitions_.poll(now)});
+  return std::min({claim_deadline, deadline, links_.poll()});
+}
+
+void DistrictService::handle_shard_request(ConnectionId connection, proto::ShardMessage request) {
+  const ShardId source{request.source_shard()};
+  if (request.has_import_entries()) {
+    request.mutable_import_entries()->set_source_shard(to_number(source));
+    imports_.handle_import(connection, std::move(*request.mutable_import_entries()));
+  } else if (request.has_events()) {
+    relay_.handle_batch(request.events());
+  } else if (request.has_restrictions()) {
+    restrictions_.handle_restrictions(source, request.restrictions(), environment_.get_time());
+  } else if (request.has_target_query()) {
+    targets_.handle_query(std::move(*request.mutable_target_query()));
+  } else if (request.has_target_resolution()) {
+    targets_.deliver_resolution(request.target_resolution());
+  } else if (request.has_key_request()) {
+    keys_.handle_request({connection, source}, request.key_request());
+  } else if (request.has_location_query()) {
+    locator_.handle_query(connection, source, request.location_query());
+  } else if (request.has_existence_query()) {
+    searcher_.handle_query(connection, source, request.existence_query());
+  } else if (request.has_fence_request()) {
+    if (!fences_.handle_request(connection, source, request.fence_request())) return;
+    outbox_.discard_acknowledgments(source);
+    searcher_.restart_searches();
+  } else if (request.has_definition_report()) {
+    definitions_.handle_report(connection, source, request.definition_report());
+  } else if (request.has_district_report() || request.has_placement_request()) {
+    pool_.handle_request(connection, request);
+  }
+}
+
+void DistrictService::send_location(ConnectionId connection, ObjectId id) {
+  proto::FromReplica message;
+  *message.mutable_locate_reply() = locator_.describe_location(id);
+  peers_.send(connection, message);
+}
+
+}  // namespace nimbara::shard

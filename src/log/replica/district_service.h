@@ -1,0 +1,62 @@
+// The part of a leader's work that may involve another shard.
+#pragma once
+
+#include "log/directory/key_claim_decider.h"
+#include "log/directory/key_directory.h"
+#include "log/directory/pool_agent.h"
+#include "log/districts/definition_sync.h"
+#include "log/districts/event_relay.h"
+#include "log/districts/import_receiver.h"
+#include "log/districts/outbox_sender.h"
+#include "log/districts/restriction_relay.h"
+#include "log/districts/target_locator.h"
+#include "log/districts/target_resolver.h"
+#include "log/recovery/fence_responder.h"
+
+namespace nimbara::shard {
+
+class DistrictService {
+ public:
+  DistrictService(Environment& environment, const Authority& authority, const RecordLog& log,
+                  PeerTable& peers, LeaderClock& clock, RecordProposer& proposer,
+                  SessionTable& sessions, DormantWaker& waker, const InputRouter& router,
+                  RecentEvents& events, const coordinator::Coordinator& coordinator);
+
+  // For an Attach, TargetRequest, LocateRequest, KeyRequest or shard_message.
+  void handle_message(ConnectionId connection, const proto::ToReplica& message);
+  void handle_disconnect(ConnectionId connection);
+  // For a connection that get_links owns.
+  void handle_link_message(ConnectionId connection, std::string_view bytes);
+  void handle_applied(const proto::Record& record, const ApplyResult& result);
+  [[nodiscard]] Instant poll();
+
+  [[nodiscard]] ShardLinks& get_links() { return links_; }
+  [[nodiscard]] const OutboxSender& get_outbox() const { return outbox_; }
+  [[nodiscard]] RestrictionRelay& get_restriction_relay() { return restrictions_; }
+  [[nodiscard]] TargetLocator& get_locator() { return locator_; }
+  [[nodiscard]] const TargetLocator& get_locator() const { return locator_; }
+
+ private:
+  void handle_shard_request(ConnectionId connection, proto::ShardMessage request);
+  void send_location(ConnectionId connection, ObjectId id);
+
+  Environment& environment_;
+  const Authority& authority_;
+  PeerTable& peers_;
+  SessionTable& sessions_;
+  ShardLinks links_;
+  DefinitionSync definitions_;
+  OutboxSender outbox_;
+  TargetLocator locator_{environment_, authority_, links_};
+  ObjectSearcher searcher_;
+  TargetResolver targets_;
+  KeyDirectory keys_;
+  KeyClaimDecider claims_;
+  FenceResponder fences_;
+  PoolAgent pool_;
+  EventRelay relay_;
+  RestrictionRelay restrictions_{authority_, links_};
+  ImportReceiver imports_;
+};
+
+}  // namespace nimbara::shard

@@ -1,0 +1,191 @@
+#include "log/replica/leader_service.h"
+
+#include <fmt/core.h>
+
+namespace nimbara::shard {
+
+LeaderService::LeaderService(Environment& environment, const Authority& authority, RecordLog& log,
+                             PeerTable& peers, LeaderClock& clock, RecentEvents& events,
+                             const RecentGrants& grants, const ShardServiceOptions& options,
+                             Term term)
+    : environment_(environment),
+      authority_(authority),
+      peers_(peers),
+      max_unapplied_byte_count_(options.max_unapplied_byte_count),
+      proposer_(environment, log, clock, term),
+      sessions_(authority, grants, peers, proposer_),
+      administration_(authority, peers, proposer_, sessions_),
+      waker_(authority, proposer_),
+      router_(authority, sessions_, waker_),
+      accounts_(authority, peers, proposer_),
+      coordinator_(authority, options.coordinator, environment.get_time()),
+      districts_(environment, authority, log, peers, clock, proposer_, sessions_, waker_, router_,
+                 events, coordinator_),
+      growth_(authority, sessions_, districts_.get_restriction_relay(), waker_, options.growth) {
+  if (authority.get_metadata().rules_version < newest_rules_version) {
+    proto::Record activation;
+    activation.mutable_activate_rules()->set_version(newest_rules_version);
+    proposer_.propose(std::move(activation));
+  }
+}
+
+void LeaderService::handle_message(ConnectionId connection, Role role, proto::ToReplica& message,
+                                   std::string_view bytes) {
+  switch (message.type_case()) {
+    case proto::ToReplica::kInputs:
+      if (role == Role::simulation) {
+        return router_.route_returned_inputs(sessions_.get_session(connection),
+                                             *message.mutable_inputs());
+      }
+      send_move_deadlines(authority_.get_metadata(), coordinator_, proposer_.get_world_time_us(),
+                          message.inputs(), peers_, connection);
+      if (const auto refusal = router_.route_inputs(*message.mutable_inputs()))
+        peers_.send(connection, *refusal);
+      return;
+    case proto::ToReplica::kAttach:
+    case proto::ToReplica::kKeyRequest:
+      if (admit_proposal(connection)) districts_.handle_message(connection, message);
+      return;
+    case proto::ToReplica::kSessionRecord:
+      return propose_session_record(connection, message.session_record(), bytes);
+    case proto::ToReplica::kHeartbeat:
+      return handle_heartbeat(connection, message.heartbeat());
+    case proto::ToReplica::kBusyNotice:
+      return coordinator_.handle_activity(sessions_.get_session(connection),
+                                          message.busy_notice().activity(),
+                                          1us * message.busy_notice().cpu_wait_us());
+    case proto::ToReplica::kTargetRequest:
+    case proto::ToReplica::kLocateRequest:
+    case proto::ToReplica::kShardMessage:
+      return districts_.handle_message(connection, message);
+    case proto::ToReplica::kAccountRequest:
+      if (admit_proposal(connection)) {
+        accounts_.handle_request(connection, message.account_request().account(),
+                                 growth_.is_city_full());
+      }
+      return;
+    case proto::ToReplica::kProposal:
+      if (admit_proposal(connection))
+        administration_.handle_proposal(connection, message.proposal());
+      return;
+    case proto::ToReplica::kDrainNode:
+      if (const Peer* sender = peers_.find_peer(connection);
+          sender != nullptr && sender->identity.role == Role::administrator) {
+        return administration_.handle_drain_request(connection, message.drain_node(), coordinator_);
+      }
+      return administration_.handle_drain_acknowledgement(sessions_.get_session(connection));
+    case proto::ToReplica::kGatewayReport:
+      return gateways_.handle_report(connection, message.gateway_report(), environment_.get_time());
+    case proto::ToReplica::kStageReport:
+      return stage_timers_.add_report(message.stage_report());
+    default:
+      return;
+  }
+}
+
+void LeaderService::handle_disconnect(ConnectionId connection) {
+  coordinator_.handle_disconnect(sessions_.get_session(connection));
+  sessions_.handle_disconnect(connection);
+  districts_.handle_disconnect(connection);
+}
+
+void LeaderService::handle_applied(const proto::Record& record, const ApplyResult& result) {
+  proposer_.handle_applied();
+  if (result.verdict == proto::VERDICT_ACCEPTED) record_step_stages(record);
+  if (record.session_record().has_handoff()) {
+    router_.handle_handoff_applied(SessionId{record.session_record().session()});
+  }
+  sessions_.handle_applied(record, result);
+  administration_.handle_applied(record, result);
+  waker_.handle_applied(record);
+  dispatcher_.handle_applied(record, result);
+  growth_.handle_applied(record, result);
+  router_.handle_applied(record, result, environment_.get_time());
+  accounts_.handle_applied(record);
+  districts_.handle_applied(record, result);
+  coordinator_.handle_applied(record, result, environment_.get_time());
+}
+
+Instant LeaderService::poll() {
+  const Instant now = environment_.get_time();
+  const Duration step = coordinator::get_step_duration(authority_.get_metadata());
+  const Instant step_time =
+      now + step - std::chrono::microseconds(proposer_.get_world_time_us()) % step;
+  // In this order, a woken character gets its pending messages, such as a ban, before its login.
+  const Instant delivery_deadline =
+      std::min({growth_.poll(now), sessions_.poll(now), dispatcher_.poll(now)});
+  const Instant input_deadline = router_.flush_inputs(now, step_time, coordinator_);
+  if (now >= coordinator_.get_next_poll_time()) {
+    for (const SessionId session : sessions_.collect_sending_sessions(environment_))
+      coordinator_.handle_activity(session, proto::BusyNotice::ACTIVITY_SENDING);
+  }
+  if (std::optional<proto::Record> record = coordinator_.poll(now)) {
+    proposer_.propose(std::move(*record));
+  }
+  return std::min({delivery_deadline, input_deadline, coordinator_.get_next_poll_time(),
+                   districts_.poll(), gateways_.poll(now), proposer_.poll(now)});
+}
+
+void LeaderService::end_leadership() {
+  std::ignore =
+      router_.flush_inputs(environment_.get_time(), /*step_time=*/std::nullopt, coordinator_);
+  districts_.get_links().close_links();
+}
+
+void LeaderService::propose_session_record(ConnectionId connection,
+                                           const proto::SessionRecord& session_record,
+                                           std::string_view bytes) {
+  const SessionId session = sessions_.get_session(connection);
+  // The node sent it before it learned of this leadership, and resends it after Attached.
+  if (session == SessionId{}) return;
+  if (SessionId{session_record.session()} != session) {
+    return peers_.refuse(connection, fmt::format("a record names session {}; expected session {}",
+                                                 session_record.session(), to_number(session)));
+  }
+  if (!admit_proposal(connection)) return;
+  proposer_.propose_session_record(session_record, bytes, authority_.get_metadata());
+  if (session_record.has_handoff()) router_.handle_handoff_proposed(session);
+  coordinator_.handle_record_proposed(session);
+}
+
+void LeaderService::handle_heartbeat(ConnectionId connection, const proto::Heartbeat& heartbeat) {
+  const SessionId session = sessions_.get_session(connection);
+  coordinator_.handle_heartbeat(session, heartbeat);
+  const bool lacks_shard = std::ranges::any_of(heartbeat.silent_shards(), [&](std::uint32_t shard) {
+    return districts_.get_links().check_responsiveness(ShardId{shard});
+  });
+  coordinator_.record_shard_access(session, lacks_shard, environment_.get_time());
+  proto::FromReplica message;
+  message.mutable_heartbeat_reply()->set_send_time_ns(heartbeat.send_time_ns());
+  message.mutable_heartbeat_reply()->set_saved_sequence(
+      to_number(sessions_.take_unreported_sequence(session)));
+  message.mutable_heartbeat_reply()->set_world_time_us(proposer_.get_world_time_us());
+  if (!sessions_.has_unsent_grants(session))
+    message.mutable_heartbeat_reply()->set_granted_index(
+        to_number(authority_.get_metadata().index));
+  peers_.send(connection, message);
+}
+
+void LeaderService::record_step_stages(const proto::Record& record) {
+  const proto::BatchHeader& header = record.session_record().batch().header();
+  if (!record.session_record().has_batch() || header.type() != proto::BATCH_STEP) return;
+  const double step_s = to_seconds(coordinator::get_step_duration(authority_.get_metadata()));
+  const std::chrono::microseconds proposal_time{record.world_time_us()};
+  // A node chooses the slot, so the product may not fit a Duration.
+  const double slot_start_s =
+      std::min(step_s * static_cast<double>(header.slot()), to_seconds(proposal_time));
+  stage_timers_.record_duration(proto::STAGE_STEP, proposal_time - from_seconds(slot_start_s));
+  stage_timers_.record_duration(
+      proto::STAGE_COMMIT,
+      std::chrono::microseconds{proposer_.get_world_time_us()} - proposal_time);
+}
+
+bool LeaderService::admit_proposal(ConnectionId connection) {
+  if (proposer_.get_unapplied_byte_count() <= max_unapplied_byte_count_) return true;
+  peers_.refuse(connection,
+                fmt::format("{} proposed bytes are not applied yet; the limit is {}",
+                            proposer_.get_unapplied_byte_count(), max_unapplied_byte_count_));
+  return false;
+}
+
+}  // namespace nimbara::shard

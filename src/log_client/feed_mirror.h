@@ -1,0 +1,61 @@
+// A subscriber's copy of the objects that feeds report.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "log_client/feed_subscription.h"
+#include "objects/object_data_cache.h"
+#include "objects/object_store.h"
+#include "objects/row_locator.h"
+
+namespace nimbara {
+
+// Called while a MirrorStore changes.
+class MirrorObserver {
+ public:
+  virtual ~MirrorObserver() = default;
+  // Steps were applied to these objects; a large update makes several calls. An upsert or
+  // removal in the same update overrides that state, which may be meaningless.
+  virtual void handle_movement(std::span<const ObjectIndex> indexes) = 0;
+  // `before` is null for an object that is new to the mirror. After a reset both may be equal.
+  virtual void handle_upsert(ObjectIndex index, const Object* before) = 0;
+  // The object is still in the store.
+  virtual void handle_removal(ObjectIndex index) = 0;
+};
+
+// An ObjectStore that reports its changes.
+class MirrorStore {
+ public:
+  using IndexFilter = std::function<bool(ObjectIndex)>;  // An empty one accepts every object.
+
+  explicit MirrorStore(MirrorObserver& observer) : observer_(observer) {}
+
+  // `rows` and `poses` are decoded from `update`. It skips absent objects, and those that
+  // `can_move` refuses.
+  void apply_steps(const proto::FeedUpdate& update, std::span<const MovementRow> rows,
+                   std::span<const PoseRow> poses, const IndexFilter& can_move);
+  ObjectIndex put_object(const proto::Object& message);
+  // Does nothing if the object is absent.
+  void remove_object(ObjectId id);
+  // Applies the only feed of the store. It neither moves nor removes an object that `can_change`
+  // refuses.
+  void apply_update(const proto::FeedUpdate& update, std::span<const MovementRow> rows,
+                    std::span<const PoseRow> poses, const IndexFilter& can_change = {});
+  // Returns the removals of `update` and, if it is a reset, the objects that it has no upsert for.
+  [[nodiscard]] std::vector<ObjectId> collect_absent_ids(const proto::FeedUpdate& update) const;
+
+  [[nodiscard]] const ObjectStore& get_store() const { return store_; }
+
+ private:
+  void apply_rows(const proto::FeedUpdate& update, std::span<const MovementRow> rows,
+                  const IndexFilter& can_move);
+  void apply_pose(const PoseRow& row, const Object& object, Tick tick);
+
+  MirrorObserver& observer_;
+  ObjectStore store_;
+  ObjectDataCache data_cache_;
+  RowLocator locator_;
+};
+
+}  // namespace nimbara

@@ -1,0 +1,111 @@
+// A subscriber's topics at one shard, and its position in that shard's feed.
+#pragma once
+
+#include <compare>
+#include <deque>
+#include <map>
+#include <optional>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "log_client/log_link.h"
+#include "protocol/codec/movement.h"
+#include "protocol/codec/pose_rows.h"
+
+namespace nimbara {
+
+// A cell topic, or a holder topic if `layer` is LAYER_NONE.
+struct Topic {
+  proto::Layer layer = proto::LAYER_NONE;
+  Cell cell;
+  ObjectId holder{};
+  auto operator<=>(const Topic&) const = default;
+};
+
+[[nodiscard]] inline bool is_holder_topic(const Topic& topic) {
+  return topic.layer == proto::LAYER_NONE;
+}
+
+// Of a cell topic.
+[[nodiscard]] Rectangle get_cell_area(const Topic& topic);
+[[nodiscard]] Topic from_proto(const proto::Topic& message);
+[[nodiscard]] proto::Topic to_proto(const Topic& topic);
+
+class FeedSubscription {
+ public:
+  // No update precedes `minimum_index`, unless a forced recovery has followed `term`.
+  explicit FeedSubscription(LogLink& link, LogIndex minimum_index = {}, Term term = {})
+      : link_(link), index_(minimum_index), term_(term) {}
+
+  // Topics are reference-counted. flush_subscriptions sends the net changes.
+  void add_topic(const Topic& topic);
+  void remove_topic(const Topic& topic);
+  void flush_subscriptions();
+  // Makes the next flush send a Subscribe even without changes. Returns its request number.
+  [[nodiscard]] std::uint64_t request_answer();
+  [[nodiscard]] bool has_topic(const Topic& topic) const { return topics_.contains(topic); }
+  // Returns the number of topics that have a reference.
+  [[nodiscard]] std::size_t get_topic_count() const { return topic_count_; }
+  // Returns whether an accepted update had the objects of an added topic.
+  [[nodiscard]] bool is_topic_ready(const Topic& topic) const;
+  // Returns whether a cell topic was added after the request that the latest update answers.
+  [[nodiscard]] bool has_unanswered_cell() const { return answered_request_ < last_cell_request_; }
+
+  // Call it on each leader change. The feed continues after the latest accepted update, or with a
+  // new snapshot, whose index is lower only after a forced recovery.
+  void resubscribe();
+  // Returns true once after a forced recovery, which may have undone the earlier updates.
+  [[nodiscard]] bool take_record_loss() { return std::exchange(has_record_loss_, false); }
+  // Returns whether the feed has reached the state that the leader had at the latest resubscribe.
+  [[nodiscard]] bool is_synchronized() const {
+    return reset_request_ != 0 && answered_request_ >= synchronizing_request_;
+  }
+  // Returns false for an update that must be ignored. Otherwise `rows` has its movement.
+  [[nodiscard]] bool accept_update(const proto::FeedUpdate& update, std::vector<MovementRow>& rows);
+  // Of the latest accepted update.
+  [[nodiscard]] std::span<const PoseRow> get_poses() const { return poses_; }
+  [[nodiscard]] LogIndex get_index() const { return index_; }
+  // Of the leader at the latest resubscribe.
+  [[nodiscard]] Term get_term() const { return term_; }
+  // Returns whether the shard had imported the group that `source` sealed with `sequence`, at
+  // get_index. True for 0, which stands for an unknown sequence.
+  [[nodiscard]] bool has_imported_group(ShardId source, std::uint64_t sequence) const;
+
+ private:
+  struct TopicState {
+    std::size_t reference_count = 0;
+    std::uint64_t request = 0;  // The Subscribe that added the topic; 0 if none has.
+  };
+  // The subscriber has the topic's objects from the answer to one request until that to the other.
+  struct Removal {
+    Topic topic;
+    std::uint64_t adding_request = 0;
+    std::uint64_t removing_request = 0;
+  };
+
+  [[nodiscard]] bool is_answered(const TopicState& state) const {
+    return state.request != 0 && state.request <= answered_request_;
+  }
+  void request_replay(std::int64_t world_time_us);
+
+  LogLink& link_;
+  std::map<Topic, TopicState> topics_;
+  std::set<Topic> changed_topics_;
+  std::size_t topic_count_ = 0;
+  std::uint64_t last_request_ = 0;
+  std::uint64_t last_cell_request_ = 0;  // The latest one that adds a cell; it may be unsent.
+  bool is_answer_requested_ = false;
+  std::uint64_t reset_request_ = 0;
+  std::uint64_t synchronizing_request_ = 0;  // The last one of the latest resubscribe.
+  std::uint64_t answered_request_ = 0;
+  std::deque<Removal> unanswered_removals_;
+  LogIndex index_;
+  Term term_;
+  bool has_record_loss_ = false;
+  std::optional<std::int64_t> world_time_us_;  // At `index_`. Absent if a snapshot is needed.
+  std::vector<PoseRow> poses_;
+  proto::ImportedGroups imported_groups_;
+};
+
+}  // namespace nimbara

@@ -1,0 +1,2 @@
+nimbara_add_library(log_store nimbara_authority_apply nimbara_core nimbara_objects
+  nimbara_protocol nimbara_raft nimbara_storage nlohmann_json::nlohmann_json)

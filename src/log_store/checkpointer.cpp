@@ -1,0 +1,138 @@
+#include "log_store/checkpointer.h"
+
+#include <algorithm>
+
+#include "log_store/replica_storage.h"
+#include "objects/state_codec.h"
+
+namespace nimbara {
+namespace {
+
+// Each checkpoint rewrites the packed dormant groups. One more interval for this many of their
+// bytes keeps that below the log's own disk bandwidth, at the default interval.
+constexpr std::uint64_t dormant_byte_count_per_interval = 64U << 20U;
+// A spare segment grows in small steps, at a multiple of the log's rate.
+constexpr std::uint64_t spare_interval_byte_count = 64U << 10U;
+constexpr std::uint64_t spare_rate_factor = 2;
+constexpr int part_object_count = 32;
+
+}  // namespace
+
+// Protobuf merges concatenated messages. One message with all objects would take several times the
+// memory of its encoding.
+std::string serialize_state(AuthoritySnapshot state) {
+  // Under rules version 1, to_packed_proto sorts the dormant objects in between the others.
+  std::vector<Object> objects;
+  if (state.metadata.rules_version > 1) objects.swap(state.objects);
+  std::erase_if(objects, [](const Object& object) { return object.id == ObjectId{}; });
+  std::ranges::sort(objects, {}, &Object::id);
+  std::string bytes;
+  append_encoded_state(state.to_packed_proto(), bytes);
+  proto::ShardState part;
+  for (const Object& object : objects) {
+    *part.add_objects() = to_proto(object);
+    if (part.objects_size() == part_object_count) {
+      append_encoded_state(std::exchange(part, {}), bytes);
+    }
+  }
+  append_encoded_state(std::move(part), bytes);
+  return bytes;
+}
+
+Checkpointer::Checkpointer(Environment& environment, raft::Node& node, const Authority& authority,
+                           storage::DataDirectory directory, std::uint64_t replica_id,
+                           Schedule schedule)
+    : environment_(environment),
+      node_(node),
+      authority_(authority),
+      directory_(std::move(directory)),
+      replica_id_(replica_id),
+      schedule_(schedule),
+      next_checkpoint_byte_count_(schedule.first_byte_count) {}
+
+void Checkpointer::count_applied_entry(const raft::Entry& entry) {
+  applied_byte_count_ += storage::frame_header_byte_count + entry.payload->size();
+}
+
+void Checkpointer::advance_checkpoint() {
+  if (!is_spare_in_progress_ &&
+      applied_byte_count_ - spare_start_byte_count_ >=
+          std::min(schedule_.segment_byte_count / 2, spare_interval_byte_count)) {
+    start_spare_write();
+  }
+  if (!is_checkpoint_in_progress_ && applied_byte_count_ >= next_checkpoint_byte_count_) {
+    // Whole intervals keep this replica's phase, and so its distance from the others' checkpoints.
+    const std::uint64_t interval_count =
+        (applied_byte_count_ - next_checkpoint_byte_count_) / schedule_.interval_byte_count + 1;
+    const std::uint64_t dormant_interval_count =
+        authority_.get_store().get_dormant_table().get_byte_count() /
+        dormant_byte_count_per_interval;
+    next_checkpoint_byte_count_ +=
+        (interval_count + dormant_interval_count) * schedule_.interval_byte_count;
+    is_checkpoint_in_progress_ = true;
+    buffer_.emplace();
+  }
+  if (buffer_ && buffer_->copy_slice(authority_.get_store())) {
+    unwritten_checkpoint_ = capture_state(buffer_->take_objects());
+    buffer_.reset();
+  }
+  if (unwritten_checkpoint_ &&
+      node_.get_status().synced_index >= unwritten_checkpoint_->metadata.index) {
+    start_checkpoint_write();
+  }
+}
+
+void Checkpointer::start_snapshot() {
+  const auto captured = capture_state({});
+  const auto bytes = std::make_shared<std::string>();
+  environment_.run_in_background(
+      WorkQueue::snapshots,
+      [captured, bytes] { *bytes = serialize_state(std::move(captured->state)); },
+      [this, captured, bytes] {
+        node_.provide_snapshot({captured->metadata, bytes});
+      });
+}
+
+void Checkpointer::start_trim() {
+  std::optional<LogIndex> reader_index;
+  for (const auto& [reader, index] : authority_.get_metadata().cursors) {
+    reader_index = std::min(index, reader_index.value_or(index));
+  }
+  environment_.run_in_background(
+      WorkQueue::checkpoints,
+      [directory = directory_, replica_id = replica_id_, reader_index] {
+        directory.trim(replica_id, reader_index);
+      },
+      [] {});
+}
+
+std::shared_ptr<Checkpointer::CapturedState> Checkpointer::capture_state(
+    std::vector<Object> buffer) const {
+  return std::make_shared<CapturedState>(
+      CapturedState{node_.get_snapshot_metadata(authority_.get_metadata().index),
+                    authority_.take_snapshot(std::move(buffer))});
+}
+
+void Checkpointer::start_checkpoint_write() {
+  environment_.run_in_background(
+      WorkQueue::checkpoints,
+      [captured = std::exchange(unwritten_checkpoint_, nullptr), directory = directory_] {
+        store_checkpoint(directory, captured->metadata,
+                         serialize_state(std::move(captured->state)));
+      },
+      [this] { is_checkpoint_in_progress_ = false; });
+  start_trim();
+}
+
+void Checkpointer::start_spare_write() {
+  const std::uint64_t byte_count =
+      spare_rate_factor *
+      (applied_byte_count_ - std::exchange(spare_start_byte_count_, applied_byte_count_));
+  is_spare_in_progress_ = true;
+  environment_.run_in_background(
+      WorkQueue::checkpoints,
+      [directory = directory_, byte_count] { directory.extend_spare_segment(byte_count); },
+      [this] { is_spare_in_progress_ = false; });
+}
+
+}  // namespace nimbara

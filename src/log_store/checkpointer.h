@@ -1,0 +1,60 @@
+// A replica's background work other than log writes.
+#pragma once
+
+#include "authority/apply/authority.h"
+#include "core/process.h"
+#include "log_store/snapshot_buffer.h"
+#include "raft/raft.h"
+#include "storage/data_directory.h"
+
+namespace nimbara {
+
+// Takes `state` by value, so that the background thread pays for its destruction.
+[[nodiscard]] std::string serialize_state(AuthoritySnapshot state);
+
+// Writes checkpoints, trims the log and prepares spare segments on WorkQueue::checkpoints.
+// Serializes snapshots on WorkQueue::snapshots, which never waits for a disk.
+class Checkpointer {
+ public:
+  struct Schedule {
+    std::uint64_t first_byte_count = 0;  // Applied bytes before the first checkpoint.
+    std::uint64_t interval_byte_count = 0;
+    std::uint64_t segment_byte_count = 0;
+  };
+
+  Checkpointer(Environment& environment, raft::Node& node, const Authority& authority,
+               storage::DataDirectory directory, std::uint64_t replica_id, Schedule schedule);
+
+  void count_applied_entry(const raft::Entry& entry);
+  // Call both directly after applying an Effects.
+  void advance_checkpoint();
+  void start_snapshot();
+  void start_trim();
+  [[nodiscard]] bool is_checkpoint_in_progress() const { return is_checkpoint_in_progress_; }
+
+ private:
+  struct CapturedState {
+    raft::SnapshotMetadata metadata;
+    AuthoritySnapshot state;
+  };
+
+  [[nodiscard]] std::shared_ptr<CapturedState> capture_state(std::vector<Object> buffer) const;
+  void start_checkpoint_write();
+  void start_spare_write();
+
+  Environment& environment_;
+  raft::Node& node_;
+  const Authority& authority_;
+  storage::DataDirectory directory_;
+  std::uint64_t replica_id_;
+  Schedule schedule_;
+  std::uint64_t applied_byte_count_ = 0;
+  std::uint64_t next_checkpoint_byte_count_;
+  std::uint64_t spare_start_byte_count_ = 0;  // applied_byte_count_ at the latest spare write.
+  std::optional<SnapshotBuffer> buffer_;      // Of the checkpoint that is due.
+  std::shared_ptr<CapturedState> unwritten_checkpoint_;  // Waits for the log to be synced up to it.
+  bool is_checkpoint_in_progress_ = false;
+  bool is_spare_in_progress_ = false;
+};
+
+}  // namespace nimbara

@@ -1,0 +1,76 @@
+// The dormant groups of an ObjectStore, each packed with its contents (dormant_group.h).
+#pragma once
+
+#include <array>
+#include <map>
+#include <span>
+
+#include "objects/id_index.h"
+#include "objects/object.h"
+
+namespace nimbara {
+
+// A list of packed groups. A copy shares its immutable pages, so another thread may read it.
+class PackedGroupList {
+ public:
+  [[nodiscard]] const std::string& get_group(ObjectIndex index) const {
+    return *(*pages_[index / page_group_count])[index % page_group_count];
+  }
+  // A null `group` leaves the index unused.
+  void set_group(ObjectIndex index, std::shared_ptr<const std::string> group);
+  [[nodiscard]] std::vector<std::string_view> collect_groups() const;
+
+ private:
+  static constexpr std::size_t page_group_count = 64;
+  using Page = std::array<std::shared_ptr<const std::string>, page_group_count>;
+
+  std::vector<std::shared_ptr<const Page>> pages_;
+};
+
+// A lookup unpacks the whole group into a cache, so concurrent calls are safe only while the table
+// is empty. Pointers into the cache are valid until clear_cache.
+class DormantTable {
+ public:
+  [[nodiscard]] bool contains(ObjectId id) const {
+    return object_count_ != 0 && group_indexes_.find(id) != absent_object_index;
+  }
+  [[nodiscard]] bool has_root(ObjectId id) const;
+  [[nodiscard]] const Object* find(ObjectId id) const;
+  // The caller may change the result, so collect_writable_ids then names its group.
+  [[nodiscard]] Object* find_writable(ObjectId id);
+  [[nodiscard]] std::span<const ObjectId> get_held_ids(ObjectId holder) const;
+  [[nodiscard]] std::vector<ObjectId> collect_ids() const { return group_indexes_.collect_ids(); }
+  [[nodiscard]] std::size_t get_object_count() const { return object_count_; }
+  [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
+  [[nodiscard]] const PackedGroupList& get_packed_groups() const { return groups_; }
+
+  // `packed_group` is `objects`, none of which is in the table.
+  void insert_group(std::string packed_group, std::span<const Object> objects);
+  // Removes the group that contains `id`, and returns its objects with any changes.
+  [[nodiscard]] std::vector<Object> extract_group(ObjectId id);
+  // Returns one object of each group that may have changed. Extract those before clear_cache.
+  [[nodiscard]] std::vector<ObjectId> collect_writable_ids() const;
+  void clear_cache();
+
+ private:
+  struct UnpackedGroup {
+    std::vector<Object> objects;  // Ascending by id.
+    HashMap<ObjectId, std::vector<ObjectId>> held_ids;
+    bool is_writable = false;
+  };
+
+  // For both, the table contains `id`.
+  [[nodiscard]] ObjectIndex get_group_index(ObjectId id) const;
+  [[nodiscard]] UnpackedGroup& get_unpacked_group(ObjectId id) const;
+
+  PackedGroupList groups_;
+  IdIndex group_indexes_;  // Of every packed object; a held object has held_object_flag.
+  std::vector<ObjectIndex> unused_indexes_;
+  ObjectIndex next_index_ = 0;
+  std::size_t object_count_ = 0;
+  std::size_t byte_count_ = 0;
+  mutable std::map<ObjectIndex, UnpackedGroup> cache_;
+  std::vector<UnpackedGroup> extracted_groups_;  // They keep earlier pointers valid.
+};
+
+}  // namespace nimbara

@@ -1,0 +1,426 @@
+#include "operations/backup/console_copy.h"
+
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
+#include <nlohmann/json.hpp>
+#include <ranges>
+
+#include "operations/backup/record_times.h"
+#include "operations/console/database.h"
+#include "operations/history/database/time_text.h"
+#include "protocol/game.pb.h"
+#include "storage/files.h"
+
+namespace nimbara::backup {
+
+namespace fs = std::filesystem;
+using history::Database;
+
+namespace {
+
+constexpr Duration retry_lock_timeout = 100ms;  // After a failed export.
+
+std::string read_service_account(Database& database) {
+  history::Statement row = database.prepare("SELECT account FROM service");
+  return row.step() ? row.get_bytes(0) : "";
+}
+
+struct CopySummary {
+  bool is_whole = false;  // Otherwise it has only the changes since the previous copy.
+  std::string service_account;
+  std::int64_t last_operation_id = 0;
+  std::int64_t last_operation_time_us = 0;
+};
+
+// Returns the default values if `path` does not exist.
+CopySummary summarize_copy(const storage::Path& path) {
+  if (!fs::exists(path)) return {};
+  Database copy(path, Database::Access::create);
+  return {
+      copy.query_integer("SELECT count(*) FROM sqlite_schema WHERE name = 'final_operation'") == 0,
+      read_service_account(copy), copy.query_integer("SELECT max(id) FROM operations"),
+      copy.query_integer("SELECT time_us FROM operations ORDER BY id DESC LIMIT 1")};
+}
+
+// An older database that was reinstated reuses the ids of the operations that it lacks.
+bool has_last_operation(const storage::Path& path, const CopySummary& earlier) {
+  return earlier.last_operation_id == 0 ||
+         Database(path, Database::Access::create)
+                 .query_integer(fmt::format("SELECT time_us FROM operations WHERE id = {}",
+                                            earlier.last_operation_id)) ==
+             earlier.last_operation_time_us;
+}
+
+bool is_same_cluster(const BackupReader& file, const proto::BackupManifest& manifest) {
+  return file.get_manifest().shards(0).log_id() == manifest.shards(0).log_id();
+}
+
+bool has_other_database(const BackupReader& file, const std::string& service_account) {
+  const std::string& account = file.get_manifest().console_account();
+  return !account.empty() && !service_account.empty() && account != service_account;
+}
+
+// An operation without a known result may have been applied.
+void read_withdrawals(Database& database, std::int64_t previous_restore_id, SavedAccess& access) {
+  history::Statement rows = database.prepare(R"(
+    SELECT command, arguments ->> 'name', action,
+      id > (SELECT coalesce(min(id), ?1) FROM operations WHERE command = 'restore' AND id > ?1),
+      coalesce(arguments -> 'actions', '[]'), coalesce(arguments -> 'events', '[]'), id
+    FROM operations
+    WHERE command IN ('add', 'revoke', 'scope', 'allowlist')
+      AND coalesce(result, 'UNKNOWN') IN ('OK', 'UNKNOWN'))");
+  rows.bind(previous_restore_id);
+  for (proto::Action action; rows.step();) {
+    const std::string command = rows.get_bytes(0);
+    const bool is_later = rows.get_integer<bool>(3);
+    if (command == "add" || command == "scope") {
+      access.scope_operations[rows.get_bytes(1)][rows.get_integer(6)] = {
+          {nlohmann::json::parse(rows.get_bytes(4)), nlohmann::json::parse(rows.get_bytes(5))},
+          is_later && command == "scope"};
+    } else if (is_later && command == "revoke") {
+      access.revoked_member_names.insert(rows.get_bytes(1));
+    } else if (is_later && action.ParseFromString(rows.get_bytes(2)) &&
+               !action.staff().allowlist().is_enabled()) {
+      access.allowlist_removals.insert(ObjectId{action.target()});
+    }
+  }
+}
+
+void read_ban_operations(Database& database, SavedAccess& access) {
+  history::Statement rows = database.prepare(R"(
+    SELECT id, time_us, action FROM operations
+    WHERE command IN ('ban', 'unban') AND coalesce(result, 'UNKNOWN') IN ('OK', 'UNKNOWN'))");
+  for (proto::Action action; rows.step();) {
+    if (!action.ParseFromString(rows.get_bytes(2))) continue;
+    access.ban_operations[ObjectId{action.target()}].insert(
+        {rows.get_integer(0), rows.get_integer(1), action.staff().ban().expiry_wall_time_us()});
+  }
+}
+
+}  // namespace
+
+ConsoleExporter::ConsoleExporter(storage::FileSystem& file_system, storage::Path database_file,
+                                 storage::Path temporary_path, Duration lock_timeout)
+    : file_system_(file_system),
+      database_file_(std::move(database_file)),
+      temporary_path_(std::move(temporary_path)),
+      lock_timeout_(lock_timeout) {}
+
+ConsoleExporter::~ConsoleExporter() {
+  std::error_code ignored_error;
+  fs::remove(temporary_path_, ignored_error);
+}
+
+bool ConsoleExporter::has_pending_operation(std::int64_t last_id) const {
+  return query_integer(fmt::format(
+             "SELECT count(*) FROM operations WHERE result IS NULL AND +id <= {}", last_id)) != 0;
+}
+
+std::int64_t ConsoleExporter::read_last_operation_id() const {
+  return query_integer("SELECT max(id) FROM operations");
+}
+
+std::int64_t ConsoleExporter::query_integer(const std::string& statement) const {
+  try {
+    Database database(database_file_, Database::Access::read);
+    set_lock_timeout(database);
+    return database.query_integer(statement);
+  } catch (const std::runtime_error&) {
+    return 0;
+  }
+}
+
+void ConsoleExporter::set_lock_timeout(Database& database) const {
+  database.execute(fmt::format("PRAGMA busy_timeout = {}",
+                               (has_failed_ ? retry_lock_timeout : lock_timeout_) / 1ms));
+}
+
+ConsoleExport ConsoleExporter::export_database(BackupWriter& writer, bool is_full) {
+  const std::optional<FinalOperation> previous = std::exchange(final_operation_, std::nullopt);
+  const bool is_first_file = std::exchange(is_first_file_, false);
+  try {
+    final_operation_ = copy_database(is_full ? std::nullopt : previous);
+    has_failed_ = false;
+  } catch (const std::runtime_error& error) {
+    has_failed_ = true;
+    std::error_code ignored_error;
+    fs::remove(temporary_path_, ignored_error);
+    return {.error = fmt::format("cannot copy {}: {}", database_file_.string(), error.what())};
+  }
+  if (!final_operation_) return {};
+  const bool is_replaced =
+      !service_account_.empty() && service_account_ != final_operation_->service_account;
+  if (is_replaced) {
+    spdlog::error(
+        "{} was replaced by another database; only earlier files have the former members and "
+        "idempotency keys",
+        database_file_.string());
+  }
+  service_account_ = final_operation_->service_account;
+  writer.set_console_account(service_account_);
+  // The next increment must also continue the previous one, since a restore may skip a full file.
+  if (is_full && !is_first_file) final_operation_ = is_replaced ? std::nullopt : previous;
+  const auto copy = file_system_.open_file(temporary_path_, storage::OpenMode::read);
+  for (std::uint64_t offset = 0; offset < copy->get_size(); offset += block_byte_count) {
+    writer.add_console(copy->read_at(offset, block_byte_count));
+  }
+  file_system_.remove_file(temporary_path_);
+  return {.has_copy = true};
+}
+
+std::optional<ConsoleExporter::FinalOperation> ConsoleExporter::copy_database(
+    std::optional<FinalOperation> base) {
+  if (!fs::exists(database_file_)) return std::nullopt;
+  Database database(database_file_, Database::Access::read);
+  set_lock_timeout(database);
+  database.execute("BEGIN");
+  if (database.query_integer("PRAGMA user_version") == 0) return std::nullopt;
+  FinalOperation final_operation = read_operation(
+      database,
+      database.query_integer("SELECT coalesce((SELECT min(+id) - 1 FROM operations WHERE result IS "
+                             "NULL), (SELECT max(id) FROM operations))"));
+
+  const auto file = file_system_.open_file(temporary_path_, storage::OpenMode::create);
+  fs::permissions(temporary_path_, fs::perms::owner_read | fs::perms::owner_write);
+  // The row differs if the database was replaced or migrated since the previous file.
+  if (base && read_operation(database, base->id) == *base) {
+    copy_changes(base->id);
+    return final_operation;
+  }
+  // copy_to does not parse the pages, and a restore would fail on a damaged one.
+  if (database.query_integer("SELECT count(*) FROM pragma_quick_check WHERE quick_check != 'ok'") !=
+      0) {
+    throw std::runtime_error("the database fails PRAGMA quick_check");
+  }
+  database.copy_to(temporary_path_);
+  return final_operation;
+}
+
+ConsoleExporter::FinalOperation ConsoleExporter::read_operation(Database& database,
+                                                                std::int64_t id) {
+  return {id,
+          database.query_integer(fmt::format("SELECT time_us FROM operations WHERE id = {}", id)),
+          database.query_integer("PRAGMA user_version"), read_service_account(database)};
+}
+
+void ConsoleExporter::copy_changes(std::int64_t final_id) const {
+  Database copy(temporary_path_, Database::Access::create);
+  copy.execute("PRAGMA main.journal_mode = OFF; PRAGMA main.synchronous = OFF");
+  set_lock_timeout(copy);
+  copy.prepare("ATTACH ? AS source").run(fs::absolute(database_file_).string());
+  copy.execute(fmt::format(R"(
+    BEGIN;
+    CREATE TABLE final_operation AS SELECT {0} AS id;
+    CREATE TABLE members AS SELECT * FROM source.members;
+    CREATE TABLE service AS SELECT * FROM source.service;
+    CREATE TABLE operations AS SELECT * FROM source.operations WHERE id > {0};
+    COMMIT)",
+                           final_id));
+}
+
+ConsoleImporter::ConsoleImporter(storage::FileSystem& file_system,
+                                 const storage::Path& console_directory)
+    : file_system_(file_system),
+      database_file_(console::get_database_file(console_directory)),
+      copy_path_(storage::make_temporary_path(database_file_)) {}
+
+void ConsoleImporter::add_block(const proto::BackupBlock& block) {
+  if (!block.has_console()) return;
+  if (!copy_) {
+    file_system_.create_directory(copy_path_.parent_path());
+    fs::permissions(copy_path_.parent_path(), fs::perms::owner_all);
+    copy_ = file_system_.open_file(copy_path_, storage::OpenMode::create);
+  }
+  copy_->write_at(copy_->get_size(), block.console());
+}
+
+void ConsoleImporter::finish_file(const BackupReader& file) {
+  last_file_ = file;
+  if (!copy_) return;
+  last_copy_file_ = file;
+  merge_copy();
+}
+
+void ConsoleImporter::merge_copy() {
+  if (summarize_copy(copy_path_).is_whole) {
+    std::exchange(copy_, nullptr)->sync();
+    file_system_.rename_file(copy_path_, database_file_);
+    file_system_.sync_directory(database_file_.parent_path());
+    return;
+  }
+  attach_copy().execute(R"(
+    BEGIN;
+    DELETE FROM main.members;
+    INSERT INTO main.members SELECT * FROM copy.members;
+    UPDATE main.service SET account = (SELECT account FROM copy.service);
+    DELETE FROM main.operations WHERE id > (SELECT id FROM copy.final_operation);
+    INSERT INTO main.operations SELECT * FROM copy.operations;
+    COMMIT)");
+  file_system_.remove_file(copy_path_);
+}
+
+void ConsoleImporter::import_earlier_copy(const std::vector<BackupChain>& chains,
+                                          const BackupReader& last_file) {
+  for (const BackupChain& chain : chains | std::views::reverse) {
+    if (fs::exists(database_file_)) break;
+    if (!is_same_cluster(chain.files.front(), last_file.get_manifest())) continue;
+    try {
+      for (const BackupReader& file : chain.files) {
+        if (file.get_path() >= last_file.get_path()) break;
+        add_blocks(file);
+        finish_file(file);
+      }
+    } catch (const storage::DamageError& error) {
+      spdlog::warn("{}", error.what());
+    }
+  }
+}
+
+bool ConsoleImporter::import_later_copy(const BackupReader& file) {
+  if (file.get_manifest().console_account().empty()) return false;
+  const CopySummary imported = summarize_copy(database_file_);
+  if (has_other_database(file, imported.service_account)) return false;
+  try {
+    add_blocks(file);
+  } catch (const storage::DamageError& error) {
+    spdlog::warn("{}", error.what());
+  }
+  if (!copy_) return false;
+  if (!summarize_copy(copy_path_).is_whole || !has_last_operation(copy_path_, imported)) {
+    copy_.reset();
+    file_system_.remove_file(copy_path_);
+    return false;
+  }
+  finish_file(file);
+  return true;
+}
+
+void ConsoleImporter::import_nearest_copy(const std::vector<BackupChain>& chains) {
+  if (!last_file_) return;
+  const BackupReader cut_file = *last_file_;
+  bool is_current = last_copy_file_ && last_copy_file_->get_path() == cut_file.get_path();
+  import_earlier_copy(chains, cut_file);
+  std::vector<std::span<const BackupReader>> earlier_prefixes;  // Of the chains.
+  for (const BackupChain& chain : chains) {
+    for (const BackupReader& file : chain.files) {
+      if (!is_same_cluster(file, cut_file.get_manifest())) break;
+      if (file.get_path() <= cut_file.get_path()) {
+        earlier_prefixes.emplace_back(chain.files.data(), &file + 1);
+      } else if (!is_current) {
+        is_current = import_later_copy(file);
+      }
+    }
+  }
+  if (!is_current && last_copy_file_) {
+    spdlog::warn(
+        "the last copy of the console's database is of {}; later members, operations and "
+        "idempotency keys are missing",
+        history::format_time(last_copy_file_->get_manifest().end_time_us()));
+  }
+  const std::string account = read_console_account();
+  for (const auto files : earlier_prefixes | std::views::reverse) {
+    if (!has_other_database(files.back(), account)) continue;
+    spdlog::warn(
+        "the console's database was replaced after {}; only a restore to that time has the former "
+        "members, operations and idempotency keys",
+        history::format_time(read_complete_time_us(files)));
+    break;
+  }
+}
+
+std::string ConsoleImporter::read_console_account() const {
+  return summarize_copy(database_file_).service_account;
+}
+
+void ConsoleImporter::roll_back_operations(const history::CityState& state) {
+  if (!fs::exists(database_file_)) return;
+  Database database(database_file_, Database::Access::create);
+  std::vector<ObjectId> actors;
+  for (auto rows = database.prepare("SELECT DISTINCT actor FROM operations WHERE actor != 0");
+       rows.step();) {
+    actors.push_back(rows.get_integer<ObjectId>(0));
+  }
+  for (const ObjectId actor : actors) {
+    database
+        .prepare(
+            "UPDATE operations SET result = 'ROLLED_BACK', idempotency_key = NULL, detail = NULL, "
+            "object = NULL WHERE actor = ? AND action_sequence > ?")
+        .run(actor, state.get_last_action_sequence(actor));
+  }
+  const nlohmann::json commands = state.list_running_commands();
+  database
+      .prepare(
+          "UPDATE operations SET result = NULL, is_accepted = 1 WHERE result != 'ROLLED_BACK' AND "
+          "(actor, action_sequence) IN (SELECT value ->> 0, value ->> 1 FROM json_each(?))")
+      .run(commands.dump());
+}
+
+void ConsoleImporter::skip_operation_ids() {
+  if (!fs::exists(database_file_)) return;
+  // A console saves less than one operation per millisecond on average.
+  Database(database_file_, Database::Access::create)
+      .prepare(
+          "INSERT INTO operations (id, time_us, staff_name, command, arguments, result) "
+          "SELECT max(coalesce(max(id), 0) + 1, ?1 / 1000), ?1, 'local:restore', 'restore', '{}', "
+          "'OK' "
+          "FROM operations")
+      .run(history::to_time_us(WallTime::clock::now()));
+}
+
+void ConsoleImporter::add_blocks(const BackupReader& file) {
+  try {
+    file.read_blocks([&](const proto::BackupBlock& block) { add_block(block); });
+  } catch (const storage::DamageError&) {
+    if (std::exchange(copy_, nullptr)) file_system_.remove_file(copy_path_);
+    throw;
+  }
+}
+
+std::optional<SavedAccess> ConsoleImporter::read_access(const BackupReader& file) {
+  add_blocks(file);
+  if (!std::exchange(copy_, nullptr)) return std::nullopt;
+  SavedAccess access;
+  {
+    Database copy(copy_path_, Database::Access::create);
+    // Schema version 1 has no scopes, so it limits none.
+    if (copy.prepare("SELECT * FROM members").get_column_count() == 4) {
+      copy.execute(R"(
+        ALTER TABLE members ADD actions DEFAULT '["*"]';
+        ALTER TABLE members ADD events DEFAULT '["*"]')");
+    }
+    access.members = console::read_member_table(copy);
+    // The ids of a database that has replaced the restored one start at 1.
+    const std::int64_t restore_id = read_previous_restore_id();
+    const bool is_replacement = copy.query_integer("SELECT max(id) FROM operations") < restore_id &&
+                                read_service_account(copy) != read_console_account();
+    read_withdrawals(copy, is_replacement ? 0 : restore_id, access);
+    read_ban_operations(copy, access);
+  }
+  file_system_.remove_file(copy_path_);
+  return access;
+}
+
+bool ConsoleImporter::has_operation(const BanOperation& operation) const {
+  return fs::exists(database_file_) &&
+         Database(database_file_, Database::Access::create)
+                 .query_integer(fmt::format("SELECT count(*) FROM operations WHERE id = {} AND "
+                                            "time_us = {} AND result != 'ROLLED_BACK'",
+                                            operation.id, operation.time_us)) != 0;
+}
+
+std::int64_t ConsoleImporter::read_previous_restore_id() const {
+  if (!fs::exists(database_file_)) return 0;
+  return Database(database_file_, Database::Access::create).query_integer(R"(
+    SELECT max(id) FROM operations
+    WHERE command = 'restore' AND id < (SELECT max(id) FROM operations))");
+}
+
+Database ConsoleImporter::attach_copy() {
+  copy_.reset();
+  Database database(database_file_, Database::Access::create);
+  database.prepare("ATTACH ? AS copy").run(fs::absolute(copy_path_).string());
+  return database;
+}
+
+}  // namespace nimbara::backup

@@ -1,0 +1,135 @@
+// The console's database in a backup: its members, staff log and idempotency keys.
+//
+// Every file has a copy that is taken after the file's cut. The console saves an operation before
+// it sends the action, so the copy has every operation in the cut, and the restore marks the rest.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "operations/backup/backup_set.h"
+#include "operations/console/members.h"
+#include "operations/history/database/sqlite.h"
+#include "operations/history/follower/city_state.h"
+
+namespace nimbara::backup {
+
+struct ConsoleExport {
+  bool has_copy = false;
+  std::string error;  // Why an existing database has no copy.
+};
+
+// A full file gets the whole database. Any other gets the members and the changed operations.
+class ConsoleExporter {
+ public:
+  ConsoleExporter(storage::FileSystem& file_system, storage::Path database_file,
+                  storage::Path temporary_path, Duration lock_timeout = 30s);
+  ~ConsoleExporter();
+
+  // These two treat an unreadable database as empty; export_database reports it.
+  [[nodiscard]] std::int64_t read_last_operation_id() const;
+  // Returns whether an operation up to `last_id` has no result.
+  [[nodiscard]] bool has_pending_operation(std::int64_t last_id) const;
+  // Adds nothing if the database does not exist or can't be copied. Throws the errors of `writer`.
+  ConsoleExport export_database(BackupWriter& writer, bool is_full);
+
+ private:
+  // An exported row that is final, as is every row with a lower id.
+  struct FinalOperation {
+    std::int64_t id = 0;
+    std::int64_t time_us = 0;
+    std::int64_t schema_version = 0;
+    std::string service_account;
+    bool operator==(const FinalOperation&) const = default;
+  };
+
+  [[nodiscard]] static FinalOperation read_operation(history::Database& database, std::int64_t id);
+  // Returns 0 if the database does not exist or is unreadable.
+  [[nodiscard]] std::int64_t query_integer(const std::string& statement) const;
+  // Writes temporary_path_: the changes after `base` if possible, or else the whole database.
+  // Returns no value if the database does not exist.
+  [[nodiscard]] std::optional<FinalOperation> copy_database(std::optional<FinalOperation> base);
+  void set_lock_timeout(history::Database& database) const;
+  void copy_changes(std::int64_t final_id) const;
+
+  storage::FileSystem& file_system_;
+  storage::Path database_file_;
+  storage::Path temporary_path_;
+  Duration lock_timeout_;
+  std::optional<FinalOperation> final_operation_;
+  std::string service_account_;  // Of the last copy.
+  bool has_failed_ = false;      // The last export.
+  bool is_first_file_ = true;
+};
+
+struct BanOperation {
+  std::int64_t id = 0;
+  std::int64_t time_us = 0;
+  std::int64_t expiry_us = 0;  // 0 for an unban.
+  auto operator<=>(const BanOperation&) const = default;
+};
+
+struct ScopeOperation {
+  console::Scope scope;
+  bool is_later_change =
+      false;  // It replaced a scope after the log diverged from the restored one.
+};
+using ScopeOperations = std::map<std::int64_t, ScopeOperation>;  // By id.
+
+struct SavedAccess {
+  std::vector<console::Member> members;
+  // The targets of the staff log's withdrawals since it diverged from the restored log. Some may
+  // have access again.
+  std::set<std::string> revoked_member_names;
+  std::set<ObjectId> allowlist_removals;
+  std::map<ObjectId, std::set<BanOperation>> ban_operations;  // By target; also inherited ones.
+  std::map<std::string, ScopeOperations> scope_operations;    // Likewise.
+};
+
+// Creates the database, unless the backup has none.
+class ConsoleImporter {
+ public:
+  ConsoleImporter(storage::FileSystem& file_system, const storage::Path& console_directory);
+
+  // Call these two for each file of a chain, in order.
+  void add_block(const proto::BackupBlock& block);
+  void finish_file(const BackupReader& file);
+  // If the last finished file lacks the database, imports its first later copy in `chains`, or else
+  // its last earlier one. Warns if that is outdated, or has replaced another database.
+  void import_nearest_copy(const std::vector<BackupChain>& chains);
+  // Of the imported database, as BackupManifest.console_account.
+  [[nodiscard]] std::string read_console_account() const;
+
+  // Gives each operation whose action is not in `state` the result ROLLED_BACK, and frees its key.
+  // A command that `state` has yet to execute becomes pending, since its outcome may now differ.
+  void roll_back_operations(const history::CityState& state);
+  // Logs the restore with an id above all that the original console can have assigned.
+  void skip_operation_ids();
+  // Returns no value unless `file` has the database. Changes nothing.
+  [[nodiscard]] std::optional<SavedAccess> read_access(const BackupReader& file);
+  // Returns whether the restored staff log has `operation`, and has not rolled it back.
+  [[nodiscard]] bool has_operation(const BanOperation& operation) const;
+
+ private:
+  void merge_copy();
+  // Unless the database exists, imports the last copy that `chains` have before `last_file`.
+  void import_earlier_copy(const std::vector<BackupChain>& chains, const BackupReader& last_file);
+  // Returns false unless `file` has a whole copy that continues the imported database, if any.
+  [[nodiscard]] bool import_later_copy(const BackupReader& file);
+  // Adds no block if it throws storage::DamageError.
+  void add_blocks(const BackupReader& file);
+  // Returns the database, with the blocks that were added attached as the schema `copy`.
+  [[nodiscard]] history::Database attach_copy();
+  // Returns the id of the restore that created the restored cluster, or 0. Call it after
+  // skip_operation_ids.
+  [[nodiscard]] std::int64_t read_previous_restore_id() const;
+
+  storage::FileSystem& file_system_;
+  storage::Path database_file_;
+  storage::Path copy_path_;
+  std::unique_ptr<storage::File> copy_;
+  std::optional<BackupReader> last_file_;       // Passed to finish_file.
+  std::optional<BackupReader> last_copy_file_;  // The last of those that has the database.
+};
+
+}  // namespace nimbara::backup

@@ -1,0 +1,210 @@
+#include "operations/backup/history_order.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "operations/history/database/schema.h"
+#include "operations/history/database/time_text.h"
+
+namespace nimbara::backup {
+namespace {
+
+using history::Database;
+
+constexpr int max_block_row_count = 50'000;
+
+LogIndex read_log_index(Database& database, int shard) {
+  history::Statement row = database.prepare("SELECT log_index FROM shards WHERE shard = ?");
+  return row.bind(shard).step() ? row.get_integer<LogIndex>(0) : LogIndex{};
+}
+
+void export_rows(Database& database, std::int64_t after_sequence, BackupWriter& writer) {
+  proto::BackupBlock::HistoryOrder order;
+  history::Statement rows = database.prepare(
+      "SELECT sequence, shard, log_index, ordinal FROM entries WHERE sequence > ? ORDER BY 1");
+  for (rows.bind(after_sequence); rows.step();) {
+    proto::BackupBlock::HistoryOrder::Row& row = *order.add_rows();
+    row.set_sequence(rows.get_integer<std::uint64_t>(0));
+    row.set_shard(rows.get_integer<std::uint32_t>(1));
+    row.set_log_index(rows.get_integer<std::uint64_t>(2));
+    row.set_ordinal(rows.get_integer(3));
+    if (order.rows_size() == max_block_row_count) writer.add_order(std::exchange(order, {}));
+  }
+  for (auto webhooks = database.prepare("SELECT name, sequence FROM webhooks"); webhooks.step();) {
+    (*order.mutable_webhook_cursors())[webhooks.get_bytes(0)] =
+        webhooks.get_integer<std::uint64_t>(1);
+  }
+  const std::int64_t last_shard = database.query_integer("SELECT max(shard) FROM shards");
+  for (int shard = 0; shard <= last_shard; ++shard) {
+    order.add_ordered_indexes(to_number(read_log_index(database, shard)));
+  }
+  writer.add_order(std::move(order));
+}
+
+}  // namespace
+
+OrderExporter::OrderExporter(storage::Path database_file, std::uint64_t log_id)
+    : database_file_(std::move(database_file)), log_id_(log_id) {
+  read_database([&](Database& database) { position_ = read_end(database); });
+}
+
+bool OrderExporter::is_history_behind(const proto::BackupManifest& manifest) const {
+  bool is_behind = false;
+  read_database([&](Database& database) {
+    for (int shard = 0; shard < manifest.shards_size(); ++shard) {
+      is_behind |= read_log_index(database, shard) < LogIndex{manifest.shards(shard).end_index()};
+    }
+  });
+  return is_behind;
+}
+
+bool OrderExporter::export_order(BackupWriter& writer) {
+  const Position start = std::exchange(position_, {});
+  bool is_continued = false;
+  const bool is_readable = read_database([&](Database& database) {
+    position_ = read_end(database);
+    if (position_.inode != start.inode || position_.gap_count != start.gap_count ||
+        position_.sequence < start.sequence) {
+      return;
+    }
+    export_rows(database, start.sequence, writer);
+    is_continued = true;
+  });
+  if (is_continued) return true;
+  proto::BackupBlock::HistoryOrder order;
+  order.set_is_interrupted(true);
+  writer.add_order(std::move(order));
+  return !is_readable;
+}
+
+bool OrderExporter::read_database(const std::function<void(Database&)>& read) const {
+  try {
+    if (!std::filesystem::exists(database_file_)) return false;
+    Database probe(database_file_, Database::Access::read);
+    probe.execute("PRAGMA busy_timeout = 5000");  // The backup writes no file while it waits.
+    if (probe.query_integer("PRAGMA user_version") == 0) return false;
+    Database database = history::open_for_reading(database_file_);
+    const auto log_id = static_cast<std::uint64_t>(
+        database.query_integer("SELECT log_id FROM shards WHERE shard = 0"));
+    if (log_id != 0 && log_id != log_id_) return false;
+    read(database);
+    return true;
+  } catch (const storage::IoError&) {
+    throw;  // Of the backup file.
+  } catch (const std::runtime_error& error) {
+    spdlog::error("{}; the backup continues without the history's sequences", error.what());
+    return false;
+  }
+}
+
+OrderExporter::Position OrderExporter::read_end(Database& database) const {
+  struct stat status {};
+  return {::stat(database_file_.c_str(), &status) == 0 ? status.st_ino : 0,
+          database.query_integer("SELECT count(*) FROM gaps"),
+          database.query_integer(database.query_integer("PRAGMA user_version") == 1
+                                     ? "SELECT max(sequence) FROM entries"
+                                     : "SELECT sequence FROM last_sequence")};
+}
+
+OrderImporter::OrderImporter(std::span<const BackupReader> files, history::HistoryWriter& writer)
+    : full_manifest_(files.front().get_manifest()),
+      unread_files_(files),
+      writer_(writer),
+      shards_(full_manifest_.shards_size()),
+      last_read_sequence_(writer.get_last_sequence()),
+      is_order_implied_(shards_.size() == 1 &&
+                        writer.read_cursors()[{}].log_index >=
+                            LogIndex{full_manifest_.shards(0).start_index()}) {}
+
+bool OrderImporter::is_next_record(ShardId shard, LogIndex index) {
+  const Shard& order = shards_[to_number(shard)];
+  while (!order.has_ended && order.ordered_index < index && !unread_files_.empty())
+    read_next_file();
+  if (order.ordered_index < index) return find_awaited_shard() == nullptr;
+  return order.rows.empty() || order.rows.front().log_index > index ||
+         find_awaited_shard() == &order;
+}
+
+void OrderImporter::write_entry(const history::Entry& entry) {
+  Shard& shard = shards_[to_number(entry.shard)];
+  const bool is_ordered = entry.log_index <= shard.ordered_index;
+  if (!shard.rows.empty() && shard.rows.front().log_index == entry.log_index &&
+      shard.rows.front().ordinal == entry.ordinal) {
+    writer_.skip_sequences(shard.rows.front().sequence - 1);
+    shard.rows.pop_front();
+  } else if (is_ordered && !entry.is_transfer) {
+    // The original history had dropped the event before the export.
+    return writer_.add_dropped_event(entry);
+  } else if (entry.is_created_by_log && (is_ordered || writer_.is_migrated())) {
+    return;  // A history before schema version 4 has no sequence for it.
+  } else if (!has_skipped_sequences_ && (is_ordered || !is_order_implied_)) {
+    skip_original_sequences();
+  }
+  writer_.add_entry(entry);
+}
+
+bool OrderImporter::end_awaited_shard() {
+  Shard* shard = find_awaited_shard();
+  if (shard != nullptr) *shard = {.has_ended = true};
+  return shard != nullptr;
+}
+
+void OrderImporter::skip_original_sequences() {
+  has_skipped_sequences_ = true;
+  std::ranges::fill(shards_, Shard{.has_ended = true});
+  // A city makes less than one entry per microsecond.
+  writer_.skip_sequences(history::to_time_us(WallTime::clock::now()));
+}
+
+void OrderImporter::read_next_file() {
+  bool is_continued = false;
+  try {
+    unread_files_.front().read_blocks([&](const proto::BackupBlock& block) {
+      if (!block.has_history_order()) return;
+      is_continued = !block.history_order().is_interrupted();
+      is_order_implied_ &= is_continued;
+      add_rows(block.history_order());
+    });
+  } catch (const storage::DamageError&) {
+    is_continued = false;  // The replay reports the damage if it needs the file.
+  }
+  unread_files_ = unread_files_.subspan(is_continued ? 1 : unread_files_.size());
+}
+
+void OrderImporter::add_rows(const proto::BackupBlock::HistoryOrder& order) {
+  for (const auto& [name, sequence] : order.webhook_cursors()) {
+    std::ignore = writer_.register_webhook(name);
+    writer_.set_webhook_cursor(name, sequence);
+  }
+  for (const proto::BackupBlock::HistoryOrder::Row& row : order.rows()) {
+    if (row.sequence() <= last_read_sequence_ || row.shard() >= shards_.size()) continue;
+    last_read_sequence_ = row.sequence();
+    Shard& shard = shards_[row.shard()];
+    if (!shard.has_ended &&
+        row.log_index() > full_manifest_.shards(static_cast<int>(row.shard())).start_index()) {
+      shard.rows.push_back({row.sequence(), LogIndex{row.log_index()}, row.ordinal()});
+    }
+  }
+  for (int index = 0; index < std::min(order.ordered_indexes_size(), full_manifest_.shards_size());
+       ++index) {
+    Shard& shard = shards_[index];
+    if (!shard.has_ended) shard.ordered_index = LogIndex{order.ordered_indexes(index)};
+  }
+}
+
+OrderImporter::Shard* OrderImporter::find_awaited_shard() {
+  Shard* awaited_shard = nullptr;
+  for (Shard& shard : shards_) {
+    if (!shard.rows.empty() &&
+        (awaited_shard == nullptr ||
+         shard.rows.front().sequence < awaited_shard->rows.front().sequence)) {
+      awaited_shard = &shard;
+    }
+  }
+  return awaited_shard;
+}
+
+}  // namespace nimbara::backup

@@ -1,0 +1,287 @@
+#include "operations/backup/restore.h"
+
+#include <spdlog/spdlog.h>
+
+#include <random>
+
+#include "authority/repair/cut_repair.h"
+#include "authority/state/cut_verification.h"
+#include "core/recovery_term.h"
+#include "log_store/bootstrap.h"
+#include "log_store/replica_storage.h"
+#include "objects/state_codec.h"
+#include "operations/backup/chain_replay.h"
+#include "operations/backup/game_state_repair.h"
+#include "operations/backup/record_times.h"
+#include "operations/backup/replica_reader.h"
+#include "operations/console/database.h"
+#include "operations/history/database/time_text.h"
+#include "operations/history/service/indexer.h"
+#include "storage/posix_file_system.h"
+
+namespace nimbara::backup {
+namespace {
+
+// The service prunes to its own configuration when it starts.
+constexpr std::int64_t max_byte_count = std::numeric_limits<std::int64_t>::max();
+constexpr history::Retention unlimited_retention{Duration::max(), max_byte_count, max_byte_count,
+                                                 max_byte_count};
+
+// Checks the whole file too. Without a history in it, the indexer starts one with a gap.
+void extract_history(storage::FileSystem& file_system, const BackupReader& full_file,
+                     const storage::Path& history_directory) {
+  file_system.create_directory(history_directory);
+  const auto database = file_system.open_file(history::get_database_file(history_directory),
+                                              storage::OpenMode::create);
+  std::uint64_t offset = 0;
+  full_file.read_blocks([&](const proto::BackupBlock& block) {
+    database->write_at(offset, block.history());
+    offset += block.history().size();
+  });
+  database->sync();
+}
+
+// Returns a number that is 1/64 to 1/16 of the unused ones higher than `last_number`.
+std::uint32_t skip_numbers(std::uint32_t last_number, std::uint32_t max_number) {
+  const std::uint32_t unused_count = max_number - std::min(last_number, max_number);
+  std::random_device device;
+  return last_number +
+         std::uniform_int_distribution<std::uint32_t>(unused_count / 64, unused_count / 16)(device);
+}
+
+// The original city has allocated ids after the cut, which no backup knows, and staff and
+// integrations may still have them. The distance is random, so that two restores of one backup
+// allocate different ids too.
+void skip_original_ids(history::CityState::Shard& shard) {
+  proto::ShardState state = shard.authority.take_snapshot().to_packed_proto();
+  state.set_last_counter(skip_numbers(state.last_counter(), max_object_counter));
+  state.set_last_session(skip_numbers(state.last_session(), max_session_number));
+  shard.authority = Authority(state);
+}
+
+// A ban is saved in the character, which an account that is newer than the cut lacks.
+void register_accounts(const AccessRestrictions& restrictions, history::CityState& state,
+                       history::Indexer& indexer) {
+  const history::CityState::Shard& directory = state.get_shard({});
+  for (const auto& [key, restriction] : restrictions) {
+    if (directory.authority.find_key_owner(key) != ObjectId{}) continue;
+    proto::Record record;
+    record.set_world_time_us(directory.authority.get_metadata().world_time_us);
+    record.mutable_claim_key()->set_key(key);
+    indexer.consume_entry({}, {get_successor(directory.get_index())}, record);
+  }
+}
+
+// The coordinator takes over closed sessions as soon as a simulation node attaches.
+std::string make_restored_state(const history::CityState::Shard& shard, const Authority& directory,
+                                const ShardAddresses& addresses,
+                                const AccessRestrictions& restrictions, std::int64_t cut_time_us) {
+  proto::ShardState state = shard.authority.take_snapshot().to_packed_proto();
+  apply_restrictions(restrictions, directory, cut_time_us, state);
+  for (proto::Session& session : *state.mutable_sessions()) session.set_is_closed(true);
+  for (proto::District& district : *state.mutable_definition()->mutable_districts()) {
+    const std::vector<std::string>& replicas = addresses.at(district.shard());
+    district.mutable_replica_addresses()->Assign(replicas.begin(), replicas.end());
+  }
+  state.clear_revoked_credentials();  // Of the former certificate authority.
+  // The new log's terms start again, and its first forced recovery must be recognized.
+  if (has_recovery_between(0, state.lineage().leader_term()))
+    state.mutable_lineage()->set_leader_term(1);
+  state.clear_cursors();
+  proto::LogCursor& cursor = *state.add_cursors();
+  cursor.set_reader(history::log_reader_name);
+  cursor.set_index(state.index());
+  std::string bytes;
+  append_encoded_state(std::move(state), bytes);
+  return bytes;
+}
+
+RestoreResult replay_chain(const std::vector<BackupReader>& chain,
+                           const std::vector<BackupChain>& chains,
+                           std::optional<std::int64_t> time_us, history::CityState& state,
+                           history::Indexer& indexer, ConsoleImporter console) {
+  OrderImporter order(chain, indexer.get_writer());
+  indexer.redirect_entries(std::bind_front(&OrderImporter::write_entry, &order));
+  const ChainReplay::Databases databases{indexer, order, console};
+  ChainReplay replay(state, &databases,
+                     time_us ? find_cut(chain, *time_us) : std::vector<LogIndex>());
+  replay.replay_files(chain);
+  indexer.redirect_entries({});
+  order.skip_original_sequences();
+  console.import_nearest_copy(chains);
+  console.roll_back_operations(state);
+  console.skip_operation_ids();
+
+  for (ShardId shard{}; to_number(shard) < state.get_shards().size();
+       shard = get_successor(shard)) {
+    skip_original_ids(state.get_shard(shard));
+  }
+  return {.time_us = std::ranges::min(replay.get_times_us()),
+          .latest_time_us = std::ranges::max(replay.get_times_us())};
+}
+
+// No copy of the console's database knows the revocations that follow it.
+std::vector<console::Member> invalidate_member_tokens(const storage::Path& console_directory) {
+  console::MemberTable members(console_directory);
+  members.invalidate_tokens();
+  return members.list_members();
+}
+
+// Also sets the indexes and history_gap_count of `result`.
+void write_replicas(storage::FileSystem& file_system, const RestoreOptions& options,
+                    const ClusterDirectory& directory, const Deployment& deployment,
+                    const AccessRestrictions& restrictions, history::CityState& state,
+                    history::Indexer& indexer, RestoreResult& result) {
+  const storage::Path history_directory = history::get_history_directory(directory.get_root());
+  const ShardAddresses addresses = deployment.list_shard_addresses();
+  std::random_device device;
+  for (ShardId shard{}; to_number(shard) < addresses.size(); shard = get_successor(shard)) {
+    if (options.check_interruption) options.check_interruption();
+    const LogIndex index = result.indexes.emplace_back(state.get_shard(shard).get_index());
+    const std::string bytes =
+        make_restored_state(state.get_shard(shard), state.get_shard({}).authority, addresses,
+                            restrictions, result.latest_time_us);
+    const std::uint64_t log_id = bootstrap_restored_shard(
+        list_initial_replicas(file_system, directory, deployment, shard), index, bytes,
+        [&] { return std::uniform_int_distribution<std::uint64_t>()(device); });
+    indexer.switch_log(shard, log_id, bytes);
+  }
+  result.history_gap_count =
+      history::HistoryReader(history::get_database_file(history_directory)).read_gaps().size();
+}
+
+RestoreResult write_cluster_data(storage::FileSystem& file_system,
+                                 const std::vector<BackupReader>& chain,
+                                 const std::vector<BackupChain>& chains,
+                                 const RestoreOptions& options, const ClusterDirectory& directory,
+                                 const Deployment& deployment) {
+  const std::optional<std::int64_t> time_us = options.time_us;
+  const proto::BackupManifest& manifest = chain.front().get_manifest();
+  const storage::Path history_directory = history::get_history_directory(directory.get_root());
+  extract_history(file_system, chain.front(), history_directory);
+  history::CityState state;
+  history::Indexer indexer(file_system, history_directory, unlimited_retention, state);
+  indexer.set_state_time(manifest.end_time_us());
+  const storage::Path console_directory = console::get_console_directory(directory.get_root());
+  RestoreResult result = replay_chain(chain, chains, time_us, state, indexer,
+                                      ConsoleImporter(file_system, console_directory));
+  if (std::filesystem::exists(console::get_database_file(console_directory))) {
+    if (time_us) {
+      result.later_member_changes =
+          restrict_members(file_system, chains, manifest, console_directory);
+    }
+    result.members = invalidate_member_tokens(console_directory);
+  }
+  if (time_us) {
+    result.later_restrictions =
+        find_later_restrictions(ConsoleImporter(file_system, console_directory), chains, manifest,
+                                state, result.latest_time_us);
+  }
+  const AccessRestrictions restrictions =
+      options.lifts_later_restrictions ? AccessRestrictions() : result.later_restrictions;
+  register_accounts(restrictions, state, indexer);
+  write_replicas(file_system, options, directory, deployment, restrictions, state, indexer, result);
+  return result;
+}
+
+std::vector<console::Member> copy_console(storage::FileSystem& file_system,
+                                          const storage::Path& source_root,
+                                          const storage::Path& root,
+                                          const history::CityState& state) {
+  const storage::Path source =
+      console::get_database_file(console::get_console_directory(source_root));
+  if (!std::filesystem::exists(source)) {
+    spdlog::warn("{} does not exist, so the new city has no staff members or idempotency keys",
+                 source.string());
+    return {};
+  }
+  const storage::Path console_directory = console::get_console_directory(root);
+  file_system.create_directory(console_directory);
+  std::filesystem::permissions(console_directory, std::filesystem::perms::owner_all);
+  history::Database(source, history::Database::Access::read)
+      .copy_to(console::get_database_file(console_directory));
+  std::vector<console::Member> members = invalidate_member_tokens(console_directory);
+  ConsoleImporter console(file_system, console_directory);
+  console.roll_back_operations(state);
+  console.skip_operation_ids();
+  return members;
+}
+
+// The records of a fence follow the lost ones, so they don't count.
+std::int64_t get_last_served_time_us(const ShardMetadata& metadata) {
+  const LogIndex index = get_last_served_index(metadata);
+  for (const proto::LogLineage::Recovery& recovery : metadata.lineage.recoveries()) {
+    if (LogIndex{recovery.previous_record().index()} == index)
+      return recovery.previous_record().wall_time_us();
+  }
+  return metadata.lineage.last_record().wall_time_us();
+}
+
+RestoreResult write_repaired_data(storage::FileSystem& file_system, RepairedCut cut,
+                                  const RestoreOptions& options, const ClusterDirectory& directory,
+                                  const Deployment& deployment) {
+  history::CityState state;
+  history::Indexer indexer(file_system, history::get_history_directory(directory.get_root()),
+                           unlimited_retention, state);
+  // A city makes less than one entry per microsecond.
+  indexer.get_writer().skip_sequences(history::to_time_us(WallTime::clock::now()));
+  RestoreResult result;
+  for (ShardId shard{}; proto::ShardState & repaired : cut.states) {
+    result.latest_time_us =
+        std::max(result.latest_time_us, repaired.lineage().last_record().wall_time_us());
+    history::StreamElement element{LogIndex{repaired.index()}, {}, true};
+    append_encoded_state(std::move(repaired), element.bytes);
+    indexer.consume_state(shard, element);
+    skip_original_ids(state.get_shard(shard));
+    shard = get_successor(shard);
+  }
+  result.members = copy_console(file_system, options.source, directory.get_root(), state);
+  write_replicas(file_system, options, directory, deployment, {}, state, indexer, result);
+  return result;
+}
+
+}  // namespace
+
+RestoreResult restore_cluster(const RestoreOptions& options) {
+  storage::PosixFileSystem file_system;
+  const std::vector<BackupChain> chains =
+      list_chains(file_system, options.source, options.check_interruption);
+  const auto chain = select_files(chains, options.time_us);
+  const Deployment deployment = options.make_deployment(chain.front().get_manifest().shards_size());
+  RestoreResult result;
+  create_cluster_directory(options.directory, deployment, [&](const ClusterDirectory& directory) {
+    options.report_losses(
+        {.cut_time_us = options.time_us ? *options.time_us : read_complete_time_us(chain)});
+    // A full file that is restored whole may end after the time, which a replay would not reach.
+    const bool is_whole_file =
+        options.time_us && *options.time_us <= chain.front().get_manifest().end_time_us();
+    result =
+        write_cluster_data(file_system, is_whole_file ? chain : extend_to_history(chains, chain),
+                           chains, options, directory, deployment);
+  });
+  return result;
+}
+
+RestoreResult restore_from_replicas(const RestoreOptions& options) {
+  storage::PosixFileSystem file_system;
+  const storage::Path data_root =
+      ClusterDirectory(options.source).get_data_directory(0).parent_path();
+  std::vector<AuthoritySnapshot> shards =
+      read_stopped_shards(file_system, data_root, options.check_interruption);
+  std::vector<std::int64_t> end_times_us(shards.size());
+  std::ranges::transform(shards, end_times_us.begin(), get_last_served_time_us,
+                         &AuthoritySnapshot::metadata);
+  RepairedCut cut = repair_cut(shards);
+  repair_game_state(*shards.front().metadata.definition, cut);
+  shards.clear();  // Frees a copy of the city.
+  const Deployment deployment = options.make_deployment(cut.states.size());
+  RestoreResult result;
+  create_cluster_directory(options.directory, deployment, [&](const ClusterDirectory& directory) {
+    options.report_losses({.end_times_us = end_times_us, .gaps = cut.gaps, .repairs = cut.losses});
+    result = write_repaired_data(file_system, std::move(cut), options, directory, deployment);
+  });
+  result.time_us = std::ranges::min(end_times_us);
+  return result;
+}
+
+}  // namespace nimbara::backup

@@ -1,0 +1,252 @@
+#include "operations/console/action_sender.h"
+
+#include <spdlog/spdlog.h>
+
+#include <deque>
+#include <future>
+
+#include "auth/token.h"
+#include "client.h"
+#include "core/limits.h"
+#include "net/event_loop.h"
+#include "operations/console/api_error.h"
+#include "operations/history/database/value_json.h"
+
+namespace nimbara::console {
+namespace {
+
+constexpr Duration login_retry_delay = 1s;
+constexpr Duration token_lifetime = 1h;
+
+struct Submission {
+  Operation operation;
+  Instant deadline;
+  std::promise<std::int64_t> id;
+};
+
+}  // namespace
+
+class ActionSender::Implementation final : public Process, private ClientObserver {
+ public:
+  Implementation(std::vector<std::string> gateway_addresses,
+                 std::function<std::string()> read_token_secret, OperationLog& log)
+      : gateway_addresses_(std::move(gateway_addresses)),
+        read_token_secret_(std::move(read_token_secret)),
+        log_(log),
+        host_(loop_.add_host()) {
+    for (Operation& operation : log_.list_pending()) {
+      if (operation.actor == ObjectId{}) {
+        log_.finish_operation(operation.id, unknown_result);
+      } else if (!operation.is_accepted) {
+        sent_operations_.push_back(std::move(operation));
+      }
+    }
+    host_.start(*this);
+    result_ = std::async(std::launch::async, [this] { loop_.run(); }).share();
+  }
+
+  ~Implementation() override {
+    loop_.stop();
+    result_.wait();
+  }
+
+  void handle_connect(ConnectionId connection, const PeerIdentity& peer) override {
+    if (client_) client_->handle_connect(connection, peer);
+  }
+  void handle_message(ConnectionId connection, std::string_view message) override {
+    if (client_) client_->handle_message(connection, message);
+  }
+  void handle_disconnect(ConnectionId connection) override {
+    if (client_) client_->handle_disconnect(connection);
+  }
+
+  Instant poll() override {
+    if (client_ && client_->is_finished()) client_.reset();
+    const bool needs_login = !client_ && !(submissions_.empty() && sent_operations_.empty());
+    if (needs_login && host_.get_time() >= next_login_time_) start_login();
+    if (is_logged_in()) drop_lost_results();
+    send_submissions();
+    Instant deadline = client_ ? client_->poll() : Instant::max();
+    if (needs_login || (client_ && client_->is_finished())) {
+      deadline = std::min(deadline, next_login_time_);
+    }
+    return submissions_.empty() ? deadline : std::min(deadline, submissions_.front().deadline);
+  }
+
+  void request_shutdown() override {}
+  [[nodiscard]] bool is_finished() const override { return false; }
+
+ private:
+  friend class ActionSender;
+
+  [[nodiscard]] bool is_logged_in() const { return client_ && client_->is_logged_in(); }
+
+  void start_login() {
+    next_login_time_ = host_.get_time() + login_retry_delay;
+    if (gateway_addresses_.empty()) return;
+    const TokenClaims claims{.account = log_.get_service_account(),
+                             .expiry_time = host_.get_wall_time() + token_lifetime,
+                             .is_service = true};
+    ClientOptions options{gateway_addresses_};
+    try {
+      options.token = sign_token(claims, read_token_secret_());
+    } catch (const std::runtime_error& error) {  // The file may be half written.
+      session_error_ = error.what();
+      return;
+    }
+    options.backlog = make_backlog();
+    client_.emplace(host_, std::move(options), static_cast<ClientObserver&>(*this));
+  }
+
+  // Each action has its saved sequence. A missing one is that of a staff command that the history
+  // has finished, so it is applied, and the owner drops the empty action that stands for it.
+  [[nodiscard]] ActionBacklog make_backlog() const {
+    ActionBacklog backlog;
+    if (!sent_operations_.empty())
+      backlog.first_sequence = sent_operations_.front().action_sequence;
+    for (const Operation& sent : sent_operations_) {
+      backlog.actions.resize(sent.action_sequence - backlog.first_sequence);
+      backlog.actions.push_back(sent.action);
+    }
+    return backlog;
+  }
+
+  // An old copy of the database has actions whose results the character no longer keeps.
+  void drop_lost_results() {
+    if (!sent_operations_.empty()) drop_results_before(client_->export_actions().first_sequence);
+  }
+
+  // A restored or a new world may lack an accepted command, and would reuse its sequence.
+  void drop_foreign_commands() {
+    const std::uint64_t next_sequence = client_->export_actions().first_sequence;
+    for (const Operation& operation : log_.list_pending()) {
+      if (operation.is_accepted && (operation.actor != client_->get_character() ||
+                                    operation.action_sequence >= next_sequence)) {
+        log_.finish_operation(operation.id, unknown_result);
+      }
+    }
+  }
+
+  void drop_results_before(std::uint64_t sequence) {
+    while (!sent_operations_.empty() && sent_operations_.front().action_sequence < sequence) {
+      log_.finish_operation(sent_operations_.front().id, unknown_result);
+      sent_operations_.pop_front();
+    }
+  }
+
+  void send_submissions() {
+    for (; !submissions_.empty(); submissions_.pop_front()) {
+      Submission& submission = submissions_.front();
+      if (is_logged_in() && sent_operations_.size() < max_action_window) {
+        try {
+          submission.id.set_value(send_operation(std::move(submission.operation)));
+        } catch (const ApiError&) {
+          submission.id.set_exception(std::current_exception());
+        }
+      } else if (host_.get_time() >= submission.deadline) {
+        submission.id.set_exception(std::make_exception_ptr(
+            ApiError(ErrorStatus::unavailable, describe_delay() + "; nothing was sent")));
+      } else {
+        return;
+      }
+    }
+  }
+
+  [[nodiscard]] std::string describe_delay() const {
+    if (is_logged_in()) return fmt::format("{} actions await their results", max_action_window);
+    if (gateway_addresses_.empty()) return "the console knows no gateway; start it with --gateways";
+    return fmt::format("the console is not logged in at {}{}", fmt::join(gateway_addresses_, ", "),
+                       session_error_.empty() ? "" : " (" + session_error_ + ")");
+  }
+
+  void require_complete_keys() const {
+    const std::vector<OperationGap> gaps = log_.list_open_gaps();
+    if (!gaps.empty()) throw ApiError(ErrorStatus::unavailable, describe_gap(gaps.front()));
+  }
+
+  std::int64_t send_operation(Operation operation) {
+    if (const auto& key = operation.idempotency_key) {
+      if (const auto earlier = log_.find_by_key(operation.staff_name, *key)) return earlier->id;
+    }
+    const ActionBacklog backlog = client_->export_actions();
+    operation.actor = client_->get_character();
+    operation.action_sequence = backlog.first_sequence + backlog.actions.size();
+    log_.detect_gap(operation.actor, operation.action_sequence - 1);
+    if (operation.idempotency_key) require_complete_keys();
+    operation.id = log_.insert_operation(operation);
+    client_->send_action(operation.action);
+    return sent_operations_.emplace_back(std::move(operation)).id;
+  }
+
+  // The next action acknowledges this result. The host writes to a player link only after a poll,
+  // so the result is saved first.
+  void handle_result(const proto::ActionResult& result) override {
+    drop_results_before(result.sequence());
+    if (sent_operations_.empty() || sent_operations_.front().action_sequence != result.sequence())
+      return;
+    const Operation& operation = sent_operations_.front();
+    if (operation.action.has_staff() && result.code() == proto::RESULT_OK) {
+      log_.mark_accepted(operation.id);
+    } else {
+      log_.finish_operation(operation.id, get_result_name(result.code()),
+                            history::convert_value(result.detail()).text,
+                            ObjectId{result.object()});
+    }
+    sent_operations_.pop_front();
+  }
+
+  void handle_connection_event(const ConnectionEvent& event) override {
+    if (event.type == ConnectionEvent::Type::logged_in) {
+      session_error_.clear();
+      drop_foreign_commands();
+    }
+    if (event.type != ConnectionEvent::Type::session_ended) return;
+    session_error_ = fmt::format("{}: {}", get_reason_name(event.end_reason), event.detail);
+    spdlog::warn("the service character's session ended: {}", session_error_);
+    // The backlog does not fit the character, so the world is another one than it was saved for.
+    if (event.end_reason == SessionEndReason::protocol_error &&
+        client_->get_character() == ObjectId{}) {
+      drop_results_before(std::numeric_limits<std::uint64_t>::max());
+    }
+  }
+
+  std::vector<std::string> gateway_addresses_;
+  std::function<std::string()> read_token_secret_;
+  OperationLog& log_;
+  net::EventLoop loop_;
+  net::Host& host_;
+  std::optional<Client> client_;
+  Instant next_login_time_;
+  std::string session_error_;
+  std::deque<Submission> submissions_;     // By deadline.
+  std::deque<Operation> sent_operations_;  // Without an action result; ascending sequences.
+  std::shared_future<void> result_;
+};
+
+ActionSender::ActionSender(std::vector<std::string> gateway_addresses,
+                           std::function<std::string()> read_token_secret, OperationLog& log)
+    : implementation_(std::make_unique<Implementation>(std::move(gateway_addresses),
+                                                       std::move(read_token_secret), log)) {}
+
+ActionSender::~ActionSender() = default;
+
+std::int64_t ActionSender::submit_operation(Operation operation, Instant deadline) {
+  const auto submission = std::make_shared<Submission>(Submission{std::move(operation), deadline});
+  std::future<std::int64_t> id = submission->id.get_future();
+  implementation_->loop_.post([sender = implementation_.get(), submission] {
+    std::deque<Submission>& queue = sender->submissions_;
+    const auto next =
+        std::ranges::upper_bound(queue, submission->deadline, {}, &Submission::deadline);
+    queue.insert(next, std::move(*submission));
+    sender->host_.request_poll();
+  });
+  while (id.wait_for(100ms) != std::future_status::ready) check_running();
+  return id.get();
+}
+
+void ActionSender::check_running() const {
+  const std::shared_future<void> result = implementation_->result_;
+  if (result.wait_for(0s) == std::future_status::ready) result.get();
+}
+
+}  // namespace nimbara::console

@@ -1,0 +1,32 @@
+// Sends the console's actions as a service character, each exactly once.
+//
+// An action is saved with its sequence before it is sent. After a crash the saved actions without a
+// result are the client's backlog, and the character's owner drops a sequence that it has applied.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "operations/console/operation_log.h"
+
+namespace nimbara::console {
+
+// Runs on a thread of its own, and logs in when the first action needs it. Thread-safe.
+class ActionSender {
+ public:
+  ActionSender(std::vector<std::string> gateway_addresses,
+               std::function<std::string()> read_token_secret, OperationLog& log);
+  ~ActionSender();
+
+  // Saves and sends `operation`, and returns its id; or returns the id of the operation that has
+  // its idempotency key. Throws ApiError, with nothing saved, if it is not sent by `deadline`.
+  [[nodiscard]] std::int64_t submit_operation(Operation operation, Instant deadline);
+  // Rethrows the error that has stopped the thread, if any.
+  void check_running() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace nimbara::console

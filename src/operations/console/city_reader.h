@@ -1,0 +1,70 @@
+// The saved state of the city, from the history service's copy. It is milliseconds behind the log.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "objects/object.h"
+#include "operations/console/state_barrier.h"
+#include "operations/history/service/service.h"
+
+namespace nimbara::console {
+
+// Thread-safe. A method that does not find its object throws ApiError.
+class CityReader {
+ public:
+  explicit CityReader(const history::HistoryService& service) : service_(&service) {}
+
+  // Returns 0 for an account that is not registered.
+  [[nodiscard]] ObjectId find_account(const std::string& account) const;
+  [[nodiscard]] ObjectId resolve_account(const std::string& account) const;
+  // As HistoryReader::resolve_object. The object may have been deleted.
+  [[nodiscard]] ObjectId resolve_object(const std::string& text) const;
+  [[nodiscard]] history::ObjectState get_object(const std::string& text) const;
+  [[nodiscard]] proto::WorldDefinition get_definition() const;
+  // By shard, with those that the console was started with.
+  [[nodiscard]] std::vector<std::vector<std::string>> list_replica_addresses() const;
+  // Of an unreachable shard, it lists the last known ones, or none if the console has started
+  // since.
+  [[nodiscard]] std::vector<Object> list_online_players() const;
+  // Returns the visible roots within `radius_m` of `center`.
+  [[nodiscard]] std::vector<Object> list_nearby_objects(const Pose& center, double radius_m) const;
+  // Requires that the history has caught up in every shard.
+  void require_current_state() const;
+  // Requires that the lists of objects omit no shard.
+  void require_complete_state() const;
+  // Requires that the leader of some shard answers, and that some shard's copy is not outdated.
+  void require_reachable_city() const;
+  // Waits while the shard that may have `id` is unreachable or has no node, unless every shard is
+  // in that state. `probe_shard` returns whether a shard that the console can't reach serves the
+  // gateways. Throws ApiError at `deadline`.
+  void await_object_shard(ObjectId id, Instant deadline,
+                          const std::function<bool(ShardId)>& probe_shard) const;
+  // Makes get_object wait until the state has that action, whose result the caller reports.
+  void expect_action(ObjectId actor, std::uint64_t action_sequence) const;
+  // Makes await_object_shard wait for `index`, at which the caller reports that `shard` has no
+  // node.
+  void expect_node_outage(ShardId shard, LogIndex index) const;
+
+ private:
+  // Both return the shard that may have `id`, if it is in that state and another shard is not.
+  [[nodiscard]] std::optional<ShardId> find_unreachable_shard(ObjectId id) const;
+  [[nodiscard]] std::optional<ShardId> find_shard_without_node(ObjectId id) const;
+  // While the copy of a shard is behind, its objects are outdated, and an absent one may exist.
+  void require_current_shard(ShardId shard) const;
+  [[nodiscard]] ObjectId find_key_owner(const std::string& key) const;
+  [[nodiscard]] std::vector<Object> select_objects(
+      const std::function<bool(const Object&)>& is_selected) const;
+
+  const history::HistoryService* service_;
+  mutable StateBarrier action_barrier_;
+  mutable StateBarrier outage_barrier_;
+};
+
+// Returns "player", "vehicle", "door" and so on.
+[[nodiscard]] std::string get_kind_name(std::uint32_t kind);
+// Returns the id, kind, key, name, type and position.
+[[nodiscard]] nlohmann::json summarize_object(const proto::Object& object);
+// Also returns the money, units, custom fields and a character's status.
+[[nodiscard]] nlohmann::json describe_object(const proto::Object& object);
+
+}  // namespace nimbara::console

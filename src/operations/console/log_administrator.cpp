@@ -1,0 +1,121 @@
+#include "operations/console/log_administrator.h"
+
+#include <future>
+#include <thread>
+
+#include "operations/console/api_error.h"
+#include "protocol/codec/accounts.h"
+
+namespace nimbara::console {
+namespace {
+
+constexpr Duration status_timeout = 1s;
+constexpr Duration status_lifetime = 200ms;
+constexpr Duration node_search_timeout = 3s;
+constexpr Duration request_timeout = 5s;
+
+// Returns the first shard with a serving node of that name.
+std::optional<ShardId> find_node_shard(const CityStatus& statuses, const std::string& node_name) {
+  const auto is_named_node = [&](const proto::Status::Node& node) {
+    return node.node_name() == node_name && !node.is_closed() && !node.is_draining();
+  };
+  for (std::uint32_t shard = 0; const auto& status : statuses) {
+    if (status && std::ranges::any_of(status->nodes(), is_named_node)) return ShardId{shard};
+    ++shard;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+LogAdministrator::LogAdministrator(net::Credentials credentials, const CityReader& city)
+    : credentials_(std::move(credentials)), city_(&city), map_site_([this] {
+        return merge_statuses(send_status_request(map_connection_, /*includes_objects=*/true));
+      }) {}
+
+CityStatus LogAdministrator::send_status_request(Connection& connection,
+                                                 bool includes_objects) const {
+  ShardAddresses addresses = city_->list_replica_addresses();
+  if (!connection.client || addresses != connection.addresses) {
+    connection.addresses = std::move(addresses);
+    connection.client.emplace(connection.addresses, credentials_);
+  }
+  proto::StatusRequest request;
+  request.set_includes_objects(includes_objects);
+  return connection.client->fetch_statuses(request, status_timeout);
+}
+
+CityStatus LogAdministrator::fetch_statuses() {
+  const Instant request_time = Instant::clock::now();
+  const std::lock_guard lock(status_connection_.mutex);
+  if (request_time >= status_expiry_time_) {
+    statuses_ = send_status_request(status_connection_, /*includes_objects=*/false);
+    status_expiry_time_ = Instant::clock::now() + status_lifetime;
+  }
+  return statuses_;
+}
+
+HttpResponse LogAdministrator::fetch_map_snapshot() {
+  const Instant request_time = Instant::clock::now();
+  const std::lock_guard lock(map_connection_.mutex);
+  HttpResponse response = map_site_.handle_request("/snapshot", request_time);
+  if (response.status_code != HttpResponse().status_code) {
+    throw ApiError(ErrorStatus::unavailable, "the log has no reachable leader");
+  }
+  return response;
+}
+
+std::optional<proto::DrainNode> LogAdministrator::drain_node(const std::string& node_name) {
+  std::optional<ShardId> node_shard;
+  for (const Instant deadline = Instant::clock::now() + node_search_timeout;;
+       std::this_thread::sleep_for(status_lifetime)) {
+    const CityStatus statuses = fetch_statuses();
+    node_shard = find_node_shard(statuses, node_name);
+    if (node_shard ||
+        std::ranges::all_of(statuses, [](const auto& status) { return status.has_value(); }))
+      break;
+    if (Instant::clock::now() >= deadline) return std::nullopt;
+  }
+  const auto drain_in_shard = [&](const std::vector<std::string>& addresses, ShardId shard) {
+    StatusClient client(addresses, credentials_, shard);
+    auto reply = client.drain_node(node_name, request_timeout);
+    if (reply && !reply->node_name().empty()) {
+      const bool is_final =
+          !reply->refusal().empty() || client.wait_for_drain_start(request_timeout);
+      return is_final ? reply : std::nullopt;
+    }
+    return reply;
+  };
+  std::vector<std::future<std::optional<proto::DrainNode>>> replies;
+  for (std::uint32_t shard = 0; const auto& addresses : city_->list_replica_addresses()) {
+    if (const ShardId id{shard++}; node_shard.value_or(id) == id) {
+      replies.push_back(std::async(std::launch::async, drain_in_shard, addresses, id));
+    }
+  }
+  bool has_every_answer = true;
+  for (auto& future : replies) {
+    auto reply = future.get();
+    if (reply && !reply->node_name().empty()) return reply;
+    has_every_answer = has_every_answer && reply.has_value();
+  }
+  return has_every_answer ? std::optional(proto::DrainNode()) : std::nullopt;
+}
+
+// A rejection means that a login has registered the account meanwhile.
+void LogAdministrator::register_account(const std::string& account) const {
+  const Instant deadline = Instant::clock::now() + request_timeout;
+  if (city_->find_account(account) == ObjectId{}) {
+    proto::Record record;
+    record.mutable_claim_key()->set_key(make_account_key(account));
+    std::ignore = StatusClient(city_->list_replica_addresses().front(), credentials_, ShardId{})
+                      .propose(record, request_timeout);
+  }
+  while (city_->find_account(account) == ObjectId{}) {
+    if (Instant::clock::now() >= deadline) {
+      throw ApiError(ErrorStatus::unavailable, "the log has not confirmed the new account");
+    }
+    std::this_thread::sleep_for(10ms);
+  }
+}
+
+}  // namespace nimbara::console

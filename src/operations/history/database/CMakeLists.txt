@@ -1,0 +1,2 @@
+nimbara_add_library(history_database nimbara_authority_apply nimbara_core nimbara_protocol
+  nlohmann_json::nlohmann_json SQLite::SQLite3)

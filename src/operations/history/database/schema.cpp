@@ -1,0 +1,193 @@
+#include "operations/history/database/schema.h"
+
+#include <fmt/core.h>
+
+#include "core/containers.h"
+#include "operations/history/database/entry_rows.h"
+#include "operations/history/database/stash_ledger.h"
+
+namespace nimbara::history {
+namespace {
+
+constexpr auto version_1_tables = R"(
+CREATE TABLE entries (
+  sequence INTEGER PRIMARY KEY,
+  shard INTEGER NOT NULL, log_id INTEGER NOT NULL, log_index INTEGER NOT NULL,
+  ordinal INTEGER NOT NULL, time_us INTEGER NOT NULL, is_transfer INTEGER NOT NULL,
+  name TEXT NOT NULL,
+  instance INTEGER, x REAL, y REAL, z REAL,
+  actor INTEGER, action TEXT, arguments TEXT, payload TEXT, audience TEXT,
+  item INTEGER, item_name TEXT, source INTEGER, source_root INTEGER,
+  destination INTEGER, destination_root INTEGER,
+  balance INTEGER NOT NULL, quantity INTEGER NOT NULL, message INTEGER);
+CREATE INDEX entries_by_time ON entries (time_us);
+CREATE TABLE participants (
+  object INTEGER NOT NULL, sequence INTEGER NOT NULL, time_us INTEGER NOT NULL,
+  PRIMARY KEY (object, sequence)) WITHOUT ROWID;
+CREATE TABLE keys (
+  object INTEGER PRIMARY KEY, key TEXT NOT NULL, time_us INTEGER NOT NULL);
+CREATE INDEX keys_by_key ON keys (key, time_us);
+CREATE TABLE movement (
+  id INTEGER PRIMARY KEY, start_us INTEGER NOT NULL,
+  instance INTEGER NOT NULL, cell_x INTEGER NOT NULL, cell_y INTEGER NOT NULL,
+  tracks BLOB NOT NULL);
+CREATE INDEX movement_by_cell ON movement (instance, cell_x, cell_y, start_us);
+CREATE TABLE movement_size (byte_count INTEGER NOT NULL);
+INSERT INTO movement_size VALUES (0);
+CREATE TABLE gaps (
+  shard INTEGER NOT NULL, first_index INTEGER NOT NULL, last_index INTEGER NOT NULL,
+  start_us INTEGER NOT NULL, end_us INTEGER NOT NULL);
+CREATE TABLE shards (
+  shard INTEGER PRIMARY KEY, log_id INTEGER NOT NULL, log_index INTEGER NOT NULL,
+  time_us INTEGER NOT NULL, movement_index INTEGER NOT NULL);
+CREATE TABLE webhooks (name TEXT PRIMARY KEY, sequence INTEGER NOT NULL);
+)";
+
+constexpr auto version_2_changes = R"(
+ALTER TABLE entries ADD stack_offset INTEGER;
+ALTER TABLE entries ADD depositors TEXT;
+CREATE INDEX returns ON entries (payload ->> '$.returned_transfer.id')
+  WHERE is_transfer AND payload IS NOT NULL;
+CREATE TABLE deposits (
+  item INTEGER NOT NULL, depositor INTEGER NOT NULL, quantity INTEGER NOT NULL,
+  UNIQUE (item, depositor));
+CREATE TABLE event_sources (
+  id INTEGER PRIMARY KEY, player INTEGER NOT NULL, name TEXT NOT NULL,
+  byte_count INTEGER NOT NULL, dropped_until_us INTEGER, UNIQUE (player, name));
+CREATE INDEX event_sources_by_size ON event_sources (byte_count);
+CREATE TABLE event_costs (
+  source INTEGER NOT NULL, sequence INTEGER NOT NULL, byte_count INTEGER NOT NULL,
+  participants TEXT NOT NULL, PRIMARY KEY (source, sequence)) WITHOUT ROWID;
+CREATE TABLE last_sequence AS SELECT coalesce(max(sequence), 0) AS sequence FROM entries;
+PRAGMA user_version = 2;
+)";
+
+constexpr auto version_3_changes = R"(
+ALTER TABLE entries ADD fields_digest INTEGER;
+ALTER TABLE entries ADD content_digests TEXT;
+PRAGMA user_version = 3;
+)";
+
+// The columns `depositors`, `fields_digest` and `content_digests` stay, unused: dropping one would
+// rewrite every entry.
+constexpr auto version_4_changes = R"(
+ALTER TABLE entries ADD item_type TEXT;
+ALTER TABLE entries ADD contents TEXT;
+ALTER TABLE entries ADD transaction_index INTEGER;
+DROP TABLE deposits;
+CREATE TABLE stash_totals (
+  stash INTEGER NOT NULL, is_cash INTEGER NOT NULL, item_name TEXT NOT NULL,
+  player INTEGER NOT NULL,
+  stored_count INTEGER NOT NULL, taken_count INTEGER NOT NULL, returned_count INTEGER NOT NULL,
+  first_deposit_sequence INTEGER, last_sequence INTEGER NOT NULL,
+  PRIMARY KEY (stash, is_cash, item_name, player)) WITHOUT ROWID;
+CREATE INDEX stash_totals_by_player ON stash_totals (player, stash, first_deposit_sequence);
+CREATE INDEX stash_totals_by_sequence ON stash_totals (stash, is_cash, item_name, last_sequence);
+CREATE TABLE stash_withdrawals (
+  stash INTEGER NOT NULL, sequence INTEGER NOT NULL, time_us INTEGER NOT NULL,
+  PRIMARY KEY (stash, sequence)) WITHOUT ROWID;
+CREATE TABLE sequence_jumps (
+  sequence INTEGER PRIMARY KEY, previous_sequence INTEGER NOT NULL, is_gap INTEGER NOT NULL);
+CREATE TABLE failed_nodes (
+  id INTEGER PRIMARY KEY, name TEXT NOT NULL UNIQUE, time_us INTEGER NOT NULL);
+PRAGMA user_version = 4;
+)";
+
+// A placed stack counts as empty until an entry shows its size.
+void fill_stack_offsets(Database& database) {
+  HashMap<ObjectId, std::int64_t> stack_sizes;
+  Statement page = database.prepare(
+      "SELECT * FROM entries WHERE sequence > ? AND item IS NOT NULL ORDER BY sequence LIMIT 1000");
+  Statement update = database.prepare("UPDATE entries SET stack_offset = ? WHERE sequence = ?");
+  for (std::vector<Entry> entries = read_entries(database, page.bind(0)); !entries.empty();
+       entries = read_entries(database, page.bind(entries.back().sequence))) {
+    for (Entry& entry : entries) {
+      std::int64_t& size = stack_sizes[entry.item.id];
+      if (entry.name == "transfer.units") {
+        size -= std::min(size, entry.quantity);
+        entry.stack_offset = stack_sizes[entry.destination.id];
+        stack_sizes[entry.destination.id] += entry.quantity;
+      } else if (entry.name == "transfer.delete") {
+        stack_sizes.erase(entry.item.id);
+      } else {
+        size =
+            std::max<std::int64_t>(0, entry.quantity + (entry.name == "transfer.mint" ? size : 0));
+      }
+      if (entry.stack_offset != 0) update.run(entry.stack_offset, entry.sequence);
+    }
+  }
+}
+
+// Entries have no kinds, so a stash is a root that has received a `store` or a recorded deposit.
+void fill_stash_tables(Database& database) {
+  Statement rows = database.prepare(
+      "WITH stashes AS MATERIALIZED (SELECT DISTINCT destination_root FROM entries WHERE "
+      "is_transfer AND destination_root != source_root AND "
+      "(action = 'store' AND source_root = actor OR depositors ->> '$[0][0]' = source_root)) "
+      "SELECT *, source_root IN stashes, destination_root IN stashes FROM entries WHERE "
+      "source_root IN stashes OR destination_root IN stashes ORDER BY sequence");
+  StashLedger ledger(database);
+  KeyLookup keys(database);
+  while (rows.step()) {
+    Entry entry = read_entry(rows, keys);
+    entry.is_source_stash = rows.get_integer<bool>(rows.get_column_count() - 2);
+    entry.is_destination_stash = rows.get_integer<bool>(rows.get_column_count() - 1);
+    ledger.apply_entry(entry, entry.sequence);
+  }
+}
+
+std::int64_t read_version(Database& database, const std::filesystem::path& file) {
+  const std::int64_t version = database.query_integer("PRAGMA user_version");
+  if (version < 1 || version > schema_version) {
+    throw std::runtime_error(fmt::format("{} has schema version {}; this release supports 1 to {}",
+                                         file.string(), version, schema_version));
+  }
+  return version;
+}
+
+}  // namespace
+
+bool needs_migration(const std::filesystem::path& file) {
+  if (!std::filesystem::exists(file)) return false;
+  const std::int64_t version =
+      Database(file, Database::Access::create).query_integer("PRAGMA user_version");
+  return version > 0 && version < schema_version;
+}
+
+Database open_for_writing(const std::filesystem::path& file) {
+  Database database(file, Database::Access::create);
+  if (database.query_integer("SELECT count(*) FROM sqlite_schema") == 0) {
+    database.execute(fmt::format("BEGIN; {} PRAGMA user_version = 1; COMMIT", version_1_tables));
+  }
+  const std::int64_t version = read_version(database, file);
+  // A commit is synced before a webhook or a consumer can see its sequences.
+  database.enable_write_ahead_log();
+  database.execute(
+      "PRAGMA cache_size = -65536; "
+      "PRAGMA wal_autocheckpoint = 8192; PRAGMA journal_size_limit = 67108864");
+  if (version == 1) {
+    database.execute(fmt::format("BEGIN IMMEDIATE; {}", version_2_changes));
+    fill_stack_offsets(database);
+    database.execute("COMMIT");
+  }
+  if (version <= 2) database.execute(fmt::format("BEGIN IMMEDIATE; {} COMMIT", version_3_changes));
+  if (version <= 3) {
+    database.execute(fmt::format("BEGIN IMMEDIATE; {}", version_4_changes));
+    fill_stash_tables(database);
+    database.execute("COMMIT");
+  }
+  return database;
+}
+
+Database open_for_reading(const std::filesystem::path& file) {
+  if (!std::filesystem::exists(file)) {
+    throw std::runtime_error(fmt::format(
+        "{} does not exist; `nimbara up` or `nimbara console` records the history", file.string()));
+  }
+  Database database(file, Database::Access::read);
+  database.execute("BEGIN");
+  read_version(database, file);
+  return database;
+}
+
+}  // namespace nimbara::history

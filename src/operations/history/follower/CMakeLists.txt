@@ -1,0 +1,2 @@
+nimbara_add_library(history_follower nimbara_authority_apply nimbara_authority_state
+  nimbara_core nimbara_log_client nimbara_log_store nimbara_protocol)

@@ -1,0 +1,77 @@
+// Writes the history database, in transactions that end with the shards' cursors.
+#pragma once
+
+#include <map>
+
+#include "operations/history/database/queries.h"
+#include "operations/history/database/sqlite.h"
+#include "operations/history/database/stash_ledger.h"
+#include "operations/history/service/configuration.h"
+#include "operations/history/service/event_budget.h"
+
+namespace nimbara::history {
+
+struct ShardCursor {
+  std::uint64_t log_id = 0;
+  LogIndex log_index{};  // Entries, keys and gaps are written up to it.
+  std::int64_t time_us = 0;
+  LogIndex movement_index{};  // Movement is written up to it.
+};
+
+// Why another history of the same logs may give the next entries other sequences.
+enum class JumpCause : std::uint8_t { gap, shard_order };
+
+// What is added becomes visible and durable at the next commit, and is dropped without one.
+class HistoryWriter {
+ public:
+  explicit HistoryWriter(const std::filesystem::path& database_file);
+
+  [[nodiscard]] std::map<ShardId, ShardCursor> read_cursors();
+  [[nodiscard]] std::int64_t read_latest_entry_time_us();
+  void add_entry(const Entry& entry);
+  // Notes that the history lacks `event`, as if prune_events had dropped it.
+  void add_dropped_event(const Entry& event);
+  // Ignores an object whose key is known. Raises `time_us` above that of the key's earlier owners.
+  void add_key(ObjectId object, const std::string& key, std::int64_t time_us);
+  void add_gap(const Gap& gap);
+  void extend_last_gap(ShardId shard, std::int64_t min_end_us);
+  void add_failed_node(const FailedNode& node);
+  // Returns whether the node was listed.
+  bool remove_failed_node(const std::string& name);
+  void remove_latest_failed_node();
+  // `tracks` is a serialized proto::MovementWindow.
+  void add_movement(const Cell& cell, std::int64_t start_us, std::string_view tracks);
+  // Both drop the oldest rows that are beyond `retention`.
+  void prune_movement(const Retention& retention, std::int64_t now_us);
+  void prune_events(const Retention& retention);
+  // Later entries get sequences above `sequence`.
+  void skip_sequences(std::uint64_t sequence);
+  // Later entries get sequences above all that a lost history of the city can have issued.
+  void add_sequence_jump(JumpCause cause);
+  [[nodiscard]] std::uint64_t get_last_sequence() const { return last_sequence_; }
+  // Returns the webhook's cursor; that of a new one starts after the latest entry.
+  [[nodiscard]] std::uint64_t register_webhook(const std::string& name);
+  void set_webhook_cursor(const std::string& name, std::uint64_t sequence);
+
+  // Whether the file had an older schema version when this writer opened it.
+  [[nodiscard]] bool is_migrated() const { return is_migrated_; }
+  [[nodiscard]] bool has_changes() const { return is_in_transaction_; }
+  void commit(const std::map<ShardId, ShardCursor>& cursors);
+
+ private:
+  void begin_transaction();
+
+  bool is_migrated_;
+  Database database_;
+  Statement insert_entry_;
+  Statement insert_participant_;
+  Statement insert_key_;
+  Statement insert_movement_;
+  StashLedger stashes_;
+  EventBudget budget_;
+  std::int64_t movement_byte_count_;
+  std::uint64_t last_sequence_;
+  bool is_in_transaction_ = false;
+};
+
+}  // namespace nimbara::history

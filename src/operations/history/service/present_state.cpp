@@ -1,0 +1,48 @@
+#include "operations/history/service/present_state.h"
+
+#include "operations/history/service/entry_extractor.h"
+
+namespace nimbara::history {
+namespace {
+
+CityState copy_state(const CityState& original) {
+  CityState copy;
+  for (ShardId id{}; const CityState::Shard& shard : original.get_shards()) {
+    copy.get_shard(id).log_id = shard.log_id;
+    if (shard.get_index() != LogIndex{}) {
+      copy.get_shard(id).install_state(shard.get_index(), shard.serialize());
+    }
+    id = get_successor(id);
+  }
+  return copy;
+}
+
+}  // namespace
+
+PresentState::PresentState(Environment& environment, const CityFollower& ordered_follower,
+                           const CityState& ordered_state)
+    : state_(copy_state(ordered_state)),
+      follower_(environment, ordered_follower.get_replica_addresses({}), state_, *this,
+                StreamStart::current_state) {
+  follower_.ignore_causal_order();
+}
+
+std::vector<Entry> PresentState::take_staff_outcomes() {
+  return std::exchange(staff_outcomes_, {});
+}
+
+void PresentState::consume_state(ShardId shard, const StreamElement& element) {
+  state_.get_shard(shard).install_state(element.index, element.bytes);
+}
+
+void PresentState::consume_entry(ShardId shard, const StreamElement& element,
+                                 const proto::Record& record) {
+  Authority& authority = state_.get_shard(shard).authority;
+  if (authority.apply(element.index, record).verdict != proto::VERDICT_ACCEPTED) return;
+  for (Entry& entry :
+       EntryExtractor().take_entries(record.session_record().batch(), authority.get_store())) {
+    if (entry.name == "staff_outcome") staff_outcomes_.push_back(std::move(entry));
+  }
+}
+
+}  // namespace nimbara::history

@@ -1,0 +1,33 @@
+// A second copy of the city's state, which ignores the causal order between shards.
+//
+// The history stops at an import whose source record it can't read while that shard is down. This
+// copy continues from there, so that the staff tools work in the other districts. It is no
+// consistent cut: an object that has crossed a border may be in two shards, or in none.
+#pragma once
+
+#include "operations/history/database/entry.h"
+#include "operations/history/follower/city_follower.h"
+
+namespace nimbara::history {
+
+class PresentState final : private LogConsumer {
+ public:
+  PresentState(Environment& environment, const CityFollower& ordered_follower,
+               const CityState& ordered_state);
+
+  [[nodiscard]] CityFollower& get_follower() { return follower_; }
+  [[nodiscard]] CityState& get_state() { return state_; }
+  // Returns the `staff_outcome` events since the last call, without sequences.
+  [[nodiscard]] std::vector<Entry> take_staff_outcomes();
+
+ private:
+  void consume_state(ShardId shard, const StreamElement& element) override;
+  void consume_entry(ShardId shard, const StreamElement& element,
+                     const proto::Record& record) override;
+
+  CityState state_;
+  CityFollower follower_;
+  std::vector<Entry> staff_outcomes_;
+};
+
+}  // namespace nimbara::history

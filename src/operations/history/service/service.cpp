@@ -1,0 +1,361 @@
+#include "operations/history/service/service.h"
+
+#include <spdlog/spdlog.h>
+
+#include <future>
+
+#include "monitoring/metrics_server.h"
+#include "operations/history/database/time_text.h"
+#include "operations/history/follower/follower_process.h"
+#include "operations/history/service/indexer.h"
+#include "operations/history/service/present_state.h"
+#include "storage/posix_file_system.h"
+
+namespace nimbara::history {
+namespace {
+
+constexpr Duration commit_interval = 250ms;
+constexpr Duration idle_commit_interval = 1s;  // When only the cursors have moved.
+constexpr Duration shutdown_delay = 300ms;     // Reads the last records of a city that is stopping.
+constexpr Duration max_leader_silence = 10s;
+constexpr std::uint64_t caught_up_entry_count = 256;
+
+CityState& load_state(Indexer& indexer, CityState& state) {
+  indexer.load_checkpoints();
+  return state;
+}
+
+using ObjectList = google::protobuf::RepeatedPtrField<proto::Object>;
+
+// `objects` lists each holder before its contents.
+std::optional<ObjectState> find_listed_object(const ObjectList& objects, ShardId shard,
+                                              ObjectId id) {
+  const auto find_member = [&](std::uint64_t member) {
+    return std::ranges::find(objects, member, &proto::Object::id);
+  };
+  const auto object = find_member(to_number(id));
+  if (object == objects.end()) return std::nullopt;
+  ObjectState state{.shard = shard, .object = *object};
+  for (auto holder = find_member(object->holder()); holder != objects.end();
+       holder = find_member(holder->holder())) {
+    state.holders.push_back(*holder);
+  }
+  HashSet<std::uint64_t> holders{object->id()};
+  for (const proto::Object& member : objects) {
+    if (!holders.contains(member.holder())) continue;
+    holders.insert(member.id());
+    state.contents.push_back(member);
+  }
+  return state;
+}
+
+std::optional<ObjectState> find_lent_object(const CityState& city, ObjectId id) {
+  std::optional<ObjectState> state;
+  city.visit_messages([&](const proto::Message& message) {
+    if (state || !message.has_loan()) return;
+    ObjectList objects = message.loan().roots();
+    objects.MergeFrom(message.items());
+    state = find_listed_object(objects, ShardId{message.loan().lender_shard()}, id);
+  });
+  return state;
+}
+
+std::optional<ObjectState> find_object_state(const CityState& city, ObjectId id) {
+  if (const std::optional<ShardId> shard = city.locate_object(id)) {
+    const ObjectStore& store = city.get_shards()[to_number(*shard)].authority.get_store();
+    const Object* object = store.find(id);
+    ObjectState state{*shard, to_proto(*object)};
+    // A lent root has its present pose here, and its present data and contents in the loan.
+    if (auto lent = object->data->borrower() == 0 ? std::nullopt : find_lent_object(city, id)) {
+      *state.object.mutable_data() = lent->object.data();
+      state.contents = std::move(lent->contents);
+    }
+    for (ObjectId holder = object->holder; holder != ObjectId{};
+         holder = ObjectId{state.holders.back().holder()}) {
+      state.holders.push_back(to_proto(store.get(holder)));
+    }
+    for (const ObjectId content : store.collect_contents(id)) {
+      state.contents.push_back(to_proto(store.get(content)));
+    }
+    return state;
+  }
+  for (const proto::SealedGroup* group : city.list_groups_in_transit()) {
+    if (auto state =
+            find_listed_object(group->objects(), ShardId{group->destination_shard()}, id)) {
+      return state;
+    }
+  }
+  return find_lent_object(city, id);
+}
+
+}  // namespace
+
+class HistoryService::Implementation final : public FollowerProcess {
+ public:
+  explicit Implementation(ServiceOptions options)
+      : options_(std::move(options)),
+        indexer_(file_system_, options_.directory, options_.configuration.retention, state_),
+        reader_(get_database_file(options_.directory)),
+        host_(loop_.add_host({.credentials = options_.credentials})),
+        follower_(host_, options_.replica_addresses, load_state(indexer_, state_), indexer_,
+                  StreamStart::first_entry) {
+    indexer_.enable_sequence_jumps();
+    for (const WebhookOptions& webhook : options_.configuration.webhooks) {
+      const std::uint64_t sequence = indexer_.get_writer().register_webhook(webhook.name);
+      saved_sequences_[webhook.name] = sequence;
+      webhooks_.emplace_back(webhook, reader_, sequence);
+    }
+    indexer_.commit();
+    for (const ShardProgress& progress : reader_.read_progress()) {
+      initial_database_indexes_[progress.shard] = progress.log_index;
+    }
+    if (!options_.metrics_address.empty()) {
+      metrics_server_.emplace(options_.metrics_address, loop_, [this] {
+        HealthReport report = report_health();
+        if (options_.extend_health_report) options_.extend_health_report(report);
+        return report;
+      });
+    }
+    host_.start(*this);
+    result_ = std::async(std::launch::async, [this] { loop_.run(); }).share();
+  }
+
+  ~Implementation() override {
+    loop_.request_shutdown();
+    result_.wait();
+  }
+
+  // A follower ignores the connections of the other.
+  void handle_connect(ConnectionId connection, const PeerIdentity& peer) override {
+    FollowerProcess::handle_connect(connection, peer);
+    if (present_) present_->get_follower().handle_connect(connection, peer);
+  }
+  void handle_message(ConnectionId connection, std::string_view bytes) override {
+    const std::lock_guard lock(mutex_);
+    FollowerProcess::handle_message(connection, bytes);
+    if (present_) present_->get_follower().handle_message(connection, bytes);
+  }
+  void handle_disconnect(ConnectionId connection) override {
+    FollowerProcess::handle_disconnect(connection);
+    if (present_) present_->get_follower().handle_disconnect(connection);
+  }
+
+  Instant poll() override {
+    std::unique_lock lock(mutex_);
+    const Instant deadline = std::min({follower_.poll(), poll_present_state()});
+    // Serializing the state only reads it, but a reader may unpack a dormant object.
+    for (ShardId shard{}; to_number(shard) < follower_.get_shard_count();
+         shard = get_successor(shard)) {
+      advance_checkpoint(shard);
+    }
+    lock.unlock();
+    is_finished_ = host_.get_time() >= shutdown_time_;
+    if (is_finished_ || host_.get_time() >= get_commit_time()) commit();
+    return std::min({deadline, get_commit_time(), shutdown_time_});
+  }
+
+  void request_shutdown() override {
+    shutdown_time_ = std::min(shutdown_time_, host_.get_time() + shutdown_delay);
+    host_.request_poll();
+  }
+  [[nodiscard]] bool is_finished() const override { return is_finished_; }
+
+ private:
+  friend class HistoryService;
+
+  CityFollower& get_follower() override { return follower_; }
+
+  [[nodiscard]] CityState& get_present_state() { return present_ ? present_->get_state() : state_; }
+
+  [[nodiscard]] bool has_reached_present_state(std::uint64_t max_lag_entry_count) {
+    for (ShardId id{}; const CityState::Shard& shard : get_present_state().get_shards()) {
+      if (to_number(state_.get_shard(id).get_index()) + max_lag_entry_count <
+          to_number(shard.get_index())) {
+        return false;
+      }
+      id = get_successor(id);
+    }
+    return true;
+  }
+
+  [[nodiscard]] Instant poll_present_state() {
+    if (!present_ && follower_.is_stalled()) {
+      spdlog::warn("the history waits for a record of a shard that does not answer");
+      present_.emplace(host_, follower_, state_);
+    } else if (present_ && !follower_.is_stalled() && has_reached_present_state(0)) {
+      present_->get_follower().close_connections();
+      present_.reset();
+    }
+    // The two followers poll at different times, so the copy pauses to be reached.
+    if (!present_ ||
+        (!follower_.is_blocked() && has_reached_present_state(caught_up_entry_count))) {
+      return Instant::max();
+    }
+    const Instant deadline = present_->get_follower().poll();
+    std::ranges::move(present_->take_staff_outcomes(), std::back_inserter(unrecorded_outcomes_));
+    return deadline;
+  }
+
+  // Index 0 would remove the cursor. A cursor at 1 keeps the first entry too.
+  void advance_checkpoint(ShardId shard) {
+    const bool is_due =
+        indexer_.is_checkpoint_due(shard, options_.configuration.checkpoint_interval_byte_count);
+    if (is_due) indexer_.write_checkpoint(shard);
+    // The first reply has shown that the log is this database's.
+    if (follower_.get_replica_index(shard) == LogIndex{}) return;
+    if (registered_shards_.insert(shard).second || is_due) {
+      follower_.move_cursor(shard, log_reader_name,
+                            std::max(indexer_.get_checkpoint_index(shard), LogIndex{1}));
+    }
+  }
+
+  [[nodiscard]] Instant get_commit_time() {
+    return last_commit_time_ +
+           (indexer_.get_writer().has_changes() ? commit_interval : idle_commit_interval);
+  }
+
+  void commit() {
+    for (const WebhookSender& webhook : webhooks_) {
+      const WebhookStatus status = webhook.get_status();
+      if (std::exchange(saved_sequences_[status.name], status.delivered_sequence) !=
+          status.delivered_sequence) {
+        indexer_.get_writer().set_webhook_cursor(status.name, status.delivered_sequence);
+      }
+    }
+    indexer_.commit();
+    last_commit_time_ = host_.get_time();
+    for (WebhookSender& webhook : webhooks_) webhook.notify_commit();
+  }
+
+  [[nodiscard]] HealthReport report_health() {
+    constexpr std::uint64_t max_ready_lag_entry_count = 10'000;
+    HealthReport report;
+    for (ShardId shard{}; to_number(shard) < follower_.get_shard_count();
+         shard = get_successor(shard)) {
+      const std::uint64_t replica_index = to_number(follower_.get_replica_index(shard));
+      const std::uint64_t lag =
+          replica_index - std::min(replica_index, to_number(state_.get_shard(shard).get_index()));
+      report.add_metric("history_lag_entries", "Committed entries that are not indexed yet", lag)
+          .labels = {{"shard", std::to_string(to_number(shard))}};
+      const Duration silence = follower_.get_leader_silence(shard);
+      report
+          .add_metric("history_log_silence_seconds",
+                      "Time without an answer from the shard's leader", to_seconds(silence))
+          .labels = {{"shard", std::to_string(to_number(shard))}};
+      const Duration age =
+          follower_.get_state_age(shard, state_.get_shard(shard).get_index(), host_.get_time());
+      report
+          .add_metric("history_lag_seconds",
+                      "Time since the history last had every entry of the shard's leader",
+                      to_seconds(age))
+          .labels = {{"shard", std::to_string(to_number(shard))}};
+      if (silence >= max_leader_silence) {
+        report.unready_reason = fmt::format("shard {} has no reachable leader", to_number(shard));
+      } else if (report.unready_reason.empty() &&
+                 (replica_index == 0 || lag > max_ready_lag_entry_count ||
+                  age >= max_ready_state_age)) {
+        report.unready_reason = fmt::format("shard {} is not caught up", to_number(shard));
+      }
+    }
+    const std::int64_t now_us = to_time_us(host_.get_wall_time());
+    for (const ShardProgress& shard : reader_.read_progress()) {
+      report
+          .add_metric("history_age_seconds", "Age of the latest record in the database",
+                      static_cast<double>(now_us - shard.time_us) / 1e6)
+          .labels = {{"shard", std::to_string(to_number(shard.shard))}};
+    }
+    report.add_metric("history_gaps_total", "Ranges of entries that were trimmed unread",
+                      reader_.read_gaps().size());
+    for (const WebhookSender& webhook : webhooks_) {
+      const WebhookStatus status = webhook.get_status();
+      report
+          .add_metric("webhook_failing", "1 if the latest delivery failed",
+                      !status.last_error.empty())
+          .labels = {{"webhook", status.name}};
+    }
+    return report;
+  }
+
+  ServiceOptions options_;
+  storage::PosixFileSystem file_system_;
+  std::mutex mutex_;  // Of state_, and of the follower's shards and their replica indexes.
+  CityState state_;
+  Indexer indexer_;
+  HistoryReader reader_;
+  net::EventLoop loop_;
+  net::Host& host_;
+  CityFollower follower_;
+  std::map<ShardId, LogIndex> initial_database_indexes_;  // Guarded by mutex_, as the next two.
+  std::optional<PresentState> present_;
+  std::vector<Entry> unrecorded_outcomes_;
+  std::set<ShardId> registered_shards_;
+  std::deque<WebhookSender> webhooks_;
+  std::map<std::string, std::uint64_t> saved_sequences_;  // By webhook.
+  Instant last_commit_time_;
+  Instant shutdown_time_ = Instant::max();
+  bool is_finished_ = false;
+  std::optional<MetricsServer> metrics_server_;
+  std::shared_future<void> result_;
+};
+
+HistoryService::HistoryService(ServiceOptions options)
+    : implementation_(std::make_unique<Implementation>(std::move(options))) {}
+
+HistoryService::~HistoryService() = default;
+
+const HistoryReader& HistoryService::get_reader() const { return implementation_->reader_; }
+
+std::optional<ObjectState> HistoryService::find_object(ObjectId id) const {
+  const std::lock_guard lock(implementation_->mutex_);
+  return find_object_state(implementation_->get_present_state(), id);
+}
+
+void HistoryService::read_state(const std::function<void(const CityState&)>& read) const {
+  const std::lock_guard lock(implementation_->mutex_);
+  read(implementation_->state_);
+}
+
+void HistoryService::read_present_state(const std::function<void(const CityState&)>& read) const {
+  const std::lock_guard lock(implementation_->mutex_);
+  read(implementation_->get_present_state());
+}
+
+std::vector<Entry> HistoryService::take_unrecorded_outcomes() const {
+  const std::lock_guard lock(implementation_->mutex_);
+  return std::exchange(implementation_->unrecorded_outcomes_, {});
+}
+
+ServiceStatus HistoryService::get_status() const {
+  Implementation& service = *implementation_;
+  ServiceStatus status;
+  for (const WebhookSender& webhook : service.webhooks_) {
+    status.webhooks.push_back(webhook.get_status());
+  }
+  const std::lock_guard lock(service.mutex_);
+  for (ShardId shard{}; to_number(shard) < service.follower_.get_shard_count();
+       shard = get_successor(shard)) {
+    const CityFollower& follower = service.follower_;
+    const Instant now = Instant::clock::now();
+    ServiceStatus::Shard& added = status.shards.emplace_back();
+    added.applied_index = service.state_.get_shard(shard).get_index();
+    added.replica_index = follower.get_replica_index(shard);
+    added.initial_replica_index = follower.get_initial_replica_index(shard);
+    added.initial_database_index = service.initial_database_indexes_[shard];
+    added.present_index = service.get_present_state().get_shard(shard).get_index();
+    added.replica_addresses = follower.get_replica_addresses(shard);
+    added.applied_age = follower.get_state_age(shard, added.applied_index, now);
+    added.present_age = follower.get_state_age(shard, added.present_index, now);
+    added.is_reachable =
+        added.present_age < max_state_age || follower.get_leader_silence(shard) == Duration{};
+  }
+  status.is_stalled = service.present_.has_value();
+  status.last_sequence = service.indexer_.get_writer().get_last_sequence();
+  return status;
+}
+
+void HistoryService::check_running() const {
+  const std::shared_future<void> result = implementation_->result_;
+  if (result.wait_for(0s) == std::future_status::ready) result.get();
+}
+
+}  // namespace nimbara::history

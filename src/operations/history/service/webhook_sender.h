@@ -1,0 +1,40 @@
+// Delivers the selected entries of the history to one URL. docs/webhooks.md has the contract.
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "operations/history/database/queries.h"
+#include "operations/history/service/configuration.h"
+
+namespace nimbara::history {
+
+struct WebhookStatus {
+  std::string name;
+  std::uint64_t delivered_sequence = 0;  // Every selected entry up to it is acknowledged.
+  std::string last_error;                // Empty unless the latest attempt failed.
+};
+
+// Has one request in flight, on a thread of its own, and repeats it until the status is 2xx.
+class WebhookSender {
+ public:
+  WebhookSender(WebhookOptions options, HistoryReader reader, std::uint64_t delivered_sequence);
+
+  // These are thread-safe.
+  void notify_commit();
+  [[nodiscard]] WebhookStatus get_status() const;
+
+ private:
+  void run_deliveries(const std::stop_token& stop);
+
+  WebhookOptions options_;
+  HistoryReader reader_;
+  mutable std::mutex mutex_;
+  std::condition_variable_any condition_;
+  WebhookStatus status_;
+  bool has_unread_entries_ = true;
+  std::jthread thread_;
+};
+
+}  // namespace nimbara::history

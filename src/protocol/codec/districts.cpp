@@ -1,0 +1,46 @@
+#include "protocol/codec/districts.h"
+
+#include <algorithm>
+
+#include "protocol/codec/conversions.h"
+#include "protocol/codec/partition_map.h"
+
+namespace nimbara {
+
+std::size_t get_shard_count(const proto::WorldDefinition& definition) {
+  return std::max(definition.districts_size(), 1);
+}
+
+ShardId find_district(const proto::WorldDefinition& definition, const Vector3& position) {
+  for (const proto::District& district : definition.districts()) {
+    if (is_in_tile(district.area(), position)) return ShardId{district.shard()};
+  }
+  return ShardId{definition.shard()};
+}
+
+Rectangle get_district_area(const proto::WorldDefinition& definition, ShardId shard) {
+  for (const proto::District& district : definition.districts()) {
+    if (ShardId{district.shard()} == shard) return from_proto(district.area());
+  }
+  return whole_area;
+}
+
+Rectangle get_own_area(const proto::WorldDefinition& definition) {
+  return get_district_area(definition, ShardId{definition.shard()});
+}
+
+std::vector<ShardId> find_nearby_districts(const proto::WorldDefinition& definition,
+                                           const Rectangle& area, std::int64_t margin) {
+  if (definition.districts().empty()) return {ShardId{definition.shard()}};
+  std::vector<ShardId> shards;
+  for (const proto::District& district : definition.districts()) {
+    const proto::Rectangle& other = district.area();
+    if (other.min_x() - margin <= area.max_x && area.min_x < other.max_x() + margin &&
+        other.min_y() - margin <= area.max_y && area.min_y < other.max_y() + margin) {
+      shards.push_back(ShardId{district.shard()});
+    }
+  }
+  return shards;
+}
+
+}  // namespace nimbara

@@ -1,0 +1,204 @@
+// The functions that control a handler, and that find, create and change objects.
+#include <fmt/core.h>
+
+#include "game/actions/chat.h"
+#include "game/actions/coupling.h"
+#include "game/actions/health.h"
+#include "game/actions/privileged_actions.h"
+#include "game/transaction/objects.h"
+#include "protocol/codec/conversions.h"
+#include "script/bindings/api.h"
+#include "script/bindings/failures.h"
+#include "script/sandbox/freezing.h"
+
+namespace nimbara::script {
+namespace {
+
+constexpr std::int64_t key_lookup_cost = 10'000;  // Each may cost a round trip.
+
+int refuse(lua_State* state, Invocation& /*invocation*/) {
+  proto::ActionResult result;
+  result.set_code(proto::RESULT_REFUSED);
+  result.set_detail(read_value(state, 1).SerializeAsString());
+  raise_refusal(state, result);
+}
+
+int copy_table(lua_State* state) {
+  luaL_checktype(state, 1, LUA_TTABLE);
+  push_value(state, read_value(state, 1));
+  return 1;
+}
+
+int get_object(lua_State* state, Invocation& /*invocation*/) {
+  push_object(state, ObjectId{static_cast<std::uint64_t>(luaL_checkinteger(state, 1))});
+  return 1;
+}
+
+int find_by_key(lua_State* state, Invocation& invocation) {
+  Sandbox::get(state).charge(key_lookup_cost);
+  const std::optional<ObjectId> owner =
+      invocation.get_host().request_key_owner(read_name(state, 1));
+  if (!owner) invocation.wait_for_rerun();
+  const game::Transaction& transaction = invocation.get_transaction();
+  const auto& operations = transaction.get_record().operations();
+  const auto is_deletion = [&](const proto::Operation& operation) {
+    return ObjectId{operation.delete_object().object()} == *owner;
+  };
+  const bool is_deleted =
+      !transaction.get_store().contains(*owner) && std::ranges::any_of(operations, is_deletion);
+  push_object(state, is_deleted ? ObjectId{} : *owner);
+  return 1;
+}
+
+int claim_key(lua_State* state, Invocation& invocation) {
+  const Object object = invocation.read_object(1);
+  const std::string key = read_name(state, 2);
+  luaL_argcheck(state, !key.starts_with("account:"), 2, "the prefix 'account:' is reserved");
+  require_claim_capacity(object);
+  invocation.get_transaction().begin_key_claim(object.id, key);
+  const Object root = invocation.get_transaction().get_store().get_root(object);
+  invocation.save_script_state(root.id, get_script_state(root));
+  // An item may have another holder by the time of the outcome.
+  if (!object.is_root()) invocation.save_script_state(object.id, get_script_state(object));
+  return 0;
+}
+
+int create_object(lua_State* state, Invocation& invocation) {
+  game::Transaction& transaction = invocation.get_transaction();
+  const std::string name = read_name(state, 1);
+  const int options = push_options(state, 2, {"position", "name", "fields"});
+  const proto::TypeDefinition* type = transaction.get_content().find_type(name);
+  const proto::Kind kind = type != nullptr ? type->kind() : parse_kind(name);
+  if (kind == proto::KIND_UNKNOWN)
+    raise_error(state, fmt::format("the world has no type or kind '{}'", name));
+  if (kind == proto::KIND_ITEM || kind == proto::KIND_PLAYER_CHARACTER) {
+    raise_error(state, "create_object makes neither characters nor items; mint_item makes items");
+  }
+  if (lua_isnil(state, options) != (kind == proto::KIND_ACCOUNT)) {
+    raise_error(state, "an account has no position, and every other object needs one");
+  }
+  proto::Action::CreateObject request;
+  type != nullptr ? request.set_type_name(name) : request.set_kind(kind);
+  if (kind != proto::KIND_ACCOUNT) *request.mutable_pose() = to_proto(read_pose(state, options));
+  const ObjectId id = game::create_object(transaction, Object{}, request);
+  if (!invocation.get_handlers().find(HandlerType::create, name).empty())
+    invocation.save_script_state(id, {});
+  apply_object_options(state, id, options + 1);
+  push_object(state, id);
+  return 1;
+}
+
+int delete_object(lua_State* /*state*/, Invocation& invocation) {
+  game::delete_object(invocation.get_transaction(), invocation.read_object(1));
+  return 0;
+}
+
+int couple(lua_State* /*state*/, Invocation& invocation) {
+  const Object child = invocation.read_root(1);
+  const Object parent = invocation.read_root(2);
+  game::require(child.layers != 0 && parent.layers != 0, proto::RESULT_UNKNOWN_TARGET);
+  game::require(game::get_kind(child) != proto::KIND_DOOR, proto::RESULT_WRONG_KIND);
+  game::require(child.id != parent.id, proto::RESULT_MALFORMED);
+  game::require(child.pose.instance == parent.pose.instance, proto::RESULT_OUT_OF_RANGE);
+  game::couple_objects(invocation.get_transaction(), child, parent);
+  return 0;
+}
+
+int uncouple(lua_State* /*state*/, Invocation& invocation) {
+  game::detach_object(invocation.get_transaction(), invocation.read_root(1));
+  return 0;
+}
+
+ObjectId read_character(Invocation& invocation, int index) {
+  const Object object = invocation.read_object(index);
+  game::require(game::get_kind(object) == proto::KIND_PLAYER_CHARACTER, proto::RESULT_WRONG_KIND);
+  return object.id;
+}
+
+int change_health(lua_State* state, Invocation& invocation) {
+  constexpr lua_Integer max_change = std::numeric_limits<std::uint32_t>::max();
+  const ObjectId character = read_character(invocation, 1);
+  const lua_Integer amount = std::clamp(luaL_checkinteger(state, 2), -max_change, max_change);
+  const ObjectId cause = lua_isnoneornil(state, 3) ? ObjectId{} : read_object_id(state, 3);
+  game::change_health(invocation.get_transaction(), character, amount, cause);
+  return 0;
+}
+
+int set_channel_membership(lua_State* state, Invocation& invocation) {
+  luaL_checktype(state, 3, LUA_TBOOLEAN);
+  const ObjectId character = read_character(invocation, 1);
+  game::set_channel_membership(invocation.get_transaction(), character, read_name(state, 2),
+                               lua_toboolean(state, 3) != 0);
+  return 0;
+}
+
+// Returns the status of the call of the function at index 1. A limit or a rerun passes through.
+int call_first_argument(lua_State* state) {
+  luaL_checkany(state, 1);
+  const int status = lua_pcall(state, lua_gettop(state) - 1, LUA_MULTRET, 0);
+  if (status == exception_status) Sandbox::get(state).abort(exception_message);
+  const bool has_overflowed = status != LUA_OK && lua_type(state, -1) == LUA_TSTRING &&
+                              get_string(state, -1).ends_with("C stack overflow");
+  if (has_overflowed)
+    Sandbox::get(state).abort("the calls nest too deeply; the limit is about 200 levels");
+  Sandbox::get(state).charge(1);  // Passes an abort on.
+  luaL_checkstack(state, LUA_MINSTACK, nullptr);
+  lua_pushboolean(state, status == LUA_OK);
+  lua_insert(state, 1);
+  return status;
+}
+
+}  // namespace
+
+void open_object_functions(lua_State* state) {
+  const luaL_Reg functions[] = {
+      {"refuse", bind<refuse>},
+      {"copy_table", copy_table},
+      {"get_object", bind<get_object>},
+      {"find_by_key", bind<find_by_key>},
+      {"claim_key", bind<claim_key>},
+      {"create_object", bind<create_object>},
+      {"delete_object", bind<delete_object>},
+      {"couple", bind<couple>},
+      {"uncouple", bind<uncouple>},
+      {"change_health", bind<change_health>},
+      {"set_channel_membership", bind<set_channel_membership>},
+      {},
+  };
+  luaL_setfuncs(state, functions, 0);
+}
+
+int call_protected(lua_State* state) {
+  Invocation* invocation = Sandbox::get(state).invocation;
+  if (invocation == nullptr || invocation->is_migrating()) {
+    call_first_argument(state);
+    return lua_gettop(state);
+  }
+  return invocation->call_guarded([&] {
+    invocation->attempt_call([&] { return call_first_argument(state) == LUA_OK; });
+    return lua_gettop(state);
+  });
+}
+
+void apply_object_options(lua_State* state, ObjectId id, int index) {
+  if (!lua_isnil(state, index)) {
+    push_object(state, id);
+    lua_pushvalue(state, index);
+    lua_setfield(state, -2, "name");
+    lua_pop(state, 1);
+  }
+  if (lua_isnil(state, index + 1)) return;
+  const proto::Value fields = read_value(state, index + 1);
+  if (!lua_istable(state, index + 1) || fields.list().elements_size() > 0) {
+    raise_error(state, "`fields` must be a table with string keys");
+  }
+  for (const proto::Field& field : fields.table().fields()) {
+    push_contents(state, index + 1);
+    push_string(state, field.name());
+    lua_rawget(state, -2);
+    Invocation::get(state).write_field(id, field.name(), lua_gettop(state));
+    lua_pop(state, 2);
+  }
+}
+
+}  // namespace nimbara::script

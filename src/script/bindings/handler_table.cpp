@@ -1,0 +1,132 @@
+#include "script/bindings/handler_table.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "script/bindings/values.h"
+
+namespace nimbara::script {
+namespace {
+
+constexpr std::pair<const char*, HandlerType> functions[] = {
+    {"define_action", HandlerType::action},
+    {"before_action", HandlerType::before_action},
+    {"after_action", HandlerType::after_action},
+    {"on_login", HandlerType::login},
+    {"on_logout", HandlerType::logout},
+    {"on_zone_enter", HandlerType::zone_enter},
+    {"on_zone_leave", HandlerType::zone_leave},
+    {"on_create", HandlerType::create},
+    {"on_timer", HandlerType::timer},
+    {"on_message", HandlerType::message},
+    {"on_message_return", HandlerType::message_return},
+    {"on_key_claim", HandlerType::key_claim},
+    {"define_migration", HandlerType::migration},
+};
+
+// Returns an error message, or "" if `name` suits a handler of that type.
+std::string check_name(const game::Content& content, HandlerType type, const std::string& name) {
+  if (type == HandlerType::before_action || type == HandlerType::after_action) {
+    const auto* field = proto::Action::descriptor()->FindFieldByName(name);
+    if (field == nullptr || field->containing_oneof() == nullptr || name == "script") {
+      return fmt::format("'{}' is not a built-in action", name);
+    }
+  } else if (type == HandlerType::zone_enter || type == HandlerType::zone_leave) {
+    if (std::ranges::count(content.get_message().zones(), name, &proto::Zone::name) == 0) {
+      return fmt::format("the world has no zone '{}'", name);
+    }
+  } else if (type == HandlerType::create || type == HandlerType::migration) {
+    const proto::TypeDefinition* definition = content.find_type(name);
+    if (type == HandlerType::create && name == game::character_type_name) return "";
+    if (definition == nullptr) return fmt::format("the world has no type '{}'", name);
+    if (type == HandlerType::create && definition->kind() == proto::KIND_ITEM) {
+      return fmt::format("on_create is not for items, such as '{}'", name);
+    }
+  }
+  return "";
+}
+
+ActionOptions read_action_options(lua_State* state) {
+  const int first = push_options(
+      state, 3,
+      {"is_privileged", "allows_remote_target", "allows_restrained_actor", "allows_locked_target"});
+  return {lua_toboolean(state, first) != 0, lua_toboolean(state, first + 1) != 0,
+          lua_toboolean(state, first + 2) != 0, lua_toboolean(state, first + 3) != 0};
+}
+
+}  // namespace
+
+std::string describe_handler(HandlerType type, const std::string& name) {
+  const char* function =
+      std::ranges::find(functions, type, &std::pair<const char*, HandlerType>::second)->first;
+  return name.empty() ? function : fmt::format("{}('{}')", function, name);
+}
+
+void HandlerTable::open_functions(lua_State* state, const game::Content& content) {
+  for (const auto& [name, type] : functions) {
+    lua_pushlightuserdata(state, this);
+    lua_pushlightuserdata(state, const_cast<game::Content*>(&content));
+    lua_pushinteger(state, static_cast<int>(type));
+    lua_pushcclosure(state, register_handler, 3);
+    lua_setfield(state, -2, name);
+  }
+}
+
+void HandlerTable::push_all(lua_State* state) const {
+  lua_newtable(state);
+  for (lua_Integer index = 0; const auto& [key, handlers] : handlers_) {
+    for (const Handler& handler : handlers) {
+      lua_rawgeti(state, LUA_REGISTRYINDEX, handler.reference);
+      lua_rawseti(state, -2, ++index);
+    }
+  }
+}
+
+std::span<const Handler> HandlerTable::find(HandlerType type, const std::string& name) const {
+  const auto entry = handlers_.find({type, name});
+  return entry == handlers_.end() ? std::span<const Handler>{} : entry->second;
+}
+
+bool HandlerTable::has_any(HandlerType type) const {
+  const auto entry = handlers_.lower_bound({type, ""});
+  return entry != handlers_.end() && entry->first.first == type;
+}
+
+int HandlerTable::register_handler(lua_State* state) {
+  if (Sandbox::get(state).invocation != nullptr) {
+    raise_error(state, "a handler can be registered only while the script loads");
+  }
+  auto& table = *static_cast<HandlerTable*>(lua_touserdata(state, lua_upvalueindex(1)));
+  const auto& content = *static_cast<game::Content*>(lua_touserdata(state, lua_upvalueindex(2)));
+  const auto type = static_cast<HandlerType>(lua_tointeger(state, lua_upvalueindex(3)));
+  const bool has_name =
+      type != HandlerType::login && type != HandlerType::logout && type != HandlerType::key_claim;
+  const std::string name = has_name ? read_name(state, 1) : "";
+  if (const std::string error = check_name(content, type, name); !error.empty()) {
+    raise_error(state, error);
+  }
+
+  Handler handler;
+  int function_index = has_name ? 2 : 1;
+  if (type == HandlerType::migration) {
+    handler.version = static_cast<std::uint32_t>(read_number(state, function_index++,
+                                                             "the version of the migration", 1,
+                                                             content.find_type(name)->version()));
+  }
+  luaL_checktype(state, function_index, LUA_TFUNCTION);
+  if (type == HandlerType::action) {
+    handler.options = read_action_options(state);
+    if (!table.find(type, name).empty()) {
+      raise_error(state, fmt::format("action '{}' is defined twice", name));
+    }
+  }
+  lua_pushvalue(state, function_index);
+  handler.reference = luaL_ref(state, LUA_REGISTRYINDEX);
+  std::vector<Handler>& handlers = table.handlers_[{type, name}];
+  handlers.insert(std::ranges::upper_bound(handlers, handler.version, {}, &Handler::version),
+                  handler);
+  return 0;
+}
+
+}  // namespace nimbara::script

@@ -1,0 +1,66 @@
+// The functions that the scripts register while they load.
+#pragma once
+
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "game/transaction/content.h"
+
+struct lua_State;
+
+namespace nimbara::script {
+
+// ScriptState.FailedCall saves these numbers: only append.
+enum class HandlerType : std::uint8_t {
+  action,
+  before_action,
+  after_action,
+  login,
+  logout,
+  zone_enter,
+  zone_leave,
+  create,
+  timer,
+  message,
+  message_return,
+  key_claim,
+  migration,
+};
+
+// Returns a text such as "on_timer('expire')".
+[[nodiscard]] std::string describe_handler(HandlerType type, const std::string& name);
+
+struct ActionOptions {
+  bool is_privileged = false;
+  bool allows_remote_target = false;
+  bool allows_restrained_actor = false;
+  bool allows_locked_target = false;
+};
+
+struct Handler {
+  int reference = 0;  // In the Lua registry.
+  ActionOptions options;
+  std::uint32_t version = 0;  // Of a migration.
+};
+
+class HandlerTable {
+ public:
+  // Adds define_action and the like to the table at the top of the stack. They check the names of
+  // types and zones against `content`, which must outlive the loading.
+  void open_functions(lua_State* state, const game::Content& content);
+  // Pushes a list of every handler.
+  void push_all(lua_State* state) const;
+
+  // In the order of registration; migrations ascend by version.
+  [[nodiscard]] std::span<const Handler> find(HandlerType type, const std::string& name = {}) const;
+  [[nodiscard]] bool has_any(HandlerType type) const;
+
+ private:
+  static int register_handler(lua_State* state);
+
+  std::map<std::pair<HandlerType, std::string>, std::vector<Handler>> handlers_;
+};
+
+}  // namespace nimbara::script

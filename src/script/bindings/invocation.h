@@ -1,0 +1,111 @@
+// One run of a handler: its view of the world, and the state that ends with it.
+#pragma once
+
+#include <set>
+
+#include "script/bindings/assignment_log.h"
+#include "script/bindings/bound_tables.h"
+#include "script/bindings/handler_table.h"
+#include "script/bindings/host.h"
+#include "script/bindings/saved_state.h"
+#include "script/bindings/values.h"
+
+namespace nimbara::script {
+
+// Methods that take no lua_State may still raise Lua errors, and throw game::Refusal.
+class Invocation {
+ public:
+  // `host` is null for a migration alone, which can't use the API.
+  Invocation(Sandbox& sandbox, const HandlerTable& handlers, game::Transaction& transaction,
+             Host* host, std::uint64_t definition_version);
+  ~Invocation();
+  Invocation(const Invocation&) = delete;
+  Invocation& operator=(const Invocation&) = delete;
+
+  // Raises an error while the scripts load.
+  [[nodiscard]] static Invocation& get(lua_State* state);
+  // Runs `function`, raises its game::Refusal as a Lua error, and charges for its changes.
+  int call_guarded(const std::function<int()>& function);
+  // Pushes the function. Errors without a position of their own get that of its definition.
+  void push_handler(const Handler& handler);
+  // Calls each handler with the `argument_count` values at the top of the stack, and pops them.
+  void call_handlers(std::span<const Handler> handlers, int argument_count);
+
+  [[nodiscard]] game::Transaction& get_transaction() { return transaction_; }
+  [[nodiscard]] Host& get_host() { return *host_; }
+  [[nodiscard]] const HandlerTable& get_handlers() const { return handlers_; }
+  [[nodiscard]] std::uint64_t draw_random_number();
+  [[nodiscard]] std::uint64_t get_definition_version() const { return definition_version_; }
+  // Saves the state of a root that this handler has given work, which earlier scripts leave alone.
+  void save_script_state(ObjectId root, proto::ScriptState state);
+
+  // From now on, require_writable fails while the actor has a kept on_create.
+  void protect_initialization() { is_initialization_protected_ = true; }
+  // Call it before a change of a field or a property, which a retry of on_create could overwrite.
+  void require_writable(ObjectId id);
+  [[nodiscard]] bool has_met_kept_create_call() const { return has_met_kept_create_call_; }
+
+  // Ends the handler if the object may be elsewhere. A held object is found only after its root,
+  // because the log can't locate one, and the answer must not depend on the owner.
+  [[nodiscard]] const Object* find_object(ObjectId id);
+  // Like find_object, and refuses with RESULT_UNKNOWN_TARGET.
+  [[nodiscard]] Object get_object(ObjectId id);
+  [[nodiscard]] Object read_object(int index) { return get_object(read_object_id(state_, index)); }
+  [[nodiscard]] Object read_root(int index);
+  // Ends the handler after a request to the Host.
+  [[noreturn]] void wait_for_rerun();
+  [[nodiscard]] bool must_rerun() const { return must_rerun_; }
+  // The roots that the handler has read, and the ids that it did not find.
+  [[nodiscard]] std::vector<ObjectId>& get_parties() { return parties_; }
+
+  // These three migrate the object first, and relocate its fields. A table that push_field returns
+  // stays bound to its field, so that `object.fields.list[1] = 2` is saved.
+  void push_field(ObjectId id, const std::string& name);
+  void write_field(ObjectId id, const std::string& name, int index);
+  [[nodiscard]] const proto::TypeDefinition* migrate_object(ObjectId id);
+  [[nodiscard]] std::set<ObjectId>& get_migrated_ids() { return migrated_ids_; }
+  // Runs one step of migrate_object.
+  void advance_version(ObjectId id, const proto::TypeDefinition& type);
+  [[nodiscard]] bool is_migrating() const { return is_migrating_; }
+  // Call it before a rule reads or copies whole objects.
+  void save_bound_tables();
+  // Saves the bound tables, and raises an error if a write to an assigned table is not saved. Call
+  // it when a handler has returned.
+  void finish_handler();
+  // Undoes the changes of `call`, also those to bound tables, if it returns false.
+  void attempt_call(const std::function<bool()>& call);
+
+ private:
+  void add_party(ObjectId id);
+  [[nodiscard]] const proto::FieldDefinition& get_field_definition(ObjectId id,
+                                                                   const std::string& name);
+  // Moves the tables of sent, merged and deleted objects from bound_tables_ to assignment_log_.
+  void unbind_removed_objects();
+  void roll_back(game::Transaction::Savepoint savepoint);
+
+  Sandbox& sandbox_;
+  lua_State* state_;
+  const HandlerTable& handlers_;
+  game::Transaction& transaction_;
+  Host* host_;
+  std::uint64_t definition_version_;
+  std::optional<std::uint64_t> random_state_;
+  bool must_rerun_ = false;
+  bool is_migrating_ = false;
+  bool is_initialization_protected_ = false;
+  bool has_met_kept_create_call_ = false;
+  std::vector<ObjectId> parties_;
+  std::set<ObjectId> migrated_ids_;
+  BoundTables bound_tables_{state_};
+  AssignmentLog assignment_log_{state_};
+  int charged_operation_count_ = 0;
+};
+
+// Adapts a function of the API to lua_CFunction.
+template <int (*Function)(lua_State*, Invocation&)>
+int bind(lua_State* state) {
+  Invocation& invocation = Invocation::get(state);
+  return invocation.call_guarded([&] { return Function(state, invocation); });
+}
+
+}  // namespace nimbara::script

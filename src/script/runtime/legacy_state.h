@@ -1,0 +1,23 @@
+// Converts the pending calls that releases up to 0.4.0 saved. The owner of a root applies it before
+// it runs any of the root's handlers.
+#pragma once
+
+#include "script/runtime/runtime.h"
+
+namespace nimbara::script {
+
+[[nodiscard]] bool has_legacy_presence(const proto::ServerState& state);
+// Moves the zones, the login epoch and the poses of a loan into state.presence. It is idempotent,
+// so the result may be saved in a lent root, whose restore can bring the legacy fields back.
+// The poses whose changes don't fit in the queue remain for a later call.
+void convert_presence(const PresenceRules& rules, proto::ServerState& state);
+
+// Returns whether `call`, which object `id` has, must pass through convert_calls before it runs.
+[[nodiscard]] bool is_legacy_call(ObjectId id, const Call& call);
+[[nodiscard]] bool has_legacy_calls(ObjectId root, const proto::ScriptState& state);
+// Moves some of the actor's legacy calls to the objects that they concern, and deletes an overflow
+// account once it is empty. The outcome is postponed if no call can move yet: its item is not in
+// the partition, or its destination is full. Such a call stays saved.
+[[nodiscard]] Outcome convert_calls(game::Transaction& transaction, Host& host);
+
+}  // namespace nimbara::script

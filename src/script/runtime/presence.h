@@ -1,0 +1,50 @@
+// A character's login and zones. PresenceState has those after its newest change, so each
+// difference is queued exactly once, whichever owner finds it.
+#pragma once
+
+#include "protocol/game.pb.h"
+#include "script/bindings/handler_table.h"
+
+namespace nimbara::script {
+
+using PresenceChange = proto::PresenceState::Change;
+
+struct Presence {
+  std::vector<std::string> zones;  // Ascending.
+  std::uint64_t login_epoch = 0;   // 0 while the character is offline.
+};
+
+[[nodiscard]] HandlerType get_handler_type(const PresenceChange& change);
+// Removes the oldest change that the element at `index` represents.
+void remove_presence_change(proto::PresenceState& state, int index);
+
+class PresenceRules {
+ public:
+  PresenceRules(const game::Content& content, const HandlerTable& handlers,
+                std::uint64_t definition_version);
+
+  [[nodiscard]] bool has_zones() const { return !zones_.empty(); }
+  // Returns how far `pose` can move along each axis without entering or leaving a zone.
+  [[nodiscard]] std::int64_t get_clearance(const Pose& pose) const;
+  [[nodiscard]] std::vector<std::string> find_zones(const Pose& pose) const;
+  // `state` is the server section of `character`.
+  [[nodiscard]] Presence find_presence(const Object& character,
+                                       const proto::ServerState& state) const;
+  // Queues the changes that lead from `state` to `presence`. Returns the `zone` of each, including
+  // those without a handler, which need no element.
+  std::vector<std::string> record_changes(const Presence& presence,
+                                          proto::PresenceState& state) const;
+
+ private:
+  struct Zone {
+    std::string name;
+    InstanceId instance{};
+    Rectangle area;
+  };
+
+  const HandlerTable& handlers_;
+  std::uint64_t definition_version_;
+  std::vector<Zone> zones_;  // Those with a handler, ascending by name.
+};
+
+}  // namespace nimbara::script

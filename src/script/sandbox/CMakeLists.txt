@@ -1,0 +1,1 @@
+nimbara_add_library(script_sandbox nimbara_core lua_library)

@@ -1,0 +1,1 @@
+nimbara_add_library(simulation_clock nimbara_core nimbara_protocol)

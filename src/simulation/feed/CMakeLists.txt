@@ -1,0 +1,2 @@
+nimbara_add_library(simulation_feed nimbara_game_space nimbara_game_transaction
+  nimbara_log_client nimbara_objects nimbara_protocol)

@@ -1,0 +1,2 @@
+nimbara_add_library(simulation_handoff nimbara_game_actions nimbara_game_transaction
+  nimbara_objects nimbara_protocol nimbara_simulation_input)

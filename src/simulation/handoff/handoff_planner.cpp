@@ -1,0 +1,245 @@
+#include "simulation/handoff/handoff_planner.h"
+
+#include <algorithm>
+
+#include "objects/group_extent.h"
+#include "protocol/codec/conversions.h"
+#include "protocol/codec/partition_map.h"
+
+namespace nimbara::simulation {
+namespace {
+
+constexpr std::size_t max_departure_count_per_step = 500;  // Roots.
+constexpr std::size_t max_departure_byte_count_per_step = std::size_t{4} << 20U;
+// More roots leave only at this phase of the slot, when the log is done with the players' steps.
+constexpr std::size_t max_first_departure_count = 32;
+constexpr int bulk_departure_phase_percent = 24;
+// A group that was pulled here for an action stays until that action, and often a reply to it, has
+// run. A partition that has left the map waits only for the action.
+// These count slots, not steps, so that a dilated partition does not keep its visitors for longer.
+constexpr int residence_slot_count = 10;
+constexpr int draining_residence_slot_count = 2;
+constexpr int max_deferral_slot_count = 2;
+constexpr std::int64_t pending_link_priority = 0;
+
+// No action or handler can use such a group, so none may move it or postpone its departure: the
+// other group of the link may be unable to visit it until it is in its own district.
+bool has_pending_link(const PartitionWriter& writer, std::span<const ObjectId> members) {
+  return std::ranges::any_of(members,
+                             [&](ObjectId id) { return writer.get_joining_ids().contains(id); });
+}
+
+}  // namespace
+
+HandoffPlanner::HandoffPlanner(SessionContext& context, PartitionId partition,
+                               const PartitionWriter& writer, InputProcessor& inputs,
+                               const ScriptSystem& scripts)
+    : context_(context),
+      partition_(partition),
+      writer_(writer),
+      inputs_(inputs),
+      scripts_(scripts) {
+  update_area();
+}
+
+void HandoffPlanner::update_area() {
+  const proto::PartitionMap::Partition* partition = find_partition(context_.map, partition_);
+  const Rectangle area = partition != nullptr ? from_proto(partition->area()) : Rectangle{};
+  is_in_map_ = partition != nullptr;
+  if (area == area_) return;
+  area_ = area;
+  district_area_ = intersect_rectangles(area, own_area_);
+  for (const Object& object : store_.get_elements()) {
+    if (object.id != ObjectId{} && object.is_root()) check_position(object);
+  }
+}
+
+void HandoffPlanner::adopt_root(const Object& root) {
+  if (is_in_area(root)) return;
+  outside_ids_.insert(root.id);
+  adoption_times_[root.id] = context_.environment.get_time();
+}
+
+bool HandoffPlanner::has_distant_roots() const {
+  return std::ranges::any_of(outside_ids_, [&](ObjectId id) {
+    const Object* root = store_.find(id);
+    return root != nullptr && is_distant(*root);
+  });
+}
+
+bool HandoffPlanner::is_near_district(std::span<const ObjectId> members, ShardId shard,
+                                      std::int32_t margin) const {
+  const Rectangle area = get_district_area(context_.definition, shard);
+  if (const Object* door = find_obstacle(store_, members))
+    return area.contains(door->pose.position);
+  return is_within_margin(find_visible_extent(store_, members), area, margin);
+}
+
+bool HandoffPlanner::can_postpone_departure(std::span<const ObjectId> members) const {
+  const bool is_needed =
+      (is_in_map_ && scripts_.get_jobs().is_pinned(members) &&
+       !has_pending_link(writer_, members)) ||
+      std::ranges::any_of(members, [&](ObjectId id) { return adoption_times_.contains(id); });
+  return is_needed &&
+         is_near_district(members, ShardId{context_.definition.shard()}, eviction_margin);
+}
+
+std::vector<PlannedHandoff> HandoffPlanner::plan_first_departures(Slot slot) {
+  departed_root_count_ = 0;
+  departed_byte_count_ = 0;
+  std::vector<PlannedHandoff> handoffs = plan_departures(max_first_departure_count);
+  if (departed_root_count_ >= max_first_departure_count) {
+    bulk_departure_time_ =
+        context_.get_start_time(slot) + context_.step_duration * bulk_departure_phase_percent / 100;
+  }
+  return handoffs;
+}
+
+std::vector<PlannedHandoff> HandoffPlanner::plan_bulk_departures() {
+  bulk_departure_time_ = Instant::max();
+  return plan_departures(max_departure_count_per_step);
+}
+
+std::vector<PlannedHandoff> HandoffPlanner::plan_departures(std::size_t max_root_count) {
+  const Instant oldest_adoption_time =
+      context_.environment.get_time() -
+      context_.step_duration * (is_in_map_ ? residence_slot_count : draining_residence_slot_count);
+  std::erase_if(adoption_times_,
+                [&](const auto& entry) { return entry.second < oldest_adoption_time; });
+  std::vector<ObjectId> candidate_ids(outside_ids_.begin(), outside_ids_.end());
+  std::stable_partition(candidate_ids.begin(), candidate_ids.end(),
+                        [&](ObjectId id) { return inputs_.get_controllers().contains(id); });
+
+  std::vector<PlannedHandoff> handoffs;
+  std::vector<ObjectId> postponed_ids;
+  for (const ObjectId id : candidate_ids) {
+    const Object* root = store_.find(id);
+    if ((departed_root_count_ >= max_root_count ||
+         departed_byte_count_ >= max_departure_byte_count_per_step) &&
+        (root == nullptr || !is_distant(*root))) {
+      continue;
+    }
+    if (outside_ids_.erase(id) == 0 || root == nullptr) continue;
+    std::optional<PlannedHandoff> handoff = plan_departure(*root);
+    if (!handoff) continue;
+    if ((handoff->destination == PartitionId{} && !handoff->destination_shard) ||
+        can_postpone_departure(handoff->members)) {
+      postponed_ids.push_back(id);
+      continue;
+    }
+    departed_root_count_ += handoff->members.size();
+    for (const ObjectId member : handoff->members) {
+      departed_byte_count_ += game::measure_with_contents(store_, member);
+    }
+    handoffs.push_back(std::move(*handoff));
+  }
+  outside_ids_.insert(postponed_ids.begin(), postponed_ids.end());
+  return handoffs;
+}
+
+std::vector<PlannedHandoff> HandoffPlanner::plan_seals(std::span<const ObjectId> root_ids) {
+  std::vector<PlannedHandoff> handoffs;
+  HashSet<ObjectId> planned_ids;
+  for (const ObjectId id : root_ids) {
+    if (planned_ids.contains(id)) continue;
+    std::optional<PlannedHandoff> planned = plan_departure(store_.get(id));
+    if (!planned || !planned->destination_shard) continue;
+    planned_ids.insert(planned->members.begin(), planned->members.end());
+    handoffs.push_back(std::move(*planned));
+  }
+  return handoffs;
+}
+
+bool HandoffPlanner::is_loan_before_creation(const proto::HandoffOrder& order) const {
+  const CreationGate& gate = writer_.get_creation_gate();
+  if (order.borrower() == 0) return false;
+  const auto is_blocked = [&](ObjectId id) {
+    return order.is_for_on_create() ? gate.blocks_on_create(id) : gate.has_root(id);
+  };
+  const Object* root = store_.find(ObjectId{order.object()});
+  return root != nullptr && std::ranges::any_of(store_.collect_group(*root), is_blocked);
+}
+
+void HandoffPlanner::add_order(const proto::HandoffOrder& order) {
+  if (is_loan_before_creation(order)) return;  // It must not displace the order of an on_create.
+  const PendingOrder pending{
+      order, context_.environment.get_time() + context_.step_duration * max_deferral_slot_count};
+  proto::HandoffOrder& stored =
+      orders_.try_emplace(ObjectId{order.object()}, pending).first->second.order;
+  if (order.epoch() > stored.epoch() ||
+      (order.epoch() == stored.epoch() && order.priority() <= stored.priority())) {
+    stored = order;
+  }
+}
+
+std::optional<PlannedHandoff> HandoffPlanner::take_due_order() {
+  for (auto entry = orders_.begin(); entry != orders_.end();) {
+    const auto& [order, deadline] = entry->second;
+    const PartitionId destination{order.destination()};
+    const Object* root = store_.find(entry->first);
+    if (root == nullptr || !root->is_root() || root->epoch != Epoch{order.epoch()} ||
+        (destination == partition_ && !order.has_destination_shard()) ||
+        destination == PartitionId{}) {
+      entry = orders_.erase(entry);
+      continue;
+    }
+    std::vector<ObjectId> members = store_.collect_group(*root);
+    const bool is_loan = order.borrower() != 0;
+    const bool is_overdue = context_.environment.get_time() >= deadline;
+    // The order of a locked group waits, so that the oldest request gets the next loan.
+    const bool is_deferred = is_loan ? writer_.is_locked(*root)
+                                     : !is_overdue && inputs_.has_older_request(members, order);
+    if (!can_obey(order, *root, members) || (is_deferred && is_overdue)) {
+      entry = orders_.erase(entry);  // Its requester asks again.
+      continue;
+    }
+    if (!is_deferred) {
+      PlannedHandoff handoff{.members = std::move(members),
+                             .destination = destination,
+                             .borrower = ObjectId{order.borrower()},
+                             .needs_stopped_loan = order.needs_stopped_loan()};
+      if (order.has_destination_shard())
+        handoff.destination_shard = ShardId{order.destination_shard()};
+      orders_.erase(entry);
+      return handoff;
+    }
+    ++entry;
+  }
+  return std::nullopt;
+}
+
+bool HandoffPlanner::can_obey(const proto::HandoffOrder& order, const Object& root,
+                              std::span<const ObjectId> members) const {
+  if (is_in_map_ && scripts_.get_jobs().is_pinned(members, &order)) return false;
+  if (order.borrower() != 0) {
+    return order.borrower() != root.data->borrower() && !is_loan_before_creation(order) &&
+           !inputs_.is_pinned(members, order);
+  }
+  if (order.priority() != pending_link_priority && has_pending_link(writer_, members)) return false;
+  return !order.has_destination_shard() ||
+         (!inputs_.is_pinned(members, order) &&
+          is_near_district(members, ShardId{order.destination_shard()}, visit_margin));
+}
+
+Instant HandoffPlanner::get_order_deadline() const {
+  Instant deadline = Instant::max();
+  for (const auto& [id, pending] : orders_) deadline = std::min(deadline, pending.deadline);
+  return deadline;
+}
+
+std::optional<PlannedHandoff> HandoffPlanner::plan_departure(const Object& root) {
+  PlannedHandoff handoff{store_.collect_group(root)};
+  for (const ObjectId member : handoff.members) outside_ids_.erase(member);
+  const Object* door = find_obstacle(store_, handoff.members);
+  const Object& anchor = door != nullptr ? *door : store_.get_anchor(root);
+  if (is_in_area(anchor)) return std::nullopt;
+  const ShardId district = find_district(context_.definition, anchor.pose.position);
+  if (anchor.has_pose && district != ShardId{context_.definition.shard()}) {
+    handoff.destination_shard = district;
+  } else if (const auto* destination = find_partition(context_.map, anchor.pose.position)) {
+    handoff.destination = PartitionId{destination->id()};
+  }
+  return handoff;
+}
+
+}  // namespace nimbara::simulation

@@ -1,0 +1,48 @@
+#include "simulation/input/attack_queue.h"
+
+#include <algorithm>
+
+#include "game/actions/health.h"
+#include "objects/message_priority.h"
+#include "protocol/codec/conversions.h"
+#include "simulation/feed/ghost_feed.h"
+
+namespace nimbara::simulation {
+
+bool AttackQueue::defer_message(const proto::Message& message) {
+  if (get_payload_priority(message.payload()) != PayloadPriority::health_change) return false;
+  // The log may repeat a message.
+  if (context_.outbox.is_consumed({MessageId{message.id()}, message.is_returned()})) return false;
+  if (std::ranges::count(messages_, message.id(), &proto::Message::id) > 0) return true;
+  proto::MessagePayload payload;
+  if (!payload.ParseFromString(message.payload())) return false;
+  const proto::MessagePayload::HealthChange& change = payload.health_change();
+  if (payload.staff().command().has_revive() && !message.is_returned()) {
+    discard_attacks(ObjectId{message.target()});
+    return false;
+  }
+  const Object& target = writer_.get_store().get(ObjectId{message.target()});
+  if (!change.has_origin() || !game::is_in_weapon_range(target, change) ||
+      context_.ghost_feed.load_doors(target.pose, from_proto(change.origin().position()))) {
+    return false;
+  }
+  messages_.push_back(message);
+  return true;
+}
+
+// A revive undoes all earlier damage, so it need not wait for it. It would otherwise either delay
+// later damage or undo that too.
+void AttackQueue::discard_attacks(ObjectId target) {
+  for (proto::Message& attack : take_messages()) {
+    if (ObjectId{attack.target()} != target) {
+      messages_.push_back(std::move(attack));
+      continue;
+    }
+    writer_.consume_message(attack, [&](game::Transaction& transaction) {
+      transaction.get_record().set_result(proto::RESULT_UNAVAILABLE);
+      transaction.consume_message(MessageId{attack.id()}, /*is_refused=*/false);
+    });
+  }
+}
+
+}  // namespace nimbara::simulation

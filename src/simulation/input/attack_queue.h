@@ -1,0 +1,27 @@
+// The attacks that wait until the node has loaded the doors in their line of fire.
+#pragma once
+
+#include <vector>
+
+#include "simulation/writer/partition_writer.h"
+
+namespace nimbara::simulation {
+
+class AttackQueue {
+ public:
+  AttackQueue(SessionContext& context, PartitionWriter& writer)
+      : context_(context), writer_(writer) {}
+
+  // Returns true, and keeps the message, if it is such an attack. The target is in the store.
+  bool defer_message(const proto::Message& message);
+  [[nodiscard]] std::vector<proto::Message> take_messages() { return std::exchange(messages_, {}); }
+
+ private:
+  void discard_attacks(ObjectId target);
+
+  SessionContext& context_;
+  PartitionWriter& writer_;
+  std::vector<proto::Message> messages_;  // In the order of their delivery.
+};
+
+}  // namespace nimbara::simulation

@@ -1,0 +1,114 @@
+// Applies players' inputs to the characters of one partition, each exactly once.
+#pragma once
+
+#include <map>
+
+#include "game/actions/actions.h"
+#include "simulation/input/action_scheduler.h"
+#include "simulation/input/action_wait_tracker.h"
+#include "simulation/input/target_prefetcher.h"
+#include "simulation/scripts/script_system.h"
+
+namespace nimbara::simulation {
+
+class InputProcessor {
+ public:
+  InputProcessor(SessionContext& context, PartitionWriter& writer, ScriptSystem& scripts)
+      : context_(context), writer_(writer), scripts_(scripts) {}
+
+  [[nodiscard]] ControllerTable& get_controllers() { return controllers_; }
+  void adopt_character(const Object& character);
+  // Call it after a transaction has changed a root.
+  void refresh_character(const Object& character, bool is_repositioned);
+  // Call it before the handoff of a root.
+  void save_wait(ObjectId id) { wait_tracker_.save_wait(id); }
+  // Returns the unapplied inputs of a root that was handed off.
+  void release_character(ObjectId id);
+
+  // Renews the time budget of actions.
+  void start_poll() { scheduler_.start_poll(); }
+  // Returns whether handle_input would apply `input` as a login now. Gateways repeat a login.
+  [[nodiscard]] bool is_login_applicable(const proto::Input& input) const;
+  // Both return false if they concern no character of this partition.
+  bool handle_input(proto::Input& input);
+  bool handle_target_reply(const proto::TargetReply& reply);
+  // Runs the waiting actions whose parties have arrived, and repeats the due requests of the rest.
+  // Then it runs deferred actions, within the time budget.
+  void retry_waiting_actions();
+  // Returns when retry_waiting_actions has a request to repeat or a deferred action.
+  [[nodiscard]] Instant get_retry_time() const;
+  // Returns whether a member's action has waited longer than the action behind `order`.
+  [[nodiscard]] bool has_older_request(std::span<const ObjectId> members,
+                                       const proto::HandoffOrder& order) const;
+  // Returns whether a waiting action needs a member, and is older than the one behind `order`.
+  [[nodiscard]] bool is_pinned(std::span<const ObjectId> members,
+                               const proto::HandoffOrder& order) const;
+  void append_pins(std::vector<PartyPin*>& pins);
+  // Runs the actions of a character that was locked. Returns its deferred login or logout.
+  [[nodiscard]] std::optional<proto::Input> resume_character(ObjectId id);
+
+  // Call it once per step. Removes expired offers, logs out silent characters, and returns those
+  // that can become dormant. A suspended group takes no steps, which would count its silence.
+  [[nodiscard]] std::vector<ObjectId> expire_characters(
+      const std::function<bool(const Object& steering_root)>& is_suspended);
+  // For a period in which inputs could not arrive.
+  void restart_input_timers();
+
+ private:
+  // The next action waits for a party that is in another partition.
+  struct TargetWait {
+    PartyPin pin;          // Its priority is the wait's first world time, less the advance.
+    ObjectId requester{};  // TargetRequest.actor.
+    ObjectId target{};
+    std::uint64_t request_number = 0;  // Of the requests for `target`; 0 before the first.
+    Instant next_request_time;
+    Pose actor_pose;
+    double actor_path_length = 0;    // In quanta, since the start of the wait.
+    bool needs_exact_range = false;  // A reply could not tell whether the target is in range.
+  };
+
+  void change_login(ObjectId id, Controller& controller, std::uint64_t nonce,
+                    bool is_service = false);
+  // For a login or logout of a locked character.
+  void defer_login(const Object& character, Controller& controller, proto::Input& input);
+  void discard_inputs(ObjectId id, Controller& controller);
+  void accept_move(const Object& character, Controller& controller, proto::Input& input);
+  void accept_action(const Object& character, Controller& controller, proto::Input& input);
+  void run_actions(ObjectId id, Controller& controller, const proto::TargetReply* reply,
+                   bool is_admitted = false);
+  // Returns whether the first action of a locked character has timed out.
+  bool await_unlock(ObjectId id, const Controller& controller);
+  void erase_waits(ObjectId id);
+  // Returns false if the action must wait for a party.
+  bool resolve_parties(ObjectId id, const Controller& controller, game::ParsedAction& parsed,
+                       const proto::TargetReply* reply);
+  // Returns false if the action must wait for the doors that may block its reach. After
+  // party_timeout it sets parsed.refusal instead.
+  bool load_doors(ObjectId id, game::ParsedAction& parsed);
+  [[nodiscard]] bool is_party_missing(ObjectId id, const game::ParsedAction& parsed,
+                                      ObjectId party) const;
+  // Returns true if the reply decides the action, and has prepared `parsed` accordingly.
+  bool apply_reply(const proto::TargetReply& reply, TargetWait& wait,
+                   game::ParsedAction& parsed) const;
+  TargetWait& update_wait(ObjectId id, const game::ParsedAction& parsed);
+  // Returns by how much the requests of the character's next action count as older.
+  [[nodiscard]] Duration get_priority_advance(ObjectId id) const;
+  void suspend_wait(ObjectId id);
+  void request_party(ObjectId id, const Controller& controller, const game::ParsedAction& parsed,
+                     TargetWait& wait);
+  [[nodiscard]] ObjectId choose_requester(ObjectId id, const game::ParsedAction& parsed) const;
+  // Returns false if a script's handler waits, or the action needs a stopped loan.
+  bool execute_action(ObjectId id, const proto::Input::Action& input,
+                      const game::ParsedAction& parsed, bool is_scripted = false);
+
+  SessionContext& context_;
+  PartitionWriter& writer_;
+  ScriptSystem& scripts_;
+  ControllerTable controllers_;
+  ActionScheduler scheduler_;
+  std::map<ObjectId, TargetWait> waits_;  // By character.
+  ActionWaitTracker wait_tracker_{context_, writer_};
+  TargetPrefetcher prefetcher_{context_, writer_, controllers_};
+};
+
+}  // namespace nimbara::simulation

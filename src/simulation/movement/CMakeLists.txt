@@ -1,0 +1,2 @@
+nimbara_add_library(simulation_movement nimbara_game_actions nimbara_game_space
+  nimbara_game_transaction nimbara_protocol nimbara_simulation_feed nimbara_simulation_handoff)

@@ -1,0 +1,130 @@
+// Moves the objects of one partition, and writes their movement rows.
+#pragma once
+
+#include <set>
+
+#include "game/actions/coupling.h"
+#include "game/space/motion.h"
+#include "game/space/route.h"
+#include "simulation/handoff/handoff_planner.h"
+#include "simulation/movement/slice_builder.h"
+
+namespace nimbara::simulation {
+
+// A step visits only characters, NPCs that have somewhere to go, and objects that just lost their
+// driver. It depends only on saved state and unapplied moves; all other members are caches.
+class MovementSystem {
+ public:
+  MovementSystem(SessionContext& context, PartitionWriter& writer, ControllerTable& controllers,
+                 HandoffPlanner& planner);
+
+  // The root takes no step up to `covered_slot`, which its previous owner has simulated.
+  void adopt_root(const Object& root, Slot covered_slot);
+  // A group that a player steers takes no step until the doors on its path are loaded. `root` is
+  // the group's steering root.
+  [[nodiscard]] bool is_suspended(const Object& root) const {
+    return suspended_ids_.contains(root.id);
+  }
+  // Ends the suspensions whose cause is gone. Returns their roots by covered slot.
+  [[nodiscard]] std::map<Slot, std::vector<ObjectId>> take_resumed_roots();
+  // Call it after a transaction has created or changed a root.
+  void refresh_root(const Object& root);
+  void release_root(ObjectId id);
+  // Returns the `covered_slot` of the root's adoption, the slot that it has stepped early, or the
+  // last slot before its suspension.
+  [[nodiscard]] Slot get_covered_slot(const Object& root);
+
+  [[nodiscard]] bool can_step_early() const {
+    return !early_slot_ && !(npcs_.empty() && added_npcs_.empty());
+  }
+  // Sends the step of the uncoupled NPCs as a batch of its own. The next step_all omits them.
+  void step_early(Slot slot);
+
+  // Both add the slices of one step to the writer's batch.
+  void step_all(Slot previous_slot, Slot slot);
+  void step_roots(std::span<const ObjectId> root_ids, Slot slot);
+
+ private:
+  struct RootState {
+    // Steps for which plan_leg would return a free NPC's current velocity. 0 for every other root.
+    std::uint32_t leg_step_count = 0;
+    bool is_weaving = false;      // A free NPC whose element of courses_ matches its route.
+    bool is_stopped = false;      // Frozen, or stopped by a loan or a full presence queue.
+    std::uint64_t last_pass = 0;  // The latest call of step_all or step_roots that visited it.
+    Slot covered_slot{};
+    Slot early_slot{};  // Of the latest step_early that moved it.
+
+    void discard_plan() {
+      leg_step_count = 0;
+      is_weaving = false;
+    }
+  };
+  struct NpcEntry {
+    Cell cell;
+    ObjectId id{};
+    ObjectIndex index = 0;
+    auto operator<=>(const NpcEntry&) const = default;
+  };
+  struct Motion {
+    Vector3 displacement;
+    std::optional<std::uint16_t> heading;
+    bool has_route_ended = false;
+    std::optional<game::CharacterMotion> driver_command;  // From get_motion, if it has steered.
+  };
+
+  [[nodiscard]] RootState& get_state(const Object& root);
+  void start_pass();
+  void add_npc(const Object& npc);
+  void merge_added_npcs();
+  void continue_leg(Object& npc);
+  // Returns false if the step needs the whole route.
+  bool continue_weaving(Object& npc, const game::Course& course);
+  void keep_plan(const Object& npc, const game::Leg& leg);
+  // `early_tick` is set if step_early calls it.
+  void step_npcs(std::vector<NpcEntry>& entries, Slot slot, std::optional<Tick> early_tick);
+  void step_remaining_npcs(Slot slot);
+  // Returns true if the group follows a route that has ended.
+  bool step_group(const Object& member, Slot slot);
+  // Returns whether the node has the doors that can block `displacement` for a member.
+  [[nodiscard]] bool load_doors(Vector3 displacement);
+  // Returns the saved motion, with the effect of the unapplied move.
+  [[nodiscard]] game::CharacterMotion get_motion(const Object& character,
+                                                 const Controller& controller) const;
+  // Both return nothing if the step must wait for doors.
+  [[nodiscard]] std::optional<Motion> steer_group(const game::Steering& steering);
+  [[nodiscard]] std::optional<Motion> steer_by_command(const game::Steering& steering);
+  [[nodiscard]] Motion steer_by_route(ObjectId npc_id);
+  [[nodiscard]] Vector3 clip_motion(Vector3 displacement, bool is_blocked_by_doors);
+  void move_member(Object& member, const Motion& motion, std::uint64_t move_sequence_increase = 0);
+  void move_character(Object& character, Controller& controller, const Motion& motion,
+                      bool is_driver, Slot slot);
+  void save_motion(Object& character, Controller& controller, game::CharacterMotion motion,
+                   Slot slot);
+  void write_rows();
+
+  SessionContext& context_;
+  PartitionWriter& writer_;
+  ObjectStore& store_;
+  ControllerTable& controllers_;
+  HandoffPlanner& planner_;
+  SliceBuilder slices_;
+  std::vector<MotionStateRow> motion_rows_;
+
+  std::uint64_t pass_ = 0;
+  std::uint64_t definition_version_ = 0;  // That the legs were planned for.
+  Slot previous_slot_{};                  // Of the step before the running one.
+  std::optional<Slot> early_slot_;        // From step_early until the next step_all.
+  std::vector<RootState> states_;         // By ObjectIndex.
+  std::vector<game::Course> courses_;     // By ObjectIndex; empty until an NPC weaves.
+  // Ascending, so that each slice is filled in one run. The next step drops outdated entries.
+  std::vector<NpcEntry> npcs_;
+  std::vector<NpcEntry> added_npcs_;
+  std::set<ObjectId> suspended_ids_;
+  std::vector<ObjectId> driverless_ids_;  // Roots that may need a row that stops them.
+
+  // Buffers for the group that step_group is moving.
+  std::vector<ObjectId> members_;
+  std::vector<game::Box> boxes_;
+};
+
+}  // namespace nimbara::simulation

@@ -1,0 +1,66 @@
+#include "simulation/node/handoff_writer.h"
+
+#include "core/planted_bugs.h"
+
+namespace nimbara::simulation {
+namespace {
+
+void add_group(const ObjectStore& store, const PlannedHandoff& planned, proto::Handoff& handoff) {
+  proto::Handoff::Group& group = *handoff.add_groups();
+  group.set_destination(to_number(planned.destination));
+  if (planned.destination_shard) group.set_destination_shard(to_number(*planned.destination_shard));
+  std::span<const ObjectId> members = planned.members;
+  if (is_bug_planted("hand_off_half_a_group")) members = members.first((members.size() + 1) / 2);
+  for (const ObjectId id : members) {
+    proto::Fence& fence = *group.add_members();
+    fence.set_object(to_number(id));
+    fence.set_epoch(to_number(store.get(id).epoch));
+  }
+}
+
+}  // namespace
+
+void HandoffWriter::send_handoffs(std::span<const PlannedHandoff> handoffs) {
+  std::map<Slot, proto::Handoff> records = prepare_handoffs(handoffs);
+  for (const PlannedHandoff& planned : handoffs) writer_.flush_changes(planned.members);
+  for (auto& [slot, handoff] : records) {
+    proto::SessionRecord record;
+    *record.mutable_handoff() = std::move(handoff);
+    outbox_.send_record(std::move(record));
+  }
+}
+
+void HandoffWriter::seal_groups(std::span<const PlannedHandoff> handoffs) {
+  for (auto& [slot, handoff] : prepare_handoffs(handoffs)) {
+    *writer_.get_batch().add_seals() = std::move(handoff);
+  }
+  writer_.flush_transactions();
+  for (const PlannedHandoff& planned : handoffs) {
+    for (const ObjectId id : planned.members) store_.get(sealed_ids_.emplace_back(id)).session = {};
+  }
+}
+
+std::map<Slot, proto::Handoff> HandoffWriter::prepare_handoffs(
+    std::span<const PlannedHandoff> handoffs) {
+  std::map<Slot, proto::Handoff> records;
+  for (const PlannedHandoff& planned : handoffs) {
+    for (const ObjectId id : planned.members) {
+      scripts_.get_timers().save_timers(id);
+      inputs_.save_wait(id);
+      loans_.return_loans(id);
+    }
+    const Slot slot = get_covered_slot(planned);
+    records[slot].set_covered_slot(to_number(slot));
+    add_group(store_, planned, records[slot]);
+  }
+  return records;
+}
+
+Slot HandoffWriter::get_covered_slot(const PlannedHandoff& handoff) {
+  const ObjectId root = game::find_steering(store_, store_.get(handoff.members.front())).root;
+  const Slot own_slot = movement_.get_covered_slot(store_.get(root));
+  if (movement_.is_suspended(store_.get(root))) return own_slot;
+  return std::max(scheduler_.get_covered_slot(), own_slot);
+}
+
+}  // namespace nimbara::simulation

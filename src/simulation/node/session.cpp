@@ -1,0 +1,213 @@
+#include "simulation/node/session.h"
+
+namespace nimbara::simulation {
+
+Session::Session(Environment& environment, LogLink& link, const WorldClock& clock,
+                 GhostFeed& ghost_feed, const proto::Attached& attached)
+    : context_{.environment = environment,
+               .clock = clock,
+               .saved_doors = ghost_feed.get_doors(),
+               .ghost_feed = ghost_feed,
+               .session = SessionId{attached.session()},
+               .definition = attached.definition(),
+               .outbox = Outbox(link, SessionId{attached.session()})},
+      ghost_feed_(ghost_feed) {
+  ghost_feed.set_districts(attached.definition());
+  context_.scripts.start_load(environment, context_.definition);
+  finish_script_load();
+}
+
+void Session::write_resume_position(proto::Attach& attach) const {
+  grants_.write_position(attach);
+  attach.set_definition_version(context_.definition.version());
+}
+
+// The backlog is lost like the messages in transit, which the next leader or a gateway repeats.
+void Session::suspend() {
+  context_.outbox.suspend();
+  inbox_.discard_backlog();
+}
+
+void Session::resume(const proto::Attached& attached) {
+  context_.outbox.resume(Sequence{attached.last_sequence()});
+  context_.restrictions = attached.restrictions();
+  grants_.discard_partial_group();
+  arriving_moves_.clear();
+  if (attached.has_definition()) handle_definition(attached.definition());
+  handle_map(attached.map());
+  for (auto& [id, partition] : partitions_) partition.handle_resume();
+}
+
+void Session::handle_message(proto::FromReplica& message) {
+  // Steps don't wait for the backlog.
+  context_.outbox.raise_saved_sequence(
+      Sequence{std::max(message.saved().sequence(), message.heartbeat_reply().saved_sequence())});
+  inbox_.receive_message(message);
+}
+
+void Session::dispatch_message(proto::FromReplica& message) {
+  switch (message.type_case()) {
+    case proto::FromReplica::kSaved:
+      context_.outbox.handle_saved(Sequence{message.saved().sequence()});
+      break;
+    case proto::FromReplica::kHeartbeatReply:
+      context_.outbox.handle_saved(Sequence{message.heartbeat_reply().saved_sequence()});
+      edit_progress_.handle_heartbeat_reply(message.heartbeat_reply());
+      break;
+    case proto::FromReplica::kGrant:
+      handle_grant(message.grant());
+      break;
+    case proto::FromReplica::kRestrictions:
+      context_.restrictions = message.restrictions();
+      break;
+    case proto::FromReplica::kQuarantine:
+      context_.scripts.set_quarantine(message.quarantine());
+      break;
+    case proto::FromReplica::kDefinition:
+      handle_definition(message.definition());
+      break;
+    case proto::FromReplica::kMap:
+      handle_map(message.map());
+      break;
+    case proto::FromReplica::kTargetReply:
+      handle_target_reply(message.target_reply());
+      break;
+    case proto::FromReplica::kKeyReply:
+      context_.scripts.remember_key_owner(message.key_reply().key(),
+                                          ObjectId{message.key_reply().object()});
+      for (auto& [id, partition] : partitions_) partition.handle_key_reply(message.key_reply());
+      break;
+    case proto::FromReplica::kMessage:
+      // If the target has left, its next owner gets the message with the grant.
+      if (Partition* owner = find_owner(ObjectId{message.message().target()})) {
+        owner->handle_message(message.message());
+      }
+      break;
+    case proto::FromReplica::kHandoffOrder:
+      if (Partition* owner = find_owner(ObjectId{message.handoff_order().object()})) {
+        owner->handle_order(message.handoff_order());
+      }
+      break;
+    default:
+      break;
+  }
+}
+
+Instant Session::poll() {
+  finish_script_load();
+  inbox_.poll();
+  Instant deadline = inbox_.has_backlog() ? context_.environment.get_time() : Instant::max();
+  for (auto& [id, partition] : partitions_) deadline = std::min(deadline, partition.poll());
+  std::erase_if(partitions_, [](const auto& entry) { return entry.second.is_obsolete(); });
+  edit_progress_.poll();
+  context_.outbox.flush_returned_inputs();
+  run_script_slice();
+  return deadline;
+}
+
+void Session::add_loads(proto::Heartbeat& heartbeat) const {
+  for (const auto& [id, partition] : partitions_) *heartbeat.add_loads() = partition.get_load();
+}
+
+void Session::add_edit_progress(proto::Heartbeat& heartbeat) const {
+  heartbeat.set_loaded_version(context_.scripts.get_definition_version());
+  *heartbeat.mutable_edit_progress() = edit_progress_.get_progress();
+}
+
+void Session::request_doors() {
+  const Instant now = context_.environment.get_time();
+  for (auto& [id, partition] : partitions_) {
+    for (const Pose& pose : partition.collect_player_poses()) ghost_feed_.request_doors(pose, now);
+  }
+  ghost_feed_.flush_subscriptions(now);
+}
+
+void Session::handle_definition(const proto::WorldDefinition& definition) {
+  if (definition.version() <= context_.definition.version()) return;
+  ghost_feed_.set_districts(definition);
+  context_.definition = definition;
+  context_.terrain = game::Terrain(definition);
+  context_.scripts.start_load(context_.environment, definition);
+  finish_script_load();
+}
+
+void Session::finish_script_load() {
+  std::optional<game::Content> content = context_.scripts.finish_load(context_.environment);
+  if (!content) return;
+  context_.content = std::move(*content);
+  for (auto& [id, partition] : partitions_) partition.handle_scripts();
+}
+
+void Session::handle_map(const proto::PartitionMap& map) {
+  if (map.version() < context_.map.version()) return;
+  context_.map = map;
+  for (const proto::PartitionMap::Partition& partition : map.partitions()) {
+    if (SessionId{partition.session()} == get_id()) ensure_partition(PartitionId{partition.id()});
+  }
+  for (auto& [id, partition] : partitions_) partition.handle_map();
+}
+
+void Session::handle_grant(const proto::Grant& grant) {
+  const Instant now = context_.environment.get_time();
+  std::map<PartitionId, std::vector<Object>> objects_by_partition;
+  HashMap<ObjectId, PartitionId> partition_ids;
+  partition_ids.reserve(grant.objects().size());
+  for (Object& object : grants_.receive_grant(grant)) {
+    const PartitionId partition_id =
+        object.is_root() ? object.partition : partition_ids[object.holder];
+    partition_ids[object.id] = partition_id;
+    if (object.data->has_input()) ghost_feed_.request_doors(object.pose, now);
+    objects_by_partition[partition_id].push_back(std::move(object));
+  }
+  ghost_feed_.flush_subscriptions(now);
+  for (auto& [id, objects] : objects_by_partition) {
+    ensure_partition(id).adopt_objects(
+        std::move(objects), Slot{grant.covered_slot()}, arriving_moves_,
+        {grant.advanced_roots().data(), static_cast<std::size_t>(grant.advanced_roots_size())});
+  }
+  if (grants_.is_incomplete()) return;
+  for (auto& [id, move] : std::exchange(arriving_moves_, {})) handle_input(move);
+}
+
+void Session::handle_input(proto::Input& input) {
+  for (auto& [id, partition] : partitions_) {
+    if (partition.handle_input(input)) return;
+  }
+  if (input.has_move() && grants_.is_incomplete()) {
+    proto::Input& latest = arriving_moves_[ObjectId{input.character()}];
+    if (input.move().sequence() >= latest.move().sequence()) latest = std::move(input);
+  } else {
+    context_.outbox.return_input(std::move(input));
+  }
+}
+
+void Session::handle_target_reply(const proto::TargetReply& reply) {
+  for (auto& [id, partition] : partitions_) {
+    if (partition.handle_target_reply(reply)) return;
+  }
+}
+
+Partition& Session::ensure_partition(PartitionId id) {
+  return partitions_.try_emplace(id, context_, id).first->second;
+}
+
+Partition* Session::find_owner(ObjectId id) {
+  for (auto& [partition_id, partition] : partitions_) {
+    if (partition.has_object(id)) return &partition;
+  }
+  return nullptr;
+}
+
+// Partitions take turns, so a short script is not queued behind a long one.
+void Session::run_script_slice() {
+  auto entry = partitions_.upper_bound(last_script_partition_);
+  for (std::size_t count = 0; count < partitions_.size(); ++count, ++entry) {
+    if (entry == partitions_.end()) entry = partitions_.begin();
+    if (!entry->second.has_script_work()) continue;
+    last_script_partition_ = entry->first;
+    entry->second.run_script_slice();
+    return;
+  }
+}
+
+}  // namespace nimbara::simulation

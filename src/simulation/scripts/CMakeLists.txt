@@ -1,0 +1,4 @@
+nimbara_add_library(simulation_scripts nimbara_core nimbara_game_actions
+  nimbara_game_transaction nimbara_objects nimbara_script_bindings nimbara_script_runtime
+  nimbara_script_sandbox nimbara_simulation_clock nimbara_simulation_feed
+  nimbara_simulation_writer)

@@ -1,0 +1,35 @@
+#include "simulation/scripts/claim_source.h"
+
+namespace nimbara::simulation {
+
+// PartitionWriter indexes the claims of each changed object.
+void ClaimSource::refresh_root(const Object& /*root*/, const RootScriptState& /*state*/) {}
+
+Progress ClaimSource::run_next_handler(const RootScriptState& state) {
+  const auto claim = writer_.get_key_claims().find_claim(state.id);
+  if (!state.is_up_to_date || !claim || !claim->is_granted.has_value()) return Progress::idle;
+  const ObjectId claimant = claim->claimant;
+  const bool is_granted = *claim->is_granted;
+  if (!is_loaded(script::get_script_state(writer_.get_store().get(claimant)).definition_version()))
+    return Progress::idle;
+  return run_once(
+      state.id, "script_claim", [&](game::Transaction& transaction, script::Host& host) {
+        return get_runtime()->run_claim_outcome(transaction, host, claimant, is_granted);
+      });
+}
+
+void ClaimSource::start_step(Slot /*slot*/) {
+  for (const ObjectId id : writer_.get_key_claims().poll_claims(context_.outbox))
+    due_ids_.insert(id);
+}
+
+bool ClaimSource::has_work(ObjectId id) const {
+  return writer_.get_key_claims().find_claim(id).has_value();
+}
+
+void ClaimSource::handle_key_reply(const proto::KeyReply& reply) {
+  if (const std::optional<ObjectId> root = writer_.get_key_claims().handle_reply(reply))
+    due_ids_.insert(*root);
+}
+
+}  // namespace nimbara::simulation

@@ -1,0 +1,186 @@
+#include "simulation/scripts/job_runner.h"
+
+#include <algorithm>
+
+namespace nimbara::simulation {
+namespace {
+
+constexpr Duration max_burst_duration = 50ms;
+// A handler restarts with a new priority whenever its root is fetched by another, so the handlers
+// of a contended root would always be the youngest. They count as older by this much, which still
+// lets a request that has waited longer win.
+constexpr Duration handler_priority_advance = 1s;
+constexpr Duration account_priority_advance = 2s;
+
+}  // namespace
+
+JobResult JobRunner::run_action(ObjectId actor, const Handler& handler,
+                                std::vector<ObjectId> parties, Duration priority_advance) {
+  return run_job(
+      JobType::action, start_job(JobType::action, actor, priority_advance), handler,
+      [&](const auto& rule) { return writer_.run_transaction(actor, "", rule); },
+      std::move(parties));
+}
+
+JobResult JobRunner::run_background_handler(ObjectId root, const Handler& handler,
+                                            const Committer& commit) {
+  ScriptJob& job = start_job(
+      JobType::background, root,
+      writer_.get_store().get(root).has_pose ? handler_priority_advance : account_priority_advance);
+  const std::uint32_t previous_counter = context_.last_counter;
+  const JobResult result = run_job(JobType::background, job, handler, commit, {});
+  background_id_count_ += context_.last_counter - previous_counter;
+  return result;
+}
+
+void JobRunner::delay_action(ObjectId actor, ScriptJob::Condition condition) {
+  ScriptJob& job = start_job(JobType::action, actor, Duration{});
+  job.request_condition(std::move(condition));
+  job.start_waiting({actor});
+}
+
+const ScriptJob* JobRunner::find_job(JobType type, ObjectId root) const {
+  const Jobs& jobs = jobs_[static_cast<std::size_t>(type)];
+  const auto job = jobs.find(root);
+  return job == jobs.end() ? nullptr : &job->second;
+}
+
+bool JobRunner::is_blocked(JobType type, ObjectId root) {
+  const auto job = get_jobs(type).find(root);
+  return job != get_jobs(type).end() && !job->second.poll();
+}
+
+void JobRunner::release_root(ObjectId root) {
+  for (Jobs& jobs : jobs_) jobs.erase(root);
+  costs_.remove_root(root);
+}
+
+bool JobRunner::handle_target_reply(const proto::TargetReply& reply) {
+  return std::ranges::any_of(jobs_, [&](Jobs& jobs) {
+    const auto job = jobs.find(ObjectId{reply.actor()});
+    return job != jobs.end() && job->second.handle_target_reply(reply);
+  });
+}
+
+bool JobRunner::handle_key_reply(const proto::KeyReply& reply) {
+  bool is_awaited = false;
+  for (Jobs& jobs : jobs_) {
+    for (auto& [id, job] : jobs) is_awaited = job.handle_key_reply(reply) || is_awaited;
+  }
+  return is_awaited;
+}
+
+std::vector<ObjectId> JobRunner::poll_jobs() {
+  for (auto& [id, job] : get_jobs(JobType::background)) {
+    if (job.poll()) due_ids_.insert(id);
+  }
+  std::vector<ObjectId> actors;
+  for (auto& [id, job] : get_jobs(JobType::action)) {
+    if (job.poll() || job.has_timed_out()) actors.push_back(id);
+  }
+  return actors;
+}
+
+Instant JobRunner::get_poll_time() const {
+  Instant time = Instant::max();
+  for (const Jobs& jobs : jobs_) {
+    for (const auto& [id, job] : jobs) time = std::min(time, job.get_poll_time());
+  }
+  return time;
+}
+
+bool JobRunner::is_pinned(std::span<const ObjectId> members,
+                          const proto::HandoffOrder* order) const {
+  return std::ranges::any_of(jobs_, [&](const Jobs& jobs) {
+    return std::ranges::any_of(jobs, [&](const auto& entry) {
+      return entry.second.get_pin().is_pinning(writer_, members, order,
+                                               context_.environment.get_time());
+    });
+  });
+}
+
+void JobRunner::append_pins(std::vector<PartyPin*>& pins) {
+  for (Jobs& jobs : jobs_) {
+    for (auto& [id, job] : jobs) pins.push_back(&job.get_pin());
+  }
+}
+
+Duration JobRunner::get_remaining_burst_time() const { return max_burst_duration - burst_time_; }
+
+Duration JobRunner::record_spent_time(Instant start_time) {
+  const Duration duration = context_.environment.get_time() - start_time;
+  spent_time_ += duration;
+  burst_time_ += duration;
+  return duration;
+}
+
+Duration JobRunner::finish_step() {
+  costs_.finish_step();
+  background_id_count_ = 0;
+  return std::exchange(spent_time_, {});
+}
+
+ScriptJob& JobRunner::start_job(JobType type, ObjectId root, Duration priority_advance) {
+  return get_jobs(type).try_emplace(root, context_, writer_, root, priority_advance).first->second;
+}
+
+JobResult JobRunner::run_job(JobType type, ScriptJob& job, const Handler& handler,
+                             const Committer& commit, std::vector<ObjectId> parties) {
+  const Instant start_time = context_.environment.get_time();
+  const ObjectId root = job.get_pin().root;
+  std::ranges::copy(job.get_pin().parties, std::back_inserter(parties));
+  script::Outcome outcome;
+  const auto rule = [&](game::Transaction& transaction) {
+    outcome = handler(transaction, job);
+    request_prerequisites(job, transaction, outcome);
+    if (outcome.must_rerun || outcome.is_postponed) throw game::Refusal{};
+  };
+  const auto run_rule = [&] {
+    if (writer_.run_with_loans(parties, [&] { return commit(rule); }))
+      return outcome.has_failed() ? JobResult::failed : JobResult::completed;
+    if (outcome.must_rerun) return JobResult::waiting;
+    return outcome.is_postponed ? JobResult::postponed : JobResult::refused;
+  };
+  JobResult result = run_rule();
+  if (result == JobResult::refused && type == JobType::background) {
+    // The writer has added operations past a limit, which also undid the removal of the cause.
+    job.record_failed_commit();
+    parties.clear();
+    result = run_rule();
+  }
+  if (result == JobResult::waiting) {
+    job.start_waiting(std::move(outcome.parties));
+  } else {
+    erase_job(type, root);
+  }
+  if (result == JobResult::failed && outcome.kept_call)
+    retries_.record_failure(root, make_retry_key(*outcome.kept_call));
+  if (outcome.has_met_kept_create_call) {
+    retries_.end_delay(root, {RetryKey::Type::creation});
+    due_ids_.insert(root);
+  }
+  if (!outcome.get_failure_message().empty())
+    context_.scripts.report_error(outcome.get_failure_message(), start_time);
+  context_.environment.record_script_instructions(outcome.instruction_count);
+  costs_.add_duration(root, record_spent_time(start_time));
+  return result;
+}
+
+void JobRunner::request_prerequisites(ScriptJob& job, const game::Transaction& transaction,
+                                      script::Outcome& outcome) {
+  // Queued migrations have their own budgets, so the handler may succeed after them.
+  if (const auto count =
+          outcome.has_failed() ? fields_.find_final_count(outcome.migrated_ids) : std::nullopt) {
+    job.request_condition([this, count] { return fields_.get_dequeued_count() >= *count; });
+    outcome.must_rerun = true;
+    outcome.error.clear();
+    outcome.exceeded_limit.clear();
+  }
+  if (outcome.must_rerun) return;
+  std::set<ObjectId> root_ids = writer_.collect_roots_to_stop(transaction);
+  if (root_ids.empty()) return;
+  job.request_stopped_loans(std::move(root_ids));
+  outcome.must_rerun = true;
+}
+
+}  // namespace nimbara::simulation

@@ -1,0 +1,82 @@
+#include "simulation/scripts/timer_source.h"
+
+#include "script/bindings/timers.h"
+
+namespace nimbara::simulation {
+namespace {
+
+constexpr Duration max_unsaved_postponement = 250ms;
+constexpr std::size_t max_step_timer_byte_count = std::size_t{128} << 10U;
+
+}  // namespace
+
+void TimerSource::refresh_root(const Object& root, const RootScriptState& state) {
+  if (get_runtime() == nullptr) return timers_.remove_root(root.id);
+  const proto::ScriptState& saved = state.saved.script();
+  index_timers(root.id, saved);
+  if (script::find_timer_to_retry(saved, context_.scripts.get_definition_version()) != nullptr)
+    due_ids_.insert(root.id);
+}
+
+Progress TimerSource::run_next_handler(const RootScriptState& state) {
+  const proto::ScriptState& saved = state.saved.script();
+  // An earlier handler may have changed the timers since refresh_root.
+  index_timers(state.id, saved);
+  std::optional<TimerQueue::DueTimer> due = timers_.find_due_timer(state.id, saved);
+  if (const script::Timer* failed =
+          script::find_timer_to_retry(saved, context_.scripts.get_definition_version())) {
+    due = {*failed, failed->due_time_us()};
+  }
+  if (!state.is_up_to_date || !due) return Progress::idle;
+  const TimerQueue::DueTimer& due_timer = *due;
+  const Progress progress =
+      run_once(state.id, "script_timer", [&](game::Transaction& transaction, script::Host& host) {
+        return get_runtime()->run_timer(transaction, host, due_timer.timer, due_timer.due_time_us);
+      });
+  if (progress == Progress::advanced) timers_.mark_fired(state.id, due_timer.timer);
+  return progress;
+}
+
+void TimerSource::start_step(Slot slot) {
+  const Duration world_time = context_.step_duration * static_cast<std::int64_t>(to_number(slot));
+  Environment& environment = context_.environment;
+  const Instant now = environment.get_time();
+  for (const ObjectId id : timers_.advance(world_time, environment.get_wall_time(), now))
+    due_ids_.insert(id);
+}
+
+// Roots take turns, so that a step of an overloaded partition has bounded work.
+void TimerSource::finish_step(Duration skipped_time) {
+  timers_.postpone_game_timers(skipped_time);
+  unsaved_skipped_time_ += skipped_time;
+  if (postponed_ids_.empty() && unsaved_skipped_time_ >= max_unsaved_postponement) {
+    postponed_ids_ = timers_.collect_game_timer_roots();
+    unsaved_skipped_time_ = {};
+  }
+  for (std::size_t byte_count = 0;
+       !postponed_ids_.empty() && byte_count < max_step_timer_byte_count;
+       postponed_ids_.pop_back()) {
+    const Object* root = writer_.get_store().find(postponed_ids_.back());
+    if (root == nullptr || writer_.is_locked(*root)) continue;
+    byte_count += root->data->server_state().size();
+    save_timers(root->id);
+  }
+}
+
+void TimerSource::save_timers(ObjectId id) {
+  if (!timers_.has_timers(id)) return;
+  proto::ScriptState state = script::get_script_state(writer_.get_store().get(id));
+  index_timers(id, state);
+  if (timers_.apply_adjustments(id, state) &&
+      writer_.run_transaction(id, "script_timer_delay", [&](game::Transaction& transaction) {
+        script::set_script_state(transaction, id, state);
+      })) {
+    timers_.mark_saved(id);
+  }
+}
+
+void TimerSource::index_timers(ObjectId id, const proto::ScriptState& state) {
+  timers_.refresh_root(id, state, context_.get_world_time(), context_.environment.get_time());
+}
+
+}  // namespace nimbara::simulation

@@ -1,0 +1,73 @@
+#include "simulation/writer/key_claim_tracker.h"
+
+#include <algorithm>
+
+#include "script/bindings/saved_state.h"
+
+namespace nimbara::simulation {
+namespace {
+
+// Claims take turns, so the requests are bounded while shard 0 is down.
+constexpr std::size_t max_polled_claim_count = 256;
+
+}  // namespace
+
+void KeyClaimTracker::track_object(const Object& object) {
+  for (const proto::KeyClaim& claim : object.data->key_claims()) {
+    claims_.try_emplace(claim.id(), Claim{object.id});
+  }
+  if (!object.is_root() && !object.data->server_state().empty() &&
+      !script::get_script_state(object).failed_calls().empty()) {
+    kept_call_item_ids_.insert(object.id);
+  }
+}
+
+std::vector<ObjectId> KeyClaimTracker::poll_claims(Outbox& outbox) {
+  std::vector<ObjectId> roots;
+  for (std::size_t count = std::min(claims_.size(), max_polled_claim_count); count > 0; --count) {
+    auto entry = claims_.upper_bound(last_polled_id_);
+    if (entry == claims_.end()) entry = claims_.begin();
+    last_polled_id_ = entry->first;
+    const Object* claimant = store_.find(entry->second.claimant);
+    const auto& saved_claims =
+        (claimant != nullptr ? *claimant->data : proto::ObjectData::default_instance())
+            .key_claims();
+    const auto saved = std::ranges::find(saved_claims, entry->first, &proto::KeyClaim::id);
+    if (claimant == nullptr || saved == saved_claims.end()) {
+      claims_.erase(entry);
+    } else if (entry->second.is_granted.has_value()) {
+      roots.push_back(store_.get_root(*claimant).id);
+    } else {
+      proto::ToReplica message;
+      message.mutable_key_request()->set_key(saved->key());
+      message.mutable_key_request()->set_claim(saved->id());
+      outbox.send_request(message);
+    }
+  }
+  return roots;
+}
+
+std::optional<ObjectId> KeyClaimTracker::handle_reply(const proto::KeyReply& reply) {
+  const auto entry = claims_.find(reply.claim());
+  const Object* claimant = entry == claims_.end() ? nullptr : store_.find(entry->second.claimant);
+  if (claimant == nullptr) return std::nullopt;
+  entry->second.is_granted = ObjectId{reply.object()} == claimant->id;
+  return store_.get_root(*claimant).id;
+}
+
+std::optional<KeyClaimTracker::Claim> KeyClaimTracker::find_claim(ObjectId root) const {
+  if (claims_.empty() || !store_.contains(root)) return std::nullopt;
+  std::vector<ObjectId> ids = store_.collect_contents(root);
+  ids.insert(ids.begin(), root);
+  std::optional<Claim> claim;
+  for (const ObjectId id : ids) {
+    const auto& saved_claims = store_.get(id).data->key_claims();
+    const auto entry = saved_claims.empty() ? claims_.end() : claims_.find(saved_claims[0].id());
+    if (entry == claims_.end()) continue;
+    claim = entry->second;
+    if (claim->is_granted.has_value()) break;
+  }
+  return claim;
+}
+
+}  // namespace nimbara::simulation

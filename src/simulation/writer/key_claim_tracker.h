@@ -1,0 +1,45 @@
+// Asks the key directory for the outcomes of the claims that a partition's objects carry, and
+// finds the items that keep the on_key_claim call of an earlier outcome.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <utility>
+
+#include "objects/object_store.h"
+#include "simulation/writer/outbox.h"
+
+namespace nimbara::simulation {
+
+// The claims are saved in their objects, so this is only an index and a cache.
+class KeyClaimTracker {
+ public:
+  struct Claim {
+    ObjectId claimant{};
+    std::optional<bool> is_granted;  // Absent until the directory has answered.
+  };
+
+  explicit KeyClaimTracker(const ObjectStore& store) : store_(store) {}
+
+  // Call it for each adopted or changed object.
+  void track_object(const Object& object);
+  // Call it once per step. Returns roots for which find_claim has an outcome.
+  [[nodiscard]] std::vector<ObjectId> poll_claims(Outbox& outbox);
+  // Returns the root of the claimant, if the reply is the outcome of a tracked claim.
+  [[nodiscard]] std::optional<ObjectId> handle_reply(const proto::KeyReply& reply);
+  // Returns the oldest claim of `root` or of one of its contents, preferring one with an outcome.
+  [[nodiscard]] std::optional<Claim> find_claim(ObjectId root) const;
+  // Returns those that track_object has found since the last call.
+  [[nodiscard]] std::set<ObjectId> take_items_with_kept_calls() {
+    return std::exchange(kept_call_item_ids_, {});
+  }
+
+ private:
+  const ObjectStore& store_;
+  std::map<std::uint64_t, Claim> claims_;  // By KeyClaim.id.
+  std::uint64_t last_polled_id_ = 0;
+  std::set<ObjectId> kept_call_item_ids_;
+};
+
+}  // namespace nimbara::simulation

@@ -1,0 +1,314 @@
+#include "simulation/writer/partition_writer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "core/planted_bugs.h"
+#include "game/actions/loans.h"
+#include "game/actions/messages.h"
+#include "game/transaction/custom_fields.h"
+#include "game/transaction/objects.h"
+#include "objects/group_extent.h"
+
+namespace nimbara::simulation {
+namespace {
+
+// Leaves most of max_session_record_byte_count for the last transaction and the movement.
+constexpr std::size_t max_unsent_transaction_byte_count = std::size_t{1} << 20U;
+// All partitions flush overdue actions at the same phases, so that they share a commit and a round.
+constexpr int flush_phase_count = 5;
+
+}  // namespace
+
+void PartitionWriter::adopt_object(Object object) {
+  highest_tick_ = std::max(highest_tick_, object.tick);
+  const Object& adopted = store_.put(std::move(object));
+  key_claims_.track_object(adopted);
+  if (adopted.has_pose) obstacles_.refresh_root(adopted.id);
+  if (adopted.layers != 0 && !context_.definition.districts().empty())
+    index_pending_links(adopted.id);
+}
+
+bool PartitionWriter::is_locked(const Object& root) const {
+  const auto is_joining = [&](ObjectId id) { return joining_ids_.contains(id); };
+  return root.is_lent() || root.session == SessionId{} ||
+         (!joining_ids_.empty() && std::ranges::any_of(store_.collect_group(root), is_joining));
+}
+
+bool PartitionWriter::is_available(ObjectId id) const {
+  const Object* object = store_.find(id);
+  return (object != nullptr && !is_locked(store_.get_root(*object))) ||
+         loans_.find_loan(id) != MessageId{};
+}
+
+void PartitionWriter::index_pending_links(ObjectId id) {
+  const Object* root = store_.find(id);
+  if (root != nullptr && game::has_pending_links(*root->data)) {
+    joining_ids_.insert(id);
+  } else {
+    joining_ids_.erase(id);
+  }
+}
+
+bool PartitionWriter::run_with_loans(std::span<const ObjectId> parties,
+                                     const std::function<bool()>& commit) {
+  read_roots_.insert(parties.begin(), parties.end());
+  for (const ObjectId party : parties) {
+    const MessageId id = loans_.find_loan(party);
+    if (id == MessageId{} || find_open_loan(party) == id) continue;
+    open_loan_ids_.push_back(to_number(id));
+    store_.put_message(loans_.get_entries().at(id).message);
+  }
+  if (open_loan_ids_.empty()) return commit();
+  const std::optional<Rejection> rejection =
+      loan_editor_.emplace(store_, make_writer()).open_loans(open_loan_ids_);
+  if (rejection) report_invalid_loan(*rejection, {});
+  const bool is_committed = !rejection && commit();
+  if (loan_editor_) loan_editor_->roll_back();
+  loan_editor_.reset();
+  for (const std::uint64_t id : std::exchange(open_loan_ids_, {}))
+    store_.erase_message(MessageId{id});
+  return is_committed;
+}
+
+std::set<ObjectId> PartitionWriter::collect_roots_to_stop(const game::Transaction& transaction) {
+  std::set<ObjectId> root_ids;
+  for (const std::uint64_t id : open_loan_ids_) {
+    const LoanTable::Entry& entry = loans_.get_entries().at(MessageId{id});
+    if (!entry.is_stopped && game::depends_on_lent_poses(transaction, entry.message->loan())) {
+      root_ids.insert(entry.usable_root_ids.begin(), entry.usable_root_ids.end());
+    }
+  }
+  return root_ids;
+}
+
+void PartitionWriter::receive_message(const proto::Message& message) {
+  const MessageKey key{MessageId{message.id()}, message.is_returned()};
+  if (context_.outbox.is_consumed(key)) return;
+  const auto rule = [&](game::Transaction& transaction) {
+    game::receive_message(transaction, key.first);
+  };
+  if (!consume_message(message, rule)) refuse_message(message);
+}
+
+void PartitionWriter::refuse_message(const proto::Message& message) {
+  consume_message(message, [&](game::Transaction& transaction) {
+    transaction.get_record().set_result(proto::RESULT_LIMIT_EXCEEDED);
+    transaction.consume_message(MessageId{message.id()}, /*is_refused=*/true);
+  });
+}
+
+bool PartitionWriter::consume_message(const proto::Message& message, const Rule& rule) {
+  const MessageKey key{MessageId{message.id()}, message.is_returned()};
+  store_.put_message(std::make_shared<const proto::Message>(message));
+  const bool is_consumed =
+      run_transaction(ObjectId{message.target()}, "message", [&](game::Transaction& transaction) {
+        rule(transaction);
+        context_.outbox.mark_consumed(key);
+        consumed_messages_.push_back(key);
+      });
+  if (!is_consumed) store_.erase_message(key.first);
+  return is_consumed;
+}
+
+Sequence PartitionWriter::send_batch(proto::BatchType type, Slot slot) {
+  highest_tick_ = std::max({Tick{to_number(slot)}, get_successor(highest_tick_), early_tick_});
+  if (context_.writer_with_unsent_ids == this) context_.writer_with_unsent_ids = nullptr;
+  read_roots_.clear();
+  const bool is_overdue = std::exchange(flush_time_, Instant::max()) != Instant::max();
+  batch_.mutable_header()->set_has_overdue_action(is_overdue && type == proto::BATCH_ACTIONS);
+  last_batch_sequence_ = context_.outbox.send_record(take_record(type, slot, highest_tick_),
+                                                     std::exchange(consumed_messages_, {}));
+  return last_batch_sequence_;
+}
+
+void PartitionWriter::send_early_batch(Slot slot, const std::function<void(Tick)>& add_changes) {
+  const auto is_unchanged_npc = [&](ObjectId id) {
+    const Object* root = store_.find(id);
+    return root != nullptr && game::is_npc(game::get_kind(*root)) && !unsent_roots_.contains(id);
+  };
+  if (std::ranges::any_of(read_roots_, is_unchanged_npc)) flush_transactions();
+
+  proto::Batch deferred_batch;
+  deferred_batch.Swap(&batch_);
+  deferred_roots_.swap(unsent_roots_);
+  const std::size_t deferred_byte_count = std::exchange(transaction_byte_count_, 0);
+
+  early_tick_ = std::max(Tick{to_number(slot)}, get_successor(highest_tick_));
+  add_changes(early_tick_);
+  if (!batch_.slices().empty() || has_unsent_changes()) {
+    context_.outbox.send_record(take_record(proto::BATCH_EARLY_STEP, slot, early_tick_));
+  }
+
+  deferred_batch.Swap(&batch_);
+  deferred_roots_.swap(unsent_roots_);
+  transaction_byte_count_ = deferred_byte_count;
+}
+
+// The size stays below the one at which commit_transaction would flush the batch.
+bool PartitionWriter::can_change_early(ObjectId root) const {
+  return !deferred_roots_.contains(root) &&
+         transaction_byte_count_ < max_unsent_transaction_byte_count / 2;
+}
+
+proto::SessionRecord PartitionWriter::take_record(proto::BatchType type, Slot slot, Tick tick) {
+  proto::BatchHeader& header = *batch_.mutable_header();
+  header.set_partition(to_number(partition_));
+  header.set_tick(to_number(tick));
+  header.set_slot(to_number(slot));
+  header.set_type(type);
+  header.set_clock_rate_permille(clock_rate_permille_);
+
+  proto::SessionRecord record;
+  record.mutable_batch()->Swap(&batch_);
+  transaction_byte_count_ = 0;
+  unsent_roots_.clear();
+  return record;
+}
+
+void PartitionWriter::flush_transactions() {
+  if (has_unsent_changes()) send_batch(proto::BATCH_ACTIONS, context_.get_current_slot());
+}
+
+void PartitionWriter::mark_overdue() {
+  if (!has_unsent_changes()) return;
+  const Duration interval = context_.step_duration / flush_phase_count;
+  const Duration next_phase_time = (context_.get_world_time() / interval + 1) * interval;
+  flush_time_ = std::min(flush_time_, context_.clock.get_instant(next_phase_time));
+}
+
+void PartitionWriter::flush_changes(std::span<const ObjectId> roots) {
+  if (std::ranges::any_of(roots, [&](ObjectId id) {
+        return unsent_roots_.contains(id) || read_roots_.contains(id);
+      })) {
+    flush_transactions();
+  }
+}
+
+Writer PartitionWriter::make_writer() const {
+  return {ShardId{context_.definition.shard()}, context_.session, partition_, context_.last_counter,
+          !context_.definition.districts().empty()};
+}
+
+game::Transaction PartitionWriter::begin_transaction(ObjectId actor, const char* name) {
+  game::Transaction transaction(store_, make_writer(), context_.definition, context_.content,
+                                to_microseconds(context_.get_world_time()), actor);
+  transaction.get_record().set_action(name);
+  transaction.set_restrictions(context_.restrictions);
+  transaction.set_obstacles(obstacles_);
+  return transaction;
+}
+
+void PartitionWriter::update_moved_items(game::Transaction& transaction) {
+  std::ranges::copy(game::relocate_fields_of_moved_items(transaction),
+                    std::back_inserter(outdated_items_));
+}
+
+void PartitionWriter::commit_transaction(game::Transaction& transaction) {
+  const StoreEditor& editor = transaction.get_editor();
+  claim_ids(transaction.get_last_counter());
+  highest_tick_ = std::max(highest_tick_, editor.get_highest_tick());
+  std::vector<ObjectId> distant_ids;
+  for (const StoreEditor::TouchedObject& touched : editor.get_touched_objects()) {
+    if (loan_editor_ && find_open_loan(touched.id) != MessageId{}) continue;
+    note_changed_root(touched);
+    if (const Object* object = store_.find(touched.id)) key_claims_.track_object(*object);
+    if (needs_seal(touched)) distant_ids.push_back(touched.id);
+  }
+  transaction.get_record().mutable_loans()->Add(open_loan_ids_.begin(), open_loan_ids_.end());
+  commit_loans(transaction.get_record());
+  // The log returns the loans of a deleted root.
+  if (!loans_.get_entries().empty()) loans_.erase_loans_without_borrower(store_);
+  for (const StoreEditor::TouchedMessage& touched : editor.get_touched_messages()) {
+    store_.erase_message(touched.id);
+  }
+  transaction_byte_count_ += transaction.get_record().ByteSizeLong();
+  *batch_.add_transactions() = std::move(transaction.get_record());
+  if (!distant_ids.empty() && !is_bug_planted("teleport_without_seal")) {
+    transaction_byte_count_ = 0;  // So that the transactions that prepare the seal join this batch.
+    seal_roots_(distant_ids);
+  }
+  if (transaction_byte_count_ > max_unsent_transaction_byte_count) flush_transactions();
+}
+
+MessageId PartitionWriter::find_open_loan(ObjectId root) const {
+  const MessageId id = loans_.find_loan(root);
+  return std::ranges::count(open_loan_ids_, to_number(id)) > 0 ? id : MessageId{};
+}
+
+void PartitionWriter::defer_links(game::Transaction& transaction) const {
+  game::defer_links(transaction, std::bind_front(&PartitionWriter::find_open_loan, this));
+}
+
+bool PartitionWriter::close_loans(game::Transaction& transaction) {
+  if (!loan_editor_) return true;
+  const std::optional<Rejection> rejection = loan_editor_->close_loans();
+  if (!rejection) return true;
+  transaction.roll_back({});
+  report_invalid_loan(*rejection, std::move(transaction.get_record()));
+  return false;
+}
+
+// The store differs from the recorded operations, which the log might accept. It rejects loan 0, so
+// it closes the session, which discards the store, and the leader quarantines record.handler.
+void PartitionWriter::report_invalid_loan(const Rejection& rejection, proto::Transaction record) {
+  spdlog::error("a loan of partition {} is invalid: {}", to_number(partition_), rejection.detail);
+  record.add_loans(0);
+  *batch_.add_transactions() = std::move(record);
+  flush_transactions();
+}
+
+void PartitionWriter::commit_loans(const proto::Transaction& record) {
+  if (!loan_editor_) return;
+  highest_tick_ = std::max(highest_tick_, loan_editor_->get_highest_tick());
+  for (const StoreEditor::TouchedObject& touched : loan_editor_->get_touched_objects()) {
+    note_changed_root(touched);
+    // The contents of a taken item stay here too, although no operation names them.
+    if (const Object* object = store_.find(touched.id)) key_claims_.track_object(*object);
+  }
+  loan_editor_.reset();
+  for (const std::uint64_t id : std::exchange(open_loan_ids_, {})) {
+    loans_.put_loan(store_.get_messages().at(MessageId{id}));
+    store_.erase_message(MessageId{id});
+  }
+  for (const proto::Operation& operation : record.operations()) {
+    if (!operation.has_link()) continue;
+    index_pending_links(ObjectId{operation.link().first()});
+    index_pending_links(ObjectId{operation.link().second()});
+  }
+}
+
+// A root that movement or an earlier release has put there leaves after the step.
+bool PartitionWriter::needs_seal(const StoreEditor::TouchedObject& touched) const {
+  const Object* root = store_.find(touched.id);
+  return root != nullptr && root->layers != 0 &&
+         !district_area_.contains(root->pose.position, is_obstacle(*root) ? 0 : eviction_margin) &&
+         (!touched.before || touched.before->layers == 0 ||
+          touched.before->pose.position != root->pose.position);
+}
+
+void PartitionWriter::claim_ids(std::uint32_t last_counter) {
+  if (last_counter == context_.last_counter) return;
+  PartitionWriter* previous_writer = context_.writer_with_unsent_ids;
+  if (previous_writer != nullptr && previous_writer != this) previous_writer->flush_transactions();
+  context_.writer_with_unsent_ids = this;
+  context_.last_counter = last_counter;
+}
+
+void PartitionWriter::note_changed_root(const StoreEditor::TouchedObject& touched) {
+  const Object* after = store_.find(touched.id);
+  const Object* object = touched.before ? &*touched.before : after;
+  if (object == nullptr || !object->is_root()) return;
+  obstacles_.refresh_root(touched.id);
+  // The next transaction may run before the partition takes changed_roots_.
+  if (!touched.before) creation_gate_.refresh_root(*object, CreationGate::Cause::creation);
+  changed_roots_.push_back(
+      {touched.id, after != nullptr && (after->pose.position != object->pose.position ||
+                                        after->pose.instance != object->pose.instance)});
+  if (unsent_roots_.insert(touched.id).second && touched.before) {
+    proto::Fence& fence = *batch_.add_fences();
+    fence.set_object(to_number(touched.id));
+    fence.set_epoch(to_number(object->epoch));
+  }
+}
+
+}  // namespace nimbara::simulation

@@ -1,0 +1,52 @@
+// The state that the partitions of one session share.
+#pragma once
+
+#include "core/planted_bugs.h"
+#include "game/space/terrain.h"
+#include "game/transaction/content.h"
+#include "simulation/clock/world_clock.h"
+#include "simulation/writer/outbox.h"
+#include "simulation/writer/script_library.h"
+
+namespace nimbara::simulation {
+
+class GhostFeed;
+class PartitionWriter;
+
+struct SessionContext {
+  Environment& environment;
+  const WorldClock& clock;
+  const game::ObstacleGrid& saved_doors;
+  GhostFeed& ghost_feed;
+  SessionId session{};
+  proto::WorldDefinition definition;
+  Outbox outbox;
+  game::Terrain terrain{definition};
+  game::Content content{definition};  // That of the running scripts.
+  ScriptLibrary scripts;
+  std::uint64_t target_request_count = 0;
+  Duration step_duration = Duration{1s} / std::max(1U, definition.tick_hz());
+  proto::PartitionMap map;
+  proto::GrowthRestrictions restrictions;
+  std::uint32_t last_counter = 0;  // Of object and message ids.
+  // The log accepts ids only in ascending order, so at most one partition has unsent new ids.
+  PartitionWriter* writer_with_unsent_ids = nullptr;
+  std::uint64_t outdated_departure_count = 0;  // As in EditProgress.
+
+  // Returns whether later records create more placements of the running scripts' edit.
+  [[nodiscard]] bool has_partial_edit() const {
+    return content.get_message().final_version() != 0 &&
+           !is_bug_planted("on_create_sees_partial_edit");
+  }
+  [[nodiscard]] Duration get_world_time() const {
+    return clock.get_world_time(environment.get_time());
+  }
+  [[nodiscard]] Slot get_current_slot() const {
+    return Slot{static_cast<std::uint64_t>(std::max(Duration{}, get_world_time()) / step_duration)};
+  }
+  [[nodiscard]] Instant get_start_time(Slot slot) const {
+    return clock.get_instant(step_duration * static_cast<std::int64_t>(to_number(slot)));
+  }
+};
+
+}  // namespace nimbara::simulation

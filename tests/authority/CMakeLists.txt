@@ -1,1 +1,0 @@
-nimbara_add_tests(authority nimbara_authority)

@@ -1,1 +1,0 @@
-nimbara_add_tests(log nimbara_history_service nimbara_test_support)

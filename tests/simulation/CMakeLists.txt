@@ -1,4 +1,0 @@
-nimbara_add_tests(simulation nimbara_simulation nimbara_test_support nimbara_world)
-
-add_executable(step_benchmark benchmark/step_benchmark.cpp)
-target_link_libraries(step_benchmark PRIVATE nimbara_simulation)

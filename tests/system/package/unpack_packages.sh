@@ -1,0 +1,62 @@
+#!/bin/bash
+# Usage: unpack_packages.sh NIMBARA_BINARY DIRECTORY. Builds both packages, unpacks them to
+# DIRECTORY/tarball and DIRECTORY/deb, and checks their libraries and systemd units.
+set -euo pipefail
+directory=$2
+"$(dirname "$0")/../../../packaging/build_packages.sh" "$1" "$directory"
+cd "$directory"
+mkdir tarball
+tar --extract --strip-components=1 --directory tarball --file nimbara-*.tar.gz
+dpkg-deb --extract nimbara_*.deb deb
+
+fail() {
+  echo "$1" >&2
+  exit 1
+}
+
+check_libraries() {
+  local libraries
+  local bundle=$1/bin/../lib/nimbara
+  libraries=$({ ldd "$1/bin/nimbara" && LD_LIBRARY_PATH=$bundle ldd "$bundle/libcurl.so.4"; } |
+    awk '$2 == "=>"' | grep -vF "$bundle/")
+  if grep -vE '^\s*lib(c|m|resolv|dl|pthread|rt)\.so' <<< "$libraries"; then
+    fail "$1 depends on the libraries above, which are neither bundled nor glibc's"
+  fi
+}
+
+# With --help the subcommand and its options are parsed, and nothing runs.
+check_units() {
+  local command
+  sed -n 's/^ExecStart=nimbara \([^$]*\).*/\1/p' "$1"/lib/systemd/system/*.service | while read -r command; do
+    "$1/bin/nimbara" "${command%% *}" --help > help.txt
+    grep -q "^Usage: .*nimbara ${command%% *} " help.txt || fail "no such subcommand: $command"
+    for option in $command; do
+      [[ $option != --* ]] || grep -q -- "$option " help.txt || fail "no such option: $option"
+    done
+  done
+}
+
+check_restart_policy() {
+  local unit setting
+  for unit in "$1"/lib/systemd/system/*.service; do
+    for setting in StartLimitIntervalSec=0 RestartForceExitStatus=SIGHUP; do
+      grep -q "^$setting" "$unit" || fail "$unit lacks $setting, so systemd may leave it stopped"
+    done
+  done
+  grep -qx OOMPolicy=continue "$1/lib/systemd/system/nimbara.service" ||
+    fail "nimbara.service lacks OOMPolicy=continue, so one OOM kill stops every process"
+}
+
+check_reload_commands() {
+  local unit
+  for unit in "$1"/lib/systemd/system/nimbara{,-gateway,-console}.service; do
+    grep -q '^ExecReload=kill -HUP' "$unit" || fail "$unit lacks ExecReload for its certificate"
+  done
+}
+
+for prefix in "$directory/tarball" "$directory/deb/usr"; do
+  check_libraries "$prefix"
+  check_units "$prefix"
+  check_restart_policy "$prefix"
+  check_reload_commands "$prefix"
+done

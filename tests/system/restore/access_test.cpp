@@ -1,0 +1,277 @@
+// A restore revives no withdrawn access, and invents no withdrawal.
+#include <gtest/gtest-spi.h>
+
+#include <nlohmann/json.hpp>
+
+#include "operations/backup/later_restrictions.h"
+#include "operations/console/operation_log.h"
+#include "protocol/game.pb.h"
+#include "tests/system/restore/restore_fixture.h"
+
+namespace nimbara::backup {
+namespace {
+
+using console::StaffRole;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Not;
+
+class RestoredAccessTest : public RestoreTest {
+ protected:
+  std::string add_member(const std::string& name) {
+    return members.add_member(name, StaffRole::administrator, {});
+  }
+  console::MemberTable open_restored_members() {
+    return console::MemberTable(get_path("new/console"));
+  }
+  std::vector<std::string> list_restored_names() {
+    std::vector<std::string> names;
+    for (const auto& member : open_restored_members().list_members()) names.push_back(member.name);
+    return names;
+  }
+  // For the next full files.
+  void set_access(const std::string& access) {
+    proto::ObjectData& data = *initial_state.mutable_objects(1)->mutable_data();
+    data.set_unique_key("account:ada");
+    data.set_controller_state(
+        parse_text<proto::ControllerState>("access { " + access + " }").SerializeAsString());
+  }
+  void log_operation(const std::string& command, const std::string& name = {},
+                     const proto::Action& action = {}) {
+    console::OperationLog(get_path("console"))
+        .insert_operation({.staff_name = "local:root",
+                           .command = command,
+                           .arguments = fmt::format(R"({{"name":"{}"}})", name),
+                           .action = action,
+                           .result = console::success_result});
+  }
+  void log_allowlist_removal() {
+    auto action = parse_text<proto::Action>("staff { allowlist {} }");
+    action.set_target(initial_state.objects(1).id());
+    log_operation("allowlist", {}, action);
+  }
+  // Writes the files of the first cluster, in which ada is allowlisted.
+  void switch_to_restored_cluster() {
+    set_access("is_allowlisted: true");
+    write_full_file(1);
+    write_increment(3);
+    first_log_id = 20;
+    log_operation("restore");
+  }
+
+  console::MemberTable members{get_path("console")};
+};
+
+TEST_F(RestoredAccessTest, MemberNeedsANewToken) {
+  const std::string token = add_member("sam");
+  write_full_file(1);
+
+  EXPECT_THAT(restore_backup(), HasSubstr("nimbara staff reissue sam"));
+
+  console::MemberTable restored = open_restored_members();
+  EXPECT_FALSE(restored.find_member(token));
+  EXPECT_FALSE(restored.find_member("sam"));
+  EXPECT_FALSE(restored.list_members().at(0).has_token);
+  EXPECT_EQ(restored.find_member(restored.reissue_token("sam")).value().name, "sam");
+  EXPECT_THROW(std::ignore = restored.reissue_token("nobody"), std::invalid_argument);
+}
+
+TEST_F(RestoredAccessTest, KeepsARevocationBehindATruncatedFile) {
+  add_member("alice");
+  add_member("mallory");
+  write_full_file(1);
+  write_increment(3);
+  std::filesystem::resize_file(write_increment(4), 100);
+  members.remove_member("mallory");
+  write_increment(5);
+
+  restore_backup(format_time(2));
+
+  EXPECT_THAT(list_restored_names(), ElementsAre("alice"));
+}
+
+TEST_F(RestoredAccessTest, ReadsTheMembersBeforeADamagedNewestFile) {
+  add_member("alice");
+  add_member("mallory");
+  write_full_file(1);
+  write_increment(3);
+  members.remove_member("mallory");
+  write_increment(4);
+  damage_first_block(write_increment(5));
+
+  restore_backup(format_time(2));
+
+  EXPECT_THAT(list_restored_names(), ElementsAre("alice"));
+}
+
+TEST_F(RestoredAccessTest, IntegrationGetsTheIntersectionOfItsScopes) {
+  std::ignore =
+      members.add_member("shop", StaffRole::integration, {{"deliver", "ping"}, {"order.*"}});
+  write_full_file(1);
+  write_increment(3);
+  members.set_scope("shop", {{"p*", "refund"}, {"order.paid", "chat"}});
+  write_increment(4);
+
+  restore_backup(format_time(2));
+
+  const console::Scope scope = open_restored_members().list_members().at(0).scope;
+  EXPECT_THAT(scope.actions, ElementsAre("ping"));
+  EXPECT_THAT(scope.events, ElementsAre("order.paid"));
+}
+
+TEST_F(RestoredAccessTest, ClusterFromAnEarlierCutWithdrawsNothing) {
+  add_member("sam");
+  set_access("is_allowlisted: true");
+  write_full_file(1);
+  write_increment(3);
+  first_log_id = 20;
+  members.remove_member("sam");
+  set_access("");
+  write_full_file(10);
+
+  EXPECT_THAT(restore_backup(format_time(2)), Not(HasSubstr("Kept the later")));
+
+  EXPECT_THAT(list_restored_names(), ElementsAre("sam"));
+}
+
+TEST_F(RestoredAccessTest, KeepsABanFromBeforeTheFirstFileOfALaterCluster) {
+  write_full_file(1);
+  write_increment(3);
+  first_log_id = 20;
+  set_access("ban_expiry_wall_time_us: 7000000000000000");
+  write_full_file(10);
+
+  EXPECT_THAT(restore_backup(format_time(2)), HasSubstr("Kept the later ban of account:ada"));
+}
+
+TEST_F(RestoredAccessTest, KeepsTheWithdrawalsWithinALaterCluster) {
+  add_member("sam");
+  set_access("is_allowlisted: true");
+  write_full_file(1);
+  write_increment(3);
+  first_log_id = 20;
+  write_full_file(10);
+  members.remove_member("sam");
+  set_access("ban_expiry_wall_time_us: 7000000000000000");
+  write_full_file(11);
+
+  const std::string output = restore_backup(format_time(2));
+
+  EXPECT_THAT(output, HasSubstr("Kept the later ban of account:ada"));
+  EXPECT_THAT(output, HasSubstr("Kept the later removal of account:ada"));
+  EXPECT_THAT(list_restored_names(), ElementsAre());
+}
+
+TEST_F(RestoredAccessTest, KeepsLoggedWithdrawalsFromBeforeTheFirstFileOfALaterCluster) {
+  add_member("sam");
+  std::ignore = members.add_member("shop", StaffRole::integration, {{"deliver", "ping"}, {}});
+  switch_to_restored_cluster();
+  members.remove_member("sam");
+  log_operation("revoke", "sam");
+  members.set_scope("shop", {{"ping"}, {}});
+  log_operation("scope", "shop");
+  set_access("");
+  log_allowlist_removal();
+  write_full_file(10);
+
+  EXPECT_THAT(restore_backup(format_time(2)), HasSubstr("Kept the later removal of account:ada"));
+
+  ASSERT_THAT(list_restored_names(), ElementsAre("shop"));
+  EXPECT_THAT(open_restored_members().list_members().at(0).scope.actions, ElementsAre("ping"));
+}
+
+TEST_F(RestoredAccessTest, IgnoresLoggedWithdrawalsThatALaterClusterHasReverted) {
+  add_member("sam");
+  switch_to_restored_cluster();
+  log_operation("revoke", "sam");
+  log_allowlist_removal();
+  write_full_file(10);
+
+  EXPECT_THAT(restore_backup(format_time(2)), Not(HasSubstr("Kept the later")));
+
+  EXPECT_THAT(list_restored_names(), ElementsAre("sam"));
+}
+
+TEST_F(RestoredAccessTest, IgnoresLoggedWithdrawalsThatALaterClusterHasInherited) {
+  log_operation("revoke", "sam");
+  log_allowlist_removal();
+  add_member("sam");
+  switch_to_restored_cluster();
+  members.remove_member("sam");
+  set_access("");
+  write_full_file(10);
+
+  EXPECT_THAT(restore_backup(format_time(2)), Not(HasSubstr("Kept the later")));
+
+  EXPECT_THAT(list_restored_names(), ElementsAre("sam"));
+}
+
+// The staff log lacks a command that a client with a privileged token has sent.
+TEST_F(RestoredAccessTest, KeepsAnUnloggedRemovalBeforeTheFirstFileOfALaterCluster) {
+  switch_to_restored_cluster();
+  set_access("is_removed_from_allowlist: true");
+  write_full_file(10);
+
+  EXPECT_THAT(restore_backup(format_time(2)), HasSubstr("Kept the later removal of account:ada"));
+}
+
+// Expected to fail: an account of release 0.3.0 lacks is_removed_from_allowlist.
+TEST_F(RestoredAccessTest, KnownDefectLosesAnUnloggedRemovalOfAnEarlierRelease) {
+  switch_to_restored_cluster();
+  set_access("");
+  write_full_file(10);
+
+  const std::string output = restore_backup(format_time(2));
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(output, HasSubstr("Kept the later removal of account:ada")),
+                          "output");
+}
+
+TEST_F(RestoredAccessTest, IgnoresUnloggedRestrictionsThatALaterClusterHasInherited) {
+  switch_to_restored_cluster();
+  set_access("is_removed_from_allowlist: true ban_expiry_wall_time_us: 7000000000000000");
+  apply_restrictions({}, Authority(), /*cut_time_us=*/1, initial_state);
+  write_full_file(10);
+
+  EXPECT_THAT(restore_backup(format_time(2)), Not(HasSubstr("Kept the later")));
+}
+
+TEST_F(RestoredAccessTest, KeepsUnloggedRestrictionsThatWereInheritedFromALaterCut) {
+  switch_to_restored_cluster();
+  set_access("is_removed_from_allowlist: true ban_expiry_wall_time_us: 7000000000000000");
+  apply_restrictions({}, Authority(), /*cut_time_us=*/6'000'000'000'000'000, initial_state);
+  write_full_file(10);
+
+  const std::string output = restore_backup(format_time(2));
+
+  EXPECT_THAT(output, HasSubstr("Kept the later ban of account:ada"));
+  EXPECT_THAT(output, HasSubstr("Kept the later removal of account:ada"));
+}
+
+TEST_F(RestoredAccessTest, LaterClusterWithdrawsOnlyTheNamesThatItHad) {
+  const auto set_scope = [&](const std::vector<std::string>& actions) {
+    members.set_scope("shop", {actions, {}});
+    console::OperationLog(get_path("console"))
+        .insert_operation(
+            {.staff_name = "local:root",
+             .command = "scope",
+             .arguments = nlohmann::json{{"name", "shop"}, {"actions", actions}}.dump(),
+             .result = console::success_result});
+  };
+  std::ignore = members.add_member("shop", StaffRole::integration, {{"ping"}, {}});
+  set_scope({"deliver", "ping"});
+  members.set_scope("shop",
+                    {{"deliver", "mint", "ping", "refund"}, {}});  // The later log lacks it.
+  switch_to_restored_cluster();
+  set_scope({"deliver", "ping", "re*"});
+  set_scope({"ping", "travel"});
+  write_full_file(10);
+
+  restore_backup(format_time(2));
+
+  EXPECT_THAT(open_restored_members().list_members().at(0).scope.actions,
+              ElementsAre("mint", "ping"));
+}
+
+}  // namespace
+}  // namespace nimbara::backup

@@ -1,0 +1,1 @@
+nimbara_add_tests(authority nimbara_log_client nimbara_authority)

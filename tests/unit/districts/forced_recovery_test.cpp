@@ -1,0 +1,487 @@
+// A forced recovery of one shard, whose survivor lacks the last records.
+#include "authority/repair/cut_repair.h"
+#include "log_client/log_link.h"
+#include "protocol/codec/accounts.h"
+#include "protocol/shard.pb.h"
+#include "tests/unit/districts/district_city.h"
+#include "tests/unit/script/test_content.h"
+
+namespace nimbara {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr const char* source = R"(
+  nimbara.define_action('travel', function(actor, shard)
+    nimbara.teleport(actor, {x = 500 + 1000 * (tonumber(shard) % 2), y = 500 + 1000 * (tonumber(shard) // 2)})
+  end)
+  nimbara.define_action('remit', function(actor, recipient)
+    nimbara.send_message(actor, recipient, 'coin', {money = 10})
+  end)
+  nimbara.define_action('post', function(actor, recipient)
+    nimbara.send_message(actor, recipient, 'parcel', {items = actor.items})
+  end)
+  nimbara.define_action('credit', function(_, target) nimbara.mint_money(target, 1) end)
+  nimbara.define_action('seize', function(actor, target) nimbara.transfer_item(target.items[1], target, actor) end)
+  nimbara.define_action('claim', function(actor) nimbara.claim_key(actor.items[1], 'plate') end))";
+
+// Sends one message to a replica, like the leader of another shard.
+class ShardMessageSender final : public Process {
+ public:
+  ShardMessageSender(Environment& environment, const std::string& address,
+                     const proto::ShardMessage& message)
+      : environment_(environment) {
+    envelope_.set_shard_message(message.SerializeAsString());
+    std::ignore = environment.dial(address);
+  }
+
+  void handle_connect(ConnectionId connection, const PeerIdentity& /*peer*/) override {
+    environment_.send(connection, make_peer_hello());
+    environment_.send(connection, envelope_.SerializeAsString());
+  }
+  void handle_message(ConnectionId /*connection*/, std::string_view /*bytes*/) override {}
+  void handle_disconnect(ConnectionId /*connection*/) override {}
+  Instant poll() override { return Instant::max(); }
+  void request_shutdown() override {}
+  [[nodiscard]] bool is_finished() const override { return false; }
+
+ private:
+  Environment& environment_;
+  proto::ToReplica envelope_;
+};
+
+class ForcedRecoveryTest : public testing::Test, protected DistrictCity {
+ protected:
+  ForcedRecoveryTest() {
+    set_content(script::make_content(source));
+    start_city();
+    cluster.run_for(2s);
+  }
+
+  void run_script(ObjectId actor, const std::string& name, const std::string& argument = "") {
+    const proto::Action action = script::make_script_action(name, {}, argument);
+    EXPECT_EQ(run_action(actor, {}, action.ShortDebugString()), proto::RESULT_OK);
+  }
+  void travel_to_shard(ObjectId character, std::uint32_t shard) {
+    run_script(character, "travel", fmt::format("text: '{}'", shard));
+    wait_until([&] { return list_shards(character) == std::vector{shard}; });
+  }
+  void send_goods(const std::string& action, ObjectId sender, ObjectId recipient) {
+    run_script(sender, action, fmt::format("object: {}", to_number(recipient)));
+  }
+  void expect_payment_to_arrive(ObjectId payer, ObjectId payee) {
+    const std::int64_t expected_balance = find_object(payee)->data->balance() + 10;
+    send_goods("remit", payer, payee);
+    wait_until([&] { return are_outboxes_empty(); });
+    EXPECT_EQ(find_object(payee)->data->balance(), expected_balance);
+  }
+  std::vector<std::uint32_t> list_shards(ObjectId id) {
+    std::vector<std::uint32_t> shards;
+    for (std::uint32_t shard = 0; shard < shard_count; ++shard) {
+      if (find_authority(shard)->get_store().contains(id)) shards.push_back(shard);
+    }
+    return shards;
+  }
+  bool is_fenced(std::uint32_t shard) {
+    return find_authority(shard)->get_metadata().transfers.is_fenced;
+  }
+  RepairedCut repair_shards() {
+    std::vector<AuthoritySnapshot> snapshots(shard_count);
+    for (std::uint32_t shard = 0; shard < shard_count; ++shard)
+      snapshots[shard] = find_authority(shard)->take_snapshot();
+    return repair_cut(snapshots);
+  }
+  // Expects that `shard` stays fenced for expected_gap, and restarts the city from a repaired cut.
+  void repair_city(std::uint32_t shard, const std::string& expected_gap) {
+    cluster.run_for(2s);
+    EXPECT_TRUE(is_fenced(shard));
+    EXPECT_EQ(count_open_sessions(shard), 0U);
+    RepairedCut cut = repair_shards();
+    EXPECT_THAT(cut.gaps, testing::Contains(HasSubstr(expected_gap)));
+    losses_ = cut.losses;
+    restore_shards(std::move(cut.states));
+  }
+  ObjectId register_account(const std::string& account) {
+    proto::ToReplica request;
+    request.mutable_account_request()->set_account(account);
+    get_driver().send_request(0, request);
+    cluster.run_for(1s);
+    return find_authority(0)->find_key_owner(make_account_key(account));
+  }
+  void start_loan(ObjectId borrower, ObjectId lender, const std::string& action = "credit") {
+    get_driver().queue_action(
+        borrower,
+        script::make_script_action(action, {}, fmt::format("object: {}", to_number(lender))));
+    wait_until([&] { return find_object(lender)->is_lent(); });
+  }
+  void claim_plate(ObjectId holder, ObjectId item) {
+    run_script(holder, "claim");
+    wait_until([&] { return find_object(item)->data->key_claims().empty(); });
+  }
+
+  std::vector<std::string> losses_;  // Of repair_city.
+  ObjectId early_west_ = add_object(0, [](ObjectId id) {
+    proto::Object character = game::make_character(id, make_pose(500, 500), 100);
+    character.mutable_data()->set_unique_key(make_account_key("ada"));
+    return character;
+  });
+  ObjectId late_west_ = add_character(0, make_pose(500, 500));
+  ObjectId early_east_ = add_character(1, make_pose(1'500, 500));
+  ObjectId late_east_ = add_character(1, make_pose(1'500, 500));
+  ObjectId item_ = add_item(early_east_);
+  ObjectId west_item_ = add_item(late_west_);
+};
+
+TEST_F(ForcedRecoveryTest, ShardResumesAfterALocalLoss) {
+  expect_payment_to_arrive(late_east_, late_west_);
+  lose_records(1, [&] { expect_payment_to_arrive(early_east_, late_east_); });
+  EXPECT_EQ(find_object(early_east_)->data->balance(), 100);
+  expect_payment_to_arrive(late_east_, late_west_);
+  expect_payment_to_arrive(late_west_, late_east_);
+  EXPECT_EQ(count_inventory().balance, 400);
+}
+
+TEST_F(ForcedRecoveryTest, ShardIsFencedUntilEveryShardHasAnswered) {
+  lose_records(1, [&] { stop_shard(2); });
+  send_goods("remit", late_west_, late_east_);
+  stop_shard(1);
+  for (Replica& replica : replicas) replica.options.is_recovery_forced = false;
+  restart_shard(1);
+  cluster.run_for(10s);
+  EXPECT_EQ(count_open_sessions(1), 0U);
+  EXPECT_EQ(find_authority(1)->get_metadata().transfers.get_last_imported_sequence({}), 0U);
+
+  restart_shard(2);
+
+  wait_until([&] { return find_object(late_east_)->data->balance() == 110; });
+}
+
+TEST_F(ForcedRecoveryTest, ImportFromBeforeTheRecoveryIsDropped) {
+  lose_records(1, [] {});
+  int sender_count = 0;
+  const auto try_import = [&](std::uint32_t recovery_count) {
+    proto::ShardMessage message;
+    message.set_source_shard(1);
+    message.set_recovery_count(recovery_count);
+    proto::ForwardedMessage& notice = *message.mutable_import_entries()->add_messages();
+    notice.set_sequence(1);
+    notice.set_deleted_object(999);
+    cluster.add_host(fmt::format("sender-{}:1", ++sender_count), Role::replica)
+        .start([message, address = find_leader(0)->options.address](Environment& environment) {
+          return std::make_unique<ShardMessageSender>(environment, address, message);
+        });
+    cluster.run_for(1s);
+    return find_authority(0)->get_metadata().transfers.get_last_imported_sequence(ShardId{1}) == 1;
+  };
+  EXPECT_FALSE(try_import(0));
+  find_leader(0)->host->kill();
+  cluster.run_for(3s);
+  EXPECT_FALSE(try_import(0));
+  EXPECT_TRUE(try_import(1));
+}
+
+TEST_F(ForcedRecoveryTest, OtherShardsServeBesideAFencedOne) {
+  lose_records(1, [&] { travel_to_shard(early_east_, 0); });
+  const Term term = find_leader(0)->host->get_process<ReplicaProcess>()->get_raft_status().term;
+  cluster.run_for(30s);
+  travel_to_shard(late_west_, 2);
+  EXPECT_TRUE(is_fenced(1));
+  EXPECT_EQ(find_leader(0)->host->get_process<ReplicaProcess>()->get_raft_status().term, term);
+}
+
+TEST_F(ForcedRecoveryTest, LostExportIsNotServedWhileItsDestinationIsDown) {
+  lose_records(1, [&] {
+    travel_to_shard(early_east_, 0);
+    cluster.run_for(1s);
+    stop_shard(0);
+  });
+  cluster.run_for(10s);
+  EXPECT_EQ(count_open_sessions(1), 0U);
+  restart_shard(0);
+
+  repair_city(1, "shard 1 lacks the departure of groups that shard 0 has imported (count: 1)");
+
+  EXPECT_THAT(list_shards(early_east_), ElementsAre(0));
+  EXPECT_THAT(list_shards(item_), ElementsAre(0));
+  EXPECT_THAT(find_authority(1)->get_metadata().recovery_accounts, testing::IsEmpty());
+  expect_payment_to_arrive(late_east_, early_east_);
+  travel_to_shard(early_east_, 1);
+}
+
+TEST_F(ForcedRecoveryTest, LostMessageLeavesOnlyTheRecipientsItem) {
+  lose_records(1, [&] { send_goods("post", early_east_, late_west_); });
+  repair_city(1, "the sending of messages");
+  EXPECT_THAT(list_shards(item_), ElementsAre(0));
+  travel_to_shard(late_west_, 1);
+  EXPECT_EQ(find_object(item_)->holder, late_west_);
+}
+
+TEST_F(ForcedRecoveryTest, JointRecoveryFencesOnlyTheShardWithAGap) {
+  lose_records(1, [&] {
+    send_goods("post", early_east_, late_west_);
+    lose_records(0, [&] { stop_shard(2); });
+  });
+  ASSERT_TRUE(is_fenced(0));
+  restart_shard(2);
+  wait_until([&] { return !is_fenced(0); });
+  repair_city(1, "the sending of messages");
+  EXPECT_THAT(list_shards(item_), ElementsAre(0));
+}
+
+TEST_F(ForcedRecoveryTest, SecondRecoveryKeepsTheFence) {
+  lose_records(1, [&] { expect_payment_to_arrive(late_west_, early_east_); });
+  for (Replica& replica : replicas) replica.options.is_recovery_forced = false;
+  lose_records(1, [] {});
+  repair_city(1, "shard 1 lacks the import of messages that shard 0 has released (count: 1)");
+  expect_payment_to_arrive(late_west_, late_east_);
+}
+
+TEST_F(ForcedRecoveryTest, LostImportReturnsPaymentsAndFreesTheAccount) {
+  get_driver().log_in(early_west_);
+  lose_records(1, [&] { travel_to_shard(early_west_, 1); });
+  repair_city(1, "the import of groups");
+  EXPECT_THAT(losses_, ElementsAre(HasSubstr("with the key 'account:ada' is in no shard")));
+  send_goods("remit", late_east_, early_west_);
+  wait_until([&] { return are_outboxes_empty(); });
+  EXPECT_EQ(find_object(late_east_)->data->balance(), 100);
+  EXPECT_NE(find_object(register_account("ada")), nullptr);
+}
+
+TEST_F(ForcedRecoveryTest, LostImportOfALentCharacterFreesTheAccount) {
+  get_driver().log_in(early_west_);
+  lose_records(1, [&] {
+    travel_to_shard(early_west_, 1);
+    start_loan(late_west_, early_west_);
+    nodes[0]->kill();
+    wait_until([&] { return !find_authority(0)->get_store().get_messages().empty(); });
+  });
+  repair_city(1, "the import of groups");
+  EXPECT_THAT(losses_, testing::Contains(HasSubstr("with the key 'account:ada' is in no shard")));
+  EXPECT_THAT(find_authority(0)->get_store().get_messages(), testing::IsEmpty());
+  EXPECT_NE(find_object(register_account("ada")), nullptr);
+}
+
+TEST_F(ForcedRecoveryTest, FencedDirectoryRegistersNoAccount) {
+  lose_records(0, [&] { stop_shard(1); });
+  EXPECT_EQ(register_account("bob"), ObjectId{});
+  restart_shard(1);
+  wait_until([&] { return !is_fenced(0); });
+  cluster.run_for(1s);
+  EXPECT_NE(register_account("bob"), ObjectId{});
+}
+
+TEST_F(ForcedRecoveryTest, RootIsFoundAfterALostTransit) {
+  lose_records(1, [&] {
+    travel_to_shard(late_west_, 1);
+    travel_to_shard(late_west_, 3);
+  });
+  repair_city(1, "the import of groups");
+  expect_payment_to_arrive(late_east_, late_west_);
+}
+
+TEST_F(ForcedRecoveryTest, DelayedImportAfterARecoveryKeepsTheAccount) {
+  get_driver().log_in(early_west_);
+  lose_records(1, [] {});
+  stop_shard(1);
+  get_driver().queue_action(early_west_, script::make_script_action("travel", {}, "text: '1'"));
+  proto::ToReplica request;
+  request.mutable_locate_request()->set_object(to_number(early_west_));
+  for (int index = 0; index < 100; ++index) {
+    if (index == 50) restart_shard(1);
+    get_driver().send_request(0, request);
+    cluster.run_for(200ms);
+  }
+  EXPECT_THAT(list_shards(early_west_), testing::SizeIs(1));
+  EXPECT_EQ(register_account("ada"), early_west_);
+}
+
+TEST_F(ForcedRecoveryTest, AccountKeepsTheCharacterOfALostRegistration) {
+  ObjectId character{};
+  lose_records(0, [&] {
+    character = register_account("bob");
+    get_driver().log_in(character);
+    travel_to_shard(character, 1);
+  });
+  repair_city(0, "the departure of groups");
+  ASSERT_EQ(register_account("bob"), character);
+  get_driver().log_in(character);
+  get_driver().forget_results(character);
+  expect_payment_to_arrive(late_west_, character);
+
+  travel_to_shard(character, 0);
+
+  EXPECT_EQ(register_account("bob"), character);
+  const Authority reloaded(find_authority(0)->take_snapshot().to_packed_proto());
+  EXPECT_EQ(reloaded.find_key_owner(make_account_key("bob")), character);
+}
+
+TEST_F(ForcedRecoveryTest, LostGrantIsNotRepeated) {
+  lose_records(0, [&] { claim_plate(early_east_, item_); });
+  repair_city(0, "that shard 1 has read for a key claim");
+  claim_plate(late_west_, west_item_);
+  EXPECT_EQ(find_object(west_item_)->data->unique_key(), "");
+  EXPECT_EQ(find_authority(0)->find_key_owner("plate"), item_);
+}
+
+// The survivor has the claim's first notice, and its second is never sent, so the sequences agree.
+TEST_F(ForcedRecoveryTest, LostDecisionOfAKeyClaimIsAGap) {
+  claim_plate(late_west_, west_item_);
+  travel_to_shard(late_west_, 2);
+  cluster.run_for(1s);
+  stop_shard(2);
+  run_script(early_east_, "claim");
+  lose_records(0, [&] {
+    restart_shard(2);
+    wait_until([&] {
+      return find_authority(1)->get_metadata().transfers.get_sequences({}).observed_index() != 0;
+    });
+    nodes[1]->kill();
+  });
+  EXPECT_TRUE(is_fenced(0));
+  EXPECT_THAT(repair_shards().gaps,
+              ElementsAre(HasSubstr("that shard 1 has read for a key claim")));
+}
+
+TEST_F(ForcedRecoveryTest, LostImportOfALoanUnlocksItsLender) {
+  lose_records(1, [&] {
+    start_loan(late_east_, late_west_);
+    nodes[1]->kill();
+  });
+  repair_city(1, "the import of messages");
+  EXPECT_THAT(losses_, ElementsAre(HasSubstr("it is unlocked without its items")));
+  expect_payment_to_arrive(late_west_, early_east_);
+}
+
+TEST_F(ForcedRecoveryTest, LoanInAStoppedShardStaysAfterARecovery) {
+  lose_records(0, [] {});
+  start_loan(late_east_, late_west_);
+  nodes[1]->kill();
+  cluster.run_for(200ms);
+  stop_shard(1);
+  cluster.run_for(20s);
+  EXPECT_TRUE(find_object(late_west_)->is_lent());
+  restart_shard(1);
+  nodes[1]->restart();
+  wait_until([&] { return find_object(west_item_) != nullptr; });
+}
+
+// The recovered shard has the loan again.
+TEST_F(ForcedRecoveryTest, RepeatedReturnOfALoanChangesNothing) {
+  start_loan(late_east_, late_west_);
+  for (SimulatedHost* node : nodes) node->kill();
+  lose_records(1, [&] {
+    for (SimulatedHost* node : nodes) node->restart();
+    wait_until([&] { return find_object(late_west_)->data->balance() == 101; });
+    send_goods("post", late_west_, early_west_);
+    send_goods("remit", late_west_, early_west_);
+  });
+  repair_city(1, "the sending of messages");
+  EXPECT_EQ(find_object(west_item_)->holder, early_west_);
+  EXPECT_LT(find_object(late_west_)->data->balance(), 100);
+}
+
+TEST_F(ForcedRecoveryTest, LostIdsAreNotIssuedAgain) {
+  ObjectId lost_character{};
+  SessionId lost_session{};
+  lose_records(0, [&] {
+    lost_character = register_account("lost");
+    nodes[0]->kill();
+    nodes[0]->restart();
+    cluster.run_for(1s);
+    lost_session = find_authority(0)->get_metadata().last_session;
+    nodes[0]->kill();
+  });
+  nodes[0]->restart();
+  EXPECT_GT(register_account("later"), lost_character);
+  EXPECT_GT(find_authority(0)->get_metadata().last_session, lost_session);
+}
+
+// Both loans have the same borrower and the same lent state, but only the first has west_item_.
+TEST_F(ForcedRecoveryTest, RepeatedLoanDoesNotPassForALaterOne) {
+  start_loan(late_east_, late_west_, "seize");
+  for (SimulatedHost* node : nodes) node->kill();
+  lose_records(1, [&] {
+    for (SimulatedHost* node : nodes) node->restart();
+    wait_until([&] { return get_driver().is_idle() && are_outboxes_empty(); });
+    travel_to_shard(late_east_, 3);
+    start_loan(late_east_, late_west_);
+    nodes[3]->kill();
+  });
+  cluster.run_for(5s);
+  EXPECT_TRUE(find_object(late_west_)->is_lent());
+  repair_city(1, "the sending of messages");
+  wait_until([&] { return are_outboxes_empty(); });
+  EXPECT_THAT(list_shards(west_item_), ElementsAre(3));
+  EXPECT_FALSE(find_object(late_west_)->is_lent());
+}
+
+TEST_F(ForcedRecoveryTest, ItemThatOnlyADroppedRootHasGoesToARecoveryAccount) {
+  lose_records(1, [&] {
+    send_goods("post", early_east_, late_east_);
+    travel_to_shard(early_east_, 0);
+  });
+  repair_city(1, "the departure of groups");
+  EXPECT_THAT(list_shards(early_east_), ElementsAre(0));
+  ASSERT_THAT(list_shards(item_), ElementsAre(0));
+  EXPECT_THAT(find_authority(0)->get_metadata().recovery_accounts,
+              ElementsAre(find_object(item_)->holder));
+}
+
+TEST_F(ForcedRecoveryTest, RepairReportsTheBalancesOfBothCopies) {
+  lose_records(1, [&] {
+    send_goods("remit", late_east_, early_east_);
+    travel_to_shard(late_east_, 0);
+  });
+  repair_city(1, "the departure of groups");
+  EXPECT_THAT(losses_,
+              ElementsAre(HasSubstr("(balance 100, quantity 0); the other has balance 90")));
+}
+
+TEST_F(ForcedRecoveryTest, RepeatedMessageLeavesItsItemWithTheLaterHolder) {
+  stop_shard(0);
+  send_goods("post", early_east_, late_west_);
+  lose_records(1, [&] {
+    restart_shard(0);
+    wait_until([&] { return find_leader(0) != nullptr; });
+    wait_until([&] { return find_authority(0)->get_store().contains(item_); });
+    send_goods("post", late_west_, early_west_);
+  });
+  repair_city(1, "the sending of messages");
+  wait_until([&] { return are_outboxes_empty(); });
+  EXPECT_EQ(find_object(item_)->holder, early_west_);
+}
+
+TEST_F(ForcedRecoveryTest, ClaimThatTheDirectoryLostIsDecided) {
+  lose_records(0, [&] {
+    get_driver().queue_action(early_east_, script::make_script_action("claim"));
+    wait_until([&] { return !find_object(item_)->data->key_claims().empty(); });
+    nodes[1]->kill();
+  });
+  repair_city(0, "the import of messages");
+  EXPECT_EQ(find_object(item_)->data->key_claims_size(), 0);
+  EXPECT_EQ(find_object(item_)->data->unique_key(), "plate");
+}
+
+class LostLinkTest : public testing::Test, protected DistrictCity {};
+
+// The state after the cancellation of a loan that had the container's half of the link.
+TEST_F(LostLinkTest, PendingLinkOfOnlyOneRootIsRemoved) {
+  const ObjectId container =
+      add_object(1, [](ObjectId id) { return game::make_container(id, make_pose(1'005, 500)); });
+  const ObjectId player = add_object(0, [&](ObjectId id) {
+    proto::Object character = game::make_character(id, make_pose(999, 500), 100);
+    character.set_layers(proto::LAYER_FINE | proto::LAYER_COARSE);
+    proto::ServerState state;
+    state.add_pending_links(to_number(container));
+    character.mutable_data()->set_server_state(state.SerializeAsString());
+    return character;
+  });
+  start_city();
+  get_driver().log_in(player);
+  EXPECT_EQ(run_action(player, {}, "chat { text: 'hello' }"), proto::RESULT_OK);
+  EXPECT_THAT(find_object(player)->data->links(), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace nimbara

@@ -1,0 +1,99 @@
+#include "game/actions/chat.h"
+
+#include "tests/unit/game/roleplay_fixture.h"
+
+namespace nimbara::game {
+namespace {
+
+class ChatTest : public RoleplayFixture {
+ protected:
+  proto::ResultCode send_text(const std::string& text, const std::string& channel = "") {
+    proto::Action action;
+    action.mutable_chat()->set_text(text);
+    action.mutable_chat()->set_channel(channel);
+    return run_as(alice, action);
+  }
+};
+
+TEST_F(ChatTest, LocalChatIsAnAreaEvent) {
+  ASSERT_EQ(send_text("/me grüßt <b>"), proto::RESULT_OK);
+  EXPECT_EQ(get_event_field("text").text(), "grüßt <b>");
+  EXPECT_TRUE(get_event_field("is_emote").boolean());
+  EXPECT_EQ(from_proto(events_[0].area().center()), store_.get(alice).pose.position);
+  EXPECT_EQ(to_meters(events_[0].area().radius()), 20);
+  ASSERT_EQ(send_text("/mean"), proto::RESULT_OK);
+  EXPECT_FALSE(get_event_field("is_emote").boolean());
+}
+
+TEST_F(ChatTest, RefusesBadText) {
+  for (const char* text : {"", "  ", "/me ", "a\nb", "\x1b[2J", "\xc2\x9b"}) {
+    EXPECT_EQ(send_text(text), proto::RESULT_MALFORMED) << text;
+  }
+  for (const char* text : {"\xff", "\xc3", "\xc0\xaf", "\xed\xa0\x80"}) {
+    EXPECT_THROW(require_text(text, 10), Refusal);
+  }
+  EXPECT_EQ(send_text(std::string(513, 'x')), proto::RESULT_LIMIT_EXCEEDED);
+  EXPECT_TRUE(events_.empty());
+  EXPECT_EQ(send_text(std::string(512, 'x')), proto::RESULT_OK);
+}
+
+TEST_F(ChatTest, RefusesTextOfOnlyUnicodeSpaces) {
+  for (const char* text : {"\u3000", "\u00A0 \u2003", "/me \u3000"})
+    EXPECT_EQ(send_text(text), proto::RESULT_MALFORMED) << text;
+  EXPECT_EQ(send_text("\u3000\u3042"), proto::RESULT_OK);
+}
+
+TEST_F(ChatTest, RateLimitHasABurstAndSurvivesAClockThatResumesEarlier) {
+  world_time_ = 1h;
+  for (int count = 0; count < chat_burst_count; ++count)
+    EXPECT_EQ(send_text("a"), proto::RESULT_OK);
+  EXPECT_EQ(send_text("a"), proto::RESULT_RATE_LIMITED);
+  world_time_ += chat_interval;
+  EXPECT_EQ(send_text("a"), proto::RESULT_OK);
+  EXPECT_EQ(send_text("a"), proto::RESULT_RATE_LIMITED);
+  world_time_ -= 10min;
+  EXPECT_EQ(send_text("a"), proto::RESULT_OK);
+}
+
+TEST_F(ChatTest, OnlyMembersSpeakAndOnlyOpenChannelsAdmitPlayers) {
+  for (const std::string name : {"police", "undefined", "*"}) {
+    EXPECT_EQ(run_as(alice, {}, "join_channel { name: '" + name + "' }"),
+              proto::RESULT_NOT_PERMITTED);
+    EXPECT_EQ(send_text("a", name), proto::RESULT_NOT_A_MEMBER);
+  }
+  EXPECT_EQ(run_as(alice, {}, "join_channel { name: 'radio' }"), proto::RESULT_OK);
+  EXPECT_EQ(send_text("a", "radio"), proto::RESULT_OK);
+  EXPECT_EQ(events_[0].channel(), "radio");
+  EXPECT_EQ(run_as(alice, {}, "leave_channel { name: 'radio' }"), proto::RESULT_OK);
+  EXPECT_EQ(send_text("a", "radio"), proto::RESULT_NOT_A_MEMBER);
+}
+
+TEST_F(ChatTest, SavesTheTimeOfEachJoinAndOfEachChannelEvent) {
+  for (const auto& [channel, is_member] :
+       {std::pair{"c", true}, {"a", true}, {"b", true}, {"a", false}}) {
+    world_time_ += 1s;
+    Transaction transaction = begin_transaction(alice);
+    set_channel_membership(transaction, alice, channel, is_member);
+  }
+  const proto::ControllerState state = get_controller_state(*store_.get(alice).data);
+  EXPECT_THAT(state.channels(), testing::ElementsAre("b", "c"));
+  EXPECT_THAT(state.join_world_times_us(), testing::ElementsAre(3'000'000, 1'000'000));
+  EXPECT_EQ(state.channel_removal_count(), 1U);
+  ASSERT_EQ(send_text("hello", "b"), proto::RESULT_OK);
+  EXPECT_EQ(events_[0].world_time_us(), 4'000'000);
+}
+
+TEST_F(ChatTest, LimitsMembershipsAndEventSizes) {
+  Transaction transaction = begin_transaction(alice);
+  for (std::size_t count = 0; count < max_membership_count; ++count) {
+    set_channel_membership(transaction, alice, std::to_string(count), /*is_member=*/true);
+  }
+  EXPECT_TRUE(is_channel_member(store_.get(alice), "10"));
+  EXPECT_THROW(set_channel_membership(transaction, alice, "more", /*is_member=*/true), Refusal);
+  proto::Event event;
+  event.set_payload(std::string(16'385, 'x'));
+  EXPECT_THROW(transaction.emit_event(event), Refusal);
+}
+
+}  // namespace
+}  // namespace nimbara::game

@@ -1,0 +1,112 @@
+// A log leader and a simulation node in one process, with only what a gateway can observe. Objects
+// move at their velocity, and every action succeeds without an effect.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "log_client/feed_mirror.h"
+#include "protocol/game.pb.h"
+#include "protocol/gateway_directory.pb.h"
+
+namespace nimbara {
+
+inline constexpr Duration fake_slot_duration = 50ms;
+
+[[nodiscard]] Pose make_pose(double x_m, double y_m, double east_speed_mps = 0,
+                             double north_speed_mps = 0);
+
+// A group on its way to another shard.
+struct FakeTransit {
+  ShardId destination{};
+  std::vector<Object> objects;
+  ShardId source{};
+  std::uint64_t sequence = 0;
+};
+
+class FakeLog final : public Process {
+ public:
+  explicit FakeLog(Environment& environment);
+
+  ObjectId add_object(proto::Kind kind, const Pose& pose);
+  ObjectId add_item(ObjectId holder, const std::string& name);
+  ObjectId add_account(const std::string& account, const Pose& pose);
+  // These are saved with the next step.
+  void edit_object(ObjectId id, const std::function<void(Object&, proto::ObjectData&)>& edit);
+  void link_objects(ObjectId first, ObjectId second);
+  void remove_tombstone(ObjectId id) {
+    tombstones_.erase(id);
+    outbox_.erase(id);
+  }
+  void delete_object(ObjectId id) { objects_.erase(id); }
+  // Both are saved at once. `root` has no links but to the other roots of its group.
+  [[nodiscard]] FakeTransit seal_group(ObjectId root, ShardId destination,
+                                       proto::FeedUpdate update = {});
+  void import_group(const FakeTransit& transit);
+  // Until then, snapshots include the sealed group.
+  void release_group(const FakeTransit& transit);
+  // Moves the group `ids` and seals it, in one record.
+  FakeTransit teleport_group(const std::vector<ObjectId>& ids, const Pose& pose,
+                             ShardId destination);
+  // Sends it to every gateway, as the answer to its reports.
+  void send_directory(const proto::GatewayDirectory& directory);
+  // Reports a new term, as a new leader would; subscriptions end.
+  void start_term();
+
+  [[nodiscard]] const std::map<ObjectId, Object>& get_objects() const { return objects_; }
+  [[nodiscard]] std::size_t get_connection_count() const { return subscribers_.size(); }
+  [[nodiscard]] std::size_t count_cell_topics() const;
+  [[nodiscard]] const Object& get_object(ObjectId id) const { return objects_.at(id); }
+
+  void handle_connect(ConnectionId /*connection*/, const PeerIdentity& /*peer*/) override {}
+  void handle_message(ConnectionId connection, std::string_view bytes) override;
+  void handle_disconnect(ConnectionId connection) override { subscribers_.erase(connection); }
+  [[nodiscard]] Instant poll() override;
+  void request_shutdown() override {}
+  [[nodiscard]] bool is_finished() const override { return false; }
+
+  proto::WorldDefinition definition;
+  bool drops_inputs = false;
+  std::vector<proto::Input> received_inputs;
+  std::size_t locate_request_count = 0;
+  std::function<void(Tick)> on_step;  // Runs after each step.
+
+ private:
+  enum class Access : std::uint8_t { none, cell, holder };
+  struct Subscriber {
+    std::uint64_t request = 0;  // 0 before the first Subscribe of the term.
+    std::set<Topic> topics;
+    std::vector<Access> accesses;  // By object id, at the latest update.
+  };
+
+  ObjectId insert_object(Object object);
+  void send_status(ConnectionId connection);
+  void handle_subscribe(ConnectionId connection, const proto::Subscribe& subscribe);
+  void handle_locate_request(ConnectionId connection, ObjectId id);
+  void broadcast_update(const proto::FeedUpdate& update);
+  void apply_input(const proto::Input& input);
+  void step_objects();
+  void send_update(ConnectionId connection, proto::FeedUpdate update);
+
+  Environment& environment_;
+  std::map<ObjectId, Object> objects_;
+  std::map<ObjectId, proto::Departure> tombstones_;
+  std::map<ObjectId, Object> outbox_;  // The sealed roots, with their last epoch in this shard.
+  proto::ImportedGroups imported_groups_;
+  std::uint64_t last_sealed_group_ = 0;
+  std::map<std::string, ObjectId> accounts_;
+  std::map<ConnectionId, Subscriber> subscribers_;
+  std::vector<proto::Input> pending_inputs_;
+  std::vector<std::function<void()>> pending_edits_;
+  std::set<ObjectId> edited_ids_;        // By the current step.
+  HashMap<ObjectId, MovementRow> rows_;  // Of the current step.
+  std::uint64_t last_id_ = 0;
+  std::uint64_t term_ = 1;
+  std::uint64_t slot_ = 1'000;     // Also the tick.
+  std::uint64_t extra_index_ = 0;  // The log index is slot_ plus the number of seals and imports.
+  Instant step_time_;
+};
+
+}  // namespace nimbara

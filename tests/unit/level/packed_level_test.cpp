@@ -1,0 +1,108 @@
+#include <random>
+
+#include "tests/support/error_matchers.h"
+#include "tests/unit/level/gltf_builder.h"
+
+namespace nimbara::level {
+namespace {
+
+using testing::HasSubstr;
+
+class PackedLevelTest : public testing::Test, protected GltfBuilder {
+ protected:
+  Json import_json() { return Json::parse(decode_glb(import_glb().level.get_bytes()).json); }
+};
+
+TEST_F(PackedLevelTest, HashDoesNotDependOnTheContainerOrTheJsonLayout) {
+  add_texture({{"bufferView", add_view(png_bytes)}, {"mimeType", "image/png"}});
+  const Hash expected_hash = import_glb().level.get_hash();
+  json["asset"]["generator"] = "Another exporter";
+  json["images"][0] = {{"uri", encode_data_uri(png_bytes)}};
+  EXPECT_EQ(import_bytes(make_gltf(encode_data_uri(binary))).level.get_hash(), expected_hash);
+  json["images"][0] = {{"uri", "wall.png"}};
+  files = {{"city.bin", binary}, {"wall.png", png_bytes}};
+  EXPECT_EQ(import_bytes("\xEF\xBB\xBF\r\n" + make_gltf("city.bin")).level.get_hash(),
+            expected_hash);
+  files["wall.png"] += 'x';
+  EXPECT_NE(import_bytes(make_gltf("city.bin")).level.get_hash(), expected_hash);
+}
+
+TEST_F(PackedLevelTest, IsSelfContainedAndPacksToItself) {
+  add_texture({{"uri", "wall.png"}});
+  json["nodes"][0]["name"] = "Wall";
+  add_node({{"mesh", 0}, {"name", "Wall-colonly"}, {"scale", {2, 2, 2}}});
+  files = {{"city.bin", binary}, {"wall.png", png_bytes}};
+  const ImportedLevel first = import_bytes(make_gltf("city.bin"));
+  files.clear();
+  const ImportedLevel second = import_bytes(std::string(first.level.get_bytes()));
+  EXPECT_EQ(second.level.get_bytes(), first.level.get_bytes());
+  EXPECT_EQ(second.geometry, first.geometry);
+  EXPECT_THAT(std::string(second.level.get_bytes()), HasSubstr(png_bytes));
+}
+
+TEST_F(PackedLevelTest, CollisionNodeHasNoMeshForARenderer) {
+  json["nodes"][0]["name"] = "UCX_Wall";
+  EXPECT_EQ(import_json()["nodes"][0],
+            Json::parse(
+                R"({"name": "UCX_Wall", "extensions": {"NIMBARA_level": {"collisionMesh": 0}}})"));
+}
+
+TEST_F(PackedLevelTest, MissingImageGivesAWarningAndAnUntexturedMaterial) {
+  add_texture({{"uri", "wall.png"}});
+  EXPECT_THAT(import_glb().warnings,
+              testing::ElementsAre(HasSubstr("\"wall.png\" does not exist")));
+  EXPECT_FALSE(import_json().contains("images"));
+  EXPECT_EQ(import_json()["materials"][0]["pbrMetallicRoughness"], Json::object());
+}
+
+TEST_F(PackedLevelTest, RemovesOnlyUnknownExtensions) {
+  json["materials"][0]["extensions"] =
+      Json::parse(R"({"KHR_materials_unlit": {}, "VENDOR_audio": {"uri": "a.mp3"}})");
+  EXPECT_EQ(import_json()["materials"][0]["extensions"],
+            Json::parse(R"({"KHR_materials_unlit": {}})"));
+  EXPECT_EQ(import_json()["extensionsUsed"], Json::array({"KHR_materials_unlit", "NIMBARA_level"}));
+}
+
+TEST_F(PackedLevelTest, GeometryRequiresAPackedLevel) {
+  EXPECT_THAT([&] { return derive_geometry(make_glb()); },
+              throws_error_containing("not a packed level"));
+}
+
+TEST(LevelTest, HashIsSha256) {
+  EXPECT_EQ(format_hash(Level("abc").get_hash()),
+            "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad");
+}
+
+Level make_random_level(std::size_t byte_count) {
+  std::string bytes(byte_count, '\0');
+  std::ranges::generate(bytes, std::mt19937(1));
+  return Level(bytes);
+}
+
+TEST(LevelTest, ChunksAreBoundedAndReassemble) {
+  for (const std::size_t byte_count :
+       {max_chunk_byte_count - 1, max_chunk_byte_count, 2 * max_chunk_byte_count + 1}) {
+    const Level level = make_random_level(byte_count);
+    const auto [manifest, chunks] = split_level(level);
+    EXPECT_THAT(chunks, testing::Each(testing::SizeIs(
+                            testing::AllOf(testing::Gt(0U), testing::Le(max_chunk_byte_count)))));
+    EXPECT_TRUE(assemble_level(manifest, chunks).get_bytes() == level.get_bytes());
+  }
+}
+
+TEST(LevelTest, AssemblyRejectsReorderedTruncatedAndMissingChunks) {
+  const Level level = make_random_level(3 * max_chunk_byte_count);
+  ChunkedLevel parts = split_level(level);
+  const auto assemble_parts = [&] { return assemble_level(parts.manifest, parts.chunks); };
+  std::swap(parts.chunks[1], parts.chunks[2]);
+  EXPECT_THAT(assemble_parts, throws_error_containing("level chunk 1 has the hash"));
+  std::swap(parts.manifest.chunk_hashes[1], parts.manifest.chunk_hashes[2]);
+  EXPECT_THAT(assemble_parts, throws_error_containing("the assembled level has the hash"));
+  parts.chunks[2].remove_suffix(1);
+  EXPECT_THAT(assemble_parts, throws_error_containing("level chunk 2 has the hash"));
+  parts.chunks.pop_back();
+  EXPECT_THAT(assemble_parts, throws_error_containing("has 2 chunks; expected 3"));
+}
+
+}  // namespace
+}  // namespace nimbara::level

@@ -1,0 +1,1 @@
+nimbara_add_tests(log nimbara_log nimbara_history_service nimbara_test_support)

@@ -1,0 +1,1 @@
+nimbara_add_tests(world nimbara_authority nimbara_world)

@@ -1,1 +1,0 @@
-nimbara_add_tests(world nimbara_world)

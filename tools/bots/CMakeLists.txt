@@ -1,0 +1,1 @@
+nimbara_add_library(bench_bots nimbara_bench_world nimbara_bench_history nimbara_client)

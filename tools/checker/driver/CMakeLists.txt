@@ -1,0 +1,2 @@
+nimbara_add_library(checker_driver nimbara_bench_history nimbara_bench_scenario
+  nimbara_checker_checks nimbara_checker_evidence nimbara_checker_replay nimbara_checker_rules)

@@ -1,0 +1,466 @@
+#include "tools/checker/driver/metrics.h"
+
+#include <algorithm>
+#include <cmath>
+#include <future>
+
+#include "tools/checker/checks/partition_audit.h"
+#include "tools/checker/rules/game_rules.h"
+
+namespace nimbara::bench {
+namespace {
+
+using Selection = std::vector<const Sample*>;
+
+constexpr std::size_t min_class_sample_count = 200;
+constexpr double default_baseline_duration_s = 5;
+
+enum class Reduction : std::uint8_t {
+  p99,
+  maximum,
+  minimum,
+  ratio,       // The sum of the values divided by the sum of the weights.
+  complement,  // One minus the ratio.
+  weight_sum,
+  peak_per_second,
+};
+
+struct SampledMetric {
+  std::string_view name;
+  Series series;
+  Reduction reduction;
+  Scope summary_scope;
+};
+
+// clang-format off
+constexpr std::array<SampledMetric, 44> sampled_metrics{{
+    {"move_latency_p99_ms", Series::move_latency, Reduction::p99, Scope::steady},
+    {"transaction_latency_p99_ms", Series::transaction_latency, Reduction::p99, Scope::steady},
+    {"observer_latency_p99_ms", Series::observer_latency, Reduction::p99, Scope::steady},
+    {"login_latency_p99_ms", Series::login_latency, Reduction::p99, Scope::steady},
+    {"generator_send_lag_p99_ms", Series::generator_send_lag, Reduction::p99, Scope::all},
+    {"generator_stamp_lag_p99_ms", Series::generator_stamp_lag, Reduction::p99, Scope::all},
+    {"generator_decode_lag_p99_ms", Series::generator_decode_lag, Reduction::p99, Scope::all},
+    {"generator_cpu_cores_mean", Series::generator_cpu_seconds, Reduction::ratio, Scope::all},
+    {"generator_memory_peak_mib", Series::generator_memory, Reduction::maximum, Scope::all},
+    {"steering_step_fraction", Series::steering_steps, Reduction::ratio, Scope::all},
+    {"stall_max_ms", Series::stall, Reduction::maximum, Scope::all},
+    {"clock_rate_min", Series::clock_rate, Reduction::minimum, Scope::steady},
+    {"clock_rate_mean", Series::clock_rate, Reduction::ratio, Scope::steady},
+    {"speed_ratio_max", Series::clock_rate, Reduction::maximum, Scope::steady},
+    {"view_completeness", Series::view_misses, Reduction::complement, Scope::steady},
+    {"view_age_max_ms", Series::view_age, Reduction::maximum, Scope::steady},
+    {"client_downlink_max_bytes_per_s", Series::downlink, Reduction::maximum, Scope::all},
+    {"client_downlink_mean_bytes_per_s", Series::downlink, Reduction::ratio, Scope::all},
+    {"saved_state_changes_per_s", Series::state_changes, Reduction::ratio, Scope::steady},
+    {"log_bytes_per_movement_event", Series::log_bytes, Reduction::ratio, Scope::all},
+    {"system_cpu_cores_mean", Series::cpu_seconds, Reduction::ratio, Scope::all},
+    {"system_memory_peak_mib", Series::system_memory, Reduction::maximum, Scope::all},
+    {"history_cpu_cores_mean", Series::history_cpu_seconds, Reduction::ratio, Scope::all},
+    {"history_memory_peak_mib", Series::history_memory, Reduction::maximum, Scope::all},
+    {"backup_cpu_cores_mean", Series::backup_cpu_seconds, Reduction::ratio, Scope::all},
+    {"backup_memory_peak_mib", Series::backup_memory, Reduction::maximum, Scope::all},
+    {"data_directory_peak_mib", Series::data_directory_size, Reduction::maximum, Scope::all},
+    {"unjustified_rejection_fraction", Series::transactions, Reduction::ratio, Scope::all},
+    {"issued_transaction_count", Series::transactions, Reduction::weight_sum, Scope::all},
+    {"cross_owner_transaction_count", Series::cross_owner_transactions, Reduction::weight_sum, Scope::all},
+    {"cross_owner_coupling_count", Series::cross_owner_couplings, Reduction::weight_sum, Scope::all},
+    {"lost_acknowledged_transaction_count", Series::lost_transactions, Reduction::weight_sum, Scope::all},
+    {"burst_outcome_mismatch_count", Series::burst_mismatches, Reduction::weight_sum, Scope::all},
+    {"leader_change_count", Series::leader_changes, Reduction::weight_sum, Scope::all},
+    {"false_takeover_count", Series::false_takeovers, Reduction::weight_sum, Scope::all},
+    {"peak_planned_handoffs_per_s", Series::handoffs, Reduction::peak_per_second, Scope::all},
+    {"group_handoff_count", Series::group_handoffs, Reduction::weight_sum, Scope::all},
+    {"handoffs_per_player_per_s", Series::player_handoffs, Reduction::ratio, Scope::all},
+    {"scripted_trade_count", Series::scripted_trades, Reduction::weight_sum, Scope::all},
+    {"received_event_count", Series::received_events, Reduction::weight_sum, Scope::all},
+    {"district_crossing_count", Series::district_crossings, Reduction::weight_sum, Scope::all},
+    {"district_crossing_p99_ms", Series::district_crossings, Reduction::p99, Scope::steady},
+    {"writing_node_count_min", Series::writing_nodes, Reduction::minimum, Scope::all},
+    {"peak_group_member_count", Series::group_sizes, Reduction::maximum, Scope::all},
+}};
+// clang-format on
+
+// Indexed by GrantCause.
+constexpr std::array<std::string_view, 7> cause_names{
+    "creation", "failover", "dormancy", "transaction", "teleport", "repartition", "boundary"};
+
+bool contains(const std::vector<std::string>& names, std::string_view name) {
+  return std::ranges::find(names, name) != names.end();
+}
+
+// Nearest rank.
+double get_percentile(const Selection& selection, double fraction) {
+  std::vector<float> values;
+  values.reserve(selection.size());
+  for (const Sample* sample : selection) values.push_back(sample->value);
+  const auto rank = static_cast<std::ptrdiff_t>(std::ceil(fraction * values.size())) - 1;
+  std::ranges::nth_element(values, values.begin() + rank);
+  return values[rank];
+}
+
+double get_peak_per_second(Selection selection) {
+  std::ranges::sort(selection, {}, &Sample::time_s);
+  std::size_t peak_count = 0;
+  for (std::size_t first = 0, last = 0; last < selection.size(); ++last) {
+    while (selection[last]->time_s - selection[first]->time_s >= 1) ++first;
+    peak_count = std::max(peak_count, last - first + 1);
+  }
+  return static_cast<double>(peak_count);
+}
+
+std::optional<double> reduce_samples(const Selection& selection, Reduction reduction) {
+  double value_sum = 0;
+  double weight_sum = 0;
+  for (const Sample* sample : selection) {
+    value_sum += sample->value;
+    weight_sum += sample->weight;
+  }
+  if (reduction == Reduction::weight_sum) return weight_sum;
+  if (reduction == Reduction::peak_per_second) return get_peak_per_second(selection);
+  if (weight_sum == 0) return std::nullopt;
+  switch (reduction) {
+    case Reduction::p99:
+      return get_percentile(selection, 0.99);
+    case Reduction::maximum:
+      return (*std::ranges::max_element(selection, {}, &Sample::value))->value;
+    case Reduction::minimum:
+      return (*std::ranges::min_element(selection, {}, &Sample::value))->value;
+    case Reduction::complement:
+      return std::max(0.0, 1 - value_sum / weight_sum);
+    default:
+      return value_sum / weight_sum;
+  }
+}
+
+std::map<std::uint8_t, Selection> group_by_category(const Selection& selection) {
+  std::map<std::uint8_t, Selection> groups;
+  for (const Sample* sample : selection) groups[sample->category].push_back(sample);
+  return groups;
+}
+
+// Keeps the value that is nearer to failing the query's limit.
+void keep_worse(const Criterion& query, std::optional<double> value, std::optional<double>& worst) {
+  if (!value) return;
+  const bool is_lower_worse = query.min && !query.max;
+  if (!worst || (is_lower_worse ? *value < *worst : *value > *worst)) worst = value;
+}
+
+// If no class has enough samples, they are pooled.
+std::optional<double> reduce_worst_class(const Selection& selection, Reduction reduction,
+                                         const Criterion& query) {
+  std::optional<double> worst;
+  for (const auto& [category, group] : group_by_category(selection)) {
+    if (group.size() >= min_class_sample_count) {
+      keep_worse(query, reduce_samples(group, reduction), worst);
+    }
+  }
+  return worst ? worst : reduce_samples(selection, reduction);
+}
+
+std::string get_class_name(std::uint8_t category) {
+  if (category == move_category) return "move";
+  if (category == proto::Action::kAcceptTrade) return "trade";
+  return std::string(get_action_name(static_cast<proto::Action::TypeCase>(category)));
+}
+
+bool is_in_scope(const Sample& sample, Scope scope) {
+  const bool is_transaction = sample.category > move_category;
+  switch (scope) {
+    case Scope::steady:
+      return sample.is_steady;
+    case Scope::handoff:
+      return sample.is_steady && sample.is_near_handoff;
+    case Scope::same_owner:
+      return sample.is_steady && is_transaction && !sample.is_cross_owner;
+    case Scope::cross_owner:
+      return sample.is_steady && is_transaction && sample.is_cross_owner;
+    default:
+      return true;
+  }
+}
+
+void add_metric(MetricValues& values, const std::string& name, std::optional<double> value) {
+  if (value) values[name] = *value;
+}
+
+}  // namespace
+
+Metrics::Metrics(const RunContext& context, const SampleSet& samples,
+                 std::vector<FaultMeasurements> fault_measurements)
+    : context_(context), samples_(samples), fault_measurements_(std::move(fault_measurements)) {}
+
+bool Metrics::matches_client(const Sample& sample, const Criterion& query) const {
+  if (query.cohorts.empty() && query.network_profile.empty()) return true;
+  const ClientFacts* client = context_.find_client(sample.subject);
+  if (client == nullptr) return false;
+  if (!query.cohorts.empty() && !contains(query.cohorts, client->history->cohort)) return false;
+  const ClientFacts* observer = context_.find_client(sample.observer);
+  return query.network_profile.empty() ||
+         (client->history->network_profile == query.network_profile &&
+          (observer == nullptr || observer->history->network_profile == query.network_profile));
+}
+
+bool Metrics::matches_location(const Sample& sample, const Criterion& query) const {
+  const bool has_zone = !query.zone.empty() && query.zone != city_zone_name;
+  if (!has_zone && query.group.empty()) return true;
+  if (sample.subject == no_object) return false;
+  const Timeline& timeline = context_.timeline;
+  const BatchNumber batch = timeline.find_batch(context_.get_instant(sample.time_s));
+  if (has_zone) {
+    const auto zone = context_.harness.zones.find(query.zone);
+    const Vector3 position = VersionCursor(timeline, sample.subject, batch).get_position();
+    if (zone == context_.harness.zones.end() ||
+        std::ranges::none_of(zone->second, [&](const ZoneCircle& circle) {
+          return get_distance(circle.center, {position.x, position.y, circle.center.z}) <=
+                 circle.radius;
+        })) {
+      return false;
+    }
+  }
+  if (query.group.empty()) return true;
+  const auto roots = context_.harness.groups.find(query.group);
+  return roots != context_.harness.groups.end() &&
+         std::ranges::any_of(
+             timeline.collect_group(sample.subject, batch), [&](ObjectNumber member) {
+               return std::ranges::count(roots->second, timeline.objects[member].id) > 0;
+             });
+}
+
+bool Metrics::is_selected(const Sample& sample, const Criterion& query) const {
+  if (!is_in_scope(sample, query.scope)) return false;
+  if (!query.faults.empty()) {
+    const Period period{context_.get_instant(sample.time_s),
+                        context_.get_instant(sample.time_s + sample.duration_s)};
+    if (std::ranges::none_of(context_.faults, [&](const FaultSpan& span) {
+          return span.window.overlaps(period) && contains(query.faults, span.fault->name);
+        })) {
+      return false;
+    }
+  }
+  return matches_client(sample, query) && matches_location(sample, query);
+}
+
+Selection Metrics::select_samples(Series series, const Criterion& query) const {
+  // By default the load; logins also happen during setup, and a takeover may follow in the drain.
+  Range window{0, context_.get_run_time_s(context_.load.end)};
+  if (series == Series::login_latency || series == Series::lost_transactions)
+    window.min = -HUGE_VAL;
+  if (series == Series::false_takeovers) {
+    window.max = context_.get_run_time_s(context_.harness.drain_end_time);
+  }
+  window = query.window_s.value_or(window);
+  const bool has_causes = series == Series::handoffs || series == Series::group_handoffs ||
+                          series == Series::player_handoffs;
+  Selection selection;
+  for (const Sample& sample : samples_.get_samples(series)) {
+    // A clock rate describes its whole interval.
+    const double end_s = sample.time_s + (series == Series::clock_rate ? sample.duration_s : 0);
+    if (!window.contains(sample.time_s) || end_s > window.max) continue;
+    if (has_causes && sample.value != 0 &&
+        contains(query.excluded_causes, cause_names[sample.category])) {
+      continue;
+    }
+    if (is_selected(sample, query)) selection.push_back(&sample);
+  }
+  return selection;
+}
+
+std::optional<double> Metrics::evaluate_metric(const Criterion& query) const {
+  const std::string& name = query.metric;
+  if (const auto metric = std::ranges::find(sampled_metrics, name, &SampledMetric::name);
+      metric != sampled_metrics.end()) {
+    const Selection selection = select_samples(metric->series, query);
+    return query.per_action_class ? reduce_worst_class(selection, metric->reduction, query)
+                                  : reduce_samples(selection, metric->reduction);
+  }
+  if (name == "generator_lag_p99_ms") {
+    const auto get_lag_ms = [&](Series series) {
+      return reduce_samples(select_samples(series, query), Reduction::p99);
+    };
+    const std::optional<double> send_lag_ms = get_lag_ms(Series::generator_send_lag);
+    if (!send_lag_ms) return std::nullopt;
+    return *send_lag_ms + get_lag_ms(Series::generator_stamp_lag).value_or(0);
+  }
+  if (name == "peak_zone_player_count") {
+    return get_peak_per_second(select_samples(Series::online_players, query));
+  }
+  if (name == "owned_object_count_at_kill") {
+    return evaluate_fault_metric(query, &FaultMeasurements::owned_object_count);
+  }
+  if (name == "object_recovery_max_ms") {
+    return evaluate_fault_metric(query, &FaultMeasurements::object_recovery_ms);
+  }
+  if (name == "replica_rebuild_s") {
+    return evaluate_fault_metric(query, &FaultMeasurements::replica_rebuild_s);
+  }
+  if (name == "recovery_growth_ms") return evaluate_recovery_growth(query);
+  if (name == "gateway_memory_growth_mib")
+    return evaluate_memory_growth(Series::gateway_memory, query);
+  if (name == "system_memory_growth_mib")
+    return evaluate_memory_growth(Series::system_memory, query);
+  if (name == "partition_count_ratio") return evaluate_partition_ratio(query);
+  return std::nullopt;
+}
+
+std::optional<double> Metrics::evaluate_fault_metric(
+    const Criterion& query, std::optional<double> FaultMeasurements::*field) const {
+  std::optional<double> worst;
+  for (std::size_t index = 0; index < context_.faults.size(); ++index) {
+    const InjectedFault& fault = *context_.faults[index].fault;
+    if ((query.faults.empty() || contains(query.faults, fault.name)) &&
+        (!query.window_s || query.window_s->contains(context_.get_run_time_s(fault.start_time)))) {
+      keep_worse(query, fault_measurements_[index].*field, worst);
+    }
+  }
+  return worst;
+}
+
+std::optional<double> Metrics::evaluate_recovery_growth(const Criterion& query) const {
+  if (query.faults.size() != 2) return std::nullopt;
+  const auto get_recovery_ms = [&](const std::string& fault) {
+    return evaluate_fault_metric({.faults = {fault}}, &FaultMeasurements::object_recovery_ms);
+  };
+  const std::optional<double> first_ms = get_recovery_ms(query.faults[0]);
+  const std::optional<double> second_ms = get_recovery_ms(query.faults[1]);
+  if (!first_ms || !second_ms || std::isinf(*first_ms)) return std::nullopt;
+  return *second_ms - *first_ms;
+}
+
+std::optional<double> Metrics::evaluate_memory_growth(Series series, const Criterion& query) const {
+  const Criterion baseline_query{
+      .window_s = query.baseline_window_s.value_or(Range{0, default_baseline_duration_s})};
+  const std::optional<double> baseline_mib =
+      reduce_samples(select_samples(series, baseline_query), Reduction::ratio);
+  const std::optional<double> peak_mib =
+      reduce_samples(select_samples(series, {.faults = query.faults, .window_s = query.window_s}),
+                     Reduction::maximum);
+  if (!baseline_mib || !peak_mib) return std::nullopt;
+  return *peak_mib - *baseline_mib;
+}
+
+std::optional<double> Metrics::evaluate_partition_ratio(const Criterion& query) const {
+  const auto zone = context_.harness.zones.find(query.zone);
+  const auto get_mean_count = [&](Range window) {
+    return get_mean_partition_count(
+        context_.timeline, zone == context_.harness.zones.end() ? nullptr : &zone->second,
+        {context_.get_instant(window.min), context_.get_instant(window.max)});
+  };
+  const double baseline_count =
+      get_mean_count(query.baseline_window_s.value_or(Range{0, default_baseline_duration_s}));
+  if (baseline_count == 0) return std::nullopt;
+  return get_mean_count(
+             query.window_s.value_or(Range{0, context_.get_run_time_s(context_.load.end)})) /
+         baseline_count;
+}
+
+void Metrics::summarize_run(Report& report) const {
+  std::map<std::string, std::future<std::optional<double>>> values;
+  const auto start_query = [&](const std::string& name, Criterion query) {
+    values[name] =
+        std::async(std::launch::async, &Metrics::evaluate_metric, this, std::move(query));
+  };
+  for (const SampledMetric& metric : sampled_metrics) {
+    Criterion query{.metric = std::string(metric.name),
+                    .scope = metric.summary_scope,
+                    .per_action_class = metric.name.ends_with("latency_p99_ms")};
+    start_query(query.metric, query);
+    if (metric.reduction != Reduction::p99 || query.scope != Scope::steady) continue;
+    query.scope = Scope::all;
+    start_query(query.metric + "_all_samples", query);
+  }
+  for (const std::string name : {"generator_lag_p99_ms", "object_recovery_max_ms",
+                                 "replica_rebuild_s", "gateway_memory_growth_mib"}) {
+    start_query(name, {.metric = name});
+  }
+  start_query("steady_stall_max_ms", {.metric = "stall_max_ms", .scope = Scope::steady});
+  for (const auto& [zone, circles] : context_.harness.zones) {
+    for (const std::string name : {"client_downlink_mean_bytes_per_s", "peak_zone_player_count"}) {
+      start_query(fmt::format("{}:{}", name, zone), {.metric = name, .zone = zone});
+    }
+  }
+  double& switch_count = report.metrics["gateway_switch_count"];
+  double& skipped_count = report.metrics["skipped_action_count"];
+  for (const ClientHistory& client : context_.history.clients) {
+    switch_count += static_cast<double>(std::ranges::count(
+        client.connection_events, ConnectionEventType::gateway_switched, &ConnectionEvent::type));
+    skipped_count += static_cast<double>(client.skipped_action_count);
+  }
+  summarize_action_classes(report);
+  summarize_checkpoints(report);
+  summarize_faults(report);
+  summarize_resources(report);
+  for (auto& [name, value] : values) add_metric(report.metrics, name, value.get());
+}
+
+void Metrics::summarize_resources(Report& report) const {
+  constexpr double max_period_count = 30;
+  const double duration_s = context_.get_run_time_s(context_.load.end);
+  const double period_s = std::max(10.0, std::ceil(duration_s / max_period_count));
+  for (int index = 0; index * period_s < duration_s; ++index) {
+    const Criterion query{.window_s = Range{index * period_s, (index + 1) * period_s}};
+    MetricValues& values = report.resources.emplace_back(MetricValues{{"at_s", index * period_s}});
+    for (const auto& [series, name] : {std::pair{Series::replica_memory, "replica_memory_mib"},
+                                       {Series::simulation_memory, "simulation_memory_mib"},
+                                       {Series::gateway_memory, "gateway_memory_mib"},
+                                       {Series::data_directory_size, "data_directory_mib"}}) {
+      add_metric(values, name, reduce_samples(select_samples(series, query), Reduction::maximum));
+    }
+    add_metric(values, "cpu_cores",
+               reduce_samples(select_samples(Series::cpu_seconds, query), Reduction::ratio));
+  }
+}
+
+void Metrics::summarize_action_classes(Report& report) const {
+  for (const auto& [series, prefix] :
+       {std::pair{Series::move_latency, "sender"}, std::pair{Series::transaction_latency, "sender"},
+        std::pair{Series::observer_latency, "observer"}}) {
+    for (const auto& [category, group] :
+         group_by_category(select_samples(series, {.scope = Scope::steady}))) {
+      MetricValues& values = report.action_classes[get_class_name(category)];
+      values[fmt::format("{}_sample_count", prefix)] = static_cast<double>(group.size());
+      values[fmt::format("{}_p50_ms", prefix)] = get_percentile(group, 0.5);
+      values[fmt::format("{}_p99_ms", prefix)] = get_percentile(group, 0.99);
+    }
+  }
+}
+
+void Metrics::summarize_checkpoints(Report& report) const {
+  const std::vector<Instant>& times = context_.timeline.checkpoint_times;
+  std::array<Selection, 2> selections;  // Outside, then during checkpoints.
+  for (const Sample* sample : select_samples(Series::move_latency, {.scope = Scope::steady})) {
+    const Instant start_time = context_.get_instant(sample->time_s);
+    const auto checkpoint = std::ranges::lower_bound(times, start_time - checkpoint_duration);
+    selections[checkpoint != times.end() &&
+               *checkpoint <= start_time + from_seconds(sample->duration_s)]
+        .push_back(sample);
+  }
+  add_metric(report.metrics, "move_latency_outside_checkpoints_p99_ms",
+             reduce_samples(selections[0], Reduction::p99));
+  add_metric(report.metrics, "move_latency_during_checkpoints_p99_ms",
+             reduce_samples(selections[1], Reduction::p99));
+}
+
+void Metrics::summarize_faults(Report& report) const {
+  for (const InjectedFault& fault : context_.harness.faults) {
+    FaultResult& result = report.faults.emplace_back(FaultResult{fault.name, "skipped"});
+    const auto span = std::ranges::find(context_.faults, &fault, &FaultSpan::fault);
+    if (span == context_.faults.end()) continue;
+    result.status = fault.has_trigger_timed_out ? "not_exercised" : "injected";
+    const double start_s = context_.get_run_time_s(fault.start_time);
+    result.metrics["at_s"] = start_s;
+    // The window tells this injection from others of the same name.
+    Criterion query{.metric = "stall_max_ms",
+                    .faults = {fault.name},
+                    .window_s = Range{start_s - 1, context_.get_run_time_s(span->window.end)}};
+    add_metric(result.metrics, "stall_max_ms", evaluate_metric(query));
+    query.scope = Scope::steady;
+    add_metric(result.metrics, "unaffected_stall_max_ms", evaluate_metric(query));
+    const FaultMeasurements& measurements = fault_measurements_[span - context_.faults.begin()];
+    add_metric(result.metrics, "owned_object_count_at_kill", measurements.owned_object_count);
+    add_metric(result.metrics, "object_recovery_max_ms", measurements.object_recovery_ms);
+    add_metric(result.metrics, "replica_rebuild_s", measurements.replica_rebuild_s);
+  }
+}
+
+}  // namespace nimbara::bench

@@ -1,0 +1,44 @@
+// Reduces samples to metrics, with the scope and filters of a criterion.
+#pragma once
+
+#include "tools/checker/checks/fault_audit.h"
+#include "tools/scenario/scenario.h"
+
+namespace nimbara::bench {
+
+class Metrics {
+ public:
+  Metrics(const RunContext& context, const SampleSet& samples,
+          std::vector<FaultMeasurements> fault_measurements);
+
+  // Ignores query.level. Returns nothing if no sample passes the filters. Where a metric has one
+  // value per fault, returns the lowest if the query has only a minimum, and else the highest.
+  [[nodiscard]] std::optional<double> evaluate_metric(const Criterion& query) const;
+
+  // Fills the report's metrics, action_classes and faults.
+  void summarize_run(Report& report) const;
+
+ private:
+  using Selection = std::vector<const Sample*>;
+
+  [[nodiscard]] Selection select_samples(Series series, const Criterion& query) const;
+  [[nodiscard]] bool is_selected(const Sample& sample, const Criterion& query) const;
+  [[nodiscard]] bool matches_client(const Sample& sample, const Criterion& query) const;
+  [[nodiscard]] bool matches_location(const Sample& sample, const Criterion& query) const;
+  [[nodiscard]] std::optional<double> evaluate_fault_metric(
+      const Criterion& query, std::optional<double> FaultMeasurements::*field) const;
+  [[nodiscard]] std::optional<double> evaluate_recovery_growth(const Criterion& query) const;
+  [[nodiscard]] std::optional<double> evaluate_memory_growth(Series series,
+                                                             const Criterion& query) const;
+  [[nodiscard]] std::optional<double> evaluate_partition_ratio(const Criterion& query) const;
+  void summarize_action_classes(Report& report) const;
+  void summarize_checkpoints(Report& report) const;
+  void summarize_faults(Report& report) const;
+  void summarize_resources(Report& report) const;
+
+  const RunContext& context_;
+  const SampleSet& samples_;
+  std::vector<FaultMeasurements> fault_measurements_;
+};
+
+}  // namespace nimbara::bench

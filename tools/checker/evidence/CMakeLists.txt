@@ -1,0 +1,2 @@
+nimbara_add_library(checker_evidence nimbara_bench_scenario nimbara_core nimbara_protocol
+  nlohmann_json::nlohmann_json)

@@ -1,0 +1,27 @@
+// The work on a record that needs no replayed state, so that other threads can do it in advance.
+#pragma once
+
+#include "tools/checker/evidence/movement_decoder.h"
+#include "tools/checker/evidence/timeline.h"
+
+namespace nimbara::bench {
+
+struct DecodedSlice {
+  Cell cell;
+  std::size_t end_row_index = 0;
+  bool is_malformed = false;  // It then has no rows.
+};
+
+struct DecodedRecord {
+  std::size_t byte_count = 0;           // As saved.
+  bool has_wrong_latest_steps = false;  // Of a checkpoint.
+  std::vector<DecodedSlice> slices;
+  std::vector<DecodedRow> rows;
+  std::vector<ObjectNumber> initial_objects;  // By row; no_object for any other object.
+};
+
+// Sets the slices, rows and initial_objects of `decoded`.
+void decode_record(const proto::Record& record, std::span<const InitialObject> initial_objects,
+                   DecodedRecord& decoded);
+
+}  // namespace nimbara::bench

@@ -1,0 +1,176 @@
+#include "tools/checker/evidence/findings.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace nimbara::bench {
+namespace {
+
+using enum Coverage;
+
+constexpr std::size_t max_detailed_violation_count = 5;
+
+std::string_view describe_condition(Coverage condition) {
+  // clang-format off
+  switch (condition) {
+    case input_while_majority_stopped: return "input while a majority is stopped";
+    case simulation_crash: return "simulation node crash";
+    case gateway_crash: return "gateway crash";
+    case leader_crash: return "log leader crash";
+    case disk_wipe: return "disk wipe";
+    case power_loss: return "power loss";
+    case pause: return "pause";
+    case partition: return "network partition";
+    case long_owner_pause: return "owner paused for 10 s";
+    case owner_partition: return "owner partitioned";
+    case input_during_fault: return "input during a fault";
+    case node_restart: return "node restart";
+    case every_node_replaced: return "every node replaced";
+    case large_node_failure: return "failure of a node with 6,000 objects";
+    case reclaim: return "reclaim";
+    case simultaneous_reclaims: return "simultaneous reclaims";
+    case early_reclaim_kill: return "kill before a reclaim deadline";
+    case leader_loss_after_wipe: return "leader loss after a disk wipe";
+    case fault_during_handoff: return "fault during a handoff";
+    case fault_during_group_handoff: return "fault during a group handoff";
+    case checkpoint: return "checkpoint";
+    case several_checkpoints: return "3 checkpoints under load";
+    case failover: return "failover";
+    case handoff: return "handoff";
+    case ownership_return: return "ownership A to B to A";
+    case leader_change: return "leader change";
+    case stale_write_rejected: return "rejected stale write";
+    case split: return "split";
+    case merge: return "merge";
+    case fast_split: return "2,000 planned handoffs in 1 s";
+    case dense_crowd: return "partition above the split threshold";
+    case deletion: return "deleted object";
+    case item_transfer: return "item transfer";
+    case coupling: return "coupling";
+    case nested_group: return "nested group";
+    case cross_owner_coupling: return "coupling across owners";
+    case cross_owner_transaction_in_fault: return "cross-owner transaction during a fault";
+    case disconnect_after_send: return "disconnect after send";
+    case race: return "race or double spend";
+    case gateway_switch: return "gateway switch";
+    case sampled_view: return "sampled view";
+    case npc_movement: return "NPC movement";
+    case dilation: return "forced overload";
+    case dilation_floor: return "overload at the floor";
+    case large_moving_population: return "over 50,000 moving objects";
+    case festival_population: return "1,000 players and 60,000 objects";
+    case festival_node_count: return "8 to 30 nodes";
+    case no_forced_overload: return "run without forced overload";
+    case count: break;
+  }
+  // clang-format on
+  return {};
+}
+
+// Element 0 is P1.
+const std::array<std::vector<Coverage>, promise_count> required_coverage{{
+    {input_while_majority_stopped},
+    {simulation_crash, gateway_crash, leader_crash, disk_wipe, power_loss},
+    {checkpoint, failover, deletion, item_transfer, coupling},
+    {long_owner_pause, owner_partition, stale_write_rejected},
+    {ownership_return, node_restart, leader_change, checkpoint, split, merge},
+    {simulation_crash, gateway_crash, leader_crash, gateway_switch, split},
+    {handoff, failover, long_owner_pause, gateway_switch},
+    {input_during_fault},
+    {dilation},
+    {dilation_floor},
+    {nested_group, cross_owner_coupling, fault_during_group_handoff},
+    {fault_during_handoff},
+    {cross_owner_transaction_in_fault, disconnect_after_send},
+    {input_during_fault, disconnect_after_send, race},
+    {simulation_crash, pause, partition, split},
+    {every_node_replaced},
+    {sampled_view, npc_movement, item_transfer},
+    {large_node_failure},
+    {several_checkpoints},
+    {large_moving_population, no_forced_overload},
+    {fast_split},
+    {dense_crowd, split, merge},
+    {sampled_view, handoff, festival_population},
+    {festival_node_count, no_forced_overload},
+    {simultaneous_reclaims, early_reclaim_kill},
+    {leader_loss_after_wipe},
+}};
+
+// `promise` is violated if one of `causes` is, in a run that meets one of `conditions`.
+struct DerivedPromise {
+  Promise promise;
+  std::vector<int> causes;
+  std::vector<Coverage> conditions;
+};
+
+const std::vector<int> p2_to_p14{2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14};
+const std::array<DerivedPromise, 5> derived_promises{{
+    {Promise::node_faults,
+     p2_to_p14,
+     {simulation_crash, gateway_crash, leader_crash, pause, partition}},
+    {Promise::stateless_nodes, {3, 8}, {node_restart}},
+    {Promise::handoff_rate, {4, 7, 8, 11, 12}, {fast_split}},
+    {Promise::node_reclaim, p2_to_p14, {reclaim}},
+    {Promise::replica_catch_up, {2}, {leader_loss_after_wipe}},
+}};
+
+}  // namespace
+
+void Findings::add_formatted_violation(std::initializer_list<Promise> promises,
+                                       fmt::string_view format, fmt::format_args arguments) {
+  const std::lock_guard lock(mutex_);
+  for (const Promise promise : promises) {
+    PromiseResult& result = results_[to_number(promise) - 1];
+    if (++result.violation_count <= max_detailed_violation_count) {
+      result.violations.push_back(fmt::vformat(format, arguments));
+    }
+  }
+}
+
+void Findings::add_coverage(Coverage condition, bool is_met) {
+  if (!is_met) return;
+  const std::lock_guard lock(mutex_);
+  coverage_.set(to_number(condition));
+}
+
+bool Findings::is_covered(Coverage condition) const { return coverage_[to_number(condition)]; }
+
+void Findings::add_derived_violations(std::array<PromiseResult, promise_count>& results) const {
+  for (const DerivedPromise& derived : derived_promises) {
+    const auto met_condition = std::ranges::find_if(
+        derived.conditions, [&](Coverage condition) { return is_covered(condition); });
+    if (met_condition == derived.conditions.end()) continue;
+    PromiseResult& result = results[to_number(derived.promise) - 1];
+    for (const int cause : derived.causes) {
+      if (results[cause - 1].violation_count == 0) continue;
+      ++result.violation_count;
+      result.violations.push_back(fmt::format("P{} is violated in a run with: {}", cause,
+                                              describe_condition(*met_condition)));
+    }
+  }
+}
+
+std::array<PromiseResult, promise_count> Findings::summarize_promises() const {
+  const std::lock_guard lock(mutex_);
+  auto results = results_;
+  add_derived_violations(results);
+  for (std::size_t index = 0; index < results.size(); ++index) {
+    std::vector<std::string_view> unmet_conditions;
+    for (const Coverage condition : required_coverage[index]) {
+      if (!is_covered(condition)) unmet_conditions.push_back(describe_condition(condition));
+    }
+    PromiseResult& result = results[index];
+    if (result.violation_count > 0) {
+      result.status = PromiseStatus::violated;
+    } else if (unmet_conditions.empty()) {
+      result.status = PromiseStatus::held;
+    } else {
+      result.unmet_coverage = fmt::format("{}", fmt::join(unmet_conditions, "; "));
+    }
+  }
+  return results;
+}
+
+}  // namespace nimbara::bench

@@ -1,0 +1,2 @@
+nimbara_add_library(checker_rules nimbara_bench_scenario nimbara_checker_evidence nimbara_core
+  nimbara_protocol)

@@ -1,0 +1,72 @@
+#include "tools/checker/rules/line_of_sight.h"
+
+#include <algorithm>
+
+namespace nimbara::bench {
+namespace {
+
+constexpr int cell_shift = 17;  // 32 m.
+constexpr Vector3 door_min_offset{-quanta_per_meter / 2, -quanta_per_meter / 2, 0};
+constexpr Vector3 door_max_offset{quanta_per_meter / 2, quanta_per_meter / 2, 3 * quanta_per_meter};
+constexpr std::array axes{&Vector3::x, &Vector3::y, &Vector3::z};
+
+}  // namespace
+
+void DoorIndex::add_door(ObjectId door, Vector3 position) {
+  cells_[get_cell({.position = position}, cell_shift)].insert(door);
+}
+
+std::set<ObjectId> DoorIndex::find_doors(Vector3 first, Vector3 second) const {
+  const auto [min_x, max_x] = std::minmax(first.x, second.x);
+  const auto [min_y, max_y] = std::minmax(first.y, second.y);
+  std::set<ObjectId> doors;
+  for (int y = (min_y - quanta_per_meter) >> cell_shift;
+       y <= (max_y + quanta_per_meter) >> cell_shift; ++y) {
+    for (int x = (min_x - quanta_per_meter) >> cell_shift;
+         x <= (max_x + quanta_per_meter) >> cell_shift; ++x) {
+      const auto cell = cells_.find(Cell{{}, x, y});
+      if (cell != cells_.end()) doors.insert(cell->second.begin(), cell->second.end());
+    }
+  }
+  return doors;
+}
+
+SightLine::SightLine(const ObjectSnapshot& actor, const ObjectSnapshot& target)
+    : instance_(actor.details->instance), start_(actor.position), end_(target.position) {
+  if (!target.details->has_kind(proto::KIND_DOOR)) return;
+  for (const auto axis : axes) {
+    end_.*axis = std::clamp(start_.*axis, end_.*axis + door_min_offset.*axis - 1,
+                            end_.*axis + door_max_offset.*axis);
+  }
+}
+
+bool SightLine::crosses_building(const proto::Building& building) const {
+  const Rectangle area = read_rectangle(building.footprint());
+  return InstanceId{building.instance()} == instance_ &&
+         crosses_solid({area.min_x, area.min_y, 0}, {area.max_x, area.max_y, building.height()});
+}
+
+bool SightLine::crosses_closed_door(const ObjectSnapshot& door) const {
+  const SavedDetails& details = *door.details;
+  return details.is_visible() && details.instance == instance_ && !details.public_state.is_open() &&
+         crosses_solid(door.position + door_min_offset, door.position + door_max_offset);
+}
+
+bool SightLine::crosses_solid(Vector3 min, Vector3 max) const {
+  // The fractions of the line at which its extension enters and leaves the solid.
+  double entry = -std::numeric_limits<double>::infinity();
+  double exit = std::numeric_limits<double>::infinity();
+  for (const auto axis : axes) {
+    const double start = start_.*axis;
+    const double lower = min.*axis - 1.0 - start;
+    const double upper = max.*axis - start;
+    const double length = end_.*axis - start;
+    if (length == 0 && (lower >= 0 || upper <= 0)) return false;
+    if (length == 0) continue;
+    entry = std::max(entry, std::min(lower / length, upper / length));
+    exit = std::min(exit, std::max(lower / length, upper / length));
+  }
+  return entry >= 0 && entry < exit && exit <= 1;
+}
+
+}  // namespace nimbara::bench

@@ -1,0 +1,39 @@
+// Whether a building or a closed door is between an actor and its target.
+#pragma once
+
+#include "tools/checker/evidence/effects.h"
+
+namespace nimbara::bench {
+
+// `uncertain` if the actor's node may have known a door in either state.
+enum class Obstruction : std::uint8_t { none, uncertain, certain };
+
+class DoorIndex {
+ public:
+  // Call it with each position that a door gets. Its earlier entries stay.
+  void add_door(ObjectId door, Vector3 position);
+  // Returns at least the doors within 1 m of the rectangle that the two positions span.
+  [[nodiscard]] std::set<ObjectId> find_doors(Vector3 first, Vector3 second) const;
+
+ private:
+  HashMap<Cell, std::set<ObjectId>> cells_;
+};
+
+// From an actor to its target; for a door, to the nearest point of that.
+class SightLine {
+ public:
+  SightLine(const ObjectSnapshot& actor, const ObjectSnapshot& target);
+
+  [[nodiscard]] bool crosses_building(const proto::Building& building) const;
+  [[nodiscard]] bool crosses_closed_door(const ObjectSnapshot& door) const;
+
+ private:
+  // The solid includes its minimum faces. One that contains an end of the line does not count.
+  [[nodiscard]] bool crosses_solid(Vector3 min, Vector3 max) const;
+
+  InstanceId instance_;
+  Vector3 start_;
+  Vector3 end_;
+};
+
+}  // namespace nimbara::bench

@@ -1,0 +1,54 @@
+// One thread of the load generator. It reads and stamps what arrives on its bots' sockets, and
+// leaves the decoding to a BotScheduler. journal/load-generator.md has the measurements.
+#pragma once
+
+#include <atomic>
+#include <future>
+#include <memory>
+
+#include "net/event_loop.h"
+#include "tools/bots/bot_scheduler.h"
+
+namespace nimbara::bench {
+
+class BotThread {
+ public:
+  BotThread();
+  ~BotThread();
+
+  // Call both before start. `bot` uses `host`, and must exist until the thread has ended.
+  [[nodiscard]] net::Host& add_host(net::HostOptions options);
+  void add_bot(net::Host& host, StampedProcess& bot);
+  void start(std::vector<int> cpus);
+
+  // For BotOptions::yield_thread.
+  void run_due_timers() { scheduler_.run_due_timers(Instant::clock::now()); }
+
+  // The thread ends when every bot has finished.
+  void request_shutdown() { is_shutdown_requested_ = true; }
+  // The thread delivers what has arrived, closes every connection and ends.
+  void request_stop() { is_stop_requested_ = true; }
+  void wait_until(Instant deadline) const { completion_.wait_until(deadline); }
+  // Rethrows an exception of a bot.
+  void join() { completion_.get(); }
+
+ private:
+  class EventStamper;
+
+  void run_bots(const std::vector<int>& cpus);
+  void read_sockets(Instant now);
+
+  // The client's first group decides the cost of a handshake on both sides. X25519 is OpenSSL's own
+  // default, and naming it makes the load the same on every machine.
+  net::EventLoop loop_{{.handshake_thread_count = 1,
+                        .key_exchange_groups = "X25519:P-256:P-384",
+                        .is_timing_player_links = true}};
+  BotScheduler scheduler_;
+  std::vector<std::unique_ptr<EventStamper>> stampers_;
+  Instant read_time_;  // The start of the latest complete read_sockets.
+  std::atomic<bool> is_shutdown_requested_ = false;
+  std::atomic<bool> is_stop_requested_ = false;
+  std::future<void> completion_;  // Its destructor waits for the thread.
+};
+
+}  // namespace nimbara::bench

@@ -1,0 +1,1 @@
+nimbara_add_library(bench_history nimbara_core nimbara_protocol)

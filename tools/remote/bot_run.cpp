@@ -1,0 +1,146 @@
+#include "tools/remote/bot_run.h"
+
+#include <fmt/core.h>
+
+#include <thread>
+
+#include "tools/harness/cluster_monitor.h"
+#include "tools/harness/gateway_certificate.h"
+#include "tools/harness/interruption.h"
+#include "tools/harness/progress.h"
+#include "tools/harness/target_resolver.h"
+#include "tools/remote/clock_alignment.h"
+
+namespace nimbara::bench {
+namespace {
+
+// Not a divisor or multiple of the tick, so that some requests find the leader idle.
+constexpr Duration sample_interval = 233ms;
+// A status scans the shard's objects on the leader's thread, so many shares must not all poll.
+constexpr Duration alignment_sample_interval = 2s;
+constexpr Duration progress_interval = 5s;
+
+std::optional<LeaderSample> sample_leader(ClusterMonitor& monitor, ShardId shard,
+                                          const std::vector<std::string>& replica_addresses) {
+  LeaderSample sample{.request_time = Instant::clock::now(), .shard = shard};
+  const std::optional<proto::Status> answer = monitor.fetch_shard_status(shard);
+  if (!answer || !answer->is_leader()) return std::nullopt;
+  sample.reply_time = Instant::clock::now();
+  const proto::Status& status = *answer;
+  sample.leader_wall_time_us = status.wall_time_us();
+  sample.term = status.term();
+  for (const ProcessId leader :
+       list_log_leaders({.status = status, .replica_addresses = replica_addresses})) {
+    sample.leader_index = leader.index;
+  }
+  for (std::uint32_t index = 0; index < replica_addresses.size(); ++index) {
+    if (is_in_sync(status, replica_addresses[index])) {
+      sample.in_sync_replica_indexes.push_back(index);
+    }
+  }
+  return sample;
+}
+
+Instant choose_start_time(std::optional<double> start_unix_time_s) {
+  const ClockSample now = sample_clocks();
+  const Instant earliest_time = now.time + load_start_delay;
+  const Instant start_time =
+      start_unix_time_s ? convert_wall_time(now, *start_unix_time_s) : earliest_time;
+  if (start_time < earliest_time) {
+    throw std::runtime_error(fmt::format("the setup ended {:.1f} s too late for --start-time",
+                                         to_seconds(earliest_time - start_time)));
+  }
+  print_progress("setup", fmt::format("the load starts at Unix time {:.3f}",
+                                      to_seconds(std::chrono::microseconds(now.wall_time_us) +
+                                                 (start_time - now.time))));
+  return start_time;
+}
+
+void monitor_load(ClusterMonitor& monitor, const BotFleet& fleet,
+                  const nimbara::Deployment& deployment, bool is_first_share,
+                  HarnessRecord& record) {
+  record.clock_samples.push_back(sample_clocks());
+  Instant progress_time = record.load_start_time;
+  Instant sample_time;
+  for (Instant time = Instant::clock::now(); time < record.drain_end_time;
+       time = Instant::clock::now()) {
+    throw_if_interrupted();
+    std::size_t sampled_shard_count = deployment.shard_count;
+    if (!is_first_share) {
+      sampled_shard_count = time >= sample_time ? 1 : 0;
+      if (time >= sample_time) sample_time = time + alignment_sample_interval;
+    }
+    for (std::uint32_t shard = 0; shard < sampled_shard_count; ++shard) {
+      if (auto sample = sample_leader(monitor, ShardId{shard}, deployment.replica_addresses)) {
+        record.leader_samples.push_back(std::move(*sample));
+      }
+    }
+    const double time_s = to_seconds(time - record.load_start_time);
+    monitor.prepare_phases({time_s, time_s + 2 * to_seconds(sample_interval)});
+    if (time >= progress_time) {
+      progress_time += progress_interval;
+      record.clock_samples.push_back(sample_clocks());
+      monitor.print_load_progress(fleet);
+    }
+    std::this_thread::sleep_until(std::min(time + sample_interval, record.drain_end_time));
+  }
+}
+
+// Returns each player's share. Bots that read each other's positions from memory have the same one.
+std::vector<std::size_t> assign_shares(const Workload& workload, std::size_t share_count) {
+  const GeneratedWorld& world = workload.get_world();
+  std::vector<std::size_t> shares(world.players.size());
+  for (std::size_t index = 0; index < shares.size(); ++index) {
+    shares[index] = workload.is_reserved(world.players[index].character) ? 0 : index % share_count;
+  }
+  if (!workload.get_scenario().bursts.empty()) return shares;  // A rider may participate in one.
+  for (std::size_t group_index = 0; group_index < world.groups.size(); ++group_index) {
+    for (const GeneratedGroup::Vehicle& vehicle : world.groups[group_index].vehicles) {
+      for (const std::size_t index : vehicle.rider_indexes) {
+        shares[index] = group_index % share_count;
+      }
+    }
+  }
+  return shares;
+}
+
+}  // namespace
+
+std::vector<std::size_t> select_players(const Workload& workload, std::size_t share_index,
+                                        std::size_t share_count) {
+  if (share_index >= share_count) {
+    throw std::runtime_error(fmt::format("--share-index is {}, expected less than --share-count {}",
+                                         share_index, share_count));
+  }
+  const std::vector<std::size_t> shares = assign_shares(workload, share_count);
+  std::vector<std::size_t> indexes;
+  for (std::size_t index = 0; index < shares.size(); ++index) {
+    if (shares[index] == share_index) indexes.push_back(index);
+  }
+  return indexes;
+}
+
+History run_bots(Workload& workload, const ClusterDirectory& directory,
+                 std::vector<std::size_t> player_indexes, bool is_first_share,
+                 std::optional<double> start_unix_time_s) {
+  const auto deployment = directory.load_deployment();
+  ClusterMonitor monitor(workload, deployment.list_shard_addresses(),
+                         directory.load_credentials(Role::administrator));
+  monitor.wait_for_nodes();
+  FleetOptions options = monitor.make_fleet_options(deployment.gateway_addresses);
+  options.gateway_authority_file = find_gateway_authority_file(directory);
+  workload.set_local_players(player_indexes);
+  options.player_indexes = std::move(player_indexes);
+  const ScopedAffinity affinity(
+      divide_generator_cpus(options.cpus, options.player_indexes.size()).harness_cpus);
+  BotFleet fleet(workload, options);
+  monitor.wait_for_bots(fleet);
+  workload.start_load(choose_start_time(start_unix_time_s));
+  History history{.harness = workload.make_harness_record()};
+  monitor_load(monitor, fleet, deployment, is_first_share, history.harness);
+  history.clients = fleet.stop_and_take_histories();
+  history.harness.final_reads = monitor.fetch_final_reads();
+  return history;
+}
+
+}  // namespace nimbara::bench

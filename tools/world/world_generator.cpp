@@ -1,0 +1,276 @@
+#include "tools/world/world_generator.h"
+
+#include <fmt/format.h>
+
+#include "core/limits.h"
+#include "game/transaction/objects.h"
+#include "operations/launcher/world_division.h"
+#include "protocol/codec/conversions.h"
+#include "tools/scenario/object_counts.h"
+#include "tools/world/door_map.h"
+#include "tools/world/npc_routes.h"
+#include "tools/world/offline_characters.h"
+#include "world/world.h"
+
+namespace nimbara::bench {
+namespace {
+
+constexpr int spawn_point_count = 16;
+constexpr int max_spawn_draw_count = 20;
+constexpr double default_vehicle_spacing_m = 4;
+// One character's actions run in sequence, so the work of operators is spread over several.
+constexpr double npcs_per_operator = 50;
+constexpr double churn_rate_per_operator_hz = 8;
+constexpr double max_operator_count = 512;
+
+int count_operators(const Scenario& scenario) {
+  double npc_count = 0;
+  for (const Placement& placement : scenario.placements) {
+    if (is_directed_placement(scenario, placement.name)) npc_count += placement.count;
+  }
+  double churn_rate_hz = 0;
+  for (const ObjectChurn& churn : scenario.object_churn) {
+    churn_rate_hz += churn.create_rate_hz + churn.delete_rate_hz;
+  }
+  const double count = npc_count / npcs_per_operator + churn_rate_hz / churn_rate_per_operator_hz;
+  return static_cast<int>(std::min(std::ceil(count), max_operator_count));
+}
+
+class WorldGenerator {
+ public:
+  explicit WorldGenerator(const Scenario& scenario)
+      : scenario_(scenario), zones_(scenario), random_(scenario.seed, "world") {}
+
+  GeneratedWorld generate() && {
+    for (const Placement& placement : scenario_.placements) add_placement(placement);
+    for (int number = proto::KIND_PLAYER_CHARACTER; number < proto::KIND_ITEM; ++number) {
+      const auto kind = static_cast<proto::Kind>(number);
+      const auto count =
+          get_object_count(scenario_, kind) - count_reserved_objects(scenario_, kind);
+      add_placement({.kind = kind, .zone = city_zone_name, .count = static_cast<int>(count)});
+    }
+    for (const Cohort& cohort : scenario_.cohorts) add_cohort(cohort);
+    for (const auto& [kind, item_count] : divide_items(scenario_)) stock_holders(kind, item_count);
+    for (int index = count_operators(scenario_); index > 0; --index) {
+      add_player("", index - 1, zones_.draw_point(std::nullopt, random_));
+    }
+    define_world(*result_.world.mutable_definition());
+    divide_city();
+    add_offline_characters(scenario_, result_.world);
+    return std::move(result_);
+  }
+
+ private:
+  [[nodiscard]] ObjectId get_next_id() const {
+    return make_object_id(ShardId{}, SessionId{}, result_.world.objects_size() + 1);
+  }
+
+  ObjectId add_object(proto::Object object) {
+    const ObjectId id{object.id()};
+    *result_.world.add_objects() = std::move(object);
+    return id;
+  }
+
+  void add_item(ObjectId holder) {
+    const Range prices = scenario_.inventory.price_range;
+    const double price = std::floor(random_.draw_uniform({prices.min, prices.max + 1}));
+    add_object(game::make_item(get_next_id(), holder, std::llround(price)));
+  }
+
+  proto::Object make_placed_object(const Placement& placement) {
+    const ObjectId id = get_next_id();
+    const Area area = zones_.draw_area(placement.zone, 0, random_);
+    const Pose pose{.position = to_position(zones_.draw_point(area, random_))};
+    switch (placement.kind) {
+      case proto::KIND_NPC_PEDESTRIAN:
+      case proto::KIND_NPC_VEHICLE: {
+        proto::Route route =
+            make_wandering_route(area, get_default_speed_mps(placement.kind), random_);
+        route.set_weave_degrees(scenario_.weave_degrees);
+        return game::make_npc(placement.kind, id, pose, route);
+      }
+      case proto::KIND_PLAYER_VEHICLE:
+        return game::make_player_vehicle(id, pose,
+                                         placement.seat_count.value_or(game::default_seat_count));
+      case proto::KIND_PLAYER_CHARACTER:
+        return game::make_character(id, pose, scenario_.inventory.initial_cash);
+      case proto::KIND_SHOP:
+        return game::make_shop(id, pose, scenario_.inventory.initial_cash);
+      case proto::KIND_DOOR:
+        doors_.add_door(to_point(pose.position));
+        return game::make_door(id, pose);
+      default:
+        return game::make_container(id, pose);
+    }
+  }
+
+  void add_placement(const Placement& placement) {
+    for (int index = 0; index < placement.count; ++index) {
+      const ObjectId id = add_object(make_placed_object(placement));
+      if (!placement.name.empty()) result_.named_placements[placement.name].push_back(id);
+      if (!placement.item_count) stocked_holders_[placement.kind].push_back(id);
+      for (int count = placement.item_count.value_or(0); count > 0; --count) add_item(id);
+    }
+  }
+
+  Point draw_spawn_candidate(const Cohort& cohort) {
+    if (cohort.spawn_path.empty()) {
+      return zones_.draw_player_point(zones_.draw_area(cohort.spawn_zone, 0, random_), std::nullopt,
+                                      random_);
+    }
+    const std::vector<Point>& points = find_by_name(scenario_.paths, cohort.spawn_path)->points_m;
+    std::vector<double> lengths;
+    for (std::size_t index = 1; index < points.size(); ++index) {
+      lengths.push_back(std::max(get_length(points[index] - points[index - 1]), 1e-9));
+    }
+    const std::size_t index = random_.draw_weighted_index(lengths);
+    return zones_.clamp_to_city(points[index] +
+                                (points[index + 1] - points[index]) * random_.draw_uniform({0, 1}));
+  }
+
+  Point draw_spawn_position(const Cohort& cohort) {
+    Point position = draw_spawn_candidate(cohort);
+    for (int count = 1; count < max_spawn_draw_count && doors_.is_near_door(position); ++count) {
+      position = draw_spawn_candidate(cohort);
+    }
+    return position;
+  }
+
+  void add_player(const std::string& cohort, int index, Point position) {
+    // "COHORT-INDEX" always has a hyphen, so an operator's account differs from all of them.
+    const std::string account =
+        cohort.empty() ? fmt::format("operator{}", index) : fmt::format("{}-{}", cohort, index);
+    proto::Object character = game::make_character(
+        get_next_id(), {.position = to_position(position)}, scenario_.inventory.initial_cash);
+    character.mutable_data()->set_unique_key("account:" + account);
+    const ObjectId id = add_object(std::move(character));
+    stocked_holders_[proto::KIND_PLAYER_CHARACTER].push_back(id);
+    result_.players.push_back({account, id, cohort, index, position});
+  }
+
+  // Lays the vehicles out on a line, toward the wider side of the city, with their riders on them.
+  void add_group(const CoupledGroups& groups, const Cohort& cohort, int& next_player_index) {
+    GeneratedGroup group{.name = groups.name};
+    const Point origin = draw_spawn_position(cohort);
+    const double spacing_m = groups.extent_m > 0 && groups.vehicle_count > 1
+                                 ? groups.extent_m / (groups.vehicle_count - 1)
+                                 : default_vehicle_spacing_m;
+    const Point step{origin.x < scenario_.city.width_m / 2 ? spacing_m : -spacing_m, 0};
+    const auto seat_count =
+        std::max<std::uint32_t>(groups.riders_per_vehicle, game::default_seat_count);
+    for (int index = 0; index < groups.vehicle_count; ++index) {
+      const Point position = zones_.clamp_to_city(origin + step * index);
+      GeneratedGroup::Vehicle vehicle{
+          .id = add_object(game::make_player_vehicle(
+              get_next_id(), {.position = to_position(position)}, seat_count))};
+      if (index > 0) {
+        const bool is_chain = groups.pattern == GroupPattern::vehicle_chain;
+        vehicle.parent = (is_chain ? group.vehicles.back() : group.vehicles.front()).id;
+      }
+      for (int seat = 0; seat < groups.riders_per_vehicle; ++seat) {
+        vehicle.rider_indexes.push_back(result_.players.size());
+        add_player(cohort.name, next_player_index++, position);
+      }
+      group.vehicles.push_back(vehicle);
+    }
+    if (groups.pattern == GroupPattern::vehicle_with_container) {
+      group.container =
+          add_object(game::make_container(get_next_id(), {.position = to_position(origin)}));
+      stocked_holders_[proto::KIND_CONTAINER].push_back(group.container);
+    }
+    result_.groups.push_back(group);
+  }
+
+  void add_cohort(const Cohort& cohort) {
+    int player_index = 0;
+    for (const CoupledGroups& groups : scenario_.coupled_groups) {
+      if (groups.cohort != cohort.name) continue;
+      for (int count = groups.group_count; count > 0; --count) {
+        add_group(groups, cohort, player_index);
+      }
+    }
+    for (; player_index < cohort.player_count; ++player_index) {
+      add_player(cohort.name, player_index, draw_spawn_position(cohort));
+    }
+  }
+
+  // A full holder passes the item to the next rank.
+  void stock_holders(proto::Kind kind, std::int64_t item_count) {
+    std::vector<ObjectId>& holders = stocked_holders_[kind];
+    random_.shuffle_elements(holders);
+    std::vector<std::size_t> held_counts(holders.size());
+    for (; item_count > 0; --item_count) {
+      std::size_t rank =
+          random_.draw_zipf_rank(holders.size(), scenario_.inventory.holder_zipf_exponent);
+      while (held_counts[rank] == max_held_object_count) rank = (rank + 1) % holders.size();
+      ++held_counts[rank];
+      add_item(holders[rank]);
+    }
+  }
+
+  void define_world(proto::WorldDefinition& definition) {
+    const City& city = scenario_.city;
+    *definition.mutable_bounds() =
+        to_proto(Rectangle{0, 0, to_quanta(city.width_m), to_quanta(city.height_m)});
+    if (!scenario_.world_directory.empty()) {
+      proto::Content content = world::load_world(scenario_.world_directory).content;
+      content.clear_is_allowlist_required();  // The bots are not on it.
+      definition.set_content(content.SerializeAsString());
+    }
+    definition.set_tick_hz(city.tick_hz);
+    definition.set_interaction_radius_m(city.interaction_radius_m);
+    proto::ViewContract& view = *definition.mutable_view();
+    view.set_near_radius_m(scenario_.view.near_radius_m);
+    view.set_near_object_count(scenario_.view.near_object_count);
+    view.set_mid_radius_m(scenario_.view.mid_radius_m);
+    view.set_mid_interval_ticks(scenario_.view.mid_interval_ticks);
+    view.set_far_radius_m(scenario_.view.far_radius_m);
+    view.set_far_interval_ticks(scenario_.view.far_interval_ticks);
+    *definition.mutable_new_character() =
+        game::make_character(ObjectId{}, {}, scenario_.inventory.initial_cash).data();
+    const Cohort newcomers = scenario_.cohorts.empty() ? Cohort{.spawn_zone = city_zone_name}
+                                                       : scenario_.cohorts.front();
+    for (int count = 0; count < spawn_point_count; ++count) {
+      *definition.add_spawn_points() =
+          to_proto(Pose{.position = to_position(draw_spawn_position(newcomers))});
+    }
+  }
+
+  // Characters have keys, so they start in shard 0 and keep their ids.
+  void divide_city() {
+    proto::WorldDefinition& definition = *result_.world.mutable_definition();
+    for (const DistrictArea& area : scenario_.districts) {
+      const Vector3 min = to_position(area.min_m);
+      const Vector3 max = to_position(area.max_m);
+      *definition.add_districts()->mutable_area() = to_proto(Rectangle{min.x, min.y, max.x, max.y});
+    }
+    define_districts(definition, scenario_.deployment.shard_count);
+    assign_first_shards(result_.world);
+    const auto update_id = [&](ObjectId& id) {
+      if (id != ObjectId{}) id = ObjectId{result_.get_object(id).id()};
+    };
+    for (auto& [name, ids] : result_.named_placements) std::ranges::for_each(ids, update_id);
+    for (GeneratedGroup& group : result_.groups) {
+      update_id(group.container);
+      for (GeneratedGroup::Vehicle& vehicle : group.vehicles) {
+        update_id(vehicle.id);
+        update_id(vehicle.parent);
+      }
+    }
+  }
+
+  const Scenario& scenario_;
+  ZoneMap zones_;
+  RandomStream random_;
+  DoorMap doors_;
+  std::map<proto::Kind, std::vector<ObjectId>> stocked_holders_;
+  GeneratedWorld result_;
+};
+
+}  // namespace
+
+GeneratedWorld generate_world(const Scenario& scenario) {
+  return WorldGenerator(scenario).generate();
+}
+
+}  // namespace nimbara::bench
