@@ -19,7 +19,7 @@ constexpr std::string_view account_key_prefix = "account:";
 // By proto::Kind.
 constexpr std::string_view kind_names[] = {"unknown", "character", "npc_pedestrian", "npc_vehicle",
                                            "vehicle", "door",      "shop",           "container",
-                                           "item",    "prop",      "account"};
+                                           "item",    "prop",      "account",        "record"};
 static_assert(std::size(kind_names) == proto::Kind_ARRAYSIZE);
 
 void push_strings(lua_State* state, const google::protobuf::RepeatedPtrField<std::string>& texts) {
