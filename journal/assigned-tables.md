@@ -10,8 +10,8 @@ field. `nimbara.copy_table` states that a copy is intended.
 | Option | Result |
 |---|---|
 | Copy, and ignore later writes (0.3.0) | It loses the second bill. |
-| [Keep a reference](assigned-table-overwrites-field.md) | It loses a paid order when the script empties its cart. |
-| [Save only tables that were empty](write-after-assignment.md) (0.4.0) | It loses the second bill, and needed 195 lines, with digests at each `pcall`. |
+| [Keep a reference](bugs/assigned-table-overwrites-field.md) | It loses a paid order when the script empties its cart. |
+| [Save only tables that were empty](bugs/write-after-assignment.md) (0.4.0) | It loses the second bill, and needed 195 lines, with digests at each `pcall`. |
 | Copy, and reject later writes | Chosen; 156 lines. The same statements mean opposite things in two scripts, so every silent rule loses data. |
 
 **Mechanism.** `AssignmentLog` encodes each table one level deep at its assignment, and compares it when the handler returns. A failed `pcall`

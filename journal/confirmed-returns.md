@@ -5,7 +5,7 @@
 A return decided by itself what had been repaid, which contents of a bag were the victim's, and whose
 units a withdrawal from a stash had taken. The log has none of those facts. Each fix added a rule, and each
 rule had a counterexample: release 0.4.0 had 1,519 lines in eight inference modules, and four open reproductions.
-`return-takes-from-repaid-victim.md` has two cases with the same entries and opposite right outcomes.
+`bugs/return-takes-from-repaid-victim.md` has two cases with the same entries and opposite right outcomes.
 
 Plain use was wrong too. A and B each store 2 coffees, a thief takes 2, and A takes 2. The oldest deposit went
 first, so the thief had "A's" units, B's history blamed A, and its return took A's coffees.

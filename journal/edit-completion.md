@@ -3,8 +3,8 @@
 ## The problem
 
 `apply` returned when the logs had the definition. Three reproductions showed what was still missing then: a new login got a
-[hidden value](hidden-field-sent-after-apply.md), a [trade offer](trade-offer-keeps-hidden-field.md) kept one, and `on_create`
-[missed a placement](on-create-precedes-placement.md) of a later record. The tests slept for 1.5 s after each `apply`, because no
+[hidden value](bugs/hidden-field-sent-after-apply.md), a [trade offer](bugs/trade-offer-keeps-hidden-field.md) kept one, and `on_create`
+[missed a placement](bugs/on-create-precedes-placement.md) of a later record. The tests slept for 1.5 s after each `apply`, because no
 interface reported the end of a load.
 
 The invariant is now that an edit holds everywhere when `apply` succeeds, and that its `on_create` handlers run after its last record.
@@ -28,7 +28,7 @@ does not count, because its login updates it first.
 
 ## `on_create`
 
-An earlier deferral [overwrote confirmed actions](late-on-create-overwrites-action.md). The first plan was to lock such a root like a lent
+An earlier deferral [overwrote confirmed actions](bugs/late-on-create-overwrites-action.md). The first plan was to lock such a root like a lent
 one until the last record. By reading, that only postpones the loss: the waiting actions run at the unlock, and `on_create` a step later. So
 `CreationGate` holds a root until its `on_create` has committed. Other gated roots may still use it, or two handlers that read
 each other would deadlock. A draft allowed any loan once the handler had started. Every `find_nearby` waits, so a distant action would then have

@@ -13,7 +13,7 @@ were read as excerpts in public repositories. "Code only" marks a point for whic
 | A synced file survives a power loss | fsync(2) | Its directory entry needs a sync of its own. That of `init`'s credentials, `cluster.toml` and world files, of issued certificates and of `console/` had none. | `write_new_file` syncs each new entry, seen with `strace`. No power loss test. |
 | One `write` writes all, or sets `errno` | write(2) | A short write reported a stale `errno`, and its partial file blocked the retry. | Loop and unlink; `FilesTest` |
 | `stream << file.rdbuf()` reads a whole file | A test | A read error looks like the end of the file. | `FilesTest` |
-| Exiting after a failed `fdatasync` is enough | Stack Overflow question 42434872; posix_fadvise(2) | The error is reported once, and the next sync succeeds. A restarted replica could scan cached frames that the disk lacks. | The file is dropped from the page cache first. That is only advice, so each start also [rewrites the tail](failed-sync-leaves-cached-frames.md). |
+| Exiting after a failed `fdatasync` is enough | Stack Overflow question 42434872; posix_fadvise(2) | The error is reported once, and the next sync succeeds. A restarted replica could scan cached frames that the disk lacks. | The file is dropped from the page cache first. That is only advice, so each start also [rewrites the tail](bugs/failed-sync-leaves-cached-frames.md). |
 | No SIGPIPE, because sends use `MSG_NOSIGNAL` | pipe(7); CURLOPT_NOSIGNAL(3) | A closed log pipe kills a server, and the launcher takes its children along. With that option, libcurl does not ignore the signal either. | Servers ignore it; `EventLoopTest`, and `up` into a closed pipe |
 | The busy timeout covers every lock | `sqlite3.h`, busy handler | The first `journal_mode = WAL` failed after 13 ms despite a timeout of 30 s, while another connection wrote. | Retry; `DatabaseTest` |
 | Loading a key succeeds or fails | PEM_read_bio_PrivateKey(3) | An encrypted key prompts on the terminal, and the launcher's children are in background process groups. | An error at once; `LinkFixture` |

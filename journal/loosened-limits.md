@@ -16,7 +16,7 @@ wrote none of them judged each.
 ## Another shard's door
 
 The checker accepted either outcome if such a door was closed or ever had been, since a node once kept stale copies for ever.
-Copies are now [at most 0.5 s old](stale-border-door.md). A bound of 0.5 s on timestamps would be unsound: a record is
+Copies are now [at most 0.5 s old](bugs/stale-border-door.md). A bound of 0.5 s on timestamps would be unsound: a record is
 stamped before its save, and a node's long steps don't count. So the checker goes back 20 steps of the actor's partition, then
 0.5 s, then 20 steps of the door's partition. `NeighbourDoorTest` covers it. Runs on several machines keep the old rule,
 because a clock error can order a change after the action that saw it.

@@ -30,7 +30,7 @@ weighs the answers.
   a quorum of all voters, once. Without that clause, 310 of 1,000 random runs make no progress after
   healing.
 
-The weakness of two voters remained until [two-voter-old-disk.md](two-voter-old-disk.md).
+The weakness of two voters remained until [two-voter-old-disk.md](bugs/two-voter-old-disk.md).
 
 ## Non-voters must be able to campaign
 

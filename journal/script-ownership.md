@@ -57,7 +57,7 @@ one displacement with it.
 Saving each timer's remaining steps would write every timer at every step, and saving each delay
 would add writes exactly when a partition is overloaded. A timer saves a world time, and the
 partition postpones it in memory by the slots that it skips. A handoff saves the postponement. A
-crash lost it, until it was [also saved periodically](game-timer-fires-early.md).
+crash lost it, until it was [also saved periodically](bugs/game-timer-fires-early.md).
 
 ### When the world clock goes back
 

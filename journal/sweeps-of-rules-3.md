@@ -58,7 +58,7 @@ just as the shard returned, which fits a teleport inside a loan.
 client's own part of a group never waits, so the other copy leaves the view. Its seed passed at 7850615 by timing,
 not by a fix. `borders.toml` on four shards with 8 nodes passed seeds 1 to 3 at d90c5eb, and 4 and 5 at 7850615.
 With seed 6, two objects 240 m away left one client's view at 15 s, before any fault. That may be the
-[defect at a gateway switch](missing-updates.md); it was not traced.
+[defect at a gateway switch](bugs/missing-updates.md); it was not traced.
 
 An NPC that stood for 56 s in one audit was outside its wander circle, with a wall before every waypoint. It
 now takes a detour.

@@ -10,7 +10,7 @@ bots, and their data in memory. Each figure is of one run.
 | `district_border` and `district_corner`: clock rate 0.984 | 0.996 in both, and no violation | Not reproduced on one machine |
 | `rolling_upgrade`: completeness below 0.999 | 0.9987 with the bots on 2 vCPUs, and 0.9998 on 3 | Every miss of the first followed a gateway's restart. Its bots decoded up to 192 ms late, which delays their switch. |
 | A killed gateway: 0.9988 | 0.9958 with the servers on 3 vCPUs; 0.9977 on 4 | **Open**; see below. |
-| An inventory differed after an overload | `slow_clients` showed that, [with a backlog of 8 s](narrow-link-delays.md) | Every state that the new run's client received was right for its tick. A festival with its bots on one vCPU had no difference. |
+| An inventory differed after an overload | `slow_clients` showed that, [with a backlog of 8 s](bugs/narrow-link-delays.md) | Every state that the new run's client received was right for its tick. A festival with its bots on one vCPU had no difference. |
 | Two `UNKNOWN_TARGET` refusals 7 ms before the logout | None in three runs on one clock | See below. |
 | `borders` on four shards violated P24 | No violation in 8 runs on 7 seeds | Both runs of seed 6 are `inconclusive`, with 3 and 4 of the 5 required couplings across owners. |
 

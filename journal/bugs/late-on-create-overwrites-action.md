@@ -10,4 +10,4 @@
   with a handler last would let a taken key stop an apply midway.
 - **Tests.** `ChangePlannerTest.NewObjectsAwaitNoLaterChange` and `late_on_create_overwrites_action.js`.
 - **Cost.** `on_create` can again miss a placement of a later record.
-- **Sequel.** [The completion point of `apply`](edit-completion.md) resolved it.
+- **Sequel.** [The completion point of `apply`](../edit-completion.md) resolved it.

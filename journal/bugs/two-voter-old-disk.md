@@ -1,6 +1,6 @@
 # One old disk lost entries next to a membership of two voters
 
-**Found by** reasoning in [raft-verification.md](raft-verification.md), and reproduced by an independent
+**Found by** reasoning in [raft-verification.md](../raft-verification.md), and reproduced by an independent
 model tester of the known bugs: 20 confirmed actions were lost without an error.
 
 **Cause.** Two voters are safe by themselves, because both have every entry. But a promotion could commit

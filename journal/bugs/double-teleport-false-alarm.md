@@ -1,7 +1,7 @@
 # Two distant objects left a view
 
 - **Found by** a model developer in `borders.toml` on four shards with 8 nodes and seed 6
-  ([sweeps-of-rules-3.md](sweeps-of-rules-3.md)): two objects 240 m away left a view at 15 s, while the crowd teleports.
+  ([sweeps-of-rules-3.md](../sweeps-of-rules-3.md)): two objects 240 m away left a view at 15 s, while the crowd teleports.
 - **Reproduction.** That seed showed nothing again, on 0.3.0 or now. A variant without faults, in which the crowd teleports
   every 5 s and grapples five times as often, showed it in its first run on each: always two objects at once.
 - **Cause.** The checker. In both traced runs two players were grappling, and their teleports were 13 and 26 ms apart.

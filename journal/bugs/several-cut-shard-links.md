@@ -1,6 +1,6 @@
 # With several cut links between shards, no leader was replaced
 
-**Found by** the author of [the probe](isolated-shard-leader.md), a model, who listed it as not covered.
+**Found by** the author of [the probe](../isolated-shard-leader.md), a model, who listed it as not covered.
 
 **How it showed.** Four sets of cuts, each with a choice of leaders that connects all shards, were tried on the
 simulated network. A crossing had not ended after 40 s in the first three, and took 18.8 s in the last. On real processes

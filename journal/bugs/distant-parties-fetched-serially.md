@@ -1,6 +1,6 @@
 # A backlog fetched its distant targets one at a time
 
-**Found by** the long audit (`loans.md`). With 50 ms between shards, the last of 60 actions waited over 5 s.
+**Found by** the long audit (`../loans.md`). With 50 ms between shards, the last of 60 actions waited over 5 s.
 
 **Cause.** Only an actor's first action requested its target.
 

@@ -1,6 +1,6 @@
 # After a failed sync, cached frames counted as durable
 
-- **Found by** a model that checked the [assumptions about libraries](library-assumptions.md). Reproduced on a model of
+- **Found by** a model that checked the [assumptions about libraries](../library-assumptions.md). Reproduced on a model of
   the page cache, not on a failing device.
 - **Symptom.** The restarted replica recovered the entry of the failed sync, and sealed its segment. After a power
   loss, that segment was damaged.

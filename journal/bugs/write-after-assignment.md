@@ -1,6 +1,6 @@
 # A write to a table that was just assigned was lost
 
-[A later design](assigned-tables.md) replaces this one, and its open reproductions.
+[A later design](../assigned-tables.md) replaces this one, and its open reproductions.
 
 - **Found by** an independent model tester who reviewed the code.
 - **Symptom.** `local t = {}; player.fields.bills = t; table.insert(t, x)` saved an empty list.

@@ -45,4 +45,4 @@ waiting chat, since its time is not saved; the memberships at the time of delive
 
 The same tester found that [a removal dropped waiting chat without the flag](removal-drops-waiting-chat.md).
 
-**Since then,** [no timeout decides an audience](event-audiences-need-proof.md).
+**Since then,** [no timeout decides an audience](../event-audiences-need-proof.md).

@@ -1,6 +1,6 @@
 # A player walked through a closed door at a border
 
-**Found by** a model developer reading the code ([door-ownership.md](door-ownership.md)); an independent model
+**Found by** a model developer reading the code ([door-ownership.md](../door-ownership.md)); an independent model
 tester of known bugs reproduced both cases.
 
 | Case | Cause | Fix |

@@ -10,4 +10,4 @@
   before the node has moved it would stay hidden. An `apply` that waits for the nodes would only report the same
   interval later, and hang while a district has no node.
 - **Tests.** `open/hidden_field_sent_after_apply.js`.
-- **Sequel.** [The completion point of `apply`](edit-completion.md) resolved it.
+- **Sequel.** [The completion point of `apply`](../edit-completion.md) resolved it.

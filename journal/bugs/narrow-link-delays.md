@@ -1,6 +1,6 @@
 # Moves on a narrow link took 6 s
 
-**Found by** a model developer in `slow_clients.toml` ([slow-reader-excuse.md](slow-reader-excuse.md)). The `narrow` clients
+**Found by** a model developer in `slow_clients.toml` ([slow-reader-excuse.md](../slow-reader-excuse.md)). The `narrow` clients
 receive about 11 kB/s on a link of 16 kB/s. In one of two new runs their move p99 was 6.4 s, and one client still lacked
 a result and its final inventory after the drain, which violates P8 and P13.
 

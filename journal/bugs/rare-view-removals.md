@@ -72,4 +72,4 @@ The original runs were not kept, so these explanations are inferences.
 |---|---|---|
 | A trade 0.4 m from a paused district did not wait for its doors | `BorderDoorTest.ATradeBesideAStoppedDistrictWaitsUnlessNoDoorThereCanBlockIt` | A line straight away from the border does not wait, and has the same result as with the doors. A line along the border waits, and is then obstructed. |
 | An overloaded client's inventory differed from the log | `ItemFailuresTest.OverloadedClientGetsOnlySavedInventoriesAndCatchesUp` | It differs while the client lags. Every inventory is the saved one of its tick. |
-| Refusals were stamped before their target's logout | `LoginFailuresTest.RefusalOfAGiftAcrossABorderFollowsTheLogoutOfItsTarget` | On the global clock each refusal follows the logout. [Clock skew](unexplained-scenario-results.md) remains the explanation. |
+| Refusals were stamped before their target's logout | `LoginFailuresTest.RefusalOfAGiftAcrossABorderFollowsTheLogoutOfItsTarget` | On the global clock each refusal follows the logout. [Clock skew](../unexplained-scenario-results.md) remains the explanation. |

@@ -30,4 +30,4 @@ placement that has one. No object waits, so nothing is overwritten. `fixed/on_cr
 serves placements whose handlers search for each other across records (`open/on_create_misses_initialized_placement.js`). That needs
 objects that the log hides until the last record.
 
-**Sequel.** [The completion point of `apply`](edit-completion.md) replaced that order.
+**Sequel.** [The completion point of `apply`](../edit-completion.md) replaced that order.

@@ -1,6 +1,6 @@
 # A LocateReply overtook a paused feed
 
-**Found by** a model developer reading the code ([merged-feeds.md](merged-feeds.md)).
+**Found by** a model developer reading the code ([merged-feeds.md](../merged-feeds.md)).
 
 **Cause.** A gateway drops a sealed object if the destination replies that it has it and has not sent it. After
 a queue overflow the feed paused, but replies did not, so the object flickered.
