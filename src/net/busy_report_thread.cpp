@@ -5,6 +5,7 @@
 #include <atomic>
 
 #include "core/check.h"
+#include "net/cpu_clock.h"
 
 // Null in a program without jemalloc.
 extern "C" [[gnu::weak]] int mallctl(const char* name, void* output, std::size_t* output_size,
@@ -12,13 +13,6 @@ extern "C" [[gnu::weak]] int mallctl(const char* name, void* output, std::size_t
 
 namespace nimbara::net {
 namespace {
-
-// Returns 0 after the thread of `cpu_clock` has ended.
-Duration read_cpu_time(clockid_t cpu_clock) {
-  timespec time{};
-  ::clock_gettime(cpu_clock, &time);
-  return std::chrono::seconds{time.tv_sec} + std::chrono::nanoseconds{time.tv_nsec};
-}
 
 // Returns a counter of the time in which the thread of `cpu_clock` has not run.
 Duration read_total_wait(clockid_t cpu_clock) {

@@ -108,6 +108,11 @@ void Connection::close_and_report(const std::string& cause) {
   observer->handle_failure(setup_.id, cause, /*is_protocol_error=*/false);
 }
 
+void Connection::abandon_connection() {
+  setup_.observer = nullptr;
+  release_socket();
+}
+
 void Connection::report_established(const PeerIdentity& peer) {
   state_ = State::established;
   peer_role_ = peer.role;

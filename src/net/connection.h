@@ -6,6 +6,7 @@
 
 #include "core/process.h"
 #include "core/segment_counter.h"
+#include "core/stage.h"
 #include "net/address.h"
 #include "net/asio_types.h"
 #include "net/openssl.h"
@@ -46,6 +47,17 @@ struct TcpLimits {
 // Queues one message and starts writing the queue. Any thread may call it, also after a close.
 using ConcurrentSender = std::function<void(std::string)>;
 
+class Connection;
+
+// An established connection between two loops.
+class SocketTransfer : public ConnectionTransfer {
+ public:
+  // Call it once. setup.observer gets handle_established from a completion handler.
+  [[nodiscard]] virtual std::shared_ptr<Connection> resume_connection(const ConnectionSetup& setup,
+                                                                      SenderPool& senders) = 0;
+  ConnectionId id{};
+};
+
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
   Connection(const ConnectionSetup& setup, const TcpLimits& limits);
@@ -64,6 +76,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   [[nodiscard]] virtual std::optional<SegmentCounts> read_segment_counts() const { return {}; }
   // Returns null for a player link.
   [[nodiscard]] virtual ConcurrentSender make_concurrent_sender() { return {}; }
+  // These two return null for a player link. After the second, the object is closed.
+  [[nodiscard]] virtual std::shared_ptr<SharedConnection> make_shared_connection() { return {}; }
+  [[nodiscard]] virtual std::unique_ptr<SocketTransfer> start_transfer() { return {}; }
   // Writes the queue and waits for the peer's close, for at most one second.
   void close();
 
@@ -81,6 +96,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void fail(const std::string& cause, bool is_protocol_error = false);
   // Like fail, but the queue is still written, as in close.
   void close_and_report(const std::string& cause);
+  // Closes the object at once, without a report.
+  void abandon_connection();
 
   // Returns a completion handler that keeps the connection alive, and that calls `function` with
   // its arguments unless the connection is closed.

@@ -1,4 +1,5 @@
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <boost/asio/post.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
@@ -21,10 +22,45 @@ constexpr TcpLimits peer_limits{.acknowledgement_timeout = 20s,
 constexpr std::size_t read_byte_count = std::size_t{128} << 10U;
 constexpr std::size_t max_idle_buffer_byte_count = std::size_t{512} << 10U;
 
+class SharedStream final : public SharedConnection {
+ public:
+  explicit SharedStream(std::shared_ptr<PeerStream> stream) : stream_(std::move(stream)) {}
+
+  void send(std::string message) override { stream_->enqueue(std::move(message)); }
+  void flush_messages() override {
+    if (stream_->begin_write() && !stream_->write_until_blocked()) stream_->report_blocked_write();
+  }
+  [[nodiscard]] std::size_t get_queued_byte_count() override {
+    return stream_->get_queued_byte_count();
+  }
+
+ private:
+  std::shared_ptr<PeerStream> stream_;
+};
+
+struct PeerTransfer final : SocketTransfer {
+  ~PeerTransfer() override {
+    if (!stream) return;
+    stream->detach_socket();
+    ::close(descriptor);
+  }
+  [[nodiscard]] std::shared_ptr<Connection> resume_connection(const ConnectionSetup& setup,
+                                                              SenderPool& senders) override;
+
+  asio::ip::tcp protocol = asio::ip::tcp::v4();
+  int descriptor = -1;
+  std::shared_ptr<PeerStream> stream;  // Null once a connection owns `descriptor` again.
+  flat_buffer input;
+  PeerIdentity peer;
+};
+
 class PeerConnection final : public Connection {
  public:
-  PeerConnection(const ConnectionSetup& setup, SenderPool& senders, SSL_CTX& tls_context)
+  // `tls_context` is null for a connection that finishes a transfer.
+  PeerConnection(const ConnectionSetup& setup, SenderPool& senders, SSL_CTX* tls_context)
       : Connection(setup, peer_limits), senders_(senders), tls_context_(tls_context) {}
+  // Other threads may keep the stream, and must not write to a reused descriptor.
+  ~PeerConnection() override { PeerConnection::release_transport(); }
 
   void enqueue(std::string message) override { stream_->enqueue(std::move(message)); }
 
@@ -43,12 +79,44 @@ class PeerConnection final : public Connection {
   }
 
   [[nodiscard]] ConcurrentSender make_concurrent_sender() override {
-    return [job = make_write_job(/*threads=*/nullptr)](std::string message) {
-      job.stream->enqueue(std::move(message));
+    return [stream = stream_](std::string message) {
+      stream->enqueue(std::move(message));
       // It also continues a write that waits for the loop's thread, which remains responsible.
-      const bool is_new_write = job.stream->begin_write();
-      if (!job.stream->write_until_blocked() && is_new_write) job.report_blocked_write();
+      const bool is_new_write = stream->begin_write();
+      if (!stream->write_until_blocked() && is_new_write) stream->report_blocked_write();
     };
+  }
+
+  [[nodiscard]] std::shared_ptr<SharedConnection> make_shared_connection() override {
+    return std::make_shared<SharedStream>(stream_);
+  }
+
+  // No read is pending, because process_input is the caller of handle_established.
+  [[nodiscard]] std::unique_ptr<SocketTransfer> start_transfer() override {
+    auto transfer = std::make_unique<PeerTransfer>();
+    stream_->set_blocked_write_handler(nullptr);
+    ErrorCode ignored_error;
+    transfer->protocol = socket_.local_endpoint(ignored_error).protocol();
+    transfer->descriptor = socket_.release();
+    transfer->stream = std::move(stream_);
+    transfer->input = std::exchange(input_, {});
+    transfer->peer = peer_;
+    abandon_connection();
+    return transfer;
+  }
+
+  void finish_transfer(PeerTransfer& transfer) {
+    socket_.assign(transfer.protocol, transfer.descriptor);
+    descriptor_ = transfer.descriptor;
+    stream_ = std::move(transfer.stream);
+    input_ = std::move(transfer.input);
+    peer_ = transfer.peer;
+    receive_blocked_writes();
+    asio::post(socket_.get_executor(), make_handler([this] {
+                 continue_write();  // No loop has continued a write that blocked in the transfer.
+                 report_established(peer_);
+                 if (state_ != State::closed) process_input({});
+               }));
   }
 
  private:
@@ -59,29 +127,26 @@ class PeerConnection final : public Connection {
     void operator()() const {
       const WriteResult result = stream->write_queue();
       if (result == WriteResult::unfinished) asio::post(*threads, *this);
-      if (result == WriteResult::blocked) report_blocked_write();
-    }
-
-    void report_blocked_write() const {
-      asio::post(loop_executor, [connection = connection] {
-        if (const auto self = connection.lock()) self->wait_until_writable();
-      });
+      if (result == WriteResult::blocked) stream->report_blocked_write();
     }
 
     asio::thread_pool* threads;
-    Executor loop_executor;
     std::shared_ptr<PeerStream> stream;
-    std::weak_ptr<PeerConnection> connection;
   };
 
-  WriteJob make_write_job(asio::thread_pool* threads) {
-    return {threads, socket_.get_executor(), stream_,
-            std::static_pointer_cast<PeerConnection>(shared_from_this())};
+  void receive_blocked_writes() {
+    const std::weak_ptr connection = std::static_pointer_cast<PeerConnection>(shared_from_this());
+    stream_->set_blocked_write_handler([executor = socket_.get_executor(), connection] {
+      asio::post(executor, [connection] {
+        if (const auto self = connection.lock()) self->wait_until_writable();
+      });
+    });
   }
 
   void start_handshake(const Address* dialled_address) override {
     descriptor_ = socket_.native_handle();
-    stream_ = std::make_shared<PeerStream>(tls_context_, dialled_address, descriptor_);
+    stream_ = std::make_shared<PeerStream>(*tls_context_, dialled_address, descriptor_);
+    receive_blocked_writes();
     process_input({});
   }
 
@@ -121,7 +186,7 @@ class PeerConnection final : public Connection {
     if (!stream_->is_established()) return;
     const auto peer = stream_->read_peer_identity();
     if (!peer) return fail("the peer's certificate names no role", true);
-    report_established(*peer);
+    report_established(peer_ = *peer);
   }
 
   void deliver_messages() {
@@ -146,7 +211,7 @@ class PeerConnection final : public Connection {
   // The records of a handshake bypass the queue, so a write in progress could miss them.
   void continue_write() {
     if (auto* threads = state_ == State::established ? senders_.find_threads() : nullptr) {
-      return asio::post(*threads, make_write_job(threads));
+      return asio::post(*threads, WriteJob{threads, stream_});
     }
     if (!stream_->write_until_blocked()) wait_until_writable();
   }
@@ -159,7 +224,8 @@ class PeerConnection final : public Connection {
   }
 
   SenderPool& senders_;
-  SSL_CTX& tls_context_;
+  SSL_CTX* tls_context_;
+  PeerIdentity peer_;
   int descriptor_ = -1;
   std::shared_ptr<PeerStream> stream_;  // From the start of the handshake.
   std::unique_ptr<char[]> encrypted_input_ =
@@ -167,11 +233,18 @@ class PeerConnection final : public Connection {
   flat_buffer input_;
 };
 
+std::shared_ptr<Connection> PeerTransfer::resume_connection(const ConnectionSetup& setup,
+                                                            SenderPool& senders) {
+  auto connection = std::make_shared<PeerConnection>(setup, senders, /*tls_context=*/nullptr);
+  connection->finish_transfer(*this);
+  return connection;
+}
+
 }  // namespace
 
 std::shared_ptr<Connection> make_peer_connection(const ConnectionSetup& setup, SenderPool& senders,
                                                  SSL_CTX& tls_context) {
-  return std::make_shared<PeerConnection>(setup, senders, tls_context);
+  return std::make_shared<PeerConnection>(setup, senders, &tls_context);
 }
 
 }  // namespace nimbara::net

@@ -31,6 +31,7 @@ std::optional<PeerIdentity> PeerStream::read_peer_identity() {
 void PeerStream::enqueue(std::string message) {
   const auto prefix = boost::endian::native_to_big(static_cast<std::uint32_t>(message.size()));
   const std::scoped_lock lock(queue_mutex_);
+  if (has_end_) return;
   queued_byte_count_ += peer_prefix_byte_count + message.size();
   if (chunks_.empty() || chunks_.back().size() >= chunk_byte_count) chunks_.emplace_back();
   chunks_.back().append(reinterpret_cast<const char*>(&prefix), peer_prefix_byte_count);
@@ -69,9 +70,20 @@ bool PeerStream::write_until_blocked() {
   return result == WriteResult::finished;
 }
 
+void PeerStream::set_blocked_write_handler(std::function<void()> handler) {
+  const std::scoped_lock lock(descriptor_mutex_);
+  blocked_write_handler_ = std::move(handler);
+}
+
+void PeerStream::report_blocked_write() {
+  const std::scoped_lock lock(descriptor_mutex_);
+  if (blocked_write_handler_) blocked_write_handler_();
+}
+
 void PeerStream::detach_socket() {
   const std::scoped_lock lock(descriptor_mutex_);
   descriptor_ = -1;
+  blocked_write_handler_ = nullptr;
 }
 
 bool PeerStream::take_chunk() {

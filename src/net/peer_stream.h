@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <deque>
+#include <functional>
 #include <mutex>
 
 #include "net/tls_session.h"
@@ -28,7 +29,7 @@ class PeerStream {
   [[nodiscard]] bool is_established() const { return tls_.is_established(); }
   [[nodiscard]] std::optional<PeerIdentity> read_peer_identity();
 
-  void enqueue(std::string message);
+  void enqueue(std::string message);  // Ignored after enqueue_end.
   // The next write shuts the socket down for sending, after the queue.
   void enqueue_end();
   [[nodiscard]] std::size_t get_queued_byte_count() const { return queued_byte_count_; }
@@ -40,6 +41,10 @@ class PeerStream {
   [[nodiscard]] WriteResult write_queue();
   // Repeats write_queue. Returns true if it has finished, and false if it is blocked.
   [[nodiscard]] bool write_until_blocked();
+  // `handler` makes the loop that reads the socket continue a blocked write. It may be null.
+  void set_blocked_write_handler(std::function<void()> handler);
+  // Leaves the rest of a blocked write to that loop.
+  void report_blocked_write();
   // Waits for a system call in progress. Later writes discard their bytes.
   void detach_socket();
 
@@ -60,8 +65,9 @@ class PeerStream {
   bool has_end_ = false;
   std::atomic<std::size_t> queued_byte_count_ = 0;  // In chunks_, chunk_ and records_.
 
-  std::mutex descriptor_mutex_;
+  std::mutex descriptor_mutex_;  // Guards the next two.
   int descriptor_;
+  std::function<void()> blocked_write_handler_;
 
   std::mutex write_mutex_;  // Held by write_queue, which alone uses the following members.
   std::string chunk_;

@@ -1,7 +1,8 @@
 #include "net/sender_pool.h"
 
-#include <ctime>
 #include <utility>
+
+#include "net/cpu_clock.h"
 
 namespace nimbara::net {
 namespace {
@@ -10,11 +11,7 @@ constexpr Duration measurement_interval = 200ms;
 
 }  // namespace
 
-Duration get_thread_cpu_time() {
-  timespec time{};
-  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
+Duration get_thread_cpu_time() { return read_cpu_time(CLOCK_THREAD_CPUTIME_ID); }
 
 void SenderPool::measure_utilization() {
   if (thread_count_ == 0) return;

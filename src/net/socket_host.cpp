@@ -6,6 +6,7 @@
 #include <future>
 
 #include "core/disk_call_timer.h"
+#include "net/stage_thread.h"
 
 namespace nimbara::net {
 namespace {
@@ -15,6 +16,13 @@ namespace {
 constexpr std::size_t max_immediate_send_count = 4;
 // During a long poll, a send writes the messages that are older than this.
 constexpr Duration max_coalescing_delay = 1ms;
+
+// Each stage numbers its connections in a range of its own, so that a transfer can keep the id.
+ConnectionId allocate_connection_id_range() {
+  constexpr unsigned range_bit_count = 40;
+  static std::atomic<std::uint64_t> stage_count = 0;
+  return ConnectionId{++stage_count << range_bit_count};
+}
 
 std::mt19937_64 make_random_generator() {
   std::random_device device;
@@ -60,6 +68,10 @@ void SocketHost::start(Process& process) {
 void SocketHost::stop() {
   if (std::exchange(process_, nullptr) != nullptr) --loop_.running_host_count;
   busy_report_thread_.reset();
+  channel_->close_channel();
+  for (const auto& entry : std::exchange(stage_loops_, {})) {
+    if (const auto stage_loop = entry.lock()) stage_loop->stop();
+  }
   if (listener_) listener_->close();
   for (const auto& [id, link] : std::exchange(links_, {})) {
     if (link.connection) link.connection->close();
@@ -82,6 +94,48 @@ void SocketHost::stop() {
       "exiting without a background job that has not finished within {} s; check the disks",
       to_seconds(*options_.background_stop_timeout));
   std::_Exit(EXIT_FAILURE);
+}
+
+std::unique_ptr<Stage> SocketHost::start_stage(const std::string& name,
+                                               const ProcessFactory& make_process) {
+  HostOptions options = options_;
+  options.listen_address.clear();
+  options.observer = nullptr;
+  const auto loop = std::make_shared<EventLoop>();
+  auto& host = static_cast<SocketHost&>(loop->add_host(std::move(options)));
+  host.last_connection_id_ = allocate_connection_id_range();
+  std::unique_ptr<Process> process = make_process(host);
+  host.start(*process);
+  stage_loops_.push_back(loop);
+  return std::make_unique<StageThread>(name, loop, std::move(process), channel_,
+                                       options_.background_stop_timeout);
+}
+
+std::function<void()> SocketHost::make_waker() {
+  return [channel = channel_] { channel->wake_host(); };
+}
+
+std::shared_ptr<SharedConnection> SocketHost::share_connection(ConnectionId id) {
+  const Link* link = find_established_link(id);
+  NIMBARA_CHECK(link != nullptr && !link->is_player, "connection {} is no established peer link",
+                to_number(id));
+  return link->connection->make_shared_connection();
+}
+
+std::unique_ptr<ConnectionTransfer> SocketHost::release_connection(ConnectionId id) {
+  const std::optional<Link> link = remove_link(id);
+  NIMBARA_CHECK(link && link->is_established && !link->is_player,
+                "connection {} is no established peer link", to_number(id));
+  std::unique_ptr<SocketTransfer> transfer = link->connection->start_transfer();
+  transfer->id = id;
+  return transfer;
+}
+
+void SocketHost::adopt_connection(std::unique_ptr<ConnectionTransfer> transfer) {
+  auto& socket = static_cast<SocketTransfer&>(*transfer);
+  const ConnectionSetup setup{loop_.context.get_executor(), socket.id, this,
+                              options_.handshake_timeout, &loop_.open_connection_count};
+  links_[socket.id].connection = socket.resume_connection(setup, loop_.senders);
 }
 
 void SocketHost::request_poll() {

@@ -13,6 +13,7 @@
 #include "net/busy_report_thread.h"
 #include "net/event_loop.h"
 #include "net/handshake_pool.h"
+#include "net/host_channel.h"
 #include "net/listener.h"
 #include "net/openssl.h"
 #include "net/sender_pool.h"
@@ -51,9 +52,11 @@ struct LoopState {
 class SocketHost final : public Host,
                          public SegmentCounter,
                          public BusyReporter,
+                         public StageHost,
                          private ConnectionObserver {
  public:
   SocketHost(LoopState& loop, HostOptions options);
+  ~SocketHost() override { channel_->close_channel(); }
 
   void start(Process& process) override;
   void stop() override;
@@ -61,6 +64,13 @@ class SocketHost final : public Host,
   [[nodiscard]] std::string get_listen_address() const override;
   [[nodiscard]] std::optional<std::chrono::sys_seconds> get_certificate_expiry_time()
       const override;
+
+  [[nodiscard]] std::unique_ptr<Stage> start_stage(const std::string& name,
+                                                   const ProcessFactory& make_process) override;
+  [[nodiscard]] std::function<void()> make_waker() override;
+  [[nodiscard]] std::shared_ptr<SharedConnection> share_connection(ConnectionId id) override;
+  [[nodiscard]] std::unique_ptr<ConnectionTransfer> release_connection(ConnectionId id) override;
+  void adopt_connection(std::unique_ptr<ConnectionTransfer> transfer) override;
 
   [[nodiscard]] Instant get_time() override { return Instant::clock::now(); }
   [[nodiscard]] WallTime get_wall_time() override { return WallTime::clock::now(); }
@@ -137,6 +147,9 @@ class SocketHost final : public Host,
   std::mt19937_64 random_generator_;
   std::optional<BusyReportThread> busy_report_thread_;             // From its first use.
   std::array<std::unique_ptr<asio::thread_pool>, 4> work_queues_;  // By WorkQueue.
+  std::shared_ptr<HostChannel> channel_ =
+      std::make_shared<HostChannel>(loop_.context.get_executor(), [this] { request_poll(); });
+  std::vector<std::weak_ptr<EventLoop>> stage_loops_;
 };
 
 }  // namespace nimbara::net

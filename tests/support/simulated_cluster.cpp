@@ -26,6 +26,10 @@ bool Scheduler::run_next_event(Instant limit) {
   return true;
 }
 
+Instant Scheduler::get_thread_time() const {
+  return running_host == nullptr ? now_ : running_host->get_local_time();
+}
+
 SimulatedHost& SimulatedCluster::add_host(const std::string& address, Role role) {
   SimulatedHost& host =
       hosts_.emplace_back(scheduler_, network_, address, PeerIdentity{role, address});

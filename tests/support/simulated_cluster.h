@@ -12,6 +12,7 @@
 
 #include "core/busy_reporter.h"
 #include "core/process.h"
+#include "core/stage.h"
 
 namespace nimbara {
 
@@ -33,6 +34,10 @@ class Scheduler {
   void schedule(Instant time, std::function<void()> event);
   // Runs the next event and returns true, or advances to `limit` if none is due by then.
   bool run_next_event(Instant limit);
+  // Returns the local time of running_host, or without one the scheduler's.
+  [[nodiscard]] Instant get_thread_time() const;
+
+  const SimulatedHost* running_host = nullptr;  // The host whose process is being called.
 
  private:
   static constexpr Instant start_time{1h};
@@ -47,13 +52,12 @@ struct DurationRange {
   Duration maximum{};
 };
 
-// One machine with at most one process, which dials and accepts like a real one.
-class SimulatedHost final : public Environment, public BusyReporter {
+// One machine with at most one process, which dials and accepts like a real one. Each stage of
+// that process has a further SimulatedHost, which shares the machine's network, pauses and steal.
+class SimulatedHost final : public Environment, public BusyReporter, public StageHost {
  public:
-  using ProcessFactory = std::function<std::unique_ptr<Process>(Environment&)>;
-
   SimulatedHost(Scheduler& scheduler, SimulatedNetwork& network, std::string address,
-                PeerIdentity identity);
+                PeerIdentity identity, SimulatedHost* machine = nullptr);
   ~SimulatedHost() override;
 
   // Starts a process; restart runs the same factory again. An exception from the factory, the
@@ -69,8 +73,16 @@ class SimulatedHost final : public Environment, public BusyReporter {
   // Runs `action` on the process's thread, followed by a poll.
   void post(std::function<void()> action);
 
+  // Returns the host of the stage `name`, which keeps its settings across restarts. Its pause and
+  // cpu_share affect that thread alone.
+  [[nodiscard]] SimulatedHost& get_stage(const std::string& name);
+  // Returns this host, unless it is that of a stage.
+  [[nodiscard]] SimulatedHost& get_machine() { return machine_ == nullptr ? *this : *machine_; }
+
   // Like get_time, without clock_read_duration.
   [[nodiscard]] Instant get_local_time() const;
+  // Like get_cpu_time, without the part of a long call that follows the scheduler's time.
+  [[nodiscard]] Duration get_cpu_time_until_now() const;
   [[nodiscard]] bool is_running() const { return process_ != nullptr; }
   [[nodiscard]] bool is_paused() const { return is_paused_; }
   [[nodiscard]] bool has_power() const { return has_power_; }
@@ -100,12 +112,19 @@ class SimulatedHost final : public Environment, public BusyReporter {
   void record_script_instructions(std::int64_t instruction_count) override {
     consume_cpu(script_instruction_duration * instruction_count);
   }
+  std::unique_ptr<Stage> start_stage(const std::string& name,
+                                     const ProcessFactory& make_process) override;
+  std::function<void()> make_waker() override;
+  std::shared_ptr<SharedConnection> share_connection(ConnectionId connection) override;
+  std::unique_ptr<ConnectionTransfer> release_connection(ConnectionId connection) override;
+  void adopt_connection(std::unique_ptr<ConnectionTransfer> transfer) override;
 
   Duration script_instruction_duration{};
   // The CPU time of each get_time: a stand-in for the cost of the work that is no script.
   Duration clock_read_duration{};
   DurationRange background_delay{200us, 2ms};  // Duration of one background job.
   DurationRange network_delay{50us, 500us};    // Added to each message that this host sends.
+  DurationRange stage_delay{10us, 200us};      // From a stage's event or timer until it runs.
   // Of the messages from and to this host. A loss delays its connection by retransmission_timeout.
   double loss_fraction = 0;
   Duration retransmission_timeout = 200ms;
@@ -125,6 +144,8 @@ class SimulatedHost final : public Environment, public BusyReporter {
   SimulatedNetwork& network_;
   std::string address_;
   PeerIdentity identity_;
+  SimulatedHost* machine_;  // Null unless this is the host of a stage.
+  std::map<std::string, std::unique_ptr<SimulatedHost>> stages_;
   ProcessFactory factory_;
   std::unique_ptr<Process> process_;
   std::uint64_t generation_ = 0;  // Invalidates the events of a process that ended.
@@ -162,7 +183,11 @@ class SimulatedNetwork {
   [[nodiscard]] ConnectionId dial(SimulatedHost& host, const std::string& address);
   void send(ConnectionId connection, std::string message);
   void close(ConnectionId connection);
+  // Closes the connections of a machine, or those that a stage reads.
   void close_all(const SimulatedHost& host);
+  // Holds the events of `connection` until `reader` adopts it.
+  void release_connection(ConnectionId connection) { endpoints_.at(connection).reader = nullptr; }
+  void adopt_connection(ConnectionId connection, SimulatedHost& reader);
   [[nodiscard]] std::size_t get_queued_byte_count(ConnectionId connection) const;
   [[nodiscard]] std::size_t get_partial_byte_count(ConnectionId connection) const;
 
@@ -175,7 +200,9 @@ class SimulatedNetwork {
   };
   // One end of a connection, with the packets that it has sent. The ends have ids 2n and 2n + 1.
   struct Endpoint {
-    SimulatedHost* host = nullptr;
+    SimulatedHost* host = nullptr;    // The machine.
+    SimulatedHost* reader = nullptr;  // The machine or one of its stages; null in a transfer.
+    std::vector<std::function<void(Process&, Endpoint&)>> held_events;  // During a transfer.
     bool is_websocket = false;
     bool is_open = false;
     bool is_established = false;

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 #include "tests/support/simulated_cluster.h"
@@ -53,9 +54,11 @@ ConnectionId SimulatedNetwork::dial(SimulatedHost& host, const std::string& addr
   const ConnectionId connection{2 * ++connection_count_};
   const bool is_websocket = address.starts_with(websocket_scheme);
   const auto target = hosts_.find(address.substr(is_websocket ? websocket_scheme.size() : 0));
-  endpoints_[connection] = {.host = &host, .is_websocket = is_websocket, .is_open = true};
-  endpoints_[get_peer(connection)] = {.host = target == hosts_.end() ? &host : target->second,
-                                      .is_websocket = is_websocket};
+  endpoints_[connection] = {
+      .host = &host.get_machine(), .reader = &host, .is_websocket = is_websocket, .is_open = true};
+  SimulatedHost* acceptor = target == hosts_.end() ? &host.get_machine() : target->second;
+  endpoints_[get_peer(connection)] = {
+      .host = acceptor, .reader = acceptor, .is_websocket = is_websocket};
   if (target != hosts_.end()) transmit(connection, {Packet::Type::dial});
   scheduler_.schedule(host.get_time() + dial_timeout, [this, connection] {
     const Endpoint* endpoint = find_endpoint(connection);
@@ -81,12 +84,23 @@ void SimulatedNetwork::close(ConnectionId connection) {
 // A crash loses a random suffix of what the process had sent.
 void SimulatedNetwork::close_all(const SimulatedHost& host) {
   for (auto& [connection, endpoint] : endpoints_) {
-    if (endpoint.host != &host || !endpoint.is_open) continue;
+    if ((endpoint.host != &host && endpoint.reader != &host) || !endpoint.is_open) continue;
     const std::size_t kept_count = scheduler_.draw_number() % (endpoint.packets.size() + 1);
     for (std::size_t index = kept_count; index < endpoint.packets.size(); ++index) {
       endpoint.packets[index] = {Packet::Type::close};
     }
     close(connection);
+  }
+}
+
+void SimulatedNetwork::adopt_connection(ConnectionId connection, SimulatedHost& reader) {
+  Endpoint& endpoint = endpoints_.at(connection);
+  endpoint.reader = &reader;
+  post_event(connection, [this, connection](Process& process, Endpoint&) {
+    process.handle_connect(connection, endpoints_.at(get_peer(connection)).host->get_identity());
+  });
+  for (auto& event : std::exchange(endpoint.held_events, {})) {
+    post_event(connection, std::move(event));
   }
 }
 
@@ -126,8 +140,9 @@ bool SimulatedNetwork::is_blocked(ConnectionId source) const {
 void SimulatedNetwork::transmit(ConnectionId source, Packet packet) {
   Endpoint& endpoint = endpoints_.at(source);
   const DurationRange delay = endpoint.host->network_delay;
-  Instant arrival_time =
-      endpoint.host->get_local_time() + scheduler_.draw_duration(delay.minimum, delay.maximum);
+  const Instant send_time = scheduler_.running_host == nullptr ? endpoint.host->get_local_time()
+                                                               : scheduler_.get_thread_time();
+  Instant arrival_time = send_time + scheduler_.draw_duration(delay.minimum, delay.maximum);
   for (const SimulatedHost* host : {endpoint.host, endpoints_.at(get_peer(source)).host}) {
     if (host->loss_fraction > 0 && scheduler_.draw_fraction() < host->loss_fraction) {
       arrival_time += host->retransmission_timeout;
@@ -193,13 +208,14 @@ void SimulatedNetwork::deliver(ConnectionId source, Packet packet) {
 
 void SimulatedNetwork::post_event(ConnectionId connection,
                                   std::function<void(Process&, Endpoint&)> event) {
-  const Endpoint& receiver = endpoints_.at(connection);
+  Endpoint& receiver = endpoints_.at(connection);
   if (!receiver.is_open) return;
-  receiver.host->post([this, connection, event = std::move(event)] {
+  if (receiver.reader == nullptr) return receiver.held_events.push_back(std::move(event));
+  receiver.reader->post([this, connection, reader = receiver.reader, event = std::move(event)] {
     Endpoint* endpoint = find_endpoint(connection);
-    if (endpoint != nullptr && endpoint->is_open) {
-      event(*endpoint->host->get_process<Process>(), *endpoint);
-    }
+    if (endpoint == nullptr || !endpoint->is_open) return;
+    if (endpoint->reader != reader) return post_event(connection, event);
+    event(*reader->get_process<Process>(), *endpoint);
   });
 }
 
