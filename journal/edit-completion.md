@@ -77,9 +77,17 @@ The first version still failed two tests. The waiting handler asked the leader f
 answered `STATUS_MISSING`. The partition now sends no such request while it gates the root. A draft also held the request until a departure was saved.
 No test needed that, because `TargetResolver` defers a query behind the records that it has received.
 
-A root still opens to other `on_create` handlers once its own has waited. Only a true cycle needs that, but a partition sees only its own waits,
-and a request does not carry its chain of waiting roots. A timeout in place of cycle detection would delay every cycle, and still lose the write during
-an outage. Neither is built; `KnownDefectWaitingOnCreateOverwritesAnotherOnCreate` shows the acyclic case.
+## Cycles of waits
+
+A root opened to all other `on_create` handlers once its own had waited, so `OnCreateWaitsForAnOnCreateThatWaits` lost an increment without any cycle.
+
+| Option | Result |
+|---|---|
+| Open a root after a timeout | Rejected. It delays every cycle, and still loses the write during an outage. |
+| Each request carries every root that waits for it | Rejected. A chain of n roots sends n²/2 ids every 10 ms, and every root of a cycle opens. |
+| A root passes on only the ids of a higher rank than its own | Chosen. One root opens per cycle, and only to its predecessor. |
+
+Waiting handlers now also leave a gated root in its partition. They would otherwise pull it back and forth, and each handoff restarts its handler.
 
 ## Costs and limits
 

@@ -91,7 +91,7 @@ std::optional<proto::TargetResolution> order_colocation(const proto::WorldDefini
   if (moving.shard() != staying.shard()) order.set_destination_shard(staying.shard());
   if (is_loan) order.set_borrower(request.borrower());
   order.set_needs_stopped_loan(is_loan && request.needs_stopped_loan());
-  order.set_is_for_on_create(request.is_for_on_create());
+  if (request.has_creation_wait()) *order.mutable_creation_wait() = request.creation_wait();
   order.set_priority(request.priority());
   order.set_actor(request.actor());
   return resolution;

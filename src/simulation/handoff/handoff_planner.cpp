@@ -150,18 +150,9 @@ std::vector<PlannedHandoff> HandoffPlanner::plan_seals(std::span<const ObjectId>
   return handoffs;
 }
 
-bool HandoffPlanner::is_loan_before_creation(const proto::HandoffOrder& order) const {
-  const CreationGate& gate = writer_.get_creation_gate();
-  if (order.borrower() == 0) return false;
-  const auto is_blocked = [&](ObjectId id) {
-    return order.is_for_on_create() ? gate.blocks_on_create(id) : gate.has_root(id);
-  };
-  const Object* root = store_.find(ObjectId{order.object()});
-  return root != nullptr && std::ranges::any_of(store_.collect_group(*root), is_blocked);
-}
-
 void HandoffPlanner::add_order(const proto::HandoffOrder& order) {
-  if (is_loan_before_creation(order)) return;  // It must not displace the order of an on_create.
+  if (writer_.get_creation_gate().blocks_order(store_, order))
+    return;  // It must not displace the order of an on_create.
   const PendingOrder pending{
       order, context_.environment.get_time() + context_.step_duration * max_deferral_slot_count};
   proto::HandoffOrder& stored =
@@ -211,10 +202,9 @@ std::optional<PlannedHandoff> HandoffPlanner::take_due_order() {
 bool HandoffPlanner::can_obey(const proto::HandoffOrder& order, const Object& root,
                               std::span<const ObjectId> members) const {
   if (is_in_map_ && scripts_.get_jobs().is_pinned(members, &order)) return false;
-  if (order.borrower() != 0) {
-    return order.borrower() != root.data->borrower() && !is_loan_before_creation(order) &&
-           !inputs_.is_pinned(members, order);
-  }
+  if (writer_.get_creation_gate().blocks_order(store_, order)) return false;
+  if (order.borrower() != 0)
+    return order.borrower() != root.data->borrower() && !inputs_.is_pinned(members, order);
   if (order.priority() != pending_link_priority && has_pending_link(writer_, members)) return false;
   return !order.has_destination_shard() ||
          (!inputs_.is_pinned(members, order) &&

@@ -71,9 +71,6 @@ class HandoffPlanner {
   [[nodiscard]] bool is_near_district(std::span<const ObjectId> members, ShardId shard,
                                       std::int32_t margin) const;
   [[nodiscard]] bool can_postpone_departure(std::span<const ObjectId> members) const;
-  // Returns whether `order` would lend a root of the CreationGate to a borrower that must wait for
-  // it.
-  [[nodiscard]] bool is_loan_before_creation(const proto::HandoffOrder& order) const;
   [[nodiscard]] bool can_obey(const proto::HandoffOrder& order, const Object& root,
                               std::span<const ObjectId> members) const;
 

@@ -147,6 +147,7 @@ void Partition::handle_message(const proto::Message& message) {
 
 // poll obeys it, after the inputs and grants that have arrived together with it.
 void Partition::handle_order(const proto::HandoffOrder& order) {
+  writer_.get_creation_gate().record_order(store_, order);
   order.recalled_root() != 0 ? loans_.handle_recall(order) : planner_.add_order(order);
 }
 

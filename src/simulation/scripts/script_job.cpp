@@ -28,7 +28,6 @@ bool ScriptJob::request_object(ObjectId id) {
     return false;
   }
   request_ = id;
-  writer_.get_creation_gate().record_dependency(pin_.root);
   return true;
 }
 
@@ -145,8 +144,13 @@ void ScriptJob::send_request() {
     request_time_ = context_.environment.get_time() + key_request_interval;
   } else if (const auto* target = std::get_if<ObjectId>(&request_)) {
     request_time_ = poll_time_;
-    if (writer_.get_creation_gate().blocks_target_request(*target)) return;
     proto::TargetRequest& request = *message.mutable_target_request();
+    CreationGate& gate = writer_.get_creation_gate();
+    if (gate.has_root(pin_.root)) {
+      *request.mutable_creation_wait() = gate.describe_wait(pin_.root, *target);
+      gate.record_wait(*target, request.creation_wait());
+    }
+    if (gate.blocks_target_request(*target)) return;
     request.set_actor(to_number(pin_.root));
     request.set_borrower(to_number(pin_.root));
     request.set_request_number(request_number_);
@@ -154,7 +158,6 @@ void ScriptJob::send_request() {
     request.set_needs_colocation(true);
     request.set_pulls_target(true);
     request.set_needs_stopped_loan(pin_.stopped_root_ids.contains(*target));
-    request.set_is_for_on_create(writer_.get_creation_gate().has_root(pin_.root));
     request.set_priority(pin_.priority);
   } else {
     return;

@@ -6,6 +6,24 @@
 #include "script/bindings/saved_state.h"
 
 namespace nimbara::simulation {
+namespace {
+
+// Requests are repeated, and each has another random range of a larger set.
+constexpr std::size_t max_waiter_count = 256;
+
+// A bijection that shuffles consecutive ids, so a chain of n waits passes on about log n of them.
+std::uint64_t get_rank(ObjectId id) { return to_number(id) * 0x9E37'79B9'7F4A'7C15; }
+
+// Returns the roots whose on_create precedes `order`. A loan locks the whole group.
+std::vector<ObjectId> collect_required_roots(const ObjectStore& store,
+                                             const proto::HandoffOrder& order) {
+  const Object* root = store.find(ObjectId{order.object()});
+  if (root != nullptr && order.borrower() != 0) return store.collect_group(*root);
+  if (order.has_creation_wait()) return {ObjectId{order.creation_wait().target()}};
+  return {};
+}
+
+}  // namespace
 
 void CreationGate::refresh_root(const Object& root, Cause cause) {
   const bool may_be_edit_work =
@@ -20,9 +38,35 @@ void CreationGate::refresh_root(const Object& root, Cause cause) {
   }
 }
 
-void CreationGate::record_dependency(ObjectId id) {
-  if (const auto entry = entries_.find(id); entry != entries_.end())
-    entry->second.state = State::dependent;
+proto::CreationWait CreationGate::describe_wait(ObjectId requester, ObjectId target) const {
+  const Entry& entry = entries_.at(requester);
+  proto::CreationWait wait;
+  wait.set_target(to_number(target));
+  auto& waiters = *wait.mutable_waiters();
+  if (entry.has_waiter) waiters.Add(to_number(requester));
+  for (const ObjectId id : entry.higher_waiters) waiters.Add(to_number(id));
+  if (const std::size_t count = waiters.size(); count > max_waiter_count) {
+    const auto offset = static_cast<int>(context_.environment.draw_random_number() % count);
+    std::rotate(waiters.begin(), waiters.begin() + offset, waiters.end());
+    waiters.Truncate(max_waiter_count);
+  }
+  return wait;
+}
+
+void CreationGate::record_wait(ObjectId id, const proto::CreationWait& wait) {
+  const auto entry = entries_.find(id);
+  if (entry == entries_.end()) return;
+  entry->second.has_waiter = true;
+  for (const std::uint64_t waiter : wait.waiters()) {
+    if (get_rank(ObjectId{waiter}) > get_rank(id))
+      entry->second.higher_waiters.insert(ObjectId{waiter});
+  }
+}
+
+void CreationGate::record_order(const ObjectStore& store, const proto::HandoffOrder& order) {
+  if (!order.has_creation_wait()) return;
+  for (const ObjectId id : collect_required_roots(store, order))
+    record_wait(id, order.creation_wait());
 }
 
 bool CreationGate::is_edit_work(ObjectId id) const {
@@ -39,9 +83,16 @@ bool CreationGate::blocks_target_request(ObjectId id) const {
   return entry != entries_.end() && entry->second.is_created_locally;
 }
 
-bool CreationGate::blocks_on_create(ObjectId id) const {
-  const auto entry = entries_.find(id);
-  return entry != entries_.end() && entry->second.state == State::independent;
+bool CreationGate::blocks_access(ObjectId id, ObjectId requester) const {
+  if (!has_root(id) && !is_borrowed_before_creation(id)) return false;
+  const auto entry = entries_.find(requester);
+  return entry == entries_.end() || (id != requester && !entry->second.higher_waiters.contains(id));
+}
+
+bool CreationGate::blocks_order(const ObjectStore& store, const proto::HandoffOrder& order) const {
+  return std::ranges::any_of(collect_required_roots(store, order), [&](ObjectId id) {
+    return has_root(id) && std::ranges::count(order.creation_wait().waiters(), to_number(id)) == 0;
+  });
 }
 
 // Until a root's scripts have loaded, it is unknown whether they have an on_create for it.

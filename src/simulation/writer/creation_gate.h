@@ -1,9 +1,15 @@
 // The roots that await their on_create. Nothing may access them, because on_create could overwrite
-// a change. Two such handlers that need each other's roots would then deadlock, so a root whose
-// handler has waited for another object is accessible to the other roots of the gate.
+// a change. Such handlers would deadlock if their waits formed a cycle, so one root of each cycle
+// is accessible to the handler that waits for it.
+//
+// A cycle can span nodes and shards. Each wait therefore passes the ids of the waiting roots on to
+// its target, which keeps those of a higher rank than its own. Only the highest id of a cycle
+// travels around it, as in the election algorithm of Chang and Roberts.
 #pragma once
 
-#include "objects/object.h"
+#include <set>
+
+#include "objects/object_store.h"
 #include "simulation/writer/loan_table.h"
 #include "simulation/writer/session_context.h"
 
@@ -19,8 +25,11 @@ class CreationGate {
 
   void refresh_root(const Object& root, Cause cause);
   void release_root(ObjectId id) { entries_.erase(id); }
-  // Call it when a handler of `id` has to wait for another object.
-  void record_dependency(ObjectId id);
+  // `requester` is a root of the gate, whose handler waits for `target`.
+  [[nodiscard]] proto::CreationWait describe_wait(ObjectId requester, ObjectId target) const;
+  // Does nothing unless `id`, which delays `wait`, is a root of the gate.
+  void record_wait(ObjectId id, const proto::CreationWait& wait);
+  void record_order(const ObjectStore& store, const proto::HandoffOrder& order);
 
   [[nodiscard]] bool has_root(ObjectId id) const { return entries_.contains(id); }
   // Returns whether the on_create of `id` may be part of an edit. That excludes the roots that the
@@ -32,17 +41,14 @@ class CreationGate {
   [[nodiscard]] bool blocks_target_request(ObjectId id) const;
   // Returns whether an action or a handler of `requester` must wait for the on_create of `id`, an
   // owned or borrowed root.
-  [[nodiscard]] bool blocks_access(ObjectId id, ObjectId requester) const {
-    if (has_root(requester)) return id != requester && blocks_on_create(id);
-    return has_root(id) || is_borrowed_before_creation(id);
-  }
-  // Returns whether even the on_create of another root of a gate must wait for that of `id`.
-  [[nodiscard]] bool blocks_on_create(ObjectId id) const;
+  [[nodiscard]] bool blocks_access(ObjectId id, ObjectId requester) const;
+  // Returns whether `order` must wait for an on_create. Each handoff would restart that handler.
+  [[nodiscard]] bool blocks_order(const ObjectStore& store, const proto::HandoffOrder& order) const;
 
  private:
-  enum class State : std::uint8_t { independent, dependent };
   struct Entry {
-    State state = State::independent;
+    std::set<ObjectId> higher_waiters;
+    bool has_waiter = false;  // A root without one is in no cycle.
     bool is_edit_work = false;
     bool is_created_locally = false;
   };

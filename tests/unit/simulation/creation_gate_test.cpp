@@ -1,6 +1,4 @@
 // on_create must not overwrite a write of an action or of another handler.
-#include <gtest/gtest-spi.h>
-
 #include "tests/unit/simulation/script_fixture.h"
 
 namespace nimbara::simulation {
@@ -126,7 +124,7 @@ TEST_F(CreationGateTest, OnCreateHandlersThatUseEachOtherDoNotDeadlock) {
 }
 
 // The sign's handler never uses the bank, so the two handlers form no cycle.
-TEST_F(CreationGateTest, KnownDefectWaitingOnCreateOverwritesAnotherOnCreate) {
+TEST_F(CreationGateTest, OnCreateWaitsForAnOnCreateThatWaits) {
   start_with_script(common_source + R"(
     nimbara.on_create('sign', function(sign) await_target_reply() sign.fields.count = 10 end)
     nimbara.on_create('bank', function() increment_count() nimbara.emit_event('increment') end)
@@ -139,7 +137,34 @@ TEST_F(CreationGateTest, KnownDefectWaitingOnCreateOverwritesAnotherOnCreate) {
   get_leader().withholds_target_replies = false;
   const std::string count_event = read_count_event();
   EXPECT_THAT(collect_event_names(), testing::Contains("increment"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_event, "count_11"), "count_10");
+  EXPECT_EQ(count_event, "count_11");
+}
+
+// Each of the 5 signs of the cycle also has a waiter outside it. The signs alternate between nodes.
+TEST_F(CreationGateTest, CycleOpensNoRootToAHandlerOutsideIt) {
+  start_with_script(R"(
+    nimbara.on_create('sign', function(sign)
+      local is_in_cycle = sign.fields.text == 'cycle'
+      local is_early = nimbara.get_object(sign.fields.count).fields.text ~= 'created'
+      sign.fields.text = 'created'
+      nimbara.emit_event(is_in_cycle and 'cycle' or is_early and 'early' or 'waiter')
+    end)
+    nimbara.on_timer('create', function()
+      local signs = {}
+      for index = 1, 10 do
+        signs[index] = nimbara.create_object('sign', {position = {x = 400 + index % 2 * 400, y = 100}})
+      end
+      for index, sign in ipairs(signs) do
+        sign.fields.count = signs[index % 5 + 1].id
+        sign.fields.text = index <= 5 and 'cycle' or 'waiter'
+      end
+    end)
+    nimbara.define_action('start', function(actor) nimbara.set_timer(actor, 'create', 0.1) end))");
+  ASSERT_EQ(run_action(alice_, make_script_action("start")), proto::RESULT_OK);
+  cluster_.run_for(5s);
+  const std::vector<std::string> names = collect_event_names();
+  EXPECT_EQ(std::ranges::count(names, "cycle"), 5);
+  EXPECT_EQ(std::ranges::count(names, "waiter"), 5);
 }
 
 }  // namespace

@@ -140,7 +140,8 @@ void FakeLeader::handle_target_request(SessionId session, const proto::TargetReq
              get_distance(actor->pose.position, target->pose.position) > request.max_distance()) {
     reply.set_status(proto::TargetReply::STATUS_OUT_OF_RANGE);
   } else if (request.needs_colocation()) {
-    if (is_preferred_anchor(store.get_anchor(*actor), store.get_anchor(*target))) {
+    if (request.has_creation_wait() ||
+        is_preferred_anchor(store.get_anchor(*actor), store.get_anchor(*target))) {
       std::swap(actor, target);
     }
     proto::HandoffOrder& order = *message.mutable_handoff_order();
@@ -149,6 +150,7 @@ void FakeLeader::handle_target_request(SessionId session, const proto::TargetReq
     order.set_destination(to_number(target->partition));
     order.set_priority(request.priority());
     order.set_actor(request.actor());
+    if (request.has_creation_wait()) *order.mutable_creation_wait() = request.creation_wait();
     session = actor->session;
   } else {
     reply.set_kind(target->data->kind());
