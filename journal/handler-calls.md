@@ -50,5 +50,6 @@ claims and 999 returns, also with offline players and changed holders.
 | A reload without `on_message_return` consumed the waiting messages: 48 of 211 calls completed. | While the object is full, a return without a handler waits too. Nothing saved tells whether it ever had one. |
 | After a step of -0.8 s, a wall timer of 3 s stayed early, and recovered only 50 ms per repetition. Its monotonic delay was capped at the interval. | The delay reaches to the next due time, which is at most 1.5 intervals away. |
 | The changes of 600 overlapping zones exceeded the server section, and no handler ran. | At most 128 zones may overlap. A teleport between two such sets with names of 61 bytes lost no call. |
-| A world that release 0.4.0 saved with 600 overlapping zones still ran no handler. | Beyond 40 KiB of presence state, with a full queue, a change is queued only as the queue drains. All 1,200 calls of an entry and a logout run. The limit of 128 stays: below it nothing is deferred, and above it a logout omits both calls of a zone whose entry is deferred. |
+| A world that release 0.4.0 saved with 600 overlapping zones still ran no handler. | Beyond 40 KiB of presence state, with a full queue, a change is queued only as the queue drains. All 1,200 calls of an entry and a logout run. Below the limit of 128 nothing is deferred. |
+| In such a world, a logout or a handler's teleport omitted both calls of a zone whose entry was deferred. | The character saves each pose whose changes did not fit, in about 15 bytes. That is the list which 0.4.0 used for loans, so its converter is deleted. Using only the first 128 zones was rejected, because it changes saved worlds. |
 | A reload without any script consumed the waiting returned messages. | They wait under the same condition as those without a handler. |

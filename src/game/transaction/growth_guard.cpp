@@ -53,6 +53,7 @@ std::size_t measure_without_failures(const std::string& server_state) {
   proto::ServerState state;
   if (!state.ParseFromString(server_state)) return server_state.size();
   state.clear_presence();
+  state.clear_zone_change_poses();
   state.mutable_script()->clear_failed_calls();
   auto& timers = *state.mutable_script()->mutable_timers();
   timers.erase(std::remove_if(timers.begin(), timers.end(),

@@ -111,27 +111,18 @@ Outcome move_calls(game::Transaction& transaction, Host& host, proto::ScriptStat
 }  // namespace
 
 bool has_legacy_presence(const proto::ServerState& state) {
-  return !state.script().zones().empty() || state.script().login_epoch() != 0 ||
-         !state.zone_change_poses().empty();
+  return !state.script().zones().empty() || state.script().login_epoch() != 0;
 }
 
-void convert_presence(const PresenceRules& rules, proto::ServerState& state) {
+void convert_presence(proto::ServerState& state) {
   const bool is_converted = state.has_presence();
   proto::PresenceState& presence = *state.mutable_presence();
   if (!is_converted) {
     *presence.mutable_zones() = state.script().zones();
     presence.set_login_epoch(state.script().login_epoch());
   }
-  int converted_count = 0;
-  for (const proto::Pose& pose : state.zone_change_poses()) {
-    const std::vector<std::string> zones = rules.find_zones(from_proto(pose));
-    rules.record_changes({zones, presence.login_epoch()}, presence);
-    if (!std::ranges::equal(zones, presence.zones())) break;
-    ++converted_count;
-  }
   state.mutable_script()->clear_zones();
   state.mutable_script()->clear_login_epoch();
-  state.mutable_zone_change_poses()->DeleteSubrange(0, converted_count);
 }
 
 bool is_legacy_call(ObjectId id, const Call& call) {

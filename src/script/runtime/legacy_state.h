@@ -7,10 +7,9 @@
 namespace nimbara::script {
 
 [[nodiscard]] bool has_legacy_presence(const proto::ServerState& state);
-// Moves the zones, the login epoch and the poses of a loan into state.presence. It is idempotent,
+// Moves the zones and the login epoch into state.presence. It is idempotent,
 // so the result may be saved in a lent root, whose restore can bring the legacy fields back.
-// The poses whose changes don't fit in the queue remain for a later call.
-void convert_presence(const PresenceRules& rules, proto::ServerState& state);
+void convert_presence(proto::ServerState& state);
 
 // Returns whether `call`, which object `id` has, must pass through convert_calls before it runs.
 [[nodiscard]] bool is_legacy_call(ObjectId id, const Call& call);

@@ -14,6 +14,8 @@ namespace {
 // allow. A world that an earlier release saved may have more.
 constexpr std::size_t max_state_byte_count = 40'960;
 constexpr std::size_t max_element_byte_count = 128;
+// The instance of a saved pose that represents a logout. It has no zones.
+constexpr InstanceId offline_instance{UINT32_MAX};
 
 // Without capacity the queue is full even after its next handler, so the character stands still.
 bool has_zone_change_capacity(const proto::PresenceState& state) {
@@ -93,22 +95,38 @@ std::vector<std::string> PresenceRules::find_zones(const Pose& pose) const {
   return names;
 }
 
-Presence PresenceRules::find_presence(const Object& character,
-                                      const proto::ServerState& state) const {
-  if (character.layers == 0) return {};
-  const auto& saved_zones = state.presence().zones();
+PresenceUpdate PresenceRules::update_state(const Object& character,
+                                           proto::ServerState& state) const {
+  PresenceUpdate update;
+  proto::PresenceState& saved = *state.mutable_presence();
+  auto& poses = *state.mutable_zone_change_poses();
+  while (!poses.empty() &&
+         record_changes({find_zones(from_proto(poses[0])), saved.login_epoch()}, saved, update)) {
+    poses.erase(poses.begin());
+    update.has_changed = true;
+  }
+  const bool is_online = character.layers != 0;
+  const Pose pose = is_online ? character.pose : Pose{.instance = offline_instance};
   // A later definition may have other zones.
-  return {get_required_version(state) > definition_version_
-              ? std::vector(saved_zones.begin(), saved_zones.end())
-              : find_zones(character.pose),
-          character.data->input().login_epoch()};
+  const bool are_zones_known = !is_online || get_required_version(state) <= definition_version_;
+  const Presence presence{are_zones_known && poses.empty()
+                              ? find_zones(pose)
+                              : std::vector(saved.zones().begin(), saved.zones().end()),
+                          is_online ? character.data->input().login_epoch() : 0};
+  const bool has_capacity = record_changes(presence, saved, update);
+  if (are_zones_known &&
+      (poses.empty() ? !has_capacity
+                     : find_zones(pose) != find_zones(from_proto(*poses.rbegin())))) {
+    poses.Add(to_proto(pose));
+    update.has_changed = true;
+  }
+  return update;
 }
 
-// The order is: leave zones, log out, log in, enter zones. A zone change that does not fit remains
-// a difference between `state` and `presence`, which a later call queues.
-std::vector<std::string> PresenceRules::record_changes(const Presence& presence,
-                                                       proto::PresenceState& state) const {
-  std::vector<std::string> changed_zones;
+// The order is: leave zones, log out, log in, enter zones.
+bool PresenceRules::record_changes(const Presence& presence, proto::PresenceState& state,
+                                   PresenceUpdate& update) const {
+  std::vector<std::string>& changed_zones = update.changed_zones;
   const auto record_change = [&](const std::string& zone, bool is_entry) {
     changed_zones.push_back(zone);
     PresenceChange change;
@@ -145,8 +163,9 @@ std::vector<std::string> PresenceRules::record_changes(const Presence& presence,
   if (!changed_zones.empty()) {
     std::sort(zones.begin(), zones.end());
     state.set_definition_version(std::max(state.definition_version(), definition_version_));
+    update.has_changed = true;
   }
-  return changed_zones;
+  return std::ranges::equal(zones, presence.zones);
 }
 
 }  // namespace nimbara::script

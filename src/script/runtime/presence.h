@@ -14,6 +14,12 @@ struct Presence {
   std::uint64_t login_epoch = 0;   // 0 while the character is offline.
 };
 
+struct PresenceUpdate {
+  // The `zone` of each change, including those without a handler, which need no element.
+  std::vector<std::string> changed_zones;
+  bool has_changed = false;
+};
+
 [[nodiscard]] HandlerType get_handler_type(const PresenceChange& change);
 // Removes the oldest change that the element at `index` represents.
 void remove_presence_change(proto::PresenceState& state, int index);
@@ -27,13 +33,9 @@ class PresenceRules {
   // Returns how far `pose` can move along each axis without entering or leaving a zone.
   [[nodiscard]] std::int64_t get_clearance(const Pose& pose) const;
   [[nodiscard]] std::vector<std::string> find_zones(const Pose& pose) const;
-  // `state` is the server section of `character`.
-  [[nodiscard]] Presence find_presence(const Object& character,
-                                       const proto::ServerState& state) const;
-  // Queues the changes that lead from `state` to `presence`. Returns the `zone` of each, including
-  // those without a handler, which need no element.
-  std::vector<std::string> record_changes(const Presence& presence,
-                                          proto::PresenceState& state) const;
+  // Queues the changes that lead from `state`, the server section of `character`, to its present
+  // login and zones. If they don't fit, it saves the pose, and a later call queues the rest.
+  PresenceUpdate update_state(const Object& character, proto::ServerState& state) const;
 
  private:
   struct Zone {
@@ -41,6 +43,10 @@ class PresenceRules {
     InstanceId instance{};
     Rectangle area;
   };
+
+  // Returns whether every change from `state` to `presence` fits.
+  bool record_changes(const Presence& presence, proto::PresenceState& state,
+                      PresenceUpdate& update) const;
 
   const HandlerTable& handlers_;
   std::uint64_t definition_version_;

@@ -19,6 +19,7 @@ void PresenceSource::refresh_root(const Object& root, const RootScriptState& sta
   // The copy omits the custom fields and the timers, which may be large.
   proto::ServerState copy;
   *copy.mutable_presence() = state.saved.presence();
+  *copy.mutable_zone_change_poses() = state.saved.zone_change_poses();
   copy.mutable_script()->set_definition_version(state.saved.script().definition_version());
   const bool has_unsaved_change =
       script::has_legacy_presence(state.saved) || update_state(root, copy);
@@ -86,24 +87,16 @@ bool PresenceSource::update_state(const Object& character, proto::ServerState& s
     if (discards_queue) state.mutable_presence()->clear_changes();
     return discards_queue;
   }
-  const script::PresenceRules& rules = get_runtime()->get_presence_rules();
-  bool has_converted = false;
-  if (script::has_legacy_presence(state)) {
-    const std::string previous_bytes = state.SerializeAsString();
-    script::convert_presence(rules, state);
-    has_converted = state.SerializeAsString() != previous_bytes;
-  }
-  script::Presence presence = rules.find_presence(character, state);
-  // The zone changes of the remaining poses come first.
-  if (!state.zone_change_poses().empty())
-    presence.zones.assign(state.presence().zones().begin(), state.presence().zones().end());
-  const std::vector<std::string> zones = rules.record_changes(presence, *state.mutable_presence());
+  const bool has_converted = script::has_legacy_presence(state);
+  if (has_converted) script::convert_presence(state);
+  const script::PresenceUpdate update =
+      get_runtime()->get_presence_rules().update_state(character, state);
   // A new change retries the calls that it waits for.
-  for (const std::string& zone : zones) {
+  for (const std::string& zone : update.changed_zones) {
     retries_.end_delay(character.id, {RetryKey::Type::creation});
     retries_.end_delay(character.id, {RetryKey::Type::presence, zone});
   }
-  return has_converted || !zones.empty();
+  return has_converted || update.has_changed;
 }
 
 void PresenceSource::watch_zones(const Object& character, bool has_unsaved_change) {

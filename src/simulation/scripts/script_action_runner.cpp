@@ -39,8 +39,7 @@ bool ScriptActionRunner::has_finished_creation(ObjectId actor, bool includes_log
   if (runtime->needs_initialization(*character, state.script())) return false;
   if (!includes_login) return true;
   // A handler that has failed delays no action.
-  const script::PresenceRules& rules = runtime->get_presence_rules();
-  rules.record_changes(rules.find_presence(*character, state), *state.mutable_presence());
+  runtime->get_presence_rules().update_state(*character, state);
   return state.presence().changes().empty() || retries_.has_root(actor);
 }
 

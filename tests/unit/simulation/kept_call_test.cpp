@@ -1,6 +1,4 @@
 // The limits of pending calls, the calls that earlier releases saved, and wall clock steps.
-#include <gtest/gtest-spi.h>
-
 #include "script/bindings/failures.h"
 #include "tests/unit/simulation/script_fixture.h"
 
@@ -196,18 +194,15 @@ TEST_F(OverlappingZoneTest, EveryHandlerRunsForLegacyPoses) {
   }
 }
 
-// Expected to fail: docs/known-issues.md lists it.
-TEST_F(OverlappingZoneTest, KnownDefectLogoutOmitsTheZonesWhoseEntryIsNotYetQueued) {
+TEST_F(OverlappingZoneTest, LogoutKeepsTheZonesWhoseEntryIsNotYetQueued) {
   start_with_script("");
   install_content(make_zone_content("error('broken')"));
   ASSERT_EQ(teleport_alice(495), proto::RESULT_OK);
   log_out(alice_);
   install_content(make_zone_content("nimbara.emit_event(name:sub(1, 5))"));
   cluster_.run_for(2s);
-  const std::int64_t entry_count = count_events("enter");
-  EXPECT_GT(entry_count, 128);
-  EXPECT_EQ(count_events("leave"), entry_count);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(entry_count, zone_count), "entry_count");
+  EXPECT_EQ(count_events("enter"), zone_count);
+  EXPECT_EQ(count_events("leave"), zone_count);
 }
 
 using WallTimerTest = KeptCallTest;
