@@ -154,8 +154,7 @@ void run_gateway(const GatewayArguments& arguments) {
   const auto [replica_addresses, credentials] = load_access(arguments.access, Role::gateway);
   run_process<Gateway>(
       Role::gateway, arguments.access, {},
-      {.worker_count = arguments.thread_count,
-       .handshake_thread_count = arguments.thread_count,
+      {.handshake_thread_count = arguments.thread_count,
        .player_read_interval = gateway_read_interval},
       {.credentials = credentials,
        .listen_address = net::format_address(address),

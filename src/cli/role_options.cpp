@@ -88,7 +88,7 @@ void add_gateway_command(CLI::App& app) {
   add_tls_options(parser, arguments.certificate, arguments.allows_plaintext);
   add_access_options(parser, arguments.access);
   add_number_option(parser, "--threads", arguments.thread_count, 1, 256,
-                    "Threads that build and send frames");
+                    "Threads that compute TLS handshakes");
   add_number_option(parser, "--max-connections", limits.max_connection_count, 1, 1'000'000,
                     "Active, standby and unauthenticated together");
   add_number_option(parser, "--moves-per-second", limits.moves_per_second, 1, 1e6, "Per player");

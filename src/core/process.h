@@ -24,8 +24,6 @@ struct PeerIdentity {
 // Each queue has one thread and runs its jobs in submission order.
 enum class WorkQueue : std::uint8_t { log_writes, checkpoints, script_loads, snapshots };
 
-using ParallelTask = std::function<void(std::size_t task_index, std::size_t worker_index)>;
-
 // No method calls a method of the Process before it returns.
 class Environment {
  public:
@@ -66,18 +64,6 @@ class Environment {
   virtual void consume_cpu(Duration duration) = 0;
   // Reports the work of a script, by which a simulator may advance its clock.
   virtual void record_script_instructions(std::int64_t /*instruction_count*/) {}
-
-  // Returns the number of workers of run_parallel: at least 1, and constant.
-  [[nodiscard]] virtual std::size_t get_worker_count() const;
-  // Calls `task` once for each task_index below `task_count`, in any order, and returns when all
-  // calls have returned. Concurrent calls have distinct worker indexes, below get_worker_count().
-  // Of this interface, a task may call only get_time, and send and get_queued_byte_count for
-  // connections that no other task uses; such a send to a player is written before it returns, if
-  // the socket accepts it. An exception from a task is rethrown, and other tasks may be skipped.
-  //
-  // The default implementation is for simulators: it runs on the calling thread, and takes the
-  // order and the worker indexes from draw_random_number, which exposes a dependence on either.
-  virtual void run_parallel(std::size_t task_count, const ParallelTask& task);
 };
 
 // All methods run on one thread.

@@ -66,8 +66,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void dial(const Address& address);
   void accept(Socket socket);
 
-  // The next three may run on a worker thread while the loop's thread is in run_parallel, except
-  // for flush of a peer link.
   virtual void enqueue(std::string message) = 0;
   // Starts writing the queue.
   virtual void flush() = 0;

@@ -38,7 +38,6 @@ struct HostOptions {
 };
 
 struct LoopOptions {
-  std::size_t worker_count = 1;  // Of Environment::run_parallel, the loop's thread included.
   // These threads encrypt and write for peer links while the loop's thread uses at least
   // min_sender_utilization of a CPU. Below that, their wake-ups cost more than they save.
   std::size_t sender_count = 0;
@@ -56,8 +55,7 @@ struct LoopOptions {
   bool is_timing_player_links = false;
 };
 
-// The Environment of one Process. All methods belong to the loop's thread, except as run_parallel
-// allows.
+// The Environment of one Process. All methods belong to the loop's thread.
 class Host : public Environment {
  public:
   // Starts delivering events. `process` must exist while EventLoop::run executes, until it is

@@ -13,7 +13,6 @@ class HostObserver {
   // A poll began `lateness` after the future time that the previous one returned.
   virtual void observe_timer(Duration lateness) = 0;
   virtual void observe_peer_message(std::string_view message) = 0;
-  // Tasks of run_parallel call this concurrently.
   virtual void observe_player_send(std::string_view message) = 0;
 };
 

@@ -251,21 +251,18 @@ void SocketHost::send(ConnectionId id, std::string message) {
   if (options_.observer != nullptr && link->is_player)
     options_.observer->observe_player_send(message);
   link->connection->enqueue(std::move(message));
-  if (link->is_player && (is_running_tasks_ || loop_.poller.is_timing())) {
-    return link->connection->flush();
-  }
+  if (link->is_player && loop_.poller.is_timing()) return link->connection->flush();
   schedule_write(id, *link);
 }
 
 void SocketHost::schedule_write(ConnectionId id, Link& link) {
   const Instant now = get_time();
   if (link.send_count++ == 0) {
-    const std::lock_guard lock(flush_mutex_);
     if (connections_to_flush_.empty()) flush_deadline_ = now + max_coalescing_delay;
     connections_to_flush_.push_back(id);
     if (!is_polling_) request_poll();
   }
-  if (is_running_tasks_ || link.is_player) return;
+  if (link.is_player) return;
   if (link.is_replica && link.send_count <= max_immediate_send_count) link.connection->flush();
   if (now >= flush_deadline_) flush_messages();
 }
@@ -339,20 +336,6 @@ void SocketHost::consume_cpu(Duration duration) {
   const Duration end_time = get_thread_cpu_time() + duration;
   while (get_thread_cpu_time() < end_time) {
   }
-}
-
-std::size_t SocketHost::get_worker_count() const { return loop_.workers.get_worker_count(); }
-
-void SocketHost::run_parallel(std::size_t task_count, const ParallelTask& task) {
-  flush_messages();  // Earlier messages don't wait for the tasks.
-  is_running_tasks_ = true;
-  try {
-    loop_.workers.run_tasks(task_count, task);
-  } catch (...) {
-    is_running_tasks_ = false;
-    throw;
-  }
-  is_running_tasks_ = false;
 }
 
 void SocketHost::handle_established(ConnectionId id, const PeerIdentity& peer) {

@@ -3,7 +3,6 @@
 
 #include <array>
 #include <boost/asio/thread_pool.hpp>
-#include <mutex>
 #include <random>
 #include <vector>
 
@@ -19,7 +18,6 @@
 #include "net/sender_pool.h"
 #include "net/server_context.h"
 #include "net/socket_poller.h"
-#include "net/worker_pool.h"
 
 namespace nimbara::net {
 
@@ -30,7 +28,6 @@ struct LoopState {
   explicit LoopState(const LoopOptions& options)
       : key_exchange_groups(options.key_exchange_groups),
         poller(context.get_executor(), options.player_read_interval),
-        workers(options.worker_count),
         senders(options.sender_count, options.min_sender_utilization),
         handshakes(context.get_executor(), options.handshake_thread_count) {}
 
@@ -43,7 +40,6 @@ struct LoopState {
   bool has_started_host = false;
   asio::io_context context{1};
   SocketPoller poller;
-  WorkerPool workers;
   // After `context`, which their threads use.
   SenderPool senders;
   HandshakePool handshakes;
@@ -89,8 +85,6 @@ class SocketHost final : public Host,
                          std::function<void()> completion) override;
   [[nodiscard]] Duration get_cpu_time() override;
   void consume_cpu(Duration duration) override;
-  [[nodiscard]] std::size_t get_worker_count() const override;
-  void run_parallel(std::size_t task_count, const ParallelTask& task) override;
 
   // Polls the process, writes what it sent and schedules the next poll.
   void poll();
@@ -133,14 +127,12 @@ class SocketHost final : public Host,
   HashMap<ConnectionId, Link> links_;
   std::vector<ConnectionId> connections_to_flush_;
   Instant flush_deadline_;  // Meaningful while connections_to_flush_ has an element.
-  std::mutex flush_mutex_;  // Serializes the tasks that schedule a flush.
   ConnectionId last_connection_id_{};
   std::size_t accepted_connection_count_ = 0;
   std::string last_warning_;
   bool is_poll_requested_ = false;
   bool is_polling_ = false;
   bool is_timer_observed_ = false;  // next_poll_time_ was in the future, and there is an observer.
-  bool is_running_tasks_ = false;
   Instant next_poll_time_ = Instant::max();
   Instant timer_expiry_ = Instant::max();
   Timer timer_;

@@ -25,7 +25,7 @@ struct DelayRange {
 };
 
 // The delay is the sum of the round trip to a shard's leader, the wait for a CPU, and what most
-// clients' links have in excess of their own minimum. The const methods are thread-safe.
+// clients' links have in excess of their own minimum.
 class DelayMonitor {
  public:
   DelayMonitor(Environment& environment, const ShardLinks& links)

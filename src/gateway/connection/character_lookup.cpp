@@ -11,21 +11,21 @@ constexpr Duration record_loss_timeout = 5s;
 
 }  // namespace
 
-CharacterLookup::CharacterLookup(GatewayContext& context, const FeedPositions& positions,
+CharacterLookup::CharacterLookup(FeedState& feeds, const FeedPositions& positions,
                                  const proto::ToGateway::Activate& activation)
-    : context_(context),
+    : feeds_(feeds),
       positions_(positions),
       minimum_tick_(Tick{activation.character_tick()}),
-      topic_(context.world.get_mirror()) {
+      topic_(feeds.world.get_mirror()) {
   if (activation.has_shard()) likely_shard_ = ShardId{activation.shard()};
 }
 
 ShardId CharacterLookup::get_shard() const {
-  return id_ == ObjectId{} ? directory_shard : context_.world.get_mirror().get_holder_shard(id_);
+  return id_ == ObjectId{} ? directory_shard : feeds_.world.get_mirror().get_holder_shard(id_);
 }
 
 const Object* CharacterLookup::find_character() const {
-  return is_mirrored_ ? context_.world.get_store().find(id_) : nullptr;
+  return is_mirrored_ ? feeds_.world.get_store().find(id_) : nullptr;
 }
 
 void CharacterLookup::set_id(ObjectId id, bool is_claimed) {
@@ -36,7 +36,7 @@ void CharacterLookup::set_id(ObjectId id, bool is_claimed) {
 
 void CharacterLookup::check_mirror(const std::string& account) {
   if (is_mirrored_) return;
-  const Object* character = context_.world.get_store().find(id_);
+  const Object* character = feeds_.world.get_store().find(id_);
   if (character == nullptr || !topic_.is_ready() || !positions_.is_reached(get_shard())) return;
   if (std::exchange(is_claimed_, false) &&
       character->data->unique_key() != make_account_key(account)) {
@@ -50,7 +50,7 @@ void CharacterLookup::check_mirror(const std::string& account) {
 
 bool CharacterLookup::detect_record_loss(std::uint64_t action_sequence, Instant now) {
   const ShardFeed* feed =
-      is_mirror_behind(action_sequence) ? context_.links.find_feed(get_shard()) : nullptr;
+      is_mirror_behind(action_sequence) ? feeds_.links.find_feed(get_shard()) : nullptr;
   if (feed == nullptr || feed->monitor.is_stalled() || !topic_.is_ready()) {
     lag_start_time_ = Instant::max();
     return false;
@@ -61,17 +61,17 @@ bool CharacterLookup::detect_record_loss(std::uint64_t action_sequence, Instant 
 
 bool CharacterLookup::is_mirror_behind(std::uint64_t action_sequence) const {
   if (id_ == ObjectId{}) return false;
-  const ObjectStore& store = context_.world.get_store();
+  const ObjectStore& store = feeds_.world.get_store();
   const Object* character = store.find(id_);
   // Between two shards, a character is absent or has no source.
   if (character == nullptr) {
-    return !context_.links.has_districts() ||
-           context_.world.get_mirror().get_locator().is_nonexistent(id_);
+    return !feeds_.links.has_districts() ||
+           feeds_.world.get_mirror().get_locator().is_nonexistent(id_);
   }
   const bool is_behind =
       is_mirrored_ ? character->data->input().last_action_sequence() < action_sequence
                    : character->tick < minimum_tick_ || !positions_.is_reached(get_shard());
-  return is_behind && context_.world.get_mirror().get_merged_store().get_source(
+  return is_behind && feeds_.world.get_mirror().get_merged_store().get_source(
                           store.get_index(*character)) == get_shard();
 }
 

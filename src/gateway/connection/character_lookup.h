@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "gateway/connection/gateway_context.h"
+#include "gateway/connection/feed_state.h"
 #include "gateway/view/feed_positions.h"
 #include "gateway/view/subscriptions.h"
 
@@ -12,7 +12,7 @@ namespace nimbara::gateway {
 
 class CharacterLookup {
  public:
-  CharacterLookup(GatewayContext& context, const FeedPositions& positions,
+  CharacterLookup(FeedState& feeds, const FeedPositions& positions,
                   const proto::ToGateway::Activate& activation);
 
   // Returns ObjectId{} until the character is known.
@@ -33,7 +33,7 @@ class CharacterLookup {
  private:
   [[nodiscard]] bool is_mirror_behind(std::uint64_t action_sequence) const;
 
-  GatewayContext& context_;
+  FeedState& feeds_;
   const FeedPositions& positions_;
   Tick minimum_tick_;
   std::optional<ShardId> likely_shard_;

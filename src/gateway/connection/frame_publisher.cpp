@@ -27,22 +27,22 @@ FramePublisher::FramePublisher(GatewayContext& context, PlayerChannel& channel,
       lookup_(lookup),
       positions_(positions),
       can_spectate_(can_spectate),
-      subscription_(context.world.get_mirror(), context.links, context.policy,
-                    context.options.limits.max_topic_count),
-      view_(context.world),
-      private_view_(context.world),
-      spectator_(context.world) {}
+      subscription_(context.feeds.world.get_mirror(), context.feeds.links,
+                    context.definition.get_policy(), context.options.limits.max_topic_count),
+      view_(context.feeds.world),
+      private_view_(context.feeds.world),
+      spectator_(context.feeds.world) {}
 
 void FramePublisher::follow_character(const Object& character) {
   const Object& viewpoint = can_spectate_ ? spectator_.follow_target(character) : character;
   // The first call precedes the login's request, and follows any backlog of the character's feed.
   if (std::exchange(viewpoint_, &viewpoint) == nullptr && !is_resumed_)
     events_.get_delivery().skip_events_before(context_.environment.get_time());
-  const GroupTable& groups = context_.world.get_groups();
+  const GroupTable& groups = context_.feeds.world.get_groups();
   const GroupTable::GroupNumber number =
-      groups.find_group_number(context_.world.get_store().get_index(viewpoint));
+      groups.find_group_number(context_.feeds.world.get_store().get_index(viewpoint));
   subscription_.follow_character(
-      viewpoint, context_.world.get_mirror().get_holder_shard(viewpoint.id),
+      viewpoint, context_.feeds.world.get_mirror().get_holder_shard(viewpoint.id),
       number == GroupTable::no_group ? std::span<const ObjectId>() : groups.get_group(number).ids);
   if (subscription_.is_refused()) {
     channel_.close_connection(CloseMessage::REASON_UNAVAILABLE,
@@ -67,18 +67,19 @@ void FramePublisher::set_welcome(const proto::SessionProof& proof,
 
 void FramePublisher::prepare_round(const Object* character) {
   round_character_ = character;
-  if (round_character_ == nullptr || !context_.definition) return;
+  if (round_character_ == nullptr || !context_.definition.is_installed()) return;
   follow_character(*round_character_);
   events_.prepare_round(*round_character_, *viewpoint_, subscription_.get_shards());
   if (auto cells = subscription_.take_view_cells()) view_.replace_cells(std::move(*cells));
-  if (private_view_.resolve_inspected_holder(subscription_, context_.links,
-                                             round_character_->pose.position,
-                                             context_.definition->interaction_radius_m())) {
-    private_view_.follow_inspection(*round_character_, context_.definition->interaction_radius_m(),
-                                    context_.terrain);
+  if (private_view_.resolve_inspected_holder(
+          subscription_, context_.feeds.links, round_character_->pose.position,
+          context_.definition.get_message().interaction_radius_m())) {
+    private_view_.follow_inspection(*round_character_,
+                                    context_.definition.get_message().interaction_radius_m(),
+                                    context_.definition.get_terrain());
   }
   if (subscription_.is_refused()) return;
-  const MemberWait wait = find_member_wait(context_.world, context_.links, *viewpoint_);
+  const MemberWait wait = find_member_wait(context_.feeds.world, context_.feeds.links, *viewpoint_);
   if (wait == MemberWait::holder_topic) round_character_ = nullptr;
   if (wait != MemberWait::transit) {
     transit_deadline_ = Instant::max();
@@ -89,28 +90,28 @@ void FramePublisher::prepare_round(const Object* character) {
   if (now < transit_deadline_) round_character_ = nullptr;
 }
 
-void FramePublisher::publish_round(const std::optional<Round>& round, FrameWorker& worker,
+void FramePublisher::publish_round(const std::optional<Round>& round, FrameScratch& scratch,
                                    Instant now) {
-  view_.read_changes(worker.workspace);
-  events_.get_delivery().start_round(now, context_.policy.slot_duration);
+  view_.read_changes(scratch.workspace);
+  events_.get_delivery().start_round(now, context_.definition.get_policy().slot_duration);
   if (round_character_ == nullptr) return;
   if (!is_established_) {
     if (!can_send_welcome(*round_character_)) return;
     constexpr LayerPlan all_work{true, true, true};
     const FramePlan plan{.is_first_frame = true, .fine = all_work, .coarse = all_work};
-    worker.selector.select_objects(view_, *viewpoint_, plan);
+    scratch.selector.select_objects(view_, *viewpoint_, plan);
     group_deadline_ = std::min(group_deadline_, now + divided_group_timeout);
-    if (worker.selector.has_withheld_group() && now < group_deadline_) {
+    if (scratch.selector.has_withheld_group() && now < group_deadline_) {
       for (ViewedBlock& viewed : view_.get_blocks()) viewed.selected = 0;
       return;
     }
     is_established_ = true;
     view_phase_ = to_number(round_character_->id);
-    send_frame(plan, *round_character_, worker, now);
+    send_frame(plan, *round_character_, scratch, now);
   } else if (round) {
     if (const auto plan = plan_frame(*round, *round_character_, now)) {
-      worker.selector.select_objects(view_, *viewpoint_, *plan);
-      send_frame(*plan, *round_character_, worker, now);
+      scratch.selector.select_objects(view_, *viewpoint_, *plan);
+      send_frame(*plan, *round_character_, scratch, now);
     }
   }
 }
@@ -118,15 +119,15 @@ void FramePublisher::publish_round(const std::optional<Round>& round, FrameWorke
 // The contents of a lent character are unavailable for as long as the borrower's shard is down.
 bool FramePublisher::can_send_welcome(const Object& character) const {
   return is_resumed_ || allows_incomplete_inventory_
-             ? context_.world.has_controller_sections(character)
-             : context_.world.has_private_state(character);
+             ? context_.feeds.world.has_controller_sections(character)
+             : context_.feeds.world.has_private_state(character);
 }
 
 std::optional<FramePlan> FramePublisher::plan_frame(const Round& round, const Object& character,
                                                     Instant now) {
   const bool is_congested = channel_.is_congested();
   if (!is_congested && channel_.has_bandwidth(now)) {
-    return make_frame_plan(context_.policy, round, view_phase_);
+    return make_frame_plan(context_.definition.get_policy(), round, view_phase_);
   }
   // The outer tiers are postponed and not skipped, so that no layer starves.
   view_phase_ -= round.new_slot_count;
@@ -134,19 +135,19 @@ std::optional<FramePlan> FramePublisher::plan_frame(const Round& round, const Ob
   return FramePlan{.slot = round.slot, .has_near_set = !is_congested, .is_throttled = true};
 }
 
-void FramePublisher::send_frame(const FramePlan& plan, const Object& character, FrameWorker& worker,
-                                Instant now) {
-  proto::Frame& frame = *worker.message.mutable_frame();
+void FramePublisher::send_frame(const FramePlan& plan, const Object& character,
+                                FrameScratch& scratch, Instant now) {
+  proto::Frame& frame = *scratch.message.mutable_frame();
   frame.Clear();
   if (plan.is_first_frame) write_welcome(character, *frame.mutable_welcome());
-  if (std::exchange(sent_definition_change_count_, context_.definition_change_count) !=
-          context_.definition_change_count &&
-      !plan.is_first_frame && context_.definition) {
-    *frame.mutable_definition() = *context_.definition;
+  if (std::exchange(sent_definition_change_count_, context_.definition.get_change_count()) !=
+          context_.definition.get_change_count() &&
+      !plan.is_first_frame && context_.definition.is_installed()) {
+    *frame.mutable_definition() = context_.definition.get_message();
   }
   positions_.withhold_objects(character.id, view_);
-  view_.write_frame(worker.workspace, frame);
-  if (plan.is_first_frame && !is_resumed_ && !context_.world.has_private_state(character))
+  view_.write_frame(scratch.workspace, frame);
+  if (plan.is_first_frame && !is_resumed_ && !context_.feeds.world.has_private_state(character))
     private_view_.write_lent_character(character, frame);
   private_view_.write_character(character, plan.is_throttled, frame);
   // An item that moves between the two must not show in both.
@@ -155,7 +156,7 @@ void FramePublisher::send_frame(const FramePlan& plan, const Object& character, 
   events_.write_events(character, *viewpoint_, frame);
   const ShardId shard = lookup_.get_shard();
   const std::uint32_t rate =
-      context_.scheduler.get_clock_rate_permille(shard, character.pose.position);
+      context_.feeds.scheduler.get_clock_rate_permille(shard, character.pose.position);
   if (std::exchange(sent_clock_rate_permille_, rate) == rate && !has_content(frame) &&
       !events_.get_delivery().are_positions_due(now)) {
     return;
@@ -163,26 +164,26 @@ void FramePublisher::send_frame(const FramePlan& plan, const Object& character, 
   events_.get_delivery().write_positions(frame);
   positions_.write_positions(subscription_.get_shards(), frame);
   frame.set_shard(to_number(shard));
-  frame.set_slot(to_number(context_.scheduler.get_slot()));
+  frame.set_slot(to_number(context_.feeds.scheduler.get_slot()));
   frame.set_clock_rate_permille(rate);
-  frame.set_log_silence_ms(context_.links.find_feed(shard)->monitor.get_silence_ms());
-  const DelayRange delays = context_.delays.get_delays(shard);
+  frame.set_log_silence_ms(context_.feeds.links.find_feed(shard)->monitor.get_silence_ms());
+  const DelayRange delays = context_.load.delays.get_delays(shard);
   write_delays(delays, channel_.get_min_round_trip(), frame);
-  frame.set_is_slow(delays.is_slow() && context_.delays.is_departure_allowed(character.id));
-  frame.set_session_count(context_.session_count);
-  channel_.send_message(worker.message, now);
+  frame.set_is_slow(delays.is_slow() && context_.load.delays.is_departure_allowed(character.id));
+  frame.set_session_count(context_.load.session_count);
+  channel_.send_message(scratch.message);
 }
 
 void FramePublisher::write_welcome(const Object& character, proto::Frame::Welcome& welcome) const {
-  if (!context_.definition) return;
+  if (!context_.definition.is_installed()) return;
   welcome = welcome_;
   welcome.set_character(to_number(character.id));
   welcome.set_last_move_sequence(character.last_move_sequence);
   // A client stops waiting for the results up to this sequence, which come with the private state.
-  if (!is_resumed_ || context_.world.has_private_state(character)) {
+  if (!is_resumed_ || context_.feeds.world.has_private_state(character)) {
     welcome.set_last_action_sequence(character.data->input().last_action_sequence());
   }
-  *welcome.mutable_definition() = *context_.definition;
+  *welcome.mutable_definition() = context_.definition.get_message();
 }
 
 }  // namespace nimbara::gateway

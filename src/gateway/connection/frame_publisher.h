@@ -8,8 +8,19 @@
 #include "gateway/connection/session_events.h"
 #include "gateway/view/private_view.h"
 #include "gateway/view/spectator.h"
+#include "gateway/view/view_selector.h"
 
 namespace nimbara::gateway {
+
+// The memory that the frames of a round use in turn.
+struct FrameScratch {
+  FrameScratch(const MirroredWorld& world, const ViewPolicy& policy)
+      : selector(world, policy, workspace) {}
+
+  ViewWorkspace workspace;
+  ViewSelector selector;
+  proto::FromGateway message;
+};
 
 class FramePublisher {
  public:
@@ -19,8 +30,6 @@ class FramePublisher {
   // True from the first frame on.
   [[nodiscard]] bool is_established() const { return is_established_; }
   [[nodiscard]] std::size_t count_visible_objects() const { return view_.count_objects(); }
-  // Sessions of equal phase get their outer tiers in the same slots.
-  [[nodiscard]] std::uint64_t get_view_phase() const { return view_phase_; }
   [[nodiscard]] PrivateView& get_private_view() { return private_view_; }
 
   void resume_session(const proto::ToGateway::Activate& activation) {
@@ -40,12 +49,13 @@ class FramePublisher {
 
   // As in PlayerSession. Without `character` the round sends nothing.
   void prepare_round(const Object* character);
-  void publish_round(const std::optional<Round>& round, FrameWorker& worker, Instant now);
+  void publish_round(const std::optional<Round>& round, FrameScratch& scratch, Instant now);
 
  private:
   [[nodiscard]] std::optional<FramePlan> plan_frame(const Round& round, const Object& character,
                                                     Instant now);
-  void send_frame(const FramePlan& plan, const Object& character, FrameWorker& worker, Instant now);
+  void send_frame(const FramePlan& plan, const Object& character, FrameScratch& scratch,
+                  Instant now);
   void write_welcome(const Object& character, proto::Frame::Welcome& welcome) const;
 
   GatewayContext& context_;
@@ -58,7 +68,7 @@ class FramePublisher {
   bool is_established_ = false;
   const Object* round_character_ = nullptr;  // From prepare_round until the end of that round.
   const Object* viewpoint_ = nullptr;  // Likewise: the character, or the one that it spectates.
-  std::uint64_t view_phase_ = 0;
+  std::uint64_t view_phase_ = 0;       // Sessions of equal phase get outer tiers in the same slots.
   std::uint64_t sent_definition_change_count_ = 0;
   std::uint32_t sent_clock_rate_permille_ = 0;
   ViewSubscription subscription_;

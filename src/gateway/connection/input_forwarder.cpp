@@ -23,7 +23,7 @@ InputForwarder::InputForwarder(GatewayContext& context, const PlayerChannel& cha
              context.environment.get_time()) {}
 
 InputWriter InputForwarder::make_input_writer(std::uint64_t login_epoch) {
-  return {*context_.links.get_feeds().at(lookup_.get_shard()).input_message.mutable_inputs(),
+  return {*context_.feeds.links.get_feeds().at(lookup_.get_shard()).input_message.mutable_inputs(),
           lookup_.get_id(), login_epoch};
 }
 

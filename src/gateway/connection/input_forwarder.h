@@ -3,6 +3,7 @@
 
 #include "auth/token.h"
 #include "gateway/connection/character_lookup.h"
+#include "gateway/connection/gateway_context.h"
 #include "gateway/connection/input_queue.h"
 #include "gateway/connection/player_channel.h"
 

@@ -23,27 +23,29 @@ void LoadReport::add_session(Location location, std::size_t visible_object_count
 
 void LoadReport::send_report(GatewayContext& context, bool is_leaving) const {
   const std::string& address = context.options.advertised_address;
-  if (!address.empty()) context.links.open_feed(directory_shard);
+  if (!address.empty()) context.feeds.links.open_feed(directory_shard);
   DelayRange delays{Duration::max()};  // Of the fastest shard.
-  for (const auto& [shard, feed] : context.links.get_feeds()) {
-    delays = std::ranges::min(delays, context.delays.get_delays(shard), {}, &DelayRange::minimum);
+  for (const auto& [shard, feed] : context.feeds.links.get_feeds()) {
+    delays =
+        std::ranges::min(delays, context.load.delays.get_delays(shard), {}, &DelayRange::minimum);
   }
   const Instant now = context.environment.get_time();
-  context.recovery.record_sessions(context.session_count, delays.is_slow(), now);
-  spdlog::debug("{} sessions; delay of {} to {} ms, with {} ms of lateness", context.session_count,
-                delays.minimum / 1ms, delays.maximum / 1ms, context.delays.get_lateness() / 1ms);
-  if (context.delays.is_lossy()) context.recovery.record_fault(now);
-  for (auto& [shard, feed] : context.links.get_feeds()) {
+  context.load.recovery.record_sessions(context.load.session_count, delays.is_slow(), now);
+  spdlog::debug("{} sessions; delay of {} to {} ms, with {} ms of lateness",
+                context.load.session_count, delays.minimum / 1ms, delays.maximum / 1ms,
+                context.load.delays.get_lateness() / 1ms);
+  if (context.load.delays.is_lossy()) context.load.recovery.record_fault(now);
+  for (auto& [shard, feed] : context.feeds.links.get_feeds()) {
     proto::GatewayReport report;
     report.set_address(address.empty() ? context.options.name : address);
     report.set_is_unadvertised(address.empty() || shard != directory_shard);
     report.set_is_leaving(is_leaving);
-    report.set_delay_us(to_report_microseconds(context.delays.get_delays(shard).minimum));
-    report.set_lateness_us(to_report_microseconds(context.delays.get_lateness()));
-    report.set_has_lost_clients(context.recovery.has_lost_clients());
+    report.set_delay_us(to_report_microseconds(context.load.delays.get_delays(shard).minimum));
+    report.set_lateness_us(to_report_microseconds(context.load.delays.get_lateness()));
+    report.set_has_lost_clients(context.load.recovery.has_lost_clients());
     if (!report.is_unadvertised()) {
       write_loads(report);
-      context.advisor.write_assignment(report);
+      context.load.advisor.write_assignment(report);
     }
     proto::ToReplica message;
     message.set_gateway_report(report.SerializeAsString());

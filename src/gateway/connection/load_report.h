@@ -10,7 +10,7 @@ namespace nimbara::gateway {
 class LoadReport {
  public:
   void add_session(Location location, std::size_t visible_object_count);
-  // Call it a few times per second, after the first definition. Updates `context.recovery`.
+  // Call it a few times per second, after the first definition. Updates `context.load.recovery`.
   void send_report(GatewayContext& context, bool is_leaving) const;
 
  private:

@@ -35,9 +35,8 @@ PlayerChannel::PlayerChannel(Environment& environment, ConnectionId connection,
       window_byte_count_(max_queued_byte_count),
       period_{send_time_} {}
 
-void PlayerChannel::send_message(const proto::FromGateway& message, Instant now) {
+void PlayerChannel::send_message(const proto::FromGateway& message) {
   if (is_closed_) return;
-  send_time_ = now;
   std::string bytes = message.SerializeAsString();
   if (bytes.size() <= fragment_byte_count) {
     send_bytes(std::move(bytes));
@@ -96,11 +95,11 @@ void PlayerChannel::record_receipt(std::uint64_t acknowledged_byte_count, Instan
   if (now - period_.start_time >= window_period) resize_window(now);
 }
 
-bool PlayerChannel::start_copies(PlayerChannel& redundant, Instant now) {
+bool PlayerChannel::start_copies(PlayerChannel& redundant) {
   if (copy_connection_) return false;
   proto::FromGateway message;
   message.mutable_redundancy_start()->set_byte_offset(sent_byte_count_);
-  redundant.send_message(message, now);
+  redundant.send_message(message);
   redundant.is_redundant_ = true;
   copy_connection_ = redundant.connection_;
   return true;
@@ -137,7 +136,8 @@ bool PlayerChannel::is_congested() const {
 }
 
 void PlayerChannel::send_bytes(std::string bytes) {
-  round_trips_.record_message(sent_byte_count_, environment_.get_time());
+  send_time_ = environment_.get_time();
+  round_trips_.record_message(sent_byte_count_, send_time_);
   sent_byte_count_ += bytes.size();
   bandwidth_.consume_units(static_cast<double>(bytes.size()));
   if (copy_connection_) {

@@ -17,8 +17,7 @@ class PlayerChannel {
   PlayerChannel(Environment& environment, ConnectionId connection,
                 std::size_t max_queued_byte_count);
 
-  // May run in a parallel task, as may the const methods and has_bandwidth.
-  void send_message(const proto::FromGateway& message, Instant now);
+  void send_message(const proto::FromGateway& message);
   // Closes the connection if the client has left too much unread.
   void check_queue_limit();
   void close_connection(CloseMessage::Reason reason, const std::string& detail);
@@ -29,7 +28,7 @@ class PlayerChannel {
   void record_receipt(std::uint64_t acknowledged_byte_count, Instant now);
   // Sends each later message on `redundant` too, which then sends nothing of its own. Returns false
   // if there is such a channel already.
-  [[nodiscard]] bool start_copies(PlayerChannel& redundant, Instant now);
+  [[nodiscard]] bool start_copies(PlayerChannel& redundant);
   void stop_copies() { copy_connection_.reset(); }
 
   // Returns false if the copies would soon delay or throttle the originals.

@@ -50,12 +50,16 @@ PlayerConnection::~PlayerConnection() {
   if (entry->second.empty()) context_.account_connections.erase(entry);
 }
 
-void PlayerConnection::handle_message(std::string_view bytes, Instant now) {
-  if (channel_.is_closed()) return;
+bool PlayerConnection::handle_message(std::string_view bytes, bool accepts_only_inputs,
+                                      Instant now) {
+  if (channel_.is_closed()) return true;
   proto::ToGateway message;
   if (bytes.size() > max_client_message_byte_count ||
       !message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     reject_message(fmt::format("a message of {} bytes is not a valid ToGateway", bytes.size()));
+  } else if (accepts_only_inputs && !message.has_move() && !message.has_action() &&
+             !message.has_ping()) {
+    return false;
   } else if (!message_limiter_.try_consume_unit(now)) {
     reject_message(
         fmt::format("the client sent more than {} messages per second", max_messages_per_second));
@@ -63,14 +67,16 @@ void PlayerConnection::handle_message(std::string_view bytes, Instant now) {
     forward_copy(message, now);
   } else {
     if (const auto sample = channel_.measure_round_trip(message, now); sample && claims_) {
-      context_.delays.record_client_sample(claims_->account, *sample, now);
+      context_.load.delays.record_client_sample(claims_->account, *sample, now);
       if (session_)
-        context_.delays.record_active_connection(claims_->account, channel_.get_connection(), now);
+        context_.load.delays.record_active_connection(claims_->account, channel_.get_connection(),
+                                                      now);
       if (redundancy_) redundancy_->record_round_trip(sample->round_trip, now);
     }
     channel_.record_receipt(message.received_byte_count(), now);
     dispatch_message(message, now);
   }
+  return true;
 }
 
 void PlayerConnection::check_limits(Instant now) {
@@ -136,7 +142,7 @@ void PlayerConnection::handle_hello(const proto::ToGateway::Hello& hello, Instan
   if (hello.follows_advice()) {
     advice_mode_ = hello.accepts_redirect() ? AdviceMode::redirect : AdviceMode::advice;
   }
-  if (hello.redundancy_key() != 0) return accept_offer(hello.redundancy_key(), claims.account, now);
+  if (hello.redundancy_key() != 0) return accept_offer(hello.redundancy_key(), claims.account);
   register_connection(claims.account);
   if (channel_.is_closed()) return;
   proof_ ? send_heartbeat(now) : start_session(claims, {}, now);
@@ -161,7 +167,7 @@ std::optional<TokenClaims> PlayerConnection::authenticate_hello(
   if (const auto* claims = std::get_if<TokenClaims>(&verdict)) return *claims;
   const auto& error = std::get<TokenError>(verdict);
   // Only the log tells a gateway that it is revoked, after which `secret` may have been rotated.
-  if (error.is_signature_mismatch && !has_log_contact(context_.links)) {
+  if (error.is_signature_mismatch && !has_log_contact(context_.feeds.links)) {
     channel_.close_connection(
         CloseMessage::REASON_UNAVAILABLE,
         error.reason + ", but this gateway can't reach the log, so its secret may be outdated");
@@ -200,11 +206,10 @@ Redundancy* PlayerConnection::find_offer(std::uint64_t key) const {
   return entry == context_.redundancy_offers.end() ? nullptr : entry->second;
 }
 
-void PlayerConnection::accept_offer(std::uint64_t key, const std::string& account, Instant now) {
+void PlayerConnection::accept_offer(std::uint64_t key, const std::string& account) {
   Redundancy* offer = find_offer(key);
   const PlayerSession* session = offer == nullptr ? nullptr : offer->find_session();
-  if (session != nullptr && session->get_account() == account &&
-      offer->accept_offer(channel_, now)) {
+  if (session != nullptr && session->get_account() == account && offer->accept_offer(channel_)) {
     accepted_key_ = key;
   } else {
     channel_.close_connection(CloseMessage::REASON_UNAVAILABLE,
@@ -247,15 +252,15 @@ void PlayerConnection::stop_session(Instant now) {
     session_.reset();
     proto::FromGateway message;
     message.mutable_deactivated();
-    channel_.send_message(message, now);
+    channel_.send_message(message);
   }
 }
 
 // A standby that doesn't know the character's shard reports its worst link, so that a client never
 // comes here to escape a shard that is down.
 const ShardFeed& PlayerConnection::select_reported_feed(Instant now) {
-  ShardLinks& links = context_.links;
-  if (session_ && context_.definition) return links.open_feed(session_->get_shard());
+  ShardLinks& links = context_.feeds.links;
+  if (session_ && context_.definition.is_installed()) return links.open_feed(session_->get_shard());
   if (pinged_shard_ && links.has_shard(*pinged_shard_)) return links.open_feed(*pinged_shard_);
   return std::ranges::max_element(links.get_feeds(), {},
                                   [now](const auto& entry) {
@@ -273,17 +278,17 @@ void PlayerConnection::send_heartbeat(Instant now, std::size_t padding_byte_coun
   proto::FromGateway::Heartbeat& heartbeat = *message.mutable_heartbeat();
   heartbeat = feed.monitor.make_heartbeat(now);
   // The client measures a standby's round trip itself.
-  const DelayRange delays = context_.delays.get_delays(feed.shard);
+  const DelayRange delays = context_.load.delays.get_delays(feed.shard);
   write_delays(delays, session_ ? channel_.get_min_round_trip() : Duration{}, heartbeat);
-  heartbeat.set_is_slow(delays.is_slow() && (!session_ || context_.delays.is_departure_allowed(
+  heartbeat.set_is_slow(delays.is_slow() && (!session_ || context_.load.delays.is_departure_allowed(
                                                               session_->get_character())));
-  heartbeat.set_is_recovering(context_.recovery.is_recovering(now));
+  heartbeat.set_is_recovering(context_.load.recovery.is_recovering(now));
   heartbeat.set_shard(to_number(feed.shard));
-  heartbeat.set_session_count(context_.session_count);
+  heartbeat.set_session_count(context_.load.session_count);
   if (padding_byte_count > 0 && channel_.has_bandwidth(now)) {
     heartbeat.mutable_padding()->resize(std::min(padding_byte_count, max_padding_byte_count));
   }
-  channel_.send_message(message, now);
+  channel_.send_message(message);
 }
 
 void PlayerConnection::reject_message(const std::string& detail) {

@@ -16,7 +16,9 @@ class PlayerConnection {
   PlayerConnection(const PlayerConnection&) = delete;
   PlayerConnection& operator=(const PlayerConnection&) = delete;
 
-  void handle_message(std::string_view bytes, Instant now);
+  // With `accepts_only_inputs`, it ignores a message that may start or stop a session or change a
+  // subscription, and returns false.
+  bool handle_message(std::string_view bytes, bool accepts_only_inputs, Instant now);
   // Enforces the timeouts and the queue limit, and ends a session whose records are lost.
   void check_limits(Instant now);
   // Advances the session, and sends a heartbeat if one is due.
@@ -37,7 +39,7 @@ class PlayerConnection {
   void register_connection(const std::string& account);
   [[nodiscard]] std::uint64_t get_login_epoch() const;
   [[nodiscard]] Redundancy* find_offer(std::uint64_t key) const;
-  void accept_offer(std::uint64_t key, const std::string& account, Instant now);
+  void accept_offer(std::uint64_t key, const std::string& account);
   void forward_copy(const proto::ToGateway& message, Instant now);
   void start_session(const TokenClaims& claims, const proto::ToGateway::Activate& activation,
                      Instant now);

@@ -18,9 +18,9 @@ PlayerSession::PlayerSession(GatewayContext& context, PlayerChannel& channel, To
                              const proto::ToGateway::Activate& activation, AdviceMode advice_mode)
     : context_(context),
       channel_(channel),
-      positions_(context.links, context.world.get_mirror(), activation,
+      positions_(context.feeds.links, context.feeds.world.get_mirror(), activation,
                  context.environment.get_time()),
-      lookup_(context, positions_, activation),
+      lookup_(context.feeds, positions_, activation),
       login_(context, channel, lookup_, std::move(claims), std::move(proof), login_id),
       inputs_(context, channel, lookup_, login_.get_claims()),
       frames_(context, channel, lookup_, positions_, login_.get_claims().is_service),
@@ -28,7 +28,7 @@ PlayerSession::PlayerSession(GatewayContext& context, PlayerChannel& channel, To
   const std::optional<proto::SessionProof>& resumed = get_proof();
   if (!resumed) return;
   frames_.resume_session(activation);
-  if (resumed->character() != 0 && context.links.has_districts()) {
+  if (resumed->character() != 0 && context.feeds.links.has_districts()) {
     lookup_.set_id(ObjectId{resumed->character()}, /*is_claimed=*/true);
   }
 }
@@ -67,10 +67,10 @@ void PlayerSession::handle_request(const proto::ToGateway& request, Instant now)
 void PlayerSession::advance_session(Instant now) {
   if (frames_.is_established() && !inputs_.is_resend_check_due(now)) return;
   if (needs_character()) {
-    if (!context_.definition || !inputs_.try_send_request(now)) return;
+    if (!context_.definition.is_installed() || !inputs_.try_send_request(now)) return;
     proto::ToReplica message;
     message.mutable_account_request()->set_account(get_account());
-    context_.links.open_feed(directory_shard).link.send(message);
+    context_.feeds.links.open_feed(directory_shard).link.send(message);
     return;
   }
   lookup_.check_mirror(get_account());
@@ -98,14 +98,14 @@ void PlayerSession::check_record_loss(Instant now) {
                             "the log has lost records that this session has seen");
 }
 
-void PlayerSession::send_advice(Instant now) {
+void PlayerSession::send_advice() {
   const Object* character = lookup_.find_character();
   if (character == nullptr) return;
-  auto advice = context_.advisor.update_advice(*character, advice_);
+  auto advice = context_.load.advisor.update_advice(*character, advice_);
   if (!advice || advice_mode_ == AdviceMode::none) return;
   proto::FromGateway message;
   *message.mutable_advice() = *std::move(advice);
-  channel_.send_message(message, now);
+  channel_.send_message(message);
 }
 
 void PlayerSession::report_load(LoadReport& report) const {
@@ -113,8 +113,8 @@ void PlayerSession::report_load(LoadReport& report) const {
 }
 
 // Only before the login's first request, and before any cell is subscribed.
-bool PlayerSession::try_redirect(Instant now) {
-  send_advice(now);
+bool PlayerSession::try_redirect() {
+  send_advice();
   if (advice_mode_ != AdviceMode::redirect) return false;
   advice_mode_ = AdviceMode::advice;
   if (advice_.addresses.empty() || advice_.addresses.front() == context_.options.advertised_address)
@@ -127,7 +127,7 @@ bool PlayerSession::try_redirect(Instant now) {
 // The login is a compare-and-set on login_epoch. After a lost race it names the new epoch.
 void PlayerSession::advance_login(Instant now) {
   const Object* character = lookup_.find_character();
-  if (character == nullptr || try_redirect(now)) return;
+  if (character == nullptr || try_redirect()) return;
   frames_.follow_character(*character);
   if (!frames_.can_send_welcome(*character)) return;
   if (login_.try_complete_login(*character)) {

@@ -31,7 +31,6 @@ class PlayerSession {
   [[nodiscard]] ObjectId get_character() const { return lookup_.get_id(); }
   // Returns the shard that gets the session's requests.
   [[nodiscard]] ShardId get_shard() const { return lookup_.get_shard(); }
-  [[nodiscard]] std::uint64_t get_view_phase() const { return frames_.get_view_phase(); }
   [[nodiscard]] std::size_t count_visible_objects() const {
     return frames_.count_visible_objects();
   }
@@ -50,21 +49,21 @@ class PlayerSession {
   // Ends the session if a forced recovery or a restore has undone what its client has seen.
   void check_record_loss(Instant now);
   // Tells the client of the gateways that suit its character, if they have changed.
-  void send_advice(Instant now);
+  void send_advice();
   // Call it after send_advice.
   void report_load(LoadReport& report) const;
   // What was sent to the log may be lost; the next advance_session repeats it.
   void expire_requests() { inputs_.expire_requests(); }
 
-  // Call both once in every round of the world, from a successful try_complete_join on. The second
-  // may run concurrently for different sessions. Without `round` it sends only a first frame.
+  // Call both once in every round of the world, from a successful try_complete_join on. Without
+  // `round` the second sends only a first frame.
   void prepare_round() { frames_.prepare_round(find_controlled_character()); }
-  void publish_round(const std::optional<Round>& round, FrameWorker& worker, Instant now) {
-    frames_.publish_round(round, worker, now);
+  void publish_round(const std::optional<Round>& round, FrameScratch& scratch, Instant now) {
+    frames_.publish_round(round, scratch, now);
   }
 
  private:
-  [[nodiscard]] bool try_redirect(Instant now);
+  [[nodiscard]] bool try_redirect();
   void advance_login(Instant now);
   void forward_inputs(Instant now);
   [[nodiscard]] const Object* find_controlled_character();

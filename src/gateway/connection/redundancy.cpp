@@ -25,7 +25,8 @@ void Redundancy::record_round_trip(Duration round_trip, Instant now) {
   if (previous < min_round_trip || round_trip < previous * 3 / 2 + min_loss_delay) return;
   const std::optional<Instant> previous_loss_time = std::exchange(loss_time_, now);
   if (key_ != 0 || !previous_loss_time || now - *previous_loss_time > max_loss_interval ||
-      now < offer_time_ || context_.delays.is_overloaded() || !channel_.can_afford_copies(now)) {
+      now < offer_time_ || context_.load.delays.is_overloaded() ||
+      !channel_.can_afford_copies(now)) {
     return;
   }
   const std::uint64_t key = context_.environment.draw_random_number() | 1U;
@@ -34,7 +35,7 @@ void Redundancy::record_round_trip(Duration round_trip, Instant now) {
   base_round_trip_ = channel_.get_min_round_trip();
   proto::FromGateway message;
   message.mutable_redundancy_offer()->set_key(key_);
-  channel_.send_message(message, now);
+  channel_.send_message(message);
 }
 
 void Redundancy::check_saturation(Duration round_trip, Instant now) {
@@ -46,8 +47,8 @@ void Redundancy::check_saturation(Duration round_trip, Instant now) {
   if (now - queue_start_time_ >= saturation_duration) withdraw_offer();
 }
 
-bool Redundancy::accept_offer(PlayerChannel& redundant_channel, Instant now) {
-  return channel_.start_copies(redundant_channel, now);
+bool Redundancy::accept_offer(PlayerChannel& redundant_channel) {
+  return channel_.start_copies(redundant_channel);
 }
 
 void Redundancy::check_offer(Instant now) {

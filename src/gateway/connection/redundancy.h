@@ -24,7 +24,7 @@ class Redundancy {
   // Makes the offer after repeated losses, and withdraws it if the copies delay every message.
   void record_round_trip(Duration round_trip, Instant now);
   // Returns false if another connection has accepted the offer.
-  [[nodiscard]] bool accept_offer(PlayerChannel& redundant_channel, Instant now);
+  [[nodiscard]] bool accept_offer(PlayerChannel& redundant_channel);
   // Withdraws an offer that no longer helps.
   void check_offer(Instant now);
   void withdraw_offer();

@@ -18,24 +18,24 @@ void SessionEvents::write_events(const Object& character, const Object& viewpoin
                                  proto::Frame& frame) {
   const RootCopy copy = make_root_copy(character);
   delivery_.write_events({copy, viewpoint.id == character.id ? copy : make_root_copy(viewpoint),
-                          context_.world.has_controller_sections(character), shards_.get_shards(),
-                          shards_.has_former_shards()},
+                          context_.feeds.world.has_controller_sections(character),
+                          shards_.get_shards(), shards_.has_former_shards()},
                          frame);
 }
 
 RootCopy SessionEvents::make_root_copy(const Object& root) const {
-  return {root, find_confirmed_point(root), context_.world.get_loan_count(root),
-          context_.world.get_teleport_count(root)};
+  return {root, find_confirmed_point(root), context_.feeds.world.get_loan_count(root),
+          context_.feeds.world.get_teleport_count(root)};
 }
 
 // A sealed copy is current for as long as its destination has not imported it.
 FeedPoint SessionEvents::find_confirmed_point(const Object& root) const {
-  const ShardLinks& links = context_.links;
-  const MergedStore& store = context_.world.get_mirror().get_merged_store();
+  const ShardLinks& links = context_.feeds.links;
+  const MergedStore& store = context_.feeds.world.get_mirror().get_merged_store();
   const ObjectIndex index = store.get_store().get_index(root);
   if (const std::optional<ShardId> shard = store.get_source(index)) {
     return {links.find_feed(*shard)->monitor.get_confirmed_time(), shard,
-            context_.events.get_reached_index(*shard)};
+            context_.feeds.events.get_reached_index(*shard)};
   }
   const MergedStore::Departure& departure = store.get_departure(index);
   const ShardFeed* feed = links.find_feed(departure.destination);
@@ -46,7 +46,7 @@ FeedPoint SessionEvents::find_confirmed_point(const Object& root) const {
 
 SessionEvents::RouteSearch SessionEvents::make_route_search(Tick seen_tick, const Object& viewpoint,
                                                             bool is_spectating) const {
-  const Duration slot_duration = context_.policy.slot_duration;
+  const Duration slot_duration = context_.definition.get_policy().slot_duration;
   const auto to_time = [&](auto slot) {
     return slot_duration * static_cast<std::int64_t>(to_number(slot));
   };
@@ -54,7 +54,7 @@ SessionEvents::RouteSearch SessionEvents::make_route_search(Tick seen_tick, cons
   const Duration max_tick_error = std::max<Duration>(1s, 2 * slot_duration);
   // A tick is the slot of its change, or runs ahead of it.
   const Duration seen_time = to_time(std::min(seen_tick, viewpoint.tick));
-  const Duration slot_time = to_time(context_.scheduler.get_slot());
+  const Duration slot_time = to_time(context_.feeds.scheduler.get_slot());
   const Duration min_lead = std::max(to_time(viewpoint.tick) - slot_time, Duration{});
   // With a larger lead, `seen_time` is no estimate of a world time.
   Duration start_time = slot_time - event_retention;
@@ -74,12 +74,12 @@ void SessionEvents::search_route(const Object& viewpoint, bool is_spectating) {
     if (!seen_tick || *seen_tick == viewpoint.tick) return delivery_.finish_route_search();
     route_search_ = make_route_search(*seen_tick, viewpoint, is_spectating);
   }
-  if (context_.links.has_districts() && viewpoint.layers != 0) {
+  if (context_.feeds.links.has_districts() && viewpoint.layers != 0) {
     RouteSearch& search = *route_search_;
-    if (!context_.trails.has_trail(viewpoint.id, search.start_time))
+    if (!context_.feeds.trails.has_trail(viewpoint.id, search.start_time))
       return request_trail(viewpoint, search.start_time);
     const TrailStore::Route route =
-        context_.trails.get_route(viewpoint.id, search.start_time.world_time_us);
+        context_.feeds.trails.get_route(viewpoint.id, search.start_time.world_time_us);
     // The estimated lead omits the time since the viewpoint's last move, which only the trail
     // shows.
     if (route.end_time_us < search.expected_end_time_us &&
@@ -95,11 +95,11 @@ void SessionEvents::search_route(const Object& viewpoint, bool is_spectating) {
 }
 
 void SessionEvents::request_trail(const Object& viewpoint, SaveTime time) {
-  const MergedStore& store = context_.world.get_mirror().get_merged_store();
+  const MergedStore& store = context_.feeds.world.get_mirror().get_merged_store();
   const std::optional<ShardId> shard = store.get_source(store.get_store().get_index(viewpoint));
   if (!shard) return;
-  context_.send_trail_request(
-      context_.trails.request_trail(viewpoint.id, *shard, time, context_.environment.get_time()));
+  context_.feeds.send_trail_request(context_.feeds.trails.request_trail(
+      viewpoint.id, *shard, time, context_.environment.get_time()));
 }
 
 }  // namespace nimbara::gateway

@@ -13,14 +13,13 @@ class SessionEvents {
  public:
   explicit SessionEvents(GatewayContext& context)
       : context_(context),
-        delivery_(context.events, context.trails, context.environment.get_time()) {}
+        delivery_(context.feeds.events, context.feeds.trails, context.environment.get_time()) {}
 
   [[nodiscard]] EventDelivery& get_delivery() { return delivery_; }
   void resume_after(const proto::ToGateway::Activate& activate);
-  // Call it on the gateway's thread before each round. It sends requests to the log.
+  // Call it before each round. It sends requests to the log.
   void prepare_round(const Object& character, const Object& viewpoint,
                      std::span<const ShardId> nearby_shards);
-  // Calls for different sessions may run concurrently.
   void write_events(const Object& character, const Object& viewpoint, proto::Frame& frame);
 
  private:
@@ -42,7 +41,7 @@ class SessionEvents {
 
   GatewayContext& context_;
   EventDelivery delivery_;
-  EventShards shards_{context_.links, delivery_};
+  EventShards shards_{context_.feeds.links, delivery_};
   std::optional<RouteSearch> route_search_;
 };
 

@@ -16,7 +16,7 @@ SessionLogin::SessionLogin(GatewayContext& context, PlayerChannel& channel,
       salt_(login_id != 0 ? login_id : context.environment.draw_random_number()) {}
 
 proto::SessionProof SessionLogin::make_proof(ObjectId character, std::uint64_t login_epoch) const {
-  return sign_session_proof(claims_, context_.links.has_districts() ? character : ObjectId{},
+  return sign_session_proof(claims_, context_.feeds.links.has_districts() ? character : ObjectId{},
                             login_epoch, salt_, context_.options.token_secret);
 }
 
@@ -47,24 +47,24 @@ bool SessionLogin::try_complete_login(const Object& character) {
 }
 
 bool SessionLogin::check_access(const Object& character) {
-  const std::optional<Denial> denial =
-      find_denial(character, claims_, proof_ ? proof_->login_epoch() : 0,
-                  context_.is_allowlist_required, context_.environment.get_wall_time());
+  const std::optional<Denial> denial = find_denial(
+      character, claims_, proof_ ? proof_->login_epoch() : 0,
+      context_.definition.is_allowlist_required(), context_.environment.get_wall_time());
   if (denial) channel_.close_connection(denial->reason, denial->detail);
   return !denial;
 }
 
 const Object* SessionLogin::find_controlled_character() {
   if (verified_data_ != nullptr &&
-      verified_definition_change_count_ == context_.definition_change_count) {
-    const Object& object = context_.world.get_store().get_elements()[verified_index_];
+      verified_definition_change_count_ == context_.definition.get_change_count()) {
+    const Object& object = context_.feeds.world.get_store().get_elements()[verified_index_];
     if (object.id == lookup_.get_id() && object.data == verified_data_) return &object;
   }
   const Object* character = proof_ ? lookup_.find_character() : nullptr;
   if (character == nullptr) return nullptr;
   const proto::InputState& input = character->data->input();
   // Public sections tell whether the session has ended, but not why.
-  if (!context_.world.has_controller_sections(*character)) {
+  if (!context_.feeds.world.has_controller_sections(*character)) {
     return verified_data_ != nullptr && input.login_epoch() == proof_->login_epoch() ? character
                                                                                      : nullptr;
   }
@@ -75,9 +75,9 @@ const Object* SessionLogin::find_controlled_character() {
     return nullptr;
   }
   if (has_login) {
-    verified_index_ = context_.world.get_store().get_index(*character);
+    verified_index_ = context_.feeds.world.get_store().get_index(*character);
     verified_data_ = character->data;
-    verified_definition_change_count_ = context_.definition_change_count;
+    verified_definition_change_count_ = context_.definition.get_change_count();
     return character;
   }
   end_session(input);

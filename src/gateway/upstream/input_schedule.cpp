@@ -42,6 +42,12 @@ Instant InputSchedule::get_read_time(Instant now) const {
   return std::min(now + interval, move_send_time_.value_or(Instant::max()));
 }
 
+Instant InputSchedule::get_urgent_read_time(Instant now) const {
+  if (deadline_phases_.empty()) return Instant::max();
+  const Instant deadline = get_deadline(now + trailing_margin + last_read_margin + 1ns);
+  return deadline - (now < deadline - lead_margin ? lead_margin : last_read_margin);
+}
+
 Instant InputSchedule::get_deadline(Instant now) const {
   const Instant start_time = now - trailing_margin;
   Duration min_distance = step_duration_;

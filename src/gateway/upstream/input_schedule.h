@@ -20,6 +20,9 @@ class InputSchedule {
   void start_send(proto::Inputs& inputs, Instant now);
   // Returns until when players' inputs may stay in their sockets.
   [[nodiscard]] Instant get_read_time(Instant now) const;
+  // Returns the next time after `now` at which a read must interrupt other work, so that the inputs
+  // meet their step. There are two per step: most inputs are read at the first.
+  [[nodiscard]] Instant get_urgent_read_time(Instant now) const;
 
  private:
   // Returns the earliest deadline that is not long past. Requires one.

@@ -103,12 +103,30 @@ std::vector<ShardId> ShardLinks::check_links(Instant now) {
   return idle_shards;
 }
 
-Instant ShardLinks::poll() {
+Instant ShardLinks::get_read_time(Instant now) const {
+  Instant time = Instant::max();
+  for (const auto& [shard, feed] : get_feeds())
+    time = std::min(time, feed.input_schedule.get_read_time(now));
+  return time;
+}
+
+Instant ShardLinks::get_urgent_read_time(Instant now) const {
+  Instant time = Instant::max();
+  for (const auto& [shard, feed] : get_feeds())
+    time = std::min(time, feed.input_schedule.get_urgent_read_time(now));
+  return time;
+}
+
+Instant ShardLinks::send_inputs() {
   Instant deadline = Instant::max();
-  for (auto& [shard, feed] : get_feeds()) {
-    feed.subscription.flush_subscriptions();
+  for (auto& [shard, feed] : get_feeds())
     deadline = std::min(deadline, flush_inputs(feed, environment_.get_time()));
-  }
+  return deadline;
+}
+
+Instant ShardLinks::poll() {
+  for (auto& [shard, feed] : get_feeds()) feed.subscription.flush_subscriptions();
+  const Instant deadline = send_inputs();
   return std::min(deadline, pool_.poll());
 }
 

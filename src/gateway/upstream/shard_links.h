@@ -36,7 +36,7 @@ struct ShardFeed : ShardLink {
 };
 
 // Until the first definition the only shard is 0, which stands for the configured replicas. The
-// link to those is never dropped. The const methods are thread-safe.
+// link to those is never dropped.
 class ShardLinks {
  public:
   ShardLinks(Environment& environment, const std::vector<std::string>& replica_addresses);
@@ -66,6 +66,11 @@ class ShardLinks {
 
   // Redials silent leaders and drops idle links. Returns the shards of the latter.
   [[nodiscard]] std::vector<ShardId> check_links(Instant now);
+  // Both are the minimum of InputSchedule's over the links.
+  [[nodiscard]] Instant get_read_time(Instant now) const;
+  [[nodiscard]] Instant get_urgent_read_time(Instant now) const;
+  // Sends the inputs that are due. Returns the next deadline.
+  Instant send_inputs();
   // Sends the changes of topics and the inputs, and dials. Returns the next deadline.
   [[nodiscard]] Instant poll();
 

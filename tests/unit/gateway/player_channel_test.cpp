@@ -16,7 +16,7 @@ class PlayerChannelTest : public testing::Test {
     message.mutable_fragment()->mutable_part()->resize(5'000);
     for (const Instant end_time = now_ + duration; now_ < end_time; now_ += 50ms) {
       if (!channel_.is_congested()) {
-        channel_.send_message(message, now_);
+        channel_.send_message(message);
         sent_byte_count_ += message.ByteSizeLong();
       }
       read_byte_count_ = std::min(sent_byte_count_, read_byte_count_ + read_bytes_per_s / 20);

@@ -22,7 +22,6 @@ constexpr Duration warmup_duration = 1s;
 struct Options {
   std::size_t client_count = 1'000;
   std::size_t client_thread_count = 63;
-  std::size_t worker_count = 1;
   int read_interval_us = 1'000;
   int client_read_interval_us = 0;
   std::size_t input_byte_count = 24;
@@ -57,12 +56,12 @@ class TickingProcess final : public Process {
   Instant poll() override {
     ++poll_count;
     if (host_.get_time() < tick_time_) return tick_time_;
-    host_.run_parallel(connections_.size(),
-                       [this](std::size_t index, std::size_t /*worker_index*/) {
-                         std::string message(message_byte_count_, 'x');
-                         std::memcpy(message.data(), &tick_time_, sizeof tick_time_);
-                         host_.send(connections_[index], std::move(message));
-                       });
+    for (const ConnectionId connection : connections_) {
+      std::string message(message_byte_count_, 'x');
+      std::memcpy(message.data(), &tick_time_, sizeof tick_time_);
+      host_.send(connection, std::move(message));
+      host_.flush_messages();
+    }
     return tick_time_ += tick_interval;
   }
   void request_shutdown() override {}
@@ -118,11 +117,10 @@ std::vector<std::unique_ptr<LoopThread>> make_threads(const Options& options, In
   }
   std::vector<std::unique_ptr<LoopThread>> threads;
   threads.push_back(std::make_unique<LoopThread>(
-      LoopOptions{.worker_count = options.worker_count,
-                  .player_read_interval = std::chrono::microseconds(options.read_interval_us)}));
+      LoopOptions{.player_read_interval = std::chrono::microseconds(options.read_interval_us)}));
   while (threads.size() <= options.client_thread_count) {
     threads.push_back(std::make_unique<LoopThread>(LoopOptions{
-        .worker_count = 1,
+
         .player_read_interval = std::chrono::microseconds(options.client_read_interval_us)}));
   }
   Host& server = threads[0]->loop.add_host(
@@ -171,7 +169,6 @@ int main(int argument_count, char** arguments) try {
   const CLI::Range message_range(std::size_t{8}, std::size_t{1} << 26U);
   app.add_option("--clients", options.client_count)->check(CLI::PositiveNumber);
   app.add_option("--client-threads", options.client_thread_count)->check(CLI::PositiveNumber);
-  app.add_option("--workers", options.worker_count)->check(CLI::PositiveNumber);
   app.add_option("--read-interval-us", options.read_interval_us)->check(CLI::NonNegativeNumber);
   app.add_option("--client-read-interval-us", options.client_read_interval_us)
       ->check(CLI::NonNegativeNumber);

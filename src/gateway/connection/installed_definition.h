@@ -1,0 +1,30 @@
+// The part of the world definition that clients receive, and what the gateway derives from it.
+#pragma once
+
+#include "game/space/terrain.h"
+#include "gateway/view/view_policy.h"
+
+namespace nimbara::gateway {
+
+// The references that it returns stay valid across installations.
+class InstalledDefinition {
+ public:
+  // Returns whether the clients' part of `full_definition` differs from the installed one.
+  [[nodiscard]] bool install_definition(const proto::WorldDefinition& full_definition);
+
+  [[nodiscard]] bool is_installed() const { return change_count_ > 0; }
+  [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
+  [[nodiscard]] const proto::WorldDefinition& get_message() const { return message_; }
+  [[nodiscard]] const game::Terrain& get_terrain() const { return terrain_; }
+  [[nodiscard]] const ViewPolicy& get_policy() const { return policy_; }
+  [[nodiscard]] bool is_allowlist_required() const { return is_allowlist_required_; }
+
+ private:
+  std::uint64_t change_count_ = 0;
+  proto::WorldDefinition message_;
+  game::Terrain terrain_{proto::WorldDefinition{}};
+  ViewPolicy policy_;
+  bool is_allowlist_required_ = false;
+};
+
+}  // namespace nimbara::gateway

@@ -1,0 +1,94 @@
+// The players' connections, indexed by state.
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include "gateway/connection/player_connection.h"
+
+namespace nimbara::gateway {
+
+// A connection advances by one state at a time, and may return to `inactive` from any.
+enum class ConnectionState : std::uint8_t {
+  inactive,     // Unauthenticated, standby or redundant.
+  joining,      // Its session waits for the login or for the mirror.
+  joined,       // Its session waits for admission to a round.
+  established,  // Its session takes part in every round.
+};
+
+class ConnectionTable {
+ public:
+  explicit ConnectionTable(GatewayContext& context) : context_(context) {}
+
+  PlayerConnection& add_connection(ConnectionId id);
+  // Ignores an unknown `id`.
+  void remove_connection(ConnectionId id);
+  // As in PlayerConnection. Ignores an unknown `id`.
+  bool handle_message(ConnectionId id, std::string_view bytes, bool accepts_only_inputs);
+  void advance_joining_sessions(Instant now);
+  // Makes the `max_count` oldest joined connections established.
+  void admit_joined_sessions(std::size_t max_count);
+  // Calls PlayerConnection::check_session.
+  void check_sessions(Instant now);
+  // Calls PlayerConnection::check_limits, and removes the closed connections.
+  void check_limits(Instant now);
+  // Orders the established connections by descending view size, so that each round begins with the
+  // frames that show the most objects.
+  void sort_established_sessions();
+
+  [[nodiscard]] std::size_t count_connections() const { return records_.size(); }
+  [[nodiscard]] std::size_t count_connections(ConnectionState state) const {
+    return lists_[to_number(state)].connection_count;
+  }
+
+  // Both skip closed connections.
+  template <typename Visitor>
+  void visit_connections(ConnectionState state, Visitor visit) {
+    visit_records(state, [&](Record& record) {
+      if (!record.connection.get_channel().is_closed()) visit(record.connection);
+    });
+  }
+  template <typename Visitor>
+  void visit_sessions(ConnectionState state, Visitor visit) {
+    visit_connections(state,
+                      [&](PlayerConnection& connection) { visit(*connection.find_session()); });
+  }
+
+  static constexpr std::array session_states{ConnectionState::established, ConnectionState::joined,
+                                             ConnectionState::joining};
+
+ private:
+  struct Record {
+    Record(GatewayContext& context, ConnectionId id) : connection(context, id) {}
+
+    ConnectionState state = ConnectionState::inactive;
+    std::size_t entry_index = 0;  // In the list of `state`.
+    PlayerConnection connection;
+  };
+  struct Entry {
+    Record* record = nullptr;   // Null after the connection has left the state.
+    std::size_t view_size = 0;  // At the latest sort_established_sessions.
+  };
+  struct StateList {
+    std::vector<Entry> entries;
+    std::size_t connection_count = 0;
+  };
+
+  // `visit` may remove its record from `state`, but may add none.
+  template <typename Visitor>
+  void visit_records(ConnectionState state, Visitor visit) {
+    for (const Entry& entry : lists_[to_number(state)].entries) {
+      if (entry.record != nullptr) visit(*entry.record);
+    }
+  }
+  void set_state(Record& record, ConnectionState state);
+  void add_entry(Record& record);
+  void remove_entry(const Record& record);
+  static void compact_list(StateList& list);
+
+  GatewayContext& context_;
+  HashMap<ConnectionId, std::unique_ptr<Record>> records_;
+  std::array<StateList, session_states.size() + 1> lists_;  // By ConnectionState.
+};
+
+}  // namespace nimbara::gateway

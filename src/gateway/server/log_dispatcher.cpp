@@ -1,0 +1,110 @@
+#include "gateway/server/log_dispatcher.h"
+
+#include "core/check.h"
+
+namespace nimbara::gateway {
+
+void LogDispatcher::handle_message(ShardFeed& feed, ConnectionId connection,
+                                   std::string_view bytes) {
+  NIMBARA_CHECK(!rounds_.is_suspended() && !held_update_,
+                "a message of shard {} was dispatched during a round", to_number(feed.shard));
+  const Instant now = context_.environment.get_time();
+  const auto [has_leader_changed, message] = feed.receive_message(connection, bytes, now);
+  if (has_leader_changed) {
+    feed.monitor.record_leader_change();
+    feed.subscription.resubscribe();
+    expire_requests(feed.shard);
+  }
+  if (!message) return;
+  FeedState& feeds = context_.feeds;
+  if (message->has_feed_update()) return handle_update(feed, message->feed_update(), now);
+  if (message->has_move_deadline()) feed.input_schedule.add_deadline(message->move_deadline());
+  if (message->has_account_reply()) handle_account_reply(message->account_reply());
+  for (const proto::Input& login : message->inputs().inputs()) handle_refused_login(login);
+  if (message->has_gateway_directory())
+    context_.load.advisor.install_directory(message->gateway_directory());
+  if (message->has_trail_reply())
+    feeds.send_trail_request(feeds.trails.handle_reply(message->trail_reply(), now));
+  if (message->has_locate_reply())
+    feeds.world.get_mirror().handle_locate_reply(feed.shard, message->locate_reply());
+}
+
+void LogDispatcher::apply_held_update() {
+  if (!held_update_) return;
+  apply_update(*held_update_->feed, held_update_->update, context_.environment.get_time());
+  held_update_.reset();
+}
+
+void LogDispatcher::advance_sessions(Instant now) {
+  resend_after_arrivals(now);
+  if (std::exchange(can_joining_advance_, false)) connections_.advance_joining_sessions(now);
+  if (std::exchange(has_expired_requests_, false)) connections_.check_sessions(now);
+}
+
+void LogDispatcher::handle_update(ShardFeed& feed, const proto::FeedUpdate& update, Instant now) {
+  if (update.has_definition()) install_definition(update.definition());
+  RoundScheduler& scheduler = context_.feeds.scheduler;
+  feed.monitor.record_update(now);
+  const bool is_lagging = feed.monitor.is_lagging(now);
+  scheduler.set_lagging(feed.shard, is_lagging);
+  // Inputs and delay measurements wait for the poll, so only the poll starts a backlog's rounds.
+  if (!is_lagging && scheduler.is_round_due_before(feed.shard, update.batch(), now))
+    rounds_.start_round(now);
+  if (!rounds_.is_suspended()) return apply_update(feed, update, now);
+  held_update_ = HeldUpdate{&feed, update};
+}
+
+void LogDispatcher::apply_update(ShardFeed& feed, const proto::FeedUpdate& update, Instant now) {
+  if (!context_.feeds.apply_update(feed, update, now)) return;
+  if (update.has_map()) expire_requests(feed.shard);
+  can_joining_advance_ = true;
+}
+
+void LogDispatcher::install_definition(const proto::WorldDefinition& definition) {
+  FeedState& feeds = context_.feeds;
+  if (!feeds.links.install_definition(definition) ||
+      !context_.definition.install_definition(definition)) {
+    return;
+  }
+  feeds.world.install_definition(context_.definition.get_message());
+  feeds.scheduler.set_slot_duration(context_.definition.get_policy().slot_duration);
+}
+
+void LogDispatcher::handle_account_reply(const proto::AccountReply& reply) {
+  connections_.visit_sessions(ConnectionState::joining, [&](PlayerSession& session) {
+    if (session.needs_character() && session.get_account() == reply.account())
+      session.set_character(ObjectId{reply.character()});
+  });
+  can_joining_advance_ = true;
+}
+
+void LogDispatcher::handle_refused_login(const proto::Input& login) {
+  connections_.visit_sessions(ConnectionState::joining, [&](PlayerSession& session) {
+    if (session.get_character() == ObjectId{login.character()}) session.refuse_login();
+  });
+  can_joining_advance_ = true;
+}
+
+void LogDispatcher::expire_requests(ShardId shard) {
+  for (const ConnectionState state : ConnectionTable::session_states) {
+    connections_.visit_sessions(state, [shard](PlayerSession& session) {
+      if (session.get_shard() == shard) session.expire_requests();
+    });
+  }
+  has_expired_requests_ = true;
+}
+
+// The character's former shard has dropped the inputs that were in flight.
+void LogDispatcher::resend_after_arrivals(Instant now) {
+  const std::set<ObjectId> arrivals = context_.feeds.world.get_mirror().take_arrived_holders();
+  if (arrivals.empty()) return;
+  for (const ConnectionState state : ConnectionTable::session_states) {
+    connections_.visit_sessions(state, [&](PlayerSession& session) {
+      if (!arrivals.contains(session.get_character())) return;
+      session.expire_requests();
+      session.advance_session(now);
+    });
+  }
+}
+
+}  // namespace nimbara::gateway

@@ -1,0 +1,92 @@
+#include "gateway/server/round_publisher.h"
+
+#include "core/check.h"
+
+namespace nimbara::gateway {
+namespace {
+
+// A first frame costs as much as ten others. A mass login must not delay steps and heartbeats.
+constexpr std::size_t max_first_frames_per_round = 512;
+// Between the end of a round and one that sends only first frames.
+constexpr Duration join_round_interval = 2ms;
+
+}  // namespace
+
+Instant RoundPublisher::get_deadline() const {
+  return std::min(get_join_round_time(), context_.feeds.scheduler.get_deadline());
+}
+
+void RoundPublisher::start_round(Instant now) {
+  prepare_round(context_.feeds.scheduler.start_round(now), now);
+  send_frames(now);
+}
+
+void RoundPublisher::start_round_if_due(Instant now) {
+  if (now >= context_.feeds.scheduler.get_deadline()) return start_round(now);
+  if (now < get_join_round_time()) return;
+  prepare_round(std::nullopt, now);
+  send_frames(now);
+}
+
+void RoundPublisher::resume_round() { send_frames(context_.environment.get_time()); }
+
+void RoundPublisher::send_frames(Instant now) {
+  Environment& environment = context_.environment;
+  context_.feeds.links.send_inputs();
+  environment.flush_messages();
+  for (; !remaining_connections_.empty(); remaining_connections_.pop_back()) {
+    PlayerConnection& connection = *remaining_connections_.back();
+    PlayerSession* session = connection.find_session();
+    if (session == nullptr) continue;
+    session->publish_round(round_, scratch_, start_time_);
+    environment.flush_messages();
+    now = std::max(now, connection.get_channel().get_send_time());
+  }
+  finish_round();
+}
+
+void RoundPublisher::report_stages() {
+  proto::ToReplica message;
+  *message.mutable_stage_report() = stage_timers_.take_report();
+  for (auto& [shard, feed] : context_.feeds.links.get_feeds()) {
+    if (feed.reference_count > 0) feed.link.send(message);
+  }
+}
+
+// While a slot's steps arrive, first frames wait for its round. Each round also visits every
+// established session, so they wait for most other sessions of a mass switch too.
+Instant RoundPublisher::get_join_round_time() const {
+  const std::size_t joined_count = connections_.count_connections(ConnectionState::joined);
+  const bool must_wait = joined_count < connections_.count_connections(ConnectionState::joining) ||
+                         context_.feeds.scheduler.has_unsent_steps();
+  return joined_count == 0 || must_wait ? Instant::max() : join_round_time_;
+}
+
+// New sessions are appended to the established ones, so first frames come last.
+void RoundPublisher::prepare_round(std::optional<Round> round, Instant now) {
+  NIMBARA_CHECK(!is_suspended(), "a round started with {} connections left of the previous one",
+                remaining_connections_.size());
+  round_ = std::move(round);
+  start_time_ = now;
+  connections_.admit_joined_sessions(max_first_frames_per_round);
+  context_.feeds.world.begin_round();
+  connections_.visit_connections(ConnectionState::established, [&](PlayerConnection& connection) {
+    connection.find_session()->prepare_round();
+    remaining_connections_.push_back(&connection);
+  });
+  std::ranges::reverse(remaining_connections_);
+}
+
+void RoundPublisher::finish_round() {
+  context_.feeds.world.finish_round();
+  const Instant end_time = context_.environment.get_time();
+  join_round_time_ = end_time + join_round_interval;
+  if (!round_) return;
+  has_finished_round_ = true;
+  context_.feeds.scheduler.finish_round(end_time);
+  if (round_->new_slot_count == 0) return;
+  stage_timers_.record_duration(proto::STAGE_FRAME_WAIT, start_time_ - round_->first_step_time);
+  stage_timers_.record_duration(proto::STAGE_FRAME_ROUND, end_time - start_time_);
+}
+
+}  // namespace nimbara::gateway

@@ -1,0 +1,47 @@
+// Runs the rounds: passes over the established sessions that send each at most one frame.
+#pragma once
+
+#include "gateway/server/connection_table.h"
+#include "protocol/codec/stage_timers.h"
+
+namespace nimbara::gateway {
+
+// A round is suspended when players' inputs must be read to meet their step. Until it has ended,
+// the caller must not change the mirror, and must not start, stop or remove a session.
+class RoundPublisher {
+ public:
+  RoundPublisher(GatewayContext& context, ConnectionTable& connections)
+      : context_(context), connections_(connections) {}
+
+  [[nodiscard]] bool is_suspended() const { return !remaining_connections_.empty(); }
+  [[nodiscard]] Instant get_deadline() const;
+
+  // Each of the next three returns when the round has ended or is suspended.
+  void start_round(Instant now);
+  void start_round_if_due(Instant now);
+  void resume_round();
+  // Returns whether a round for all sessions has ended since the previous call.
+  [[nodiscard]] bool take_finished_round() { return std::exchange(has_finished_round_, false); }
+
+  // Sends the durations of the rounds since the previous call to the shards' leaders.
+  void report_stages();
+
+ private:
+  [[nodiscard]] Instant get_join_round_time() const;
+  // Without `round` it sends only first frames.
+  void prepare_round(std::optional<Round> round, Instant now);
+  void send_frames(Instant now);
+  void finish_round();
+
+  GatewayContext& context_;
+  ConnectionTable& connections_;
+  FrameScratch scratch_{context_.feeds.world, context_.definition.get_policy()};
+  std::optional<Round> round_;
+  Instant start_time_;
+  std::vector<PlayerConnection*> remaining_connections_;  // The last one is next.
+  Instant join_round_time_;
+  bool has_finished_round_ = false;
+  StageTimers stage_timers_;
+};
+
+}  // namespace nimbara::gateway

@@ -1,0 +1,40 @@
+// Sends the clients to other gateways after SIGTERM or a revocation.
+#pragma once
+
+#include "gateway/server/connection_table.h"
+
+namespace nimbara::gateway {
+
+class ShutdownController {
+ public:
+  explicit ShutdownController(ConnectionTable& connections) : connections_(connections) {}
+
+  // Requires !has_started.
+  void start_shutdown(Instant now);
+  // Closes every connection. The token secret is replaced next, so the gateway would reject valid
+  // tokens, which ends their sessions.
+  void handle_revocation();
+  // Call it after each round.
+  void drain_session_group(Instant now) { drain_sessions(group_size_, now); }
+  void check_deadline(Instant now);
+
+  [[nodiscard]] bool has_started() const { return state_ != State::serving; }
+  [[nodiscard]] bool is_finished() const { return state_ == State::finished; }
+  // Returns why the gateway accepts no connection, or null.
+  [[nodiscard]] const char* find_refusal() const;
+
+ private:
+  enum class State : std::uint8_t { serving, draining, flushing, finished };
+
+  void drain_sessions(std::size_t max_count, Instant now);
+  // Closes all but the established connections.
+  void close_waiting_connections();
+
+  ConnectionTable& connections_;
+  State state_ = State::serving;
+  Instant deadline_ = Instant::max();  // Of `draining` or `flushing`.
+  std::size_t group_size_ = 0;
+  bool is_revoked_ = false;
+};
+
+}  // namespace nimbara::gateway
