@@ -64,5 +64,5 @@ configure:
 	cmake --preset $(PRESET) --log-level=WARNING > /dev/null
 
 clean:
-	rm -rf build node_modules bench/peers/node_modules tests/*/node_modules \
-	  sdk/typescript/dist sdk/typescript/src/generated
+	rm -rf build node_modules bench/peers/node_modules tests/audit/node_modules \
+	  sdk/typescript/node_modules sdk/typescript/dist sdk/typescript/src/generated

@@ -42,7 +42,7 @@ fenced and needed 4,132 repairs. Its crowd stands on a border, so most losses cr
 The first run of those seeds had 6 failures, all in the new test code. In 3 the checker let a record of the fence stand in for an
 observed record with the same index, and so called a real gap consistent. In 3 the test counted a harmless rejected `Wake`.
 
-`fixed/forced_recovery_duplicates_goods.js` loses the sending of 10 money and an item on the real programs:
+`fixed/replicas/forced_recovery_duplicates_goods.js` loses the sending of 10 money and an item on the real programs:
 
 | Way out | Item | Money |
 |---|---|---|

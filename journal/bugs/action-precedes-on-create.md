@@ -6,6 +6,6 @@
 - **Cause.** Those handlers [wait for the edit's scripts](placement-runs-former-on-create.md), but actions
   didn't.
 - **Fix.** The first action of such a character waits for the scripts and both handlers.
-- **Test.** `fixed/action_precedes_on_create.js`, which failed before.
+- **Test.** `fixed/on_create/action_precedes_on_create.js`, which failed before.
 - **Cost.** That action is delayed by the load, and is refused as unavailable after 20 s.
 - **Sequel.** An action also preceded [an `on_create` that waited for an object](action-precedes-waiting-on-create.md).

@@ -12,4 +12,4 @@
   turn the same files into the same files, so no rule on text, file, position or count serves both. Objects of 0.3.0 also lack
   any record of which handlers ran. A name given by the author would decide it, but is a new feature.
 - **Tests.** In `tests/reproductions`, `open/added_on_create_skips_existing.js` shows the bug. Any fix must also pass
-  `fixed/on_create_runs_twice.js` and `fixed/on_create_resets_field.js`, which failed with the attempt.
+  `fixed/on_create/on_create_runs_twice.js` and `fixed/on_create/on_create_resets_field.js`, which failed with the attempt.

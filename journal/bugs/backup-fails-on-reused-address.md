@@ -5,5 +5,5 @@
   exited.
 - **Cause.** A new reader had no expected shard, so that it could report wrong addresses.
 - **Fix.** It expects shard 0, and fails only if every address belongs to another shard.
-- **Test.** `fixed/backup_fails_on_reused_address.js`.
+- **Test.** `fixed/backup/backup_fails_on_reused_address.js`.
 - **Cost.** With only wrong and unreachable addresses, it warns and waits for its timeout.

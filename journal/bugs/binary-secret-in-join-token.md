@@ -5,5 +5,5 @@
   token.
 - **Cause.** The field was a Protocol Buffers `string`, which must be UTF-8.
 - **Fix.** It is `bytes`, which has the same encoding.
-- **Tests.** `fixed/binary_secret_breaks_join_token.js`.
+- **Tests.** `fixed/operations/binary_secret_breaks_join_token.js`.
 - **Cost.** None.

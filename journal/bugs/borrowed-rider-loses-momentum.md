@@ -5,7 +5,7 @@
   2 s.
 - **Cause.** The restore recognized a dismount by the step count of the momentum, which is 0 up to the walking speed.
 - **Fix.** It also recognizes the replaced move.
-- **Tests.** `fixed/borrowed_rider_loses_momentum.js`.
+- **Tests.** `fixed/districts/borrowed_rider_loses_momentum.js`.
 - **Cost.** None.
 - **Second case.** If the handler also reads the pose and teleports the rider, the group stands still during the loan, so the
-  restore started the momentum with a velocity of 0. It now uses the velocity at the lend. `fixed/stopped_loan_drops_momentum.js` failed before.
+  restore started the momentum with a velocity of 0. It now uses the velocity at the lend. `fixed/districts/stopped_loan_drops_momentum.js` failed before.

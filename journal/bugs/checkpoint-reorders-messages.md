@@ -8,6 +8,6 @@ they moved from the numbered outbox to the message table (`message-through-down-
 **Fix.** A checkpoint lists each target's messages in queue order. Ordering only those for other shards was rejected: after a target's
 departure, the checkpoints of a restarted and a running replica could differ.
 
-**Test.** `fixed/checkpoint_reorders_messages.js`.
+**Test.** `fixed/replicas/checkpoint_reorders_messages.js`.
 
 **Cost.** One map lookup per pending message in each snapshot; not measured. The format is unchanged.

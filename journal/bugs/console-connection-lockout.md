@@ -6,5 +6,5 @@
 - **Fix.** A full server closes the oldest idle connection of the address that has the most. The map and the metrics use
   the same server.
 - **Rejected.** A fixed limit per address, which would also limit a proxy.
-- **Tests.** `fixed/idle_connections_block_console.js`.
+- **Tests.** `fixed/console/idle_connections_block_console.js`.
 - **Cost.** One pass over at most 512 entries per accepted connection. 512 addresses can still fill the table.

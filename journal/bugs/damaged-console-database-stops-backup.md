@@ -8,5 +8,5 @@
 - **Fix.** A continuous backup logs the error and tries a whole copy with each file. A whole copy must pass `PRAGMA
   quick_check`. Errors of the backup's own file still end it.
 - **Test.** `LostConsoleTest.DamagedDatabaseDoesNotReplaceTheLastCopy` and
-  `fixed/damaged_console_database_stops_backup.js`.
+  `fixed/backup/damaged_console_database_stops_backup.js`.
 - **Cost.** One more read of the database per full file.

@@ -10,7 +10,7 @@ The requests are younger than the waiting action's, so wound-wait still excludes
 
 **Tried and undone.** 7133e9d also requested the objects in the queued actions' arguments. A model tester of that change showed that
 64 prefetched loans of large stashes starved the waiting action, which ended as `unavailable` without a fault. It also locked
-players that the handler never read (`fixed/prefetch_locks_unread_player.js`).
+players that the handler never read (`fixed/handlers/prefetch_locks_unread_player.js`).
 
 **What remains.** An object that a handler computes, or finds in a field, is unknown until it runs, and may depend on the previous
 action's result. Those and the arguments are fetched one at a time (`DistantArgumentBacklogTest`).

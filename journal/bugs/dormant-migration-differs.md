@@ -19,10 +19,10 @@
 - **Undeclared fields.** If a migration wrote a field that only a later edit of the same version declared, dormant objects
   kept the value that live ones had dropped. Dropping it everywhere would lose the data that the edit was meant to save. So a live
   object now keeps it in `ServerState.undeclared_fields`, and adding a field to a migrated type raises its revision, which adopts
-  the value. That rewrites the type's live objects once. `fixed/undeclared_field_survives_migration.js` failed before.
+  the value. That rewrites the type's live objects once. `fixed/world_edits/undeclared_field_survives_migration.js` failed before.
 - **Regression.** At first a merge ignored those values, so that a migration's temporary value would not separate stacks. An independent
   model tester of the script fixes merged 99 new units into one migrated unit, and the declaration then gave all of them its credit.
   A merge compares the whole state again, so such stacks stay separate until their values are equal or the next migration drops them.
-  `fixed/merge_copies_undeclared_value.js` failed before.
+  `fixed/world_edits/merge_copies_undeclared_value.js` failed before.
 - **Tests.** `DormantMigrationTest`. Its random edits failed at the first seed before the fix.
 - **Cost.** A few bytes of history per edited field and version, and one transaction per missed version.

@@ -27,5 +27,5 @@ it. It skips no distant event until then. An incomplete trail raises the flag. T
 the lead and start the search too late. With 6 s of lead and 6 s of idling the chat still arrived, in three runs with a gateway
 restart and three with a stalled client link.
 An independent model tester of the events then reproduced it with a switch to a gateway that was already running:
-`fixed/idle_time_hides_tick_lead.js`. The trail's latest sample has the time of that change. If it is over 1 s before the tick's
+`fixed/events/idle_time_hides_tick_lead.js`. The trail's latest sample has the time of that change. If it is over 1 s before the tick's
 time, the search now repeats over the last 15 s, at the cost of a second request. Always fetching 15 s would enlarge every mass switch.

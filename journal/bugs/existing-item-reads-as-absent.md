@@ -23,5 +23,5 @@ is an error that `pcall` can't catch. A node doesn't make the first check: after
 whose saved scripts have the former name in one handler.
 
 **Tests.** `SourceChecksTest` covers the rename. Against the regressions: `TransactionTest.ItemIsFoundOnlyThroughItsRoot`,
-`ExistenceTest.ItemOfAnUnreadRoot...` and `AbsenceNeedsNoUnrelatedShard...`, `fixed/client_names_foreign_item.js` and
-`fixed/message_waits_for_later_message.js`.
+`ExistenceTest.ItemOfAnUnreadRoot...` and `AbsenceNeedsNoUnrelatedShard...`, `fixed/game_rules/client_names_foreign_item.js` and
+`fixed/handlers/message_waits_for_later_message.js`.

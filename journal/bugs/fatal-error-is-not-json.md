@@ -5,5 +5,5 @@
 - **Cause.** `main` printed it with `fprintf`.
 - **Fix.** `log_fatal_error` uses the configured format. A failed `NIMBARA_CHECK` still prints text before it
   aborts.
-- **Test.** `fixed/fatal_error_is_not_json.js`.
+- **Test.** `fixed/operations/fatal_error_is_not_json.js`.
 - **Cost.** None.

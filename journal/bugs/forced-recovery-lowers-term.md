@@ -12,7 +12,7 @@ on the lost disks.
 in `LogLink` was rejected: a node could then attach to a deposed leader after an ordinary failover.
 
 **Tests.** `OnlyTheElectionOfAForcedRecoverySkipsTheLostTerms` in `raft/identity`, and
-`reproductions/fixed/forced_recovery_lowers_term.js`.
+`reproductions/fixed/replicas/forced_recovery_lowers_term.js`.
 
 **Cost.** The term no longer counts elections. A second forced recovery, from a disk that missed the first, can
 still lower the term; nodes and gateways then need a restart.

@@ -7,6 +7,6 @@
   for only 1 s.
 - **Fix.** An empty replica with a forced recovery first waits until it has been connected to every address
   in its `--replicas`. A longer collection would only have moved the limit.
-- **Test.** `fixed/forced_recovery_skips_slow_survivor.js`, which failed before.
+- **Test.** `fixed/replicas/forced_recovery_skips_slow_survivor.js`, which failed before.
 - **Cost.** An outdated address in `--replicas` blocks the recovery, with a warning that names it. A
   survivor that the list omits is protected only by the collection.

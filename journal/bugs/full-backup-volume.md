@@ -9,5 +9,5 @@
   passes over a damaged one.
 - **Rejected.** Counting the retention from the newest file: waiting would then never free anything. Removing files within
   `--keep`: they can't be replaced.
-- **Tests.** `fixed/full_volume_stops_backup.js`, and `BackupFileTest.PruningBeforeANewFullFileKeepsTheNewestIntactOne`.
+- **Tests.** `fixed/backup/full_volume_stops_backup.js`, and `BackupFileTest.PruningBeforeANewFullFileKeepsTheNewestIntactOne`.
 - **Cost.** One more record per shard and start.

@@ -8,5 +8,5 @@
   8,000 bytes of padding cross a slow one.
 - **Fix.** After both have stalled for 2 s, the TypeScript and C++ clients dial the other gateways in turn. Only one with a stable log
   replaces the standby.
-- **Tests.** `fixed/hung_standby_delays_switch.js` and `fixed/leader_cut_from_two_gateways_stalls_client.js`. The C++ client's path has none.
+- **Tests.** `fixed/sessions/hung_standby_delays_switch.js` and `fixed/replicas/leader_cut_from_two_gateways_stalls_client.js`. The C++ client's path has none.
 - **Cost.** In a long outage each client opens a short extra connection, at intervals that grow to 15 to 22 s. Not tested under load.

@@ -5,5 +5,5 @@
   Both were online 60 s later.
 - **Cause.** Silence is counted in steps, and a suspended group takes none.
 - **Fix.** Its members time out by the node's clock. A takeover restarts that time.
-- **Tests.** `fixed/input_timeout_stops_at_stopped_district.js`.
+- **Tests.** `fixed/districts/input_timeout_stops_at_stopped_district.js`.
 - **Cost.** One comparison per character and step.

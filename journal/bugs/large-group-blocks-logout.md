@@ -12,7 +12,7 @@ remaining `parent` in a transaction of its own. It also does so at adoption, in 
 between. A higher limit was rejected: a group may have 32 MiB, and a record 16 MiB.
 
 **Tests.** `KickDetachesChildrenOfAnyTotalSize` and `NextOwnerClearsAParentWithoutALink` in `simulation/roleplay`, and
-`reproductions/fixed/large_group_blocks_logout.js`.
+`reproductions/fixed/sessions/large_group_blocks_logout.js`.
 
 **Cost.** One more parse of the public section per changed or adopted root. Clients can briefly see the former
 `parent` of such a child, since the transactions span several batches.

@@ -15,7 +15,7 @@ for colocation did not get before.
 | A lower limit for groups | Stored groups exceed it, and gifts could keep a player out of a vehicle. |
 | Lending only the requested root's items | It changes how loans apply and return. |
 
-**Tests.** `districts/large_loan`, `reproductions/fixed/large_loan_delays_bystanders.js`.
+**Tests.** `districts/large_loan`, `reproductions/fixed/districts/large_loan_delays_bystanders.js`.
 
 **Cost.** Such a read took 2 to 4 s on a fast machine, and now fails. A border crossing or a staff teleport still copies the whole group.
 
@@ -23,5 +23,5 @@ for colocation did not get before.
 
 **Cost, found by a model tester of the change.** A rider of such a group can't be read either, and a call that failed for it was kept
 until a reload. The limit stays: without it, that read stalls a whole district. The node now makes the root's kept calls due 5 s after such a
-failure, or at a handoff (`fixed/rider_of_large_vehicle_is_unreadable.js`). Waiting in the handler was rejected, since it blocks the root's other handlers.
+failure, or at a handoff (`fixed/districts/rider_of_large_vehicle_is_unreadable.js`). Waiting in the handler was rejected, since it blocks the root's other handlers.
 The root's other kept calls run again too, and it stays live. The retry time is not saved, so after a node failure the call waits for a reload.

@@ -5,5 +5,5 @@
   the next leader too.
 - **Cause.** The [redial](replaced-process-keeps-gateway.md) closed each connection first.
 - **Fix.** `LogLink` closes the established connection only once the redial has answered.
-- **Test.** `fixed/leaderless_link_drops_connections.js`, which failed before.
+- **Test.** `fixed/replicas/leaderless_link_drops_connections.js`, which failed before.
 - **Cost.** Up to two connections per replica during a redial.

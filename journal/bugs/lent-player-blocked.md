@@ -17,6 +17,6 @@ the borrower may have linked the character. With login handlers a second login w
 whose handlers are pending. The tester's script expects `ok` from an action that reads the balance, so it was replaced.
 
 **Tests.** `OutageTest.ActionsOfALentCharacterTimeOut...`, `LentCharacterTest`, including `KnownDefectLogoutWaitsForTheBorrowersShard`,
-`fixed/lent_player_blocked.js`, and `open/second_login_waits_for_loan.js`.
+`fixed/districts/lent_player_blocked.js`, and `open/second_login_waits_for_loan.js`.
 
 **Cost.** An action that used to succeed after an outage of over 20 s is now refused. A player can move before its `on_login` has run.

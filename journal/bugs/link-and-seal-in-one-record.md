@@ -7,5 +7,5 @@
   the vehicle yet, and dropped it.
 - **Fix.** A root that is sealed together with a followed holder stays until that holder has arrived, and then while the
   two are linked.
-- **Tests.** `fixed/mount_and_teleport_drops_vehicle.js`.
+- **Tests.** `fixed/views/mount_and_teleport_drops_vehicle.js`.
 - **Cost.** One pass over the searches per sealed root that is in no topic.

@@ -12,7 +12,7 @@ rejected: the world time of a restarted shard does not show a loan's age.
 may have imported the entry, so sending it elsewhere would duplicate its items. The original script paused the borrower's shard at a random
 step, and so could hit this case. It now pauses the borrower's node.
 
-**Tests.** `fixed/loan_returns_through_down_shard.js`, `OutageTest.LoanReturnsWithoutTheLendersFormerShard` and
+**Tests.** `fixed/districts/loan_returns_through_down_shard.js`, `OutageTest.LoanReturnsWithoutTheLendersFormerShard` and
 `KnownDefectLoanInAnOutboxWaitsForTheLendersFormerShard`.
 
 **Cost.** Every loan between shards locks its lender for one more round trip and commit.

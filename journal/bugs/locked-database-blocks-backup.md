@@ -5,5 +5,5 @@
 - **Cause.** The main thread read it with SQLite's busy timeout of 30 s, as it did the history's database.
 - **Fix.** The timeout is 2 s, and 0.1 s after a failure; for the history it is 5 s. The reads remain on the main thread, so
   a hung disk may still block them.
-- **Test.** `fixed/locked_console_database_blocks_backup.js`.
+- **Test.** `fixed/backup/locked_console_database_blocks_backup.js`.
 - **Cost.** A shorter lock than before makes a file lack the console's database or the history's sequences.

@@ -7,6 +7,6 @@
 - **Fix.** At that timeout, both clients send a logout with `is_immediate`, which the gateway forwards at once.
 - **Rejected.** Forwarding a waiting logout whenever its connection closes. A client that switches gateways closes it
   too, and would lose its results.
-- **Tests.** `fixed/logout_unsent_beyond_action_window.js` and
+- **Tests.** `fixed/clients/logout_unsent_beyond_action_window.js` and
   `SessionSurvivalTest.LogoutIsSavedDespiteUnsentActionsAndAStalledDownlink`.
 - **Cost.** One field of the client protocol.

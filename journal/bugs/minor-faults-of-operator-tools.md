@@ -8,5 +8,5 @@
   address; the search for the member awaited every shard.
 - **Fix.** The console saves a copy of its certificate; the link has the placeholder `CONSOLE_HOST`; the search
   first tries for 1 s; the package depends on procps.
-- **Test.** `fixed/local_console_access.js` and `fixed/removal_waits_for_other_shard.js`; none for the package.
+- **Test.** `fixed/console/local_console_access.js` and `fixed/replicas/removal_waits_for_other_shard.js`; none for the package.
 - **Cost.** None.

@@ -5,7 +5,7 @@
 - **Cause.** Every move carried a heading, which the TypeScript client took from its last frame if the caller gave none.
 - **Fix.** Such a move has `keeps_heading`, unless it may replace an unsaved move that chose a heading. The C++ client
   always requires a heading.
-- **Tests.** `fixed/confirm_move_undoes_teleport_heading.js`.
+- **Tests.** `fixed/clients/confirm_move_undoes_teleport_heading.js`.
 - **Cost.** One field of the client protocol.
 - **Found by a model tester of the fix.** A move with the heading from before a teleport counted as unchanged. It is now
-  sent (`fixed/repeated_heading_is_not_sent.js`).
+  sent (`fixed/clients/repeated_heading_is_not_sent.js`).

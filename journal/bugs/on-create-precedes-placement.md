@@ -26,7 +26,7 @@ that an empty change counted as "up to date".
 misses a placement of a later record.
 
 **Partial fix.** Placements without an `on_create` now precede those with one, starting with those within a cell of a keyed
-placement that has one. No object waits, so nothing is overwritten. `fixed/on_create_misses_placement.js` failed before. No order
+placement that has one. No object waits, so nothing is overwritten. `fixed/on_create/on_create_misses_placement.js` failed before. No order
 serves placements whose handlers search for each other across records (`open/on_create_misses_initialized_placement.js`). That needs
 objects that the log hides until the last record.
 

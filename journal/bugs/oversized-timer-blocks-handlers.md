@@ -7,5 +7,5 @@
   whole transaction, also the removal of the timer.
 - **Fix.** After such a refusal, any handler but an action's is invoked once more and fails at once, so it
   gets the usual error, backoff or kept call.
-- **Test.** `fixed/oversized_timer_blocks_handlers.js`, which failed before.
+- **Test.** `fixed/handlers/oversized_timer_blocks_handlers.js`, which failed before.
 - **Cost.** None.

@@ -6,5 +6,5 @@
 - **Fix.** The HTTP server answers a POST with status 500 after 20 s. That status already meant "not known; repeat it
   with its key".
 - **Rejected.** Status 503, which promises that nothing was done. The sync may still finish.
-- **Tests.** `fixed/stalled_console_disk_leaves_request_unanswered.js`.
+- **Tests.** `fixed/console/stalled_console_disk_leaves_request_unanswered.js`.
 - **Cost.** One timer per POST.

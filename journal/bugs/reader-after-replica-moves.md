@@ -27,6 +27,6 @@ never read from the leader at all.
 
 **Measured** with the finder's script, once: the oldest answer was 90 ms old, and the longest time without a backup file 605 ms.
 
-**Tests.** `history/city_follower_test.cpp` and `fixed/console_answers_from_outdated_copy.js`.
+**Tests.** `history/city_follower_test.cpp` and `fixed/console/console_answers_from_outdated_copy.js`.
 
 **Not solved.** While the leader is unreachable, a follower that grows but lags makes the copy look recent.

@@ -15,7 +15,7 @@ closed channel again, without a fault.
 
 **Second attempt, undone.** f3be4b6 saved each former membership's interval, and the gateway sent the events whose world time preceded
 the removal. The script passed. A model tester of that change then showed that a district's world clock lags after its outage, so a
-former member read chat that was sent 3 s after its confirmed removal (`fixed/removed_member_reads_chat_after_outage.js`). That leak is
+former member read chat that was sent 3 s after its confirmed removal (`fixed/events/removed_member_reads_chat_after_outage.js`). That leak is
 worse than the loss. A sound fix needs an order between the shards' logs that does not depend on clocks.
 
 **Test.** `open/chat_before_removal_is_lost.js`.

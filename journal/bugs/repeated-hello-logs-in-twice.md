@@ -7,6 +7,6 @@
   earlier `hello`.
 - **Fix.** Clients send one random `login_id` in each `hello` of a login, and the gateway uses it as the salt. A
   connection that finds its login saved sets `has_event_gap`. Clients of 0.3.0 send none, and log in again.
-- **Tests.** `fixed/gateway_crash_repeats_on_login.js` and `SessionSurvivalTest.RepeatedHelloContinuesTheSavedLogin`.
+- **Tests.** `fixed/sessions/gateway_crash_repeats_on_login.js` and `SessionSurvivalTest.RepeatedHelloContinuesTheSavedLogin`.
 - **Cost.** One field of the client protocol. Two consecutive logins of an account share a session with a probability of
   1 in 2^24.

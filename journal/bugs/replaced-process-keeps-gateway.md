@@ -6,5 +6,5 @@
 - **Cause.** `LogLink` kept its connection to the replaced process.
 - **Fix.** Without a leader, it redials each replica 3 s after its answer. A dial in progress is left alone,
   so a slow handshake completes.
-- **Test.** `fixed/replaced_process_keeps_gateway.js`, which failed before.
+- **Test.** `fixed/replicas/replaced_process_keeps_gateway.js`, which failed before.
 - **Cost.** One handshake per peer and replica every 3 s while a shard has no leader.

@@ -11,4 +11,4 @@
   `restore_reads_ban_from_outbox.js` in `fixed/`.
 - **Cost.** One pass over the messages per restored state.
 - **Found by a model tester of the fix.** A pending ban outlived its replaced `unban`. It is now replaced too
-  (`fixed/restore_revives_lifted_pending_ban.js`).
+  (`fixed/backup/restore_revives_lifted_pending_ban.js`).

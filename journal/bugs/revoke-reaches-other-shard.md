@@ -5,5 +5,5 @@
   revoked nodes stayed attached to shard 1.
 - **Cause.** Without an expected shard, the first answer selects it.
 - **Fix.** `revoke`, `drain`, `remove-replica` and the console's drain name the shard.
-- **Test.** `fixed/revoke_reaches_other_shard.js`, which failed before.
+- **Test.** `fixed/operations/revoke_reaches_other_shard.js`, which failed before.
 - **Cost.** None.

@@ -7,7 +7,7 @@
 - **Fix.** The replicas' refusal says that the credential is revoked. The gateway then closes every player connection as
   unavailable.
 - **Rejected.** Exiting, since a supervisor would restart it.
-- **Tests.** `fixed/revoked_gateway_blocks_console.js`.
+- **Tests.** `fixed/console/revoked_gateway_blocks_console.js`.
 - **Cost.** One field of the peer protocol.
 - **Still open.** A gateway that is cut off from the log can't learn of its revocation
   (`open/cut_off_revoked_gateway_rejects_logins.js`). If it reported every bad token as unavailable, an expired token

@@ -5,7 +5,7 @@
   had the same issuer.
 - **Cause.** It pinned the whole chain file, and verified no host name.
 - **Fix.** The console saves only the chain's first certificate for it.
-- **Tests.** `fixed/staff_trusts_certificate_issuer.js`.
+- **Tests.** `fixed/console/staff_trusts_certificate_issuer.js`.
 - **Cost.** None.
 - **Found by a model tester of the fix.** It skipped a certificate with the label `TRUSTED CERTIFICATE`, which the
   server accepts. Both now use one parser (variant `--trusted`).

@@ -7,5 +7,5 @@
 - **Fix.** States are serialized on `WorkQueue::snapshots`, which uses no disk. A stopped replica waits 10 s for
   its background jobs, then exits with 1. Checkpoints still wait for the archive, which shows only as falling disk
   space.
-- **Test.** `fixed/stalled_archive_blocks_replica.js` and its variants.
+- **Test.** `fixed/replicas/stalled_archive_blocks_replica.js` and its variants.
 - **Cost.** A snapshot and a checkpoint may be serialized at the same time, which needs memory for both.

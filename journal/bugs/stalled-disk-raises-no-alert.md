@@ -5,5 +5,5 @@
 - **Cause.** Both used `is_verified`, which never reverts while a replica answers.
 - **Fix.** With a `SyncLag` above 10 s a replica is unready, and the status reports it as unverified, like a paused
   one. Raft's own verification is unchanged.
-- **Test.** `fixed/stalled_disk_raises_no_alert.js`.
+- **Test.** `fixed/replicas/stalled_disk_raises_no_alert.js`.
 - **Cost.** None.

@@ -5,5 +5,5 @@
 - **Cause.** The event loop had taken the signals, but ran only after the start's syncs.
 - **Fix.** Until a server is constructed, a termination signal exits at once with 0. Its files are consistent at every instant.
 - **Related.** The exit after 10 s blamed the disk for any long job. It now does so only if one call has lasted that long.
-- **Test.** `fixed/starting_replica_ignores_sigterm.js`, and `fixed/stalled_archive_blocks_replica.js --slow-shutdown`.
+- **Test.** `fixed/replicas/starting_replica_ignores_sigterm.js`, and `fixed/replicas/stalled_archive_blocks_replica.js --slow-shutdown`.
 - **Cost.** Two mutex acquisitions and an allocation per system call on a file; not measured.

@@ -13,6 +13,6 @@ so it keeps its growing timeouts. The CPU time protects a starved node. With 1 s
 **Limit.** An endless loop that allocates can't be told from long work: it has the same samples as work that ends one step
 after any timeout. Builds with a sanitizer have no jemalloc, and detect nothing.
 
-**Tests.** `reproductions/fixed/third_hung_node_exceeds_5_s.js`, `net/spin_detector`.
+**Tests.** `reproductions/fixed/nodes/third_hung_node_exceeds_5_s.js`, `net/spin_detector`.
 
 **Cost.** None on the stepping thread.

@@ -8,6 +8,6 @@
 - **Fix.** A late reply extends the follower's next round to 1.2 s. Counting it in the next round instead
   would credit a peer that has paused since. A leader that lacks a role and dials no follower in two rounds
   transfers to the next voter, with a backoff.
-- **Test.** `fixed/transfer_needs_probe.js`; both variants failed before.
+- **Test.** `fixed/replicas/transfer_needs_probe.js`; both variants failed before.
 - **Cost.** Either case takes a second round. A round trip above 1.2 s, or above 300 ms while other shards
   are silent too, still counts as no reply.

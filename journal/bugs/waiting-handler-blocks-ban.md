@@ -12,7 +12,7 @@ leader reads the payload's first byte for that. Two classes would not do, becaus
 district's doors, and loans must still precede everything. No record depends on the order of a queue.
 
 **Tests.** `FullWindowOfWaitingMessagesDelaysNoMessageOfAHigherPriority` in `shard/flow_control`, and
-`reproductions/fixed/waiting_handler_blocks_ban.js`.
+`reproductions/fixed/handlers/waiting_handler_blocks_ban.js`.
 
 **Cost.** A node can hold five windows of one target instead of two. The priority is strict, so a target's script
 messages wait while it has 256 pending payments, and a staff command can overtake a pending gift.

@@ -12,14 +12,14 @@ set(environment NIMBARA_EXECUTABLE=$<TARGET_FILE:nimbara> NIMBARA_C_LIBRARY=$<TA
 # Adds a test for each script of `directory` and each of its variants. The remaining arguments are
 # those of run.js.
 function(add_reproductions suite directory)
-  file(GLOB scripts CONFIGURE_DEPENDS ${directory}/*.js)
+  file(GLOB_RECURSE scripts CONFIGURE_DEPENDS ${directory}/*.js)
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${scripts})
   foreach(script ${scripts})
     file(STRINGS ${script} root_line REGEX "^// Needs root")
     if(root_line AND NOT user_id EQUAL 0)
       continue()
     endif()
-    get_filename_component(name ${script} NAME_WE)
+    string(REGEX REPLACE ".*/${directory}/(.*)\\.js$" "\\1" name ${script})
     file(STRINGS ${script} variant_line REGEX "^// Variants:")
     string(REGEX MATCHALL "--[a-z-]+" variants "${variant_line}")
     file(STRINGS ${script} browser_import REGEX "harness/pages.js")
@@ -42,4 +42,5 @@ function(add_reproductions suite directory)
 endfunction()
 
 add_reproductions(OpenBugTest open --expect-failure)
+add_reproductions(OpenBugControlTest open --control)
 add_reproductions(FixedBugTest fixed)

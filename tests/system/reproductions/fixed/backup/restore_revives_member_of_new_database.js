@@ -1,0 +1,37 @@
+// A restored city loses console/. The operator adds a member to the new database again, and later revokes it.
+// `restore --at` a time before the loss has that member. In --control the city is not a restored one.
+import fs from "node:fs";
+import { Cluster, IS_CONTROL, expectEqual, requireCommand, sleep, waitUntil } from "../../harness/index.js";
+
+const cluster = await Cluster.start({ hasConsole: true });
+const processNames = [...cluster.commandLines.keys()];
+const outputDirectory = `${cluster.directory}-backups`;
+process.on("exit", () => fs.rmSync(outputDirectory, { recursive: true, force: true, maxRetries: 20 }));
+if (!IS_CONTROL) {
+  await requireCommand("backup", cluster.directory, "-o", `${outputDirectory}/first.backup`);
+  await cluster.stopProcesses(processNames);
+  fs.rmSync(cluster.directory, { recursive: true });
+  await requireCommand("restore", `${outputDirectory}/first.backup`, cluster.directory, "--replicas", cluster.replicas, "--gateways", cluster.gateways);
+  cluster.startProcesses(processNames);
+  await cluster.waitForConsole();
+}
+const addMember = () => requireCommand("staff", "add", "samuel", cluster.directory, "--role", "administrator");
+await addMember();
+cluster.commandLines.set("backup", ["backup", cluster.directory, "-o", `${outputDirectory}/files`, "--continuous", "--interval", "0.5s"]);
+cluster.startProcesses("backup");
+await waitUntil("the backup has a full file", () => cluster.readLog("backup").includes("wrote a full backup"));
+await sleep(1000);
+const restoreTime = new Date().toISOString();
+await sleep(2000);
+await cluster.stopProcesses("console");
+fs.rmSync(`${cluster.directory}/console`, { recursive: true });
+cluster.startProcesses("console");
+await cluster.waitForConsole();
+await sleep(2000);
+await addMember();
+await sleep(2000);
+await requireCommand("staff", "revoke", "samuel", cluster.directory);
+await sleep(2000);
+await cluster.stopProcesses("backup", "SIGTERM");
+const output = await requireCommand("restore", `${outputDirectory}/files`, `${outputDirectory}/restored`, "--at", restoreTime);
+expectEqual("whether the restored city has the revoked member", output.includes("reissue samuel"), false);
