@@ -25,7 +25,8 @@ void SessionEvents::write_events(const Object& character, const Object& viewpoin
 
 RootCopy SessionEvents::make_root_copy(const Object& root) const {
   return {root, find_confirmed_point(root), context_.feeds.world.get_loan_count(root),
-          context_.feeds.world.get_teleport_count(root)};
+          context_.feeds.world.get_teleport_count(root),
+          context_.feeds.world.get_continuity_id(root)};
 }
 
 // A sealed copy is current for as long as its destination has not imported it.

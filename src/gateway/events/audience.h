@@ -46,6 +46,7 @@ struct RootCopy {
   FeedPoint confirmed_point;  // The copy has every change up to this point.
   std::uint32_t loan_count = 0;
   std::uint32_t teleport_count = 0;
+  std::uint64_t continuity_id = 0;
 };
 
 }  // namespace nimbara::gateway

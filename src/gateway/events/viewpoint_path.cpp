@@ -28,15 +28,9 @@ std::optional<Tick> ViewpointPath::add_pose(const RootCopy& viewpoint, Instant n
       now - pose_time_ > std::max(max_pose_interval, 2 * slot_duration) ||
       ((was_feed_late || is_feed_late_) &&
        to_number(object.tick) - to_number(tick_) > max_tick_increase);
-  // After a jump to another shard, the mirror counts no teleport until it has subscribed there.
-  // It also ignores the poses of an epoch once another feed has reported a later one. Each crossing
-  // raises the epoch, so an increase above 1 may hide a stay in another shard, even if `shard_` and
-  // the position are unchanged.
+  // The mirror counts every teleport only while continuity_id stays the same.
   const bool has_skipped_teleport =
-      viewpoint.teleport_count - teleport_count_ > 1 ||
-      to_number(object.epoch) - to_number(epoch_) > 1 ||
-      (point.shard != shard_ &&
-       measure_distance_from_last_sample(object.pose) >= min_jump_distance);
+      viewpoint.continuity_id != continuity_id_ || viewpoint.teleport_count - teleport_count_ > 1;
   std::optional<Tick> seen_tick;
   if (object.id != id_ || has_skipped_steps ||
       (has_skipped_teleport && !is_bug_planted("path_omits_teleport"))) {
@@ -45,22 +39,17 @@ std::optional<Tick> ViewpointPath::add_pose(const RootCopy& viewpoint, Instant n
   }
   pose_time_ = now;
   id_ = object.id;
-  epoch_ = object.epoch;
   tick_ = object.tick;
-  shard_ = point.shard;
+  continuity_id_ = viewpoint.continuity_id;
   teleport_count_ = viewpoint.teleport_count;
   add_sample(object.pose, now);
   return seen_tick;
 }
 
-double ViewpointPath::measure_distance_from_last_sample(const Pose& pose) const {
-  return samples_.empty() || samples_.back().instance != pose.instance
-             ? std::numeric_limits<double>::infinity()
-             : get_distance(samples_.back().position, pose.position);
-}
-
 void ViewpointPath::add_sample(const Pose& pose, Instant now) {
-  const double distance = measure_distance_from_last_sample(pose);
+  const double distance = samples_.empty() || samples_.back().instance != pose.instance
+                              ? std::numeric_limits<double>::infinity()
+                              : get_distance(samples_.back().position, pose.position);
   if (distance <= max_sample_radius) {
     samples_.back().radius = std::max(samples_.back().radius, distance);
     return;

@@ -33,17 +33,14 @@ class ViewpointPath {
     bool is_jump = false;
   };
 
-  // Returns infinity without a sample in the instance of `pose`.
-  [[nodiscard]] double measure_distance_from_last_sample(const Pose& pose) const;
   void add_sample(const Pose& pose, Instant now);
 
   std::deque<Sample> samples_;
   // The state at the latest add_pose.
   Instant pose_time_;
   ObjectId id_{};
-  Epoch epoch_{};
   Tick tick_{};
-  std::optional<ShardId> shard_;
+  std::uint64_t continuity_id_ = 0;
   std::uint32_t teleport_count_ = 0;
   bool is_feed_late_ = false;
 };

@@ -40,6 +40,7 @@ void MirroredWorld::install_definition(const proto::WorldDefinition& definition)
 
 bool MirroredWorld::apply_update(ShardFeed& feed, const proto::FeedUpdate& update) {
   update_slot_ = Slot{update.batch().slot()};
+  incremental_shard_ = update.is_reset() ? std::nullopt : std::optional(feed.shard);
   return mirror_.apply_update(feed, update);
 }
 
@@ -91,6 +92,12 @@ void MirroredWorld::handle_upsert(ObjectIndex index, const Object* before) {
                             before->pose.instance != object.pose.instance)) {
     ++objects_[index].teleport_count;
   }
+  // Every change raises the tick, and only the incremental feed of the source has each change.
+  const bool is_continuous =
+      before != nullptr &&
+      (before->tick == object.tick ||
+       (incremental_shard_ && mirror_.get_merged_store().get_source(index) == incremental_shard_));
+  if (!is_continuous) objects_[index].continuity_id = ++last_continuity_id_;
   doors_.update_object(object);
   if (before == nullptr || before->data->public_state() != object.data->public_state())
     field_filter_.update_object(object);

@@ -57,10 +57,15 @@ class MirroredWorld final : private MirrorObserver {
   [[nodiscard]] std::uint32_t get_teleport_count(const Object& root) const {
     return objects_[get_store().get_index(root)].teleport_count;
   }
+  // Equal at two times only if the mirror has applied every state of the root between them.
+  [[nodiscard]] std::uint64_t get_continuity_id(const Object& root) const {
+    return objects_[get_store().get_index(root)].continuity_id;
+  }
 
  private:
   struct TrackedObject {
     std::uint64_t counter_high_bits = 0;  // Of the tick and the move sequence.
+    std::uint64_t continuity_id = 0;
     std::uint32_t loan_count = 0;
     std::uint32_t teleport_count = 0;
     bool is_unassigned = false;
@@ -94,6 +99,9 @@ class MirroredWorld final : private MirrorObserver {
   std::vector<std::uint64_t> holder_revisions_;
   std::uint64_t round_number_ = 0;
   std::uint64_t last_holder_revision_ = 0;
+  std::uint64_t last_continuity_id_ = 0;
+  // The shard of the update that is being applied. Absent for a snapshot, which omits states.
+  std::optional<ShardId> incremental_shard_;
   std::vector<ObjectIndex>
       unassigned_indexes_;  // Their tile, visibility or links may have changed.
   Slot update_slot_{};      // Of the update that is being applied.

@@ -96,7 +96,7 @@ class EventDeliveryTest : public testing::Test {
   void write_events(EventDelivery& delivery) {
     const FeedPoint point{confirmed_time_.value_or(now_), character_shard_,
                           store_.get_reached_index(character_shard_)};
-    const RootCopy copy{character_, point, loan_count_, teleport_count_};
+    const RootCopy copy{character_, point, loan_count_, teleport_count_, continuity_id_};
     delivery.start_round(now_, slot_duration_);
     delivery.write_events(
         {copy, copy, has_controller_sections_, nearby_shards_, has_former_shards_}, frame_);
@@ -139,6 +139,7 @@ class EventDeliveryTest : public testing::Test {
   std::optional<Instant> confirmed_time_;  // Absent while the copy is always current.
   std::uint32_t loan_count_ = 0;
   std::uint32_t teleport_count_ = 0;
+  std::uint64_t continuity_id_ = 0;
   bool has_controller_sections_ = true;
   bool has_former_shards_ = false;
   EventStore store_;
@@ -606,7 +607,7 @@ TEST_F(EventDeliveryTest, SendsAnEventAtAPoseThatTheMirrorIgnoredAsOutdated) {
     add_events({{++index, nearby}});
     now_ += 10ms;
     move_character(final_x);
-    character_.epoch = Epoch{to_number(character_.epoch) + 2};
+    ++continuity_id_;
     teleport_count_ = observed_teleport_count;
     now_ += 1ms;
     EXPECT_THAT(read_frame(delivery_), ElementsAre(index)) << "final_x " << final_x;
