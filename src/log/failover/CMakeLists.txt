@@ -1,2 +1,2 @@
 nimbara_add_library(log_failover nimbara_core nimbara_log_client nimbara_log_peers
-  nimbara_protocol nimbara_raft)
+  nimbara_log_pipeline nimbara_protocol nimbara_raft)

@@ -76,7 +76,7 @@ std::string RecordProposer::serialize_with_times(proto::Record record) {
 }
 
 void RecordProposer::queue_record(std::string bytes) {
-  unapplied_records_.push_back({bytes.size(), environment_.get_time()});
+  unapplied_byte_counts_.push_back(bytes.size());
   unapplied_byte_count_ += bytes.size();
   waiting_records_.push_back(std::move(bytes));
 }
@@ -88,9 +88,9 @@ void RecordProposer::flush_records() {
 
 void RecordProposer::handle_applied() {
   // The host proposes CreateWorld itself.
-  if (unapplied_records_.empty()) return;
-  unapplied_byte_count_ -= unapplied_records_.front().byte_count;
-  unapplied_records_.pop_front();
+  if (unapplied_byte_counts_.empty()) return;
+  unapplied_byte_count_ -= unapplied_byte_counts_.front();
+  unapplied_byte_counts_.pop_front();
 }
 
 }  // namespace nimbara::shard

@@ -29,18 +29,11 @@ class RecordProposer {
     return clock_.get_world_time_us(environment_.get_time());
   }
   [[nodiscard]] std::size_t get_unapplied_byte_count() const { return unapplied_byte_count_; }
-  [[nodiscard]] std::size_t get_unapplied_record_count() const { return unapplied_records_.size(); }
-  // Returns for how long the oldest unapplied record has waited.
-  [[nodiscard]] Duration get_commit_delay(Instant now) const {
-    return unapplied_records_.empty() ? Duration{} : now - unapplied_records_.front().proposal_time;
+  [[nodiscard]] std::size_t get_unapplied_record_count() const {
+    return unapplied_byte_counts_.size();
   }
 
  private:
-  struct UnappliedRecord {
-    std::size_t byte_count = 0;
-    Instant proposal_time;
-  };
-
   // The early batches of a slot, or its other ones.
   struct Step {
     Slot slot{};
@@ -58,7 +51,7 @@ class RecordProposer {
   RecordLog& log_;
   const LeaderClock& clock_;
   Term term_;
-  std::deque<UnappliedRecord> unapplied_records_;
+  std::deque<std::size_t> unapplied_byte_counts_;  // By record.
   std::size_t unapplied_byte_count_ = 0;
   std::vector<std::string> waiting_records_;
   bool has_stamped_record_ = false;

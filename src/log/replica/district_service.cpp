@@ -25,17 +25,22 @@ DistrictService::DistrictService(Environment& environment, const Authority& auth
       relay_(authority, events, links_),
       imports_(authority, peers, links_, proposer) {}
 
-void DistrictService::handle_message(ConnectionId connection, const proto::ToReplica& message) {
-  if (message.has_attach()) {
-    pool_.handle_attach(connection, message.attach());
-  } else if (message.has_target_request()) {
-    const SessionId session = sessions_.get_session(connection);
-    if (sessions_.is_attached(session)) targets_.handle_request(session, message.target_request());
-  } else if (message.has_locate_request()) {
-    send_location(connection, ObjectId{message.locate_request().object()});
-  } else if (message.has_key_request()) {
-    keys_.handle_request({connection}, message.key_request());
-  } else if (auto request = links_.handle_request(connection, message.shard_message())) {
+void DistrictService::handle_attach(const Request& request) {
+  pool_.handle_attach(request.connection, request.message.attach());
+}
+
+void DistrictService::handle_target_request(const Request& request) {
+  const SessionId session = sessions_.get_session(request.connection);
+  if (!sessions_.is_attached(session)) return;
+  targets_.handle_request(session, request.message.target_request());
+}
+
+void DistrictService::handle_key_request(const Request& request) {
+  keys_.handle_request({request.connection}, request.message.key_request());
+}
+
+void DistrictService::handle_shard_message(ConnectionId connection, const std::string& bytes) {
+  if (auto request = links_.handle_request(connection, bytes)) {
     handle_shard_request(connection, std::move(*request));
   }
 }
@@ -67,16 +72,21 @@ void DistrictService::handle_link_message(ConnectionId connection, std::string_v
   }
 }
 
-void DistrictService::handle_applied(const proto::Record& record, const ApplyResult& result) {
-  imports_.handle_applied(record, result);
-  if (result.has_definition_changed) links_.handle_definition_change();
-  definitions_.handle_applied(record, result);
-  outbox_.handle_applied(result);
-  pool_.handle_applied(record, result);
-  searcher_.handle_applied(record, result);
-  claims_.handle_applied(record);
-  keys_.handle_applied(record);
-  targets_.handle_applied();
+void DistrictService::subscribe_components(RecordSubscribers& subscribers) {
+  using enum RecordPhase;
+  using proto::Record;
+  subscribers.add_handler(accounting, {},
+                          [this](const Record& /*record*/, const ApplyResult& result) {
+                            if (result.has_definition_changed) links_.handle_definition_change();
+                          });
+  subscribers.subscribe(accounting, outbox_);
+  subscribers.subscribe(accounting, pool_, {Record::kOpenSession});
+  subscribers.subscribe(accounting, searcher_);
+  subscribers.subscribe(accounting, claims_, {Record::kDecideKeyClaims});
+  subscribers.subscribe(after_grants, imports_, {Record::kImportEntries});
+  subscribers.subscribe(after_grants, definitions_);
+  subscribers.subscribe(after_grants, keys_, {Record::kObserveShard});
+  subscribers.subscribe(after_grants, targets_);
 }
 
 Instant DistrictService::poll() {
@@ -117,12 +127,6 @@ void DistrictService::handle_shard_request(ConnectionId connection, proto::Shard
   } else if (request.has_district_report() || request.has_placement_request()) {
     pool_.handle_request(connection, request);
   }
-}
-
-void DistrictService::send_location(ConnectionId connection, ObjectId id) {
-  proto::FromReplica message;
-  *message.mutable_locate_reply() = locator_.describe_location(id);
-  peers_.send(connection, message);
 }
 
 }  // namespace nimbara::shard

@@ -11,6 +11,8 @@
 #include "log/districts/restriction_relay.h"
 #include "log/districts/target_locator.h"
 #include "log/districts/target_resolver.h"
+#include "log/peers/request.h"
+#include "log/pipeline/record_subscribers.h"
 #include "log/recovery/fence_responder.h"
 
 namespace nimbara::shard {
@@ -22,12 +24,17 @@ class DistrictService {
                   SessionTable& sessions, DormantWaker& waker, const InputRouter& router,
                   RecentEvents& events, const coordinator::Coordinator& coordinator);
 
-  // For an Attach, TargetRequest, LocateRequest, KeyRequest or shard_message.
-  void handle_message(ConnectionId connection, const proto::ToReplica& message);
+  void subscribe_components(RecordSubscribers& subscribers);
+
+  // request_table.cpp names the type of each request.
+  void handle_attach(const Request& request);
+  void handle_target_request(const Request& request);
+  void handle_key_request(const Request& request);
+  // `bytes` is a ToReplica.shard_message.
+  void handle_shard_message(ConnectionId connection, const std::string& bytes);
   void handle_disconnect(ConnectionId connection);
   // For a connection that get_links owns.
   void handle_link_message(ConnectionId connection, std::string_view bytes);
-  void handle_applied(const proto::Record& record, const ApplyResult& result);
   [[nodiscard]] Instant poll();
 
   [[nodiscard]] ShardLinks& get_links() { return links_; }
@@ -38,7 +45,6 @@ class DistrictService {
 
  private:
   void handle_shard_request(ConnectionId connection, proto::ShardMessage request);
-  void send_location(ConnectionId connection, ObjectId id);
 
   Environment& environment_;
   const Authority& authority_;

@@ -22,6 +22,7 @@ LeaderService::LeaderService(Environment& environment, const Authority& authorit
       districts_(environment, authority, log, peers, clock, proposer_, sessions_, waker_, router_,
                  events, coordinator_),
       growth_(authority, sessions_, districts_.get_restriction_relay(), waker_, options.growth) {
+  subscribe_components();
   if (authority.get_metadata().rules_version < newest_rules_version) {
     proto::Record activation;
     activation.mutable_activate_rules()->set_version(newest_rules_version);
@@ -29,81 +30,83 @@ LeaderService::LeaderService(Environment& environment, const Authority& authorit
   }
 }
 
-void LeaderService::handle_message(ConnectionId connection, Role role, proto::ToReplica& message,
-                                   std::string_view bytes) {
-  switch (message.type_case()) {
-    case proto::ToReplica::kInputs:
-      if (role == Role::simulation) {
-        return router_.route_returned_inputs(sessions_.get_session(connection),
-                                             *message.mutable_inputs());
-      }
-      send_move_deadlines(authority_.get_metadata(), coordinator_, proposer_.get_world_time_us(),
-                          message.inputs(), peers_, connection);
-      if (const auto refusal = router_.route_inputs(*message.mutable_inputs()))
-        peers_.send(connection, *refusal);
-      return;
-    case proto::ToReplica::kAttach:
-    case proto::ToReplica::kKeyRequest:
-      if (admit_proposal(connection)) districts_.handle_message(connection, message);
-      return;
-    case proto::ToReplica::kSessionRecord:
-      return propose_session_record(connection, message.session_record(), bytes);
-    case proto::ToReplica::kHeartbeat:
-      return handle_heartbeat(connection, message.heartbeat());
-    case proto::ToReplica::kBusyNotice:
-      return coordinator_.handle_activity(sessions_.get_session(connection),
-                                          message.busy_notice().activity(),
-                                          1us * message.busy_notice().cpu_wait_us());
-    case proto::ToReplica::kTargetRequest:
-    case proto::ToReplica::kLocateRequest:
-    case proto::ToReplica::kShardMessage:
-      return districts_.handle_message(connection, message);
-    case proto::ToReplica::kAccountRequest:
-      if (admit_proposal(connection)) {
-        accounts_.handle_request(connection, message.account_request().account(),
-                                 growth_.is_city_full());
-      }
-      return;
-    case proto::ToReplica::kProposal:
-      if (admit_proposal(connection))
-        administration_.handle_proposal(connection, message.proposal());
-      return;
-    case proto::ToReplica::kDrainNode:
-      if (const Peer* sender = peers_.find_peer(connection);
-          sender != nullptr && sender->identity.role == Role::administrator) {
-        return administration_.handle_drain_request(connection, message.drain_node(), coordinator_);
-      }
-      return administration_.handle_drain_acknowledgement(sessions_.get_session(connection));
-    case proto::ToReplica::kGatewayReport:
-      return gateways_.handle_report(connection, message.gateway_report(), environment_.get_time());
-    case proto::ToReplica::kStageReport:
-      return stage_timers_.add_report(message.stage_report());
-    default:
-      return;
+void LeaderService::subscribe_components() {
+  using enum RecordPhase;
+  using proto::Record;
+  subscribers_.subscribe(accounting, proposer_);
+  subscribers_.subscribe(accounting, waker_, {Record::kWake});
+  subscribers_.subscribe(accounting, growth_);
+  subscribers_.add_handler(accounting, {Record::kSessionRecord},
+                           [this](const Record& record, const ApplyResult& result) {
+                             if (result.verdict == proto::VERDICT_ACCEPTED)
+                               record_step_stages(record);
+                           });
+  subscribers_.add_handler(
+      before_grants, {Record::kSessionRecord},
+      [this](const Record& record, const ApplyResult& /*result*/) {
+        if (!record.session_record().has_handoff()) return;
+        router_.handle_handoff_applied(SessionId{record.session_record().session()});
+      });
+  subscribers_.subscribe(grants, sessions_);
+  subscribers_.subscribe(after_grants, administration_);
+  subscribers_.subscribe(after_grants, dispatcher_);
+  subscribers_.subscribe(after_grants, accounts_, {Record::kClaimKey});
+  subscribers_.add_handler(after_grants, {},
+                           [this](const Record& record, const ApplyResult& result) {
+                             const Instant now = environment_.get_time();
+                             router_.handle_applied(record, result, now);
+                             coordinator_.handle_applied(record, result, now);
+                           });
+  districts_.subscribe_components(subscribers_);
+}
+
+void LeaderService::handle_inputs(const Request& request) {
+  proto::Inputs& inputs = *request.message.mutable_inputs();
+  if (request.role == Role::simulation) {
+    return router_.route_returned_inputs(sessions_.get_session(request.connection), inputs);
   }
+  send_move_deadlines(authority_.get_metadata(), coordinator_, proposer_.get_world_time_us(),
+                      inputs, peers_, request.connection);
+  if (const auto refusal = router_.route_inputs(inputs)) peers_.send(request.connection, *refusal);
+}
+
+void LeaderService::handle_busy_notice(const Request& request) {
+  const proto::BusyNotice& notice = request.message.busy_notice();
+  coordinator_.handle_activity(sessions_.get_session(request.connection), notice.activity(),
+                               1us * notice.cpu_wait_us());
+}
+
+void LeaderService::handle_account_request(const Request& request) {
+  accounts_.handle_request(request.connection, request.message.account_request().account(),
+                           growth_.is_city_full());
+}
+
+void LeaderService::handle_gateway_report(const Request& request) {
+  gateways_.handle_report(request.connection, request.message.gateway_report(),
+                          environment_.get_time());
+}
+
+void LeaderService::handle_stage_report(const Request& request) {
+  stage_timers_.add_report(request.message.stage_report());
+}
+
+void LeaderService::handle_proposal(const Request& request) {
+  administration_.handle_proposal(request.connection, request.message.proposal());
+}
+
+// From a node, the message acknowledges an administrator's request.
+void LeaderService::handle_drain_node(const Request& request) {
+  if (request.role == Role::simulation) {
+    return administration_.handle_drain_acknowledgement(sessions_.get_session(request.connection));
+  }
+  administration_.handle_drain_request(request.connection, request.message.drain_node(),
+                                       coordinator_);
 }
 
 void LeaderService::handle_disconnect(ConnectionId connection) {
   coordinator_.handle_disconnect(sessions_.get_session(connection));
   sessions_.handle_disconnect(connection);
   districts_.handle_disconnect(connection);
-}
-
-void LeaderService::handle_applied(const proto::Record& record, const ApplyResult& result) {
-  proposer_.handle_applied();
-  if (result.verdict == proto::VERDICT_ACCEPTED) record_step_stages(record);
-  if (record.session_record().has_handoff()) {
-    router_.handle_handoff_applied(SessionId{record.session_record().session()});
-  }
-  sessions_.handle_applied(record, result);
-  administration_.handle_applied(record, result);
-  waker_.handle_applied(record);
-  dispatcher_.handle_applied(record, result);
-  growth_.handle_applied(record, result);
-  router_.handle_applied(record, result, environment_.get_time());
-  accounts_.handle_applied(record);
-  districts_.handle_applied(record, result);
-  coordinator_.handle_applied(record, result, environment_.get_time());
 }
 
 Instant LeaderService::poll() {
@@ -132,9 +135,9 @@ void LeaderService::end_leadership() {
   districts_.get_links().close_links();
 }
 
-void LeaderService::propose_session_record(ConnectionId connection,
-                                           const proto::SessionRecord& session_record,
-                                           std::string_view bytes) {
+void LeaderService::handle_session_record(const Request& request) {
+  const ConnectionId connection = request.connection;
+  const proto::SessionRecord& session_record = request.message.session_record();
   const SessionId session = sessions_.get_session(connection);
   // The node sent it before it learned of this leadership, and resends it after Attached.
   if (session == SessionId{}) return;
@@ -143,12 +146,14 @@ void LeaderService::propose_session_record(ConnectionId connection,
                                                  session_record.session(), to_number(session)));
   }
   if (!admit_proposal(connection)) return;
-  proposer_.propose_session_record(session_record, bytes, authority_.get_metadata());
+  proposer_.propose_session_record(session_record, request.bytes, authority_.get_metadata());
   if (session_record.has_handoff()) router_.handle_handoff_proposed(session);
   coordinator_.handle_record_proposed(session);
 }
 
-void LeaderService::handle_heartbeat(ConnectionId connection, const proto::Heartbeat& heartbeat) {
+void LeaderService::handle_heartbeat(const Request& request) {
+  const ConnectionId connection = request.connection;
+  const proto::Heartbeat& heartbeat = request.message.heartbeat();
   const SessionId session = sessions_.get_session(connection);
   coordinator_.handle_heartbeat(session, heartbeat);
   const bool lacks_shard = std::ranges::any_of(heartbeat.silent_shards(), [&](std::uint32_t shard) {

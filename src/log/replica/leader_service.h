@@ -20,11 +20,23 @@ class LeaderService {
                 PeerTable& peers, LeaderClock& clock, RecentEvents& events,
                 const RecentGrants& grants, const ShardServiceOptions& options, Term term);
 
-  // `role` may send `message`, whose contents this call may move from. `bytes` is its encoding.
-  void handle_message(ConnectionId connection, Role role, proto::ToReplica& message,
-                      std::string_view bytes);
+  // request_table.cpp names the type of each request.
+  void handle_session_record(const Request& request);
+  void handle_inputs(const Request& request);
+  void handle_heartbeat(const Request& request);
+  void handle_busy_notice(const Request& request);
+  void handle_account_request(const Request& request);
+  void handle_gateway_report(const Request& request);
+  void handle_stage_report(const Request& request);
+  void handle_proposal(const Request& request);
+  void handle_drain_node(const Request& request);
+  // Returns false, and refuses the connection, if too many proposed bytes are unapplied.
+  [[nodiscard]] bool admit_proposal(ConnectionId connection);
+
   void handle_disconnect(ConnectionId connection);
-  void handle_applied(const proto::Record& record, const ApplyResult& result);
+  void handle_applied(const proto::Record& record, const ApplyResult& result) {
+    subscribers_.publish_record(record, result);
+  }
   [[nodiscard]] Instant poll();
   // Relays the waiting moves, and closes the links to other shards.
   void end_leadership();
@@ -41,12 +53,8 @@ class LeaderService {
   [[nodiscard]] const StageTimers& get_stage_timers() const { return stage_timers_; }
 
  private:
-  void propose_session_record(ConnectionId connection, const proto::SessionRecord& session_record,
-                              std::string_view bytes);
-  void handle_heartbeat(ConnectionId connection, const proto::Heartbeat& heartbeat);
+  void subscribe_components();
   void record_step_stages(const proto::Record& record);
-  // Returns false, and refuses the connection, if too many proposed bytes are unapplied.
-  [[nodiscard]] bool admit_proposal(ConnectionId connection);
 
   Environment& environment_;
   const Authority& authority_;
@@ -64,6 +72,7 @@ class LeaderService {
   GrowthMonitor growth_;
   GatewayRegistry gateways_{authority_, peers_, environment_.get_time()};
   StageTimers stage_timers_;
+  RecordSubscribers subscribers_;
 };
 
 }  // namespace nimbara::shard

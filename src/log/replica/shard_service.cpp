@@ -2,93 +2,22 @@
 
 #include <fmt/core.h>
 
-#include "core/limits.h"
 #include "log/control/event_history.h"
 #include "log/control/replica_health.h"
 #include "log/control/shard_status.h"
-#include "log/failover/peer_absence_detector.h"
-#include "log/failover/shard_prober.h"
+#include "log/failover/peer_loss_monitor.h"
 #include "log/feed/character_trails.h"
 #include "log/feed/feed.h"
 #include "log/peers/message_arena.h"
 #include "log/recovery/fenced_leader.h"
 #include "log/replica/leader_service.h"
-#include "log_client/log_link.h"
+#include "log/replica/request_table.h"
 
 namespace nimbara {
-namespace {
 
-// Bounds the memory that parsing takes; a session record is the largest request.
-constexpr std::size_t max_request_byte_count = max_session_record_byte_count + 16;
-constexpr Duration reachability_check_interval = 50ms;
+using shard::Request;
 
-bool is_permitted(Role role, proto::ToReplica::TypeCase type) {
-  switch (type) {
-    case proto::ToReplica::kHello:
-      return role != Role::player;
-    case proto::ToReplica::kShardMessage:
-    case proto::ToReplica::kProbeRequest:
-      return role == Role::replica;
-    case proto::ToReplica::kLocateRequest:
-    case proto::ToReplica::kKeyRequest:
-    case proto::ToReplica::kSubscribe:
-      return role == Role::simulation || role == Role::gateway || role == Role::administrator;
-    case proto::ToReplica::kInputs:
-    case proto::ToReplica::kPresenceReply:
-      return role == Role::simulation || role == Role::gateway;
-    case proto::ToReplica::kAttach:
-    case proto::ToReplica::kSessionRecord:
-    case proto::ToReplica::kHeartbeat:
-    case proto::ToReplica::kBusyNotice:
-    case proto::ToReplica::kTargetRequest:
-      return role == Role::simulation;
-    case proto::ToReplica::kAccountRequest:
-    case proto::ToReplica::kFeedReceipt:
-    case proto::ToReplica::kGatewayReport:
-    case proto::ToReplica::kStageReport:
-    case proto::ToReplica::kTrailRequest:
-      return role == Role::gateway;
-    case proto::ToReplica::kStatusRequest:
-    case proto::ToReplica::kRemoveReplica:
-    case proto::ToReplica::kProposal:
-    case proto::ToReplica::kStreamRequest:
-      return role == Role::administrator;
-    case proto::ToReplica::kDrainNode:  // From a node, it acknowledges the request.
-      return role == Role::administrator || role == Role::simulation;
-    default:
-      return false;
-  }
-}
-
-// Returns why the connection must end, if it must.
-std::optional<std::string> parse_request(const shard::Peer& peer, std::string_view bytes,
-                                         proto::ToReplica& message) {
-  // An import has whole groups, which only the transport's limit bounds, as it does a Grant.
-  if (bytes.size() > max_request_byte_count && peer.identity.role != Role::replica) {
-    return fmt::format("a message has {} bytes; the limit is {}", bytes.size(),
-                       max_request_byte_count);
-  }
-  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-    return fmt::format("a message of {} bytes is not a valid ToReplica", bytes.size());
-  }
-  if (!is_permitted(peer.identity.role, message.type_case())) {
-    const auto* field = proto::ToReplica::descriptor()->FindFieldByNumber(message.type_case());
-    return fmt::format("this credential's role may not send '{}'",
-                       field != nullptr ? field->name() : "an unknown message");
-  }
-  if (message.has_hello() == peer.has_sent_hello) {
-    return "the first message, and no other, must be a PeerHello";
-  }
-  if (message.has_hello() && message.hello().protocol_version() != peer_protocol_version) {
-    return fmt::format("protocol_version is {}; this replica supports {}",
-                       message.hello().protocol_version(), peer_protocol_version);
-  }
-  return std::nullopt;
-}
-
-}  // namespace
-
-class ShardService::Implementation {
+class ShardService::Implementation final : private shard::ReplicaHandlers {
  public:
   Implementation(Environment& environment, const Authority& authority, RecordLog& log,
                  const ShardServiceOptions& options)
@@ -125,42 +54,14 @@ class ShardService::Implementation {
     MessageArena arena;
     auto& message = arena.make_message<proto::ToReplica>();
     if (const std::optional<std::string> error = parse_request(*peer, bytes, message)) {
-      peers_.refuse(connection, *error);
-    } else if (message.has_hello()) {
-      peer->has_sent_hello = true;
-      send_leader_status(connection);
-    } else if (message.has_status_request()) {
-      proto::FromReplica reply;
-      *reply.mutable_status() = describe_status(message.status_request());
-      peers_.send(connection, reply);
-    } else if (message.has_stream_request() && options_.handle_stream_request) {
-      options_.handle_stream_request(connection, message.stream_request());
-    } else if (message.has_trail_request()) {
-      answer_trail_request(connection, message.trail_request());
-    } else if (message.has_presence_reply()) {
-      prober_.record_presence(peer->identity.role);
-    } else if (message.has_shard_message() && fenced_leader_) {
-      fenced_leader_->handle_request(connection, message.shard_message());
-    } else if (message.has_shard_message() && !leader_) {
-      prober_.handle_shard_message(message.shard_message());
-    } else if (message.has_probe_request() && !leader_ && authority_.get_metadata().definition) {
-      prober_.handle_request(connection, *authority_.get_metadata().definition,
-                             message.probe_request());
-    } else if (message.has_remove_replica()) {
-      proto::FromReplica reply;
-      *reply.mutable_remove_replica_reply() =
-          log_.remove_replica(message.remove_replica().address());
-      peers_.send(connection, reply);
-    } else if (leader_) {
-      const Role role = peer->identity.role;
-      if (shard::PeerAbsenceDetector::is_contact(role, message)) record_contact(role);
-      // A LocateReply must follow the feed's updates up to its state. The peer repeats the request.
-      if (message.has_locate_request() && feed_.is_subscriber_behind(connection)) return;
-      leader_->handle_message(connection, role, message, bytes);
-      if (message.has_subscribe()) {
-        feed_.handle_subscribe(connection, role, std::move(*message.mutable_subscribe()));
-      }
+      return peers_.refuse(connection, *error);
     }
+    const Role role = peer->identity.role;
+    if (leader_ && shard::PeerAbsenceDetector::is_contact(role, message)) {
+      peer_loss_monitor_.record_contact(role);
+    }
+    shard::dispatch_request({connection, role, message, bytes}, *this,
+                            leader_ ? &*leader_ : nullptr);
   }
 
   void handle_disconnect(ConnectionId connection) {
@@ -216,15 +117,16 @@ class ShardService::Implementation {
       feed_.handle_disconnect(connection);
     }
     if (leader_) {
-      evaluate_probe();
-      probe_missing_peers();
+      // Gateways wait for their snapshots in turn.
+      if (feed_.is_sending_large_snapshot()) peer_loss_monitor_.record_contact(Role::gateway);
+      peer_loss_monitor_.poll(leader_->get_districts().get_links());
     }
     return std::min({prober_.poll(), leader_ ? leader_->poll() : Instant::max(),
                      fenced_leader_ ? fenced_leader_->poll() : Instant::max(),
                      feed_.poll(environment_.get_time()), peers_.poll()});
   }
 
-  std::optional<std::string> take_successor() { return std::exchange(successor_, std::nullopt); }
+  std::optional<std::string> take_successor() { return peer_loss_monitor_.take_successor(); }
 
   [[nodiscard]] HealthReport report_health() const {
     HealthReport report = shard::make_health_report(describe_status({}));
@@ -233,61 +135,75 @@ class ShardService::Implementation {
   }
 
  private:
+  void handle_hello(const Request& request) override {
+    peers_.find_peer(request.connection)->has_sent_hello = true;
+    send_leader_status(request.connection);
+  }
+
+  void handle_status_request(const Request& request) override {
+    proto::FromReplica reply;
+    *reply.mutable_status() = describe_status(request.message.status_request());
+    peers_.send(request.connection, reply);
+  }
+
+  void handle_stream_request(const Request& request) override {
+    if (!options_.handle_stream_request) return;
+    options_.handle_stream_request(request.connection, request.message.stream_request());
+  }
+
+  void handle_removal_request(const Request& request) override {
+    proto::FromReplica reply;
+    *reply.mutable_remove_replica_reply() =
+        log_.remove_replica(request.message.remove_replica().address());
+    peers_.send(request.connection, reply);
+  }
+
+  void handle_subscribe(const Request& request) override {
+    if (!leader_) return;
+    feed_.handle_subscribe(request.connection, request.role,
+                           std::move(*request.message.mutable_subscribe()));
+  }
+
+  // A LocateReply must follow the feed's updates up to its state. The peer repeats the request.
+  void handle_locate_request(const Request& request) override {
+    if (!leader_ || feed_.is_subscriber_behind(request.connection)) return;
+    proto::FromReplica reply;
+    *reply.mutable_locate_reply() = leader_->get_districts().get_locator().describe_location(
+        ObjectId{request.message.locate_request().object()});
+    peers_.send(request.connection, reply);
+  }
+
+  // Only the leader has the current world time. The gateway repeats an unanswered request.
+  void handle_trail_request(const Request& request) override {
+    if (!leader_) return;
+    proto::FromReplica reply;
+    *reply.mutable_trail_reply() =
+        trails_.answer_request(request.message.trail_request(),
+                               to_microseconds(environment_.get_wall_time().time_since_epoch()),
+                               clock_.get_world_time_us(environment_.get_time()));
+    peers_.send(request.connection, reply);
+  }
+
+  void handle_presence_reply(const Request& request) override {
+    prober_.record_presence(request.role);
+  }
+
+  void handle_probe_request(const Request& request) override {
+    const auto& definition = authority_.get_metadata().definition;
+    if (leader_ || !definition) return;
+    prober_.handle_request(request.connection, *definition, request.message.probe_request());
+  }
+
+  void handle_shard_message(const Request& request) override {
+    const std::string& bytes = request.message.shard_message();
+    if (leader_) return leader_->get_districts().handle_shard_message(request.connection, bytes);
+    if (fenced_leader_) return fenced_leader_->handle_request(request.connection, bytes);
+    prober_.handle_shard_message(bytes);
+  }
+
   [[nodiscard]] shard::ShardLinks* find_links() {
     if (fenced_leader_) return &fenced_leader_->get_links();
     return leader_ ? &leader_->get_districts().get_links() : nullptr;
-  }
-
-  void record_contact(Role role) {
-    absence_detector_.restart_timeout(role, environment_.get_time());
-    prober_.record_presence(role);
-  }
-
-  void evaluate_probe() {
-    std::ignore = prober_.poll();
-    const std::optional<shard::ProbeResult> result = prober_.take_result();
-    if (!result) return;
-    shard::ShardLinks& links = leader_->get_districts().get_links();
-    for (const auto& [address, reply] : result->follower_replies) {
-      for (const std::string& ping : reply.pings()) links.handle_forwarded_ping(ping);
-    }
-    successor_ = successor_selector_.select_successor(
-        *result, links.get_monitor().collect_unreachable_replicas(result->leader_address),
-        environment_.get_time());
-    if (successor_selector_.has_candidates()) prober_.skip_round_interval();
-    next_reachability_check_time_ = {};
-  }
-
-  // The shards that the leader reaches are probed too, since a successor may lack those.
-  void probe_missing_peers() {
-    const Instant now = environment_.get_time();
-    if (now < next_reachability_check_time_) return;
-    next_reachability_check_time_ = now + reachability_check_interval;
-    // Gateways wait for their snapshots in turn.
-    if (feed_.is_sending_large_snapshot()) record_contact(Role::gateway);
-    const shard::ShardLinks& links = leader_->get_districts().get_links();
-    const shard::ReachabilityMonitor& monitor = links.get_monitor();
-    proto::Status status;
-    log_.describe_replication(status);
-    std::string leader_address;
-    std::vector<std::string> follower_addresses;
-    for (const proto::ReplicaStatus& replica : status.replicas()) {
-      if (replica.is_leader()) leader_address = replica.address();
-      if (replica.is_voter() && replica.is_verified() && !replica.is_leader()) {
-        follower_addresses.push_back(replica.address());
-      }
-    }
-    std::vector<ShardId> shards = monitor.collect_disconnected_shards(leader_address);
-    const shard::MissingPeers missing{
-        .lacks_gateways = absence_detector_.is_absent(Role::gateway, now),
-        .lacks_nodes = absence_detector_.is_absent(Role::simulation, now),
-        .lacks_shards = !shards.empty()};
-    if (shards.empty()) successor_selector_.clear_candidates();
-    if (follower_addresses.empty() || !prober_.should_start_round(missing)) return;
-    if (!shards.empty())
-      std::ranges::copy(links.collect_linked_shards(), std::back_inserter(shards));
-    prober_.start_round(*authority_.get_metadata().definition, missing, shards, follower_addresses,
-                        leader_address);
   }
 
   // Ends all attachments and subscriptions. Peers renew theirs when is_leader becomes true again.
@@ -304,10 +220,7 @@ class ShardService::Implementation {
       broadcast_leader_status();
     }
     if (!is_leader) return;
-    successor_selector_.clear_candidates();
-    for (const Role role : {Role::gateway, Role::simulation}) {
-      absence_detector_.restart_timeout(role, environment_.get_time());
-    }
+    peer_loss_monitor_.start_leadership();
     clock_.start_leading(environment_.get_time(), metadata.world_time_us);
     trails_.observe_clocks(to_microseconds(environment_.get_wall_time().time_since_epoch()),
                            clock_.get_world_time_us(environment_.get_time()));
@@ -318,16 +231,6 @@ class ShardService::Implementation {
                       recent_grants_, options_, leadership_.term);
     }
     broadcast_leader_status();
-  }
-
-  // Only the leader has the current world time. The gateway repeats an unanswered request.
-  void answer_trail_request(ConnectionId connection, const proto::TrailRequest& request) {
-    if (!leader_) return;
-    proto::FromReplica reply;
-    *reply.mutable_trail_reply() = trails_.answer_request(
-        request, to_microseconds(environment_.get_wall_time().time_since_epoch()),
-        clock_.get_world_time_us(environment_.get_time()));
-    peers_.send(connection, reply);
   }
 
   void refuse_revoked_peers() {
@@ -405,10 +308,7 @@ class ShardService::Implementation {
   Leadership leadership_;
   shard::PeerTable peers_;
   shard::ShardProber prober_{environment_, peers_};
-  shard::PeerAbsenceDetector absence_detector_;
-  shard::SuccessorSelector successor_selector_{environment_};
-  std::optional<std::string> successor_;
-  Instant next_reachability_check_time_;
+  shard::PeerLossMonitor peer_loss_monitor_{environment_, authority_, log_, prober_};
   shard::LeaderClock clock_;
   shard::EventHistory events_;
   shard::RecentEvents recent_events_;

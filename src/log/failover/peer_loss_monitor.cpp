@@ -1,0 +1,68 @@
+#include "log/failover/peer_loss_monitor.h"
+
+namespace nimbara::shard {
+namespace {
+
+constexpr Duration reachability_check_interval = 50ms;
+
+}  // namespace
+
+void PeerLossMonitor::start_leadership() {
+  successor_selector_.clear_candidates();
+  for (const Role role : {Role::gateway, Role::simulation}) {
+    absence_detector_.restart_timeout(role, environment_.get_time());
+  }
+}
+
+void PeerLossMonitor::record_contact(Role role) {
+  absence_detector_.restart_timeout(role, environment_.get_time());
+  prober_.record_presence(role);
+}
+
+void PeerLossMonitor::poll(ShardLinks& links) {
+  evaluate_probe(links);
+  probe_missing_peers(links);
+}
+
+void PeerLossMonitor::evaluate_probe(ShardLinks& links) {
+  std::ignore = prober_.poll();
+  const std::optional<ProbeResult> result = prober_.take_result();
+  if (!result) return;
+  for (const auto& [address, reply] : result->follower_replies) {
+    for (const std::string& ping : reply.pings()) links.handle_forwarded_ping(ping);
+  }
+  successor_ = successor_selector_.select_successor(
+      *result, links.get_monitor().collect_unreachable_replicas(result->leader_address),
+      environment_.get_time());
+  if (successor_selector_.has_candidates()) prober_.skip_round_interval();
+  next_reachability_check_time_ = {};
+}
+
+// The shards that the leader reaches are probed too, since a successor may lack those.
+void PeerLossMonitor::probe_missing_peers(const ShardLinks& links) {
+  const Instant now = environment_.get_time();
+  if (now < next_reachability_check_time_) return;
+  next_reachability_check_time_ = now + reachability_check_interval;
+  const ReachabilityMonitor& monitor = links.get_monitor();
+  proto::Status status;
+  log_.describe_replication(status);
+  std::string leader_address;
+  std::vector<std::string> follower_addresses;
+  for (const proto::ReplicaStatus& replica : status.replicas()) {
+    if (replica.is_leader()) leader_address = replica.address();
+    if (replica.is_voter() && replica.is_verified() && !replica.is_leader()) {
+      follower_addresses.push_back(replica.address());
+    }
+  }
+  std::vector<ShardId> shards = monitor.collect_disconnected_shards(leader_address);
+  const MissingPeers missing{.lacks_gateways = absence_detector_.is_absent(Role::gateway, now),
+                             .lacks_nodes = absence_detector_.is_absent(Role::simulation, now),
+                             .lacks_shards = !shards.empty()};
+  if (shards.empty()) successor_selector_.clear_candidates();
+  if (follower_addresses.empty() || !prober_.should_start_round(missing)) return;
+  if (!shards.empty()) std::ranges::copy(links.collect_linked_shards(), std::back_inserter(shards));
+  prober_.start_round(*authority_.get_metadata().definition, missing, shards, follower_addresses,
+                      leader_address);
+}
+
+}  // namespace nimbara::shard

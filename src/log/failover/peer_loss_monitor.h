@@ -1,0 +1,41 @@
+// Starts ShardProber's rounds while the leader lacks gateways, nodes or other shards, and finds the
+// follower that should lead instead.
+#pragma once
+
+#include "log/failover/peer_absence_detector.h"
+#include "log/failover/shard_prober.h"
+#include "log/peers/shard_links.h"
+#include "log/pipeline/record_log.h"
+
+namespace nimbara::shard {
+
+class PeerLossMonitor {
+ public:
+  PeerLossMonitor(Environment& environment, const Authority& authority, const RecordLog& log,
+                  ShardProber& prober)
+      : environment_(environment), authority_(authority), log_(log), prober_(prober) {}
+
+  void start_leadership();
+  // `role` is Role::gateway or Role::simulation.
+  void record_contact(Role role);
+  // Call it in each poll of a leader.
+  void poll(ShardLinks& links);
+  [[nodiscard]] std::optional<std::string> take_successor() {
+    return std::exchange(successor_, std::nullopt);
+  }
+
+ private:
+  void evaluate_probe(ShardLinks& links);
+  void probe_missing_peers(const ShardLinks& links);
+
+  Environment& environment_;
+  const Authority& authority_;
+  const RecordLog& log_;
+  ShardProber& prober_;
+  PeerAbsenceDetector absence_detector_;
+  SuccessorSelector successor_selector_{environment_};
+  std::optional<std::string> successor_;
+  Instant next_reachability_check_time_;
+};
+
+}  // namespace nimbara::shard

@@ -1,0 +1,125 @@
+#include "log/replica/request_table.h"
+
+#include <variant>
+
+#include "core/check.h"
+#include "core/limits.h"
+#include "log/replica/leader_service.h"
+#include "protocol/codec/rules_version.h"
+
+namespace nimbara::shard {
+namespace {
+
+// Bounds the memory that parsing takes; a session record is the largest request.
+constexpr std::size_t max_request_byte_count = max_session_record_byte_count + 16;
+
+using RoleSet = unsigned;
+
+constexpr RoleSet make_role_set(Role role) { return 1U << to_number(role); }
+
+constexpr RoleSet replicas = make_role_set(Role::replica);
+constexpr RoleSet nodes = make_role_set(Role::simulation);
+constexpr RoleSet gateways = make_role_set(Role::gateway);
+constexpr RoleSet administrators = make_role_set(Role::administrator);
+constexpr RoleSet readers = nodes | gateways | administrators;
+
+using ReplicaHandler = void (ReplicaHandlers::*)(const Request&);
+using LeaderHandler = void (LeaderService::*)(const Request&);
+using DistrictHandler = void (DistrictService::*)(const Request&);
+
+enum class Admission : std::uint8_t {
+  always,
+  as_proposal,  // Refused while too many proposed bytes are unapplied.
+};
+
+struct RequestType {
+  proto::ToReplica::TypeCase type;
+  RoleSet roles;
+  std::variant<std::monostate, ReplicaHandler, LeaderHandler, DistrictHandler> handler;
+  Admission admission = Admission::always;
+};
+
+using enum proto::ToReplica::TypeCase;
+
+constexpr RequestType request_types[]{
+    {kSessionRecord, nodes, &LeaderService::handle_session_record},
+    {kInputs, nodes | gateways, &LeaderService::handle_inputs},
+    {kHeartbeat, nodes, &LeaderService::handle_heartbeat},
+    {kBusyNotice, nodes, &LeaderService::handle_busy_notice},
+    {kAccountRequest, gateways, &LeaderService::handle_account_request, Admission::as_proposal},
+    {kGatewayReport, gateways, &LeaderService::handle_gateway_report},
+    {kStageReport, gateways, &LeaderService::handle_stage_report},
+    {kProposal, administrators, &LeaderService::handle_proposal, Admission::as_proposal},
+    {kDrainNode, administrators | nodes, &LeaderService::handle_drain_node},
+
+    {kAttach, nodes, &DistrictService::handle_attach, Admission::as_proposal},
+    {kTargetRequest, nodes, &DistrictService::handle_target_request},
+    {kKeyRequest, readers, &DistrictService::handle_key_request, Admission::as_proposal},
+
+    {kHello, replicas | readers, &ReplicaHandlers::handle_hello},
+    {kSubscribe, readers, &ReplicaHandlers::handle_subscribe},
+    {kLocateRequest, readers, &ReplicaHandlers::handle_locate_request},
+    {kFeedReceipt, gateways, {}},  // It only counts as contact.
+    {kTrailRequest, gateways, &ReplicaHandlers::handle_trail_request},
+    {kPresenceReply, nodes | gateways, &ReplicaHandlers::handle_presence_reply},
+    {kProbeRequest, replicas, &ReplicaHandlers::handle_probe_request},
+    {kShardMessage, replicas, &ReplicaHandlers::handle_shard_message},
+    {kStatusRequest, administrators, &ReplicaHandlers::handle_status_request},
+    {kStreamRequest, administrators, &ReplicaHandlers::handle_stream_request},
+    {kRemoveReplica, administrators, &ReplicaHandlers::handle_removal_request},
+};
+
+const RequestType* find_request_type(const proto::ToReplica& message) {
+  const RequestType* entry =
+      std::ranges::find(request_types, message.type_case(), &RequestType::type);
+  return entry == std::end(request_types) ? nullptr : entry;
+}
+
+}  // namespace
+
+std::optional<std::string> parse_request(const Peer& peer, std::string_view bytes,
+                                         proto::ToReplica& message) {
+  // An import has whole groups, which only the transport's limit bounds, as it does a Grant.
+  if (bytes.size() > max_request_byte_count && peer.identity.role != Role::replica) {
+    return fmt::format("a message has {} bytes; the limit is {}", bytes.size(),
+                       max_request_byte_count);
+  }
+  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    return fmt::format("a message of {} bytes is not a valid ToReplica", bytes.size());
+  }
+  if (const RequestType* type = find_request_type(message);
+      type == nullptr || (type->roles & make_role_set(peer.identity.role)) == 0) {
+    const auto* field = proto::ToReplica::descriptor()->FindFieldByNumber(message.type_case());
+    return fmt::format("this credential's role may not send '{}'",
+                       field != nullptr ? field->name() : "an unknown message");
+  }
+  if (message.has_hello() == peer.has_sent_hello) {
+    return "the first message, and no other, must be a PeerHello";
+  }
+  if (message.has_hello() && message.hello().protocol_version() != peer_protocol_version) {
+    return fmt::format("protocol_version is {}; this replica supports {}",
+                       message.hello().protocol_version(), peer_protocol_version);
+  }
+  return std::nullopt;
+}
+
+void dispatch_request(const Request& request, ReplicaHandlers& replica, LeaderService* leader) {
+  const RequestType* type = find_request_type(request.message);
+  NIMBARA_CHECK(type != nullptr, "parse_request has accepted the unknown type {}",
+                static_cast<int>(request.message.type_case()));
+  if (const auto* handler = std::get_if<ReplicaHandler>(&type->handler)) {
+    return std::invoke(*handler, replica, request);
+  }
+  if (leader == nullptr) return;
+  if (type->admission == Admission::as_proposal && !leader->admit_proposal(request.connection)) {
+    return;
+  }
+  if (const auto* handler = std::get_if<LeaderHandler>(&type->handler)) {
+    return std::invoke(*handler, *leader, request);
+  }
+  if (const auto* handler = std::get_if<DistrictHandler>(&type->handler)) {
+    std::invoke(*handler, leader->get_districts(), request);
+  }
+}
+
+}  // namespace nimbara::shard
