@@ -37,6 +37,14 @@ ObjectId WorldBuilder::add_wandering_npc(const Pose& pose, std::uint32_t speed_m
   return add_object(game::make_npc(proto::KIND_NPC_VEHICLE, get_next_id(), pose, route));
 }
 
+ObjectId WorldBuilder::add_driving_npc(const Pose& pose, const Pose& waypoint,
+                                       std::uint32_t speed_mm_per_s) {
+  proto::Route route;
+  route.set_speed_mm_per_s(speed_mm_per_s);
+  *route.add_waypoints() = to_proto(waypoint.position);
+  return add_object(game::make_npc(proto::KIND_NPC_VEHICLE, get_next_id(), pose, route));
+}
+
 ObjectId WorldBuilder::add_item(ObjectId holder, std::int64_t price) {
   return add_object(game::make_item(get_next_id(), holder, price));
 }

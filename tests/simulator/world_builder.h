@@ -22,6 +22,7 @@ class WorldBuilder {
   // A door, a container or a player vehicle.
   ObjectId add_root(proto::Kind kind, const Pose& pose);
   ObjectId add_wandering_npc(const Pose& pose, std::uint32_t speed_mm_per_s);
+  ObjectId add_driving_npc(const Pose& pose, const Pose& waypoint, std::uint32_t speed_mm_per_s);
   ObjectId add_item(ObjectId holder, std::int64_t price);
   ObjectId add_stack(ObjectId holder, const std::string& type_name, std::int64_t quantity);
 

@@ -24,7 +24,9 @@ void GrantQueue::add_missing_roots(const proto::Attach& attach, const RecentGran
            higher_roots.contains(to_number(position.second));
   });
   if (positions.empty()) return;
-  grants_.push_back({.index = index});
+  grants_.push_back({.index = index,
+                     .advanced_roots = recent_grants.get_step_tracker().collect_advanced_roots(
+                         SessionId{attach.session()})});
   for (const auto& [grant_index, id] : positions) grants_.back().roots.push_back(id);
 }
 

@@ -3,9 +3,12 @@
 #include <algorithm>
 #include <ranges>
 
+#include "coordinator/failure_detector.h"
+
 namespace nimbara::shard {
 
-void RecentGrants::handle_applied(const ApplyResult& result) {
+void RecentGrants::handle_applied(const proto::Record& record, const ApplyResult& result) {
+  track_steps(record, result);
   for (const ObjectId id : result.granted_roots) {
     const Object* root = find_owned_root(id);
     if (root == nullptr) continue;
@@ -18,7 +21,38 @@ void RecentGrants::handle_applied(const ApplyResult& result) {
   sessions_.erase(result.closed_session);
 }
 
+void RecentGrants::track_steps(const proto::Record& record, const ApplyResult& result) {
+  latest_coverage_ = {};
+  if (result.verdict != proto::VERDICT_ACCEPTED) return;
+  const proto::SessionRecord& session_record = record.session_record();
+  if (session_record.has_batch())
+    steps_.record_batch(SessionId{session_record.session()}, session_record.batch().header());
+  if (result.granted_roots.empty() && !record.has_takeover()) return;
+
+  const auto current_slot =
+      static_cast<std::uint64_t>(std::chrono::microseconds{record.world_time_us()} /
+                                 coordinator::get_step_duration(authority_.get_metadata()));
+  if (record.has_takeover()) {
+    latest_coverage_ =
+        steps_.take_coverage(SessionId{record.takeover().session()}, result, current_slot);
+  } else {
+    const auto& imported_groups = record.import_entries().groups();
+    latest_coverage_.covered_slot = imported_groups.empty()
+                                        ? session_record.handoff().covered_slot()
+                                        : imported_groups[0].covered_slot();
+  }
+  std::map<SessionId, std::vector<ObjectId>> roots_by_session;
+  for (const ObjectId id : result.granted_roots) {
+    if (const Object* root = find_owned_root(id)) roots_by_session[root->session].push_back(id);
+  }
+  for (const auto& [session, roots] : roots_by_session) {
+    steps_.record_grant(session, roots, latest_coverage_.covered_slot, current_slot);
+    steps_.record_advanced_roots(session, roots, latest_coverage_);
+  }
+}
+
 void RecentGrants::handle_state_replaced() {
+  steps_.record_earlier_steps(authority_.get_metadata().steps);
   sessions_.clear();
   for (const Object& object : store_.get_elements()) {
     if (object.session == SessionId{}) continue;

@@ -52,8 +52,6 @@ void SessionTable::handle_applied(const proto::Record& record, const ApplyResult
       send_saved(writer);
     }
   }
-  if (result.verdict == proto::VERDICT_ACCEPTED && record.session_record().has_batch())
-    steps_.record_batch(writer, record.session_record().batch().header());
   std::vector<SessionId> closed_sessions;
   if (result.closed_session != SessionId{} || result.has_closed_sessions) {
     for (const auto& [session, connection] : connections_) {
@@ -73,7 +71,7 @@ void SessionTable::handle_applied(const proto::Record& record, const ApplyResult
   }
   if (result.has_map_changed) broadcast_map();
   if (result.has_definition_changed) broadcast_definition();
-  queue_grants(record, result);
+  queue_grants(result);
 }
 
 Instant SessionTable::poll(Instant now) {
@@ -245,17 +243,7 @@ void SessionTable::broadcast_definition() {
   for (const auto& [session, connection] : connections_) peers_.send_serialized(connection, bytes);
 }
 
-StepTracker::Coverage SessionTable::take_coverage(const proto::Record& record,
-                                                  const ApplyResult& result,
-                                                  std::uint64_t current_slot) {
-  if (record.has_takeover())
-    return steps_.take_coverage(SessionId{record.takeover().session()}, result, current_slot);
-  const auto& imported_groups = record.import_entries().groups();
-  return {.covered_slot = imported_groups.empty() ? record.session_record().handoff().covered_slot()
-                                                  : imported_groups[0].covered_slot()};
-}
-
-void SessionTable::queue_grants(const proto::Record& record, const ApplyResult& result) {
+void SessionTable::queue_grants(const ApplyResult& result) {
   const ObjectStore& store = authority_.get_store();
   std::map<SessionId, std::vector<ObjectId>> roots_by_session;
   for (const ObjectId id : result.granted_roots) {
@@ -264,16 +252,8 @@ void SessionTable::queue_grants(const proto::Record& record, const ApplyResult& 
       roots_by_session[store.get(id).session].push_back(id);
     }
   }
-  const auto current_slot =
-      static_cast<std::uint64_t>(std::chrono::microseconds{record.world_time_us()} /
-                                 coordinator::get_step_duration(authority_.get_metadata()));
-  const StepTracker::Coverage coverage = take_coverage(record, result, current_slot);
-  const auto& [covered_slot, advanced_roots] = coverage;
+  const auto& [covered_slot, advanced_roots] = recent_grants_.get_latest_coverage();
   for (auto& [session, roots] : roots_by_session) {
-    if (session != SessionId{}) {
-      steps_.record_grant(session, roots, covered_slot, current_slot);
-      steps_.record_advanced_roots(session, roots, coverage);
-    }
     if (!is_attached(session)) continue;
     const auto [queue, is_first_grant] = grant_queues_.try_emplace(session, store);
     queue->second.add_roots(std::move(roots), authority_.get_metadata().index, covered_slot,

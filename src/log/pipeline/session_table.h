@@ -8,7 +8,6 @@
 #include "log/pipeline/grant_queue.h"
 #include "log/pipeline/handler_quarantine.h"
 #include "log/pipeline/record_proposer.h"
-#include "log/pipeline/step_tracker.h"
 
 namespace nimbara::shard {
 
@@ -18,9 +17,7 @@ class SessionTable {
  public:
   SessionTable(const Authority& authority, const RecentGrants& recent_grants, PeerTable& peers,
                RecordProposer& proposer)
-      : authority_(authority), recent_grants_(recent_grants), peers_(peers), proposer_(proposer) {
-    steps_.record_earlier_steps(authority.get_metadata().steps);
-  }
+      : authority_(authority), recent_grants_(recent_grants), peers_(peers), proposer_(proposer) {}
 
   void handle_attach(ConnectionId connection, const proto::Attach& attach);
   void handle_disconnect(ConnectionId connection);
@@ -65,11 +62,7 @@ class SessionTable {
   void send_quarantine(ConnectionId connection);
   void broadcast_map();
   void broadcast_definition();
-  // Returns that of the grants of a record of `current_slot`.
-  [[nodiscard]] StepTracker::Coverage take_coverage(const proto::Record& record,
-                                                    const ApplyResult& result,
-                                                    std::uint64_t current_slot);
-  void queue_grants(const proto::Record& record, const ApplyResult& result);
+  void queue_grants(const ApplyResult& result);
   void send_grants(SessionId session);
 
   const Authority& authority_;
@@ -79,9 +72,8 @@ class SessionTable {
   std::map<ConnectionId, SessionId> sessions_;
   std::map<SessionId, ConnectionId> connections_;  // Of open sessions only.
   std::map<ConnectionId, std::uint64_t> opening_nonces_;
-  std::map<SessionId, GrantQueue> grant_queues_;       // Of attached sessions; never empty.
-  HashMap<SessionId, Sequence> unreported_sequences_;  // Of attached sessions.
-  StepTracker steps_{authority_.get_store()};
+  std::map<SessionId, GrantQueue> grant_queues_;            // Of attached sessions; never empty.
+  HashMap<SessionId, Sequence> unreported_sequences_;       // Of attached sessions.
   HashMap<ConnectionId, std::size_t> partial_byte_counts_;  // Of attached connections.
   std::vector<SessionId> new_attachments_;
   proto::GrowthRestrictions restrictions_;

@@ -14,6 +14,7 @@ constexpr std::uint64_t max_tracked_lag_slot_count = 16;
 // The history has the order of the steps, but not their slots. So a BATCH_STEP counts as slot 0,
 // and a later BATCH_EARLY_STEP as slot 1.
 void StepTracker::record_earlier_steps(const StepHistory& history) {
+  sessions_.clear();
   proto::ShardState state;
   history.save_steps(state);
   auto& records = *state.mutable_latest_steps();
@@ -60,6 +61,15 @@ void StepTracker::record_advanced_roots(SessionId session, std::span<const Objec
     if (coverage.advanced_roots.contains(id))
       sessions_[session].advanced_roots[coverage.covered_slot + 1].insert(id);
   }
+}
+
+HashSet<ObjectId> StepTracker::collect_advanced_roots(SessionId session) const {
+  HashSet<ObjectId> roots;
+  if (const auto entry = sessions_.find(session); entry != sessions_.end()) {
+    for (const auto& [slot, ids] : entry->second.advanced_roots)
+      roots.insert(ids.begin(), ids.end());
+  }
+  return roots;
 }
 
 StepTracker::Coverage StepTracker::take_coverage(SessionId session, const ApplyResult& result,

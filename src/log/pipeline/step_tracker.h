@@ -19,7 +19,7 @@ class StepTracker {
 
   explicit StepTracker(const ObjectStore& store) : store_(store) {}
 
-  // Call it first. `history` has the steps that were saved before this leadership.
+  // Forgets everything but `history`, which is that of a checkpoint.
   void record_earlier_steps(const StepHistory& history);
   void record_batch(SessionId session, const proto::BatchHeader& header);
   void record_grant(SessionId session, std::span<const ObjectId> roots, std::uint64_t covered_slot,
@@ -27,6 +27,8 @@ class StepTracker {
   // Call it after record_grant, with the same `roots`.
   void record_advanced_roots(SessionId session, std::span<const ObjectId> roots,
                              const Coverage& coverage);
+  // Returns the roots that were recently granted to `session` one step ahead of the others.
+  [[nodiscard]] HashSet<ObjectId> collect_advanced_roots(SessionId session) const;
   // `result` is that of the takeover of `session`, which this forgets.
   [[nodiscard]] Coverage take_coverage(SessionId session, const ApplyResult& result,
                                        std::uint64_t current_slot);

@@ -79,7 +79,7 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
     trails_.handle_applied(record, result);
     if (record.has_revoke_credential()) refuse_revoked_peers();
     feed_.handle_applied(record, result);
-    recent_grants_.handle_applied(result);
+    recent_grants_.handle_applied(record, result);
     if (leader_) return leader_->handle_applied(record, result);
     if (fenced_leader_) {
       fenced_leader_->handle_applied();

@@ -45,8 +45,8 @@ MovementSystem::MovementSystem(SessionContext& context, PartitionWriter& writer,
       controllers_(controllers),
       planner_(planner) {}
 
-void MovementSystem::adopt_root(const Object& root, Slot covered_slot) {
-  get_state(root) = {.covered_slot = covered_slot};
+void MovementSystem::adopt_root(const Object& root, Slot covered_slot, bool is_advanced) {
+  get_state(root) = {.is_advanced = is_advanced, .covered_slot = covered_slot};
   refresh_root(root);
 }
 
@@ -246,7 +246,12 @@ bool MovementSystem::step_group(const Object& member, Slot slot) {
   } else {
     members_ = store_.collect_group(member);
   }
-  for (const ObjectId id : members_) get_state(store_.get(id)).last_pass = pass_;
+  for (const ObjectId id : members_) {
+    RootState& state = get_state(store_.get(id));
+    state.last_pass = pass_;
+    if (state.covered_slot <= slot && std::exchange(state.is_advanced, false))
+      state.covered_slot = slot;
+  }
   const game::Steering steering = game::find_steering(store_, member);
   const Object& root = store_.get(steering.root);
   RootState& state = get_state(root);

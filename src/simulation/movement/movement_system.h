@@ -18,8 +18,9 @@ class MovementSystem {
   MovementSystem(SessionContext& context, PartitionWriter& writer, ControllerTable& controllers,
                  HandoffPlanner& planner);
 
-  // The root takes no step up to `covered_slot`, which its previous owner has simulated.
-  void adopt_root(const Object& root, Slot covered_slot);
+  // The root takes no step up to `covered_slot`, which its previous owner has simulated. If
+  // `is_advanced`, it omits one step even if the partition skips `covered_slot`.
+  void adopt_root(const Object& root, Slot covered_slot, bool is_advanced);
   // A group that a player steers takes no step until the doors on its path are loaded. `root` is
   // the group's steering root.
   [[nodiscard]] bool is_suspended(const Object& root) const {
@@ -50,6 +51,7 @@ class MovementSystem {
     std::uint32_t leg_step_count = 0;
     bool is_weaving = false;      // A free NPC whose element of courses_ matches its route.
     bool is_stopped = false;      // Frozen, or stopped by a loan or a full presence queue.
+    bool is_advanced = false;     // From adopt_root until it has omitted that step.
     std::uint64_t last_pass = 0;  // The latest call of step_all or step_roots that visited it.
     Slot covered_slot{};
     Slot early_slot{};  // Of the latest step_early that moved it.

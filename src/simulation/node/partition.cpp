@@ -82,7 +82,9 @@ void Partition::adopt_objects(std::vector<Object> objects, Slot covered_slot, Mo
   const Slot latest_slot{to_number(context_.get_current_slot()) + max_clock_skew_slot_count};
   const Slot skipped_slot =
       covered_slot > scheduler_.get_covered_slot() ? std::min(covered_slot, latest_slot) : Slot{};
-  const Slot advanced_slot = std::min(get_successor(covered_slot), latest_slot);
+  const Slot advanced_slot = std::min(
+      get_successor(can_catch_up(covered_slot) ? covered_slot : scheduler_.get_covered_slot()),
+      latest_slot);
   std::vector<ObjectId> root_ids;
   for (Object& object : objects) {
     if (object.is_root()) root_ids.push_back(object.id);
@@ -92,7 +94,7 @@ void Partition::adopt_objects(std::vector<Object> objects, Slot covered_slot, Mo
     const Object& root = store_.get(id);
     if (game::get_kind(root) == proto::KIND_PLAYER_CHARACTER) inputs_.adopt_character(root);
     const bool is_advanced = std::ranges::binary_search(advanced_roots, to_number(id));
-    movement_.adopt_root(root, is_advanced ? advanced_slot : skipped_slot);
+    movement_.adopt_root(root, is_advanced ? advanced_slot : skipped_slot, is_advanced);
     planner_.adopt_root(root);
     refresh_scripts(root, CreationGate::Cause::adoption);
     scripts_.adopt_root(id);
@@ -256,13 +258,15 @@ void Partition::refresh_scripts(const Object& root, CreationGate::Cause cause) {
   dormancy_.refresh_root(root);
 }
 
+bool Partition::can_catch_up(Slot covered_slot) const {
+  return covered_slot != Slot{} && to_number(covered_slot) + max_catch_up_slot_count >=
+                                       to_number(scheduler_.get_covered_slot());
+}
+
 // Takes the steps that this partition took while the roots were in transit.
 void Partition::catch_up(std::span<const ObjectId> root_ids, Slot covered_slot) {
+  if (!can_catch_up(covered_slot)) return;
   const Slot last_slot = scheduler_.get_covered_slot();
-  if (covered_slot == Slot{} ||
-      to_number(covered_slot) + max_catch_up_slot_count < to_number(last_slot)) {
-    return;
-  }
   std::set<ObjectId> members;
   for (const ObjectId id : root_ids) {
     if (!members.contains(id))
