@@ -1,5 +1,8 @@
 #include "tools/checker/evidence/step_expander.h"
 
+#include <algorithm>
+#include <set>
+
 #include "tools/checker/evidence/movement_decoder.h"
 
 namespace nimbara::bench {
@@ -23,7 +26,8 @@ void StepExpander::expand_entry(proto::DumpEntry& entry) {
   if (is_accepted && entry.record().has_takeover()) {
     closed_session_steps_.insert(steps_.extract(entry.record().takeover().session()));
   }
-  if (entry.record().session_record().batch().slices().empty() ||
+  const proto::Batch& batch = entry.record().session_record().batch();
+  if ((batch.slices().empty() && batch.movement().empty()) ||
       entry.verdict() == proto::VERDICT_DUPLICATE) {
     return;
   }
@@ -40,7 +44,11 @@ void StepExpander::expand_record(proto::SessionRecord& record, SessionSteps& ste
     return step.second.sequence + max_sequence_distance < record.sequence();
   });
   Step& step = steps[{record.batch().header().partition(), record.batch().header().type()}];
-  const Step previous = std::exchange(step, {record.sequence()});
+  Step previous = std::exchange(step, {record.sequence()});
+  if (!record.batch().movement().empty()) {
+    step.packed_slices = std::move(previous.packed_slices);
+    return expand_packed_step(step.packed_slices, *record.mutable_batch());
+  }
   step.keys.reserve(record.batch().slices().size());
   for (proto::MovementSlice& slice : *record.mutable_batch()->mutable_slices()) {
     const auto base = previous.keys.find(read_cell(slice));
@@ -56,16 +64,34 @@ void StepExpander::expand_record(proto::SessionRecord& record, SessionSteps& ste
 
 bool StepExpander::matches_checkpoint(const proto::ShardState& checkpoint) const {
   if (checkpoint.rules_version() < first_rules_version) return checkpoint.latest_steps().empty();
-  std::map<std::uint32_t, SessionSteps> saved_steps;
+  std::set<const Step*> matched_steps;
   for (const proto::SessionRecord& record : checkpoint.latest_steps()) {
     const proto::BatchHeader& header = record.batch().header();
-    Step& step = saved_steps[record.session()][{header.partition(), header.type()}];
-    step.sequence = record.sequence();
-    for (const proto::MovementSlice& slice : record.batch().slices()) {
-      step.keys.emplace(read_cell(slice), get_slice_keys(slice.rows()));
-    }
+    const auto steps = steps_.find(record.session());
+    if (steps == steps_.end()) return false;
+    const auto step = steps->second.find({header.partition(), header.type()});
+    if (step == steps->second.end() || !step->second.matches_record(record)) return false;
+    matched_steps.insert(&step->second);
   }
-  return saved_steps == steps_;
+  std::size_t step_count = 0;
+  for (const auto& [session, steps] : steps_) step_count += steps.size();
+  return matched_steps.size() == step_count;
+}
+
+bool StepExpander::Step::matches_record(const proto::SessionRecord& record) const {
+  const auto& slices = record.batch().slices();
+  if (record.sequence() != sequence) return false;
+  if (!packed_slices.empty()) {
+    return std::equal(slices.begin(), slices.end(), packed_slices.begin(), packed_slices.end(),
+                      [](const proto::MovementSlice& saved, const PackedSliceKeys& expected) {
+                        return read_cell(saved) == expected.cell &&
+                               get_slice_keys(saved.rows()) == expected.encoded_keys;
+                      });
+  }
+  HashMap<Cell, std::string> saved_keys;
+  for (const proto::MovementSlice& slice : slices)
+    saved_keys.emplace(read_cell(slice), get_slice_keys(slice.rows()));
+  return saved_keys == keys;
 }
 
 }  // namespace nimbara::bench

@@ -8,6 +8,7 @@
 #include "core/containers.h"
 #include "core/geometry.h"
 #include "protocol/record.pb.h"
+#include "tools/checker/evidence/packed_step_decoder.h"
 
 namespace nimbara::bench {
 
@@ -23,7 +24,10 @@ class StepExpander {
   struct Step {
     std::uint64_t sequence = 0;
     HashMap<Cell, std::string> keys;
-    bool operator==(const Step&) const = default;
+    std::vector<PackedSliceKeys> packed_slices;  // Instead of `keys`, for Batch.movement.
+
+    // Returns whether an element of ShardState.latest_steps describes this step.
+    [[nodiscard]] bool matches_record(const proto::SessionRecord& record) const;
   };
   using SessionSteps = std::map<std::pair<std::uint32_t, int>, Step>;  // By partition and type.
 

@@ -381,6 +381,8 @@ ObjectNumber Replay::load_object(const proto::Object& message) {
   object.heading = message.pose().heading();
   object.last_move_sequence = message.last_move_sequence();
   object.motion_state = from_proto(message.motion_state());
+  object.posture =
+      message.has_posture() ? std::make_shared<proto::Posture>(message.posture()) : nullptr;
   return number;
 }
 

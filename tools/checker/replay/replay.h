@@ -64,6 +64,7 @@ class Replay {
     float max_step_squared = 0;
     ShardId shard{};  // in_transit from a seal until the import.
     MotionState motion_state;
+    std::shared_ptr<const proto::Posture> posture;  // Null if it is zero.
   };
 
   struct TouchedObject {
@@ -284,6 +285,7 @@ class Replay {
   void apply_row(const DecodedRow& row, ObjectNumber number);
   void start_runs();
   void check_speed(ObjectNumber number);
+  void apply_postures(const proto::Batch& batch);
   void apply_motion_states(const proto::Batch& batch, SessionId session);
   void check_group_movement();
   [[nodiscard]] bool extend_run(ObjectNumber number, const DecodedRow& row);

@@ -78,6 +78,7 @@ void Replay::apply_batch(const proto::Batch& batch, SessionId session) {
   for (const TouchedObject& touched : touched_objects_)
     refresh_cached_fields(objects_[touched.number]);
   apply_slices();
+  apply_postures(batch);
   apply_motion_states(batch, session);
   check_group_movement();
   finish_touched_objects();
@@ -397,6 +398,19 @@ void Replay::check_speed(ObjectNumber number) {
   report({exact_replay}, "object {} moves at {:.2f} m/s; its limit is {:.2f} m/s", get_id(number),
          to_meters(std::sqrt(step_squared)) * timeline_.definition.tick_hz(),
          get_speed_limit_mps(*object.details));
+}
+
+// Each belongs to a row, which apply_slices has checked.
+void Replay::apply_postures(const proto::Batch& batch) {
+  for (const proto::MovementSlice& slice : batch.slices()) {
+    for (const proto::MovementSlice::RowPosture& row : slice.postures()) {
+      const ObjectNumber number = timeline_.find_object(ObjectId{row.object()});
+      if (number == no_object) continue;
+      objects_[number].posture = row.posture().ByteSizeLong() == 0
+                                     ? nullptr
+                                     : std::make_shared<proto::Posture>(row.posture());
+    }
+  }
 }
 
 void Replay::apply_motion_states(const proto::Batch& batch, SessionId session) {

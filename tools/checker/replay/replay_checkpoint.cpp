@@ -113,6 +113,7 @@ proto::Object Replay::describe_object(ObjectNumber number) const {
   if (object.motion_state != MotionState{}) {
     *message.mutable_motion_state() = to_proto(object.motion_state);
   }
+  if (object.posture) *message.mutable_posture() = *object.posture;
   message.set_holder(to_number(details.holder));
   *message.mutable_data() = details.data;
   return message;
