@@ -28,7 +28,11 @@ echo "ShellCheck"
 list_files '*.sh' | xargs -0 shellcheck --severity=warning .ci/run || exit_code=1
 
 echo "clang-tidy"
-list_files '*.cpp' | xargs -0 -n 1 -P "$job_count" clang-tidy-22 --quiet -p "$build_directory" 2>&1 |
+# Clang can't read GCC's precompiled headers. Without them it also finds missing includes.
+mkdir -p "$build_directory/lint"
+sed -E 's/ -include [^ ]+cmake_pch\.hxx//; s/ -fpch-preprocess//' "$build_directory/compile_commands.json" \
+  > "$build_directory/lint/compile_commands.json"
+list_files '*.cpp' | xargs -0 -n 1 -P "$job_count" clang-tidy-22 --quiet -p "$build_directory/lint" 2>&1 |
   sed --unbuffered -E '/^[0-9]+ warnings? generated\.$/d' || exit_code=1
 
 exit $exit_code

@@ -1,7 +1,7 @@
 # A shared library may contain these static ones. Without interposition their code is as fast as in
 # an executable.
 foreach(library nimbara_client nimbara_core nimbara_net nimbara_protocol)
-  set_target_properties(${library} PROPERTIES POSITION_INDEPENDENT_CODE ON)
+  set_target_properties(${library} PROPERTIES POSITION_INDEPENDENT_CODE ON DISABLE_PRECOMPILE_HEADERS ON)
   target_compile_options(${library} PRIVATE -fno-semantic-interposition)
 endforeach()
 

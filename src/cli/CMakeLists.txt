@@ -1,5 +1,6 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(nimbara ${sources})
+nimbara_reuse_headers(nimbara library_headers)
 target_link_libraries(nimbara PRIVATE nimbara_bench_remote nimbara_gateway nimbara_map nimbara_monitoring nimbara_simulation
                                       nimbara_backup nimbara_console nimbara_log nimbara_level nimbara_world CLI11::CLI11)
 # jemalloc halves the time spent in malloc and free (journal/transport.md). A sanitizer has its own.
