@@ -1,6 +1,7 @@
 #include "tools/bots/action_chooser.h"
 
 #include "tools/bots/actions.h"
+#include "tools/bots/target_lookup.h"
 
 namespace nimbara::bench {
 namespace {
@@ -29,33 +30,12 @@ std::vector<ActionKind> ActionChooser::draw_kinds() {
   return kinds;
 }
 
-std::vector<ObjectId> ActionChooser::list_targets(ActionKind kind) const {
-  std::vector<ObjectId> targets;
-  const Workload& workload = context_.workload;
-  const proto::Kind target_kind = get_target_kind(kind);
-  const Point own_position = context_.player.get_position();
-  // Sampled bots take this branch too, so that their choices don't reveal them.
-  if (target_kind == proto::KIND_PLAYER_CHARACTER && context_.get_scenario().run.has_light_bots) {
-    for (const std::size_t index : workload.list_players_in_range(own_position)) {
-      const ObjectId id = workload.get_world().players[index].character;
-      if (is_reachable(own_position, workload.get_position(index)) &&
-          is_valid_player(kind, id, workload.get_status(index) == PlayerStatus::coupled)) {
-        targets.push_back(id);
-      }
-    }
-    return targets;
-  }
-  for (const ViewObject& object : context_.player.get_client().get_view()) {
-    if (object.kind == target_kind && is_valid_target(kind, object, own_position)) {
-      targets.push_back(object.id);
-    }
-  }
-  return targets;
-}
-
 ObjectId ActionChooser::draw_target(ActionKind kind) {
   if (is_remote(kind)) return draw_remote_target();
-  std::vector<ObjectId> candidates = list_targets(kind);
+  std::vector<ObjectId> candidates;
+  for (const Target& target : list_targets_in_range(context_, get_target_kind(kind))) {
+    if (is_valid_target(kind, target)) candidates.push_back(target.id);
+  }
   if (candidates.empty()) return {};
   // Every bot ranks by id, so neighbours agree on which targets are popular.
   const std::size_t rank = random_.draw_zipf_rank(candidates.size(), phase_.target_zipf_exponent);
@@ -110,26 +90,21 @@ proto::Action ActionChooser::draw_invalid_action() {
   return make_action(ActionKind::toggle_door, unknown_object);
 }
 
-bool ActionChooser::is_reachable(Point own_position, Point position) const {
-  return get_length(position - own_position) <= context_.get_scenario().city.interaction_radius_m &&
-         !context_.workload.get_doors().has_door_between(own_position, position);
-}
-
-bool ActionChooser::is_valid_player(ActionKind kind, ObjectId id, bool is_coupled) const {
-  return id != context_.get_identity().character && context_.workload.is_player(id) &&
-         (kind != ActionKind::grapple || (!is_coupled && !context_.workload.is_reserved(id)));
-}
-
-// `object` has the kind that the action targets.
-bool ActionChooser::is_valid_target(ActionKind kind, const ViewObject& object,
-                                    Point own_position) const {
-  if (!is_reachable(own_position, to_point(object.position))) return false;
-  if (object.kind == proto::KIND_PLAYER_CHARACTER) {
-    return is_valid_player(kind, object.id, !object.details->links.empty());
+bool ActionChooser::is_valid_target(ActionKind kind, const Target& target) const {
+  const Workload& workload = context_.workload;
+  const Point position = context_.player.get_position();
+  if (target.kind != get_target_kind(kind) ||
+      get_length(target.position - position) > context_.get_scenario().city.interaction_radius_m ||
+      workload.get_doors().has_door_between(position, target.position)) {
+    return false;
   }
-  const proto::PublicState& state = object.details->public_state;
-  return !context_.workload.is_reserved(object.id) &&
-         (kind != ActionKind::mount || state.riders_size() < static_cast<int>(state.seat_count()));
+  if (target.kind == proto::KIND_PLAYER_CHARACTER) {
+    return target.id != context_.get_identity().character && workload.is_player(target.id) &&
+           (kind != ActionKind::grapple ||
+            (!target.is_coupled && !workload.is_reserved(target.id)));
+  }
+  return !workload.is_reserved(target.id) &&
+         (kind != ActionKind::mount || target.rider_count < target.seat_count);
 }
 
 ObjectId ActionChooser::draw_remote_target() {
@@ -144,11 +119,8 @@ ObjectId ActionChooser::draw_remote_target() {
 std::optional<proto::Action> ActionChooser::draw_acquisition(ActionKind kind) {
   const Client& client = context_.player.get_client();
   const Inspection& inspection = client.get_inspection();
-  const ViewObject* holder = client.find_object(inspection.holder);
-  if (!inspection.is_accessible || holder == nullptr || holder->kind != get_target_kind(kind) ||
-      !is_valid_target(kind, *holder, context_.player.get_position())) {
-    return std::nullopt;
-  }
+  const std::optional<Target> holder = find_target(context_, inspection.holder);
+  if (!inspection.is_accessible || !holder || !is_valid_target(kind, *holder)) return std::nullopt;
   std::vector<const HeldItem*> items;
   for (const HeldItem& item : inspection.contents) {
     if (kind == ActionKind::take ||

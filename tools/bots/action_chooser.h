@@ -20,11 +20,7 @@ class ActionChooser {
   [[nodiscard]] proto::Action draw_invalid_action();
 
  private:
-  [[nodiscard]] std::vector<ObjectId> list_targets(ActionKind kind) const;
-  [[nodiscard]] bool is_reachable(Point own_position, Point position) const;
-  [[nodiscard]] bool is_valid_player(ActionKind kind, ObjectId id, bool is_coupled) const;
-  [[nodiscard]] bool is_valid_target(ActionKind kind, const ViewObject& object,
-                                     Point own_position) const;
+  [[nodiscard]] bool is_valid_target(ActionKind kind, const Target& target) const;
   [[nodiscard]] ObjectId draw_remote_target();
   [[nodiscard]] std::optional<proto::Action> draw_acquisition(ActionKind kind);
   [[nodiscard]] const HeldItem* draw_item(const std::vector<const HeldItem*>& items);

@@ -50,12 +50,11 @@ std::optional<ClientHistory> make_identity(const Workload& workload, const Cohor
       .is_sampled = options.is_sampled};
 }
 
-// A light bot keeps what its behaviors read from the view: vehicles, shops, doors and containers.
+// A light bot reads only its character and the vehicles and containers of its group from the view.
 ObjectFilter make_view_filter(const Scenario& scenario, const BotOptions& options) {
   if (!scenario.run.has_light_bots || options.is_sampled) return {};
   return [](ObjectId /*id*/, proto::Kind kind) {
-    return kind != proto::KIND_PLAYER_CHARACTER && kind != proto::KIND_NPC_PEDESTRIAN &&
-           kind != proto::KIND_NPC_VEHICLE;
+    return kind == proto::KIND_PLAYER_VEHICLE || kind == proto::KIND_CONTAINER;
   };
 }
 
@@ -225,6 +224,7 @@ Instant Bot::send_inputs(double time_s, Instant now) {
   if (!player_.is_active()) {
     was_active_ = false;
     workload_.publish_status(context_.player_index, PlayerStatus::offline);
+    publish_vehicle({});
     gateway_index_ = gateway_addresses_.size();
     return now + reaction_interval;
   }
@@ -269,10 +269,30 @@ void Bot::publish_state() {
   workload_.publish_position(context_.player_index, player_.get_position());
   workload_.publish_status(context_.player_index,
                            player_.is_coupled() ? PlayerStatus::coupled : PlayerStatus::uncoupled);
+  publish_vehicle(player_.is_mounted() ? player_.get_parent() : ObjectId{});
   gateway_index_ =
       std::ranges::find(gateway_addresses_, player_.get_client().get_active_address()) -
       gateway_addresses_.begin();
   if (!is_ready_ && (rider_ == nullptr || rider_->is_ready())) is_ready_ = true;
+}
+
+void Bot::publish_vehicle(ObjectId vehicle) {
+  if (!workload_.get_scenario().run.has_light_bots) return;
+  TargetIndex& targets = workload_.get_targets();
+  if (vehicle != published_vehicle_) {
+    targets.add_riders(std::exchange(published_vehicle_, vehicle), -1);
+    targets.add_riders(vehicle, 1);
+  }
+  if (vehicle == ObjectId{}) return;
+  const Client& client = player_.get_client();
+  const ViewObject& object = *client.find_object(vehicle);
+  targets.publish_position(vehicle, to_point(object.position));
+  // A link that is not a rider's leads to an attached vehicle or container.
+  if (std::ssize(object.details->links) == object.details->public_state.riders_size()) return;
+  for (const ObjectId id : object.details->links) {
+    const ViewObject* member = client.find_object(id);
+    if (member != nullptr) targets.publish_position(id, to_point(member->position));
+  }
 }
 
 }  // namespace nimbara::bench

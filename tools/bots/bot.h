@@ -58,6 +58,8 @@ class Bot final : public StampedProcess {
   [[nodiscard]] Instant send_inputs(double time_s, Instant now);
   void send_move(Instant scheduled_time);
   void publish_state();
+  // `vehicle` is the one that the character rides, or 0.
+  void publish_vehicle(ObjectId vehicle);
 
   Environment& environment_;
   Workload& workload_;
@@ -79,6 +81,7 @@ class Bot final : public StampedProcess {
   Instant workload_time_;  // The result of the latest run_workload.
   Instant move_time_ = Instant::max();
   Instant reaction_time_;
+  ObjectId published_vehicle_{};  // TargetIndex counts this bot among its riders.
   std::atomic<bool> is_ready_ = false;
   std::atomic<std::size_t> gateway_index_;
 };

@@ -1,6 +1,7 @@
 #include "tools/bots/burst_participant.h"
 
 #include "tools/bots/actions.h"
+#include "tools/bots/target_lookup.h"
 
 namespace nimbara::bench {
 namespace {
@@ -125,9 +126,8 @@ std::optional<Point> BurstParticipant::get_meeting_point() const {
     return context_.workload.get_position(
         plan_.player_indexes[plan_.sender_count + contested_index_ % plan_.targets.size()]);
   }
-  const ViewObject* target = context_.player.get_client().find_object(get_target(0));
-  return target != nullptr ? to_point(target->position)
-                           : context_.workload.get_initial_position(get_target(0));
+  const std::optional<Target> target = find_target(context_, get_target(0));
+  return target ? target->position : context_.workload.get_initial_position(get_target(0));
 }
 
 ObjectId BurstParticipant::get_target(std::size_t input_index) const {

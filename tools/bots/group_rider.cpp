@@ -1,6 +1,7 @@
 #include "tools/bots/group_rider.h"
 
 #include "tools/bots/actions.h"
+#include "tools/bots/target_lookup.h"
 
 namespace nimbara::bench {
 namespace {
@@ -65,6 +66,9 @@ bool GroupRider::is_ready() const {
 std::optional<Point> GroupRider::get_velocity_override(double time_s) const {
   if (time_s < formation_time_s_ || time_s >= dismount_time_s_) return std::nullopt;
   if (time_s < settings_.window_s.min) return Point{};
+  if (context_.player.get_parent() != vehicle_.id) {
+    return find_target(context_, vehicle_.id) ? vehicle_velocity_mps_ : Point{};
+  }
   const Client& client = context_.player.get_client();
   const ViewObject* vehicle = client.find_object(vehicle_.id);
   if (vehicle == nullptr) return Point{};
@@ -120,6 +124,12 @@ void GroupRider::plan_link_actions(ObjectId object, ObjectId parent,
 
 // A passenger's inputs carry the vehicle's velocity, which it then keeps during a remount.
 void GroupRider::track_vehicle() {
+  TargetIndex& targets = context_.workload.get_targets();
+  if (context_.get_scenario().run.has_light_bots && context_.player.get_parent() != vehicle_.id) {
+    vehicle_velocity_mps_ = targets.get_velocity(vehicle_.id);
+    last_vehicle_state_.reset();
+    return;
+  }
   const ViewObject* vehicle = context_.player.get_client().find_object(vehicle_.id);
   if (vehicle == nullptr) return;
   if (last_vehicle_state_ && vehicle->tick > last_vehicle_state_->tick) {
@@ -127,6 +137,7 @@ void GroupRider::track_vehicle() {
     vehicle_velocity_mps_ =
         to_point(vehicle->position - last_vehicle_state_->position) *
         (context_.get_scenario().city.tick_hz / static_cast<double>(tick_count));
+    targets.publish_velocity(vehicle_.id, vehicle_velocity_mps_);
   }
   last_vehicle_state_ = static_cast<const ObjectState&>(*vehicle);
 }
@@ -143,10 +154,10 @@ std::optional<proto::Action> GroupRider::get_boarding_action() const {
   const Player& player = context_.player;
   if (player.is_coupled()) return player.is_mounted() ? make_dismount() : make_release();
   const Workload& workload = context_.workload;
-  const ViewObject* vehicle = player.get_client().find_object(vehicle_.id);
+  const std::optional<Target> vehicle = find_target(context_, vehicle_.id);
   Point position = workload.get_initial_position(vehicle_.id);
-  if (vehicle != nullptr) {
-    position = to_point(vehicle->position);
+  if (vehicle) {
+    position = vehicle->position;
   } else if (get_length(vehicle_velocity_mps_) > 0) {
     position = workload.get_position(seat_.group->vehicles.front().rider_indexes.front());
   }
@@ -156,10 +167,8 @@ std::optional<proto::Action> GroupRider::get_boarding_action() const {
     if (!needs_privilege(context_.get_scenario(), seat_)) return std::nullopt;
     return make_teleport(position);
   }
-  if (vehicle == nullptr) return std::nullopt;
   // The first rider to board steers.
-  const bool is_empty = vehicle->details->public_state.riders().empty();
-  if (is_empty && seat_.seat_index > 0) return std::nullopt;
+  if (!vehicle || (vehicle->rider_count == 0 && seat_.seat_index > 0)) return std::nullopt;
   return make_action(ActionKind::mount, vehicle_.id);
 }
 

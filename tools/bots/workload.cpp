@@ -43,6 +43,7 @@ Workload::Workload(Scenario scenario)
     : scenario_(std::move(scenario)),
       world_(generate_world(scenario_)),
       zones_(scenario_),
+      targets_(world_),
       objects_by_kind_(proto::Kind_ARRAYSIZE),
       positions_(world_.players.size()),
       statuses_(world_.players.size()) {
@@ -156,13 +157,11 @@ Instant Workload::to_instant(double time_s) const {
 }
 
 void Workload::publish_position(std::size_t player_index, Point position) {
-  positions_[player_index].store({static_cast<float>(position.x), static_cast<float>(position.y)},
-                                 std::memory_order_relaxed);
+  positions_[player_index].store(position);
 }
 
 Point Workload::get_position(std::size_t player_index) const {
-  const CompactPoint position = positions_[player_index].load(std::memory_order_relaxed);
-  return {position.x, position.y};
+  return positions_[player_index].load();
 }
 
 // A store of the same value would invalidate the cache line for the other threads.
@@ -170,17 +169,18 @@ void Workload::publish_status(std::size_t player_index, PlayerStatus status) {
   if (statuses_[player_index] != status) statuses_[player_index] = status;
 }
 
-std::vector<std::size_t> Workload::list_players_in_range(Point position) const {
-  const double radius_m = scenario_.city.interaction_radius_m;
-  std::vector<std::size_t> indexes;
+std::vector<Target> Workload::list_online_players(Point center, double radius_m) const {
+  std::vector<Target> players;
   for (std::size_t index = 0; index < positions_.size(); ++index) {
-    const Point offset = get_position(index) - position;
-    if (offset.x * offset.x + offset.y * offset.y <= radius_m * radius_m &&
-        get_status(index) != PlayerStatus::offline) {
-      indexes.push_back(index);
-    }
+    if (!positions_[index].is_within(center, radius_m)) continue;
+    const PlayerStatus status = get_status(index);
+    if (status == PlayerStatus::offline) continue;
+    players.push_back({.id = world_.players[index].character,
+                       .kind = proto::KIND_PLAYER_CHARACTER,
+                       .position = get_position(index),
+                       .is_coupled = status == PlayerStatus::coupled});
   }
-  return indexes;
+  return players;
 }
 
 Point Workload::get_centroid(const std::string& cohort) const {

@@ -5,6 +5,7 @@
 #include <limits>
 #include <mutex>
 
+#include "tools/bots/target_index.h"
 #include "tools/history/history.h"
 #include "tools/scenario/zones.h"
 #include "tools/world/door_map.h"
@@ -41,6 +42,7 @@ class Workload {
   [[nodiscard]] const GeneratedWorld& get_world() const { return world_; }
   [[nodiscard]] const ZoneMap& get_zones() const { return zones_; }
   [[nodiscard]] const DoorMap& get_doors() const { return doors_; }
+  [[nodiscard]] TargetIndex& get_targets() { return targets_; }
   [[nodiscard]] const std::vector<BurstPlan>& get_burst_plans() const { return burst_plans_; }
   // Returns the initial objects of `kind` in ascending order.
   [[nodiscard]] const std::vector<ObjectId>& get_objects(proto::Kind kind) const;
@@ -68,8 +70,7 @@ class Workload {
   [[nodiscard]] PlayerStatus get_status(std::size_t player_index) const {
     return statuses_[player_index];
   }
-  // Returns the indexes of the online players within the interaction radius of `position`.
-  [[nodiscard]] std::vector<std::size_t> list_players_in_range(Point position) const;
+  [[nodiscard]] std::vector<Target> list_online_players(Point center, double radius_m) const;
 
   // Returns whether a phase that needs the positions of its NPCs starts in `window_s`.
   [[nodiscard]] bool needs_npc_positions(Range window_s) const;
@@ -95,6 +96,7 @@ class Workload {
   GeneratedWorld world_;
   ZoneMap zones_;
   DoorMap doors_;
+  TargetIndex targets_;
   std::vector<std::vector<ObjectId>> objects_by_kind_;
   HashSet<ObjectId> reserved_objects_;
   HashSet<ObjectId> player_characters_;
@@ -102,11 +104,7 @@ class Workload {
   std::vector<std::size_t> local_players_;
 
   std::atomic<Instant> start_time_ = Instant::max();
-  struct CompactPoint {
-    float x = 0;
-    float y = 0;
-  };
-  std::vector<std::atomic<CompactPoint>> positions_;
+  std::vector<AtomicPoint> positions_;
   std::vector<std::atomic<PlayerStatus>> statuses_;
   mutable std::mutex status_mutex_;  // Guards the members below.
   HashMap<ObjectId, Point> npc_positions_;
