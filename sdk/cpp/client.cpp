@@ -1,9 +1,11 @@
 #include "client.h"
 
+#include <boost/container/small_vector.hpp>
 #include <deque>
 
 #include "core/check.h"
 #include "core/limits.h"
+#include "core/prefetch.h"
 #include "game/transaction/constants.h"
 #include "gateway_pair.h"
 #include "protocol/codec/conversions.h"
@@ -86,8 +88,8 @@ std::vector<HeldItem> extract_items(const std::vector<HeldItem>& inventory,
 class Client::Session final : private sdk::GatewayPair::Listener {
  public:
   Session(Environment& environment, ClientOptions options, ClientObserver& observer)
-      : environment_(environment),
-        options_(std::move(options)),
+      : options_(std::move(options)),
+        environment_(environment),
         observer_(observer),
         gateways_(environment, options_, *this),
         view_(options_.view_filter),
@@ -106,17 +108,24 @@ class Client::Session final : private sdk::GatewayPair::Listener {
 
   std::uint64_t send_new_move(proto::ToGateway::Move move) {
     check_login();
-    move.set_sequence(move_.sequence() + 1);
-    move_ = std::move(move);
-    has_move_ = true;
-    send_latest_move();
-    return move_.sequence();
+    move.set_sequence(++move_sequence_);
+    latest_move_.resize(move.ByteSizeLong());
+    move.SerializeWithCachedSizesToArray(latest_move_.data());
+    transmit_move(std::move(move));
+    return move_sequence_;
   }
 
   void send_latest_move() {
-    if (!has_move_) return;
+    proto::ToGateway::Move move;
+    if (!latest_move_.empty() &&
+        move.ParseFromArray(latest_move_.data(), static_cast<int>(latest_move_.size()))) {
+      transmit_move(std::move(move));
+    }
+  }
+
+  void transmit_move(proto::ToGateway::Move move) {
     proto::ToGateway message;
-    *message.mutable_move() = move_;
+    *message.mutable_move() = std::move(move);
     gateways_.send_message(std::move(message));
   }
 
@@ -235,7 +244,7 @@ class Client::Session final : private sdk::GatewayPair::Listener {
     if (welcome.max_pending_action_count() != 0) {
       max_action_count_ = welcome.max_pending_action_count();
     }
-    move_.set_sequence(welcome.last_move_sequence());
+    move_sequence_ = welcome.last_move_sequence();
     return std::nullopt;
   }
 
@@ -322,21 +331,24 @@ class Client::Session final : private sdk::GatewayPair::Listener {
     return results;
   }
 
-  Environment& environment_;
   ClientOptions options_;
+  proto::WorldDefinition definition_;
+  // Client::prefetch_state loads the members from here on.
+  Environment& environment_;
   ClientObserver& observer_;
   sdk::GatewayPair gateways_;
   State state_ = State::logging_in;
   ObjectId character_{};
-  proto::WorldDefinition definition_;
   sdk::ViewTable view_;
   PrivateState private_state_;
   bool is_inventory_reset_pending_ = false;  // From a welcome until the next private_change.
   double clock_rate_ = 1;
   std::vector<ShardPosition> positions_;  // Of the latest frame.
 
-  proto::ToGateway::Move move_;
-  bool has_move_ = false;
+  std::uint64_t move_sequence_ = 0;
+  // A serialized Move, or empty. A Protobuf object would keep heap blocks until the next move,
+  // which would free them with a cache miss each.
+  boost::container::small_vector<std::uint8_t, 64> latest_move_;
   std::deque<proto::Action> actions_;  // Without a result, from first_sequence_ on.
   std::uint64_t first_sequence_;
   std::uint64_t unsent_sequence_ = 0;
@@ -438,6 +450,10 @@ double Client::get_clock_rate() const { return session_->clock_rate_; }
 
 std::uint64_t Client::get_received_byte_count() const {
   return session_->gateways_.get_received_byte_count();
+}
+
+void Client::prefetch_state() const {
+  prefetch_range(&session_->definition_ + 1, &session_->is_logout_sent_);
 }
 
 bool Client::owns_connection(ConnectionId connection) const {

@@ -47,7 +47,7 @@ class ClientObserver {
 };
 
 // Logs in at its first poll. A Process that wraps it forwards every event, and polls it after each
-// send_move, send_action, inspect or logout.
+// event and after logout.
 class Client final : public Process {
  public:
   Client(Environment& environment, ClientOptions options, ClientObserver& observer);
@@ -98,6 +98,9 @@ class Client final : public Process {
   // Message bytes on all connections, without WebSocket framing.
   [[nodiscard]] std::uint64_t get_received_byte_count() const;
 
+  // Starts loading the client's state into the CPU's cache. It speeds up the next move or message
+  // on a thread that runs hundreds of clients, and has no other effect.
+  void prefetch_state() const;
   [[nodiscard]] bool owns_connection(ConnectionId connection) const;
   void handle_connect(ConnectionId connection, const PeerIdentity& peer) override;
   void handle_message(ConnectionId connection, std::string_view message) override;

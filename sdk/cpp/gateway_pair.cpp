@@ -151,25 +151,26 @@ void GatewayPair::activate_connection(GatewayConnection& connection) {
 void GatewayPair::handle_active_message(GatewayConnection& active, std::string_view bytes) {
   const Instant previous_time = active.get_receive_time();
   const Duration previous_silence = active.get_log_silence();
-  const ReadStatus status = active.read_message(bytes, message_);
+  proto::FromGateway message;
+  const ReadStatus status = active.read_message(bytes, message);
   const Instant now = active.get_receive_time();
   policy_.record_gap(now - previous_time, now);
   if (active.get_log_silence() < previous_silence) policy_.record_gap(previous_silence, now);
   if (status == ReadStatus::consumed) return;
   if (status == ReadStatus::malformed) {
     listener_.end_session(SessionEndReason::protocol_error, "the gateway sent a malformed message");
-  } else if (message_.has_close()) {
-    handle_close(message_.close());
-  } else if (message_.has_advice()) {
-    handle_advice(message_.advice());
-  } else if (message_.has_heartbeat() && !proof_) {
+  } else if (message.has_close()) {
+    handle_close(message.close());
+  } else if (message.has_advice()) {
+    handle_advice(message.advice());
+  } else if (message.has_heartbeat() && !proof_) {
     active.send_ping(shard_);  // A login that replaces another one waits for an acknowledgement.
-  } else if (message_.has_redundancy_offer()) {
+  } else if (message.has_redundancy_offer()) {
     proto::ToGateway hello = make_hello();
-    hello.mutable_hello()->set_redundancy_key(message_.redundancy_offer().key());
+    hello.mutable_hello()->set_redundancy_key(message.redundancy_offer().key());
     redundant_.open_connection(active.get_address(), hello);
-  } else if (message_.has_frame()) {
-    const proto::Frame& frame = message_.frame();
+  } else if (message.has_frame()) {
+    const proto::Frame& frame = message.frame();
     resume_point_.record_frame(frame);
     if (frame.has_welcome()) {
       proof_ = frame.welcome().session();
@@ -190,14 +191,15 @@ void GatewayPair::handle_active_message(GatewayConnection& active, std::string_v
 
 void GatewayPair::handle_standby_message(GatewayConnection& standby, std::string_view bytes) {
   const bool was_ready = standby.is_authenticated();
-  const ReadStatus status = standby.read_message(bytes, message_);
+  proto::FromGateway message;
+  const ReadStatus status = standby.read_message(bytes, message);
   if (status == ReadStatus::consumed) return;
-  if (status == ReadStatus::malformed || !message_.has_heartbeat()) {
+  if (status == ReadStatus::malformed || !message.has_heartbeat()) {
     environment_.close(standby.get_id());
-    drop_standby(message_.close().detail(), was_ready);
+    drop_standby(message.close().detail(), was_ready);
     return;
   }
-  if (active_) policy_.record_heartbeat(message_.heartbeat(), standby, *active_, shard_);
+  if (active_) policy_.record_heartbeat(message.heartbeat(), standby, *active_, shard_);
   if (was_ready) return;
   failed_dial_count_ = 0;
   if (standby.get_shard() != shard_) standby.send_ping(shard_);
@@ -206,8 +208,8 @@ void GatewayPair::handle_standby_message(GatewayConnection& standby, std::string
 
 // The standby is replaced only by a gateway that answers, so wrong advice costs no redundancy.
 void GatewayPair::handle_candidate_message(GatewayConnection& candidate, std::string_view bytes) {
-  if (candidate.read_message(bytes, message_) != ReadStatus::complete ||
-      !message_.has_heartbeat()) {
+  proto::FromGateway message;
+  if (candidate.read_message(bytes, message) != ReadStatus::complete || !message.has_heartbeat()) {
     return drop_candidate();
   }
   // The standby may have taken over meanwhile, at the same gateway.
@@ -215,7 +217,7 @@ void GatewayPair::handle_candidate_message(GatewayConnection& candidate, std::st
     environment_.close(candidate.get_id());
     return candidate_.reset();
   }
-  if (trial_end_time_ && !evaluate_trial(candidate)) return;
+  if (trial_end_time_ && !evaluate_trial(candidate, message.heartbeat())) return;
   if (standby_) environment_.close(standby_->get_id());
   standby_ = std::exchange(candidate_, std::nullopt);
   policy_.forget_standby();

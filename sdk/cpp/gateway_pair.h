@@ -77,8 +77,9 @@ class GatewayPair {
   [[nodiscard]] Duration get_stall_duration(Instant now) const;
   // During a stall, dials the other gateways in turn, each as a trial candidate.
   void start_trial_if_due(Instant now);
-  // Returns whether the trial candidate, whose heartbeat is in message_, may replace the standby.
-  [[nodiscard]] bool evaluate_trial(const GatewayConnection& candidate);
+  // Returns whether the trial candidate may replace the standby.
+  [[nodiscard]] bool evaluate_trial(const GatewayConnection& candidate,
+                                    const proto::FromGateway::Heartbeat& heartbeat);
 
   Environment& environment_;
   const ClientOptions& options_;
@@ -103,7 +104,6 @@ class GatewayPair {
   ResumePoint resume_point_;
   std::uint32_t shard_ = 0;  // Of the character, according to the active gateway.
   std::uint64_t received_byte_count_ = 0;
-  proto::FromGateway message_;
 };
 
 }  // namespace nimbara::sdk

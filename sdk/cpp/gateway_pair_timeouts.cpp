@@ -117,7 +117,8 @@ void GatewayPair::start_trial_if_due(Instant now) {
   trial_end_time_ = now + trial_timeout;
 }
 
-bool GatewayPair::evaluate_trial(const GatewayConnection& candidate) {
+bool GatewayPair::evaluate_trial(const GatewayConnection& candidate,
+                                 const proto::FromGateway::Heartbeat& heartbeat) {
   const Instant now = candidate.get_receive_time();
   const bool has_shard = candidate.get_shard() == shard_;
   if (!standby_ || get_stall_duration(now) < min_trial_stall ||
@@ -125,7 +126,7 @@ bool GatewayPair::evaluate_trial(const GatewayConnection& candidate) {
     trial_end_time_ = now;
     return false;
   }
-  if (!has_shard || !message_.heartbeat().is_log_stable()) return false;
+  if (!has_shard || !heartbeat.is_log_stable()) return false;
   // Otherwise the advice would restore the former standby before the switch.
   chooser_.avoid_gateway(standby_->get_advertised_address(), failure_avoidance);
   policy_.delay_move();

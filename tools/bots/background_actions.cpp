@@ -44,7 +44,7 @@ void CouplingReleaser::skip_inputs_before(double time_s) {
   release_time_s_ = std::max(release_time_s_, time_s);
 }
 
-void TradeAcceptor::react_to_view(double /*time_s*/, Instant scheduled_time) {
+void TradeAcceptor::accept_new_offers(Instant scheduled_time) {
   Player& player = context_.player;
   // A copy, because sending may change the client's state.
   const auto offers = player.get_client().get_private_state().controller_state.trade_offers();

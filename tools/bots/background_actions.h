@@ -25,11 +25,11 @@ class CouplingReleaser final : public Behavior {
 };
 
 // Sends one acceptance for each received offer, built-in or scripted.
-class TradeAcceptor final : public Behavior {
+class TradeAcceptor {
  public:
   explicit TradeAcceptor(BotContext& context) : context_(context) {}
 
-  void react_to_view(double time_s, Instant scheduled_time) override;
+  void accept_new_offers(Instant scheduled_time);
 
  private:
   BotContext& context_;

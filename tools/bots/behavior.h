@@ -30,11 +30,12 @@ class Behavior {
   virtual ~Behavior() = default;
 
   // Sends the inputs that are due at the scenario time `time_s`, and returns the time of the next.
+  // It runs again at that time at the latest, and after each login.
   [[nodiscard]] virtual double send_due_inputs(double /*time_s*/, Instant /*now*/) {
     return never_s;
   }
   // Runs about 20 times per second at the bot's own phase, so that inputs which depend on the view
-  // are not synchronized with the tick.
+  // are not synchronized with the tick. It requires Bot::add_reacting_behavior.
   virtual void react_to_view(double /*time_s*/, Instant /*scheduled_time*/) {}
   // Drops the inputs that were due before `time_s`, while the player was offline.
   virtual void skip_inputs_before(double /*time_s*/) {}

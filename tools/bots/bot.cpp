@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "core/prefetch.h"
 #include "game/transaction/constants.h"
 #include "tools/bots/actions.h"
 #include "tools/bots/burst_participant.h"
@@ -16,9 +17,10 @@ constexpr double max_frequency_error = 0.01;
 constexpr double reaction_rate_hz = 20;
 constexpr Duration login_retry_delay = 1s;
 
-Cohort get_cohort(const Workload& workload, std::size_t player_index) {
+const Cohort& get_cohort(const Workload& workload, std::size_t player_index) {
+  static const Cohort operator_cohort{.move_input_hz = 1};
   const GeneratedPlayer& player = workload.get_world().players[player_index];
-  if (player.is_operator()) return {.move_input_hz = 1};
+  if (player.is_operator()) return operator_cohort;
   return *find_by_name(workload.get_scenario().cohorts, player.cohort);
 }
 
@@ -79,8 +81,10 @@ Bot::Bot(Environment& environment, Workload& workload, std::size_t player_index,
          const BotOptions& options)
     : environment_(environment),
       workload_(workload),
-      gateway_addresses_(options.gateway_addresses),
       cohort_(get_cohort(workload, player_index)),
+      gateway_count_(options.gateway_addresses.size()),
+      is_ready_(cohort_.login_window_s.has_value()),
+      gateway_index_(gateway_count_),
       network_(make_network(environment, workload, cohort_, player_index, options.gateway_links)),
       player_(network_ ? *network_ : environment,
               {.gateway_addresses = options.gateway_addresses,
@@ -88,23 +92,21 @@ Bot::Bot(Environment& environment, Workload& workload, std::size_t player_index,
                .view_filter = make_view_filter(workload.get_scenario(), options)},
               make_identity(workload, cohort_, player_index, options), options.yield_thread),
       context_{workload, player_index, player_},
-      random_(context_.make_random_stream("bot")),
       planner_(workload, context_.get_identity()),
-      frequency_factor_(1 + random_.draw_uniform({-max_frequency_error, max_frequency_error})),
-      first_login_time_s_(cohort_.login_window_s ? random_.draw_uniform(*cohort_.login_window_s)
-                                                 : -never_s),
-      is_ready_(cohort_.login_window_s.has_value()),
-      gateway_index_(gateway_addresses_.size()) {
+      random_(context_.make_random_stream("bot")) {
+  frequency_factor_ += random_.draw_uniform({-max_frequency_error, max_frequency_error});
+  if (cohort_.login_window_s) first_login_time_s_ = random_.draw_uniform(*cohort_.login_window_s);
   add_behaviors();
-  if (options.is_talkative) behaviors_.push_back(std::make_unique<SmallTalk>(context_));
+  if (options.is_talkative) add_reacting_behavior(std::make_unique<SmallTalk>(context_));
 }
 
 std::optional<std::size_t> Bot::get_gateway_index() const {
   const std::size_t index = gateway_index_;
-  return index < gateway_addresses_.size() ? std::optional(index) : std::nullopt;
+  return index < gateway_count_ ? std::optional(index) : std::nullopt;
 }
 
 Instant Bot::handle_event(NetworkEvent event) {
+  prefetch_state();
   if (network_) return network_->queue_incoming(std::move(event));
   player_.handle_event(event);
   return Instant::max();
@@ -134,11 +136,12 @@ Instant Bot::poll() {
 }
 
 Instant Bot::run_timers() {
+  prefetch_state();
   const Instant now = environment_.get_time();
-  // This also runs after each frame, when the behaviors' memory is not in the CPU's cache.
-  if (now >= workload_time_ || !was_active_ || !player_.is_logged_in())
+  if (now >= workload_time_ || !was_active_ || !player_.is_active()) {
     workload_time_ = run_workload(now);
-  const Instant next_time = std::min(workload_time_, player_.poll());
+  }
+  const Instant next_time = std::min(workload_time_, player_.poll(now));
   return network_ ? std::min(next_time, network_->send_outgoing()) : next_time;
 }
 
@@ -162,13 +165,11 @@ void Bot::add_behaviors() {
   if (context_.get_identity().is_operator()) {
     const auto count = std::ranges::count_if(world.players, &GeneratedPlayer::is_operator);
     behaviors_.push_back(std::make_unique<ChurnActions>(context_, count));
-    behaviors_.push_back(std::make_unique<NpcDirector>(context_, count));
+    add_reacting_behavior(std::make_unique<NpcDirector>(context_, count));
     return;
   }
   auto owned_releaser = std::make_unique<CouplingReleaser>(context_);
   CouplingReleaser& releaser = *owned_releaser;
-  behaviors_.push_back(std::move(owned_releaser));
-  behaviors_.push_back(std::make_unique<TradeAcceptor>(context_));
   const std::vector<ActionPhase>& phases = workload_.get_scenario().actions;
   for (std::size_t index = 0; index < phases.size(); ++index) {
     if (!has_name(phases[index].cohorts, cohort_.name)) continue;
@@ -177,14 +178,26 @@ void Bot::add_behaviors() {
   if (const std::optional<GroupSeat> seat = find_group_seat(world, context_.player_index)) {
     auto rider = std::make_unique<GroupRider>(context_, *seat);
     rider_ = rider.get();
-    behaviors_.push_back(std::move(rider));
+    add_reacting_behavior(std::move(rider));
   }
   for (const BurstPlan& plan : workload_.get_burst_plans()) {
     const auto entry = std::ranges::find(plan.player_indexes, context_.player_index);
     if (entry == plan.player_indexes.end()) continue;
-    behaviors_.push_back(std::make_unique<BurstParticipant>(
+    add_reacting_behavior(std::make_unique<BurstParticipant>(
         context_, plan, entry - plan.player_indexes.begin(), releaser));
   }
+  // It runs last, so that the time that it returns includes the releases that the others schedule.
+  behaviors_.push_back(std::move(owned_releaser));
+}
+
+void Bot::add_reacting_behavior(std::unique_ptr<Behavior> behavior) {
+  reacting_behaviors_.push_back(behaviors_.emplace_back(std::move(behavior)).get());
+}
+
+void Bot::prefetch_state() const {
+  prefetch_range(this, &context_.burst_end_time_s);
+  planner_.prefetch_state();
+  player_.prefetch_state();
 }
 
 // Returns the scenario time of the next login or logout that the player does not know yet.
@@ -213,6 +226,7 @@ void Bot::start_inputs(double time_s, Instant now) {
   if (cohort_.move_input_hz > 0) move_time_ = now + from_seconds(phase / cohort_.move_input_hz);
   reaction_time_ = now + from_seconds(phase / reaction_rate_hz);
   for (const auto& behavior : behaviors_) behavior->skip_inputs_before(time_s);
+  behavior_time_s_ = -never_s;
   if (cohort_.session_pareto) {
     const double factor = std::exp(random_.draw_interval(cohort_.session_pareto->shape));
     logout_time_s_ = std::max(time_s, 0.0) + cohort_.session_pareto->minimum_s * factor;
@@ -225,7 +239,7 @@ Instant Bot::send_inputs(double time_s, Instant now) {
     was_active_ = false;
     workload_.publish_status(context_.player_index, PlayerStatus::offline);
     publish_vehicle({});
-    gateway_index_ = gateway_addresses_.size();
+    gateway_index_ = gateway_count_;
     return now + reaction_interval;
   }
   if (!std::exchange(was_active_, true)) start_inputs(time_s, now);
@@ -233,15 +247,24 @@ Instant Bot::send_inputs(double time_s, Instant now) {
     send_move(move_time_);
   }
   for (; reaction_time_ <= now; reaction_time_ += reaction_interval) {
-    for (const auto& behavior : behaviors_) behavior->react_to_view(time_s, reaction_time_);
-    publish_state();
+    react_to_view(time_s, reaction_time_);
   }
-  double next_time_s = never_s;
+  if (time_s >= behavior_time_s_) run_behaviors(time_s, now);
+  return std::min({move_time_, reaction_time_, workload_.to_instant(behavior_time_s_)});
+}
+
+void Bot::react_to_view(double time_s, Instant scheduled_time) {
+  if (player_.take_private_change()) trade_acceptor_.accept_new_offers(scheduled_time);
+  for (Behavior* behavior : reacting_behaviors_) behavior->react_to_view(time_s, scheduled_time);
+  publish_state();
+}
+
+void Bot::run_behaviors(double time_s, Instant now) {
+  behavior_time_s_ = never_s;
   for (const auto& behavior : behaviors_) {
     if (!player_.is_active()) break;  // A burst has closed the session.
-    next_time_s = std::min(next_time_s, behavior->send_due_inputs(time_s, now));
+    behavior_time_s_ = std::min(behavior_time_s_, behavior->send_due_inputs(time_s, now));
   }
-  return std::min({move_time_, reaction_time_, workload_.to_instant(next_time_s)});
 }
 
 void Bot::send_move(Instant scheduled_time) {
@@ -270,9 +293,7 @@ void Bot::publish_state() {
   workload_.publish_status(context_.player_index,
                            player_.is_coupled() ? PlayerStatus::coupled : PlayerStatus::uncoupled);
   publish_vehicle(player_.is_mounted() ? player_.get_parent() : ObjectId{});
-  gateway_index_ =
-      std::ranges::find(gateway_addresses_, player_.get_client().get_active_address()) -
-      gateway_addresses_.begin();
+  gateway_index_.store(player_.get_gateway_index(), std::memory_order_relaxed);
   if (!is_ready_ && (rider_ == nullptr || rider_->is_ready())) is_ready_ = true;
 }
 

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <memory>
 
+#include "tools/bots/background_actions.h"
 #include "tools/bots/group_rider.h"
 #include "tools/bots/impaired_network.h"
 #include "tools/bots/movement_planner.h"
@@ -51,39 +52,48 @@ class Bot final : public StampedProcess {
 
  private:
   void add_behaviors();
+  void add_reacting_behavior(std::unique_ptr<Behavior> behavior);
+  void prefetch_state() const;
   // Sends the due logins, logouts and inputs, and returns the time of the next.
   [[nodiscard]] Instant run_workload(Instant now);
   [[nodiscard]] double manage_sessions(double time_s, Instant now);
   void start_inputs(double time_s, Instant now);
   [[nodiscard]] Instant send_inputs(double time_s, Instant now);
+  void react_to_view(double time_s, Instant scheduled_time);
+  void run_behaviors(double time_s, Instant now);
   void send_move(Instant scheduled_time);
   void publish_state();
   // `vehicle` is the one that the character rides, or 0.
   void publish_vehicle(ObjectId vehicle);
 
+  // A thread runs hundreds of bots, so none stays in its cache. prefetch_state loads the members up
+  // to planner_, which each move or frame uses.
   Environment& environment_;
   Workload& workload_;
-  std::vector<std::string> gateway_addresses_;
-  Cohort cohort_;
-  std::unique_ptr<ImpairedNetwork> network_;  // Null without a profile and gateway_links.
-  Player player_;
-  BotContext context_;
-  RandomStream random_;
-  MovementPlanner planner_;
-  std::vector<std::unique_ptr<Behavior>> behaviors_;
-  GroupRider* rider_ = nullptr;  // One of behaviors_.
-
-  double frequency_factor_;
-  double first_login_time_s_;
+  const Cohort& cohort_;
+  std::size_t gateway_count_;
+  double frequency_factor_ = 1;
+  double first_login_time_s_ = -never_s;
   double logout_time_s_ = never_s;
+  double behavior_time_s_ = -never_s;  // No behavior has an input before this scenario time.
   bool was_active_ = false;
   bool is_shutting_down_ = false;
+  std::atomic<bool> is_ready_;
+  std::atomic<std::size_t> gateway_index_;
   Instant workload_time_;  // The result of the latest run_workload.
   Instant move_time_ = Instant::max();
   Instant reaction_time_;
-  ObjectId published_vehicle_{};  // TargetIndex counts this bot among its riders.
-  std::atomic<bool> is_ready_ = false;
-  std::atomic<std::size_t> gateway_index_;
+  ObjectId published_vehicle_{};               // TargetIndex counts this bot among its riders.
+  std::vector<Behavior*> reacting_behaviors_;  // Some of behaviors_.
+  GroupRider* rider_ = nullptr;                // One of behaviors_.
+  std::unique_ptr<ImpairedNetwork> network_;   // Null without a profile and gateway_links.
+  Player player_;
+  BotContext context_;
+  MovementPlanner planner_;
+
+  RandomStream random_;
+  std::vector<std::unique_ptr<Behavior>> behaviors_;
+  TradeAcceptor trade_acceptor_{context_};
 };
 
 }  // namespace nimbara::bench

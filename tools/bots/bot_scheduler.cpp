@@ -19,6 +19,7 @@ void BotScheduler::run_due_timers(Instant now) {
   while (get_first_time(timers_) <= now) {
     const auto [time, bot_index] = timers_.top();
     timers_.pop();
+    if (!timers_.empty()) __builtin_prefetch(bots_[timers_.top().second].process);
     ScheduledBot& bot = bots_[bot_index];
     if (time != bot.timer_time) continue;
     bot.timer_time = Instant::max();
@@ -60,6 +61,7 @@ void BotScheduler::deliver_event(Instant now) {
   } else if (!events_.empty()) {
     auto [bot_index, event] = std::move(events_.front());
     events_.pop_front();
+    if (!events_.empty()) __builtin_prefetch(bots_[events_.front().first].process);
     busy_bot_index_ = bot_index;
     const Instant due_time = bots_[bot_index].process->handle_event(std::move(event));
     if (due_time != Instant::max()) postponed_events_.emplace(due_time, bot_index);

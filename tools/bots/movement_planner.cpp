@@ -1,6 +1,7 @@
 #include "tools/bots/movement_planner.h"
 
 #include <numbers>
+#include <utility>
 
 #include "protocol/codec/partition_map.h"
 
@@ -18,6 +19,16 @@ constexpr double weave_reversal_degrees = 20;
 std::uint32_t get_owner(const proto::PartitionMap& map, Point point) {
   const auto* partition = find_partition(map, to_position(point));
   return partition == nullptr ? 0 : partition->session();
+}
+
+double find_next_phase_change(const Scenario& scenario, double time_s) {
+  double change_time_s = never_s;
+  for (const MovementPhase& phase : scenario.movement_phases) {
+    for (const double bound_s : {phase.window_s.min, phase.window_s.max}) {
+      if (bound_s > time_s) change_time_s = std::min(change_time_s, bound_s);
+    }
+  }
+  return change_time_s;
 }
 
 }  // namespace
@@ -94,11 +105,11 @@ MovementPlanner::MovementPlanner(const Workload& workload, const GeneratedPlayer
 
 MovementCommand MovementPlanner::plan_move(double time_s, Point position, double interval_s,
                                            double max_speed_mps) {
-  const MovementPhase* phase =
-      find_movement_phase(workload_.get_scenario(), player_.cohort, time_s);
-  if (phase != phase_) {
-    phase_ = phase;
-    start_phase(time_s, position);
+  if (time_s >= phase_end_time_s_) {
+    const Scenario& scenario = workload_.get_scenario();
+    phase_end_time_s_ = find_next_phase_change(scenario, time_s);
+    const MovementPhase* phase = find_movement_phase(scenario, player_.cohort, time_s);
+    if (std::exchange(phase_, phase) != phase) start_phase(time_s, position);
   }
   MovementCommand command;
   if (phase_ == nullptr) return command;

@@ -1,6 +1,7 @@
 // Turns the movement phases of one player into velocities.
 #pragma once
 
+#include "core/prefetch.h"
 #include "tools/bots/stroll_planner.h"
 #include "tools/bots/workload.h"
 
@@ -41,6 +42,7 @@ class MovementPlanner {
   // of the result is at most `max_speed_mps`.
   [[nodiscard]] MovementCommand plan_move(double time_s, Point position, double interval_s,
                                           double max_speed_mps);
+  [[gnu::always_inline]] void prefetch_state() const { prefetch_range(this, &weave_direction_); }
 
  private:
   enum class Stage : std::uint8_t { stopped, traveling, wandering, following_path, oscillating };
@@ -60,8 +62,8 @@ class MovementPlanner {
 
   const Workload& workload_;
   const GeneratedPlayer& player_;
-  RandomStream random_;
   const MovementPhase* phase_ = nullptr;
+  double phase_end_time_s_ = -never_s;  // The next start or end of any phase.
   Stage stage_ = Stage::stopped;
   double speed_mps_ = 0;
   Area area_;
@@ -79,6 +81,7 @@ class MovementPlanner {
   double weave_deviation_degrees_ = 0;
   double weave_sign_ = 1;
   Point weave_direction_;  // Of the latest move.
+  RandomStream random_;    // Last, because it is large and most moves don't use it.
 };
 
 }  // namespace nimbara::bench

@@ -22,6 +22,7 @@ class Player::Session final : public ClientObserver {
       : client(player.environment_, std::move(options), *this), player_(player) {}
 
   void handle_frame(const ViewFrame& frame) override {
+    if (is_current()) player_.copy_character_state();
     if (SessionRecorder* recorder = find_recorder()) recorder->record_frame(frame, client);
   }
 
@@ -30,6 +31,7 @@ class Player::Session final : public ClientObserver {
   }
 
   void handle_private_state(const PrivateState& state) override {
+    if (is_current()) player_.has_private_change_ = true;
     if (SessionRecorder* recorder = find_recorder()) recorder->record_private_state(state);
   }
 
@@ -42,6 +44,7 @@ class Player::Session final : public ClientObserver {
   }
 
   void handle_connection_event(const nimbara::ConnectionEvent& event) override {
+    if (is_current()) player_.handle_connection_event(event);
     SessionRecorder* recorder = find_recorder();
     if (recorder != nullptr && !is_closing) recorder->record_client_event(event, client);
   }
@@ -50,7 +53,7 @@ class Player::Session final : public ClientObserver {
   bool is_closing = false;
 
  private:
-  [[nodiscard]] bool is_current() const { return player_.sessions_.back().get() == this; }
+  [[nodiscard]] bool is_current() const { return player_.client_ == &client; }
 
   [[nodiscard]] SessionRecorder* find_recorder() const {
     return player_.recorder_ && is_current() ? &*player_.recorder_ : nullptr;
@@ -61,7 +64,9 @@ class Player::Session final : public ClientObserver {
 
 Player::Player(Environment& environment, ClientOptions options,
                std::optional<ClientHistory> identity, std::function<void()> yield_thread)
-    : environment_(environment), options_(std::move(options)) {
+    : environment_(environment),
+      gateway_index_(options.gateway_addresses.size()),
+      options_(std::move(options)) {
   if (!identity) return;
   recorder_.emplace(environment, std::move(*identity), options_.gateway_addresses,
                     std::move(yield_thread));
@@ -69,44 +74,29 @@ Player::Player(Environment& environment, ClientOptions options,
 
 Player::~Player() = default;
 
+void Player::schedule_login(Instant time) {
+  login_time_ = time;
+  poll_time_ = {};
+}
+
 void Player::log_out() {
-  if (recorder_) recorder_->record_close_request();
-  sessions_.back()->is_closing = true;
+  begin_closing();
   get_client().logout();
 }
 
 void Player::abort_session() {
-  if (recorder_) recorder_->record_close_request();
-  sessions_.back()->is_closing = true;
+  begin_closing();
   get_client().abort_session();
 }
 
 bool Player::has_session() const {
+  if (is_active()) return true;  // Saves a cache miss.
   return !sessions_.empty() && !sessions_.back()->is_closing && !get_client().is_finished();
 }
 
 bool Player::is_logging_out() const {
   return !sessions_.empty() && sessions_.back()->is_closing && !get_client().is_finished();
 }
-
-bool Player::is_active() const {
-  return is_logged_in() && get_client().find_object(get_client().get_character()) != nullptr;
-}
-
-Client& Player::get_client() const { return sessions_.back()->client; }
-
-Point Player::get_position() const {
-  return to_point(get_client().find_object(get_client().get_character())->position);
-}
-
-ObjectId Player::get_parent() const { return ObjectId{get_own_details().public_state.parent()}; }
-
-bool Player::is_mounted() const {
-  const ViewObject* parent = get_client().find_object(get_parent());
-  return parent != nullptr && parent->kind != proto::KIND_PLAYER_CHARACTER;
-}
-
-bool Player::is_coupled() const { return !get_own_details().links.empty(); }
 
 std::vector<const HeldItem*> Player::list_available_items() const {
   HashSet<ObjectId> promised_items;
@@ -170,6 +160,7 @@ void Player::record_skipped_action() {
 }
 
 void Player::handle_event(const NetworkEvent& event) {
+  poll_time_ = {};
   if (recorder_) recorder_->begin_event(event);
   if (Client* client = find_client(event.connection)) {
     switch (event.type) {
@@ -187,16 +178,24 @@ void Player::handle_event(const NetworkEvent& event) {
   if (recorder_) recorder_->end_event();
 }
 
-Instant Player::poll() {
-  if (login_time_ <= environment_.get_time()) start_session();
-  Instant next_time = std::min(login_time_, send_duplicates());
-  for (const auto& session : sessions_) {
-    if (!session->client.is_finished()) next_time = std::min(next_time, session->client.poll());
+// A send only postpones the client's deadlines, so it needs no poll.
+Instant Player::poll(Instant now) {
+  if (now < poll_time_) return poll_time_;
+  if (login_time_ <= now) start_session();
+  poll_time_ = std::min(login_time_, send_duplicates());
+  for (std::size_t index = 0; index + 1 < sessions_.size(); ++index) {
+    poll_time_ = std::min(poll_time_, sessions_[index]->client.poll());
   }
+  if (client_ != nullptr) poll_time_ = std::min(poll_time_, client_->poll());
   if (sessions_.size() > 1 && sessions_.front()->client.is_finished()) {
     sessions_.erase(sessions_.begin());
   }
-  return next_time;
+  return poll_time_;
+}
+
+void Player::prefetch_state() const {
+  if (recorder_) recorder_->prefetch_state();
+  if (client_ != nullptr) client_->prefetch_state();
 }
 
 ClientHistory Player::take_history() && {
@@ -216,6 +215,36 @@ void Player::start_session() {
     options.backlog.actions.push_back(action);
   }
   sessions_.push_back(std::make_unique<Session>(*this, std::move(options)));
+  client_ = &sessions_.back()->client;
+  character_ = {};
+}
+
+void Player::begin_closing() {
+  if (recorder_) recorder_->record_close_request();
+  sessions_.back()->is_closing = true;
+  character_.is_active = false;
+  poll_time_ = {};
+}
+
+void Player::copy_character_state() {
+  const ViewObject* character = client_->find_object(client_->get_character());
+  character_.is_active = character != nullptr && is_logged_in();
+  if (character == nullptr) return;
+  character_.position = to_point(character->position);
+  if (character->details != character_.details) {
+    character_.details = character->details;
+    character_.parent = ObjectId{character->details->public_state.parent()};
+    character_.is_coupled = !character->details->links.empty();
+  }
+  const ViewObject* parent =
+      character_.parent == ObjectId{} ? nullptr : client_->find_object(character_.parent);
+  character_.is_mounted = parent != nullptr && parent->kind != proto::KIND_PLAYER_CHARACTER;
+}
+
+void Player::handle_connection_event(const nimbara::ConnectionEvent& event) {
+  if (event.type == nimbara::ConnectionEvent::Type::session_ended) character_.is_active = false;
+  const std::vector<std::string>& addresses = options_.gateway_addresses;
+  gateway_index_ = std::ranges::find(addresses, client_->get_active_address()) - addresses.begin();
 }
 
 void Player::handle_result(const proto::ActionResult& result) {
@@ -238,6 +267,7 @@ void Player::plan_duplicate(DuplicateInput input) {
     return;
   const double delay_s = duplication_.random->draw_uniform(duplication_.delay_ms) / 1'000;
   duplicates_.emplace(environment_.get_time() + from_seconds(delay_s), std::move(input));
+  poll_time_ = {};
 }
 
 Instant Player::send_duplicates() {
@@ -253,11 +283,8 @@ Instant Player::send_duplicates() {
   return duplicates_.empty() ? Instant::max() : duplicates_.begin()->first;
 }
 
-const ObjectDetails& Player::get_own_details() const {
-  return *get_client().find_object(get_client().get_character())->details;
-}
-
 Client* Player::find_client(ConnectionId connection) const {
+  if (client_ != nullptr && client_->owns_connection(connection)) return client_;
   for (const auto& session : sessions_) {
     if (session->client.owns_connection(connection)) return &session->client;
   }

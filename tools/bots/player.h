@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <utility>
 
 #include "client.h"
 #include "tools/bots/session_recorder.h"
@@ -25,7 +26,7 @@ class Player {
   ~Player();
 
   // Starts a session at `time`. A session that is still open then is superseded.
-  void schedule_login(Instant time) { login_time_ = time; }
+  void schedule_login(Instant time);
   [[nodiscard]] bool is_login_scheduled() const { return login_time_ != Instant::max(); }
   // Both require is_active.
   void log_out();
@@ -36,14 +37,18 @@ class Player {
   [[nodiscard]] bool is_logged_in() const { return has_session() && get_client().is_logged_in(); }
   // Returns whether the player is logged in and knows its position. The methods of the next
   // paragraph require that.
-  [[nodiscard]] bool is_active() const;
+  [[nodiscard]] bool is_active() const { return character_.is_active; }
 
-  [[nodiscard]] Client& get_client() const;
-  [[nodiscard]] Point get_position() const;
+  [[nodiscard]] Client& get_client() const { return *client_; }
+  [[nodiscard]] Point get_position() const { return character_.position; }
   // The vehicle or grappler that carries the character, or 0.
-  [[nodiscard]] ObjectId get_parent() const;
-  [[nodiscard]] bool is_mounted() const;
-  [[nodiscard]] bool is_coupled() const;
+  [[nodiscard]] ObjectId get_parent() const { return character_.parent; }
+  [[nodiscard]] bool is_mounted() const { return character_.is_mounted; }
+  [[nodiscard]] bool is_coupled() const { return character_.is_coupled; }
+  // Returns the index in ClientOptions::gateway_addresses of the session's gateway, or their count.
+  [[nodiscard]] std::size_t get_gateway_index() const { return gateway_index_; }
+  // Returns whether the private state has changed since the last call.
+  [[nodiscard]] bool take_private_change() { return std::exchange(has_private_change_, false); }
   // Returns the held items that no pending action and no recent trade offer names.
   [[nodiscard]] std::vector<const HeldItem*> list_available_items() const;
   void send_move(Point velocity_mps, Instant scheduled_time);
@@ -60,13 +65,24 @@ class Player {
   void record_skipped_action();
 
   void handle_event(const NetworkEvent& event);
-  [[nodiscard]] Instant poll();
+  [[nodiscard]] Instant poll(Instant now);
+  // Starts loading what a move or a frame needs outside of this object.
+  void prefetch_state() const;
 
   // Requires an `identity`.
   [[nodiscard]] ClientHistory take_history() &&;
 
  private:
   class Session;
+  // A copy from the view, which each move would otherwise load with several cache misses.
+  struct CharacterState {
+    bool is_active = false;
+    bool is_mounted = false;
+    bool is_coupled = false;
+    Point position;
+    ObjectId parent{};
+    std::shared_ptr<const ObjectDetails> details;  // The source of is_coupled and parent.
+  };
   struct Duplication {
     double fraction = 0;
     Range delay_ms;
@@ -78,23 +94,30 @@ class Player {
   };
 
   void start_session();
+  void begin_closing();
+  void copy_character_state();
+  void handle_connection_event(const nimbara::ConnectionEvent& event);
   void handle_result(const proto::ActionResult& result);
   void plan_duplicate(DuplicateInput input);
   [[nodiscard]] Instant send_duplicates();
-  [[nodiscard]] const ObjectDetails& get_own_details() const;
   [[nodiscard]] Client* find_client(ConnectionId connection) const;
 
   Environment& environment_;
-  ClientOptions options_;
-  std::optional<SessionRecorder> recorder_;
   std::vector<std::unique_ptr<Session>> sessions_;  // The last is current; others are superseded.
+  Client* client_ = nullptr;                        // Belongs to the current session.
+  CharacterState character_;
   Instant login_time_ = Instant::max();
+  Instant poll_time_;  // poll has no work before this time.
+  std::size_t gateway_index_;
   std::uint16_t heading_ = 0;
+  bool has_private_change_ = false;
+  Duplication duplication_;
+  std::multimap<Instant, DuplicateInput> duplicates_;
+  std::optional<SessionRecorder> recorder_;
+  ClientOptions options_;
   std::map<std::uint64_t, proto::Action> pending_actions_;
   std::map<ObjectId, Instant> offer_expiry_times_;
   std::vector<std::pair<proto::Kind, ObjectId>> created_objects_;
-  Duplication duplication_;
-  std::multimap<Instant, DuplicateInput> duplicates_;
 };
 
 }  // namespace nimbara::bench

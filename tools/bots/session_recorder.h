@@ -31,6 +31,7 @@ class SessionRecorder {
   // These two enclose what the client reports for one network event.
   void begin_event(const NetworkEvent& event);
   void end_event() { stamp_lag_.reset(); }
+  void prefetch_state() const { recorder_.prefetch_state(); }
 
   [[nodiscard]] ClientHistory take_history() && { return std::move(recorder_).take_history(); }
 

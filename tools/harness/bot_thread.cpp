@@ -11,6 +11,8 @@ namespace {
 // as the work, and on loopback the gateway pays for the former. It bounds the lag of an inexact
 // stamp, and what sleeping adds to the lag of a send.
 constexpr Duration read_interval = 500us;
+// The gateways send in bursts, so reading and decrypting all ready frames can take milliseconds.
+constexpr std::size_t messages_per_timer_run = 16;
 
 }  // namespace
 
@@ -25,6 +27,7 @@ class BotThread::EventStamper final : public Process {
   void handle_message(ConnectionId connection, std::string_view message) override {
     queue_event({NetworkEvent::Type::message, connection, std::string(message)},
                 thread_.loop_.get_arrival());
+    if (++thread_.message_count_ % messages_per_timer_run == 0) thread_.run_due_timers();
   }
   void handle_disconnect(ConnectionId connection) override {
     queue_event({NetworkEvent::Type::disconnect, connection}, {Instant::clock::now()});

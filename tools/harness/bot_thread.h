@@ -46,6 +46,7 @@ class BotThread {
   BotScheduler scheduler_;
   std::vector<std::unique_ptr<EventStamper>> stampers_;
   Instant read_time_;  // The start of the latest complete read_sockets.
+  std::size_t message_count_ = 0;
   std::atomic<bool> is_shutdown_requested_ = false;
   std::atomic<bool> is_stop_requested_ = false;
   std::future<void> completion_;  // Its destructor waits for the thread.

@@ -12,6 +12,9 @@ namespace {
 
 // Each thread wakes to read its sockets, so more threads than the bots need only cost CPU.
 constexpr std::size_t bots_per_thread = 160;
+// From this many CPUs on, one is left to the harness, whose time slices would delay
+// the sends of a bot thread.
+constexpr std::size_t min_cpu_count_for_harness_cpu = 8;
 
 bool set_affinity(const std::vector<int>& cpus) {
   cpu_set_t set{};
@@ -59,8 +62,10 @@ std::vector<int> CorePlan::get_process_cpus(ProcessId id) const {
 }
 
 GeneratorCores divide_generator_cpus(const std::vector<int>& cpus, std::size_t bot_count) {
+  const std::size_t max_thread_count =
+      cpus.size() - (cpus.size() >= min_cpu_count_for_harness_cpu ? 1 : 0);
   const std::size_t thread_count =
-      std::min((bot_count + bots_per_thread - 1) / bots_per_thread, cpus.size());
+      std::min((bot_count + bots_per_thread - 1) / bots_per_thread, max_thread_count);
   const auto cpus_per_thread = std::max<std::ptrdiff_t>(1, cpus.size() / (thread_count + 1));
   GeneratorCores cores;
   auto end = cpus.end();

@@ -100,11 +100,13 @@ std::uint32_t ClientRecorder::get_public_state_hash(ObjectId id, std::uint32_t h
 }
 
 inline std::uint32_t ClientRecorder::get_object_number(ObjectId id, std::uint32_t hint) {
+  if (id == history_.character && character_number_) return *character_number_;
   if (hint < numbers_by_hint_.size() && last_updates_[numbers_by_hint_[hint]].id == id) {
     return numbers_by_hint_[hint];
   }
   const auto [entry, is_new] = numbers_by_id_.try_emplace(id, last_updates_.size());
   if (is_new) last_updates_.push_back({id});
+  if (id == history_.character) character_number_ = entry->second;
   if (hint >= numbers_by_hint_.size()) numbers_by_hint_.resize(hint + 1);
   return numbers_by_hint_[hint] = entry->second;
 }
@@ -114,6 +116,16 @@ void ClientRecorder::record_view_removal(ObjectId id) {
     last_updates_[entry->second].view_generation = 0;
   }
   if (history_.is_sampled) view_log_.write_removal(id);
+}
+
+void ClientRecorder::prefetch_state() const {
+  const auto prefetch_end = [](const auto& elements) {
+    if (!elements.empty()) __builtin_prefetch(&elements.back() + 1, 1);
+  };
+  prefetch_end(history_.moves);
+  prefetch_end(history_.own_updates);
+  prefetch_end(history_.downlink_bytes_per_second);
+  if (character_number_) __builtin_prefetch(&last_updates_[*character_number_], 1);
 }
 
 ClientHistory ClientRecorder::take_history() && {

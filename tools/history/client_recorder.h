@@ -45,6 +45,8 @@ class ClientRecorder {
     view_log_.prefetch_object(numbers_by_hint_[hint]);
   }
   void record_view_removal(ObjectId id);
+  // Starts loading the memory to which a move and an update of the own character are written.
+  void prefetch_state() const;
 
   // Returns whether the history keeps every state of the object.
   [[nodiscard]] bool needs_states(ObjectId id) const {
@@ -79,6 +81,7 @@ class ClientRecorder {
   ClientHistory history_;
   Instant frame_time_;
   std::uint32_t view_generation_ = 1;
+  std::optional<std::uint32_t> character_number_;  // An index into last_updates_.
   std::vector<LastUpdate> last_updates_;
   HashMap<ObjectId, std::uint32_t> numbers_by_id_;
   std::vector<std::uint32_t> numbers_by_hint_;

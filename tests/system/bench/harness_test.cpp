@@ -37,6 +37,9 @@ TEST(CorePlanTest, GivesEachBotThreadItsOwnCpusAndTheHarnessTheRest) {
   const GeneratorCores shared_cores = divide_generator_cpus({1, 2}, 5'000);
   EXPECT_THAT(shared_cores.bot_thread_cpus, ElementsAre(ElementsAre(2), ElementsAre(1)));
   EXPECT_THAT(shared_cores.harness_cpus, ElementsAre(1, 2));
+  const GeneratorCores large_cores = divide_generator_cpus({1, 2, 3, 4, 5, 6, 7, 8}, 5'000);
+  EXPECT_THAT(large_cores.bot_thread_cpus, testing::SizeIs(7));
+  EXPECT_THAT(large_cores.harness_cpus, ElementsAre(1));
 }
 
 TEST(LinkProxyTest, ListsOnlyRequestedPeersAndDirection) {

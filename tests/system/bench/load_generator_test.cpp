@@ -166,7 +166,7 @@ class TickOrderTest : public testing::TestWithParam<bool> {
 
   TickOrderTest() {
     player_.schedule_login({});
-    std::ignore = player_.poll();
+    std::ignore = player_.poll({});
     player_.handle_event({NetworkEvent::Type::connect, connection});
     receive_record(10, 0, /*is_reset=*/true);
   }
