@@ -12,7 +12,8 @@ std::string make_printable(std::string text) {
   // U+0080 to U+009F, in UTF-8.
   for (std::size_t index = 1; index < text.size(); ++index) {
     if (text[index - 1] == '\xC2' && static_cast<unsigned char>(text[index]) < 0xA0) {
-      text.replace(index - 1, 2, "?");
+      text[index - 1] = '?';
+      text.erase(index, 1);
     }
   }
   return text;
