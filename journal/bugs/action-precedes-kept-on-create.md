@@ -12,5 +12,5 @@
 - **Rejected.** Refusing every action lets one error stop all new players. Skipping the retry's writes to changed fields
   would lose `points = points + 100` in `on_create`.
 - **Not covered.** Another object's handler can always precede `on_create`, as the creating one does, and may be the repair.
-- **Test.** `tests/reproductions/fixed/on_create/action_precedes_kept_on_create.js`, which failed before.
+- **Test.** `tests/system/reproductions/fixed/on_create/action_precedes_kept_on_create.js`, which failed before.
 - **Cost.** Those handlers fail until `on_create` completes.

@@ -9,4 +9,4 @@ object. Neither that action nor the player's later ones got a result.
 **Fix.** After any finished action, built-in or scripted, the node checks that its sequence is recorded.
 If not, a transaction of its own records `RESULT_LIMIT_EXCEEDED`.
 
-**Test.** `tests/reproductions/fixed/game_rules/oversized_transaction_has_no_result.js`. **Cost:** one lookup per action.
+**Test.** `tests/system/reproductions/fixed/game_rules/oversized_transaction_has_no_result.js`. **Cost:** one lookup per action.

@@ -16,7 +16,7 @@ itself once its version is higher.
 `DefinitionSync` copies one that does not. `apply` instead merges the shard's history into shard 0's and plans again.
 It also reads every shard before it saves an edit that extends a history, so histories stay linear and always merge.
 
-**Tests.** `LostTypeHistoryTest` (random edits), `DefinitionCopyTest`, and in `tests/reproductions/fixed/`:
+**Tests.** `LostTypeHistoryTest` (random edits), `DefinitionCopyTest`, and in `tests/system/reproductions/fixed/`:
 `advised_migration_loses_value.js`, `apply_drops_field_history.js`, `apply_lowers_migrated_type_version.js` and
 `apply_replaces_first_default.js`.
 

@@ -6,5 +6,5 @@
 - **Cause.** A stale proposal counted as proof that a concurrent apply would finish the work. But a proposal that is
   repeated after a lost reply is stale too.
 - **Fix.** `apply` reads shard 0 again, and ends only when every shard has equalled its definition.
-- **Test.** `tests/reproductions/fixed/apply_succeeds_with_divergent_shard.js`.
+- **Test.** `tests/system/reproductions/fixed/apply_succeeds_with_divergent_shard.js`.
 - **Cost.** Two more reads of the definition per raised version.

@@ -8,5 +8,5 @@
 - **Regression, fixed.** Waiting calls were counted per zone, so they lost their order relative to logins and other zones.
   A call now joins a counter only if that is the last waiting call, or beyond 8 KiB of them; otherwise it is appended. A queue
   without that bound would not fit the object. `fixed/handlers/kept_zone_calls_are_reordered.js` failed before.
-- **Test.** `zone_precedes_kept_login.js` and `logout_precedes_kept_on_create.js` in `tests/reproductions/fixed`, which failed before.
+- **Test.** `zone_precedes_kept_login.js` and `logout_precedes_kept_on_create.js` in `tests/system/reproductions/fixed`, which failed before.
 - **Cost.** A character gets none of these calls while its `on_create` fails, and each zone change repeats that failure.

@@ -8,5 +8,5 @@
 - **Fix.** Every leader's reply to the follower's periodic request has the present addresses of all shards. Requests use
   the follower's addresses.
 - **Rejected.** Applying later definitions: the replay stops before it reaches them.
-- **Tests.** `tests/reproductions/fixed/console/console_after_replica_move.js` and `running_console_after_replica_move.js`.
+- **Tests.** `tests/system/reproductions/fixed/console/console_after_replica_move.js` and `running_console_after_replica_move.js`.
 - **Cost.** One address list per shard and second.

@@ -6,7 +6,7 @@
 - **Fix.** The follower counts its unanswered requests to each leader. After 10 s the console is not ready, an alert's
   metric rises, and answers that need that shard get 503.
 - **Rejected.** Measuring the time since the last answer: a long checkpoint of the console itself would count.
-- **Tests.** `tests/reproductions/fixed/console/console_ready_while_cut_off.js`.
+- **Tests.** `tests/system/reproductions/fixed/console/console_ready_while_cut_off.js`.
 - **Cost.** `object` gets 503 for a stopped district, which the console can't tell from a cut route.
 - **Corrected after an independent model tester's attempt.** A cut link to the leader alone caused 503, so new entries
   from a follower now end the silence. `search` returned old positions; it omits them, since a refusal would hide the

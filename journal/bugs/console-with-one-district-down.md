@@ -10,7 +10,7 @@
   state: it misses the outcomes before the capture.
 - **Still open.** The history, webhooks and returns by transfer still wait for the stopped shard, since their order
   needs its last records.
-- **Tests.** `tests/reproductions/fixed/console/console_stalls_with_one_district.js`.
+- **Tests.** `tests/system/reproductions/fixed/console/console_stalls_with_one_district.js`.
 - **Cost.** Twice the state's memory during such an outage.
 - **Corrected after an independent model tester's attempt.** The copy was dropped up to 256 entries early, so state went
   backwards; it now pauses until it is reached. Lists filtered before they removed outdated copies, items were located

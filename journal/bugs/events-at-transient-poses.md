@@ -14,7 +14,7 @@ always saves its pose, since the log no longer has the previous one.
 **Rejected.** Several trail samples per record: a gateway sees no move after a round trip, so it would not ask. Judging a
 lent character by its position after the restore: it would read what was said there during the whole loan.
 
-**Tests.** In `tests/reproductions/fixed/`: `area_event_between_teleports.js`, `chat_between_two_teleports_is_lost.js`,
+**Tests.** In `tests/system/reproductions/fixed/`: `area_event_between_teleports.js`, `chat_between_two_teleports_is_lost.js`,
 `lent_character_misses_area_event.js`.
 
 **Cost.** A second pass over the operations of a batch with an area event, and one operation per login.

@@ -17,7 +17,7 @@ character are as old as the lend; the mirror counts loans, so that a series of t
 **Rejected.** The flag as soon as a feed stalls: a cut of 4 s would lose chat that can be delivered. Waiting until the
 event expires: the announcements behind it would expire too. Hence the timeout of 12 s.
 
-**Tests.** In `tests/reproductions/fixed/`: `lent_character_keeps_channel.js`,
+**Tests.** In `tests/system/reproductions/fixed/`: `lent_character_keeps_channel.js`,
 `area_event_misjudged_while_cut_off.js`, `area_event_lost_after_arrival.js`. `EventViewTest` has the relay, the timeout
 and consecutive loans.
 

@@ -16,7 +16,7 @@ it. It skips no distant event until then. An incomplete trail raises the flag. T
 
 **Cost.** With several shards, one trail request per moving player and switch.
 
-**Two regressions**, found by an independent model tester of this fix. Their scripts are in `tests/reproductions/fixed/`.
+**Two regressions**, found by an independent model tester of this fix. Their scripts are in `tests/system/reproductions/fixed/`.
 
 | Script | Cause | Fix |
 |---|---|---|

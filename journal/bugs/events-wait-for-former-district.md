@@ -7,4 +7,4 @@
 **Fix.** A new request keeps the earlier start only if a caller needed it in the last second. Always raising it
 would let a player and its spectator replace each other's trail before either had read it.
 
-**Test.** `tests/reproductions/fixed/events/events_wait_for_former_district.js`.
+**Test.** `tests/system/reproductions/fixed/events/events_wait_for_former_district.js`.

@@ -12,7 +12,7 @@ omitted the texts that 0.3.0 had stored, so an inbox could exceed 8 KiB and lose
 **Fix.** The recipient's handler refuses a text at 20, and the line's return handler tells the sender. A sender who
 is offline by then gets the number of undelivered texts at the next login.
 
-**Tests.** In `tests/reproductions/fixed/`: `example_inbox_drops_unread_texts.js`, `example_uncounted_texts_overflow.js`,
+**Tests.** In `tests/system/reproductions/fixed/`: `example_inbox_drops_unread_texts.js`, `example_uncounted_texts_overflow.js`,
 `example_phone_needs_third_district.js` and `example_inbox_needs_first_shard.js`. The first two expected a refused
 action under the first fix; they now expect a notice for each text that is not in the inbox.
 

@@ -5,5 +5,5 @@
 - **Cause.** `trade.lua` has its own rules.
 - **Fix.** It checks the seller, and a full buyer loses the oldest offer of the seller with the most.
 - **Test.** `example_frozen_seller_trades.js` and `example_accomplices_fill_offer_slots.js` in
-  `tests/reproductions/fixed`, which failed before.
+  `tests/system/reproductions/fixed`, which failed before.
 - **Cost.** None.

@@ -9,6 +9,6 @@ such a chain once per minute. The gateway's messages concealed that until they s
 **Fix.** In a hidden tab the callback runs in a message task, so the next timer starts no chain. A worker's timers
 would be exact, but a page's content security policy may forbid workers.
 
-**Test.** `tests/reproductions/fixed/play_page/hidden_tab_misses_switch.js` applies Chromium's rule to Node's timers, because
+**Test.** `tests/system/reproductions/fixed/play_page/hidden_tab_misses_switch.js` applies Chromium's rule to Node's timers, because
 Playwright disables the throttling. **Cost:** none. Such timers still run only once per second, so the switch takes
 up to 2 s longer than in a visible tab.

@@ -6,4 +6,4 @@
 
 **Fix.** It waits only for a shard that can have a root in the interaction radius: within 256 m plus that radius.
 
-**Test.** `tests/reproductions/fixed/views/inspection_waits_for_distant_district.js`.
+**Test.** `tests/system/reproductions/fixed/views/inspection_waits_for_distant_district.js`.

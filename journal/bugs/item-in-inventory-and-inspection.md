@@ -7,5 +7,5 @@
   Units of a stack have no identity, so an inspection that is older than the inventory is also marked incomplete.
   In the other direction, an inspection's changes wait while a result waits for the inventory.
   Holding the result back for the inspection was rejected: it would wait for a stopped district.
-- **Test:** `tests/reproductions/fixed/views/border_take_shows_item_twice.js`, `tests/reproductions/fixed/views/switch_shows_item_twice.js`.
+- **Test:** `tests/system/reproductions/fixed/views/border_take_shows_item_twice.js`, `tests/system/reproductions/fixed/views/switch_shows_item_twice.js`.
 - **Cost and limits:** A client compares both lists at each change of either. An incomplete inspection can show a stack's former quantity.

@@ -6,5 +6,5 @@
 - **Fix.** The call is kept in the item. The scan after a reload or an adoption finds it, and the item's present root retries
   it. A split of the stack does not copy it. A call that an earlier release kept, or that has moved to an overflow account,
   still depends on the former holder (`open/overflowed_claim_call_lost_after_give.js`).
-- **Test.** `tests/reproductions/fixed/key_claims/kept_claim_call_lost_after_give.js`, which failed before.
+- **Test.** `tests/system/reproductions/fixed/key_claims/kept_claim_call_lost_after_give.js`, which failed before.
 - **Cost.** That scan parses each item's server section once more. The call ends with its item.

@@ -8,6 +8,6 @@
 
 **Fix.** Once the backup has saved a file, it logs the error and writes the full file without the history.
 
-**Test.** `tests/reproductions/fixed/backup/moved_history_stops_backup.js`, which fails on 0.3.0.
+**Test.** `tests/system/reproductions/fixed/backup/moved_history_stops_backup.js`, which fails on 0.3.0.
 
 **Cost.** A restore from that full file starts its history with a gap.

@@ -6,5 +6,5 @@
 - **Fix.** Each section has room for the 24 KiB of all three. A write or a migration can no longer take an object past
   that total, or repeated edits would overflow any section. Refusing the edit was rejected: `apply` does not read
   dormant objects.
-- **Test.** `tests/reproductions/fixed/world_edits/newly_visible_field_shows_default.js`.
+- **Test.** `tests/system/reproductions/fixed/world_edits/newly_visible_field_shows_default.js`.
 - **Cost.** Under rules version 4 the log accepts a public section of 32 KiB and a controller section of 48 KiB.

@@ -10,4 +10,4 @@ running shards is cut.
 
 **Cost.** That client gets no frame meanwhile. After 1 s the outdated member is removed, as for a stalled shard.
 
-**Test.** `tests/reproductions/fixed/views/own_member_leaves_view_after_teleports.js`.
+**Test.** `tests/system/reproductions/fixed/views/own_member_leaves_view_after_teleports.js`.

@@ -4,5 +4,5 @@
 - **Symptom:** A return from two holders failed for the second, and the dialog showed only that error.
 - **Cause:** The error discarded the finished operations.
 - **Fix:** The dialog keeps them, relabels their rows, and names both parts in the error.
-- **Test:** `tests/reproductions/fixed/partial_return_shows_only_error.js`.
+- **Test:** `tests/system/reproductions/fixed/partial_return_shows_only_error.js`.
 - **Cost and limits:** None.

@@ -11,6 +11,6 @@ and the backlog looked like one jump, or like none after a round trip.
 Restarting at every jump would miss the round trip. Restarting for lateness alone would make a gateway with a backlog
 fetch a trail for every session.
 
-**Test.** `tests/reproductions/fixed/events/passing_player_misses_chat_after_link_stall.js`.
+**Test.** `tests/system/reproductions/fixed/events/passing_player_misses_chat_after_link_stall.js`.
 
 **Cost.** One trail request per moving player after a stall or a leader change.

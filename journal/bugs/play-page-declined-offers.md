@@ -3,5 +3,5 @@
 - **Found by** a model tester in a browser.
 - **Cause.** They were kept only in memory.
 - **Fix.** The tab's storage keeps them.
-- **Tests.** `tests/reproductions/fixed/play_page/declined_offer_returns_after_reload.js`.
+- **Tests.** `tests/system/reproductions/fixed/play_page/declined_offer_returns_after_reload.js`.
 - **Cost.** None.

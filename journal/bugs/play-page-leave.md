@@ -3,5 +3,5 @@
 - **Found by** a model tester in a browser.
 - **Cause.** The action succeeds for a channel without the player.
 - **Fix.** The page checks the player's channels first.
-- **Tests.** `tests/reproductions/fixed/play_page/leave_of_unknown_channel_succeeds.js`.
+- **Tests.** `tests/system/reproductions/fixed/play_page/leave_of_unknown_channel_succeeds.js`.
 - **Cost.** None.

@@ -7,4 +7,4 @@ texts never appeared.
 
 **Fix.** It collects events from the client's construction on, and shows them once the chat box exists.
 
-**Test.** `tests/reproductions/fixed/play_page/play_page_drops_login_events.js`. **Cost:** none.
+**Test.** `tests/system/reproductions/fixed/play_page/play_page_drops_login_events.js`. **Cost:** none.

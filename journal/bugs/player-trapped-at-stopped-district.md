@@ -12,4 +12,4 @@ parallel to the border would pass through it. In that strip only a step at a rig
 
 The audit's rule ignored the direction, and excused this bug. It now uses each move's velocity.
 
-**Test.** `tests/reproductions/fixed/districts/player_trapped_at_stopped_district.js`.
+**Test.** `tests/system/reproductions/fixed/districts/player_trapped_at_stopped_district.js`.

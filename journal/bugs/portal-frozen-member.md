@@ -3,5 +3,5 @@
 - **Found by** an independent model tester of the game rules.
 - **Cause.** Only the actor's flag was checked.
 - **Fix.** Every member's is.
-- **Tests.** `tests/reproductions/fixed/game_rules/portal_moves_frozen_group.js`.
+- **Tests.** `tests/system/reproductions/fixed/game_rules/portal_moves_frozen_group.js`.
 - **Cost.** None.

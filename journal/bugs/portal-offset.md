@@ -7,5 +7,5 @@
 - **Scripts.** `nimbara.teleport` had the same fault (`--script` failed before). It now gathers linked characters. A convoy keeps
   its offsets, on which scripts may rely. The first fix covered only groups without another kind of member, as an independent model tester
   of the script fixes showed with a coupled prop (`fixed/game_rules/coupled_prop_keeps_carried_offset.js`).
-- **Tests.** `tests/reproductions/fixed/game_rules/portal_moves_carried_player_through_wall.js`.
+- **Tests.** `tests/system/reproductions/fixed/game_rules/portal_moves_carried_player_through_wall.js`.
 - **Cost.** Such a group loses its offsets.

@@ -3,5 +3,5 @@
 - **Found by** an independent model tester of the game rules.
 - **Cause.** The log's answer about the target was checked before the actor's restraint.
 - **Fix.** The actor comes first in both cases.
-- **Tests.** `tests/reproductions/fixed/districts/refusal_depends_on_target_owner.js`.
+- **Tests.** `tests/system/reproductions/fixed/districts/refusal_depends_on_target_owner.js`.
 - **Cost.** None.

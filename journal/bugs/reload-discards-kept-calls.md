@@ -5,5 +5,5 @@
 - **Cause.** A retry without a handler counted as completed.
 - **Fix.** Returned messages and key claims stay kept, like timers. An object whose `on_create` is gone counts as uninitialized
   again, so it blocks nothing, and a restored handler runs. Logins and zone changes are still discarded: a kept one would block its opposite.
-- **Test.** `tests/reproductions/fixed/world_edits/reload_without_handler_discards_call.js`, which failed before.
+- **Test.** `tests/system/reproductions/fixed/world_edits/reload_without_handler_discards_call.js`, which failed before.
 - **Cost.** Discarding such calls needs an empty handler.

@@ -11,7 +11,7 @@ it. `--keep` then deleted that file, and a failed copy was not repeated before `
 chain. A failed copy is retried with exponential backoff.
 
 **Test.** `restore_omits_intact_history.js`, `pruning_deletes_last_history_copy.js` and
-`failed_history_copy_not_retried.js` in `tests/reproductions/fixed/`.
+`failed_history_copy_not_retried.js` in `tests/system/reproductions/fixed/`.
 
 **Cost.** The manifest has no flag for the history, so a restore and the pruning read full files without one
 to their end. Lasting damage adds about 11 full files with the default options.

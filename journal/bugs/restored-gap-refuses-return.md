@@ -9,6 +9,6 @@ returned.
 
 **Fix.** They end at the full file's time.
 
-**Test.** `tests/reproductions/fixed/backup/restored_gap_refuses_later_return.js`.
+**Test.** `tests/system/reproductions/fixed/backup/restored_gap_refuses_later_return.js`.
 
 **Cost.** None.

@@ -3,5 +3,5 @@
 - **Found by** an independent model tester of the backup fixes, as a regression of them.
 - **Cause.** Only ids above the previous restore's counted, and a new database starts at 1.
 - **Fix.** Every withdrawal of such a database counts.
-- **Tests.** `tests/reproductions/fixed/backup/restore_revives_member_of_new_database.js`.
+- **Tests.** `tests/system/reproductions/fixed/backup/restore_revives_member_of_new_database.js`.
 - **Cost.** None.

@@ -5,5 +5,5 @@
   object that the handler had deleted.
 - **Cause.** Instance 0 has no definition, only `mint_item` checked the holder's kind, and a handler keeps the log's answers.
 - **Fix.** One check in each function.
-- **Test.** `tests/reproductions/fixed/script_fields/script_api_contradicts_world_files.js`, whose three variants failed before.
+- **Test.** `tests/system/reproductions/fixed/script_fields/script_api_contradicts_world_files.js`, whose three variants failed before.
 - **Cost.** A script can no longer move an item into an NPC or a door.

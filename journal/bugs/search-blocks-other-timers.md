@@ -24,6 +24,6 @@ equally cancel the timer, move the object or reset the fields that the earlier o
 fields, and `on_create` [overwrites its writes](late-on-create-overwrites-action.md). Not even a timer that only emits an event
 commutes with `on_create`, which may cancel it or move the object. So the timer waits.
 
-**Tests.** In `tests/reproductions/open`, `search_blocks_other_timers.js`, `search_in_message_blocks_handlers.js` and
+**Tests.** In `tests/system/reproductions/open`, `search_blocks_other_timers.js`, `search_in_message_blocks_handlers.js` and
 `search_in_on_create_blocks_timers.js` show the wait. In `fixed`, `later_timer_discards_suspended_timer.js`,
 `retried_on_create_search_returns_message.js` and `suspended_search_borrows_player_repeatedly.js` failed with the second attempt.

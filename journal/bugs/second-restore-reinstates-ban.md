@@ -9,7 +9,7 @@
 **Fix.** A ban does not count if it is the account's last ban or unban in the later staff log, and the
 restored staff log has that operation.
 
-**Test.** `tests/reproductions/fixed/backup/second_restore_reinstates_lifted_ban.js`.
+**Test.** `tests/system/reproductions/fixed/backup/second_restore_reinstates_lifted_ban.js`.
 
 **Cost.** The restore reads the console's copy in each file of a later cluster's last chain.
 

@@ -10,7 +10,7 @@ withdrawn before another restore.
 **Fix.** The log is read up to the last file, from the first `restore` entry that the restored city lacks.
 
 **Test.** `second_restore_undoes_removal.js` and `intermediate_restore_hides_removal.js` in
-`tests/reproductions/fixed/`.
+`tests/system/reproductions/fixed/`.
 
 **Cost.** The restore reads the console's copy in each file of a later cluster's last chain.
 

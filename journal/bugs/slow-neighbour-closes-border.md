@@ -12,4 +12,4 @@ became slow now reads copies up to 2 s old, as long as answers keep arriving. No
 link delivers it. One probe per step was only reasoned about: it is no more recent, and the 16 m before the handoff would
 take 40 round trips. The cost is that a door may block up to 2 s late on such a link. A slower link still closes the border.
 
-**Test.** `tests/reproductions/fixed/nodes/slow_neighbour_closes_border.js` and `slow_nodes_close_border.js`.
+**Test.** `tests/system/reproductions/fixed/nodes/slow_neighbour_closes_border.js` and `slow_nodes_close_border.js`.

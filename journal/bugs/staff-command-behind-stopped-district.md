@@ -14,7 +14,7 @@
 - **Still open.** The console can't know which objects a script will read, and detects an outage only after a delay. Such
   an action still blocks the later ones for 20 s (`open/invoke_waits_for_stopped_district.js`). A visible privileged
   player's commands wait like its other actions.
-- **Test.** `tests/reproductions/fixed/console/staff_command_waits_behind_stopped_district.js`.
+- **Test.** `tests/system/reproductions/fixed/console/staff_command_waits_behind_stopped_district.js`.
 - **Cost.** A command, also a kick, now runs when its district returns instead of ending as `UNAVAILABLE`. A console that
   is cut off from only some shards refuses `invoke` and `delete` there. No format changes.
 

@@ -10,7 +10,7 @@
 - **The script was wrong.** It compared ticks, which also count other batches: in 50 takeovers they drifted by up to 4 while the
   positions kept their distance. Its replacement compares positions, and pauses the node before it ends.
 - **Tests.** `DistrictStepTest.NpcGainsNoStepFromATakeoverAfterItsEarlyStep`, `StepTrackerTest`, and
-  `tests/reproductions/fixed/nodes/takeover_adds_npc_step.js`, which failed in 3 of 3 runs before and passed 14 of 14 after.
+  `tests/system/reproductions/fixed/nodes/takeover_adds_npc_step.js`, which failed in 3 of 3 runs before and passed 14 of 14 after.
 - **Two failures.** An independent model tester of the script fixes saw the extra step in 4 of 16 takeovers in which the leader
   also failed, and in 5 of 28 in which the successor failed before its first step (`fixed/nodes/second_failure_adds_npc_step.js`). `StepTracker` was
   only in the leader's memory, and `record_grant` omitted `advanced_roots`. A new leader now takes the order of each partition's last steps from

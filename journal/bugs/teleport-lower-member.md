@@ -3,5 +3,5 @@
 - **Found by** an independent model tester of the game rules.
 - **Cause.** Its offset led below the ground.
 - **Fix.** It is put on the ground.
-- **Tests.** `tests/reproductions/fixed/game_rules/lower_member_blocks_teleport.js`.
+- **Tests.** `tests/system/reproductions/fixed/game_rules/lower_member_blocks_teleport.js`.
 - **Cost.** None.

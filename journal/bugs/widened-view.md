@@ -8,5 +8,5 @@ version from the clients' copy of the definition, in which it is always 0.
 
 **Fix.** It uses its own count of the changes of that copy.
 
-**Test.** `tests/reproductions/fixed/world_edits/view_edit_skips_connected_players.js`. **Cost:** each view chooses its cells
+**Test.** `tests/system/reproductions/fixed/world_edits/view_edit_skips_connected_players.js`. **Cost:** each view chooses its cells
 once after an edit that clients see.

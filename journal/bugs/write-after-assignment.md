@@ -16,12 +16,12 @@
   when the handler returns, or before its item is moved. So the result differs from 0.3.0 only where that saved an empty
   table. If the field got other contents too, or a failed `pcall` changed the table, the handler ends with an error that names the field.
 - **Regressions of that fix.** A model tester showed two scripts of 0.3.0 that end with errors: the table is no valid value,
-  such as a set of ids, or an unrelated `pcall` has failed (`tests/reproductions/open/filled_table_raises_error.js`).
+  such as a set of ids, or an unrelated `pcall` has failed (`tests/system/reproductions/open/filled_table_raises_error.js`).
 - **Attempt at those, undone.** An invalid table left the field's copy alone, and `pcall` compared the filled tables before and
   after a failed call. An independent model tester of that change showed that one invalid string then discarded the table while
   its payment committed, and that the comparison made valid handlers exceed the size or the instruction limit. An error that changes
   nothing is safer. `invalid_element_discards_filled_table.js` and `pcall_aborts_on_assigned_table.js` in
-  `tests/reproductions/fixed` failed with the attempt.
+  `tests/system/reproductions/fixed` failed with the attempt.
 - **Fix of the `pcall` regression.** `pcall` compares digests of the raw tables, which need no valid value. Their work has its own
   budget, so it causes no limit error; once that is used up, each failed call counts as a change, as before.
   `fixed/unrelated_pcall_fails_filled_table.js` failed before.
@@ -31,5 +31,5 @@
   lost write in one script and a cleared cart in another, so no rule serves both.
 - **Tests.** `TableThatIsFilledAfterItsAssignmentIsSaved`, `FilledTableIsSavedBeforeItsItemIsMergedOrSent` and
   `AmbiguousWriteAfterAnAssignmentIsAnError` in `TableFieldTest` failed before. `FilledTableOverwritesNoOtherValue` passes
-  before and after. `tests/reproductions/open/write_after_assignment_is_lost.js` shows the rest.
+  before and after. `tests/system/reproductions/open/write_after_assignment_is_lost.js` shows the rest.
 - **Cost.** A read or an assignment of a table field visits its nested tables once more. Not measured.
