@@ -1,6 +1,7 @@
 # make run     builds and starts a local cluster with bots; its world stays in run/
 # make build   installs missing Debian packages and builds build/release/nimbara
-# make test    builds and runs the tests; PRESET=asan, tsan or planted selects another build,
+# make check   builds and runs the in-process tests, with few simulator seeds
+# make test    builds and runs all tests; PRESET=asan, tsan or planted selects another build,
 #              and TESTS="raft log" only those directories of tests/
 # make sdk     installs the C and C++ clients and the npm tarball under PREFIX (build/sdk)
 # make fuzz    runs each fuzzer briefly; FUZZ_SECONDS=600 runs longer, FUZZ_TARGETS=raft only some
@@ -17,10 +18,10 @@ JOBS ?= $(shell scripts/count_jobs.sh)
 
 build_directory := build/$(PRESET)
 nimbara := $(build_directory)/nimbara
-ctest := ctest --test-dir $(build_directory) --output-on-failure \
+ctest = ctest --test-dir $(build_directory) --output-on-failure \
   $(if $(TESTS),--label-regex "^($$(echo $(TESTS) | tr ' ' '|'))$$")
 
-.PHONY: build run sdk test fuzz lint package compare configure clean
+.PHONY: build run sdk check test fuzz lint package compare configure clean
 .NOTPARALLEL:
 
 build: configure
@@ -35,11 +36,20 @@ sdk: configure
 	cmake --install $(build_directory) --component sdk --prefix "$(PREFIX)"
 	npm pack --silent --workspaces --pack-destination "$(PREFIX)"
 
+check: TESTS = simulator $(patsubst tests/unit/%/CMakeLists.txt,%,$(wildcard tests/unit/*/CMakeLists.txt))
+check: configure
+	cmake --build $(build_directory) --parallel $(JOBS) --target $(TESTS:%=%_tests)
+	NIMBARA_SEED_COUNT=12 $(ctest) --parallel $(JOBS) --no-tests=error
+
 # Tests with a time limit have the label "timing". They run before the others, with six cores each.
+# The reproductions wait for half of their time, so each gets one core instead of two.
 test: configure
 	cmake --build $(build_directory) --parallel $(JOBS) --target $(or $(TESTS:%=%_tests),all)
 	$(ctest) --parallel $$(( ($(JOBS) + 2) / 3 )) --label-regex '^timing$$' --no-tests=ignore
-	$(ctest) --parallel $$(( ($(JOBS) + 1) / 2 )) --label-exclude '^timing$$' --fixture-exclude-setup . --no-tests=error
+	$(ctest) --parallel $$(( ($(JOBS) + 1) / 2 )) --label-exclude '^(timing|reproductions)$$' --fixture-exclude-setup . \
+	  --no-tests=$(if $(filter reproductions,$(TESTS)),ignore,error)
+	$(ctest) --parallel $(JOBS) --label-regex '^reproductions$$' --label-exclude '^timing$$' \
+	  --no-tests=$(if $(filter reproductions,$(TESTS)),error,ignore)
 
 fuzz:
 	@scripts/install_packages.sh clang-22 libclang-rt-22-dev llvm-22
