@@ -1,19 +1,10 @@
 // A city under `nimbara up`, in a temporary directory.
-import { execFile, spawn } from "node:child_process";
-import { once } from "node:events";
 import fs from "node:fs";
-import os from "node:os";
 import path from "node:path";
-import { promisify } from "node:util";
 import { waitUntil } from "../../audit/support.js";
+import { EXECUTABLE, ProcessGroup, requireCommand } from "../support/process_group.js";
 
-export { waitUntil };
-
-export const EXECUTABLE = process.env.NIMBARA_EXECUTABLE ?? "build/release/nimbara";
-
-async function runCommand(...commandLine) {
-  return (await promisify(execFile)(EXECUTABLE, commandLine)).stdout.trim();
-}
+export { EXECUTABLE, waitUntil };
 
 // Returns "" if the thread or process has ended since it was listed.
 function readProcessFile(file) {
@@ -25,47 +16,55 @@ function readProcessFile(file) {
   }
 }
 
-export class LocalCity {
-  directory = fs.mkdtempSync(path.join(os.tmpdir(), "nimbara-city-"));
-  output = "";
+// The process of `nimbara up` has the name "up".
+export class LocalCity extends ProcessGroup {
+  commandLines = new Map([["up", ["up", this.directory]]]);
   gateways = [];
-  #launcher;
-  #exit;
+
+  get output() {
+    return this.readLog("up");
+  }
 
   // Without `worldDirectory` it runs the starter world, or the city that `backup` restores.
   async start({ worldDirectory, backup, initOptions = [], upOptions = [] } = {}) {
     for (const name of worldDirectory ? ["world.toml", "world", "scripts"] : []) {
       fs.cpSync(path.join(worldDirectory, name), path.join(this.directory, name), { recursive: true });
     }
-    await runCommand(...(backup ? ["restore", backup] : ["init"]), this.directory, ...initOptions);
-    this.#launcher = spawn(EXECUTABLE, ["up", this.directory, ...upOptions]);
-    this.#exit = once(this.#launcher, "exit");
-    this.#launcher.stdout.on("data", (text) => (this.output += text));
-    this.#launcher.stderr.on("data", (text) => (this.output += text));
-    await waitUntil("the city serves", () => {
-      if (this.#launcher.exitCode !== null) throw new Error(`nimbara up exited: ${this.output}`);
-      return this.output.includes("Press Ctrl-C");
-    });
+    await requireCommand(...(backup ? ["restore", backup] : ["init"]), this.directory, ...initOptions);
+    this.commandLines.get("up").push(...upOptions);
+    await this.startCity();
+  }
+
+  // Runs `up` in the initialized directory.
+  async startCity() {
+    this.startProcesses("up");
+    if (!(await this.waitForOutput("Press Ctrl-C"))) throw new Error(`nimbara up exited: ${this.output}`);
     this.gateways = this.output.match(/^Gateways: (.*)$/m)[1].split(" ");
   }
 
+  // Returns false if `up` exits first.
+  async waitForOutput(text) {
+    await waitUntil(`up prints "${text}"`, () => !this.isRunning("up") || this.output.includes(text));
+    return this.isRunning("up");
+  }
+
   signalLauncher(signal) {
-    this.#launcher?.kill(signal);
+    if (this.isRunning("up")) this.sendSignal("up", signal);
   }
 
   async stop() {
-    for (const signal of ["SIGCONT", "SIGTERM"]) this.signalLauncher(signal);
-    await this.#exit;
+    this.signalLauncher("SIGCONT");
+    if (this.isRunning("up")) await this.stopProcesses("up", "SIGTERM");
     fs.rmSync(this.directory, { recursive: true });
   }
 
   createToken(account, ...options) {
-    return runCommand("token", this.directory, "--account", account, ...options);
+    return requireCommand("token", this.directory, "--account", account, ...options);
   }
 
   // Returns the id of the launcher's child that has `argument` on its command line.
   findProcess(argument) {
-    const tasks = `/proc/${this.#launcher.pid}/task`;
+    const tasks = `/proc/${this.getProcessId("up")}/task`;
     return fs
       .readdirSync(tasks)
       .flatMap((task) => readProcessFile(`${tasks}/${task}/children`).match(/\d+/g) ?? [])

@@ -5,11 +5,11 @@ import { createHmac } from "node:crypto";
 import fs from "node:fs";
 import { Client } from "@nimbara/client";
 import { sleep, waitUntil } from "../../../audit/support.js";
-import { ProcessGroup, requireCommand, runCommand } from "./process_group.js";
+import { EXECUTABLE, ProcessGroup, requireCommand, runCommand } from "../../support/process_group.js";
 import { ProxyGroup } from "./proxies.js";
 import { COMMON_SCRIPT, makeWorldFile } from "./worlds.js";
 
-export { requireCommand, runCommand };
+export { EXECUTABLE, requireCommand, runCommand };
 
 // A loopback address of its own, so that no other test takes the port of a stopped process.
 const HOST = `127.${1 + (process.pid >> 16)}.${(process.pid >> 8) & 255}.${process.pid & 255}`;
@@ -73,6 +73,21 @@ export class Cluster extends ProcessGroup {
     const proxies = await ProxyGroup.start(addresses);
     this.commandLines.get(name).push(...addresses.flatMap((address, index) => ["--dial-override", address, proxies.addresses[index]]));
     return proxies;
+  }
+
+  // Call it in `configureProcesses`. The returned proxies listen at the replicas' addresses, and every process but
+  // the console bypasses them.
+  async addConsoleProxies() {
+    const listenAddresses = this.replicas.map(allocateAddress);
+    const overrides = this.replicas.flatMap((address, index) => ["--dial-override", address, listenAddresses[index]]);
+    for (const [name, commandLine] of this.commandLines) commandLine.push(...(name === "console" ? [] : overrides));
+    listenAddresses.forEach((address, index) => this.commandLines.get(`replica-${index}`).push("--listen", address));
+    return ProxyGroup.start(listenAddresses, this.replicas);
+  }
+
+  // The replicas `names` are stopped.
+  eraseDisks(names) {
+    for (const name of [names].flat()) fs.rmSync(`${this.directory}/data/${name}`, { recursive: true });
   }
 
   async applyFiles(files = {}) {
@@ -164,6 +179,17 @@ export class Cluster extends ProcessGroup {
 
   waitForConsole() {
     return waitUntil("the console answers", async () => (await this.callApi("players").catch(() => ({}))).status === 200);
+  }
+
+  async restartConsole(runWhileStopped) {
+    await this.stopProcesses("console", "SIGTERM");
+    await runWhileStopped?.();
+    this.startProcesses("console");
+    await this.waitForConsole();
+  }
+
+  waitForOperations() {
+    return waitUntil("no operation is pending", async () => (await this.requireApi("log")).operations.every(({ result }) => result !== "PENDING"));
   }
 
   // Returns { status, body }. A request with `values` is a POST.

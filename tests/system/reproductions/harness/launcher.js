@@ -1,26 +1,12 @@
-// A city whose processes are the children of one `nimbara up`, which has the name "up".
-import assert from "node:assert/strict";
-import { waitUntil } from "../../../audit/support.js";
+// A LocalCity with one simulation node per shard, whose replicas have the addresses of allocateAddress.
+import { requireCommand } from "../../support/process_group.js";
+import { LocalCity } from "../../typescript/local_city.js";
 import { allocateAddress } from "./cluster.js";
-import { ProcessGroup, requireCommand } from "./process_group.js";
 
-export class Launcher extends ProcessGroup {
-  static async initialize(initOptions = [], { shardCount = 1 } = {}) {
-    const launcher = new Launcher();
-    await requireCommand("init", launcher.directory, "--replicas", Array.from({ length: shardCount }, allocateAddress),
-      "--shard-count", shardCount, "--simulation-node-count", shardCount, ...initOptions);
-    launcher.commandLines.set("up", ["up", launcher.directory]);
-    return launcher;
-  }
-
-  // Returns false if `up` exits first.
-  async waitForOutput(text) {
-    await waitUntil(`up prints "${text}"`, () => !this.isRunning("up") || this.readLog("up").includes(text));
-    return this.isRunning("up");
-  }
-
-  async startCity() {
-    this.startProcesses("up");
-    assert.ok(await this.waitForOutput("Press Ctrl-C"), this.readLog("up"));
-  }
+// The caller may edit the city's files before startCity.
+export async function initializeCity(initOptions = [], { shardCount = 1 } = {}) {
+  const city = new LocalCity();
+  await requireCommand("init", city.directory, "--replicas", Array.from({ length: shardCount }, allocateAddress),
+    "--shard-count", shardCount, "--simulation-node-count", shardCount, ...initOptions);
+  return city;
 }

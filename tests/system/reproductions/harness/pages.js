@@ -79,7 +79,7 @@ export class PlayCity extends LocalCity {
   }
 
   openGuestPage(name) {
-    return new GuestPage().open(browser, this, name, { viewport: { width: 800, height: 800 } });
+    return new GuestPage().open({ newPage: createPage }, this, name, { viewport: { width: 800, height: 800 } });
   }
 
   async connectClient(account) {
@@ -100,6 +100,12 @@ export class PlayCity extends LocalCity {
 export async function createPage(options) {
   const page = await browser.newPage({ viewport: { width: 1000, height: 600 }, ...options });
   page.setDefaultTimeout(TIMEOUT_MS);
+  // No reproduction reads pixels, and rasterizing a canvas without a GPU takes most of a page's CPU time.
+  await page.addInitScript(() => {
+    for (const name of ["clearRect", "drawImage", "fill", "fillRect", "fillText", "putImageData", "stroke", "strokeRect", "strokeText"]) {
+      globalThis.CanvasRenderingContext2D.prototype[name] = () => {};
+    }
+  });
   return page;
 }
 
@@ -109,6 +115,14 @@ export async function openConsolePage(cluster, client) {
   await page.goto(`http://${cluster.consoleAddress}/#token=${await requireCommand("staff", "add", "alex", cluster.directory, "--role", "moderator")}`);
   await page.locator("#member-name", { hasText: "alex" }).waitFor();
   await page.goto(`http://${cluster.consoleAddress}/#/object?id=${client.self.id}`);
+  return page;
+}
+
+// Opens the console's Health page, as an administrator.
+export async function openHealthPage(cluster) {
+  const page = await createPage();
+  await page.goto(`http://${cluster.consoleAddress}/#token=${await requireCommand("staff", "add", "sam", cluster.directory, "--role", "administrator")}`);
+  await page.getByRole("link", { name: "Health" }).click();
   return page;
 }
 

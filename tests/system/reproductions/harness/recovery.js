@@ -1,7 +1,7 @@
 // The forced recovery of docs/operations.md after the loss of two disks.
 import fs from "node:fs";
 import { sleep } from "../../../audit/support.js";
-import { requireCommand } from "./process_group.js";
+import { Cluster, allocateAddress, requireCommand } from "./cluster.js";
 
 // The survivor lacks the records of `writeRecords`, unless `isLossless` is set.
 export async function forceRecovery(cluster, shard, isLossless, writeRecords) {
@@ -16,7 +16,7 @@ export async function forceRecovery(cluster, shard, isLossless, writeRecords) {
   await cluster.stopProcesses(names.filter((name) => cluster.isRunning(name)));
   const emptyNames = names.filter((name) => name !== survivorName);
   for (const name of emptyNames) {
-    fs.rmSync(`${cluster.directory}/data/${name}`, { recursive: true });
+    cluster.eraseDisks(name);
     cluster.commandLines.get(name).push("--force-recovery");
   }
   cluster.startProcesses(names);
@@ -29,7 +29,7 @@ export async function forceRecovery(cluster, shard, isLossless, writeRecords) {
 // `backupDirectory`, it restores from the replicas.
 export async function restoreInPlace(cluster, backupDirectory) {
   const names = [...cluster.commandLines.keys()];
-  await cluster.stopProcesses(names.filter((name) => cluster.isRunning(name)));
+  await cluster.stopAllProcesses();
   const restoredDirectory = `${cluster.directory}/restored`;
   const source = backupDirectory ? [backupDirectory] : ["--from-replicas", cluster.directory];
   const output = await requireCommand("restore", ...source, restoredDirectory, "--replicas", cluster.replicas, "--gateways", cluster.gateways);
@@ -39,4 +39,25 @@ export async function restoreInPlace(cluster, backupDirectory) {
   }
   cluster.startProcesses(names.filter((name) => name !== "backup"));
   return output;
+}
+
+// A shard of five replicas, of which the stopped replica-0 knows only three. The action "increment" returns a counter.
+export async function startWithLaggingReplica() {
+  const cluster = await Cluster.start({
+    tables: `[types.character.fields]\ncounter = { type = "integer" }\n`,
+    script: `nimbara.define_action("increment", function(player)
+      player.fields.counter = player.fields.counter + 1
+      return player.fields.counter
+    end)`,
+  });
+  const client = await cluster.connectClient("alice");
+  await cluster.waitForVoters(0, 3);
+  await cluster.stopProcesses("replica-0");
+  for (const index of [3, 4]) {
+    cluster.replicas.push(allocateAddress());
+    cluster.defineReplica(`replica-${index}`, cluster.replicas[index], 0);
+    cluster.startProcesses(`replica-${index}`);
+    await cluster.waitForVoters(0, index, index + 1);
+  }
+  return { cluster, client };
 }

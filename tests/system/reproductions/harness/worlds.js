@@ -13,6 +13,8 @@ nimbara.define_action("travel", function(player, position) nimbara.teleport(play
 nimbara.define_action("mint", function(player, values) return nimbara.mint_item(player, values.type, values.quantity) end)
 `;
 
+export const ALLOWLIST_FILES = { "world.toml": `is_allowlist_required = true\n${makeWorldFile()}`, "scripts/common.lua": COMMON_SCRIPT };
+
 // NPC vehicles that drive back and forth between x = 970 and x = 1030, near y = 500.
 export function makeBorderTraffic(vehicleCount) {
   return Array.from({ length: vehicleCount }, (_, index) => {
@@ -48,3 +50,22 @@ export function readExampleCity() {
   const names = fs.readdirSync(fileURLToPath(directory), { recursive: true }).filter((name) => /\.(toml|lua)$/.test(name));
   return Object.fromEntries(names.map((name) => [name, fs.readFileSync(new URL(name, directory), "utf8")]));
 }
+
+// The example city with a side of 2,000 m, and with the action "travel".
+export function readEnlargedExampleCity() {
+  const files = readExampleCity();
+  files["world.toml"] = files["world.toml"].replace("[0, 0, 240, 240]", "[0, 0, 2000, 2000]");
+  files["scripts/travel.lua"] = 'nimbara.define_action("travel", function(player, position) nimbara.teleport(player, position) end)';
+  return files;
+}
+
+export const PAYMENT_SCRIPT = `nimbara.define_action("pay", function(_, _, player) nimbara.mint_money(player, 100) end,
+  { is_privileged = true, allows_remote_target = true })`;
+
+// It needs the item types "bag" and "ring".
+export const RING_BAG_SCRIPT = `
+nimbara.define_action("create_bag", function(player, count)
+  local bag = nimbara.mint_item(player, "bag")
+  for index = 1, count do nimbara.mint_item(bag, "ring").name = "Engraved silver ring " .. index end
+  return bag
+end)`;

@@ -1,12 +1,7 @@
 // Three accounts with one large offer each make another sender's large offer fail. --control omits those offers.
-import { Cluster, IS_CONTROL, callAction, expectEqual } from "../harness/index.js";
+import { Cluster, IS_CONTROL, RING_BAG_SCRIPT, callAction, expectEqual } from "../harness/index.js";
 
-const cluster = await Cluster.start({ tables: '[types.bag]\nkind = "item"\n[types.ring]\nkind = "item"', script: `
-nimbara.define_action("create_bag", function(player, count)
-  local bag = nimbara.mint_item(player, "bag")
-  for index = 1, count do nimbara.mint_item(bag, "ring").name = "Engraved silver ring " .. index end
-  return bag
-end)` });
+const cluster = await Cluster.start({ tables: '[types.bag]\nkind = "item"\n[types.ring]\nkind = "item"', script: RING_BAG_SCRIPT });
 const [recipient, trader, ...others] = await cluster.connectClients("ada", "bob", "cat", "dan", "eve");
 const offerBag = async (sender, ringCount) => sender.actions.offerTrade(recipient.self.id, { item: await callAction(sender, "create_bag", ringCount) }, { cash: 1 });
 for (const other of IS_CONTROL ? [] : others) {

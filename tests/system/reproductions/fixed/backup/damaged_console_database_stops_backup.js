@@ -1,13 +1,14 @@
 // A damaged console.sqlite ends a continuous backup, so the world's later records are in no backup.
 // --control damages history.sqlite instead, which the backup survives.
 import fs from "node:fs";
-import { Cluster, IS_CONTROL, expectEqual, pollCondition, runCommand, waitUntil } from "../../harness/index.js";
+import { waitForFullFile } from "../../harness/backup.js";
+import { Cluster, IS_CONTROL, expectEqual, pollCondition, runCommand } from "../../harness/index.js";
 
 const cluster = await Cluster.start({ hasConsole: true });
 const backupDirectory = `${cluster.directory}/backups`;
 cluster.commandLines.set("backup", ["backup", cluster.directory, "-o", backupDirectory, "--continuous", "--interval", "0.5s"]);
 cluster.startProcesses("backup");
-await waitUntil("the backup has a full file", () => cluster.readLog("backup").includes("wrote a full backup"));
+await waitForFullFile(cluster);
 await cluster.stopProcesses("console", "SIGTERM");
 const databaseFile = `${cluster.directory}/${IS_CONTROL ? "history/history" : "console/console"}.sqlite`;
 for (const suffix of ["-wal", "-shm"]) fs.rmSync(databaseFile + suffix, { force: true });

@@ -2,9 +2,8 @@
 // A file size limit of 0 stands in for that volume; --control omits it.
 import { spawn } from "node:child_process";
 import fs from "node:fs";
-import { EXECUTABLE } from "../../../typescript/local_city.js";
 import { startContinuousBackup } from "../../harness/backup.js";
-import { Cluster, IS_CONTROL, expectEqual, requireCommand, sleep, waitUntil } from "../../harness/index.js";
+import { Cluster, EXECUTABLE, IS_CONTROL, expectEqual, requireCommand, sleep, waitUntil } from "../../harness/index.js";
 
 const cluster = await Cluster.start({});
 const backupDirectory = startContinuousBackup(cluster);

@@ -3,13 +3,14 @@
 // Variants: --history
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { Cluster, IS_CONTROL, expectEqual, hasOption, pollCondition, runCommand, waitUntil } from "../../harness/index.js";
+import { waitForFullFile } from "../../harness/backup.js";
+import { Cluster, IS_CONTROL, expectEqual, hasOption, pollCondition, runCommand } from "../../harness/index.js";
 
 const cluster = await Cluster.start({ hasConsole: true });
 const backupDirectory = `${cluster.directory}/backups`;
 cluster.commandLines.set("backup", ["backup", cluster.directory, "-o", backupDirectory, "--continuous", "--interval", "0.5s"]);
 cluster.startProcesses("backup");
-await waitUntil("the backup has a full file", () => cluster.readLog("backup").includes("wrote a full backup"));
+await waitForFullFile(cluster);
 await cluster.stopProcesses("console", "SIGTERM");
 const statements = IS_CONTROL ? "SELECT * FROM members" : "PRAGMA locking_mode = EXCLUSIVE; BEGIN EXCLUSIVE";
 // It exits at the end of its standard input, and so with this process.

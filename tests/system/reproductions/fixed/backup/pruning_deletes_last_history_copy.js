@@ -1,6 +1,7 @@
 // After the loss of the history database, `--keep` deleted the only full files that had a copy of it.
 // --control omits the loss.
 import fs from "node:fs";
+import { countFullFiles } from "../../harness/backup.js";
 import { Cluster, IS_CONTROL, expectEqual, requireCommand, requireOk, runCommand, waitUntil } from "../../harness/index.js";
 
 const cluster = await Cluster.start({ hasConsole: true });
@@ -10,15 +11,14 @@ await cluster.waitForHistory(ada);
 const backupDirectory = `${cluster.directory}/backups`;
 cluster.commandLines.set("backup", ["backup", cluster.directory, "-o", backupDirectory, "--continuous", "--interval", "0.5s", "--full-interval", "1s", "--keep", "1s"]);
 cluster.startProcesses("backup");
-const countFullFiles = () => cluster.readLog("backup").split("wrote a full backup").length - 1;
-await waitUntil("the backup has pruned its first chain", () => countFullFiles() >= 4);
+await waitUntil("the backup has pruned its first chain", () => countFullFiles(cluster) >= 4);
 
 if (!IS_CONTROL) {
   await cluster.stopProcesses("console", "SIGTERM");
   fs.renameSync(`${cluster.directory}/history`, `${cluster.directory}/former-history`);
 }
-const fullFileCount = countFullFiles();
-await waitUntil("the backup has four more full files", () => countFullFiles() >= fullFileCount + 4);
+const fullFileCount = countFullFiles(cluster);
+await waitUntil("the backup has four more full files", () => countFullFiles(cluster) >= fullFileCount + 4);
 await cluster.stopProcesses("backup", "SIGTERM");
 
 const [oldestFile] = fs.readdirSync(backupDirectory).filter((name) => name.endsWith(".backup")).sort();

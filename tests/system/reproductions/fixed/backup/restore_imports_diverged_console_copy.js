@@ -1,6 +1,7 @@
 // console/ is lost, and the operator reinstates an older copy, which then gets further operations. A restore to a time of
 // the absence prefers that diverged copy to the complete earlier one, so an idempotency key applies twice.
 // --control omits the further operations.
+// Takes about 60 s.
 import fs from "node:fs";
 import { Cluster, IS_CONTROL, expectEqual, runCommand, sleep, waitUntil } from "../../harness/index.js";
 

@@ -2,7 +2,6 @@
 // the history, and dated it after that action. With --fenced the shard also has a gap, and a forced recovery precedes the
 // restore; the second round shows that a restored city recognizes its next forced recovery.
 // Variants: --fenced
-import fs from "node:fs";
 import { Cluster, callAction, expectAtMost, expectEqual, hasOption, teleportPlayer } from "../../harness/index.js";
 import { forceRecovery, restoreInPlace } from "../../harness/recovery.js";
 
@@ -31,7 +30,7 @@ for (const round of [0, 1]) {
     await mintBooks();
     const lostNames = cluster.listReplicaNames(1).filter((name) => name !== survivorName);
     await cluster.stopProcesses(lostNames);
-    for (const name of lostNames) fs.rmSync(`${cluster.directory}/data/${name}`, { recursive: true });
+    cluster.eraseDisks(lostNames);
   }
   const output = await restoreInPlace(cluster);
   for (const prefix of ["Restored the city as of", "lacks any change in shard 1 after"]) {

@@ -1,7 +1,8 @@
 // A restored city loses console/. The operator adds a member to the new database again, and later revokes it.
 // `restore --at` a time before the loss has that member. In --control the city is not a restored one.
 import fs from "node:fs";
-import { Cluster, IS_CONTROL, expectEqual, requireCommand, sleep, waitUntil } from "../../harness/index.js";
+import { waitForFullFile } from "../../harness/backup.js";
+import { Cluster, IS_CONTROL, expectEqual, requireCommand, sleep } from "../../harness/index.js";
 
 const cluster = await Cluster.start({ hasConsole: true });
 const processNames = [...cluster.commandLines.keys()];
@@ -19,7 +20,7 @@ const addMember = () => requireCommand("staff", "add", "samuel", cluster.directo
 await addMember();
 cluster.commandLines.set("backup", ["backup", cluster.directory, "-o", `${outputDirectory}/files`, "--continuous", "--interval", "0.5s"]);
 cluster.startProcesses("backup");
-await waitUntil("the backup has a full file", () => cluster.readLog("backup").includes("wrote a full backup"));
+await waitForFullFile(cluster);
 await sleep(1000);
 const restoreTime = new Date().toISOString();
 await sleep(2000);

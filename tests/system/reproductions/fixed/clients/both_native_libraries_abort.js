@@ -3,8 +3,7 @@
 import { spawnSync } from "node:child_process";
 import assert from "node:assert/strict";
 import fs from "node:fs";
-import { EXECUTABLE } from "../../../typescript/local_city.js";
-import { IS_CONTROL, expectEqual } from "../../harness/index.js";
+import { EXECUTABLE, IS_CONTROL, expectEqual } from "../../harness/index.js";
 
 const libraryPath = fs.realpathSync(process.env.NIMBARA_C_LIBRARY ?? "build/release/sdk/c/libnimbara.so");
 const { status, stderr } = spawnSync("sh", ["-c", 'ulimit -c 0 && LD_PRELOAD="$1" exec "$0" --version', EXECUTABLE, IS_CONTROL ? "" : libraryPath], { encoding: "utf8" });

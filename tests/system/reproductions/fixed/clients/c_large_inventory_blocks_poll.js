@@ -5,8 +5,7 @@
 import { execFile } from "node:child_process";
 import path from "node:path";
 import { promisify } from "node:util";
-import { EXECUTABLE } from "../../../typescript/local_city.js";
-import { Cluster, IS_CONTROL, callAction, expectAtMost } from "../../harness/index.js";
+import { Cluster, EXECUTABLE, IS_CONTROL, callAction, expectAtMost } from "../../harness/index.js";
 
 const runProgram = promisify(execFile);
 const cluster = await Cluster.start({ gatewayCount: 2,

@@ -1,5 +1,5 @@
 // A console without a route to the replicas stays ready, and answers from old state. --control keeps the route.
-import { Cluster, IS_CONTROL, ProxyGroup, allocateAddress, expectEqual, pollCondition, sleep, waitUntil } from "../../harness/index.js";
+import { Cluster, IS_CONTROL, allocateAddress, expectEqual, pollCondition, sleep, waitUntil } from "../../harness/index.js";
 
 const metricsAddress = allocateAddress();
 async function fetchMetric(address, name) {
@@ -8,12 +8,8 @@ async function fetchMetric(address, name) {
 }
 let proxies;
 const cluster = await Cluster.start({ hasConsole: true, async configureProcesses(cluster) {
-  // The proxies listen at the replicas' addresses, and every process but the console bypasses them.
-  const listenAddresses = cluster.replicas.map(allocateAddress);
-  proxies = await ProxyGroup.start(listenAddresses, cluster.replicas);
-  const overrides = cluster.replicas.flatMap((address, index) => ["--dial-override", address, listenAddresses[index]]);
-  for (const [name, commandLine] of cluster.commandLines) commandLine.push(...(name === "console" ? ["--metrics", metricsAddress] : overrides));
-  listenAddresses.forEach((address, index) => cluster.commandLines.get(`replica-${index}`).push("--listen", address));
+  proxies = await cluster.addConsoleProxies();
+  cluster.commandLines.get("console").push("--metrics", metricsAddress);
 } });
 await cluster.waitForHistory(await cluster.connectClient("ada"));
 const isReady = async () => (await fetch(`http://${metricsAddress}/readyz`)).ok;

@@ -1,15 +1,10 @@
 // A console that reaches both followers but not the leader has present state, yet refuses every query and `teleport`.
 // --control cuts the link to a follower.
-import { Cluster, IS_CONTROL, ProxyGroup, allocateAddress, expectEqual, sleep } from "../../harness/index.js";
+import { Cluster, IS_CONTROL, expectEqual, sleep } from "../../harness/index.js";
 
 let proxies;
 const cluster = await Cluster.start({ hasConsole: true, async configureProcesses(cluster) {
-  // The proxies listen at the replicas' addresses, and every process but the console bypasses them.
-  const listenAddresses = cluster.replicas.map(allocateAddress);
-  proxies = await ProxyGroup.start(listenAddresses, cluster.replicas);
-  const overrides = cluster.replicas.flatMap((address, index) => ["--dial-override", address, listenAddresses[index]]);
-  for (const [name, commandLine] of cluster.commandLines) commandLine.push(...(name === "console" ? [] : overrides));
-  listenAddresses.forEach((address, index) => cluster.commandLines.get(`replica-${index}`).push("--listen", address));
+  proxies = await cluster.addConsoleProxies();
 } });
 const ada = await cluster.connectClient("ada");
 const leaderIndex = Number((await cluster.findLeaderName()).slice(-1));

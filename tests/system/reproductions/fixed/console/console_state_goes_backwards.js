@@ -1,5 +1,6 @@
 // When a stopped district returns, the console drops its second state up to 256 entries early, so `object` omits an
 // operation that it has confirmed and shown. In --control the console has read the payment, and needs no second state.
+// Takes about 70 s.
 import { Cluster, IS_CONTROL, expectEqual, requireOk, sleep, teleportPlayer, waitUntil } from "../../harness/index.js";
 
 const cluster = await Cluster.start({ shardCount: 2, hasConsole: true });

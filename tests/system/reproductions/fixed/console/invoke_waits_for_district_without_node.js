@@ -1,10 +1,8 @@
 // The console reports that a district has no node, yet sends an invoke whose target is there. That delays a kick in a
 // healthy district. --control omits the invoke.
-import { Cluster, IS_CONTROL, expectEqual, sleep, teleportPlayer, waitUntil } from "../../harness/index.js";
+import { Cluster, IS_CONTROL, PAYMENT_SCRIPT, expectEqual, sleep, teleportPlayer, waitUntil } from "../../harness/index.js";
 
-const script = `nimbara.define_action("pay", function(_, _, player) nimbara.mint_money(player, 100) end,
-  { is_privileged = true, allows_remote_target = true })`;
-const cluster = await Cluster.start({ shardCount: 2, hasConsole: true, script });
+const cluster = await Cluster.start({ shardCount: 2, hasConsole: true, script: PAYMENT_SCRIPT });
 const [, bob] = await cluster.connectClients("ada", "bob");
 await teleportPlayer(bob, 1900, 1900);
 await cluster.requireApi("revive", { account: "bob" });

@@ -8,12 +8,6 @@ import { Cluster, IS_CONTROL, expectEqual, hasOption, requireCommand, waitUntil 
 const cluster = await Cluster.start({ hasConsole: true });
 const client = await cluster.connectClient("ada");
 const [directory, copy] = ["console", "console_copy"].map((name) => `${cluster.directory}/${name}`);
-async function restartConsole(changeFiles) {
-  await cluster.stopProcesses("console", "SIGTERM");
-  changeFiles();
-  cluster.startProcesses("console");
-  await cluster.waitForConsole();
-}
 async function sendOrder(key = "order-1") {
   const values = { account: "ada", amount: 100, reason: "Order 1" };
   await waitUntil("the order has its result, or is refused for a gap", async () => {
@@ -25,22 +19,22 @@ async function sendOrder(key = "order-1") {
 }
 const listGaps = async () => (await cluster.requireApi("status")).problems.filter((problem) => /older copy/.test(problem));
 await sendOrder("order-0");
-await restartConsole(() => fs.cpSync(directory, copy, { recursive: true }));
+await cluster.restartConsole(() => fs.cpSync(directory, copy, { recursive: true }));
 const balance = client.privateState.balance + 100;
 assert.equal(await sendOrder(), balance);
-await restartConsole(() => IS_CONTROL || fs.cpSync(copy, directory, { recursive: true }));
+await cluster.restartConsole(() => IS_CONTROL || fs.cpSync(copy, directory, { recursive: true }));
 if (hasOption("--status")) expectEqual("the number of reported gaps", (await listGaps()).length, IS_CONTROL ? 0 : 1);
 expectEqual("the balance after the repetition", await sendOrder(), balance);
 if (!IS_CONTROL) {
   assert.equal((await cluster.callApi("announce", { text: "No key" })).status, 200);
-  await restartConsole(() => {});
+  await cluster.restartConsole();
   expectEqual("the balance after an unkeyed operation and a restart", await sendOrder(), balance);
   const known = await cluster.callApi("mint", { account: "ada", amount: 100, reason: "Order 1" }, { "Idempotency-Key": "order-0" });
   expectEqual("the status for a known key", known.status, 200);
   const gaps = await listGaps();
   expectEqual("the number of reported gaps", gaps.length, 1);
   await requireCommand("staff", "acknowledge", gaps[0].match(/acknowledge (\d+)/)[1], cluster.directory);
-  await restartConsole(() => {});
+  await cluster.restartConsole();
   expectEqual("the gaps after the acknowledgement", await listGaps(), []);
   expectEqual("the balance after a new order", await sendOrder("order-2"), balance + 100);
 }

@@ -1,17 +1,10 @@
 // A console that is cut off from one healthy shard refuses an invoke there, which needs only its gateway link.
 // --control cuts it off from every shard.
-import { Cluster, IS_CONTROL, ProxyGroup, allocateAddress, expectEqual, hasOption, sleep, teleportPlayer } from "../../harness/index.js";
+import { Cluster, IS_CONTROL, PAYMENT_SCRIPT, expectEqual, hasOption, sleep, teleportPlayer } from "../../harness/index.js";
 
-const script = `nimbara.define_action("pay", function(_, _, player) nimbara.mint_money(player, 100) end,
-  { is_privileged = true, allows_remote_target = true })`;
 let proxies;
-const cluster = await Cluster.start({ shardCount: 2, hasConsole: true, script, async configureProcesses(cluster) {
-  // The proxies listen at the replicas' addresses, and every process but the console bypasses them.
-  const listenAddresses = cluster.replicas.map(allocateAddress);
-  proxies = await ProxyGroup.start(listenAddresses, cluster.replicas);
-  const overrides = cluster.replicas.flatMap((address, index) => ["--dial-override", address, listenAddresses[index]]);
-  for (const [name, commandLine] of cluster.commandLines) commandLine.push(...(name === "console" ? [] : overrides));
-  listenAddresses.forEach((address, index) => cluster.commandLines.get(`replica-${index}`).push("--listen", address));
+const cluster = await Cluster.start({ shardCount: 2, hasConsole: true, script: PAYMENT_SCRIPT, async configureProcesses(cluster) {
+  proxies = await cluster.addConsoleProxies();
 } });
 const bob = await cluster.connectClient("bob");
 await teleportPlayer(bob, 1900, 1900);

@@ -1,14 +1,9 @@
 // A console without a route to the replicas answers `search` from old state with status 200. --control keeps the route.
-import { Cluster, IS_CONTROL, ProxyGroup, allocateAddress, expectEqual, sleep, teleportPlayer, waitUntil } from "../../harness/index.js";
+import { Cluster, IS_CONTROL, expectEqual, sleep, teleportPlayer, waitUntil } from "../../harness/index.js";
 
 let proxies;
 const cluster = await Cluster.start({ hasConsole: true, async configureProcesses(cluster) {
-  // The proxies listen at the replicas' addresses, and every process but the console bypasses them.
-  const listenAddresses = cluster.replicas.map(allocateAddress);
-  proxies = await ProxyGroup.start(listenAddresses, cluster.replicas);
-  const overrides = cluster.replicas.flatMap((address, index) => ["--dial-override", address, listenAddresses[index]]);
-  for (const [name, commandLine] of cluster.commandLines) commandLine.push(...(name === "console" ? [] : overrides));
-  listenAddresses.forEach((address, index) => cluster.commandLines.get(`replica-${index}`).push("--listen", address));
+  proxies = await cluster.addConsoleProxies();
 } });
 const ada = await cluster.connectClient("ada");
 await cluster.waitForHistory(ada);

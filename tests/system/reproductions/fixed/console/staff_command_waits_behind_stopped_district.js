@@ -1,9 +1,7 @@
 // Operations for a player in a stopped district delay a later kick in a healthy one. --control omits them.
-import { Cluster, IS_CONTROL, expectEqual, teleportPlayer, waitUntil } from "../../harness/index.js";
+import { Cluster, IS_CONTROL, PAYMENT_SCRIPT, expectEqual, teleportPlayer, waitUntil } from "../../harness/index.js";
 
-const script = `nimbara.define_action("pay", function(_, _, player) nimbara.mint_money(player, 100) end,
-  { is_privileged = true, allows_remote_target = true })`;
-const cluster = await Cluster.start({ shardCount: 2, hasConsole: true, script });
+const cluster = await Cluster.start({ shardCount: 2, hasConsole: true, script: PAYMENT_SCRIPT });
 const [ada, bob] = await cluster.connectClients("ada", "bob");
 await teleportPlayer(bob, 1900, 1900);
 await cluster.requireApi("revive", { account: "bob" });

@@ -1,11 +1,8 @@
 // In the example city, a player of a healthy district can't read its own inbox while shard 0 is down, and its later
 // actions wait 20 s. --control stops no shard.
-import { Cluster, IS_CONTROL, awaitResultCode, callAction, expectEqual, readExampleCity, teleportPlayer, waitUntil } from "../../harness/index.js";
+import { Cluster, IS_CONTROL, awaitResultCode, callAction, expectEqual, readEnlargedExampleCity, teleportPlayer, waitUntil } from "../../harness/index.js";
 
-const files = readExampleCity();
-files["world.toml"] = files["world.toml"].replace("[0, 0, 240, 240]", "[0, 0, 2000, 2000]");
-files["scripts/travel.lua"] = 'nimbara.define_action("travel", function(player, position) nimbara.teleport(player, position) end)';
-const cluster = await Cluster.start({ shardCount: 2, files });
+const cluster = await Cluster.start({ shardCount: 2, files: readEnlargedExampleCity() });
 const [recipient, sender] = await cluster.connectClients("ada", "bob");
 const phoneNumber = await waitUntil("ada has a phone number", () => recipient.privateState.fields.phone_number);
 let receivedCount = 0;

@@ -1,11 +1,8 @@
 // In the example city, a text moves the recipient's phone line to the sender's district. While that district is down,
 // players of a healthy one can't text each other. --control omits the text from the other district.
-import { Cluster, IS_CONTROL, awaitResultCode, callAction, expectEqual, readExampleCity, teleportPlayer, waitUntil, sleep } from "../../harness/index.js";
+import { Cluster, IS_CONTROL, awaitResultCode, callAction, expectEqual, readEnlargedExampleCity, sleep, teleportPlayer, waitUntil } from "../../harness/index.js";
 
-const files = readExampleCity();
-files["world.toml"] = files["world.toml"].replace("[0, 0, 240, 240]", "[0, 0, 2000, 2000]");
-files["scripts/travel.lua"] = 'nimbara.define_action("travel", function(player, position) nimbara.teleport(player, position) end)';
-const cluster = await Cluster.start({ shardCount: 2, files });
+const cluster = await Cluster.start({ shardCount: 2, files: readEnlargedExampleCity() });
 const clients = await cluster.connectClients("ada", "bob", "cyd");
 const [recipient, nearbySender, distantSender] = clients;
 await waitUntil("every player has a phone number", () => clients.every((client) => client.privateState.fields.phone_number));

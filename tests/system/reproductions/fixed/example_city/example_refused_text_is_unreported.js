@@ -1,11 +1,8 @@
 // In the example city, a text to a full inbox has the result ok. If its sender's connection is down when it returns,
 // the next login reports no undelivered text. In --control the sender logs out instead.
-import { Cluster, IS_CONTROL, ProxyGroup, callAction, expectEqual, pollCondition, readExampleCity, teleportPlayer, waitUntil } from "../../harness/index.js";
+import { Cluster, IS_CONTROL, ProxyGroup, callAction, expectEqual, pollCondition, readEnlargedExampleCity, teleportPlayer, waitUntil } from "../../harness/index.js";
 
-const files = readExampleCity();
-files["world.toml"] = files["world.toml"].replace("[0, 0, 240, 240]", "[0, 0, 2000, 2000]");
-files["scripts/travel.lua"] = 'nimbara.define_action("travel", function(player, position) nimbara.teleport(player, position) end)';
-const cluster = await Cluster.start({ shardCount: 2, files });
+const cluster = await Cluster.start({ shardCount: 2, files: readEnlargedExampleCity() });
 const proxies = await ProxyGroup.start(cluster.gateways);
 const sender = await cluster.connectClient("bob", { gateways: proxies.addresses });
 const [recipient, secondSender] = await cluster.connectClients("ada", "cyd");

@@ -1,12 +1,7 @@
 // Other players' offers remove a sender's only offer, if it shows a filled bag. --control omits those offers.
-import { Cluster, IS_CONTROL, callAction, expectEqual, requireOk } from "../../harness/index.js";
+import { Cluster, IS_CONTROL, RING_BAG_SCRIPT, callAction, expectEqual, requireOk } from "../../harness/index.js";
 
-const cluster = await Cluster.start({ tables: '[types.bag]\nkind = "item"\n[types.ring]\nkind = "item"\nname = "Engraved silver ring"', script: `
-nimbara.define_action("create_bag", function(player, count)
-  local bag = nimbara.mint_item(player, "bag")
-  for index = 1, count do nimbara.mint_item(bag, "ring").name = "Engraved silver ring " .. index end
-  return bag
-end)` });
+const cluster = await Cluster.start({ tables: '[types.bag]\nkind = "item"\n[types.ring]\nkind = "item"\nname = "Engraved silver ring"', script: RING_BAG_SCRIPT });
 const [recipient, trader, ...others] = await cluster.connectClients(...Array.from({ length: 9 }, (_, index) => `player${index}`));
 const { sequence } = await requireOk(trader.actions.offerTrade(recipient.self.id, { item: await callAction(trader, "create_bag", 30) }, { cash: 1 }));
 for (const other of IS_CONTROL ? [] : others) await other.actions.offerTrade(recipient.self.id, { item: await callAction(other, "create_bag", 28) }, { cash: 1 });

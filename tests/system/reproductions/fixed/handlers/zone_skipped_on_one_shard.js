@@ -1,6 +1,7 @@
 // Zone handlers are skipped when the leader pauses for 200 ms at a driver's handoff, or with --overload
 // while timers overload its partition. --control omits the pauses or the timers.
 // Variants: --overload
+// Takes about 100 s.
 import { Cluster, IS_CONTROL, callAction, expectEqual, findObject, hasOption, makeWorldFile, pollCondition, requireOk, sleep, waitUntil } from "../../harness/index.js";
 
 const isOverload = hasOption("--overload");

@@ -12,10 +12,7 @@ await teleportPlayer(ada, 100, 500);
 await teleportPlayer(bob, 1900, 500);
 const [directory, copy] = ["history", "history_copy"].map((name) => `${cluster.directory}/${name}`);
 async function restartConsole(runWhileStopped) {
-  await cluster.stopProcesses("console", "SIGTERM");
-  await runWhileStopped();
-  cluster.startProcesses("console");
-  await cluster.waitForConsole();
+  await cluster.restartConsole(runWhileStopped);
   for (const client of [ada, bob]) await cluster.waitForHistory(client);
 }
 await restartConsole(() => fs.cpSync(directory, copy, { recursive: true }));

@@ -1,30 +1,11 @@
 // A free NPC gains a step if its node fails together with the leader, as in the crash of their host. With --successor
 // its successor fails before its first step. --control omits the second failure.
 // Variants: --successor
-import assert from "node:assert";
-import { Cluster, IS_CONTROL, callAction, expectEqual, hasOption, sleep, waitUntil } from "../../harness/index.js";
+// Takes about 260 s.
+import { IS_CONTROL, callAction, expectEqual, hasOption, sleep, waitUntil } from "../../harness/index.js";
+import { startNpcPair } from "../../harness/npc_steps.js";
 
-const cluster = await Cluster.start({ nodeCount: 3, script: `
-local start = {x = 50, y = 55}
-nimbara.define_action("start_npcs", function()
-  local npcs = {nimbara.create_object("npc_vehicle", {position = start}), nimbara.create_object("npc_vehicle", {position = start})}
-  nimbara.couple(nimbara.create_object("container", {position = start}), npcs[2])
-  for _, npc in ipairs(npcs) do nimbara.set_route(npc, 0.3125, {{x = 900, y = 55}}) end
-  return npcs
-end)
-nimbara.define_action("get_lead", function(_, npcs) return (npcs[1].position.x - npcs[2].position.x) * 64 end)` });
-const client = await cluster.connectClient("ada");
-const npcs = await callAction(client, "start_npcs");
-// In steps. The free NPC steps shortly before the other, so the lead alternates between two values.
-async function measureLead() {
-  const leads = new Set();
-  for (let count = 0; leads.size < 2; ++count) {
-    assert(count < 5000, "the NPCs don't move");
-    leads.add(Math.round(await callAction(client, "get_lead", npcs)));
-    await sleep((7 * count) % 50);
-  }
-  return Math.min(...leads);
-}
+const { cluster, client, measureLead } = await startNpcPair(3);
 const initialLead = await measureLead();
 for (let trial = 0; trial < (IS_CONTROL ? 15 : 100); ++trial) {
   const ownerName = await waitUntil("all nodes have joined", async () => {

@@ -1,5 +1,6 @@
 // Both nodes of a district have the same round trip to the neighbouring shard, which alternates between 300 and 560 ms.
 // Areas move between them in most cycles, although neither node is faster. --control keeps 300 ms.
+// Takes about 60 s.
 import { Cluster, IS_CONTROL, expectAtMost, sleep, teleportPlayer } from "../../harness/index.js";
 
 const proxyGroups = [];

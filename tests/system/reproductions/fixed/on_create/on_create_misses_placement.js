@@ -1,33 +1,6 @@
 // In an apply above 512 KiB, find_nearby in on_create omits a placement without a unique key that a
 // later record creates. --control gives each shop 1 item instead of 300, so the apply is one record.
-import { Cluster, IS_CONTROL, callAction, expectEqual, waitUntil } from "../../harness/index.js";
+import { expectEqual } from "../../harness/index.js";
+import { searchWellInOnCreate } from "../../harness/large_apply.js";
 
-const cluster = await Cluster.start({ tables: `
-[types.bread]
-kind = "item"
-name = "Wholemeal bread"
-[types.well]
-kind = "prop"
-[types.bakery]
-kind = "shop"
-fields.outcome = { type = "text" }`, script: `
-nimbara.on_create("bakery", function(shop)
-  shop.fields.outcome = "missing"
-  for _, object in ipairs(nimbara.find_nearby(shop, 5)) do
-    if object.type == "well" then shop.fields.outcome = "found" end
-  end
-end)
-nimbara.define_action("get_outcome", function() return nimbara.find_by_key("shop:first").fields.outcome end)` });
-const ada = await cluster.connectClient("ada");
-const shops = Array.from({ length: 1000 }, (_, index) =>
-  `[placements.shop_${index}]\ntype = "shop"\nposition_m = [${500 + index}, 500]\nitems = [{ type = "bread", quantity = ${IS_CONTROL ? 1 : 300} }]\n`);
-await cluster.applyFiles({ "world/placements.toml": `
-[placements.bakery]
-type = "bakery"
-unique_key = "shop:first"
-position_m = [60, 50]
-${shops.join("")}
-[placements.well]
-type = "well"
-position_m = [62, 50]` });
-expectEqual("the well in on_create", await waitUntil("on_create has run", () => callAction(ada, "get_outcome")), "found");
+expectEqual("the well in on_create", await searchWellInOnCreate(), "found");

@@ -2,11 +2,10 @@
 // --control presses Ctrl-C instead.
 import { spawn } from "node:child_process";
 import fs from "node:fs";
-import { EXECUTABLE } from "../../../typescript/local_city.js";
-import { IS_CONTROL, expectEqual, pollCondition, waitUntil } from "../../harness/index.js";
-import { Launcher } from "../../harness/launcher.js";
+import { EXECUTABLE, IS_CONTROL, expectEqual, pollCondition, waitUntil } from "../../harness/index.js";
+import { initializeCity } from "../../harness/launcher.js";
 
-const { directory } = await Launcher.initialize();
+const { directory } = await initializeCity();
 const terminal = spawn("script", ["--quiet", "--command", 'echo "pid $$"; exec "$EXECUTABLE" up "$DIRECTORY"', "/dev/null"],
   { env: { ...process.env, SHELL: "/bin/sh", EXECUTABLE, DIRECTORY: directory } });
 let output = "";

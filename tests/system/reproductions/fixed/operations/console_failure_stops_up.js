@@ -6,10 +6,10 @@ import fs from "node:fs";
 import net from "node:net";
 import { Client } from "@nimbara/client";
 import { IS_CONTROL, allocateAddress, expectEqual, hasOption, requireCommand } from "../../harness/index.js";
-import { Launcher } from "../../harness/launcher.js";
+import { initializeCity } from "../../harness/launcher.js";
 
 const gateways = [`ws://${allocateAddress()}`];
-const launcher = await Launcher.initialize(["--gateways", gateways]);
+const launcher = await initializeCity(["--gateways", gateways]);
 const key = hasOption("--map") ? "map_address" : "console_address";
 const address = allocateAddress();
 const configuration = fs.readFileSync(`${launcher.directory}/cluster.toml`, "utf8");

@@ -7,9 +7,8 @@ import net from "node:net";
 import path from "node:path";
 import { promisify } from "node:util";
 import { Client } from "@nimbara/client";
-import { EXECUTABLE } from "../../../typescript/local_city.js";
-import { IS_CONTROL, allocateAddress, expectEqual, pollCondition, requireCommand, runCommand } from "../../harness/index.js";
-import { Launcher } from "../../harness/launcher.js";
+import { EXECUTABLE, IS_CONTROL, allocateAddress, expectEqual, pollCondition, requireCommand, runCommand } from "../../harness/index.js";
+import { initializeCity } from "../../harness/launcher.js";
 
 const runProgram = promisify(execFile);
 const routes = new Map(["/gateway0", "/city/gateway1/", "/gateway?index=2"].map((target) => [target, allocateAddress()]));
@@ -26,7 +25,7 @@ await once(proxy.listen(toSocketOptions(proxyAddress)), "listening");
 const listenAddresses = [...routes.values()].map((address) => `ws://${address}`);
 const gateways = IS_CONTROL ? listenAddresses : [...routes.keys()].map((target) => `ws://${proxyAddress}${target}`);
 // A small city gets advice only if it has several shards.
-const launcher = await Launcher.initialize(["--gateways", gateways, "--gateway-listen", listenAddresses], { shardCount: 2 })
+const launcher = await initializeCity(["--gateways", gateways, "--gateway-listen", listenAddresses], { shardCount: 2 })
   .catch((error) => expectEqual("the error of init", error.message, undefined));
 launcher.commandLines.get("up").push("--no-console");
 await launcher.startCity();
@@ -60,7 +59,7 @@ int main(int argument_count, const char** arguments) {
 }` });
 const library = process.env.NIMBARA_C_LIBRARY ?? path.resolve(EXECUTABLE, "../sdk/c/libnimbara.so");
 const program = `${launcher.directory}/player`;
-await runProgram("cc", [`${program}.c`, "-o", program, `-I${import.meta.dirname}/../../../../sdk/c`, library, `-Wl,-rpath,${path.dirname(library)}`]);
+await runProgram("cc", [`${program}.c`, "-o", program, `-I${import.meta.dirname}/../../../../../sdk/c`, library, `-Wl,-rpath,${path.dirname(library)}`]);
 for (const [index, address] of gateways.entries()) {
   const { stdout } = await runProgram(program, [await createToken(`player${index}`), address]);
   expectEqual(`whether the C client logs in through ${address} (${stdout.trim()})`, gateways.includes(stdout.trim()), true);

@@ -1,6 +1,6 @@
 // The status forgets a failed node that nothing has replaced, and keeps reporting one that a new process has replaced.
-import { Cluster, expectEqual, pollCondition, requireCommand, waitUntil } from "../../harness/index.js";
-import { createPage } from "../../harness/pages.js";
+import { Cluster, expectEqual, pollCondition, waitUntil } from "../../harness/index.js";
+import { openHealthPage } from "../../harness/pages.js";
 
 const cluster = await Cluster.start({ shardCount: 2, nodeCount: 4, hasConsole: true });
 async function expectFailedNodes(description, expected) {
@@ -30,9 +30,7 @@ cluster.sendSignal(stoppedNames, "SIGCONT");
 await expectFailedNodes("their return", []);
 
 await cluster.stopProcesses("node-3");
-const page = await createPage();
-await page.goto(`http://${cluster.consoleAddress}/#token=${await requireCommand("staff", "add", "sam", cluster.directory, "--role", "administrator")}`);
-await page.getByRole("link", { name: "Health" }).click();
+const page = await openHealthPage(cluster);
 await page.getByRole("button", { name: "Dismiss node-3" }).click();
 await page.getByRole("button", { name: "Confirm" }).click();
 await expectFailedNodes("a dismissal", []);

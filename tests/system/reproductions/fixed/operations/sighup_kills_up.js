@@ -2,10 +2,10 @@
 // --control restarts `up` instead.
 import { fetchCertificate, writeCertificate } from "../../harness/certificates.js";
 import { IS_CONTROL, allocateAddress, expectEqual, pollCondition, runCommand } from "../../harness/index.js";
-import { Launcher } from "../../harness/launcher.js";
+import { initializeCity } from "../../harness/launcher.js";
 
 const gatewayAddresses = [allocateAddress(), allocateAddress()];
-const launcher = await Launcher.initialize(["--gateways", gatewayAddresses.map((address) => `wss://${address}`)]);
+const launcher = await initializeCity(["--gateways", gatewayAddresses.map((address) => `wss://${address}`)]);
 const writeCertificates = (commonName) => ["gateway", "administrator"].forEach((role) => writeCertificate(launcher, role, commonName));
 writeCertificates("initial");
 await launcher.startCity();

@@ -12,7 +12,7 @@ if (!IS_CONTROL) {
   await cluster.waitForVoters(0, 4);
 }
 await cluster.stopProcesses("replica-4", "SIGTERM");
-fs.rmSync(`${cluster.directory}/data/replica-4`, { recursive: true });
+cluster.eraseDisks("replica-4");
 const memberNames = ["moved-replica-3", "replica-5"];
 cluster.sendSignal(memberNames, "SIGSTOP"); // Forces the order of the answers.
 cluster.startProcesses("replica-4");

@@ -1,6 +1,5 @@
 // After a forced recovery from a survivor that is several terms behind, running nodes and gateways
 // ignored the new leader. In --control the survivor has the latest term.
-import fs from "node:fs";
 import { Cluster, IS_CONTROL, awaitResultCode, expectEqual, sleep } from "../../harness/index.js";
 
 const cluster = await Cluster.start();
@@ -19,7 +18,7 @@ for (let round = 0; round < 3; ++round) {
 await cluster.connectClient("ada");
 await cluster.stopProcesses(names.filter((name) => cluster.isRunning(name)));
 for (const name of lostNames) {
-  fs.rmSync(`${cluster.directory}/data/${name}`, { recursive: true });
+  cluster.eraseDisks(name);
   cluster.commandLines.get(name).push("--force-recovery");
 }
 cluster.startProcesses(names);

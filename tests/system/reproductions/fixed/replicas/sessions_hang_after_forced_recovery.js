@@ -1,6 +1,5 @@
 // After a forced recovery that loses a player's last action, its session neither ends nor gets another
 // result. In --control the survivor has every entry.
-import fs from "node:fs";
 import { Cluster, IS_CONTROL, awaitResultCode, callAction, expectEqual, sleep } from "../../harness/index.js";
 
 const cluster = await Cluster.start();
@@ -15,7 +14,7 @@ if (!IS_CONTROL) await cluster.stopProcesses(survivorName);
 for (let index = 0; index < 5; ++index) await callAction(client, "ping");
 await cluster.stopProcesses(names.filter((name) => cluster.isRunning(name)));
 for (const name of names.filter((name) => name !== survivorName)) {
-  fs.rmSync(`${cluster.directory}/data/${name}`, { recursive: true });
+  cluster.eraseDisks(name);
   cluster.commandLines.get(name).push("--force-recovery");
 }
 cluster.startProcesses(names);

@@ -33,7 +33,7 @@ if (!IS_CONTROL) {
 }
 if (hasOption("--snapshot")) {
   await cluster.stopProcesses(followerName);
-  fs.rmSync(`${cluster.directory}/data/${followerName}`, { recursive: true });
+  cluster.eraseDisks(followerName);
   fs.rmSync(`${cluster.directory}/${followerName}.log`);
   cluster.startProcesses(followerName);
   expectEqual("whether the empty follower catches up", await pollCondition(() => cluster.readLog(followerName).includes("verified in term"), 40_000), true);

@@ -4,9 +4,8 @@
 // Needs root.
 import { spawn } from "node:child_process";
 import fs from "node:fs";
-import { EXECUTABLE } from "../../../typescript/local_city.js";
-import { IS_CONTROL, allocateAddress, expectEqual, hasOption, requireCommand, runCommand, waitUntil } from "../../harness/index.js";
-import { ProcessGroup } from "../../harness/process_group.js";
+import { ProcessGroup } from "../../../support/process_group.js";
+import { EXECUTABLE, IS_CONTROL, allocateAddress, expectEqual, hasOption, requireCommand, runCommand, waitUntil } from "../../harness/index.js";
 
 const { directory } = new ProcessGroup();
 const address = allocateAddress();

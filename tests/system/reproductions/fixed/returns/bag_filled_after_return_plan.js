@@ -1,5 +1,6 @@
 // A ring that enters a bag between the plan of its return and the command goes to the victim. A proxy delays the
 // node's traffic by 100 ms. --control omits the storing.
+// Takes about 80 s.
 import { Cluster, IS_CONTROL, callAction, expectEqual, requireOk } from "../../harness/index.js";
 
 let proxies;

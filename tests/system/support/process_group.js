@@ -4,7 +4,8 @@ import { once } from "node:events";
 import fs from "node:fs";
 import os from "node:os";
 import path from "node:path";
-import { EXECUTABLE } from "../../typescript/local_city.js";
+
+export const EXECUTABLE = process.env.NIMBARA_EXECUTABLE ?? "build/release/nimbara";
 
 // Returns { exitCode, stdout, stderr }.
 export function runCommand(...commandLine) {
@@ -22,7 +23,7 @@ export async function requireCommand(...commandLine) {
 
 // A parameter `names` is one name or an array of them.
 export class ProcessGroup {
-  directory = fs.mkdtempSync(path.join(os.tmpdir(), "nimbara-reproduction-"));
+  directory = fs.mkdtempSync(path.join(os.tmpdir(), "nimbara-city-"));
   commandLines = new Map(); // By name.
   environments = new Map(); // Additional variables, by name.
   exitCodes = new Map(); // Of each name's last exit; null after a fatal signal.
@@ -61,6 +62,10 @@ export class ProcessGroup {
     return this.#children.has(name);
   }
 
+  getProcessId(name) {
+    return this.#children.get(name).pid;
+  }
+
   sendSignal(names, signal) {
     for (const name of [names].flat()) {
       if (!this.isRunning(name)) throw new Error(`${name} is not running; its log ends with: ${this.readLog(name).slice(-500)}`);
@@ -71,6 +76,10 @@ export class ProcessGroup {
   async stopProcesses(names, signal = "SIGKILL") {
     this.sendSignal(names, signal);
     await Promise.all([names].flat().map((name) => once(this.#children.get(name), "exit")));
+  }
+
+  stopAllProcesses() {
+    return this.stopProcesses([...this.commandLines.keys()].filter((name) => this.isRunning(name)));
   }
 
   readLog(name) {
