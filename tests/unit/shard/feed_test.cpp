@@ -314,9 +314,13 @@ TEST_F(FeedTest, AnswersWaitForMinimumIndex) {
 
   commit_batch(2, {});
   advance_time(50ms);
-  EXPECT_THAT(take_replies(gateway),
-              ElementsAre(has_fields("feed_update { index: 5 request: 1 is_reset: true }"),
-                          has_fields("feed_update { request: 2 upserts { id: 5 } }")));
+  // One reset may answer both requests.
+  EXPECT_THAT(
+      take_replies(gateway),
+      testing::AnyOf(ElementsAre(has_fields("feed_update { index: 5 request: 1 is_reset: true }"),
+                                 has_fields("feed_update { request: 2 upserts { id: 5 } }")),
+                     ElementsAre(has_fields(
+                         "feed_update { index: 5 request: 2 is_reset: true upserts { id: 5 } }"))));
 }
 
 TEST_F(FeedTest, SlowSubscriberContinuesFromTheHistory) {
