@@ -37,7 +37,7 @@ Duration measure_longest_wait(const std::function<void(ScriptedCity&)>& start_ov
 TEST(OverloadTest, KnownDefectInputWaitsForAnOverloadedLeader) {
   const Duration longest_wait = measure_longest_wait([](ScriptedCity& city) {
     for (const SimulatedCity::Replica& replica : city.replicas)
-      replica.host->clock_read_duration = 3ms;
+      replica.host->clock_read_duration = 8ms;
   });
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(longest_wait, 5s), "longest_wait");
 }
