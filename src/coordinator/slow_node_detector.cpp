@@ -16,6 +16,8 @@ constexpr int peer_stall_divisor = 8;
 // Of the upper quartile, so that a few slow nodes don't hide each other.
 constexpr Duration max_minority_stall = 32ms;
 constexpr Duration starved_node_delay = 500ms;  // Shorter calls leave enough samples for a tail.
+// A session's first tail is the lowest of three samples, which a starved node often passes.
+constexpr Duration full_tail_duration = 2s;
 // A node without players sends so little that its loss can stay invisible for seconds.
 constexpr Duration min_recovery_duration = 8s;
 constexpr Duration max_recovery_duration = 256s;
@@ -51,7 +53,10 @@ void SlowNodeDetector::compare_nodes(Instant now,
     if (!is_measured && !is_starved) continue;
     const auto [entry, is_new] = nodes_.try_emplace(id);
     NodeState& node = entry->second;
-    if (is_new) restart_detector(min_recovery_duration, node);
+    if (is_new) {
+      node.recovery_time = now;
+      restart_detector(min_recovery_duration, node);
+    }
     node.delay = is_measured ? 1us * health.heartbeat->round_trip_tail_us() +
                                    1us * health.heartbeat->lateness_us()
                              : starved_node_delay;
@@ -66,7 +71,12 @@ void SlowNodeDetector::compare_nodes(Instant now,
   peer_delay_ = std::max(find_lower_median(delays), peer_stall / peer_stall_divisor);
   // The distance that most nodes have from the leader does not raise the threshold.
   const Duration base_delay = std::min(peer_delay_, find_lower_median(round_trips));
-  for (auto& [id, node] : nodes_) compare_node(now, base_delay, node);
+  for (auto& [id, node] : nodes_) {
+    compare_node(now, base_delay, node);
+    if (sessions.at(id).follows_starvation && now - node.recovery_time < full_tail_duration) {
+      node.speed = std::max(node.speed, NodeSpeed::suspect);
+    }
+  }
 }
 
 NodeSpeed SlowNodeDetector::get_speed(SessionId session) const {
