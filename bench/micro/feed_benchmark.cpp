@@ -5,8 +5,9 @@
 #include <ctime>
 #include <random>
 
-#include "log/feed/feed.h"
+#include "log/feed/feed_publisher.h"
 #include "owned_world.h"
+#include "tests/support/inline_stage_host.h"
 
 namespace nimbara {
 namespace {
@@ -18,7 +19,7 @@ constexpr std::size_t gateway_count = 20;
 constexpr std::int32_t city_width = 12'600 * quanta_per_meter;
 constexpr int measured_slot_count = 30;
 
-class CountingEnvironment final : public Environment {
+class CountingEnvironment final : public InlineStageHost {
  public:
   Instant get_time() override { return now; }
   WallTime get_wall_time() override { return {}; }
@@ -68,6 +69,20 @@ void add_cells(proto::Layer layer, int shift, Vector3 center, double radius_m,
   }
 }
 
+struct ThreadCost {
+  void measure_call(const std::function<void()>& call) {
+    const std::clock_t start_time = std::clock();
+    call();
+    const double duration_ms =
+        1e3 * static_cast<double>(std::clock() - start_time) / CLOCKS_PER_SEC;
+    total_ms += duration_ms;
+    longest_call_ms = std::max(longest_call_ms, duration_ms);
+  }
+
+  double total_ms = 0;
+  double longest_call_ms = 0;
+};
+
 class FeedBenchmark {
  public:
   // Each gateway serves a strip of the city, and is the standby for its neighbour's.
@@ -88,6 +103,7 @@ class FeedBenchmark {
 
   void run_benchmark() {
     measure_slots("one slot on a follower");
+    feed_.start_serving();
     subscribe_gateways({});
     print_costs("snapshots for all gateways", 1);
     measure_slots("one slot on the leader");
@@ -99,23 +115,30 @@ class FeedBenchmark {
       feed_.handle_disconnect(connection);
     }
     run_slot();
-    cpu_time_ = 0;
+    apply_cost_ = feed_cost_ = {};
     subscribe_gateways(resumption);
     print_costs("all gateways resume after one slot", 1);
   }
 
  private:
-  void measure_work(const std::function<void()>& work) {
-    const std::clock_t start_time = std::clock();
-    work();
-    cpu_time_ += std::clock() - start_time;
+  void poll_stages() {
+    for (Instant deadline = environment_.now; deadline <= environment_.now;) {
+      feed_.get_link().flush_messages();
+      feed_cost_.measure_call([&] { deadline = environment_.poll_stage("feed"); });
+      apply_cost_.measure_call([&] {
+        feed_.receive_stage_messages();
+        deadline = std::min(deadline, feed_.poll(environment_.now));
+      });
+    }
   }
 
   void print_costs(std::string_view label, int repetition_count) {
     fmt::print(
-        "{}: {:.2f} ms, {} kB\n", label,
-        1e3 * static_cast<double>(std::exchange(cpu_time_, 0)) / CLOCKS_PER_SEC / repetition_count,
+        "{}: apply {:.2f} ms (longest call {:.2f}), feed {:.2f} ms (longest call {:.2f}), {} kB\n",
+        label, apply_cost_.total_ms / repetition_count, apply_cost_.longest_call_ms,
+        feed_cost_.total_ms / repetition_count, feed_cost_.longest_call_ms,
         std::exchange(environment_.sent_byte_count, 0) / 1'000 / repetition_count);
+    apply_cost_ = feed_cost_ = {};
   }
 
   void measure_slots(std::string_view label) {
@@ -128,13 +151,14 @@ class FeedBenchmark {
       proto::Subscribe subscribe = request;
       subscribe.set_is_reset(true);
       for (const Topic& topic : topics_[gateway]) *subscribe.add_added() = to_proto(topic);
-      measure_work([&] {
+      apply_cost_.measure_call([&] {
         feed_.handle_subscribe(ConnectionId{gateway + 1}, Role::gateway, std::move(subscribe));
-        for (Instant time{}; time != Instant::max();) time = peers_.poll();
       });
-      while (feed_.is_sending_large_snapshot()) std::ignore = feed_.poll(environment_.now += 50ms);
+      if (request.has_resume_world_time_us()) continue;
+      for (poll_stages(); feed_.is_sending_large_snapshot(); poll_stages())
+        environment_.now += 50ms;
     }
-    measure_work([&] { std::ignore = feed_.poll(environment_.now); });
+    poll_stages();
   }
 
   // One batch for each column of cells.
@@ -158,7 +182,8 @@ class FeedBenchmark {
         add_movement_slice({.x = x, .y = y}, encode_movement(rows), batch);
       }
       const ApplyResult result = apply_record(authority_, record);
-      measure_work([&] { feed_.handle_applied(record, result); });
+      apply_cost_.measure_call([&] { feed_.handle_applied(record, result); });
+      poll_stages();
     }
   }
 
@@ -168,10 +193,11 @@ class FeedBenchmark {
   std::vector<std::set<Topic>> topics_{gateway_count};
   shard::RecentEvents events_{environment_, authority_};
   shard::PeerTable peers_{environment_, std::size_t{256} << 20U};
-  shard::Feed feed_{authority_, events_, peers_, std::size_t{8} << 20U};
+  shard::FeedPublisher feed_{environment_, authority_, events_, peers_, std::size_t{8} << 20U};
   std::uint64_t tick_ = 0;
   std::uint64_t sequence_ = 0;
-  std::clock_t cpu_time_ = 0;
+  ThreadCost apply_cost_;
+  ThreadCost feed_cost_;
 };
 
 }  // namespace

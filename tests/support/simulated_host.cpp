@@ -161,7 +161,7 @@ Instant SimulatedHost::get_local_time() const {
 }
 
 Instant SimulatedHost::get_time() {
-  if (clock_read_duration > Duration{}) consume_cpu(clock_read_duration);
+  if (const Duration cost = get_machine().clock_read_duration; cost > Duration{}) consume_cpu(cost);
   return get_local_time();
 }
 

@@ -15,9 +15,10 @@ void EventRelay::handle_batch(const proto::EventBatch& batch) {
 
 // A gap is relayed like an event: nothing else tells a far gateway that events were lost.
 void EventRelay::poll() {
-  const bool has_events = std::ranges::any_of(events_.get_windows(), [&](const auto& entry) {
-    return is_relayed(entry.first) && entry.second.get_last_index() != LogIndex{};
-  });
+  const bool has_events =
+      std::ranges::any_of(events_.get_window_set().get_windows(), [&](const auto& entry) {
+        return is_relayed(entry.first) && entry.second.get_last_index() != LogIndex{};
+      });
   if (!has_events) return;
   if (get_own_shard() != directory_shard) return send_events(directory_shard);
   const auto shard_count = get_shard_count(*authority_.get_metadata().definition);
@@ -40,7 +41,8 @@ void EventRelay::send_events(ShardId destination) {
   const auto is_needed = [&](EventStream stream) {
     return is_relayed(stream) && stream != get_city_stream(destination);
   };
-  for (proto::EventBatch& batch : cursors_[destination].take_batches(events_, is_needed)) {
+  for (proto::EventBatch& batch :
+       cursors_[destination].take_batches(events_.get_window_set(), is_needed)) {
     proto::ShardMessage message;
     *message.mutable_events() = std::move(batch);
     links_.send(destination, std::move(message));

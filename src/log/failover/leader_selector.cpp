@@ -20,11 +20,13 @@ constexpr int deviation_factor = 3;
 }  // namespace
 
 LeaderSelector::LeaderSelector(Environment& environment, raft::Node& node, std::string address,
-                               LinkProber::SendProbe send_probe)
+                               LinkProber::SendProbe send_probe,
+                               std::function<Duration()> get_stage_lateness)
     : environment_(environment),
       node_(node),
       address_(std::move(address)),
-      prober_(environment, std::move(send_probe)) {}
+      prober_(environment, std::move(send_probe)),
+      get_stage_lateness_(std::move(get_stage_lateness)) {}
 
 void LeaderSelector::handle_probe(const std::string& address, const proto::LinkProbe& probe) {
   const auto voter = voters_.find(address);
@@ -108,7 +110,7 @@ void LeaderSelector::update_report(const raft::Status& status, LogIndex applied_
   report_.set_is_candidate(status.is_verified && !candidacy_backoff_.is_holding(now) &&
                            status.synced_index >= earlier_status.last_index &&
                            applied_index >= earlier_status.commit_index);
-  report_.set_lateness_us(to_microseconds(prober_.get_lateness()));
+  report_.set_lateness_us(to_microseconds(std::max(prober_.get_lateness(), get_stage_lateness_())));
   report_.clear_quorum_delay_us();
   if (const std::optional<Duration> delay = prober_.get_quorum_delay()) {
     report_.set_quorum_delay_us(to_microseconds(*delay));

@@ -13,8 +13,9 @@ namespace nimbara {
 // all of them, so a new leader continues where its predecessor stopped.
 class LeaderSelector {
  public:
+  // `get_stage_lateness` returns how long the leader's other threads wait for a CPU.
   LeaderSelector(Environment& environment, raft::Node& node, std::string address,
-                 LinkProber::SendProbe send_probe);
+                 LinkProber::SendProbe send_probe, std::function<Duration()> get_stage_lateness);
 
   void handle_probe(const std::string& address, const proto::LinkProbe& probe);
   // For each busy notice. It starts an election if the leader is too starved to start a transfer.
@@ -54,6 +55,7 @@ class LeaderSelector {
   raft::Node& node_;
   std::string address_;
   LinkProber prober_;
+  std::function<Duration()> get_stage_lateness_;
   std::map<std::string, Voter> voters_;  // Empty unless this replica is one of at least three.
   proto::LinkProbe report_;
   Instant comparison_time_;

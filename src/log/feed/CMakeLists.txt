@@ -1,2 +1,2 @@
 nimbara_add_library(log_feed nimbara_authority_apply nimbara_coordinator nimbara_core
-  nimbara_log_client nimbara_log_peers nimbara_objects nimbara_protocol)
+  nimbara_log_client nimbara_log_peers nimbara_log_stage nimbara_objects nimbara_protocol)

@@ -62,10 +62,10 @@ void add_changes(const ObjectStore& store, const ApplyResult& result, FeedEntry&
 
 }  // namespace
 
-proto::FeedUpdate make_update_header(const ShardMetadata& metadata) {
+proto::FeedUpdate make_update_header(LogIndex index, std::int64_t world_time_us) {
   proto::FeedUpdate header;
-  header.set_index(to_number(metadata.index));
-  header.set_world_time_us(metadata.world_time_us);
+  header.set_index(to_number(index));
+  header.set_world_time_us(world_time_us);
   return header;
 }
 
@@ -90,7 +90,7 @@ proto::ImportedGroups list_imported_groups(const TransferState& transfers) {
 FeedEntry make_feed_entry(const Authority& authority, const proto::Record& record,
                           const ApplyResult& result) {
   const ShardMetadata& metadata = authority.get_metadata();
-  FeedEntry entry{.header = make_update_header(metadata)};
+  FeedEntry entry{.header = make_update_header(metadata.index, metadata.world_time_us)};
   if (result.verdict != proto::VERDICT_ACCEPTED) return entry;
   if (record.session_record().has_batch()) add_batch(record.session_record().batch(), entry);
   if (result.has_map_changed) *entry.header.mutable_map() = metadata.map;

@@ -57,8 +57,8 @@ struct FeedEntry {
   std::size_t byte_count = sizeof(FeedEntry);  // An estimate of its memory.
 };
 
-// Returns an update that only identifies the present state.
-[[nodiscard]] proto::FeedUpdate make_update_header(const ShardMetadata& metadata);
+// Returns an update that only identifies a state.
+[[nodiscard]] proto::FeedUpdate make_update_header(LogIndex index, std::int64_t world_time_us);
 
 [[nodiscard]] proto::ImportedGroups list_imported_groups(const TransferState& transfers);
 

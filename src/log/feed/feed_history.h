@@ -15,7 +15,7 @@ inline constexpr std::size_t max_feed_history_byte_count = std::size_t{32} << 20
 class FeedHistory {
  public:
   struct Element {
-    FeedEntry entry;
+    std::shared_ptr<const FeedEntry> entry;
     Duration time{};
   };
 
@@ -24,7 +24,7 @@ class FeedHistory {
       : start_index_(metadata.index), start_world_time_us_(metadata.world_time_us) {}
 
   // Call it for every applied record.
-  void append_entry(FeedEntry entry);
+  void append_entry(std::shared_ptr<const FeedEntry> entry);
 
   [[nodiscard]] bool has_entries_after(LogIndex index) const { return index >= start_index_; }
   // These two require has_entries_after(index), and an applied `index`.

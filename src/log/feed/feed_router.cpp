@@ -20,7 +20,7 @@ void add_removal(ObjectId id, const FeedEntry::Departure* departure, MessageBuil
 
 }  // namespace
 
-Access FeedRecipient::get_access(const Object& object) const {
+Access get_access(const Object& object, const TopicSet& topics) {
   Access result = Access::none;
   for (const Topic& topic : collect_topics(object.id, get_placement(object))) {
     if (topics.contains(topic)) result = std::max(result, get_topic_access(topic));
@@ -81,12 +81,6 @@ void FeedRouter::route_sealed_root(ObjectId id, const FeedEntry::Departure& depa
       if (mark_visited(recipient)) add_removal(id, &departure, recipient.update);
     });
   }
-}
-
-void FeedRouter::route_holder_step(const Object& root) {
-  PoseList poses;
-  poses.add_step(root, {.fine_cell = get_cell(root.pose, fine_cell_shift)});
-  route_poses(poses);
 }
 
 void FeedRouter::add_holder_cell(ObjectId root, const Placement& placement,

@@ -10,9 +10,11 @@
 
 namespace nimbara::shard {
 
+// Returns what a subscriber of `topics` may see of `object`.
+[[nodiscard]] Access get_access(const Object& object, const TopicSet& topics);
+
 struct FeedRecipient {
   [[nodiscard]] bool has_pending_update() const { return !update.is_empty() || !poses.empty(); }
-  [[nodiscard]] Access get_access(const Object& object) const;
 
   TopicSet topics;               // Only FeedRouter changes them.
   bool is_synchronized = false;  // It gets each entry when that is applied.
@@ -39,10 +41,10 @@ class FeedRouter {
     return recipients_.contains(topic);
   }
 
-  // These two serve the synchronized recipients. The second is for a step that `entry` has only in
-  // a slice.
+  // These two serve the synchronized recipients. The second is for the steps that an entry has only
+  // in slices.
   void route_entry(const FeedEntry& entry);
-  void route_holder_step(const Object& root);
+  void route_holder_steps(const PoseList& steps) { route_poses(steps); }
   // A past entry has the steps of a root with only LAYER_FINE in slices alone. This adds the
   // recipients of its holder topic to `holder_cells`, unless they have the cell of `placement`.
   void add_holder_cell(ObjectId root, const Placement& placement, RecipientMap& holder_cells) const;

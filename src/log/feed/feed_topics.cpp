@@ -23,6 +23,13 @@ TopicList collect_topics(ObjectId id, const Placement& placement) {
   return topics;
 }
 
+std::vector<Topic> collect_changed_topics(const proto::Subscribe& subscribe) {
+  std::vector<Topic> topics;
+  for (const proto::Topic& topic : subscribe.added()) topics.push_back(from_proto(topic));
+  for (const proto::Topic& topic : subscribe.removed()) topics.push_back(from_proto(topic));
+  return topics;
+}
+
 void TopicIndex::rebuild_index() {
   member_ids_.clear();
   for (const Object& object : store_.get_elements()) {

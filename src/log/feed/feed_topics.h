@@ -24,6 +24,8 @@ using TopicList = boost::container::static_vector<Topic, 5>;  // Three layers an
 
 [[nodiscard]] TopicList collect_cell_topics(const Placement& placement);
 [[nodiscard]] TopicList collect_topics(ObjectId id, const Placement& placement);
+// Returns the topics that `subscribe` adds or removes.
+[[nodiscard]] std::vector<Topic> collect_changed_topics(const proto::Subscribe& subscribe);
 
 // The objects in each cell topic. The store itself indexes the holder topics.
 class TopicIndex {

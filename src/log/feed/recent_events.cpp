@@ -3,7 +3,6 @@
 #include "log/feed/transient_poses.h"
 #include "protocol/codec/conversions.h"
 #include "protocol/codec/districts.h"
-#include "protocol/codec/event_index.h"
 
 namespace nimbara::shard {
 namespace {
@@ -21,13 +20,12 @@ EventStream select_stream(const proto::Event& event, const proto::WorldDefinitio
 }  // namespace
 
 RecentEvents::RecentEvents(Environment& environment, const Authority& authority)
-    : environment_(environment), authority_(authority) {
+    : authority_(authority), windows_(environment) {
   handle_state_replaced();
 }
 
 void RecentEvents::handle_applied(const proto::Record& record, const ApplyResult& result) {
-  advance_log_time(record);
-  for (auto& [stream, window] : windows_) window.expire_events(get_time(stream));
+  advance_clock(measure_elapsed_time(record));
   if (result.verdict != proto::VERDICT_ACCEPTED) return;
   const ShardMetadata& metadata = authority_.get_metadata();
   std::map<EventStream, proto::EventBatch> batches;
@@ -55,7 +53,7 @@ void RecentEvents::handle_applied(const proto::Record& record, const ApplyResult
       proto::FeedEvent saved;
       saved.set_shard(metadata.definition->shard());
       saved.set_world_time_us(metadata.world_time_us);
-      saved.set_index(to_number(get_event_index(metadata.index)));
+      saved.set_index(to_number(windows_.get_event_index(metadata.index)));
       saved.set_position(position);
       // An entry without `event` names, in `actor`, a receiver of the next entry's event.
       for (const ObjectId receiver : receivers) {
@@ -69,7 +67,7 @@ void RecentEvents::handle_applied(const proto::Record& record, const ApplyResult
   }
   for (auto& [stream, batch] : batches) {
     batch.set_stream(to_number(stream));
-    merge_batch(batch);
+    merge_batch(std::move(batch));
   }
 }
 
@@ -78,72 +76,31 @@ void RecentEvents::handle_state_replaced() {
   const ShardMetadata& metadata = authority_.get_metadata();
   if (!metadata.definition) return;
   world_time_us_ = std::max<std::int64_t>(metadata.world_time_us, 0);
-  const auto shard = static_cast<ShardId>(metadata.definition->shard());
-  ++revision_;
-  windows_[get_area_stream(shard)].record_gap(get_event_index(metadata.index), log_time_);
-  windows_[get_city_stream(shard)].record_gap(get_event_index(metadata.index), log_time_);
+  advance_clock({});
+  windows_.record_gap(metadata.index);
 }
 
-void RecentEvents::merge_batch(const proto::EventBatch& batch) {
-  const EventStream stream{batch.stream()};
-  EventWindow& window = windows_[stream];
-  // A batch is lost only with a leadership or a connection, after which the sender repeats all.
-  if (LogIndex{batch.previous_index()} > window.get_last_index()) return;
-  ++revision_;
-  window.merge_batch(batch, get_time(stream));
+void RecentEvents::merge_batch(proto::EventBatch batch) {
+  windows_.merge_batch(batch);
+  new_batches_.push_back(std::move(batch));
 }
 
-LogIndex RecentEvents::get_event_index(LogIndex log_index) const {
-  return to_event_index(log_index, authority_.get_metadata().lineage.recoveries().size());
-}
-
-bool RecentEvents::is_own_stream(EventStream stream) const {
-  const ShardId shard{authority_.get_metadata().definition->shard()};
-  return stream == get_area_stream(shard) || stream == get_city_stream(shard);
-}
-
-// A replica may apply its own shard's records long after their save.
-Duration RecentEvents::get_time(EventStream stream) const {
-  return is_own_stream(stream) ? log_time_ : environment_.get_time().time_since_epoch();
+void RecentEvents::advance_clock(Duration elapsed_time) {
+  const ShardMetadata& metadata = authority_.get_metadata();
+  windows_.set_clock({ShardId{metadata.definition ? metadata.definition->shard() : 0},
+                      static_cast<std::size_t>(metadata.lineage.recoveries().size()),
+                      windows_.get_clock().log_time + elapsed_time});
 }
 
 // Either clock may jump forward. An event that appeared older than a login would be skipped.
-void RecentEvents::advance_log_time(const proto::Record& record) {
+Duration RecentEvents::measure_elapsed_time(const proto::Record& record) {
   const std::int64_t world_time_us =
       std::max<std::int64_t>(authority_.get_metadata().world_time_us, 0);
   const std::int64_t wall_time_us = std::max<std::int64_t>(record.wall_time_us(), 0);
   const std::int64_t elapsed_us =
       std::min(world_time_us - std::exchange(world_time_us_, world_time_us),
                wall_time_us - std::exchange(wall_time_us_, wall_time_us));
-  log_time_ += std::chrono::microseconds{std::max<std::int64_t>(elapsed_us, 0)};
-}
-
-std::vector<proto::EventBatch> EventCursors::take_batches(
-    const RecentEvents& events, const std::function<bool(EventStream)>& is_needed) {
-  if (std::exchange(sent_revision_, events.get_revision()) == events.get_revision()) return {};
-  std::vector<proto::EventBatch> batches;
-  for (const auto& [stream, window] : events.get_windows()) {
-    if (is_needed && !is_needed(stream)) continue;
-    LogIndex& sent_index = sent_indexes_[stream];
-    if (sent_index == window.get_last_index()) continue;
-    batches.push_back(window.make_batch(stream, sent_index, events.get_time(stream)));
-    sent_index = window.get_last_index();
-  }
-  return batches;
-}
-
-std::vector<proto::EventBatch> EventCursors::take_own_batches(const RecentEvents& events,
-                                                              LogIndex last_index) {
-  std::vector<proto::EventBatch> batches;
-  for (const auto& [stream, window] : events.get_windows()) {
-    LogIndex& sent_index = sent_indexes_[stream];
-    const LogIndex end_index =
-        std::min(events.get_event_index(last_index), window.get_last_index());
-    if (!events.is_own_stream(stream) || sent_index >= end_index) continue;
-    batches.push_back(window.make_batch(stream, sent_index, events.get_time(stream), end_index));
-    sent_index = end_index;
-  }
-  return batches;
+  return std::chrono::microseconds{std::max<std::int64_t>(elapsed_us, 0)};
 }
 
 }  // namespace nimbara::shard

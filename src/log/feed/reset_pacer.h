@@ -9,7 +9,7 @@
 
 namespace nimbara::shard {
 
-// Copying and encoding them takes about a quarter of a slot. A smaller snapshot never waits.
+// The feed stage needs about a quarter of a slot for them. A smaller snapshot never waits.
 inline constexpr std::size_t reset_object_count_per_slot = 12'500;
 
 class ResetPacer {

@@ -1,7 +1,5 @@
 #include "log/feed/sealed_roots.h"
 
-#include <algorithm>
-
 namespace nimbara::shard {
 
 std::vector<SealedRoot> decode_sealed_roots(const proto::SealedGroup& group) {
@@ -18,21 +16,21 @@ std::vector<SealedRoot> decode_sealed_roots(const proto::SealedGroup& group) {
   return roots;
 }
 
-std::vector<const SealedRoot*> SealedRootCache::collect_roots(const Authority& authority,
-                                                              const TopicSet& topics) {
-  const auto is_included = [&](const Topic& topic) { return topics.contains(topic); };
-  std::vector<const SealedRoot*> roots;
+SealedRootList SealedRootCache::collect_roots(const Authority& authority) {
+  SealedRootList roots;
   auto previous_groups = std::exchange(groups_, {});
   for (const auto& [key, group] : authority.get_metadata().transfers.sealed_groups) {
-    auto node = previous_groups.extract(key);
-    const auto entry = node ? groups_.insert(groups_.end(), std::move(node))
-                            : groups_.emplace_hint(groups_.end(), key, decode_sealed_roots(*group));
-    for (const SealedRoot& root : entry->second) {
-      if (std::ranges::none_of(collect_cell_topics(get_placement(root.object)), is_included))
-        continue;
-      const ObjectLocation location = authority.locate_object(root.object.id);
-      if (location.shard == key.destination && location.epoch == Epoch{root.departure.epoch()})
-        roots.push_back(&root);
+    groups_.insert(groups_.end(), previous_groups.extract(key));
+    const auto [entry, is_new] = groups_.try_emplace(key);
+    if (is_new) {
+      for (SealedRoot& root : decode_sealed_roots(*group)) {
+        entry->second.push_back(std::make_shared<const SealedRoot>(std::move(root)));
+      }
+    }
+    for (const auto& root : entry->second) {
+      const ObjectLocation location = authority.locate_object(root->object.id);
+      if (location.shard == key.destination && location.epoch == Epoch{root->departure.epoch()})
+        roots.push_back(root);
     }
   }
   return roots;

@@ -13,18 +13,18 @@ struct SealedRoot {
   proto::Departure departure;
 };
 
+using SealedRootList = std::vector<std::shared_ptr<const SealedRoot>>;
+
 [[nodiscard]] std::vector<SealedRoot> decode_sealed_roots(const proto::SealedGroup& group);
 
 // Decodes a group when a snapshot first needs it.
 class SealedRootCache {
  public:
-  // Returns the roots that were sealed in a cell of `topics`, and have neither been released nor
-  // returned since. The pointers are valid until the next call.
-  [[nodiscard]] std::vector<const SealedRoot*> collect_roots(const Authority& authority,
-                                                             const TopicSet& topics);
+  // Returns the roots that have neither been released nor returned since their seal.
+  [[nodiscard]] SealedRootList collect_roots(const Authority& authority);
 
  private:
-  std::map<SealedGroupKey, std::vector<SealedRoot>> groups_;
+  std::map<SealedGroupKey, SealedRootList> groups_;
 };
 
 }  // namespace nimbara::shard

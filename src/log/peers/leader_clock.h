@@ -30,7 +30,8 @@ class LeaderClock {
     estimates_.add_sample(now, offset_);
   }
 
-  // Valid after start_leading.
+  // These two are valid after start_leading.
+  [[nodiscard]] Duration get_offset() const { return offset_; }
   [[nodiscard]] std::int64_t get_world_time_us(Instant now) const {
     return to_microseconds(now.time_since_epoch() + offset_);
   }

@@ -1,20 +1,21 @@
 // The connections of a replica to simulation nodes, gateways and administrators' tools.
 #pragma once
 
-#include <deque>
 #include <map>
 #include <string>
-#include <variant>
 #include <vector>
 
-#include "core/process.h"
-#include "log/peers/feed_snapshot.h"
+#include "core/stage.h"
+#include "log/peers/message_encoding.h"
 #include "protocol/peer.pb.h"
 
 namespace nimbara::shard {
 
 struct Peer {
   PeerIdentity identity;
+  std::shared_ptr<SharedConnection> channel;
+  // Present if another stage reads the connection, and so must close it.
+  std::function<void()> close_in_stage;
   bool has_sent_hello = false;
 };
 
@@ -27,14 +28,19 @@ class PeerTable {
   void remove_peer(ConnectionId connection);
   // Returns nullptr for a connection that has ended.
   [[nodiscard]] Peer* find_peer(ConnectionId connection);
+  // For other stages. Requires a connection that has not ended.
+  [[nodiscard]] std::shared_ptr<SharedConnection> get_channel(ConnectionId connection) const {
+    return peers_.at(connection).channel;
+  }
   [[nodiscard]] std::vector<ConnectionId> collect_connections() const;
 
   // These ignore a connection that has ended, and end one whose queue is over the limit.
   void send(ConnectionId connection, const proto::FromReplica& message);
   void send_serialized(ConnectionId connection, std::string message);
-  // `poll` sends it as partial updates while the peer reads. Later messages wait for its end.
-  void send_snapshot(ConnectionId connection, FeedSnapshot snapshot);
-  [[nodiscard]] Instant poll();
+  // Writes what was sent on transferred connections.
+  void flush_messages();
+  // Returns false if the connection has ended, or ends now because its queue is over the limit.
+  [[nodiscard]] bool check_queue_limit(ConnectionId connection);
   // Sends a Refusal and ends the connection.
   void refuse(ConnectionId connection, const std::string& reason, bool is_revoked = false);
   [[nodiscard]] std::size_t get_queued_byte_count(ConnectionId connection);
@@ -44,19 +50,10 @@ class PeerTable {
   [[nodiscard]] std::vector<ConnectionId> take_ended_connections();
 
  private:
-  struct Backlog {
-    std::deque<std::variant<std::string, FeedSnapshot>> entries;
-    std::size_t byte_count = 0;
-  };
-
-  // Returns false if the connection has ended, or ends now because its queue is over the limit.
-  [[nodiscard]] bool check_queue_limit(ConnectionId connection);
-  void send_backlog(ConnectionId connection, Backlog& backlog);
-
   Environment& environment_;
   std::size_t max_queue_byte_count_;
   std::map<ConnectionId, Peer> peers_;
-  std::map<ConnectionId, Backlog> backlogs_;  // Never empty.
+  std::vector<std::shared_ptr<SharedConnection>> unflushed_channels_;
   std::vector<ConnectionId> ended_connections_;
 };
 

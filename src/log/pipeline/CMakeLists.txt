@@ -1,2 +1,3 @@
 nimbara_add_library(log_pipeline nimbara_authority_apply nimbara_authority_state
-  nimbara_coordinator nimbara_core nimbara_log_peers nimbara_objects nimbara_protocol)
+  nimbara_coordinator nimbara_core nimbara_log_peers nimbara_log_relay
+  nimbara_objects nimbara_protocol)

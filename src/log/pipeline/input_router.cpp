@@ -5,21 +5,30 @@
 namespace nimbara::shard {
 namespace {
 
-// From this long before a step, plus the owner's round trip, moves are relayed at once.
-constexpr Duration step_margin = 2ms;
 // A gateway sends nothing for a disconnected client.
 constexpr Duration first_input_timeout = 1s;
 
 }  // namespace
 
+InputRouter::InputRouter(const Authority& authority, SessionTable& sessions, DormantWaker& waker,
+                         const coordinator::Coordinator& coordinator, const LeaderClock& clock,
+                         RelayLink& relay)
+    : authority_(authority),
+      sessions_(sessions),
+      waker_(waker),
+      coordinator_(coordinator),
+      clock_(clock),
+      relay_(relay) {
+  publish_schedule();
+}
+
 std::optional<proto::FromReplica> InputRouter::route_inputs(proto::Inputs& inputs) {
   std::string_view moves = inputs.moves();
-  std::vector<std::pair<PackedMove, SessionId>> routes;
   while (const std::optional<PackedMove> move = take_packed_move(moves)) {
-    // A loop of lookups alone keeps several cache misses in flight.
-    routes.emplace_back(*move, authority_.get_tally().find_owner(move->character));
+    if (authority_.get_tally().find_owner(move->character) == SessionId{}) continue;
+    note_input(move->character);
+    *resolved_inputs_.mutable_moves() += move->bytes;
   }
-  for (const auto& [move, owner] : routes) queue_move(move, owner);
   std::optional<proto::FromReplica> refusal;
   for (proto::Input& input : *inputs.mutable_inputs()) {
     if (input.has_login() && sessions_.get_restrictions().is_waking_restricted() &&
@@ -60,19 +69,6 @@ void InputRouter::handle_handoff_applied(SessionId session) {
   handoffs->second.pop_front();
   if (handoffs->second.empty()) returned_inputs_.erase(handoffs);
 
-  if (const auto queue = queues_.find(session); queue != queues_.end()) {
-    const std::string bytes =
-        std::exchange(*queue->second.message.mutable_inputs()->mutable_moves(), {});
-    std::string_view moves = bytes;
-    while (const std::optional<PackedMove> move = take_packed_move(moves)) {
-      if (const std::optional<SessionId> owner = find_new_owner(move->character)) {
-        *moves_by_owner[*owner].mutable_inputs()->mutable_moves() += move->bytes;
-      } else {
-        queue_move(*move, authority_.get_tally().find_owner(move->character));
-      }
-    }
-  }
-
   // A node keeps the moves of unknown characters while a Grant is incomplete.
   proto::FromReplica grant_start;
   grant_start.mutable_grant()->set_is_partial(true);
@@ -84,6 +80,8 @@ void InputRouter::handle_handoff_applied(SessionId session) {
 
 void InputRouter::handle_applied(const proto::Record& record, const ApplyResult& result,
                                  Instant now) {
+  update_routes(result);
+  if (result.has_map_changed || result.has_definition_changed) publish_schedule();
   if (record.has_import_entries()) {
     for (const ObjectId id : result.granted_roots) {
       const Object* root = authority_.get_store().find(id);
@@ -109,32 +107,26 @@ bool InputRouter::is_awaiting_inputs(ObjectId root) const {
                              [&](ObjectId id) { return imported_characters_.contains(id); });
 }
 
-Instant InputRouter::flush_inputs(Instant now, std::optional<Instant> step_time,
-                                  const coordinator::Coordinator& coordinator) {
+void InputRouter::publish_link(SessionId session) {
+  const coordinator::SessionHealth* health = coordinator_.find_health(session);
+  relay_.send_without_wakeup(OwnerLink{session, sessions_.find_channel(session),
+                                       health != nullptr ? health->get_round_trip() : Duration{}});
+}
+
+void InputRouter::flush_inputs(Instant now) {
   std::erase_if(imported_characters_, [&](const auto& entry) {
     return entry.second.has_queued_input || now >= entry.second.deadline;
   });
-  Instant deadline = Instant::max();
-  for (auto entry = queues_.begin(); entry != queues_.end();) {
-    auto& [session, queue] = *entry;
-    if (!step_time) {
-      queue.send_time = now;
-    } else if (!queue.send_time) {
-      const coordinator::SessionHealth* health = coordinator.find_health(session);
-      const Duration round_trip = health != nullptr ? health->get_round_trip() : Duration{};
-      queue.send_time = get_move_send_time(now, *step_time - step_margin - round_trip);
-    }
-    if (!sessions_.is_attached(session) && authority_.find_open_session(session) != nullptr) {
-      ++entry;
-    } else if (now < *queue.send_time) {
-      deadline = std::min(deadline, *queue.send_time);
-      ++entry;
-    } else {
-      sessions_.send(session, queue.message);
-      entry = queues_.erase(entry);
-    }
+  if (clock_.get_offset() != published_clock_offset_) publish_schedule();
+  const std::vector<SessionId> changed_sessions = sessions_.take_attachment_changes();
+  for (const SessionId session : changed_sessions) publish_link(session);
+  const std::size_t byte_count = resolved_inputs_.ByteSizeLong();
+  if (byte_count == 0 && changed_sessions.empty()) return;
+  RouteUpdate update{.inputs = std::exchange(resolved_inputs_, {})};
+  for (const ObjectId character : std::exchange(unrouted_characters_, {})) {
+    set_route(character, update);
   }
-  return deadline;
+  relay_.send_message(std::move(update), byte_count);
 }
 
 std::optional<SessionId> InputRouter::find_new_owner(ObjectId character) const {
@@ -146,15 +138,42 @@ std::optional<SessionId> InputRouter::find_new_owner(ObjectId character) const {
   return owner;
 }
 
-void InputRouter::queue_move(const PackedMove& move, SessionId owner) {
-  if (owner == SessionId{}) return;
-  if (const auto entry = imported_characters_.find(move.character);
+void InputRouter::note_input(ObjectId character) {
+  if (const auto entry = imported_characters_.find(character);
       entry != imported_characters_.end()) {
     entry->second.has_queued_input = true;
   }
-  std::string& moves = *queues_[owner].message.mutable_inputs()->mutable_moves();
-  if (moves.size() < max_queued_move_byte_count || sessions_.is_attached(owner))
-    moves += move.bytes;
+  if (!routes_.contains(character)) unrouted_characters_.push_back(character);
+}
+
+void InputRouter::set_route(ObjectId character, RouteUpdate& update) {
+  const SessionId owner = authority_.get_tally().find_owner(character);
+  if (std::exchange(routes_[character], owner) != owner)
+    update.routes.emplace_back(character, owner);
+  if (owner == SessionId{}) routes_.erase(character);
+}
+
+void InputRouter::update_routes(const ApplyResult& result) {
+  RouteUpdate update;
+  for (const ObjectId id : result.granted_roots) {
+    if (routes_.contains(id)) set_route(id, update);
+  }
+  for (const ApplyResult::Change& change : result.changes) {
+    if (!change.is_movement_only && routes_.contains(change.id)) set_route(change.id, update);
+  }
+  if (const std::size_t byte_count = update.routes.size() * sizeof(update.routes.front())) {
+    relay_.send_without_wakeup(std::move(update), byte_count);
+  }
+}
+
+void InputRouter::publish_schedule() {
+  const ShardMetadata& metadata = authority_.get_metadata();
+  published_clock_offset_ = clock_.get_offset();
+  StepSchedule schedule{coordinator::get_step_duration(metadata), published_clock_offset_};
+  for (const proto::PartitionMap::Partition& partition : metadata.map.partitions()) {
+    schedule.sessions.push_back(SessionId{partition.session()});
+  }
+  relay_.send_without_wakeup(std::move(schedule));
 }
 
 void InputRouter::route_input(proto::Input input) {
@@ -166,39 +185,13 @@ void InputRouter::route_input(proto::Input input) {
     }
     return;
   }
-  if (const auto entry = imported_characters_.find(character->id);
-      entry != imported_characters_.end()) {
-    entry->second.has_queued_input = true;
-    // The owner gives it the priority of an action that a former owner has returned.
-    if (input.has_action() && input.return_count() == 0) input.set_return_count(1);
+  // The owner gives it the priority of an action that a former owner has returned.
+  if (imported_characters_.contains(character->id) && input.has_action() &&
+      input.return_count() == 0) {
+    input.set_return_count(1);
   }
-  Queue& queue = queues_[character->session];
-  if (!input.has_move()) queue.send_time = Instant::min();
-  proto::Inputs& inputs = *queue.message.mutable_inputs();
-  if (inputs.inputs_size() < max_queued_input_count || sessions_.is_attached(character->session)) {
-    *inputs.add_inputs() = std::move(input);
-  }
-}
-
-void send_move_deadlines(const ShardMetadata& metadata, const coordinator::Coordinator& coordinator,
-                         std::int64_t world_time_us, const proto::Inputs& inputs, PeerTable& peers,
-                         ConnectionId connection) {
-  if (!inputs.has_send_time_ns()) return;
-  Duration max_round_trip{};
-  for (const proto::PartitionMap::Partition& partition : metadata.map.partitions()) {
-    if (const auto* health = coordinator.find_health(SessionId{partition.session()})) {
-      max_round_trip = std::max(max_round_trip, health->get_round_trip());
-    }
-  }
-  const Duration step = coordinator::get_step_duration(metadata);
-  const Duration deadline =
-      Duration{inputs.send_time_ns()} % step - std::chrono::microseconds{world_time_us} % step;
-  proto::FromReplica message;
-  message.mutable_move_deadline()->set_step_ns(step.count());
-  for (const Duration transit_time : {Duration{}, max_round_trip / 2}) {
-    message.mutable_move_deadline()->set_deadline_ns((deadline - transit_time).count());
-    peers.send(connection, message);
-  }
+  note_input(character->id);
+  *resolved_inputs_.add_inputs() = std::move(input);
 }
 
 }  // namespace nimbara::shard

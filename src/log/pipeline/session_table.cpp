@@ -60,6 +60,7 @@ void SessionTable::handle_applied(const proto::Record& record, const ApplyResult
   }
   for (const SessionId session : closed_sessions) {
     const auto entry = connections_.extract(session);
+    attachment_changes_.push_back(session);
     grant_queues_.erase(entry.key());
     unreported_sequences_.erase(entry.key());
     send_session_closed(
@@ -91,6 +92,12 @@ void SessionTable::set_restrictions(proto::GrowthRestrictions restrictions) {
 SessionId SessionTable::get_session(ConnectionId connection) const {
   const auto entry = sessions_.find(connection);
   return entry == sessions_.end() ? SessionId{} : entry->second;
+}
+
+std::shared_ptr<SharedConnection> SessionTable::find_channel(SessionId session) {
+  const auto entry = connections_.find(session);
+  const Peer* peer = entry == connections_.end() ? nullptr : peers_.find_peer(entry->second);
+  return peer == nullptr ? nullptr : peer->channel;
 }
 
 Sequence SessionTable::take_unreported_sequence(SessionId session) {
@@ -183,6 +190,7 @@ void SessionTable::attach_session(ConnectionId connection, const proto::Attach& 
   detach_connection(connection);
   sessions_[connection] = session;
   connections_[session] = connection;
+  attachment_changes_.push_back(session);
 
   const ShardMetadata& metadata = authority_.get_metadata();
   proto::FromReplica reply;
@@ -209,6 +217,7 @@ void SessionTable::detach_connection(ConnectionId connection) {
   if (auto entry = sessions_.extract(connection)) {
     partial_byte_counts_.erase(connection);
     connections_.erase(entry.mapped());
+    attachment_changes_.push_back(entry.mapped());
     grant_queues_.erase(entry.mapped());
     unreported_sequences_.erase(entry.mapped());
   }

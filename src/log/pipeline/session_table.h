@@ -43,6 +43,13 @@ class SessionTable {
     return std::exchange(new_attachments_, {});
   }
 
+  // Returns the sessions that have attached or ceased to be attached since the last call.
+  [[nodiscard]] std::vector<SessionId> take_attachment_changes() {
+    return std::exchange(attachment_changes_, {});
+  }
+  // For other stages. Returns null unless the session is attached.
+  [[nodiscard]] std::shared_ptr<SharedConnection> find_channel(SessionId session);
+
   // Every node gets them, now if they have changed, and when it attaches.
   void set_restrictions(proto::GrowthRestrictions restrictions);
   [[nodiscard]] const proto::GrowthRestrictions& get_restrictions() const { return restrictions_; }
@@ -76,6 +83,7 @@ class SessionTable {
   HashMap<SessionId, Sequence> unreported_sequences_;       // Of attached sessions.
   HashMap<ConnectionId, std::size_t> partial_byte_counts_;  // Of attached connections.
   std::vector<SessionId> new_attachments_;
+  std::vector<SessionId> attachment_changes_;
   proto::GrowthRestrictions restrictions_;
   HandlerQuarantine quarantine_;
 };

@@ -6,8 +6,8 @@ namespace nimbara::shard {
 
 LeaderService::LeaderService(Environment& environment, const Authority& authority, RecordLog& log,
                              PeerTable& peers, LeaderClock& clock, RecentEvents& events,
-                             const RecentGrants& grants, const ShardServiceOptions& options,
-                             Term term)
+                             const RecentGrants& grants, RelayLink& relay,
+                             const ShardServiceOptions& options, Term term)
     : environment_(environment),
       authority_(authority),
       peers_(peers),
@@ -16,9 +16,9 @@ LeaderService::LeaderService(Environment& environment, const Authority& authorit
       sessions_(authority, grants, peers, proposer_),
       administration_(authority, peers, proposer_, sessions_),
       waker_(authority, proposer_),
-      router_(authority, sessions_, waker_),
-      accounts_(authority, peers, proposer_),
       coordinator_(authority, options.coordinator, environment.get_time()),
+      router_(authority, sessions_, waker_, coordinator_, clock, relay),
+      accounts_(authority, peers, proposer_),
       districts_(environment, authority, log, peers, clock, proposer_, sessions_, waker_, router_,
                  events, coordinator_),
       growth_(authority, sessions_, districts_.get_restriction_relay(), waker_, options.growth) {
@@ -65,8 +65,6 @@ void LeaderService::handle_inputs(const Request& request) {
   if (request.role == Role::simulation) {
     return router_.route_returned_inputs(sessions_.get_session(request.connection), inputs);
   }
-  send_move_deadlines(authority_.get_metadata(), coordinator_, proposer_.get_world_time_us(),
-                      inputs, peers_, request.connection);
   if (const auto refusal = router_.route_inputs(inputs)) peers_.send(request.connection, *refusal);
 }
 
@@ -111,13 +109,10 @@ void LeaderService::handle_disconnect(ConnectionId connection) {
 
 Instant LeaderService::poll() {
   const Instant now = environment_.get_time();
-  const Duration step = coordinator::get_step_duration(authority_.get_metadata());
-  const Instant step_time =
-      now + step - std::chrono::microseconds(proposer_.get_world_time_us()) % step;
   // In this order, a woken character gets its pending messages, such as a ban, before its login.
   const Instant delivery_deadline =
       std::min({growth_.poll(now), sessions_.poll(now), dispatcher_.poll(now)});
-  const Instant input_deadline = router_.flush_inputs(now, step_time, coordinator_);
+  router_.flush_inputs(now);
   if (now >= coordinator_.get_next_poll_time()) {
     for (const SessionId session : sessions_.collect_sending_sessions(environment_))
       coordinator_.handle_activity(session, proto::BusyNotice::ACTIVITY_SENDING);
@@ -125,13 +120,12 @@ Instant LeaderService::poll() {
   if (std::optional<proto::Record> record = coordinator_.poll(now)) {
     proposer_.propose(std::move(*record));
   }
-  return std::min({delivery_deadline, input_deadline, coordinator_.get_next_poll_time(),
-                   districts_.poll(), gateways_.poll(now), proposer_.poll(now)});
+  return std::min({delivery_deadline, coordinator_.get_next_poll_time(), districts_.poll(),
+                   gateways_.poll(now), proposer_.poll(now)});
 }
 
 void LeaderService::end_leadership() {
-  std::ignore =
-      router_.flush_inputs(environment_.get_time(), /*step_time=*/std::nullopt, coordinator_);
+  router_.flush_inputs(environment_.get_time());
   districts_.get_links().close_links();
 }
 
@@ -156,6 +150,7 @@ void LeaderService::handle_heartbeat(const Request& request) {
   const proto::Heartbeat& heartbeat = request.message.heartbeat();
   const SessionId session = sessions_.get_session(connection);
   coordinator_.handle_heartbeat(session, heartbeat);
+  router_.publish_link(session);
   const bool lacks_shard = std::ranges::any_of(heartbeat.silent_shards(), [&](std::uint32_t shard) {
     return districts_.get_links().check_responsiveness(ShardId{shard});
   });

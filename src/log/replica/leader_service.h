@@ -18,7 +18,8 @@ class LeaderService {
  public:
   LeaderService(Environment& environment, const Authority& authority, RecordLog& log,
                 PeerTable& peers, LeaderClock& clock, RecentEvents& events,
-                const RecentGrants& grants, const ShardServiceOptions& options, Term term);
+                const RecentGrants& grants, RelayLink& relay, const ShardServiceOptions& options,
+                Term term);
 
   // request_table.cpp names the type of each request.
   void handle_session_record(const Request& request);
@@ -38,7 +39,7 @@ class LeaderService {
     subscribers_.publish_record(record, result);
   }
   [[nodiscard]] Instant poll();
-  // Relays the waiting moves, and closes the links to other shards.
+  // Passes the remaining inputs to the relay, and closes the links to other shards.
   void end_leadership();
 
   [[nodiscard]] const coordinator::Coordinator& get_coordinator() const { return coordinator_; }
@@ -64,9 +65,9 @@ class LeaderService {
   SessionTable sessions_;
   Administration administration_;
   DormantWaker waker_;
+  coordinator::Coordinator coordinator_;
   InputRouter router_;
   AccountRegistry accounts_;
-  coordinator::Coordinator coordinator_;
   DistrictService districts_;
   MessageDispatcher dispatcher_{authority_, sessions_, waker_, proposer_, districts_.get_locator()};
   GrowthMonitor growth_;

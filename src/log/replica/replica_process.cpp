@@ -85,7 +85,8 @@ class ReplicaProcess::Implementation final : public RecordLog {
             std::bind_front(&LeaderSelector::handle_probe, &selector_),
             std::bind_front(&LeaderSelector::handle_cpu_wait, &selector_)),
         selector_(environment, node_, options_.address,
-                  std::bind_front(&ReplicaPeers::send_probe, &peers_)),
+                  std::bind_front(&ReplicaPeers::send_probe, &peers_),
+                  [this] { return service_.get_stage_lateness(); }),
         stream_server_(environment, authority_, identity_, directory,
                        options_.raft.retained_byte_count),
         service_(environment, authority_, *this, make_service_options()) {
@@ -151,11 +152,14 @@ class ReplicaProcess::Implementation final : public RecordLog {
   [[nodiscard]] Instant poll() {
     const Instant selector_deadline = selector_.poll(get_applied_index());
     const Instant peers_deadline = peers_.poll();
+    service_.receive_stage_messages();
+    service_.flush_messages();  // Probes don't wait for the entries that this poll applies.
     Instant raft_deadline = execute_effects();
     Instant service_deadline = service_.poll();
     const std::optional<std::string> successor = service_.take_successor();
     const bool is_transferring =
-        successor && node_.transfer_leadership(raft::Successor::next_member, *successor);
+        successor ? node_.transfer_leadership(raft::Successor::next_member, *successor)
+                  : replace_stalled_leader();
     if (is_transferring) selector_.suspend_candidacy();
     if (has_new_proposal_ || is_transferring) {
       const LogIndex applied_index = get_applied_index();
@@ -168,6 +172,16 @@ class ReplicaProcess::Implementation final : public RecordLog {
     }
     return std::min({selector_deadline, peers_deadline, raft_deadline, service_deadline,
                      stream_server_.poll(), shutdown_deadline_.value_or(Instant::max())});
+  }
+
+  // Returns whether it has started a leadership transfer.
+  [[nodiscard]] bool replace_stalled_leader() {
+    const std::optional<std::string_view> stage = service_.find_stalled_stage();
+    if (!stage) return false;
+    selector_.suspend_candidacy();
+    if (!leadership_.is_leader || !node_.transfer_leadership()) return false;
+    spdlog::warn("the {} stage does not answer; transferring the leadership", *stage);
+    return true;
   }
 
   [[nodiscard]] Instant execute_effects() {
@@ -187,7 +201,8 @@ class ReplicaProcess::Implementation final : public RecordLog {
     if (effects.snapshot_to_restore) restore_snapshot(*effects.snapshot_to_restore);
     committer_.start_sync();
     for (const raft::Entry& entry : effects.committed_entries) apply_entry(entry);
-    environment_.flush_messages();  // Confirmations and the feed precede the periodic work.
+    service_.flush_messages();  // The feed and confirmations precede the periodic work.
+    environment_.flush_messages();
     checkpointer_.advance_checkpoint();
     if (effects.needs_snapshot) checkpointer_.start_snapshot();
     publish_leadership(status.term, status.can_propose);
@@ -321,6 +336,8 @@ HealthReport ReplicaProcess::report_health() const {
   } else if (const Duration lag = get_raft_status().sync_lag; lag > max_reported_sync_lag) {
     report.unready_reason =
         fmt::format("a log entry has been unsynced for {:.0f} s", to_seconds(lag));
+  } else if (const auto stage = implementation_->service_.find_stalled_stage()) {
+    report.unready_reason = fmt::format("the {} stage does not answer", *stage);
   } else if (implementation_->node_.get_leader_address().empty()) {
     report.unready_reason = "the shard has no leader";
   }

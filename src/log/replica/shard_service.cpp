@@ -1,17 +1,17 @@
 #include "log/replica/shard_service.h"
 
-#include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include "log/control/event_history.h"
 #include "log/control/replica_health.h"
 #include "log/control/shard_status.h"
 #include "log/failover/peer_loss_monitor.h"
 #include "log/feed/character_trails.h"
-#include "log/feed/feed.h"
 #include "log/peers/message_arena.h"
 #include "log/recovery/fenced_leader.h"
 #include "log/replica/leader_service.h"
 #include "log/replica/request_table.h"
+#include "log/replica/stage_supervisor.h"
 
 namespace nimbara {
 
@@ -41,6 +41,9 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
     if (is_shard_link(connection)) return find_links()->handle_connect(connection, peer);
     peers_.add_peer(connection, peer);
     refuse_if_revoked(connection);
+    if (peer.role == Role::gateway && peers_.find_peer(connection) != nullptr) {
+      stages_.transfer_gateway(connection);
+    }
   }
 
   void handle_message(ConnectionId connection, std::string_view bytes) {
@@ -92,6 +95,7 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
   }
 
   void handle_state_replaced() {
+    if (leader_) restart_leader_service();
     events_.handle_state_replaced();
     recent_events_.handle_state_replaced();
     trails_.handle_state_replaced();
@@ -106,25 +110,52 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
     const Leadership previous = std::exchange(leadership_, leadership);
     if (previous.term != leadership.term || previous.is_leader != leadership.is_leader) {
       restart_leader_service();
-    } else {
+    } else if (state_ != State::stopping) {
       broadcast_leader_status();
     }
   }
 
+  void receive_stage_messages() {
+    stages_.receive_messages([this](ConnectionId connection, std::string_view bytes) {
+      if (peers_.find_peer(connection) != nullptr) handle_message(connection, bytes);
+    });
+    if (state_ == State::stopping && stages_.get_state() == shard::StageState::idle) {
+      state_ = State::following;
+      broadcast_leader_status();
+      start_leader_service();
+    }
+  }
+
+  void flush_messages() {
+    stages_.flush_messages();
+    peers_.flush_messages();
+  }
+
   Instant poll() {
+    receive_stage_messages();
     for (const ConnectionId connection : peers_.take_ended_connections()) {
       if (leader_) leader_->handle_disconnect(connection);
       feed_.handle_disconnect(connection);
+    }
+    if (leader_ && stages_.has_overflow()) {
+      spdlog::error(
+          "{} bytes wait for a stage of this leader; it serves again when they are handled",
+          shard::max_mailbox_byte_count);
+      restart_leader_service();
     }
     if (leader_) {
       // Gateways wait for their snapshots in turn.
       if (feed_.is_sending_large_snapshot()) peer_loss_monitor_.record_contact(Role::gateway);
       peer_loss_monitor_.poll(leader_->get_districts().get_links());
     }
-    return std::min({prober_.poll(), leader_ ? leader_->poll() : Instant::max(),
-                     fenced_leader_ ? fenced_leader_->poll() : Instant::max(),
-                     feed_.poll(environment_.get_time()), peers_.poll()});
+    const Instant deadline =
+        std::min({prober_.poll(), leader_ ? leader_->poll() : Instant::max(),
+                  fenced_leader_ ? fenced_leader_->poll() : Instant::max(), stages_.poll()});
+    flush_messages();
+    return deadline;
   }
+
+  [[nodiscard]] const shard::StageSupervisor& get_stages() const { return stages_; }
 
   std::optional<std::string> take_successor() { return peer_loss_monitor_.take_successor(); }
 
@@ -135,8 +166,19 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
   }
 
  private:
+  enum class State : std::uint8_t {
+    following,
+    fenced,   // fenced_leader_ exists.
+    leading,  // leader_ exists.
+    // The stages may still send messages of the former leadership, which no LeaderStatus may pass.
+    stopping,
+  };
+
   void handle_hello(const Request& request) override {
     peers_.find_peer(request.connection)->has_sent_hello = true;
+    if (request.role == Role::gateway) {
+      stages_.get_relay().send_without_wakeup(shard::GatewayAdmission{request.connection});
+    }
     send_leader_status(request.connection);
   }
 
@@ -166,11 +208,11 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
 
   // A LocateReply must follow the feed's updates up to its state. The peer repeats the request.
   void handle_locate_request(const Request& request) override {
-    if (!leader_ || feed_.is_subscriber_behind(request.connection)) return;
+    if (!leader_) return;
     proto::FromReplica reply;
     *reply.mutable_locate_reply() = leader_->get_districts().get_locator().describe_location(
         ObjectId{request.message.locate_request().object()});
-    peers_.send(request.connection, reply);
+    feed_.send_ordered_reply(request.connection, reply);
   }
 
   // Only the leader has the current world time. The gateway repeats an unanswered request.
@@ -208,27 +250,44 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
 
   // Ends all attachments and subscriptions. Peers renew theirs when is_leader becomes true again.
   void restart_leader_service() {
-    const ShardMetadata& metadata = authority_.get_metadata();
-    const bool is_leader = leadership_.is_leader && metadata.definition;
-    if (leader_ || is_leader) prober_.cancel_round();
-    if (leader_ || fenced_leader_ || !is_leader) {
-      if (leader_) leader_->end_leadership();
-      if (fenced_leader_) fenced_leader_->get_links().close_links();
+    if (leader_) {
+      prober_.cancel_round();
+      leader_->end_leadership();
       leader_.reset();
+      stages_.stop_serving();
+      state_ = State::stopping;
+    }
+    if (state_ == State::stopping) return;
+    if (fenced_leader_ || !can_lead()) {
+      if (fenced_leader_) fenced_leader_->get_links().close_links();
       fenced_leader_.reset();
-      feed_.end_subscriptions();
+      state_ = State::following;
       broadcast_leader_status();
     }
-    if (!is_leader) return;
+    start_leader_service();
+  }
+
+  [[nodiscard]] bool can_lead() const {
+    return leadership_.is_leader && authority_.get_metadata().definition;
+  }
+
+  void start_leader_service() {
+    NIMBARA_CHECK(state_ == State::following, "a leadership starts in state {}", to_number(state_));
+    if (!can_lead()) return;
+    const ShardMetadata& metadata = authority_.get_metadata();
+    prober_.cancel_round();
     peer_loss_monitor_.start_leadership();
     clock_.start_leading(environment_.get_time(), metadata.world_time_us);
     trails_.observe_clocks(to_microseconds(environment_.get_wall_time().time_since_epoch()),
                            clock_.get_world_time_us(environment_.get_time()));
     if (shard::is_leader_fenced(metadata, leadership_.term)) {
+      state_ = State::fenced;
       fenced_leader_.emplace(environment_, authority_, log_, peers_, clock_, leadership_.term);
     } else {
+      state_ = State::leading;
+      stages_.start_serving();
       leader_.emplace(environment_, authority_, log_, peers_, clock_, recent_events_,
-                      recent_grants_, options_, leadership_.term);
+                      recent_grants_, stages_.get_relay(), options_, leadership_.term);
     }
     broadcast_leader_status();
   }
@@ -306,6 +365,7 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
   RecordLog& log_;
   ShardServiceOptions options_;
   Leadership leadership_;
+  State state_ = State::following;
   shard::PeerTable peers_;
   shard::ShardProber prober_{environment_, peers_};
   shard::PeerLossMonitor peer_loss_monitor_{environment_, authority_, log_, prober_};
@@ -313,7 +373,13 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
   shard::EventHistory events_;
   shard::RecentEvents recent_events_;
   shard::CharacterTrails trails_{authority_};
-  shard::Feed feed_{authority_, recent_events_, peers_, options_.max_feed_queue_byte_count};
+  shard::StageSupervisor stages_{environment_,
+                                 authority_,
+                                 recent_events_,
+                                 peers_,
+                                 options_.max_peer_queue_byte_count,
+                                 options_.max_feed_queue_byte_count};
+  shard::FeedPublisher& feed_ = stages_.get_feed();
   shard::RecentGrants recent_grants_{authority_};
   std::optional<shard::LeaderService> leader_;
   std::optional<shard::FencedLeader> fenced_leader_;  // Never together with leader_.
@@ -350,6 +416,18 @@ void ShardService::handle_state_replaced() { implementation_->handle_state_repla
 
 void ShardService::handle_leadership(const Leadership& leadership) {
   implementation_->handle_leadership(leadership);
+}
+
+void ShardService::receive_stage_messages() { implementation_->receive_stage_messages(); }
+
+void ShardService::flush_messages() { implementation_->flush_messages(); }
+
+std::optional<std::string_view> ShardService::find_stalled_stage() const {
+  return implementation_->get_stages().find_stalled_stage();
+}
+
+Duration ShardService::get_stage_lateness() const {
+  return implementation_->get_stages().get_lateness();
 }
 
 Instant ShardService::poll() { return implementation_->poll(); }

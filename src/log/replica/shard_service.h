@@ -27,7 +27,7 @@ struct ShardServiceOptions {
 };
 
 // The host writes CreateWorld; peers see no leader until it is applied. RecordLog::propose must
-// not call back into the service before it returns.
+// not call back into the service before it returns. The Environment must be a StageHost.
 class ShardService {
  public:
   ShardService(Environment& environment, const Authority& authority, RecordLog& log,
@@ -48,6 +48,16 @@ class ShardService {
   void handle_state_replaced();
   // Call it on each change; a call with an unchanged value does nothing.
   void handle_leadership(const Leadership& leadership);
+
+  // Handles the gateways' requests, which arrive through the input relay. `poll` does so too.
+  void receive_stage_messages();
+  // Like Environment::flush_messages, for the messages to the stages and their connections.
+  void flush_messages();
+  // Returns the name of a stage that hangs, if any does. The host should then give up its
+  // leadership.
+  [[nodiscard]] std::optional<std::string_view> find_stalled_stage() const;
+  // Returns for how long a leader's stages wait for a CPU, as LatenessMonitor does.
+  [[nodiscard]] Duration get_stage_lateness() const;
 
   // Call it in each Process::poll. It may propose and send, so poll the log afterwards.
   [[nodiscard]] Instant poll();

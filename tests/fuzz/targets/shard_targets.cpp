@@ -253,8 +253,11 @@ class LeaderHarness final : private RecordLog {
                                  Role::administrator};
       connection = environment_.dial("");
       service_.handle_connect(connection, {common_role_.value_or(roles[peer])});
+      poll_service();
     }
-    service_.handle_message(connection, prepare_payload(step));
+    const std::string payload = prepare_payload(step);
+    if (!environment_.deliver_to_stage(connection, payload))
+      service_.handle_message(connection, payload);
     commit_proposals();
     environment_.now += get_delay(step);
     commit_proposals();
@@ -269,6 +272,11 @@ class LeaderHarness final : private RecordLog {
   void start_term() {
     term_ = get_successor(term_);
     service_.handle_leadership({term_, /*is_leader=*/true});
+    poll_service();
+  }
+
+  void poll_service() {
+    environment_.run_stages([this] { return service_.poll(); });
   }
 
   [[nodiscard]] std::string prepare_payload(const Step& step) const {
@@ -282,7 +290,7 @@ class LeaderHarness final : private RecordLog {
   }
 
   void commit_proposals() {
-    std::ignore = service_.poll();
+    poll_service();
     for (const proto::Record& record : std::exchange(proposals_, {})) {
       const LogIndex index = get_successor(authority_.get_metadata().index);
       service_.handle_applied(index, record, authority_.apply(index, record));

@@ -4,8 +4,8 @@
 #include <array>
 #include <set>
 
-#include "core/process.h"
 #include "tests/fuzz/targets/fuzz_target.h"
+#include "tests/support/inline_stage_host.h"
 #include "tests/unit/authority/authority_fixture.h"
 
 namespace nimbara::fuzz {
@@ -24,7 +24,7 @@ inline constexpr std::uint8_t short_delay_bits = 0x40;
 }
 
 // Discards what is sent. Connection ids count from 1.
-class NullEnvironment final : public Environment {
+class NullEnvironment final : public InlineStageHost {
  public:
   Instant get_time() override { return now; }
   WallTime get_wall_time() override { return WallTime{42s}; }

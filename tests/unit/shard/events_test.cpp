@@ -65,7 +65,7 @@ TEST_F(EventsTest, TheGapOfACheckpointAgesNeitherWithTheWorldTimeNorWithItsJumps
                           restarted.apply(get_successor(restarted.get_metadata().index), record));
   }
 
-  EXPECT_EQ(EventCursors().take_batches(events).at(0).dropped_age_ms(), 100U);
+  EXPECT_EQ(EventCursors().take_batches(events.get_window_set()).at(0).dropped_age_ms(), 100U);
 }
 
 TEST_F(EventsTest, AreaEventForABorrowedCharacterIsInTheCityStreamOnlyFromRulesVersion4) {
@@ -81,7 +81,7 @@ TEST_F(EventsTest, AreaEventForABorrowedCharacterIsInTheCityStreamOnlyFromRulesV
     std::ignore = restarted.apply(get_successor(restarted.get_metadata().index), proto::Record{});
     events.handle_applied(record, result);
 
-    for (const auto& [stream, window] : events.get_windows()) {
+    for (const auto& [stream, window] : events.get_window_set().get_windows()) {
       EXPECT_EQ(window.get_events_after({}).empty(),
                 is_city_stream(stream) == (rules_version == 3));
     }
@@ -108,7 +108,8 @@ TEST_F(EventsTest, ARelayedBatchThatFollowsALostOneDoesNotHideItsRepetition) {
   events.merge_batch(
       parse_text<proto::EventBatch>("stream: 3 events { index: 5 } events { index: 6 }"));
 
-  EXPECT_EQ(events.get_windows().at(EventStream{3}).get_events_after({}).size(), 2U);
+  EXPECT_EQ(events.get_window_set().get_windows().at(EventStream{3}).get_events_after({}).size(),
+            2U);
 }
 
 }  // namespace

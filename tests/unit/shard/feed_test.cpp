@@ -2,7 +2,7 @@
 
 #include <random>
 
-#include "log/feed/feed_history.h"
+#include "log/feed/topic_copier.h"
 #include "log_client/feed_mirror.h"
 #include "tests/support/all_objects.h"
 #include "tests/unit/shard/shard_fixture.h"
@@ -560,6 +560,44 @@ TEST_P(FeedPropertyTest, MirrorEqualsTheUnionOfItsTopics) {
     for (const Topic& topic : topics) ASSERT_TRUE(mirror.is_topic_ready(topic)) << "step " << step;
   }
   EXPECT_LE(reset_count, 1 + expiry_count);
+}
+
+// Empty cells spread the other topics over several parts, between which the objects change.
+TEST_P(FeedPropertyTest, SnapshotFromSeveralPartsEqualsTheStateAtItsIndex) {
+  std::vector<Topic> empty_cells;
+  for (int y = 1; empty_cells.size() < 5 * copy_part_element_count; ++y) {
+    for (int x = -3; x <= 2; ++x) empty_cells.push_back({proto::LAYER_FINE, {.x = x, .y = y}});
+  }
+  record_last_changes();
+  exchange_messages();
+  for (int step = 0; step < 40; ++step) {
+    for (const Topic& topic : empty_cells) {
+      step % 2 == 0 ? mirror.add_topic(topic) : mirror.remove_topic(topic);
+    }
+    for (int count = 0; count < 12; ++count) toggle_random_topic();
+    if (step % 4 == 0) {
+      change_term();
+      expire_history();
+      expire_history();
+      mirror.resubscribe();
+    }
+    has_single_polls = true;
+    exchange_messages();
+    const auto is_ready = [&] { return mirror.is_synchronized() && !mirror.has_unanswered_cell(); };
+    ASSERT_TRUE(step % 2 != 0 || !is_ready()) << "step " << step;
+    for (int count = 0; count < 10; ++count) {
+      commit_random_change();
+      record_last_changes();
+      if (draw_integer(0, 3) == 0) toggle_random_topic();
+      if (draw_integer(0, 3) == 0) exchange_messages();
+    }
+    has_single_polls = false;
+    std::ignore = mirror.request_answer();  // A cell may have been added and removed unsent.
+    exchange_messages();
+    ASSERT_TRUE(is_ready()) << "step " << step;
+    ASSERT_EQ(describe_mirrored_objects(), describe_expected_objects()) << "step " << step;
+  }
+  EXPECT_EQ(reset_count, 11);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FeedPropertyTest, testing::Range(1, 6));

@@ -57,7 +57,7 @@ TEST_F(RoutingTest, MovesWaitForMoreInputsUntilShortlyBeforeTheStep) {
   advance_time(35ms);
   send_moves(pack_moves({2}));
   EXPECT_THAT(take_replies(west), IsEmpty());
-  EXPECT_EQ(service.poll(), environment.now + 1ms);
+  EXPECT_EQ(poll_service(), environment.now + 1ms);
   advance_time(1ms);
   EXPECT_THAT(take_moves(west), ElementsAre(pack_moves({1, 2})));
 

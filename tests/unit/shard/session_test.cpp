@@ -297,6 +297,7 @@ TEST_F(SessionTest, WorldClockKeepsItsPhaseOnANewLeader) {
 
 TEST_F(SessionTest, FollowerOnlyReportsStatus) {
   service.handle_leadership({Term{2}, /*is_leader=*/false, {"a:1"}});
+  advance_time(0s);
   const std::vector<proto::FromReplica> replies = take_replies(gateway);
   ASSERT_THAT(replies,
               ElementsAre(has_fields(R"(leader_status { term: 2 replica_addresses: "a:1" })")));

@@ -27,13 +27,15 @@ ShardTest::ShardTest(ShardServiceOptions service_options) : options(std::move(se
 ConnectionId ShardTest::connect_peer(Role role, const std::string& credential_name) {
   const ConnectionId connection = environment.add_connection();
   service.handle_connect(connection, {role, credential_name});
+  poll_service();
   send_text(connection, fmt::format("hello {{ protocol_version: {} }}", peer_protocol_version));
   EXPECT_THAT(take_replies(connection), testing::ElementsAre(has_fields("leader_status {}")));
   return connection;
 }
 
 void ShardTest::send_message(ConnectionId connection, const proto::ToReplica& message) {
-  service.handle_message(connection, message.SerializeAsString());
+  const std::string bytes = message.SerializeAsString();
+  if (!environment.deliver_to_stage(connection, bytes)) service.handle_message(connection, bytes);
   advance_time(0s);
 }
 
@@ -50,6 +52,7 @@ std::vector<proto::FromReplica> ShardTest::take_replies(ConnectionId connection)
 }
 
 void ShardTest::expect_refusal(ConnectionId connection, const std::string& expected_reason) {
+  poll_service();
   const std::vector<proto::FromReplica> replies = take_replies(connection);
   ASSERT_FALSE(replies.empty()) << expected_reason;
   EXPECT_THAT(replies.back().refusal().reason(), testing::HasSubstr(expected_reason));
@@ -90,12 +93,21 @@ void ShardTest::change_term() {
   term = get_successor(term);
   service.handle_leadership({term, /*is_leader=*/false});
   service.handle_leadership({term, /*is_leader=*/true});
+  poll_service();
   environment.sent_messages.clear();
 }
 
 void ShardTest::advance_time(Duration duration) {
   environment.now += duration;
-  EXPECT_GT(service.poll(), environment.now);
+  poll_service();
+}
+
+Instant ShardTest::poll_service() {
+  if (has_single_polls) {
+    return std::min(
+        {service.poll(), environment.poll_stage("relay"), environment.poll_stage("feed")});
+  }
+  return environment.run_stages([this] { return service.poll(); });
 }
 
 bool ShardTest::answer_probe(bool has_node) {

@@ -8,11 +8,12 @@
 #include <set>
 
 #include "log/replica/shard_service.h"
+#include "tests/support/inline_stage_host.h"
 #include "tests/unit/authority/authority_fixture.h"
 
 namespace nimbara::shard {
 
-class RecordingEnvironment final : public Environment {
+class RecordingEnvironment final : public InlineStageHost {
  public:
   Instant get_time() override { return now; }
   WallTime get_wall_time() override { return WallTime{42s}; }
@@ -82,6 +83,8 @@ class ShardTest : public AuthorityTest {
   void commit_batch(std::uint32_t session, const std::vector<std::string>& operations);
   void commit_handoff(std::uint64_t object, std::uint32_t destination);
   void change_term();
+  // Polls the service and its stages until all are idle, and returns when the next one is due.
+  Instant poll_service();
   void advance_time(Duration duration);
   // Acts as a follower that has a gateway. Returns whether the leader transfers to it.
   bool answer_probe(bool has_node = false);
@@ -90,6 +93,8 @@ class ShardTest : public AuthorityTest {
   RecordingLog log;
   ShardServiceOptions options;
   ShardService service{environment, authority, log, options};
+  // Makes poll_service poll each stage at most once, so that their work spans several records.
+  bool has_single_polls = false;
   Term term{};
   ConnectionId west{};
   ConnectionId east{};

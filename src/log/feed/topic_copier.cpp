@@ -1,0 +1,84 @@
+#include "log/feed/topic_copier.h"
+
+#include <algorithm>
+
+namespace nimbara::shard {
+namespace {
+
+std::size_t count_members(const TopicIndex& index, const std::vector<Topic>& topics) {
+  std::size_t object_count = 0;
+  for (const Topic& topic : topics) object_count += index.count_cell_members(topic);
+  return object_count;
+}
+
+// Separate loops keep several cache misses in flight.
+std::vector<Object> copy_objects(const ObjectStore& store, const std::vector<ObjectId>& ids) {
+  std::vector<ObjectIndex> indexes;
+  indexes.reserve(ids.size());
+  for (const ObjectId id : ids) indexes.push_back(store.find_index(id));
+  std::vector<Object> objects;
+  objects.reserve(ids.size());
+  for (std::size_t position = 0; position < ids.size(); ++position) {
+    store.prefetch_ahead(indexes, position);
+    objects.push_back(store.get(ids[position]));
+  }
+  return objects;
+}
+
+}  // namespace
+
+std::optional<TopicContents> TopicCopier::copy_small_topics(ConnectionId connection,
+                                                            std::vector<Topic> topics) {
+  if (topics.size() + count_members(index_, topics) > copy_part_element_count) return std::nullopt;
+  Job job{connection, std::move(topics)};
+  return copy_part(job);
+}
+
+void TopicCopier::add_request(const CopyRequest& request) {
+  const auto job = std::ranges::find(jobs_, request.connection, &Job::connection);
+  if (job != jobs_.end()) {
+    job->topics.insert(job->topics.end(), request.topics.begin(), request.topics.end());
+    return;
+  }
+  jobs_.push_back({request.connection, request.topics});
+  if (request.is_reset)
+    jobs_.back().unadmitted_object_count = count_members(index_, request.topics);
+}
+
+void TopicCopier::cancel_request(ConnectionId connection) {
+  std::erase_if(jobs_, [&](const Job& job) { return job.connection == connection; });
+  pacer_.cancel_reset(connection);
+}
+
+std::optional<TopicContents> TopicCopier::copy_next_part() {
+  const auto entry = std::ranges::find_if(jobs_, [&](const Job& job) {
+    return !job.unadmitted_object_count ||
+           pacer_.admit_reset(job.connection, *job.unadmitted_object_count);
+  });
+  if (entry == jobs_.end()) return std::nullopt;
+  Job job{entry->connection, std::move(entry->topics)};
+  jobs_.erase(entry);
+  TopicContents contents = copy_part(job);
+  if (!job.topics.empty()) jobs_.push_back(std::move(job));
+  return contents;
+}
+
+TopicContents TopicCopier::copy_part(Job& job) {
+  TopicContents contents{job.connection};
+  std::vector<ObjectId> ids;
+  while (!job.topics.empty() && contents.topics.size() + ids.size() < copy_part_element_count) {
+    index_.append_members(contents.topics.emplace_back(job.topics.back()), ids);
+    job.topics.pop_back();
+  }
+  std::ranges::sort(ids);  // This is about the order of the store.
+  ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
+  contents.objects = copy_objects(authority_.get_store(), ids);
+  if (job.topics.empty()) {
+    const ShardMetadata& metadata = authority_.get_metadata();
+    contents.context = {sealed_roots_.collect_roots(authority_),
+                        list_imported_groups(metadata.transfers), metadata.definition};
+  }
+  return contents;
+}
+
+}  // namespace nimbara::shard

@@ -1,0 +1,48 @@
+// Copies the members of topics for the feed stage, on the apply thread. A poll copies one part, so
+// a snapshot of any size delays a step by at most that.
+#pragma once
+
+#include <deque>
+
+#include "log/feed/feed_messages.h"
+#include "log/feed/reset_pacer.h"
+
+namespace nimbara::shard {
+
+// A part ends with the topic that reaches this number of objects and topics.
+inline constexpr std::size_t copy_part_element_count = 2'048;
+
+class TopicCopier {
+ public:
+  TopicCopier(const Authority& authority, const TopicIndex& index)
+      : authority_(authority), index_(index) {}
+
+  // Returns nothing if the topics exceed one part.
+  [[nodiscard]] std::optional<TopicContents> copy_small_topics(ConnectionId connection,
+                                                               std::vector<Topic> topics);
+  void add_request(const CopyRequest& request);
+  void cancel_request(ConnectionId connection);
+  // Returns the next part of the request whose turn it is, if any may proceed.
+  [[nodiscard]] std::optional<TopicContents> copy_next_part();
+
+  void advance_slot() { pacer_.advance_slot(); }
+  [[nodiscard]] bool is_pacing_resets() const { return pacer_.is_busy(); }
+
+ private:
+  struct Job {
+    ConnectionId connection{};
+    std::vector<Topic> topics;
+    std::optional<std::size_t> unadmitted_object_count;  // Of a reset, until pacer_ admits it.
+  };
+
+  // Takes the part's topics from the end of job.topics.
+  [[nodiscard]] TopicContents copy_part(Job& job);
+
+  const Authority& authority_;
+  const TopicIndex& index_;
+  std::deque<Job> jobs_;  // At most one for each connection.
+  SealedRootCache sealed_roots_;
+  ResetPacer pacer_;
+};
+
+}  // namespace nimbara::shard

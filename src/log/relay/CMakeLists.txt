@@ -1,0 +1,1 @@
+nimbara_add_library(log_relay nimbara_core nimbara_log_stage nimbara_protocol)

@@ -1,0 +1,1 @@
+nimbara_add_library(log_stage nimbara_core)
