@@ -1,0 +1,32 @@
+// The rules that keep a character behind walls: line of sight, and the flight ceiling.
+#pragma once
+
+#include "tools/checker/replay/replay_state.h"
+
+namespace nimbara::bench {
+
+class ObstacleChecker {
+ public:
+  explicit ObstacleChecker(ReplayState& state) : state_(state) {}
+
+  [[nodiscard]] Obstruction find_obstruction(ObjectId actor, ObjectId target) const;
+  // Returns the step of `partition` that `step_count` others follow, or else its inherited step.
+  [[nodiscard]] BatchNumber find_confirmed_step(PartitionId partition,
+                                                std::size_t step_count) const;
+  // Call it before the first map with `partition` replaces the current one.
+  void inherit_confirmed_step(const MapPartition& partition);
+  void check_climb(ObjectNumber number);
+
+ private:
+  // Returns a step of `partition`, which is in another shard, that a node has seen if it reads that
+  // shard's doors and has confirmed `known_batch`.
+  [[nodiscard]] BatchNumber find_reported_step(PartitionId partition,
+                                               BatchNumber known_batch) const;
+  [[nodiscard]] Obstruction judge_door(const SightLine& line, ObjectNumber number) const;
+
+  ReplayState& state_;
+  // The oldest confirmed step of the partitions that had its area at its creation.
+  std::map<PartitionId, BatchNumber> inherited_steps_;
+};
+
+}  // namespace nimbara::bench

@@ -1,0 +1,31 @@
+// Appends the batches, and the versions that they produce, to the timeline.
+#pragma once
+
+#include "tools/checker/replay/margin_checker.h"
+#include "tools/checker/replay/replay_state.h"
+
+namespace nimbara::bench {
+
+class VersionRecorder {
+ public:
+  VersionRecorder(ReplayState& state, MarginChecker& margins) : state_(state), margins_(margins) {}
+
+  void begin_batch(const proto::BatchHeader& header, SessionId session);
+  void begin_log_batch();
+  SavedDetails& copy_details(ObjectNumber number);
+  void append_run(ObjectNumber number, bool is_public_change);
+  void close_run(ObjectNumber number);
+  void finish_touched_objects();
+  void refresh_cached_fields(ReplayedObject& object) const;
+
+ private:
+  void finish_object(const TouchedObject& touched);
+
+  ReplayState& state_;
+  MarginChecker& margins_;
+  std::uint64_t highest_slot_ = 0;
+  HashMap<PartitionId, std::uint64_t> partition_slots_;  // Of the latest batch.
+  HashMap<PartitionId, std::vector<BatchNumber>> early_steps_;
+};
+
+}  // namespace nimbara::bench

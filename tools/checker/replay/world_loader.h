@@ -1,0 +1,30 @@
+// Replays the creation of the world and the changes of its definition.
+#pragma once
+
+#include "tools/checker/replay/grant_checker.h"
+#include "tools/checker/replay/object_editor.h"
+#include "tools/checker/replay/replay_state.h"
+#include "tools/checker/replay/version_recorder.h"
+
+namespace nimbara::bench {
+
+class WorldLoader {
+ public:
+  WorldLoader(ReplayState& state, VersionRecorder& versions, ObjectEditor& editor,
+              GrantChecker& grants)
+      : state_(state), versions_(versions), editor_(editor), grants_(grants) {}
+
+  void declare_initial_objects();
+  void create_world(const proto::CreateWorld& world);
+  void change_definition(const proto::DumpEntry& entry);
+
+ private:
+  void install_definition(const proto::WorldDefinition& definition);
+
+  ReplayState& state_;
+  VersionRecorder& versions_;
+  ObjectEditor& editor_;
+  GrantChecker& grants_;
+};
+
+}  // namespace nimbara::bench
