@@ -31,6 +31,9 @@ inline constexpr BatchNumber no_batch = std::numeric_limits<BatchNumber>::max();
   return {message.x(), message.y(), message.z()};
 }
 
+// The rows of a large batch are divided into this many lanes, each applied by one thread.
+inline constexpr std::size_t replay_lane_count = 16;
+
 inline constexpr std::string_view broadcast_channel_name = "*";
 
 // Each shard numbers its own sessions and partitions. A timeline adds the shard times this to both.
@@ -243,8 +246,8 @@ struct Timeline {
   HashMap<ObjectId, ObjectNumber> object_numbers;
   std::vector<InitialObject> initial_objects;
   std::deque<SavedDetails> details;  // Stable addresses; element 0 is an absent object.
-  VelocityBlockPool velocity_blocks;
-  HashMap<ObjectId, std::vector<SavedAction>> actions;  // Per actor, in log order.
+  std::array<VelocityBlockPool, replay_lane_count> velocity_blocks;  // By lane.
+  HashMap<ObjectId, std::vector<SavedAction>> actions;               // Per actor, in log order.
   std::map<SessionId, SavedSession> sessions;
   HashMap<PartitionId, std::vector<BatchNumber>> partition_steps;  // BATCH_STEP only.
   std::vector<std::vector<SavedMap>> shard_maps;                   // By shard, with its own ids.

@@ -8,6 +8,8 @@
 namespace nimbara::bench {
 namespace {
 
+constexpr std::size_t objects_per_task = 2'048;
+
 std::vector<std::string_view> sort_packed_groups(
     const google::protobuf::RepeatedPtrField<std::string>& groups) {
   std::vector<std::string_view> sorted_groups(groups.begin(), groups.end());
@@ -55,7 +57,8 @@ void CheckpointChecker::check_checkpoint(const proto::ShardState& checkpoint) {
   if (std::exchange(state_.shard->checkpoint_index, state_.index) != state_.index) {
     state_.timeline.checkpoint_times.push_back(state_.time);
   }
-  std::string difference = describe_difference(describe_metadata(), select_metadata(checkpoint));
+  const std::string difference =
+      describe_difference(describe_metadata(), select_metadata(checkpoint));
   if (!difference.empty()) state_.report({promise}, "replay and checkpoint differ: {}", difference);
   if (state_.decoded_record->has_wrong_latest_steps) {
     state_.report({promise}, "replay and checkpoint differ in latest_steps");
@@ -69,6 +72,7 @@ void CheckpointChecker::check_checkpoint(const proto::ShardState& checkpoint) {
                   "the checkpoint's packed groups differ from the initial offline characters");
   }
 
+  std::vector<std::pair<ObjectNumber, const proto::Object*>> listed_objects;
   std::vector<bool> is_listed(state_.objects.size());
   for (const proto::Object& saved : checkpoint.objects()) {
     const ObjectNumber number = state_.find_present_object(saved.id());
@@ -77,17 +81,27 @@ void CheckpointChecker::check_checkpoint(const proto::ShardState& checkpoint) {
       continue;
     }
     is_listed[number] = true;
-    difference = describe_difference(state_.describe_object(number), saved);
-    if (!difference.empty()) {
-      state_.report({promise}, "replay and checkpoint differ in object {}: {}", saved.id(),
-                    difference);
-    }
+    listed_objects.emplace_back(number, &saved);
   }
+  tasks_.run_tasks(listed_objects.size() / objects_per_task + 1, [&](std::size_t task_index) {
+    const std::size_t end_index =
+        std::min((task_index + 1) * objects_per_task, listed_objects.size());
+    for (std::size_t index = task_index * objects_per_task; index < end_index; ++index) {
+      compare_object(listed_objects[index].first, *listed_objects[index].second);
+    }
+  });
   for (ObjectNumber number = 0; number < state_.objects.size(); ++number) {
     if (!is_listed[number] && state_.is_in_shard(state_.objects[number])) {
       state_.report({promise}, "the checkpoint lacks object {}", state_.get_id(number));
     }
   }
+}
+
+void CheckpointChecker::compare_object(ObjectNumber number, const proto::Object& saved) const {
+  const std::string difference = describe_difference(state_.describe_object(number), saved);
+  if (difference.empty()) return;
+  state_.report({Promise::exact_replay}, "replay and checkpoint differ in object {}: {}",
+                saved.id(), difference);
 }
 
 void CheckpointChecker::check_final_read(const proto::Status& status) {

@@ -53,6 +53,7 @@ class Replay {
   void apply_batch(const proto::Batch& batch, SessionId session);
 
   ReplayState state_;
+  TaskPool tasks_;
   MarginChecker margins_{state_};
   VersionRecorder versions_{state_, margins_};
   FenceChecker fences_{state_};
@@ -71,8 +72,8 @@ class Replay {
   ActionChecker actions_{state_, obstacles_};
   TransactionApplier transactions_{state_, editor_, loans_, messages_, keys_, actions_};
   EventRecorder events_{state_};
-  MovementChecker movement_{state_, margins_, versions_, fences_, obstacles_};
-  CheckpointChecker checkpoints_{state_};
+  MovementChecker movement_{state_, margins_, versions_, fences_, obstacles_, tasks_};
+  CheckpointChecker checkpoints_{state_, tasks_};
 };
 
 }  // namespace nimbara::bench

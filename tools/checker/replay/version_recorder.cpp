@@ -65,7 +65,10 @@ SavedDetails& VersionRecorder::copy_details(ObjectNumber number) {
 void VersionRecorder::append_run(ObjectNumber number, bool is_public_change) {
   close_run(number);
   const ReplayedObject& object = state_.objects[number];
-  if (object.is_door) state_.doors.add_door(state_.get_id(number), object.position);
+  if (object.is_door) {
+    const std::scoped_lock lock(door_mutex_);
+    state_.doors.add_door(state_.get_id(number), object.position);
+  }
   state_.timeline.objects[number].runs.push_back(
       {state_.batch_number, state_.batch_number, object.position, object.velocity,
        object.last_move_sequence, object.details, nullptr, object.move_batch == state_.batch_number,

@@ -1,6 +1,8 @@
 // Appends the batches, and the versions that they produce, to the timeline.
 #pragma once
 
+#include <mutex>
+
 #include "tools/checker/replay/margin_checker.h"
 #include "tools/checker/replay/replay_state.h"
 
@@ -13,6 +15,7 @@ class VersionRecorder {
   void begin_batch(const proto::BatchHeader& header, SessionId session);
   void begin_log_batch();
   SavedDetails& copy_details(ObjectNumber number);
+  // Several threads may call these two, for different objects.
   void append_run(ObjectNumber number, bool is_public_change);
   void close_run(ObjectNumber number);
   void finish_touched_objects();
@@ -23,8 +26,9 @@ class VersionRecorder {
 
   ReplayState& state_;
   MarginChecker& margins_;
+  std::mutex door_mutex_;  // Guards ReplayState::doors in append_run.
   std::uint64_t highest_slot_ = 0;
-  HashMap<PartitionId, std::uint64_t> partition_slots_;  // Of the latest batch.
+  HashMap<PartitionId, std::uint64_t> partition_slots_;  // From the latest batch.
   HashMap<PartitionId, std::vector<BatchNumber>> early_steps_;
 };
 

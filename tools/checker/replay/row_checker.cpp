@@ -1,0 +1,159 @@
+#include "tools/checker/replay/row_checker.h"
+
+namespace nimbara::bench {
+namespace {
+
+constexpr std::uint16_t max_run_version_count = 128;  // Bounds the cost of a seek.
+constexpr std::size_t prefetch_row_count = 16;
+// A node corrects its estimate of the world clock, so a step may slightly precede its slot.
+constexpr std::int64_t momentum_clock_tolerance_us = 100'000;
+// Momentum lasts 2 s from the dismount, and a step that catches up has a slot before it.
+constexpr std::int64_t max_remaining_momentum_us = 3'000'000;
+
+float get_squared_length(Vector3 vector) {
+  const auto square = [](float value) { return value * value; };
+  return square(vector.x) + square(vector.y) + square(vector.z);
+}
+
+}  // namespace
+
+using enum Promise;
+
+std::uint64_t get_momentum_step_count(MotionState state) { return state.counters >> 14U & 511U; }
+
+[[gnu::always_inline]] inline void RowChecker::prefetch_objects(
+    std::span<const LocatedRow> rows) const {
+  if (rows.size() <= 2 * prefetch_row_count) return;
+  if (const ObjectNumber number = rows[2 * prefetch_row_count].initial_object;
+      number != no_object) {
+    __builtin_prefetch(&state_.objects[number].epoch);
+    __builtin_prefetch(&state_.objects[number].max_step_squared);
+  }
+  if (const ObjectNumber number = rows[prefetch_row_count].initial_object;
+      number != no_object && state_.objects[number].run_velocities != nullptr) {
+    const ReplayedObject& object = state_.objects[number];
+    __builtin_prefetch(object.run_velocities->data() + (object.run_version_count - 1));
+  }
+}
+
+// Returns false if the version that `row` has produced needs a new run.
+[[gnu::always_inline]] inline bool RowChecker::extend_run(ObjectNumber number,
+                                                          const DecodedRow& row) {
+  ReplayedObject& object = state_.objects[number];
+  if (object.run_version_count == 0 || object.run_last_batch != state_.previous_step ||
+      row.move_sequence_increase != 0 || object.velocity == Vector3{}) {
+    return false;
+  }
+  if (object.run_velocities == nullptr && row.velocity_change == Vector3{}) {
+    return object.run_version_count < max_run_version_count;
+  }
+  const HorizontalVelocity velocity{static_cast<std::int16_t>(object.velocity.x),
+                                    static_cast<std::int16_t>(object.velocity.y)};
+  if (velocity.x != object.velocity.x || velocity.y != object.velocity.y ||
+      row.velocity_change.z != 0)
+    return false;
+  if (object.run_velocities == nullptr) {
+    // All versions of a run share its is_public_change, which a stop lacks.
+    const bool was_stopped = object.velocity == row.velocity_change;
+    if (object.run_version_count > 1 || was_stopped) return false;
+    object.run_velocities = &state_.timeline.velocity_blocks[lane_].allocate_block();
+  }
+  if (object.run_version_count > object.run_velocities->size()) return false;
+  (*object.run_velocities)[object.run_version_count - 1] = velocity;
+  return true;
+}
+
+[[gnu::always_inline]] inline void RowChecker::apply_row(const DecodedRow& row,
+                                                         ObjectNumber number) {
+  ReplayedObject& object = state_.objects[number];
+  const bool has_turned = row.heading && *row.heading != object.heading;
+  object.velocity = object.velocity + row.velocity_change;
+  object.position = object.position + object.velocity;
+  object.heading = row.heading.value_or(object.heading);
+  object.last_move_sequence += row.move_sequence_increase;
+  object.move_batch = state_.batch_number;
+  if (!state_.shard->area.contains(object.position)) result_.outside_objects.push_back(number);
+  if (get_squared_length(object.velocity) > object.max_step_squared) check_speed(number);
+  if (object.velocity.z > 0) obstacles_.check_climb(number);
+  if (object.has_links && object.velocity != Vector3{})
+    result_.moved_group_members.push_back(number);
+  if (object.touch_batch == state_.batch_number) return;  // VersionRecorder adds its version.
+
+  const SavedBatch& batch = state_.timeline.batches.back();
+  const bool is_public_change = object.velocity != Vector3{} || row.move_sequence_increase != 0;
+  result_.state_change_count += is_public_change || has_turned || row.velocity_change != Vector3{};
+  object.tick = batch.tick;
+  if (extend_run(number, row)) {
+    object.run_last_batch = state_.batch_number;
+    ++object.run_version_count;
+  } else {
+    new_runs_.emplace_back(number, is_public_change);
+  }
+}
+
+[[gnu::always_inline]] inline void RowChecker::check_and_apply_row(const DecodedRow& row,
+                                                                   ObjectNumber number,
+                                                                   const Cell& cell) {
+  if (number == no_object || !state_.objects[number].can_move ||
+      state_.objects[number].move_batch == state_.batch_number) {
+    return state_.report({complete_log}, "object {} has no pose, or moves twice in one batch",
+                         row.id);
+  }
+  const ReplayedObject& object = state_.objects[number];
+  fences_.check_grant(number, state_.timeline.batches.back().session, row.epoch);
+  fences_.check_tick(number);
+  if (get_cell({object.instance, object.position}, fine_cell_shift) != cell) {
+    state_.report({complete_log}, "object {} is not in the cell of its slice", row.id);
+  }
+  apply_row(row, number);
+}
+
+LaneResult RowChecker::apply_rows() && {
+  const DecodedRecord& record = *state_.decoded_record;
+  for (std::span rows(record.lanes[lane_]); !rows.empty(); rows = rows.subspan(1)) {
+    prefetch_objects(rows);
+    const LocatedRow& row = rows.front();
+    const ObjectNumber number =
+        row.initial_object == no_object ? state_.timeline.find_object(row.id) : row.initial_object;
+    check_and_apply_row(row, number, record.slices[row.slice_index].cell);
+  }
+  start_runs();
+  return std::move(result_);
+}
+
+// A pass of its own lets the cache misses of different objects' runs overlap.
+void RowChecker::start_runs() {
+  for (const auto& [number, is_public_change] : new_runs_)
+    state_.timeline.objects[number].prefetch_last_run();
+  for (const auto& [number, is_public_change] : new_runs_) {
+    versions_.append_run(number, is_public_change);
+    state_.objects[number].run_last_batch = state_.batch_number;
+    state_.objects[number].run_version_count = 1;
+  }
+}
+
+void RowChecker::check_speed(ObjectNumber number) {
+  const ReplayedObject& object = state_.objects[number];
+  proto::ServerState state;
+  state.ParseFromString(object.details->data.server_state());
+  const float step_squared = get_squared_length(object.velocity);
+  // Before rules version 3, momentum ends at a world time. The record's own time can be seconds
+  // after the step, if an outage delayed it.
+  const std::int64_t remaining_us =
+      state.momentum_expiry_world_time_us() - state_.get_slot_time_us(state_.slot);
+  const std::uint64_t step_count = get_momentum_step_count(object.motion_state);
+  const bool has_momentum =
+      (step_count > 0 && step_count <= 2 * state_.timeline.definition.tick_hz()) ||
+      (remaining_us >= -momentum_clock_tolerance_us && remaining_us <= max_remaining_momentum_us);
+  if (has_momentum &&
+      step_squared <= state_.get_max_step_squared(state.momentum_mm_per_s() / 1000.0)) {
+    if (step_count > 0) result_.momentum_users.emplace_back(number, step_count);
+    return;
+  }
+  state_.report({exact_replay}, "object {} moves at {:.2f} m/s; its limit is {:.2f} m/s",
+                state_.get_id(number),
+                to_meters(std::sqrt(step_squared)) * state_.timeline.definition.tick_hz(),
+                get_speed_limit_mps(*object.details));
+}
+
+}  // namespace nimbara::bench
