@@ -13,6 +13,7 @@ const metricsByLabel = {
   move: "move_latency_p99_ms",
   stall: "stall_max_ms",
   cores: "system_cpu_cores_mean",
+  cpu_us: "system_cpu_us_per_player_second",
   memory: "system_memory_peak_mib",
   plaza_downlink: "client_downlink_mean_bytes_per_s:plaza",
   step: "server_stage_step_p99_ms",

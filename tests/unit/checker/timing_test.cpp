@@ -51,6 +51,21 @@ TEST(TimingTest, MeasuresCorrectRun) {
   EXPECT_EQ(report.faults.at(0).metrics.at("object_recovery_max_ms"), 340);
 }
 
+TEST(TimingTest, DividesCpuTimeOfEachRoleByOnlinePlayers) {
+  ExampleRun run = make_example_run();
+  for (ResourceSample& sample : run.history.harness.resource_samples) {
+    const Duration node_cpu_time = sample.processes.at(0).cpu_time;
+    sample.processes.push_back({{Role::gateway, 0}, node_cpu_time / 5});
+    sample.processes.push_back({{Role::gateway, 1}, node_cpu_time / 5});
+  }
+  const MetricValues metrics = run.check_all().metrics;
+  // Two players are online, and the node uses half a core.
+  EXPECT_NEAR(metrics.at("simulation_cpu_us_per_player_second"), 250'000, 1);
+  EXPECT_NEAR(metrics.at("gateway_cpu_us_per_player_second"), 100'000, 1);
+  EXPECT_EQ(metrics.at("replica_cpu_us_per_player_second"), 0);
+  EXPECT_NEAR(metrics.at("system_cpu_us_per_player_second"), 350'000, 1);
+}
+
 // Of the 320 moves of the load, six wait for the takeover: from 325 ms down to 75 ms.
 TEST(TimingTest, ReportsPercentileWithFaultWindows) {
   const MetricValues metrics = make_example_run().check_all().metrics;

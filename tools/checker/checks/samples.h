@@ -25,9 +25,12 @@ enum class Series : std::uint8_t {
   view_misses,  // Of `weight` required updates.
   view_age,
   downlink,
-  state_changes,  // In `weight` seconds.
-  log_bytes,      // For `weight` movement rows.
-  cpu_seconds,    // In `weight` seconds.
+  state_changes,        // In `weight` seconds.
+  log_bytes,            // For `weight` movement rows.
+  cpu_seconds,          // In `weight` seconds.
+  gateway_cpu_seconds,  // As cpu_seconds, like the next two.
+  replica_cpu_seconds,
+  simulation_cpu_seconds,
   system_memory,
   gateway_memory,
   replica_memory,

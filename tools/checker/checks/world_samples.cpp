@@ -154,17 +154,38 @@ void collect_operation_usage(const RunContext& context, std::string_view process
   }
 }
 
+double sum_cpu_seconds(const ResourceSample& usage, Role role) {
+  Duration cpu_time{};
+  for (const ResourceSample::ProcessUsage& process : usage.processes) {
+    if (process.process.role == role) cpu_time += process.cpu_time;
+  }
+  return to_seconds(cpu_time);
+}
+
+void collect_server_cpu(const RunContext& context, const ResourceSample& previous,
+                        const ResourceSample& usage, SampleSet& samples) {
+  const Period period{previous.time, usage.time};
+  const double duration_s = to_seconds(period.get_duration());
+  double total_s = 0;
+  for (const auto& [role, series] : {std::pair{Role::gateway, Series::gateway_cpu_seconds},
+                                     {Role::replica, Series::replica_cpu_seconds},
+                                     {Role::simulation, Series::simulation_cpu_seconds}}) {
+    const double cpu_s = sum_cpu_seconds(usage, role) - sum_cpu_seconds(previous, role);
+    samples.add_sample(series, make_system_sample(context, period, cpu_s, duration_s));
+    total_s += cpu_s;
+  }
+  samples.add_sample(Series::cpu_seconds, make_system_sample(context, period, total_s, duration_s));
+}
+
 void collect_resources(const RunContext& context, SampleSet& samples) {
-  std::optional<std::pair<Instant, Duration>> previous;
+  const ResourceSample* previous = nullptr;
   for (const ResourceSample& usage : context.harness.resource_samples) {
-    Duration cpu_time{};
     double system_mib = 0;
     double data_mib = 0;
     std::map<Role, double> role_mib;
     for (const ResourceSample::ProcessUsage& process : usage.processes) {
       if (process.process.role == Role::administrator) continue;
       const double resident_mib = static_cast<double>(process.resident_byte_count) / bytes_per_mib;
-      cpu_time += process.cpu_time;
       system_mib += resident_mib;
       role_mib[process.process.role] += resident_mib;
       data_mib = std::max(data_mib, static_cast<double>(process.data_byte_count) / bytes_per_mib);
@@ -177,14 +198,10 @@ void collect_resources(const RunContext& context, SampleSet& samples) {
                                       {Series::data_directory_size, data_mib}}) {
       samples.add_sample(series, make_system_sample(context, instant, mib));
     }
-    if (previous && usage.time <= context.load.end + throughput_period) {
-      const Period period{previous->first, usage.time};
-      samples.add_sample(
-          Series::cpu_seconds,
-          make_system_sample(context, period, to_seconds(cpu_time - previous->second),
-                             to_seconds(period.get_duration())));
+    if (previous != nullptr && usage.time <= context.load.end + throughput_period) {
+      collect_server_cpu(context, *previous, usage, samples);
     }
-    previous = {usage.time, cpu_time};
+    previous = &usage;
   }
 }
 

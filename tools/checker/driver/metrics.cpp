@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <future>
+#include <set>
 
 #include "tools/checker/checks/partition_audit.h"
 #include "tools/checker/rules/game_rules.h"
@@ -80,6 +81,19 @@ constexpr std::array<SampledMetric, 44> sampled_metrics{{
     {"peak_group_member_count", Series::group_sizes, Reduction::maximum, Scope::all},
 }};
 // clang-format on
+
+struct PlayerCostMetric {
+  std::string_view name;
+  Series series;
+};
+
+constexpr std::array<PlayerCostMetric, 5> player_cost_metrics{{
+    {"system_cpu_us_per_player_second", Series::cpu_seconds},
+    {"gateway_cpu_us_per_player_second", Series::gateway_cpu_seconds},
+    {"replica_cpu_us_per_player_second", Series::replica_cpu_seconds},
+    {"simulation_cpu_us_per_player_second", Series::simulation_cpu_seconds},
+    {"generator_cpu_us_per_player_second", Series::generator_cpu_seconds},
+}};
 
 // Indexed by GrantCause.
 constexpr std::array<std::string_view, 7> cause_names{
@@ -274,6 +288,10 @@ std::optional<double> Metrics::evaluate_metric(const Criterion& query) const {
     return query.per_action_class ? reduce_worst_class(selection, metric->reduction, query)
                                   : reduce_samples(selection, metric->reduction);
   }
+  if (const auto metric = std::ranges::find(player_cost_metrics, name, &PlayerCostMetric::name);
+      metric != player_cost_metrics.end()) {
+    return evaluate_player_cost(metric->series, query);
+  }
   if (name == "generator_lag_p99_ms") {
     const auto get_lag_ms = [&](Series series) {
       return reduce_samples(select_samples(series, query), Reduction::p99);
@@ -339,6 +357,18 @@ std::optional<double> Metrics::evaluate_memory_growth(Series series, const Crite
   return *peak_mib - *baseline_mib;
 }
 
+std::optional<double> Metrics::evaluate_player_cost(Series series, const Criterion& query) const {
+  const std::optional<double> core_count =
+      reduce_samples(select_samples(series, query), Reduction::ratio);
+  const Selection player_seconds = select_samples(Series::online_players, query);
+  if (!core_count || player_seconds.empty()) return std::nullopt;
+  std::set<float> times_s;
+  for (const Sample* sample : player_seconds) times_s.insert(sample->time_s);
+  const double mean_player_count =
+      static_cast<double>(player_seconds.size()) / static_cast<double>(times_s.size());
+  return *core_count * 1e6 / mean_player_count;
+}
+
 std::optional<double> Metrics::evaluate_partition_ratio(const Criterion& query) const {
   const auto zone = context_.harness.zones.find(query.zone);
   const auto get_mean_count = [&](Range window) {
@@ -372,6 +402,9 @@ void Metrics::summarize_run(Report& report) const {
   for (const std::string name : {"generator_lag_p99_ms", "object_recovery_max_ms",
                                  "replica_rebuild_s", "gateway_memory_growth_mib"}) {
     start_query(name, {.metric = name});
+  }
+  for (const PlayerCostMetric& metric : player_cost_metrics) {
+    start_query(std::string(metric.name), {.metric = std::string(metric.name)});
   }
   start_query("steady_stall_max_ms", {.metric = "stall_max_ms", .scope = Scope::steady});
   for (const auto& [zone, circles] : context_.harness.zones) {

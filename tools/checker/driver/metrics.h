@@ -30,6 +30,8 @@ class Metrics {
   [[nodiscard]] std::optional<double> evaluate_recovery_growth(const Criterion& query) const;
   [[nodiscard]] std::optional<double> evaluate_memory_growth(Series series,
                                                              const Criterion& query) const;
+  [[nodiscard]] std::optional<double> evaluate_player_cost(Series series,
+                                                           const Criterion& query) const;
   [[nodiscard]] std::optional<double> evaluate_partition_ratio(const Criterion& query) const;
   void summarize_action_classes(Report& report) const;
   void summarize_checkpoints(Report& report) const;
