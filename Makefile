@@ -58,7 +58,7 @@ fuzz:
 	scripts/fuzz.sh build/fuzz $(JOBS) $(FUZZ_SECONDS) $(FUZZ_TARGETS)
 
 lint: configure
-	cmake --build $(build_directory) --parallel $(JOBS) --target nimbara_protocol nimbara_c_schemas nimbara_assets
+	cmake --build $(build_directory) --parallel $(JOBS) --target nimbara_protocol nimbara_c_schemas nimbara_web_assets
 	scripts/lint.sh $(build_directory) $(JOBS)
 
 package: build

@@ -78,7 +78,7 @@ void run_benchmark(const char* scenario_file) {
   }
   print_duration("status", [&] {
     proto::Status status;
-    shard::describe_shard(authority, nullptr, /*includes_objects=*/false, status);
+    shard::describe_shard(authority, nullptr, /*request=*/{}, status);
     return status;
   });
 }

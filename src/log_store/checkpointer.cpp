@@ -8,13 +8,20 @@
 namespace nimbara {
 namespace {
 
-// Each checkpoint rewrites the packed dormant groups. One more interval for this many of their
-// bytes keeps that below the log's own disk bandwidth, at the default interval.
-constexpr std::uint64_t dormant_byte_count_per_interval = 64U << 20U;
+// Each checkpoint rewrites the packed dormant groups and the levels. One more interval for this
+// many of their bytes keeps that below the log's own disk bandwidth, at the default interval.
+constexpr std::uint64_t static_byte_count_per_interval = 64U << 20U;
 // A spare segment grows in small steps, at a multiple of the log's rate.
 constexpr std::uint64_t spare_interval_byte_count = 64U << 10U;
 constexpr std::uint64_t spare_rate_factor = 2;
 constexpr int part_object_count = 32;
+
+std::uint64_t count_static_bytes(const Authority& authority) {
+  std::uint64_t byte_count = authority.get_store().get_dormant_table().get_byte_count();
+  for (const auto& [hash, chunk] : authority.get_metadata().asset_chunks)
+    byte_count += chunk->size();
+  return byte_count;
+}
 
 }  // namespace
 
@@ -64,11 +71,10 @@ void Checkpointer::advance_checkpoint() {
     // Whole intervals keep this replica's phase, and so its distance from the others' checkpoints.
     const std::uint64_t interval_count =
         (applied_byte_count_ - next_checkpoint_byte_count_) / schedule_.interval_byte_count + 1;
-    const std::uint64_t dormant_interval_count =
-        authority_.get_store().get_dormant_table().get_byte_count() /
-        dormant_byte_count_per_interval;
+    const std::uint64_t static_interval_count =
+        count_static_bytes(authority_) / static_byte_count_per_interval;
     next_checkpoint_byte_count_ +=
-        (interval_count + dormant_interval_count) * schedule_.interval_byte_count;
+        (interval_count + static_interval_count) * schedule_.interval_byte_count;
     is_checkpoint_in_progress_ = true;
     buffer_.emplace();
   }

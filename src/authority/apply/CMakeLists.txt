@@ -1,2 +1,2 @@
 nimbara_add_library(authority_apply nimbara_authority_editor nimbara_authority_state
-  nimbara_core nimbara_objects nimbara_protocol)
+  nimbara_assets nimbara_core nimbara_objects nimbara_protocol)

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "authority/apply/batch_applier.h"
+#include "authority/apply/chunk_rules.h"
 #include "authority/apply/grant_assigner.h"
 #include "authority/apply/import_applier.h"
 #include "authority/apply/key_registrar.h"
@@ -125,6 +126,9 @@ void Authority::dispatch(const proto::Record& record, ApplyResult& result) {
       return KeyRegistrar(state_, result).decide_claims(record.decide_key_claims());
     case proto::Record::kChangeDefinition:
       return WorldInstaller(state_, result).change_definition(record.change_definition());
+    case proto::Record::kStoreChunk:
+      return store_chunk(record.store_chunk().data(), *state_.metadata.definition,
+                         state_.metadata.asset_chunks);
     case proto::Record::kMoveCursor:
       return move_cursor(record.move_cursor(), state_.metadata.cursors);
     case proto::Record::kImportEntries:

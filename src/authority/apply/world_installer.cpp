@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "authority/apply/chunk_rules.h"
 #include "authority/apply/grant_assigner.h"
 #include "authority/editor/initial_world.h"
 
@@ -81,6 +82,9 @@ void WorldInstaller::create_world(const proto::CreateWorld& world) {
     throw_rejection(proto::VERDICT_INVALID_OPERATION, "object {} has an id outside session 0",
                     to_number(highest_id));
   }
+  for (const std::string& chunk : world.asset_chunks())
+    store_chunk(chunk, {}, loaded.metadata.asset_chunks);
+  metadata_.asset_chunks = select_chunks(world.definition(), loaded.metadata.asset_chunks);
   store_ = std::move(loaded.store);
   keys_ = std::move(loaded.keys);
   metadata_.last_counter = get_object_counter(highest_id);
@@ -100,6 +104,7 @@ void WorldInstaller::change_definition(const proto::ChangeDefinition& change) {
     }
   }
 
+  metadata_.asset_chunks = select_chunks(change.definition(), metadata_.asset_chunks);
   metadata_.definition = std::make_shared<const proto::WorldDefinition>(change.definition());
   metadata_.last_counter += change.new_objects_size();
   result_.has_definition_changed = true;

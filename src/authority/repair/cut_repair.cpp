@@ -139,12 +139,13 @@ void rebuild_recovery_accounts(States& states) {
 }
 
 void copy_newest_definition(States& states) {
-  const proto::WorldDefinition newest =
-      std::ranges::max_element(states, {}, [](const proto::ShardState& state) {
-        return state.definition().version();
-      })->definition();
-  for (std::uint32_t shard = 0; shard < states.size(); ++shard)
-    (*states[shard].mutable_definition() = newest).set_shard(shard);
+  const proto::ShardState& newest = *std::ranges::max_element(
+      states, {}, [](const proto::ShardState& state) { return state.definition().version(); });
+  for (std::uint32_t shard = 0; shard < states.size(); ++shard) {
+    if (&states[shard] == &newest) continue;
+    (*states[shard].mutable_definition() = newest.definition()).set_shard(shard);
+    *states[shard].mutable_asset_chunks() = newest.asset_chunks();
+  }
 }
 
 }  // namespace

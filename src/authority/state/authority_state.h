@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "assets/asset.h"
 #include "authority/state/key_index.h"
 #include "authority/state/transfer_state.h"
 #include "objects/object_store.h"
@@ -24,6 +25,7 @@ struct ShardMetadata {
   LogIndex index{};
   std::uint32_t rules_version = 1;
   std::shared_ptr<const proto::WorldDefinition> definition;  // Null before CreateWorld.
+  assets::ChunkMap asset_chunks;  // Those that `definition` names, and those of an upload.
   std::int64_t world_time_us = 0;
   SessionId last_session{};
   std::uint32_t last_counter = 0;

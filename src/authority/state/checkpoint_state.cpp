@@ -59,6 +59,7 @@ proto::ShardState AuthoritySnapshot::to_packed_proto() const {
   state.set_index(to_number(metadata.index));
   state.set_rules_version(metadata.rules_version);
   if (metadata.definition) *state.mutable_definition() = *metadata.definition;
+  for (const auto& [hash, chunk] : metadata.asset_chunks) state.add_asset_chunks(*chunk);
   state.set_world_time_us(metadata.world_time_us);
   state.set_last_session(to_number(metadata.last_session));
   state.set_last_counter(metadata.last_counter);
@@ -121,6 +122,10 @@ AuthorityState load_authority_state(const proto::ShardState& state) {
   if (state.has_definition()) {
     metadata.definition = std::make_shared<const proto::WorldDefinition>(state.definition());
   }
+  for (const std::string& chunk : state.asset_chunks())
+    assets::insert_chunk(chunk, metadata.asset_chunks);
+  if (!assets::list_missing_chunks(state.definition(), metadata.asset_chunks).empty())
+    throw std::runtime_error("the shard state lacks a chunk that its definition names");
   for (const proto::Session& session : state.sessions()) {
     if (session.id() == 0) throw std::runtime_error("the shard state has a session with id 0");
     metadata.sessions[SessionId{session.id()}] = session;

@@ -7,7 +7,7 @@ namespace {
 
 bool is_administrative(const proto::Record& record) {
   return record.has_change_definition() || record.has_move_cursor() ||
-         record.has_revoke_credential() || record.has_claim_key();
+         record.has_revoke_credential() || record.has_claim_key() || record.has_store_chunk();
 }
 
 std::string serialize_without_times(proto::Record record) {

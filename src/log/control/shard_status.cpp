@@ -75,7 +75,7 @@ void add_object_columns(const ObjectStore& store, proto::Status::Objects& column
 }  // namespace
 
 void describe_shard(const Authority& authority, const coordinator::Coordinator* coordinator,
-                    bool includes_objects, proto::Status& status) {
+                    const proto::StatusRequest& request, proto::Status& status) {
   const ShardMetadata& metadata = authority.get_metadata();
   status.set_applied_index(to_number(metadata.index));
   status.set_rules_version(metadata.rules_version);
@@ -90,7 +90,11 @@ void describe_shard(const Authority& authority, const coordinator::Coordinator* 
   add_nodes(metadata, coordinator, status);
   add_partitions(metadata, coordinator, status);
   count_objects(authority, status);
-  if (includes_objects && metadata.definition) {
+  if (request.includes_chunk_hashes()) {
+    for (const auto& [hash, chunk] : metadata.asset_chunks)
+      status.add_chunk_hashes(assets::encode_hash(hash));
+  }
+  if (request.includes_objects() && metadata.definition) {
     *status.mutable_definition() = *metadata.definition;
     add_object_columns(authority.get_store(), *status.mutable_objects());
   }

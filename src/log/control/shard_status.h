@@ -9,6 +9,6 @@ namespace nimbara::shard {
 
 // `coordinator` is null on a follower, which knows no loads.
 void describe_shard(const Authority& authority, const coordinator::Coordinator* coordinator,
-                    bool includes_objects, proto::Status& status);
+                    const proto::StatusRequest& request, proto::Status& status);
 
 }  // namespace nimbara::shard

@@ -1,2 +1,2 @@
-nimbara_add_library(log_districts nimbara_authority_state nimbara_core nimbara_log_feed
-  nimbara_log_peers nimbara_log_pipeline nimbara_objects nimbara_protocol)
+nimbara_add_library(log_districts nimbara_assets nimbara_authority_state nimbara_core
+  nimbara_log_feed nimbara_log_peers nimbara_log_pipeline nimbara_objects nimbara_protocol)

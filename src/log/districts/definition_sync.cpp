@@ -43,11 +43,17 @@ void DefinitionSync::copy_definition(proto::WorldDefinition definition) {
                   definition.version(), description);
     return;
   }
+  chunks_.start_copy(definition);
+  if (!chunks_.is_complete()) return;
   definition.set_shard(current.shard());
   propose_definition(std::move(definition));
 }
 
 void DefinitionSync::handle_applied(const proto::Record& record, const ApplyResult& result) {
+  if (record.has_store_chunk()) {
+    chunks_.handle_stored_chunk();
+    if (chunks_.is_complete()) next_report_time_ = {};  // The answer repeats the definition.
+  }
   if (!record.has_change_definition()) return;
   is_change_pending_ = false;
   if (!result.has_definition_changed) return;
@@ -57,6 +63,11 @@ void DefinitionSync::handle_applied(const proto::Record& record, const ApplyResu
 }
 
 Instant DefinitionSync::poll(Instant now) {
+  const Instant report_time = send_due_report(now);
+  return std::min(report_time, chunks_.poll(now));
+}
+
+Instant DefinitionSync::send_due_report(Instant now) {
   if (now < next_report_time_) return next_report_time_;
   next_report_time_ = now + report_interval;
   const proto::WorldDefinition& definition = *authority_.get_metadata().definition;

@@ -3,14 +3,14 @@
 
 #include <map>
 
-#include "log/peers/shard_links.h"
-#include "log/pipeline/record_proposer.h"
+#include "log/districts/chunk_copier.h"
 
 namespace nimbara::shard {
 
 // Each leader reports its members and its definition's version to shard 0, which saves changed
 // addresses as a new version, and answers as soon as it has a newer definition. The
-// other shard refuses a definition that lacks a part of its own type history.
+// other shard refuses a definition that lacks a part of its own type history, and copies
+// the chunks of its levels first.
 class DefinitionSync {
  public:
   DefinitionSync(const Authority& authority, const RecordLog& log, ShardLinks& links,
@@ -21,8 +21,10 @@ class DefinitionSync {
   void copy_definition(proto::WorldDefinition definition);
   void handle_applied(const proto::Record& record, const ApplyResult& result);
   [[nodiscard]] Instant poll(Instant now);
+  [[nodiscard]] ChunkCopier& get_chunk_copier() { return chunks_; }
 
  private:
+  [[nodiscard]] Instant send_due_report(Instant now);
   void save_addresses(ShardId shard, const proto::DefinitionReport& report);
   void send_definition(ConnectionId connection, ShardId shard);
   void propose_definition(proto::WorldDefinition definition);
@@ -31,6 +33,7 @@ class DefinitionSync {
   const RecordLog& log_;
   ShardLinks& links_;
   RecordProposer& proposer_;
+  ChunkCopier chunks_{authority_, links_, proposer_};
   bool is_change_pending_ = false;
   std::uint64_t refused_version_ = 0;  // Of the latest logged refusal.
   Instant next_report_time_;

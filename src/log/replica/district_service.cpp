@@ -61,6 +61,8 @@ void DistrictService::handle_link_message(ConnectionId connection, std::string_v
     outbox_.handle_acknowledgment(ShardId{answer->source_shard()}, answer->imported_entries());
   } else if (answer->has_definition()) {
     definitions_.copy_definition(answer->definition());
+  } else if (answer->has_chunk_reply()) {
+    definitions_.get_chunk_copier().handle_reply(answer->chunk_reply());
   } else if (answer->has_key_answer()) {
     keys_.handle_answer(answer->key_answer());
   } else if (answer->has_location_answer()) {
@@ -124,6 +126,8 @@ void DistrictService::handle_shard_request(ConnectionId connection, proto::Shard
     searcher_.restart_searches();
   } else if (request.has_definition_report()) {
     definitions_.handle_report(connection, source, request.definition_report());
+  } else if (request.has_chunk_request()) {
+    definitions_.get_chunk_copier().handle_request(connection, source, request.chunk_request());
   } else if (request.has_district_report() || request.has_placement_request()) {
     pool_.handle_request(connection, request);
   }

@@ -61,6 +61,7 @@ constexpr RequestType request_types[]{
     {kLocateRequest, readers, &ReplicaHandlers::handle_locate_request},
     {kFeedReceipt, gateways, {}},  // It only counts as contact.
     {kTrailRequest, gateways, &ReplicaHandlers::handle_trail_request},
+    {kChunkRequest, readers, &ReplicaHandlers::handle_chunk_request},
     {kPresenceReply, nodes | gateways, &ReplicaHandlers::handle_presence_reply},
     {kProbeRequest, replicas, &ReplicaHandlers::handle_probe_request},
     {kShardMessage, replicas, &ReplicaHandlers::handle_shard_message},

@@ -22,6 +22,7 @@ class ReplicaHandlers {
   virtual void handle_subscribe(const Request& request) = 0;
   virtual void handle_locate_request(const Request& request) = 0;
   virtual void handle_trail_request(const Request& request) = 0;
+  virtual void handle_chunk_request(const Request& request) = 0;
   virtual void handle_presence_reply(const Request& request) = 0;
   virtual void handle_probe_request(const Request& request) = 0;
   virtual void handle_shard_message(const Request& request) = 0;

@@ -226,6 +226,13 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
     peers_.send(request.connection, reply);
   }
 
+  void handle_chunk_request(const Request& request) override {
+    proto::FromReplica reply;
+    *reply.mutable_chunk_reply() =
+        shard::make_chunk_reply(authority_.get_metadata(), request.message.chunk_request());
+    peers_.send(request.connection, reply);
+  }
+
   void handle_presence_reply(const Request& request) override {
     prober_.record_presence(request.role);
   }
@@ -346,8 +353,8 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
     status.set_is_leader(leader_ || fenced_leader_);
     if (fenced_leader_) *status.mutable_recovery_fence() = fenced_leader_->describe_fence();
     status.set_wall_time_us(to_microseconds(environment_.get_wall_time().time_since_epoch()));
-    shard::describe_shard(authority_, leader_ ? &leader_->get_coordinator() : nullptr,
-                          request.includes_objects(), status);
+    shard::describe_shard(authority_, leader_ ? &leader_->get_coordinator() : nullptr, request,
+                          status);
     if (leader_) {
       leader_->get_stage_timers().describe_stages(status);
       leader_->get_growth_monitor().describe_growth(status);

@@ -160,6 +160,7 @@ std::vector<proto::CreateWorld> divide_world(
   std::vector<proto::CreateWorld> shard_worlds(replica_addresses.size());
   for (std::uint32_t shard = 0; shard < shard_worlds.size(); ++shard) {
     *shard_worlds[shard].mutable_definition() = definition;
+    *shard_worlds[shard].mutable_asset_chunks() = world.asset_chunks();
     shard_worlds[shard].mutable_definition()->set_shard(shard);
   }
   for (proto::Object& object : *world.mutable_objects()) {

@@ -22,5 +22,5 @@ add_custom_command(
   DEPENDS ${assets} ${CMAKE_SOURCE_DIR}/cmake/embed_assets.cmake
   VERBATIM)
 target_sources(nimbara_map PRIVATE ${asset_table})
-add_custom_target(nimbara_assets DEPENDS ${asset_table})
-add_dependencies(nimbara_map nimbara_assets)
+add_custom_target(nimbara_web_assets DEPENDS ${asset_table})
+add_dependencies(nimbara_map nimbara_web_assets)

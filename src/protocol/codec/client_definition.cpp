@@ -14,6 +14,12 @@ proto::WorldDefinition make_client_definition(proto::WorldDefinition definition)
   for (proto::District& district : *definition.mutable_districts()) {
     district.clear_replica_addresses();
   }
+  for (proto::Level& level : *definition.mutable_levels()) {
+    level.mutable_model()->clear_chunk_hashes();
+    level.clear_collision();
+    level.clear_navmesh();
+    level.clear_navmesh_input_hash();
+  }
   proto::Content content;
   if (!content.ParseFromString(definition.content())) content.Clear();
   content.DiscardUnknownFields();  // A newer release may have added private ones.

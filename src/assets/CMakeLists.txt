@@ -1,0 +1,1 @@
+nimbara_add_library(assets nimbara_core nimbara_protocol OpenSSL::Crypto)
