@@ -1,9 +1,10 @@
-// The subcommand "level", which checks a glTF file.
+// The subcommands "level", which checks a glTF file, and "generate-level".
 #include <fmt/format.h>
 
 #include <iostream>
 
 #include "cli/options.h"
+#include "level/demo_level.h"
 #include "level/importer.h"
 #include "level/limits.h"
 #include "level/path_finder.h"
@@ -18,6 +19,11 @@ struct LevelArguments {
   bool bakes_navmesh = false;
   std::vector<double> start;  // Both are empty, or x, y and z in metres.
   std::vector<double> destination;
+};
+
+struct GenerateArguments {
+  std::filesystem::path file;
+  int blocks_per_side = 1;
 };
 
 std::string format_position(Vector3 position) {
@@ -40,13 +46,14 @@ void print_navigation(const level::LevelGeometry& geometry, const LevelArguments
   print_row("Navmesh tiles", navmesh.tiles.size());
   print_row("Navmesh polygons", navmesh.polygon_count);
   if (arguments.start.empty()) return;
-  level::PathFinder finder(std::move(navmesh));
-  const auto [status, corners] =
+  level::PathFinder finder(std::move(navmesh),
+                           std::make_shared<level::CollisionMesh>(geometry.collision_triangles));
+  const level::PathResult path =
       finder.find_path(convert_position(arguments.start), convert_position(arguments.destination));
-  if (status != level::PathStatus::found) {
-    throw std::runtime_error(std::string(level::describe_path_status(status)));
+  if (path.status != level::PathStatus::found) {
+    throw std::runtime_error(std::string(level::describe_path_status(path.status)));
   }
-  for (const Vector3& corner : corners) print_row("Path corner (m)", format_position(corner));
+  for (const Vector3& corner : path.corners) print_row("Path corner (m)", format_position(corner));
 }
 
 // CLI::Range accepts NaN.
@@ -69,13 +76,30 @@ void run_level(const LevelArguments& arguments) {
   if (!arguments.output_file.empty()) {
     net::write_new_file(arguments.output_file, level.get_bytes(), 0644);
   }
-  print_row("Hash", level::format_hash(level.get_hash()));
+  print_row("Hash", assets::format_hash(level.get_hash()));
   print_row("Packed bytes", level.get_bytes().size());
   print_row("Bounds (m)",
             format_position(geometry.bounds.min) + " to " + format_position(geometry.bounds.max));
   print_row("Visual triangles", geometry.visual_triangle_count);
   print_row("Collision triangles", geometry.collision_triangles.size());
   if (arguments.bakes_navmesh || !arguments.start.empty()) print_navigation(geometry, arguments);
+}
+
+void run_generate(const GenerateArguments& arguments) {
+  net::write_new_file(arguments.file, level::generate_demo_level(arguments.blocks_per_side), 0644);
+  std::cout << fmt::format("Wrote {0}, which covers bounds_m = [0, 0, {1}, {1}].\n",
+                           arguments.file.string(),
+                           arguments.blocks_per_side * level::demo_block_side_m);
+}
+
+void add_generate_command(CLI::App& app) {
+  auto [parser, arguments] = add_command<GenerateArguments>(
+      app, "generate-level", "Write a demo level with a hill, a bridge and a car park",
+      run_generate);
+  parser.add_option("file", arguments.file, "A new .glb file")->required();
+  add_number_option(parser, "--blocks-per-side", arguments.blocks_per_side, 1,
+                    level::max_demo_blocks_per_side,
+                    "A block is 256 m wide, and has about 9,000 triangles");
 }
 
 }  // namespace
@@ -91,6 +115,7 @@ void add_level_command(CLI::App& app) {
   auto* destination = add_position_option(parser, "--to", arguments.destination, "Its destination");
   start->needs(destination);
   destination->needs(start);
+  add_generate_command(app);
 }
 
 }  // namespace nimbara::cli

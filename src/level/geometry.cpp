@@ -108,10 +108,37 @@ void add_triangles(LevelGeometry& geometry, const MeshInstance& instance, const 
 
 }  // namespace
 
+void Bounds::include_point(Vector3 point) {
+  min = {std::min(min.x, point.x), std::min(min.y, point.y), std::min(min.z, point.z)};
+  max = {std::max(max.x, point.x), std::max(max.y, point.y), std::max(max.z, point.z)};
+}
+
 void Bounds::include_triangle(const Triangle& triangle) {
-  for (const Vector3& vertex : triangle) {
-    min = {std::min(min.x, vertex.x), std::min(min.y, vertex.y), std::min(min.z, vertex.z)};
-    max = {std::max(max.x, vertex.x), std::max(max.y, vertex.y), std::max(max.z, vertex.z)};
+  for (const Vector3& vertex : triangle) include_point(vertex);
+}
+
+bool Bounds::overlaps(const Bounds& other) const {
+  return min.x <= other.max.x && min.y <= other.max.y && min.z <= other.max.z &&
+         other.min.x <= max.x && other.min.y <= max.y && other.min.z <= max.z;
+}
+
+Bounds Bounds::add_margin(std::int32_t margin) const {
+  const Vector3 offset{margin, margin, margin};
+  return {min - offset, max + offset};
+}
+
+void append_box_triangles(const Bounds& box, std::vector<Triangle>& triangles) {
+  // Bits 0, 1 and 2 of a corner's index select the maximum of x, y and z.
+  constexpr std::array<std::array<unsigned, 4>, 6> faces{
+      {{0, 2, 3, 1}, {4, 5, 7, 6}, {0, 1, 5, 4}, {2, 6, 7, 3}, {0, 4, 6, 2}, {1, 3, 7, 5}}};
+  const auto get_corner = [&](unsigned index) {
+    return Vector3{((index & 1U) != 0 ? box.max : box.min).x,
+                   ((index & 2U) != 0 ? box.max : box.min).y,
+                   ((index & 4U) != 0 ? box.max : box.min).z};
+  };
+  for (const auto& [first, second, third, fourth] : faces) {
+    triangles.push_back({get_corner(first), get_corner(second), get_corner(third)});
+    triangles.push_back({get_corner(first), get_corner(third), get_corner(fourth)});
   }
 }
 

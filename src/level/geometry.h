@@ -17,9 +17,16 @@ struct Bounds {
   Vector3 min{INT32_MAX, INT32_MAX, INT32_MAX};
   Vector3 max{INT32_MIN, INT32_MIN, INT32_MIN};
 
+  void include_point(Vector3 point);
   void include_triangle(const Triangle& triangle);
+  [[nodiscard]] bool overlaps(const Bounds& other) const;
+  // Returns a copy that extends `margin` further on each side.
+  [[nodiscard]] Bounds add_margin(std::int32_t margin) const;
   bool operator==(const Bounds&) const = default;
 };
+
+// Appends the 12 triangles of the faces of `box`.
+void append_box_triangles(const Bounds& box, std::vector<Triangle>& triangles);
 
 struct LevelGeometry {
   Bounds bounds;  // Contains the visual and the collision triangles.

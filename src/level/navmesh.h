@@ -8,6 +8,9 @@
 
 namespace nimbara::level {
 
+// Raise it when bake_navmesh gives another result, so that `apply` replaces the stored navmeshes.
+inline constexpr int navmesh_bake_version = 1;
+
 // The dimensions of the one kind of agent that a navmesh serves.
 inline constexpr float agent_radius_m = 0.25F;
 inline constexpr float agent_height_m = 1.8F;

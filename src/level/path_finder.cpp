@@ -1,15 +1,17 @@
 #include "level/path_finder.h"
 
+#include <recastnavigation/DetourCommon.h>
 #include <recastnavigation/DetourNavMeshQuery.h>
 
 #include <optional>
 
 #include "core/check.h"
+#include "level/ground_path.h"
 
 namespace nimbara::level {
 namespace {
 
-constexpr int max_search_node_count = 65'535;  // Detour's node index has 16 bits.
+constexpr float sample_interval_m = 1;
 constexpr RecastPoint max_snap_offset_m{1, 1, 1};
 
 struct Endpoint {
@@ -18,7 +20,7 @@ struct Endpoint {
 };
 
 void check_status(dtStatus status) {
-  NIMBARA_CHECK(dtStatusSucceed(status), "Detour returned the status {:#x}", status);
+  NIMBARA_CHECK(!dtStatusFailed(status), "Detour returned the status {:#x}", status);
 }
 
 std::optional<Endpoint> find_endpoint(const dtNavMeshQuery& query, RecastPoint point) {
@@ -46,14 +48,17 @@ std::string_view describe_path_status(PathStatus status) {
       return "the destination is unreachable from the start";
     case PathStatus::search_limit_exceeded:
       return "the path search exceeded its node limit";
+    case PathStatus::too_long:
+      return "the path is longer than 4000 m";
     case PathStatus::found:
       break;
   }
   return "a path exists";
 }
 
-PathFinder::PathFinder(Navmesh navmesh)
-    : navmesh_(std::move(navmesh)),
+PathFinder::PathFinder(Navmesh navmesh, std::shared_ptr<const CollisionMesh> ground)
+    : ground_(std::move(ground)),
+      navmesh_(std::move(navmesh)),
       mesh_(own_object(dtAllocNavMesh(), dtFreeNavMesh)),
       query_(own_object(dtAllocNavMeshQuery(), dtFreeNavMeshQuery)),
       corridor_(max_search_node_count) {
@@ -63,39 +68,72 @@ PathFinder::PathFinder(Navmesh navmesh)
                                    .maxPolys = static_cast<int>(navmesh_.max_tile_polygon_count)};
   check_status(mesh_->init(&parameters));
   for (std::string& tile : navmesh_.tiles) {
-    check_status(mesh_->addTile(reinterpret_cast<unsigned char*>(tile.data()),
-                                static_cast<int>(tile.size()), 0, 0, nullptr));
+    if (tile.size() < sizeof(dtMeshHeader) ||
+        dtStatusFailed(mesh_->addTile(reinterpret_cast<unsigned char*>(tile.data()),
+                                      static_cast<int>(tile.size()), 0, 0, nullptr))) {
+      throw std::runtime_error(fmt::format("a navmesh tile is not in version {} of Detour's format",
+                                           DT_NAVMESH_VERSION));
+    }
   }
   check_status(query_->init(mesh_.get(), max_search_node_count));
 }
 
-PathResult PathFinder::find_path(Vector3 start, Vector3 destination) {
+PathResult PathFinder::find_path(Vector3 start, Vector3 destination, int node_budget) {
   const auto first = find_endpoint(*query_, to_recast_point(start, navmesh_.origin));
   if (!first) return {PathStatus::start_not_walkable};
   const auto last = find_endpoint(*query_, to_recast_point(destination, navmesh_.origin));
   if (!last) return {PathStatus::destination_not_walkable};
 
   const dtQueryFilter filter;
-  int polygon_count = 0;
-  const dtStatus status =
-      query_->findPath(first->polygon, last->polygon, first->point.data(), last->point.data(),
-                       &filter, corridor_.data(), &polygon_count, max_search_node_count);
-  check_status(status);
-  if (corridor_[polygon_count - 1] != last->polygon) {
-    return {dtStatusDetail(status, DT_OUT_OF_NODES) ? PathStatus::search_limit_exceeded
-                                                    : PathStatus::unreachable};
-  }
-  const int max_corner_count = 2 * polygon_count;  // Both ends of each portal, and the endpoints.
-  std::vector<float> coordinates(3 * max_corner_count);
-  int corner_count = 0;
-  check_status(query_->findStraightPath(first->point.data(), last->point.data(), corridor_.data(),
-                                        polygon_count, coordinates.data(), nullptr, nullptr,
-                                        &corner_count, max_corner_count));
+  check_status(query_->initSlicedFindPath(first->polygon, last->polygon, first->point.data(),
+                                          last->point.data(), &filter));
   PathResult result;
-  for (int index = 0; index < corner_count; ++index) {
-    result.corners.push_back(to_city_position(&coordinates[3 * index], navmesh_.origin));
+  const dtStatus status = query_->updateSlicedFindPath(node_budget, &result.search_node_count);
+  check_status(status);
+  result.status = PathStatus::search_limit_exceeded;
+  if (dtStatusInProgress(status)) return result;
+  int polygon_count = 0;
+  check_status(
+      query_->finalizeSlicedFindPath(corridor_.data(), &polygon_count, max_search_node_count));
+  if (corridor_[polygon_count - 1] != last->polygon) {
+    if (!dtStatusDetail(status, DT_OUT_OF_NODES)) result.status = PathStatus::unreachable;
+    return result;
   }
+  const std::vector<Vector3> points = sample_corridor(first->point, last->point, polygon_count);
+  result.status = points.empty() ? PathStatus::too_long : PathStatus::found;
+  if (!points.empty()) result.corners = fit_path_to_ground(*ground_, points, result.test_count);
   return result;
+}
+
+std::vector<Vector3> PathFinder::sample_corridor(const RecastPoint& start, const RecastPoint& end,
+                                                 int polygon_count) const {
+  const int max_vertex_count = 2 * polygon_count;  // Both ends of each portal, and the endpoints.
+  std::vector<float> coordinates(3 * max_vertex_count);
+  std::vector<dtPolyRef> polygons(max_vertex_count);  // The one that follows each vertex.
+  int vertex_count = 0;
+  check_status(query_->findStraightPath(start.data(), end.data(), corridor_.data(), polygon_count,
+                                        coordinates.data(), nullptr, polygons.data(), &vertex_count,
+                                        max_vertex_count, DT_STRAIGHTPATH_ALL_CROSSINGS));
+  std::vector<Vector3> points{to_city_position(start.data(), navmesh_.origin)};
+  double length_m = 0;
+  for (int index = 0; index + 1 < vertex_count; ++index) {
+    const float* from = &coordinates[3 * index];
+    const float* to = &coordinates[3 * (index + 1)];
+    length_m += dtVdist(from, to);
+    if (length_m > max_path_length_m) return {};
+    const auto sample_count = static_cast<int>(std::ceil(dtVdist(from, to) / sample_interval_m));
+    for (int sample = 1; sample <= sample_count; ++sample) {
+      RecastPoint point{};
+      dtVlerp(point.data(), from, to, static_cast<float>(sample) / sample_count);
+      // A polygon may span a hill, of which only its detail mesh has the heights.
+      RecastPoint surface_point{};
+      check_status(
+          query_->closestPointOnPoly(polygons[index], point.data(), surface_point.data(), nullptr));
+      point[1] = surface_point[1];
+      points.push_back(to_city_position(point.data(), navmesh_.origin));
+    }
+  }
+  return points;
 }
 
 }  // namespace nimbara::level

@@ -22,7 +22,8 @@ TEST_F(LevelCommandTest, PrintsTheSummaryAndWritesThePackedLevel) {
   const std::string output_file = directory.get_path() / "packed.glb";
   const CommandResult result = runner.run_nimbara({"level", file, "--output", output_file});
   ASSERT_EQ(result.exit_code, 0) << result.output;
-  EXPECT_THAT(result.output, HasSubstr(format_hash(Level(net::read_file(output_file)).get_hash())));
+  EXPECT_THAT(result.output,
+              HasSubstr(assets::format_hash(Level(net::read_file(output_file)).get_hash())));
   EXPECT_THAT(result.output, HasSubstr("[0.000, 0.000, 0.000] to [1.000, 2.000, 50.000]\n"
                                        "Visual triangles     2\nCollision triangles  1\n"));
 }

@@ -27,8 +27,12 @@ class NavigationTest : public testing::Test {
              make_position(x, south, 3));
   }
 
+  PathFinder make_finder() {
+    return {bake_navmesh(triangles, 1), std::make_shared<CollisionMesh>(triangles)};
+  }
+
   PathResult find_path(Vector3 start, Vector3 destination) {
-    return PathFinder(bake_navmesh(triangles, 1)).find_path(start, destination);
+    return make_finder().find_path(start, destination);
   }
 
   void expect_bake_error(const std::string& expected_text) {
@@ -87,7 +91,7 @@ TEST_F(NavigationTest, NoPathCrossesARandomWall) {
     return std::int64_t{second.x - first.x} * (third.y - first.y) >
            std::int64_t{second.y - first.y} * (third.x - first.x);
   };
-  PathFinder finder(bake_navmesh(triangles, 1));
+  PathFinder finder = make_finder();
   int path_count = 0;
   int crossing_count = 0;
   for (int query_index = 0; query_index < 500; ++query_index) {

@@ -1,5 +1,3 @@
-#include <random>
-
 #include "tests/support/error_matchers.h"
 #include "tests/unit/level/gltf_builder.h"
 
@@ -15,7 +13,7 @@ class PackedLevelTest : public testing::Test, protected GltfBuilder {
 
 TEST_F(PackedLevelTest, HashDoesNotDependOnTheContainerOrTheJsonLayout) {
   add_texture({{"bufferView", add_view(png_bytes)}, {"mimeType", "image/png"}});
-  const Hash expected_hash = import_glb().level.get_hash();
+  const assets::Hash expected_hash = import_glb().level.get_hash();
   json["asset"]["generator"] = "Another exporter";
   json["images"][0] = {{"uri", encode_data_uri(png_bytes)}};
   EXPECT_EQ(import_bytes(make_gltf(encode_data_uri(binary))).level.get_hash(), expected_hash);
@@ -69,39 +67,8 @@ TEST_F(PackedLevelTest, GeometryRequiresAPackedLevel) {
 }
 
 TEST(LevelTest, HashIsSha256) {
-  EXPECT_EQ(format_hash(Level("abc").get_hash()),
+  EXPECT_EQ(assets::format_hash(Level("abc").get_hash()),
             "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad");
-}
-
-Level make_random_level(std::size_t byte_count) {
-  std::string bytes(byte_count, '\0');
-  std::ranges::generate(bytes, std::mt19937(1));
-  return Level(bytes);
-}
-
-TEST(LevelTest, ChunksAreBoundedAndReassemble) {
-  for (const std::size_t byte_count :
-       {max_chunk_byte_count - 1, max_chunk_byte_count, 2 * max_chunk_byte_count + 1}) {
-    const Level level = make_random_level(byte_count);
-    const auto [manifest, chunks] = split_level(level);
-    EXPECT_THAT(chunks, testing::Each(testing::SizeIs(
-                            testing::AllOf(testing::Gt(0U), testing::Le(max_chunk_byte_count)))));
-    EXPECT_TRUE(assemble_level(manifest, chunks).get_bytes() == level.get_bytes());
-  }
-}
-
-TEST(LevelTest, AssemblyRejectsReorderedTruncatedAndMissingChunks) {
-  const Level level = make_random_level(3 * max_chunk_byte_count);
-  ChunkedLevel parts = split_level(level);
-  const auto assemble_parts = [&] { return assemble_level(parts.manifest, parts.chunks); };
-  std::swap(parts.chunks[1], parts.chunks[2]);
-  EXPECT_THAT(assemble_parts, throws_error_containing("level chunk 1 has the hash"));
-  std::swap(parts.manifest.chunk_hashes[1], parts.manifest.chunk_hashes[2]);
-  EXPECT_THAT(assemble_parts, throws_error_containing("the assembled level has the hash"));
-  parts.chunks[2].remove_suffix(1);
-  EXPECT_THAT(assemble_parts, throws_error_containing("level chunk 2 has the hash"));
-  parts.chunks.pop_back();
-  EXPECT_THAT(assemble_parts, throws_error_containing("has 2 chunks; expected 3"));
 }
 
 }  // namespace

@@ -1,0 +1,18 @@
+// The stored forms of a level's collision triangles and navmesh; docs/levels.md has their bytes.
+#pragma once
+
+#include "level/navmesh.h"
+
+namespace nimbara::level {
+
+inline constexpr std::uint32_t asset_format_version = 1;
+
+[[nodiscard]] std::string encode_triangles(std::span<const Triangle> triangles);
+[[nodiscard]] std::string encode_navmesh(const Navmesh& navmesh);
+
+// Both throw std::runtime_error if `bytes` are malformed or have another version. Neither validates
+// the contents of a tile, which only an administrator can store.
+[[nodiscard]] std::vector<Triangle> decode_triangles(std::string_view bytes);
+[[nodiscard]] Navmesh decode_navmesh(std::string_view bytes);
+
+}  // namespace nimbara::level
