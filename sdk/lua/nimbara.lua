@@ -244,6 +244,53 @@ function nimbara.teleport(object, destination) end
 ---@param waypoints Position[]
 function nimbara.set_route(npc, speed, waypoints) end
 
+---@class RayHit
+---@field position Position
+---@field distance number From the start of the ray, in metres.
+---@field normal { x: number, y: number, z: number } Has length 1, and faces the start of the ray.
+
+---Returns the first point of the level, of a building or of the plane z = 0 between two positions.
+---Objects, doors included, don't stop the ray. An object's position is at its feet.
+---@param start Object|Position
+---@param target Object|Position At most 2,000 m away, in the same instance.
+---@return RayHit?
+function nimbara.raycast(start, target) end
+
+---Returns the z coordinate of the highest surface that is below the position, or at most 0.5 m above it.
+---@param position Object|Position
+---@return number
+function nimbara.get_ground_height(position) end
+
+---@class PathOptions
+---@field max_node_count? integer The navmesh polygons that the search may expand: 8,192 by default, and at most 32,768.
+
+---@alias PathFailure
+---| "no_navmesh"
+---| "start_not_walkable"
+---| "destination_not_walkable"
+---| "unreachable"
+---| "search_limit_exceeded"
+---| "too_long"
+
+---Returns the waypoints of a path on the level's navmesh, or nil and the cause. Both positions must be
+---within 1 m of a walkable surface on each axis.
+---@param start Object|Position
+---@param destination Object|Position
+---@param options? PathOptions
+---@return Position[]?
+---@return PathFailure?
+function nimbara.find_path(start, destination, options) end
+
+---Makes an NPC follow the result of find_path. Without a path it returns false and the cause, and the
+---NPC keeps its route.
+---@param npc Object
+---@param speed number In meters per second.
+---@param destination Object|Position
+---@param options? PathOptions
+---@return boolean
+---@return PathFailure?
+function nimbara.set_destination(npc, speed, destination, options) end
+
 ---Makes `child` follow every move of `parent`.
 ---@param child Object
 ---@param parent Object

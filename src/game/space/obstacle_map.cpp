@@ -1,5 +1,7 @@
 #include "game/space/obstacle_map.h"
 
+#include "game/space/level_sight.h"
+
 namespace nimbara::game {
 
 void ObstacleMap::refresh_root(ObjectId id) {
@@ -16,7 +18,8 @@ bool ObstacleMap::is_line_obstructed(const Pose& pose, Vector3 end) const {
   };
   terrain_.get_buildings().visit_boxes(pose, line, check_box);
   visit_doors(pose, line, check_box);
-  return is_obstructed;
+  const level::LoadedLevel* level = terrain_.find_level(pose.instance);
+  return is_obstructed || (level != nullptr && is_sight_obstructed(*level, pose.position, end));
 }
 
 }  // namespace nimbara::game

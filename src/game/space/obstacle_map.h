@@ -1,4 +1,4 @@
-// Everything that blocks movement and reach in one partition: the buildings and the closed doors.
+// Everything that blocks movement and reach in one partition: the terrain and the closed doors.
 #pragma once
 
 #include "game/space/terrain.h"
@@ -12,6 +12,7 @@ class ObstacleMap {
   ObstacleMap(const Terrain& terrain, const ObstacleGrid& saved_doors, const ObjectStore& store)
       : terrain_(terrain), saved_doors_(saved_doors), store_(store) {}
 
+  [[nodiscard]] const Terrain& get_terrain() const { return terrain_; }
   // Call it after a root has entered or left the store, or a transaction has changed it.
   void refresh_root(ObjectId id);
 
@@ -24,8 +25,8 @@ class ObstacleMap {
     });
   }
 
-  // Returns whether the line from `pose` to `end` crosses an obstacle that contains neither of
-  // them.
+  // Returns whether the line from `pose` to `end` crosses a box that contains neither of
+  // them, or whether the level obstructs the sight between them.
   [[nodiscard]] bool is_line_obstructed(const Pose& pose, Vector3 end) const;
 
  private:

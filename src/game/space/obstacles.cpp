@@ -1,8 +1,6 @@
 #include "game/space/obstacles.h"
 
 #include <array>
-#include <limits>
-#include <optional>
 
 #include "game/transaction/objects.h"
 
@@ -13,15 +11,10 @@ using Axis = std::int32_t Vector3::*;
 constexpr std::array<Axis, 3> axes{&Vector3::x, &Vector3::y, &Vector3::z};
 constexpr int max_slide_count = 4;
 
-struct Hit {
-  double fraction = -std::numeric_limits<double>::infinity();  // Of the displacement.
-  Axis axis = &Vector3::x;
-  std::int32_t face = 0;
-};
+}  // namespace
 
-// Returns where the segment from the origin to `displacement` enters `box`.
-std::optional<Hit> find_hit(Vector3 displacement, const Box& box) {
-  Hit entry;
+std::optional<BoxHit> find_box_hit(Vector3 displacement, const Box& box) {
+  BoxHit entry;
   double exit_fraction = 1;
   for (const Axis axis : axes) {
     const double distance = displacement.*axis;
@@ -37,8 +30,6 @@ std::optional<Hit> find_hit(Vector3 displacement, const Box& box) {
   if (entry.fraction < 0 || entry.fraction >= exit_fraction) return std::nullopt;
   return entry;
 }
-
-}  // namespace
 
 bool Box::contains(Vector3 point) const {
   return std::ranges::all_of(
@@ -59,9 +50,9 @@ Box make_door_box(Vector3 position) {
 
 Vector3 clip_displacement(Vector3 displacement, std::span<const Box> boxes) {
   for (int slide_count = 0; slide_count < max_slide_count; ++slide_count) {
-    std::optional<Hit> first_hit;
+    std::optional<BoxHit> first_hit;
     for (const Box& box : boxes) {
-      const std::optional<Hit> hit = find_hit(displacement, box);
+      const std::optional<BoxHit> hit = find_box_hit(displacement, box);
       if (hit && (!first_hit || hit->fraction < first_hit->fraction)) first_hit = hit;
     }
     if (!first_hit) return displacement;

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <algorithm>
+#include <limits>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -20,6 +22,15 @@ struct Box {
 };
 
 [[nodiscard]] Box make_door_box(Vector3 position);
+
+struct BoxHit {
+  double fraction = -std::numeric_limits<double>::infinity();  // Of the displacement.
+  std::int32_t Vector3::*axis = &Vector3::x;                   // Perpendicular to the face.
+  std::int32_t face = 0;                                       // Its coordinate on that axis.
+};
+
+// Returns where the segment from the origin to `displacement` enters `box`.
+[[nodiscard]] std::optional<BoxHit> find_box_hit(Vector3 displacement, const Box& box);
 
 // Returns the part of `displacement` that a point at the origin can travel. It slides along the
 // faces that it hits. A box that contains the origin is ignored, so nothing is trapped.

@@ -7,13 +7,17 @@ namespace nimbara::game {
 
 void require_line_of_sight(const Transaction& transaction, const Pose& origin,
                            const Object& target) {
-  // The wall beside a door hides its center from most directions.
-  const Vector3 end = get_kind(target) == proto::KIND_DOOR
-                          ? make_door_box(target.pose.position).find_nearest_point(origin.position)
-                          : target.pose.position;
   const ObstacleMap* obstacles = transaction.get_obstacles();
-  require(obstacles == nullptr || !obstacles->is_line_obstructed(origin, end),
-          proto::RESULT_OBSTRUCTED);
+  if (obstacles == nullptr) return;
+  Vector3 end = target.pose.position;
+  if (get_kind(target) == proto::KIND_DOOR) {
+    // The wall beside a door hides its center from most directions.
+    end = make_door_box(end).find_nearest_point(origin.position);
+    // The top of the box may be above the next floor.
+    if (obstacles->get_terrain().find_level(origin.instance) != nullptr)
+      end.z = target.pose.position.z;
+  }
+  require(!obstacles->is_line_obstructed(origin, end), proto::RESULT_OBSTRUCTED);
 }
 
 void require_in_reach(const Transaction& transaction, const Object& target) {

@@ -5,7 +5,7 @@
 
 namespace nimbara::game {
 
-// Requires that no building or closed door is between `origin` and `target`.
+// Requires that no building, closed door or part of a level is between `origin` and `target`.
 void require_line_of_sight(const Transaction& transaction, const Pose& origin,
                            const Object& target);
 // Requires that `target` is within the actor's interaction radius and line of sight.

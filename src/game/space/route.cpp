@@ -15,6 +15,7 @@ constexpr int max_waypoint_attempt_count = 32;
 // A velocity is rounded to whole quanta, which changes it by less than this.
 constexpr double max_rounding_error = 0.9;
 constexpr double negligible_miss_distance = 0.03 * quanta_per_meter;
+constexpr double max_navmesh_shortcut = 0.1 * quanta_per_meter;  // Below the agent's radius.
 constexpr std::uint32_t base_leg_step_count = 128;
 constexpr double max_leg_length = 128.0 * quanta_per_meter;  // Bounds the building query.
 // The offset of a more distant waypoint may overflow.
@@ -87,6 +88,8 @@ Vector3 advance_toward(Vector3 origin, Vector3 target, double length) {
 // Returns whether the straight path to the route's second waypoint, if any, is clear.
 bool can_cut_corner(const Terrain& terrain, Pose pose, const proto::Route& route) {
   if (route.waypoints_size() < 2) return true;
+  if (route.is_navmesh_path())
+    return get_distance(pose.position, from_proto(route.waypoints(0))) <= max_navmesh_shortcut;
   const Vector3 target = clamp_position(terrain.get_bounds(), from_proto(route.waypoints(1)));
   while (pose.position != target) {
     const Vector3 next = advance_toward(pose.position, target, max_leg_length);
@@ -121,8 +124,9 @@ bool is_on_course(Vector3 offset, Vector3 velocity, double step_length) {
 
 // Returns a leg with step_count 0 if the first step is obstructed. It keeps a velocity that is on
 // course, so a new owner that plans in the middle of a leg continues that leg exactly.
-Leg aim_at(const Terrain& terrain, const Object& npc, Vector3 waypoint, double step_length) {
-  const Vector3 offset = waypoint - npc.pose.position;
+Leg aim_at(const Terrain& terrain, const Object& npc, const Course& course) {
+  const double step_length = course.step_length;
+  const Vector3 offset = course.waypoint - npc.pose.position;
   const Vector3 velocity =
       is_on_course(offset, npc.pose.velocity, step_length)
           ? npc.pose.velocity
@@ -137,7 +141,7 @@ Leg aim_at(const Terrain& terrain, const Object& npc, Vector3 waypoint, double s
   });
   Leg leg{velocity, get_heading(velocity),
           1 + static_cast<std::uint32_t>(first_off_course - later_steps.begin())};
-  while (leg.step_count > 0 &&
+  while (leg.step_count > 0 && !course.is_navmesh_path &&
          !terrain.is_path_clear(npc.pose, scale_vector(leg.velocity, leg.step_count))) {
     leg.step_count /= 2;
   }
@@ -146,10 +150,10 @@ Leg aim_at(const Terrain& terrain, const Object& npc, Vector3 waypoint, double s
 
 Leg steer_along(const Terrain& terrain, const Object& npc, const Course& course) {
   if (course.weave_degrees == 0 || course.waypoint.z != npc.pose.position.z) {
-    return aim_at(terrain, npc, course.waypoint, course.step_length);
+    return aim_at(terrain, npc, course);
   }
   Leg leg = weave_along(terrain, npc, course);
-  if (leg.step_count == 0) leg = aim_at(terrain, npc, course.waypoint, course.step_length);
+  if (leg.step_count == 0) leg = aim_at(terrain, npc, course);
   leg.step_count = std::min(leg.step_count, 1U);
   return leg;
 }
@@ -178,7 +182,8 @@ Leg plan_leg(const Terrain& terrain, std::uint32_t tick_hz, const Object& npc,
     if (distance >= step_length ||
         (distance >= 1 && (is_last || !can_cut_corner(terrain, npc.pose, route)))) {
       const Course course{advance_toward(npc.pose.position, *waypoint, max_aim_distance),
-                          route.weave_degrees(), step_length, route.wander_seed()};
+                          route.weave_degrees(), route.is_navmesh_path(), step_length,
+                          route.wander_seed()};
       Leg leg = steer_along(terrain, npc, course);
       leg.course = course;
       leg.has_route_changed = attempt > 0;

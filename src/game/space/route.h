@@ -12,11 +12,12 @@ inline constexpr std::uint32_t max_weave_degrees = 30;
 struct Course {
   Vector3 waypoint;
   std::uint32_t weave_degrees = 0;
+  bool is_navmesh_path = false;
   double step_length = 0;
   std::uint64_t wander_seed = 0;
 };
 
-// A run of steps with one velocity, none of which hits a building or leaves the bounds.
+// A run of steps with one velocity, each of which is on a navmesh path or on a clear one.
 struct Leg {
   Vector3 velocity;
   std::uint16_t heading = 0;

@@ -1,6 +1,8 @@
 #include "game/space/terrain.h"
 
 #include "game/transaction/constants.h"
+#include "level/collision_mesh.h"
+#include "level/navmesh.h"
 #include "protocol/codec/conversions.h"
 
 namespace nimbara::game {
@@ -25,9 +27,10 @@ Vector3 clamp_position(const Rectangle& bounds, Vector3 position) {
           std::clamp(position.z, 0, max_altitude)};
 }
 
-Terrain::Terrain(const proto::WorldDefinition& definition)
+Terrain::Terrain(const proto::WorldDefinition& definition, level::LevelSet levels)
     : bounds_(from_proto(definition.bounds())),
-      flight_ceiling_(to_quanta(std::clamp(definition.flight_ceiling_m(), 0.0, max_altitude_m))) {
+      flight_ceiling_(to_quanta(std::clamp(definition.flight_ceiling_m(), 0.0, max_altitude_m))),
+      levels_(std::move(levels)) {
   ObjectId id{};
   for (const proto::Building& building : definition.buildings()) {
     // A footprint includes its minimum edges, and a Box excludes all its faces.
@@ -40,6 +43,11 @@ Terrain::Terrain(const proto::WorldDefinition& definition)
     id = get_successor(id);
     buildings_.put(id, InstanceId{building.instance()}, {min - Vector3{1, 1, 1}, max});
   }
+}
+
+const level::LoadedLevel* Terrain::find_level(InstanceId instance) const {
+  const auto entry = levels_.find(instance);
+  return entry == levels_.end() ? nullptr : &entry->second;
 }
 
 Vector3 Terrain::clip_to_bounds(Vector3 position, Vector3 displacement) const {
@@ -59,7 +67,10 @@ bool Terrain::is_path_clear(const Pose& pose, Vector3 displacement) const {
   buildings_.visit_boxes(pose, displacement, [&](ObjectId /*id*/, const Box& box) {
     is_clear = is_clear && clip_displacement(displacement, {&box, 1}) == displacement;
   });
-  return is_clear;
+  const level::LoadedLevel* level = find_level(pose.instance);
+  if (!is_clear || level == nullptr) return is_clear;
+  const Vector3 start = pose.position + Vector3{0, 0, to_quanta(level::agent_step_height_m) + 1};
+  return level->collision && !level->collision->cast_ray(start, start + displacement);
 }
 
 }  // namespace nimbara::game

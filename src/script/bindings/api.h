@@ -10,6 +10,7 @@ void open_object_functions(lua_State* state);
 void open_item_functions(lua_State* state);
 void open_event_functions(lua_State* state);
 void open_spatial_functions(lua_State* state);
+void open_level_functions(lua_State* state);
 
 // Sets the metatable of objects.
 void open_object_properties(lua_State* state);

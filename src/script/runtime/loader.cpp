@@ -73,6 +73,7 @@ void open_environment(lua_State* state, HandlerTable& handlers, const game::Cont
   open_item_functions(state);
   open_event_functions(state);
   open_spatial_functions(state);
+  open_level_functions(state);
   lua_setglobal(state, "nimbara");
 
   lua_pushglobaltable(state);

@@ -67,7 +67,9 @@ PresenceRules::PresenceRules(const game::Content& content, const HandlerTable& h
   for (const proto::Zone& zone : content.get_message().zones()) {
     if (!handlers.find(HandlerType::zone_enter, zone.name()).empty() ||
         !handlers.find(HandlerType::zone_leave, zone.name()).empty()) {
-      zones_.push_back({zone.name(), InstanceId{zone.instance()}, from_proto(zone.area())});
+      zones_.push_back({zone.name(), InstanceId{zone.instance()}, from_proto(zone.area()),
+                        zone.has_min_z() ? zone.min_z() : INT32_MIN,
+                        zone.has_max_z() ? zone.max_z() : INT32_MAX});
     }
   }
   std::ranges::sort(zones_, {}, &Zone::name);
@@ -76,12 +78,13 @@ PresenceRules::PresenceRules(const game::Content& content, const HandlerTable& h
 std::int64_t PresenceRules::get_clearance(const Pose& pose) const {
   const std::int64_t x = pose.position.x;
   const std::int64_t y = pose.position.y;
+  const std::int64_t z = pose.position.z;
   std::int64_t clearance = std::numeric_limits<std::int64_t>::max();
-  for (const auto& [name, instance, area] : zones_) {
+  for (const auto& [name, instance, area, min_z, max_z] : zones_) {
     if (instance != pose.instance) continue;
     // Positive outside the zone.
-    const std::int64_t distance =
-        std::max({area.min_x - x, x + 1 - area.max_x, area.min_y - y, y + 1 - area.max_y});
+    const std::int64_t distance = std::max({area.min_x - x, x + 1 - area.max_x, area.min_y - y,
+                                            y + 1 - area.max_y, min_z - z, z + 1 - max_z});
     clearance = std::min(clearance, distance > 0 ? distance - 1 : -distance);
   }
   return clearance;
@@ -89,8 +92,11 @@ std::int64_t PresenceRules::get_clearance(const Pose& pose) const {
 
 std::vector<std::string> PresenceRules::find_zones(const Pose& pose) const {
   std::vector<std::string> names;
-  for (const auto& [name, instance, area] : zones_) {
-    if (instance == pose.instance && area.contains(pose.position)) names.push_back(name);
+  for (const auto& [name, instance, area, min_z, max_z] : zones_) {
+    if (instance == pose.instance && area.contains(pose.position) && pose.position.z >= min_z &&
+        pose.position.z < max_z) {
+      names.push_back(name);
+    }
   }
   return names;
 }

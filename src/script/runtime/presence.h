@@ -42,6 +42,8 @@ class PresenceRules {
     std::string name;
     InstanceId instance{};
     Rectangle area;
+    std::int64_t min_z = 0;
+    std::int64_t max_z = 0;  // Excluded.
   };
 
   // Returns whether every change from `state` to `presence` fits.

@@ -11,7 +11,8 @@ namespace nimbara::simulation {
 
 bool PresenceSource::ZoneWatch::is_exceeded(const Pose& current_pose) const {
   const Vector3 offset = current_pose.position - pose.position;
-  return std::max(std::abs(std::int64_t{offset.x}), std::abs(std::int64_t{offset.y})) > clearance;
+  return std::max({std::abs(std::int64_t{offset.x}), std::abs(std::int64_t{offset.y}),
+                   std::abs(std::int64_t{offset.z})}) > clearance;
 }
 
 void PresenceSource::refresh_root(const Object& root, const RootScriptState& state) {

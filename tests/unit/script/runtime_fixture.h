@@ -41,6 +41,7 @@ class RuntimeFixture : public game::RulesFixture, public Host {
         game::parse_action(alice, action.SerializeAsString(), is_privileged);
     runtime_->prepare_action(alice, is_privileged, parsed);
     game::Transaction transaction = begin_transaction(alice);
+    if (obstacles_ != nullptr) transaction.set_obstacles(*obstacles_);
     Outcome outcome = runtime_->run_action(transaction, *this, parsed, is_privileged);
     writer_.last_counter = transaction.get_editor().get_last_counter();
     record_ = transaction.get_record();
@@ -68,6 +69,7 @@ class RuntimeFixture : public game::RulesFixture, public Host {
 
   std::set<ObjectId> remote_ids_;
   ObjectStore ghosts_;
+  const game::ObstacleMap* obstacles_ = nullptr;
   std::unique_ptr<Runtime> runtime_;
   proto::Transaction record_;  // The latest.
 };
