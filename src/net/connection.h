@@ -13,6 +13,7 @@
 
 namespace nimbara::net {
 
+class DownloadServer;
 class HandshakePool;
 class SenderPool;
 class SocketPoller;
@@ -34,6 +35,7 @@ struct ConnectionSetup {
   ConnectionObserver* observer = nullptr;
   Duration handshake_timeout{};
   std::size_t* open_connection_count = nullptr;  // Of the event loop.
+  DownloadServer* download_server = nullptr;
 };
 
 struct TcpLimits {

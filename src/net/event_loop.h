@@ -20,12 +20,15 @@
 
 namespace nimbara::net {
 
+class DownloadServer;
+
 struct HostOptions {
   std::optional<Credentials> credentials;  // Required for peer links; a player has none.
   // "HOST:PORT" accepts peers, "ws://HOST:PORT" or "wss://HOST:PORT" accepts players, and ""
   // accepts nothing. An empty HOST is 127.0.0.1, and port 0 is any free port.
   std::string listen_address;
-  ServerCertificate server_certificate;  // Required to listen on wss://.
+  ServerCertificate server_certificate;       // Required to listen on wss://.
+  DownloadServer* download_server = nullptr;  // Gets the accepted players' requests for levels.
   // The certificates that a dialled wss:// link trusts, in PEM format. Empty: the system's.
   std::filesystem::path gateway_authority_file;
   std::size_t max_accepted_connection_count = 16'384;  // Further connections are closed at once.

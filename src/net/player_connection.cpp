@@ -26,6 +26,7 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
       : Connection(setup, player_limits),
         poller_(poller),
         handshakes_(handshakes),
+        download_server_(setup.download_server),
         tls_context_(std::move(tls_context)) {}
 
   void enqueue(std::string message) override { enqueue_frame(Opcode::binary, std::move(message)); }
@@ -58,11 +59,19 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
                                 // A public server sees failed TLS handshakes all day.
                                 if (!result.error.empty())
                                   return fail(result.error, is_client && result.is_tls_error);
+                                if (result.download_request)
+                                  return start_download(std::move(*result.download_request));
                                 if (const ErrorCode error = transfer_socket())
                                   return fail(error.message());
                                 report_established({});
                                 decode_input(result.frame_bytes);
                               }));
+  }
+
+  void start_download(DownloadRequest request) {
+    if (download_server_ != nullptr)
+      download_server_->start_response(socket_.release(), std::move(tls_), std::move(request));
+    fail("the request is a download");
   }
 
   ErrorCode transfer_socket() {
@@ -176,6 +185,7 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
 
   SocketPoller& poller_;
   HandshakePool& handshakes_;
+  DownloadServer* download_server_;
   std::optional<HandshakePool::StepId> latest_step_id_;
   OpenSslPointer<SSL_CTX> tls_context_;
   std::unique_ptr<TlsSession> tls_;  // Null for ws://.

@@ -185,8 +185,12 @@ void SocketHost::schedule_poll() {
 
 std::shared_ptr<Connection> SocketHost::make_connection(ConnectionId id, const Address& address,
                                                         bool is_accepted) {
-  const ConnectionSetup setup{loop_.context.get_executor(), id, this, options_.handshake_timeout,
-                              &loop_.open_connection_count};
+  const ConnectionSetup setup{loop_.context.get_executor(),
+                              id,
+                              this,
+                              options_.handshake_timeout,
+                              &loop_.open_connection_count,
+                              options_.download_server};
   if (!address.is_websocket) {
     if (!tls_context_) throw std::runtime_error("a peer link needs credentials");
     return make_peer_connection(setup, loop_.senders, *tls_context_);

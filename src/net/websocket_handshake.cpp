@@ -154,11 +154,15 @@ void start_websocket_handshake(Socket& socket, TlsSession* tls, const Address* d
         if (!authority.empty())
           return handshake->stream.async_handshake(authority, target, complete);
         // async_accept alone reads into 1,536 bytes, which a browser's cookies can exceed.
-        beast::http::async_read(handshake->transport, handshake->request_buffer, handshake->request,
-                                [handshake, complete](const ErrorCode& error, std::size_t) {
-                                  if (error) return complete(error);
-                                  handshake->stream.async_accept(handshake->request, complete);
-                                });
+        beast::http::async_read(
+            handshake->transport, handshake->request_buffer, handshake->request,
+            [handshake, complete](const ErrorCode& error, std::size_t) {
+              if (error) return complete(error);
+              if (auto request = parse_download_request(handshake->request.method_string(),
+                                                        handshake->request.target()))
+                return handshake->handler({.download_request = std::move(request)});
+              handshake->stream.async_accept(handshake->request, complete);
+            });
       });
 }
 

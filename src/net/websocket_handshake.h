@@ -5,6 +5,7 @@
 #include <string>
 
 #include "net/asio_types.h"
+#include "net/download_server.h"
 #include "net/handshake_pool.h"
 #include "net/tls_session.h"
 
@@ -14,6 +15,7 @@ struct HandshakeResult {
   std::string error;  // Empty for a success.
   bool is_tls_error = false;
   std::string frame_bytes;  // Read together with the peer's HTTP header: the start of its frames.
+  std::optional<DownloadRequest> download_request;  // Instead of an upgrade; it has no answer yet.
 };
 
 using HandshakeHandler = std::function<void(HandshakeResult result)>;

@@ -1,0 +1,152 @@
+#include "net/download_server.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "net/files.h"
+#include "tests/support/server_certificate.h"
+#include "tests/support/tcp_exchange.h"
+#include "tests/support/temporary_directory.h"
+#include "tests/system/process/loop_thread.h"
+#include "tests/system/process/waiting.h"
+
+namespace nimbara::net {
+namespace {
+
+namespace asio = boost::asio;
+using testing::EndsWith;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+class DownloadServerTest : public testing::Test {
+ protected:
+  DownloadServerTest() {
+    std::ranges::generate(*large_file_, std::mt19937(1));
+    catalog_->replace_files({{"small.glb", std::make_shared<std::string>("contents")},
+                             {"large.glb", large_file_},
+                             {"loading.glb", nullptr}});
+  }
+  ~DownloadServerTest() override {
+    if (host_ != nullptr) loop_.call_function([&] { host_->stop(); });
+  }
+
+  void start_server(const DownloadLimits& limits = {},
+                    HostOptions options = {.listen_address = "ws://127.0.0.1:0"}) {
+    options.download_server = &server_.emplace(catalog_, limits);
+    host_ = &loop_.add_host(options);
+    address_ = loop_.call_function([&] {
+      host_->start(process_);
+      return host_->get_listen_address();
+    });
+  }
+
+  std::string send_request(const std::string& method_and_target) {
+    return exchange_bytes(address_, method_and_target + " HTTP/1.1\r\nHost: city\r\n\r\n");
+  }
+
+  // Reads only the first byte of the response.
+  asio::ip::tcp::socket start_stalled_download() {
+    asio::ip::tcp::socket socket(context_);
+    socket.connect({asio::ip::address_v4::loopback(), parse_address(address_).port});
+    asio::write(socket, asio::buffer(std::string_view("GET /levels/large.glb HTTP/1.1\r\n\r\n")));
+    std::array<char, 1> first_byte{};
+    asio::read(socket, asio::buffer(first_byte));
+    return socket;
+  }
+
+  void wait_for_admission() {
+    wait_until("a download is admitted",
+               [&] { return send_request("GET /levels/small.glb").ends_with("contents"); });
+  }
+
+  std::shared_ptr<std::string> large_file_ = std::make_shared<std::string>(8'000'000, '\0');
+  std::shared_ptr<LevelCatalog> catalog_ = std::make_shared<LevelCatalog>();
+  std::optional<DownloadServer> server_;
+  PassiveProcess process_;
+  LoopThread loop_;
+  Host* host_ = nullptr;
+  std::string address_;
+  asio::io_context context_;
+};
+
+TEST_F(DownloadServerTest, ServesAnImmutableFileToAnyOrigin) {
+  start_server();
+  for (const char* target : {"/levels/small.glb", "/proxy/path/levels/small.glb?key=a/b"}) {
+    EXPECT_THAT(
+        send_request(std::string("GET ") + target),
+        testing::AllOf(StartsWith("HTTP/1.1 200"), HasSubstr("immutable"),
+                       HasSubstr("Access-Control-Allow-Origin: *"), EndsWith("\r\n\r\ncontents")));
+  }
+  EXPECT_THAT(send_request("HEAD /levels/small.glb"),
+              testing::AllOf(HasSubstr("Content-Length: 8\r\n"), EndsWith("\r\n\r\n")));
+  EXPECT_THAT(send_request("GET /levels/other.glb"), StartsWith("HTTP/1.1 404"));
+  EXPECT_THAT(send_request("GET /levels/"), StartsWith("HTTP/1.1 404"));
+  EXPECT_THAT(send_request("DELETE /levels/small.glb"), StartsWith("HTTP/1.1 400"));
+}
+
+TEST_F(DownloadServerTest, ServesALargeFileOverTls) {
+  const TemporaryDirectory directory;
+  const ServerCertificate certificate = make_server_certificate(directory.get_path());
+  start_server({}, {.listen_address = "wss://127.0.0.1:0", .server_certificate = certificate});
+  const std::filesystem::path output_file = directory.get_path() / "level.glb";
+  const std::string command = fmt::format(
+      "curl --silent --fail --noproxy 127.0.0.1 --cacert '{}' --output '{}' "
+      "https://127.0.0.1:{}/levels/large.glb",
+      certificate.chain_file.string(), output_file.string(), parse_address(address_).port);
+  ASSERT_EQ(std::system(command.c_str()), 0) << command;  // NOLINT(bugprone-command-processor)
+  EXPECT_TRUE(read_file(output_file) == *large_file_);
+}
+
+TEST_F(DownloadServerTest, DownloadContinuesWhileTheEventLoopIsBlocked) {
+  start_server();
+  asio::ip::tcp::socket socket = start_stalled_download();
+  std::string response;
+  loop_.call_function([&] {
+    boost::system::error_code end_of_stream;
+    asio::read(socket, asio::dynamic_buffer(response), end_of_stream);
+  });
+  EXPECT_TRUE(response.ends_with(*large_file_));
+}
+
+TEST_F(DownloadServerTest, RequestWaitsForAFileThatIsBeingLoaded) {
+  start_server();
+  auto response =
+      std::async(std::launch::async, [&] { return send_request("GET /levels/loading.glb"); });
+  EXPECT_EQ(response.wait_for(100ms), std::future_status::timeout);
+  catalog_->replace_files({{"loading.glb", std::make_shared<std::string>("loaded")}});
+  EXPECT_THAT(response.get(), EndsWith("\r\n\r\nloaded"));
+}
+
+TEST_F(DownloadServerTest, WaitForAFileHasATimeout) {
+  start_server({.load_timeout = 10ms});
+  EXPECT_THAT(send_request("GET /levels/loading.glb"), StartsWith("HTTP/1.1 503"));
+}
+
+TEST_F(DownloadServerTest, RefusesDownloadsAboveTheLimitUntilOneEnds) {
+  start_server({.max_download_count = 1, .write_timeout = 1h});
+  asio::ip::tcp::socket socket = start_stalled_download();
+  EXPECT_THAT(send_request("GET /levels/small.glb"),
+              testing::AllOf(StartsWith("HTTP/1.1 503"), HasSubstr("Retry-After: 1")));
+  socket.close();
+  wait_for_admission();
+}
+
+TEST_F(DownloadServerTest, EndsADownloadWhoseClientDoesNotRead) {
+  start_server({.max_download_count = 1, .write_timeout = 100ms});
+  const asio::ip::tcp::socket socket = start_stalled_download();
+  wait_for_admission();
+}
+
+TEST_F(DownloadServerTest, DownloadsShareTheBandwidthLimit) {
+  start_server({.megabits_per_second = 256});
+  const Instant start_time = Instant::clock::now();
+  const auto download_file = [&] { return send_request("GET /levels/large.glb"); };
+  auto other_response = std::async(std::launch::async, download_file);
+  EXPECT_TRUE(download_file().ends_with(*large_file_));
+  EXPECT_TRUE(other_response.get().ends_with(*large_file_));
+  EXPECT_GT(Instant::clock::now() - start_time, 480ms);
+}
+
+}  // namespace
+}  // namespace nimbara::net
