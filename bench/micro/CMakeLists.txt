@@ -13,6 +13,9 @@ target_link_libraries(dormant_benchmark PRIVATE nimbara_bench_world nimbara_log)
 add_executable(script_benchmark script_benchmark.cpp)
 target_link_libraries(script_benchmark PRIVATE nimbara_simulation)
 
+add_executable(level_benchmark level_benchmark.cpp)
+target_link_libraries(level_benchmark PRIVATE nimbara_game_space nimbara_physics)
+
 add_executable(history_benchmark history_benchmark.cpp)
 target_link_libraries(history_benchmark PRIVATE nimbara_history_service)
 

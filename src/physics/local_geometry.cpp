@@ -1,0 +1,144 @@
+#include "physics/local_geometry.h"
+
+#include <algorithm>
+#include <glm/geometric.hpp>
+#include <glm/trigonometric.hpp>
+
+#include "level/navmesh.h"
+
+namespace nimbara::physics {
+namespace {
+
+using glm::dvec3;
+
+constexpr double cache_margin_m = 1.5;
+constexpr double max_bevel_width = 0.25 * quanta_per_meter;
+
+dvec3 to_vector(Vector3 offset) { return {offset.x, offset.y, offset.z}; }
+
+// Returns the shortest vector from the segment between `first` and `second` to the z axis between
+// `low` and `high`.
+dvec3 separate_edge(const dvec3& first, const dvec3& second, double low, double high) {
+  const dvec3 edge = second - first;
+  const double squared_width = edge.x * edge.x + edge.y * edge.y;
+  const double line_fraction =
+      squared_width == 0 ? 0 : -(first.x * edge.x + first.y * edge.y) / squared_width;
+  const dvec3 axis_point{
+      0, 0, std::clamp(first.z + std::clamp(line_fraction, 0.0, 1.0) * edge.z, low, high)};
+  const dvec3 edge_point =
+      first +
+      std::clamp(glm::dot(axis_point - first, edge) / glm::dot(edge, edge), 0.0, 1.0) * edge;
+  return dvec3{0, 0, std::clamp(edge_point.z, low, high)} - edge_point;
+}
+
+// Returns the perpendicular from the triangle to `point`, if its foot is inside the triangle.
+std::optional<dvec3> separate_face(const std::array<dvec3, 3>& corners, const dvec3& point) {
+  const dvec3 normal = glm::cross(corners[1] - corners[0], corners[2] - corners[0]);
+  for (std::size_t index = 0; index < corners.size(); ++index) {
+    const dvec3 edge = corners[(index + 1) % 3] - corners[index];
+    if (glm::dot(glm::cross(edge, point - corners[index]), normal) <= 0) return std::nullopt;
+  }
+  return normal * (glm::dot(point - corners[0], normal) / glm::dot(normal, normal));
+}
+
+}  // namespace
+
+Vector3 to_displacement(const dvec3& vector) {
+  return {static_cast<std::int32_t>(std::lround(vector.x)),
+          static_cast<std::int32_t>(std::lround(vector.y)),
+          static_cast<std::int32_t>(std::lround(vector.z))};
+}
+
+void LocalGeometry::cache_triangles(const level::Bounds& box) const {
+  if (cached_box_.overlaps({box.min, box.min}) && cached_box_.overlaps({box.max, box.max})) return;
+  cached_box_ = box.add_margin(to_quanta(cache_margin_m));
+  triangles_.clear();
+  mesh_.visit_triangles(cached_box_, [&](const level::Triangle& triangle) {
+    triangles_.emplace_back(level::Bounds{}, &triangle).first.include_triangle(triangle);
+  });
+}
+
+std::optional<level::RayHit> LocalGeometry::cast_ray(Vector3 start, Vector3 end) const {
+  level::Bounds ray_bounds{start, start};
+  ray_bounds.include_point(end);
+  cache_triangles(ray_bounds);
+  std::optional<level::RayHit> nearest_hit;
+  for (const auto& [bounds, triangle] : triangles_) {
+    if (!bounds.overlaps(ray_bounds)) continue;
+    const auto hit = level::intersect_triangle(*triangle, start, end);
+    if (hit && (!nearest_hit || hit->precedes(*nearest_hit))) nearest_hit = hit;
+  }
+  return nearest_hit;
+}
+
+std::optional<Ground> LocalGeometry::probe_ground(Vector3 feet, std::int32_t max_depth) const {
+  static const double min_normal_z = std::cos(glm::radians(double{level::agent_max_slope_degrees}));
+  const Vector3 top{feet.x, feet.y, std::max(feet.z + to_quanta(level::agent_step_height_m), 0)};
+  const Vector3 bottom{feet.x, feet.y, std::max(feet.z - max_depth, 0)};
+  if (const std::optional<level::RayHit> hit = cast_ray(top, bottom)) {
+    const auto [x, y, z] = hit->normal;
+    return Ground{hit->position.z, {x, y, z}, z >= min_normal_z};
+  }
+  if (bottom.z == 0) return Ground{0, {0, 0, 1}, true};
+  return std::nullopt;
+}
+
+std::optional<Ground> LocalGeometry::find_ground(Vector3 feet, std::int32_t max_depth) const {
+  std::optional<Ground> ground = probe_ground(feet, max_depth);
+  if (!ground || ground->is_walkable) return ground;
+  const Vector3 downhill = to_displacement(
+      glm::normalize(dvec3{ground->normal.x, ground->normal.y, 0}) * max_bevel_width);
+  const std::optional<Ground> tread = probe_ground(feet - downhill, max_depth);
+  ground->is_walkable = tread && tread->is_walkable && tread->height >= ground->height;
+  return ground;
+}
+
+std::optional<Ground> LocalGeometry::find_support(Vector3 feet, std::int32_t max_depth,
+                                                  std::int32_t radius) const {
+  const std::int32_t diagonal = radius * 7 / 10;
+  std::optional<Ground> steep_ground;
+  for (const Vector3 offset : {Vector3{},
+                               {radius, 0},
+                               {-radius, 0},
+                               {0, radius},
+                               {0, -radius},
+                               {diagonal, diagonal},
+                               {diagonal, -diagonal},
+                               {-diagonal, diagonal},
+                               {-diagonal, -diagonal}}) {
+    const std::optional<Ground> ground = find_ground(feet + offset, max_depth);
+    if (ground && ground->is_walkable) return ground;
+    if (!steep_ground) steep_ground = ground;
+  }
+  return steep_ground;
+}
+
+std::optional<dvec3> LocalGeometry::find_overlap(const Capsule& capsule, Vector3 feet) const {
+  const level::Bounds axis{feet + Vector3{0, 0, capsule.lower_height},
+                           feet + Vector3{0, 0, capsule.upper_height}};
+  const level::Bounds capsule_bounds = axis.add_margin(static_cast<std::int32_t>(capsule.radius));
+  cache_triangles(capsule_bounds);
+  std::optional<dvec3> shortest_vector;
+  const auto add_candidate = [&](const std::optional<dvec3>& vector) {
+    if (vector &&
+        glm::length(*vector) < (shortest_vector ? glm::length(*shortest_vector) : capsule.radius)) {
+      shortest_vector = vector;
+    }
+  };
+  for (const auto& [bounds, triangle] : triangles_) {
+    if (!bounds.overlaps(capsule_bounds)) continue;
+    if (level::intersect_triangle(*triangle, axis.min, axis.max)) return dvec3{0, 0, 0};
+    std::array<dvec3, 3> corners{};
+    std::ranges::transform(*triangle, corners.begin(),
+                           [&](Vector3 vertex) { return to_vector(vertex - feet); });
+    add_candidate(separate_face(corners, {0, 0, capsule.lower_height}));
+    add_candidate(separate_face(corners, {0, 0, capsule.upper_height}));
+    for (std::size_t index = 0; index < corners.size(); ++index) {
+      add_candidate(separate_edge(corners[index], corners[(index + 1) % 3], capsule.lower_height,
+                                  capsule.upper_height));
+    }
+  }
+  return shortest_vector;
+}
+
+}  // namespace nimbara::physics

@@ -1,0 +1,45 @@
+// The queries of one move. Those that are close together share one search of the level.
+#pragma once
+
+#include <glm/vec3.hpp>
+
+#include "level/collision_mesh.h"
+#include "physics/constants.h"
+
+namespace nimbara::physics {
+
+struct Ground {
+  std::int32_t height = 0;
+  glm::dvec3 normal{};
+  // It is at most agent_max_slope_degrees steep, or is the bevel of a step.
+  bool is_walkable = false;
+};
+
+class LocalGeometry {
+ public:
+  explicit LocalGeometry(const level::CollisionMesh& mesh) : mesh_(mesh) {}
+
+  [[nodiscard]] std::optional<level::RayHit> cast_ray(Vector3 start, Vector3 end) const;
+  // Returns the highest surface from a step above `feet` to `max_depth` below them. The plane z = 0
+  // is one.
+  [[nodiscard]] std::optional<Ground> find_ground(Vector3 feet, std::int32_t max_depth) const;
+  // Like find_ground, but also tries eight points at `radius`, and prefers a walkable surface.
+  [[nodiscard]] std::optional<Ground> find_support(Vector3 feet, std::int32_t max_depth,
+                                                   std::int32_t radius) const;
+  // Returns the shortest vector from a triangle to the capsule's axis, if it is below the radius.
+  [[nodiscard]] std::optional<glm::dvec3> find_overlap(const Capsule& capsule, Vector3 feet) const;
+
+ private:
+  [[nodiscard]] std::optional<Ground> probe_ground(Vector3 feet, std::int32_t max_depth) const;
+  // Makes triangles_ include every triangle whose bounds overlap `box`.
+  void cache_triangles(const level::Bounds& box) const;
+
+  const level::CollisionMesh& mesh_;
+  mutable level::Bounds cached_box_;
+  mutable std::vector<std::pair<level::Bounds, const level::Triangle*>> triangles_;
+};
+
+// Rounds to quanta.
+[[nodiscard]] Vector3 to_displacement(const glm::dvec3& vector);
+
+}  // namespace nimbara::physics

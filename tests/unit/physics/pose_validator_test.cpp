@@ -1,0 +1,115 @@
+#include "physics/pose_validator.h"
+
+#include "tests/unit/physics/physics_fixture.h"
+
+namespace nimbara::physics {
+namespace {
+
+class PoseValidatorTest : public PhysicsFixture {
+ protected:
+  void skip_step() { advance_report_state(get_mesh(), max_speed_mps, step_duration, state_); }
+
+  Violation report_position(Vector3 position) {
+    skip_step();
+    const ReportState previous_state = state_;
+    const Violation violation = validate_report(get_mesh(), position, state_);
+    EXPECT_TRUE(violation == Violation::none ? state_.position == position
+                                             : state_ == previous_state);
+    return violation;
+  }
+
+  ReportState state_ = make_report_state(make_position(0, 0, 10));
+};
+
+TEST_F(PoseValidatorTest, AcceptsAFreeFallToTheGround) {
+  state_ = make_report_state(make_position(0, 0, 40));
+  for (int step = 0; step < 100; ++step) {
+    const double time_s = step * to_seconds(step_duration);
+    ASSERT_EQ(report_position(make_position(0, 0, std::max(0.0, 40 - 4.905 * time_s * time_s))),
+              Violation::none);
+  }
+}
+
+TEST_F(PoseValidatorTest, CorrectsAtMostOneIn10000HonestReports) {
+  for (const int loss_percent : {0, 10}) {
+    int report_count = 0;
+    int violation_count = 0;
+    for (std::uint32_t seed = 1; seed <= 100; ++seed) {
+      build_random_level(seed);
+      state_ = make_report_state(body_.position);
+      for (int step = 0; step < 500; ++step) {
+        take_random_step();
+        if (static_cast<int>(random_() % 100) < loss_percent) {
+          skip_step();
+          continue;
+        }
+        ++report_count;
+        if (report_position(body_.position) == Violation::none) continue;
+        ++violation_count;
+        body_.position = state_.position;
+      }
+    }
+    EXPECT_LE(violation_count, report_count / 10'000) << loss_percent;
+  }
+}
+
+TEST_F(PoseValidatorTest, NoRateOfReportsGainsSpeed) {
+  add_profile({{-500, 10}, {500, 10}});
+  for (int step = 0; step < 100; ++step) skip_step();
+  EXPECT_EQ(report_position(make_position(2.5, 0, 10)), Violation::too_fast);
+  for (int step = 0; step < 200; ++step)
+    report_position(state_.position + make_position(draw_number(0.3, 2), 0, 0));
+  EXPECT_NEAR(to_meters(state_.position.x), 10 * max_speed_mps, 2.5);
+}
+
+TEST_F(PoseValidatorTest, HoveringEndsWithinOneAndAHalfSeconds) {
+  add_profile({{-50, 10}, {50, 10}});
+  EXPECT_EQ(report_position(make_position(0, 0, 11.6)), Violation::too_high);
+  for (const double height_m : {10.4, 11.0, 11.5}) {
+    ASSERT_EQ(report_position(make_position(0, 0, 10)), Violation::none);
+    int step_count = 0;
+    while (step_count < 100 && report_position(make_position(0, 0, height_m)) == Violation::none)
+      ++step_count;
+    EXPECT_LE(step_count * step_duration, 1500ms);
+    EXPECT_LT(state_.max_height, state_.position.z);
+    for (int step = 0; step < 100; ++step) skip_step();
+  }
+  EXPECT_EQ(report_position(make_position(0, 0, 10)), Violation::none);
+}
+
+TEST_F(PoseValidatorTest, NoSequenceOfReportsClimbsAWallOrASteepSlope) {
+  for (const double top_x_m : {1, 11}) {
+    triangles_.clear();
+    add_profile({{-50, 10}, {1, 10}, {top_x_m, 30}});
+    state_ = make_report_state(make_position(0, 0, 10));
+    for (int step = 0; step < 2'000; ++step) {
+      report_position(state_.position +
+                      make_position(draw_number(-0.1, 0.3), 0, draw_number(-0.3, 0.6)));
+      ASSERT_LT(to_meters(state_.position.z), 11.6);
+    }
+  }
+}
+
+TEST_F(PoseValidatorTest, NoSequenceOfReportsLeavesAClosedRoom) {
+  const level::Bounds room{make_position(-2, -2, 10), make_position(2, 2, 12.2)};
+  add_box(room.min, room.max);
+  add_profile({{-50, 10}, {50, 10}});
+  add_profile({{-50, 8}, {50, 8}});
+  int adopted_count = 0;
+  for (int cheat_count = 0; cheat_count < 10'000;) {
+    const double scale_m = draw_number(0, 2);
+    const Vector3 position = state_.position + Vector3{to_quanta(draw_number(-scale_m, scale_m)),
+                                                       to_quanta(draw_number(-scale_m, scale_m)),
+                                                       to_quanta(draw_number(-scale_m, scale_m))};
+    const Vector3 knee = position + make_position(0, 0, 0.5);
+    const bool is_cheat = !room.overlaps({knee, knee});
+    const bool is_adopted = report_position(position) == Violation::none;
+    ASSERT_FALSE(is_cheat && is_adopted);
+    cheat_count += is_cheat;
+    adopted_count += is_adopted;
+  }
+  EXPECT_GT(adopted_count, 5'000);
+}
+
+}  // namespace
+}  // namespace nimbara::physics
