@@ -105,6 +105,8 @@ The [manual](../docs) describes the present.
 - [World files](world-files.md)
 - [Importing a level](level-import.md)
 - [Baking a navmesh](level-navigation.md)
+- [Storing and distributing levels](level-storage.md)
+- [The geometry library](level-geometry-library.md)
 - [`apply` has a completion point](edit-completion.md)
 - [Saved fields across edits](field-history.md)
 - [Script sandbox](script-sandbox.md)

@@ -11,6 +11,7 @@
 #include "cli/world_updater.h"
 #include "operations/map/live_map.h"
 #include "storage/posix_file_system.h"
+#include "world/saved_file.h"
 
 namespace nimbara::cli {
 namespace {
@@ -51,8 +52,11 @@ void run_apply(const ApplyArguments& arguments) {
   const Duration timeout = from_seconds(arguments.timeout_s);
   WorldUpdater updater(find_shard_addresses(arguments.cluster, arguments.timeout_s),
                        load_credentials(arguments.cluster));
-  world::EditBarrier barrier = updater.save_world(world, timeout);
-  if (!arguments.skips_wait) updater.wait_for_completion(barrier, timeout);
+  world::LevelBuilder levels = make_level_builder(arguments.cluster.directory);
+  world::retry_until_saved([&] {
+    world::EditBarrier barrier = updater.save_world(world, levels, timeout);
+    if (!arguments.skips_wait) updater.wait_for_completion(barrier, timeout);
+  });
 }
 
 void run_status(const StatusArguments& arguments) {

@@ -17,6 +17,7 @@
 #include "operations/launcher/local_cluster.h"
 #include "operations/map/live_map.h"
 #include "tools/harness/demo_bots.h"
+#include "world/saved_file.h"
 
 namespace nimbara::cli {
 namespace {
@@ -272,7 +273,9 @@ void run_init(const InitArguments& arguments) {
 }
 
 void run_validate(const ValidateArguments& arguments) {
-  const world::World world = world::load_world(arguments.directory);
+  world::World world = world::load_world(arguments.directory);
+  world::LevelBuilder levels = make_level_builder(arguments.directory);
+  world::retry_until_saved([&] { std::ignore = levels.add_levels(world); });
   print_line(fmt::format(
       "The world files are valid. Types: {}, buildings: {}, zones: {}, placements: {}, scripts: "
       "{}.",

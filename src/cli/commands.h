@@ -9,6 +9,7 @@
 #include "gateway/server/gateway.h"
 #include "log/replica/replica_process.h"
 #include "log_store/dump.h"
+#include "net/download_server.h"
 #include "operations/launcher/deployment.h"
 
 namespace nimbara::cli {
@@ -83,6 +84,7 @@ struct GatewayArguments {
   net::ServerCertificate certificate;  // Empty: in the credentials directory.
   bool allows_plaintext = false;
   GatewayLimits limits;
+  net::DownloadLimits download_limits;
   std::size_t thread_count = get_default_thread_count();
 };
 

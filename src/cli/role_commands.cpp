@@ -152,6 +152,8 @@ void run_gateway(const GatewayArguments& arguments) {
   }
   const std::string advertised_address = check_advertised_address(arguments.advertised_address);
   const auto [replica_addresses, credentials] = load_access(arguments.access, Role::gateway);
+  const auto level_catalog = std::make_shared<LevelCatalog>();
+  net::DownloadServer download_server(level_catalog, arguments.download_limits);
   run_process<Gateway>(
       Role::gateway, arguments.access, {},
       {.handshake_thread_count = arguments.thread_count,
@@ -159,6 +161,7 @@ void run_gateway(const GatewayArguments& arguments) {
       {.credentials = credentials,
        .listen_address = net::format_address(address),
        .server_certificate = get_server_certificate(arguments),
+       .download_server = &download_server,
        .max_accepted_connection_count = arguments.limits.max_connection_count,
        .dial_overrides = arguments.access.dial_overrides},
       GatewayOptions{
@@ -166,7 +169,8 @@ void run_gateway(const GatewayArguments& arguments) {
           .token_secret = credentials.token_secret,
           .limits = arguments.limits,
           .advertised_address = advertised_address,
-          .name = net::is_wildcard(address) ? make_process_name() : net::format_address(address)});
+          .name = net::is_wildcard(address) ? make_process_name() : net::format_address(address),
+          .level_catalog = level_catalog});
 }
 
 }  // namespace nimbara::cli

@@ -91,6 +91,10 @@ void add_gateway_command(CLI::App& app) {
                     "Threads that compute TLS handshakes");
   add_number_option(parser, "--max-connections", limits.max_connection_count, 1, 1'000'000,
                     "Active, standby and unauthenticated together");
+  add_number_option(parser, "--max-downloads", arguments.download_limits.max_download_count, 1,
+                    100'000, "Concurrent downloads of levels");
+  add_number_option(parser, "--download-mbps", arguments.download_limits.megabits_per_second, 1,
+                    1e6, "Megabits per second of all those downloads together");
   add_number_option(parser, "--moves-per-second", limits.moves_per_second, 1, 1e6, "Per player");
   add_number_option(parser, "--actions-per-second", limits.actions_per_second, 1, 1e6,
                     "Per player");

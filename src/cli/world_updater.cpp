@@ -5,6 +5,7 @@
 #include <iostream>
 #include <thread>
 
+#include "cli/commands.h"
 #include "protocol/codec/districts.h"
 #include "protocol/codec/type_lineage.h"
 
@@ -39,7 +40,18 @@ void print_change(const world::PlannedChange& plan) {
 
 }  // namespace
 
-world::EditBarrier WorldUpdater::save_world(const world::World& world, Duration timeout) {
+world::LevelBuilder make_level_builder(const std::filesystem::path& directory) {
+  return {directory, get_default_thread_count(), [](const std::string& file) {
+            std::cout << fmt::format("Baking the navmesh of {}.\n", file) << std::flush;
+          }};
+}
+
+world::EditBarrier WorldUpdater::save_world(world::World world, world::LevelBuilder& levels,
+                                            Duration timeout) {
+  transfer_allowance_ = {};
+  chunks_ =
+      levels.add_levels(world, world.levels.empty() ? proto::WorldDefinition()
+                                                    : fetch_definition(directory_shard, timeout));
   proto::WorldDefinition definition = update_first_shard(world, /*merges_history=*/false, timeout);
   // Each repetition follows a saved change of shard 0.
   while (true) {
@@ -67,7 +79,7 @@ world::EditBarrier WorldUpdater::save_world(const world::World& world, Duration 
 }
 
 void WorldUpdater::wait_for_completion(world::EditBarrier& barrier, Duration timeout) {
-  const Instant deadline = Instant::clock::now() + timeout;
+  const Instant deadline = Instant::clock::now() + timeout + transfer_allowance_;
   while (true) {
     const std::vector<std::string> delays =
         barrier.process_statuses(clients_.fetch_statuses({}, timeout));
@@ -143,7 +155,7 @@ WorldUpdater::CopyResult WorldUpdater::wait_for_copy(proto::WorldDefinition defi
 }
 
 void WorldUpdater::wait_for_version(std::uint64_t version, ShardId shard, Duration timeout) {
-  const Instant deadline = Instant::clock::now() + timeout;
+  const Instant deadline = Instant::clock::now() + timeout + transfer_allowance_;
   while (true) {
     const auto status = clients_.get_client(shard).fetch_status({}, timeout);
     if (!status) throw_missing_leader(shard, timeout);
@@ -175,13 +187,49 @@ proto::WorldDefinition WorldUpdater::fetch_definition(ShardId shard, Duration ti
   return status->definition();
 }
 
+void WorldUpdater::upload_chunks(const proto::WorldDefinition& definition, Duration timeout) {
+  if (definition.levels().empty()) return;
+  proto::StatusRequest request;
+  request.set_includes_chunk_hashes(true);
+  const auto status = clients_.get_client(directory_shard).fetch_status(request, timeout);
+  if (!status) throw_missing_leader(directory_shard, timeout);
+  assets::ChunkMap stored_chunks;
+  for (const std::string& hash : status->chunk_hashes())
+    stored_chunks.try_emplace(assets::decode_hash(hash));
+  const auto missing_hashes = assets::list_missing_chunks(definition, stored_chunks);
+  if (missing_hashes.empty()) return;
+  std::cout << fmt::format("Uploading level chunks: {}.\n", missing_hashes.size()) << std::flush;
+  for (const assets::Hash& hash : missing_hashes) {
+    if (!chunks_.contains(hash))
+      throw LogUnavailable("a concurrent edit has replaced the levels; repeat the command");
+    const Instant next_chunk_time = Instant::clock::now() + assets::chunk_interval;
+    proto::Record record;
+    record.mutable_store_chunk()->set_data(*chunks_.at(hash));
+    propose_record(std::move(record), timeout);
+    transfer_allowance_ += 2 * assets::chunk_interval;
+    std::this_thread::sleep_until(next_chunk_time);
+  }
+}
+
 bool WorldUpdater::propose_change(const proto::ChangeDefinition& change, Duration timeout) {
   proto::Record record;
   *record.mutable_change_definition() = change;
-  const auto reply = clients_.get_client(directory_shard).propose(record, timeout);
+  while (true) {
+    upload_chunks(change.definition(), timeout);
+    // A concurrent change of the definition drops the uploaded chunks.
+    const proto::Verdict verdict = propose_record(record, timeout);
+    if (verdict != proto::VERDICT_MISSING_CHUNK) return verdict == proto::VERDICT_ACCEPTED;
+  }
+}
+
+proto::Verdict WorldUpdater::propose_record(proto::Record record, Duration timeout) {
+  const auto reply = clients_.get_client(directory_shard).propose(std::move(record), timeout);
   if (!reply) throw_missing_leader(directory_shard, timeout);
-  if (reply->verdict() == proto::VERDICT_ACCEPTED) return true;
-  if (reply->verdict() == proto::VERDICT_STALE_DEFINITION) return false;
+  const proto::Verdict verdict = reply->verdict();
+  if (verdict == proto::VERDICT_ACCEPTED || verdict == proto::VERDICT_STALE_DEFINITION ||
+      verdict == proto::VERDICT_MISSING_CHUNK) {
+    return verdict;
+  }
   throw std::runtime_error("the log refused the world files: " + reply->rejection_detail());
 }
 

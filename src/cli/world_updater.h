@@ -4,6 +4,7 @@
 #include "operations/launcher/city_status.h"
 #include "world/change_planner.h"
 #include "world/edit_barrier.h"
+#include "world/level_builder.h"
 
 namespace nimbara::cli {
 
@@ -13,6 +14,9 @@ class LogUnavailable : public std::runtime_error {
   using runtime_error::runtime_error;
 };
 
+// Returns a builder that announces each bake.
+[[nodiscard]] world::LevelBuilder make_level_builder(const std::filesystem::path& directory);
+
 // Shard 0 takes the definition and creates the new placements, which then move to their districts.
 // The other shards copy its definition, so any later update completes an interrupted one.
 class WorldUpdater {
@@ -21,8 +25,10 @@ class WorldUpdater {
       : shard_count_(addresses.size()), clients_(addresses, credentials) {}
 
   // Saves `world` in every shard, and prints what it changes. `timeout` applies to each step.
-  // Throws LogUnavailable, or std::runtime_error if the log refuses the change.
-  [[nodiscard]] world::EditBarrier save_world(const world::World& world, Duration timeout);
+  // Throws LogUnavailable, the errors of `levels`, or std::runtime_error if the log refuses the
+  // change.
+  [[nodiscard]] world::EditBarrier save_world(world::World world, world::LevelBuilder& levels,
+                                              Duration timeout);
   // Returns when the saved edit is in effect everywhere. After `timeout` it throws LogUnavailable,
   // which names the districts; a further call continues the wait.
   void wait_for_completion(world::EditBarrier& barrier, Duration timeout);
@@ -45,11 +51,18 @@ class WorldUpdater {
   void wait_for_version(std::uint64_t version, ShardId shard, Duration timeout);
   [[nodiscard]] std::vector<proto::WorldDefinition> fetch_other_definitions(Duration timeout);
   [[nodiscard]] proto::WorldDefinition fetch_definition(ShardId shard, Duration timeout);
+  // Stores those of chunks_ in shard 0 that `definition` names and that the shard lacks.
+  void upload_chunks(const proto::WorldDefinition& definition, Duration timeout);
   // Returns false if shard 0's version has moved on.
   [[nodiscard]] bool propose_change(const proto::ChangeDefinition& change, Duration timeout);
+  // Throws unless the verdict is an acceptance, a stale definition or a missing chunk.
+  proto::Verdict propose_record(proto::Record record, Duration timeout);
 
   std::size_t shard_count_;
   CityStatusClient clients_;
+  // Both are of the latest save_world.
+  assets::ChunkMap chunks_;
+  Duration transfer_allowance_{};  // Extends the timeout of each step that copies its levels.
 };
 
 }  // namespace nimbara::cli

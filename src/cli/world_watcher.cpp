@@ -34,6 +34,8 @@ void WorldWatcher::poll() {
 }
 
 void WorldWatcher::apply_saved_files() {
+  // The next poll applies them, unless they change again.
+  if (levels_.take_file_change()) return handled_fingerprint_.clear();
   const std::string fingerprint = world::get_source_fingerprint(directory_);
   // An editor may rename a file before it writes the new one, or save several files at once.
   const bool is_stable = std::exchange(seen_fingerprint_, fingerprint) == fingerprint;
@@ -42,7 +44,7 @@ void WorldWatcher::apply_saved_files() {
     const world::SourceFiles files = world::read_source_files(directory_);
     if (world::get_source_fingerprint(directory_) != fingerprint) return;
     warn_of_undetectable_writers(files);
-    barrier_ = updater_.save_world(world::parse_world(files), update_timeout);
+    barrier_ = updater_.save_world(world::parse_world(files), levels_, update_timeout);
   } catch (const LogUnavailable& error) {
     barrier_.reset();  // That of the repeated update replaces it.
     return print_delay(error.what());

@@ -24,6 +24,7 @@ class WorldWatcher {
 
   std::filesystem::path directory_;
   WorldUpdater updater_;
+  world::LevelBuilder levels_ = make_level_builder(directory_);
   std::string seen_fingerprint_;               // At the previous poll.
   std::string handled_fingerprint_;            // Applied or refused.
   std::optional<world::EditBarrier> barrier_;  // Of a saved edit that is not in effect yet.

@@ -1,4 +1,4 @@
-nimbara_add_library(world nimbara_script nimbara_net tomlplusplus::tomlplusplus)
+nimbara_add_library(world nimbara_assets nimbara_level nimbara_script nimbara_net tomlplusplus::tomlplusplus)
 
 # Embeds the files of `nimbara init` as the initializers of a table of {path, contents}.
 set(file_table "")

@@ -9,6 +9,7 @@
 #include <csignal>
 #include <cstdio>
 #include <memory>
+#include <thread>
 
 #include "core/time.h"
 #include "net/files.h"
@@ -20,6 +21,8 @@ namespace fs = std::filesystem;
 
 // Without a lease, a save counts as finished this long after its last write.
 constexpr Duration min_unleased_file_age = 2s;
+constexpr Duration save_timeout = 10s;
+constexpr Duration save_poll_interval = 100ms;
 
 // This kernel does not know all writers of a file on a network or user-space file system.
 bool is_local_file(int descriptor) {
@@ -52,15 +55,35 @@ std::unique_ptr<std::FILE, int (*)(std::FILE*)> open_file(const fs::path& path) 
   return {std::fopen(path.c_str(), "re"), std::fclose};
 }
 
+void check_writers(const fs::path& path, std::FILE* file) {
+  const Lease lease = request_lease(::fileno(file));
+  if (lease == Lease::blocked_by_writer || (lease == Lease::unsupported && has_recent_write(path)))
+    throw IncompleteSave(path.string() + " is still being written");
+}
+
 }  // namespace
 
 std::string read_saved_file(const fs::path& path) {
   const auto file = open_file(path);
   if (!file) throw std::system_error(errno, std::generic_category(), path.string());
-  const Lease lease = request_lease(::fileno(file.get()));
-  if (lease == Lease::blocked_by_writer || (lease == Lease::unsupported && has_recent_write(path)))
-    throw IncompleteSave(path.string() + " is still being written");
+  check_writers(path, file.get());
   return net::read_file(path);
+}
+
+void check_save_finished(const fs::path& path) {
+  if (const auto file = open_file(path)) check_writers(path, file.get());
+}
+
+void retry_until_saved(const std::function<void()>& read_files) {
+  const Instant deadline = Instant::clock::now() + save_timeout;
+  while (true) {
+    try {
+      return read_files();
+    } catch (const IncompleteSave&) {
+      if (Instant::clock::now() >= deadline) throw;
+      std::this_thread::sleep_for(save_poll_interval);
+    }
+  }
 }
 
 bool has_undetectable_writers(const fs::path& path) {

@@ -3,9 +3,7 @@
 #include <fmt/format.h>
 
 #include <deque>
-#include <thread>
 
-#include "core/time.h"
 #include "core/toml_document.h"
 #include "game/transaction/constants.h"
 #include "game/transaction/content.h"
@@ -24,8 +22,7 @@ constexpr std::size_t max_placed_object_count = 1'000'000;
 constexpr double max_building_side_m = 1'000;
 constexpr double max_view_radius_m = 5'000;
 constexpr std::size_t max_world_name_byte_count = 128;
-constexpr Duration save_timeout = 10s;
-constexpr Duration save_poll_interval = 100ms;
+constexpr std::size_t max_level_path_byte_count = 1'024;
 
 void read_view(Section& section, proto::ViewContract& view) {
   constexpr Range<double> radius_range{1, max_view_radius_m};
@@ -41,6 +38,37 @@ void read_view(Section& section, proto::ViewContract& view) {
   if (view.near_radius_m() > view.mid_radius_m() || view.mid_radius_m() > view.far_radius_m()) {
     section.report("", "expected near_radius_m <= mid_radius_m <= far_radius_m");
   }
+}
+
+std::string read_level_path(Section& section, std::string_view key) {
+  const std::optional<std::string> text = section.read_text(key, max_level_path_byte_count);
+  const std::filesystem::path path = std::filesystem::path(text.value_or("")).lexically_normal();
+  if (text && (path.empty() || path.is_absolute() || *path.begin() == ".."))
+    section.report(key, "expected a relative path inside the world directory");
+  return path;
+}
+
+// `level` is a path, or a table that has one.
+std::optional<LevelReference> read_level(Section& parent) {
+  const toml::node* node = parent.find_node("level");
+  if (node == nullptr) return std::nullopt;
+  if (node->is_string()) return LevelReference{read_level_path(parent, "level")};
+  LevelReference level;
+  parent.visit_table("level", [&](Section& section) {
+    section.require_key("file");
+    level = {read_level_path(section, "file"), section.read_boolean("has_navmesh").value_or(true)};
+  });
+  return level;
+}
+
+void read_height_range(Section& section, proto::Zone& zone) {
+  constexpr Range<double> range{0, game::max_altitude_m};
+  if (const auto min_z_m = section.read_number("min_z_m", range))
+    zone.set_min_z(to_quanta(*min_z_m));
+  if (const auto max_z_m = section.read_number("max_z_m", range))
+    zone.set_max_z(to_quanta(*max_z_m));
+  if (zone.has_max_z() && zone.max_z() <= zone.min_z())
+    section.report("max_z_m", "expected a value above min_z_m");
 }
 
 // Reads one kind of definition from all files at a time, so that a name may be used in any file.
@@ -121,6 +149,7 @@ class WorldParser {
 
   void read_instances() {
     std::set<std::uint32_t> ids;
+    if (const auto level = read_level(*main_root_)) world_.levels[0] = *level;
     visit_named_tables("instances", [&](Section& section) {
       section.require_key("id");
       const auto id =
@@ -131,6 +160,7 @@ class WorldParser {
       instance.set_id(id);
       instance.set_name(section.get_name());
       geometry_.add_instance(instance.name(), id);
+      if (const auto level = read_level(section)) world_.levels[id] = *level;
     });
   }
 
@@ -165,6 +195,7 @@ class WorldParser {
       zone.set_name(section.get_name());
       *zone.mutable_area() = geometry_.read_area(section);
       zone.set_instance(geometry_.read_instance(section));
+      read_height_range(section, zone);
     });
     if (const proto::Zone* zone = find_excess_zone(world_.content)) {
       main_root_->report("zones", fmt::format("more than {} zones overlap at a point of \"{}\"",
@@ -256,15 +287,9 @@ proto::WorldDefinition World::make_initial_definition() const {
 World parse_world(const SourceFiles& files) { return WorldParser().parse(files); }
 
 World load_world(const std::filesystem::path& directory) {
-  const Instant deadline = Instant::clock::now() + save_timeout;
-  while (true) {
-    try {
-      return parse_world(read_source_files(directory));
-    } catch (const IncompleteSave&) {
-      if (Instant::clock::now() >= deadline) throw;
-      std::this_thread::sleep_for(save_poll_interval);
-    }
-  }
+  SourceFiles files;
+  retry_until_saved([&] { files = read_source_files(directory); });
+  return parse_world(files);
 }
 
 }  // namespace nimbara::world

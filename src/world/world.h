@@ -21,9 +21,16 @@ struct Placement {
 // Returns the encoded size of its objects.
 [[nodiscard]] std::size_t get_byte_count(const Placement& placement);
 
+// The level of an instance, as the files name it.
+struct LevelReference {
+  std::string file;  // Relative to the world directory, and normalized.
+  bool has_navmesh = true;
+};
+
 struct World {
-  proto::WorldDefinition definition;  // Without shard, districts, version and content.
+  proto::WorldDefinition definition;  // Without shard, districts, version, content and levels.
   proto::Content content;             // Without placement keys.
+  std::map<std::uint32_t, LevelReference> levels;  // By instance; see LevelBuilder.
   std::map<std::string, Placement> placements;
   std::set<std::string> retired_placement_keys;  // Declared as renamed or removed.
   script::HandlerCounts create_handler_counts;

@@ -12,6 +12,7 @@ import type { Request } from "./gateway_connection.js";
 import { type ConnectionEvent, GatewayPair } from "./gateway_pair.js";
 import type { Location, LocationInput, Pose, VectorInput } from "./geometry.js";
 import { Movement } from "./movement.js";
+import { fetchLevel, formatLevelUrl, type Level } from "./level.js";
 import { type Details, parseState, type WorldObject } from "./objects.js";
 import {
   type Inspection,
@@ -90,6 +91,7 @@ export class Client extends Emitter<ClientEvents> {
   readonly #movement = new Movement(this.#view, this.#sendRequest);
   readonly #inspector = new Inspector(this.#sendRequest);
   readonly #privateState = new PrivateStateTracker();
+  readonly #firstGateway: string;
   #login?: { character: WorldObject; world: World };
   #clockRate = 1;
   #timer: ReturnType<typeof setTimeout>; // Of the login or the logout.
@@ -109,6 +111,7 @@ export class Client extends Emitter<ClientEvents> {
     configureTextDecoding();
     const { token, silenceTimeoutMs = 290, loginTimeoutMs = 30_000 } = options;
     const addresses = options.gateways;
+    this.#firstGateway = addresses[0] ?? "";
     const Socket = options.WebSocket ?? DefaultWebSocket;
     this.#queue = new ActionQueue(this.#sendRequest, options.backlog);
     this.#gateways = new GatewayPair(
@@ -175,6 +178,24 @@ export class Client extends Emitter<ClientEvents> {
 
   get standbyGateway(): string | undefined {
     return this.#gateways.standbyAddress;
+  }
+
+  /** Returns where the current gateway serves one of `world.levels`. */
+  getLevelUrl(level: Level): string {
+    return formatLevelUrl(this.activeGateway ?? this.standbyGateway ?? this.#firstGateway, level);
+  }
+
+  /**
+   * Downloads one of `world.levels`. It retries for about 45 s if gateways are busy or fail, but
+   * not once the world has replaced that level.
+   */
+  downloadLevel(level: Level, signal?: AbortSignal): Promise<ArrayBuffer> {
+    return fetchLevel(() => {
+      if ([...this.world.levels.values()].some(({ hash }) => hash === level.hash)) {
+        return this.getLevelUrl(level);
+      }
+      throw new Error(`the world has no level with the hash ${level.hash}`);
+    }, signal);
   }
 
   /** Returns the pose to draw: predicted for the group that this player steers, else interpolated. */

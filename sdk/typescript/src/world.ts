@@ -1,6 +1,7 @@
 // The world definition in meters, with the defaults of the custom fields.
 import { equals, fromBinary } from "@bufbuild/protobuf";
 import { decodeRectangle, QUANTA_PER_METER, type Rectangle } from "./geometry.js";
+import { decodeLevel, type Level } from "./level.js";
 import * as proto from "./protocol.js";
 import { decodeValue, type Fields } from "./values.js";
 
@@ -16,6 +17,9 @@ export interface Building extends Rectangle {
 export interface Zone extends Rectangle {
   name: string;
   instance: number;
+  /** It includes `minZ` and excludes `maxZ`. Both are infinite unless the world's files set them. */
+  minZ: number;
+  maxZ: number;
 }
 
 /** A custom object kind or an item definition. */
@@ -35,6 +39,8 @@ export interface World {
   /** No move gains height above it. */
   flightCeiling: number;
   buildings: readonly Building[];
+  /** By instance. */
+  levels: ReadonlyMap<number, Level>;
   zones: readonly Zone[];
   types: ReadonlyMap<string, ObjectType>;
   channels: readonly { name: string; isOpen: boolean }[];
@@ -80,10 +86,13 @@ export function decodeWorld(definition: proto.WorldDefinition): World {
       instance,
       height: height / QUANTA_PER_METER,
     })),
-    zones: content.zones.map(({ name, instance, area }) => ({
+    levels: new Map(definition.levels.map((level) => [level.instance, decodeLevel(level)])),
+    zones: content.zones.map(({ name, instance, area, minZ, maxZ }) => ({
       ...decodeRectangle(area),
       name,
       instance,
+      minZ: (minZ ?? -Infinity) / QUANTA_PER_METER,
+      maxZ: (maxZ ?? Infinity) / QUANTA_PER_METER,
     })),
     types: new Map(content.types.map((type) => [type.name, decodeType(type)])),
     channels: content.channels.map(({ name, isOpen }) => ({ name, isOpen })),

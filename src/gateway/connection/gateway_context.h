@@ -8,6 +8,7 @@
 #include "gateway/connection/feed_state.h"
 #include "gateway/connection/gateway_options.h"
 #include "gateway/connection/installed_definition.h"
+#include "gateway/connection/level_mirror.h"
 #include "gateway/connection/pending_logouts.h"
 
 namespace nimbara::gateway {
@@ -24,6 +25,7 @@ struct GatewayContext {
   FeedState feeds{environment, options.replica_addresses};
   InstalledDefinition definition;
   LoadState load{environment, feeds.links, options.advertised_address};
+  LevelMirror levels{environment, feeds.links, definition, *options.level_catalog};
   PendingLogouts logouts{feeds.links, feeds.world};
   ActionQuotaTable action_quotas;
   HashMap<std::string, std::vector<PlayerConnection*>> account_connections;  // Not redundant ones.

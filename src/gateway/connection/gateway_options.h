@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "core/level_catalog.h"
 #include "core/limits.h"
 #include "core/time.h"
 
@@ -32,6 +33,8 @@ struct GatewayOptions {
   // clients are told to use it.
   std::string advertised_address;
   std::string name = "gateway";  // In reports of slow machines, without an advertised_address.
+  // The gateway keeps it up to date for a net::DownloadServer.
+  std::shared_ptr<LevelCatalog> level_catalog = std::make_shared<LevelCatalog>();
 };
 
 }  // namespace nimbara

@@ -11,6 +11,7 @@ class InstalledDefinition {
  public:
   // Returns whether the clients' part of `full_definition` differs from the installed one.
   [[nodiscard]] bool install_definition(const proto::WorldDefinition& full_definition);
+  void set_levels(level::LevelSet levels) { terrain_.set_levels(std::move(levels)); }
 
   [[nodiscard]] bool is_installed() const { return change_count_ > 0; }
   [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }

@@ -108,6 +108,7 @@ class Gateway::Server {
   }
 
   [[nodiscard]] bool is_finished() const { return shutdown_.is_finished(); }
+  [[nodiscard]] gateway::LevelMirror& get_levels() { return context_.levels; }
 
  private:
   // While a round is suspended, only players' inputs are handled. Other events keep their order.
@@ -199,16 +200,26 @@ std::size_t Gateway::get_session_count() const { return server_->get_session_cou
 HealthReport Gateway::report_health() { return server_->report_health(); }
 
 void Gateway::handle_connect(ConnectionId connection, const PeerIdentity& peer) {
+  ChunkFetcher& fetcher = server_->get_levels().get_fetcher();
+  if (fetcher.owns_connection(connection)) return fetcher.handle_connect();
   server_->handle_connect(connection, peer);
 }
 
 void Gateway::handle_message(ConnectionId connection, std::string_view message) {
+  ChunkFetcher& fetcher = server_->get_levels().get_fetcher();
+  if (fetcher.owns_connection(connection)) return fetcher.handle_message(message);
   server_->handle_message(connection, message);
 }
 
-void Gateway::handle_disconnect(ConnectionId connection) { server_->handle_disconnect(connection); }
+void Gateway::handle_disconnect(ConnectionId connection) {
+  server_->get_levels().get_fetcher().handle_disconnect(connection);
+  server_->handle_disconnect(connection);
+}
 
-Instant Gateway::poll() { return server_->poll(); }
+Instant Gateway::poll() {
+  const Instant deadline = server_->poll();
+  return std::min(deadline, server_->get_levels().poll());
+}
 
 void Gateway::request_shutdown() { server_->request_shutdown(); }
 

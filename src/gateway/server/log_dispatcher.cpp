@@ -66,6 +66,7 @@ void LogDispatcher::install_definition(const proto::WorldDefinition& definition)
       !context_.definition.install_definition(definition)) {
     return;
   }
+  context_.levels.install_definition(definition);
   feeds.world.install_definition(context_.definition.get_message());
   feeds.scheduler.set_slot_duration(context_.definition.get_policy().slot_duration);
 }

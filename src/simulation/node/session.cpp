@@ -3,7 +3,7 @@
 namespace nimbara::simulation {
 
 Session::Session(Environment& environment, LogLink& link, const WorldClock& clock,
-                 GhostFeed& ghost_feed, const proto::Attached& attached)
+                 GhostFeed& ghost_feed, LevelLoader& levels, const proto::Attached& attached)
     : context_{.environment = environment,
                .clock = clock,
                .saved_doors = ghost_feed.get_doors(),
@@ -11,10 +11,15 @@ Session::Session(Environment& environment, LogLink& link, const WorldClock& cloc
                .session = SessionId{attached.session()},
                .definition = attached.definition(),
                .outbox = Outbox(link, SessionId{attached.session()})},
-      ghost_feed_(ghost_feed) {
+      ghost_feed_(ghost_feed),
+      levels_(levels) {
   ghost_feed.set_districts(attached.definition());
-  context_.scripts.start_load(environment, context_.definition);
-  finish_script_load();
+  start_level_load();
+}
+
+bool Session::is_loading() const {
+  return context_.scripts.is_first_load_pending() ||
+         (is_awaiting_levels_ && context_.scripts.is_unavailable());
 }
 
 void Session::write_resume_position(proto::Attach& attach) const {
@@ -94,6 +99,7 @@ void Session::dispatch_message(proto::FromReplica& message) {
 }
 
 Instant Session::poll() {
+  finish_level_load();
   finish_script_load();
   inbox_.poll();
   Instant deadline = inbox_.has_backlog() ? context_.environment.get_time() : Instant::max();
@@ -126,8 +132,22 @@ void Session::handle_definition(const proto::WorldDefinition& definition) {
   if (definition.version() <= context_.definition.version()) return;
   ghost_feed_.set_districts(definition);
   context_.definition = definition;
-  context_.terrain = game::Terrain(definition);
-  context_.scripts.start_load(context_.environment, definition);
+  start_level_load();
+}
+
+void Session::start_level_load() {
+  levels_.request_levels(context_.definition);
+  context_.terrain = game::Terrain(context_.definition, levels_.get_levels());
+  is_awaiting_levels_ = true;
+  finish_level_load();
+}
+
+// The scripts load afterwards, so they and the version that the node reports imply the levels.
+void Session::finish_level_load() {
+  if (!is_awaiting_levels_ || !levels_.is_complete()) return;
+  is_awaiting_levels_ = false;
+  context_.terrain.set_levels(levels_.get_levels());
+  context_.scripts.start_load(context_.environment, context_.definition);
   finish_script_load();
 }
 

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "level_client/level_loader.h"
 #include "simulation/feed/ghost_feed.h"
 #include "simulation/node/edit_progress_tracker.h"
 #include "simulation/node/grant_receiver.h"
@@ -14,7 +15,7 @@ namespace nimbara::simulation {
 class Session {
  public:
   Session(Environment& environment, LogLink& link, const WorldClock& clock, GhostFeed& ghost_feed,
-          const proto::Attached& attached);
+          LevelLoader& levels, const proto::Attached& attached);
 
   [[nodiscard]] SessionId get_id() const { return context_.session; }
   // Sets the fields that tell a leader which grants and which definition the session has.
@@ -31,7 +32,7 @@ class Session {
   [[nodiscard]] Instant poll();
 
   // The coordinator gives the node no partition meanwhile.
-  [[nodiscard]] bool is_loading() const { return context_.scripts.is_first_load_pending(); }
+  [[nodiscard]] bool is_loading() const;
   void add_loads(proto::Heartbeat& heartbeat) const;
   void add_edit_progress(proto::Heartbeat& heartbeat) const;
   // Subscribes to the doors that the characters may reach soon.
@@ -39,6 +40,8 @@ class Session {
 
  private:
   void dispatch_message(proto::FromReplica& message);
+  void start_level_load();
+  void finish_level_load();
   void finish_script_load();
   void handle_definition(const proto::WorldDefinition& definition);
   void handle_map(const proto::PartitionMap& map);
@@ -51,6 +54,8 @@ class Session {
 
   SessionContext context_;
   GhostFeed& ghost_feed_;
+  LevelLoader& levels_;
+  bool is_awaiting_levels_ = false;  // Those of context_.definition.
   std::map<PartitionId, Partition> partitions_;
   EditProgressTracker edit_progress_{context_, partitions_};
   Inbox inbox_{context_.environment, std::bind_front(&Session::dispatch_message, this),

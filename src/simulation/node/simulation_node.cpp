@@ -39,6 +39,8 @@ SimulationNode::SimulationNode(Environment& environment, SimulationNodeOptions o
 SimulationNode::~SimulationNode() = default;
 
 void SimulationNode::handle_connect(ConnectionId connection, const PeerIdentity& peer) {
+  if (ChunkFetcher& fetcher = levels_.get_fetcher(); fetcher.owns_connection(connection))
+    return fetcher.handle_connect();
   if (!shard_->link.owns_connection(connection))
     return shard_->ghost_feed.handle_connect(connection, peer);
   shard_->link.handle_connect(connection, peer);
@@ -46,6 +48,8 @@ void SimulationNode::handle_connect(ConnectionId connection, const PeerIdentity&
 
 void SimulationNode::handle_message(ConnectionId connection, std::string_view message) {
   if (is_finished_) return;
+  if (ChunkFetcher& fetcher = levels_.get_fetcher(); fetcher.owns_connection(connection))
+    return fetcher.handle_message(message);
   if (!shard_->link.owns_connection(connection))
     return shard_->ghost_feed.handle_message(connection, message);
   std::optional<proto::FromReplica> parsed = shard_->link.handle_message(connection, message);
@@ -56,6 +60,7 @@ void SimulationNode::handle_message(ConnectionId connection, std::string_view me
 void SimulationNode::handle_disconnect(ConnectionId connection) {
   shard_->link.handle_disconnect(connection);
   shard_->ghost_feed.handle_disconnect(connection);
+  levels_.get_fetcher().handle_disconnect(connection);
 }
 
 Instant SimulationNode::poll() {
@@ -76,7 +81,7 @@ Instant SimulationNode::poll() {
     schedule_busy_notices(now);
     send_heartbeat(now);
   }
-  const Instant deadline = std::min(shard_->link.poll(), next_heartbeat_time_);
+  const Instant deadline = std::min({shard_->link.poll(), levels_.poll(), next_heartbeat_time_});
   const Instant session_deadline = session_ ? session_->poll() : Instant::max();
   return std::min({deadline, sample_time, session_deadline, shard_->ghost_feed.poll()});
 }
@@ -227,7 +232,7 @@ void SimulationNode::handle_attached(const proto::Attached& attached) {
     has_opened_session_ = true;
     assignment_deadline_ = Instant::max();
     session_ = std::make_unique<simulation::Session>(environment_, shard_->link, clock_,
-                                                     shard_->ghost_feed, attached);
+                                                     shard_->ghost_feed, levels_, attached);
   }
   session_->resume(attached);
   next_heartbeat_time_ = {};

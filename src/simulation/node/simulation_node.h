@@ -11,6 +11,7 @@
 #include "core/health_report.h"
 #include "core/lateness_monitor.h"
 #include "core/process.h"
+#include "level_client/level_loader.h"
 #include "protocol/pool.pb.h"
 #include "simulation/clock/world_clock.h"
 #include "simulation/feed/ghost_feed.h"
@@ -77,6 +78,9 @@ class SimulationNode final : public Process {
   Environment& environment_;
   SimulationNodeOptions options_;
   std::unique_ptr<ShardAccess> shard_;
+  // Outlasts the sessions, so that a new one has nothing to load.
+  LevelLoader levels_{environment_, Role::simulation,
+                      [this] { return shard_->link.list_connected_members(); }};
   simulation::WorldClock clock_;
   LatenessMonitor lateness_{environment_};
   DelayWindow round_trips_;

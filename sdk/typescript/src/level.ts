@@ -1,0 +1,40 @@
+// The glTF models of a world, which gateways serve over HTTP.
+import type * as proto from "./protocol.js";
+
+const MAX_ATTEMPT_COUNT = 30;
+const RETRY_DELAY_MS = 1000;
+
+/** A `.glb` file in glTF's axes: the city's x, y and z are its x, -z and y. */
+export interface Level {
+  /** The SHA-256 hash of the file, in hexadecimal. */
+  hash: string;
+  byteCount: number;
+}
+
+export function decodeLevel({ model }: proto.Level): Level {
+  return {
+    hash: Array.from(model?.hash ?? [], (byte) => byte.toString(16).padStart(2, "0")).join(""),
+    byteCount: Number(model?.byteCount ?? 0),
+  };
+}
+
+export function formatLevelUrl(gatewayAddress: string, level: Level): string {
+  const url = new URL(gatewayAddress.replace(/^ws/i, "http"));
+  url.pathname = `${url.pathname.replace(/\/$/, "")}/levels/${level.hash}.glb`;
+  return url.href;
+}
+
+/** Calls `getUrl` for each attempt, because the client may have switched to another gateway. */
+export async function fetchLevel(getUrl: () => string, signal?: AbortSignal): Promise<ArrayBuffer> {
+  for (let attemptCount = 1; ; attemptCount++) {
+    const url = getUrl();
+    try {
+      const response = await fetch(url, { signal });
+      if (response.ok) return await response.arrayBuffer();
+      throw new Error(`${url} has the status ${response.status}`);
+    } catch (error) {
+      if (signal?.aborted || attemptCount === MAX_ATTEMPT_COUNT) throw error;
+    }
+    await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS * (1 + Math.random())));
+  }
+}
