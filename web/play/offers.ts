@@ -1,5 +1,5 @@
 // The trade offers that the player has received.
-import { type Client, getDistance, type OfferedItem, type TradeOffer } from "@nimbara/client";
+import { type Client, type OfferedItem, type TradeOffer } from "@nimbara/client";
 import type { ActionSender } from "./action_sender.js";
 import { describeFields, formatCash, getName } from "./appearance.js";
 import { createButton, createElement, getElement, showToast, updateChildren } from "./dom.js";
@@ -10,7 +10,6 @@ import { assignSlots, type Slot } from "./row_slots.js";
 const ACCEPTANCE_DELAY_MS = 1000;
 // A declined offer stays pending in the city until it expires.
 const DECLINED_STORAGE_KEY = "declined-offers";
-const LOCAL_CHAT_RADIUS_M = 20;
 
 function getKey({ offerer, sequence }: TradeOffer): string {
   return `${offerer}:${sequence}`;
@@ -71,24 +70,18 @@ export class Offers {
     this.#actionSender.runAction({ label: `Accept the offer of ${this.#getOffererName(offer)}`, subject: getKey(offer), send });
   }
 
-  // The game rules have no action for a decline, so an emote tells the offerer. It omits the terms, which are private.
+  // The game rules have no action for a decline, so a reply tells the offerer.
   #declineOffer(offer: TradeOffer): void {
-    const { actions, location, objects } = this.#client;
     const name = this.#getOffererName(offer);
     if (this.#actionSender.hasPendingAction(getKey(offer))) {
       return showToast(`You have already accepted the offer of ${name}`, "failure");
-    }
-    const offerer = objects.get(offer.offerer);
-    if (!offerer || getDistance(offerer, location) > LOCAL_CHAT_RADIUS_M) {
-      this.#hideOffer(offer);
-      return showToast(`${name} is too far away to be told of the decline`);
     }
     this.#actionSender.runAction({
       label: `Tell ${name} of the decline`,
       subject: `decline ${getKey(offer)}`,
       send: () => {
         this.#hideOffer(offer);
-        return actions.chat(`/me declines the offer of ${name}`);
+        return this.#client.actions.replyToOffer(offer, `/me declines the offer of ${name}`);
       },
     });
   }

@@ -96,6 +96,9 @@ export function createActions(
     },
     acceptTrade: ({ offerer, sequence }: Pick<TradeOffer, "offerer" | "sequence">) =>
       send({ case: "acceptTrade", value: { offerSequence: BigInt(sequence) } }, offerer),
+    /** Chat that only the sender of a pending offer receives, anywhere in the city. */
+    replyToOffer: ({ offerer }: Pick<TradeOffer, "offerer">, text: string) =>
+      send({ case: "chat", value: { text } }, offerer),
     /** Local chat, unless `channel` is given. The prefix "/me " makes an emote. */
     chat: (text: string, channel = "") => send({ case: "chat", value: { text, channel } }),
     joinChannel: (name: string) => send({ case: "joinChannel", value: { name } }),

@@ -159,7 +159,7 @@ void run_untargeted_rule(Transaction& transaction, const Action& action) {
       return merge_own_stacks(transaction, ObjectId{action.merge_stacks().source()},
                               ObjectId{action.merge_stacks().destination()});
     case Action::kChat:
-      return send_chat(transaction, action.chat());
+      return send_chat(transaction, action.chat(), ObjectId{action.target()});
     case Action::kJoinChannel:
       return join_open_channel(transaction, action.join_channel().name());
     case Action::kLeaveChannel:

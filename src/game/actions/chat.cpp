@@ -4,6 +4,7 @@
 #include <boost/locale/encoding_utf.hpp>
 #include <boost/locale/utf.hpp>
 
+#include "game/actions/trade.h"
 #include "game/transaction/events.h"
 #include "game/transaction/objects.h"
 #include "game/transaction/rate_limit.h"
@@ -72,12 +73,15 @@ void set_channel_membership(Transaction& transaction, ObjectId character,
   transaction.set_state(character, state);
 }
 
-void send_chat(Transaction& transaction, const proto::Action::Chat& chat) {
+void send_chat(Transaction& transaction, const proto::Action::Chat& chat, ObjectId offerer) {
   const Object actor = transaction.get_actor();
   const bool is_emote = chat.text().starts_with(emote_prefix);
   const std::string text = chat.text().substr(is_emote ? emote_prefix.size() : 0);
   require_text(text, max_chat_byte_count);
   require(!is_blank(text), proto::RESULT_MALFORMED);
+  const bool is_reply = offerer != ObjectId{};
+  require(!is_reply || chat.channel().empty(), proto::RESULT_MALFORMED);
+  require(!is_reply || has_offer_from(transaction, offerer), proto::RESULT_NO_SUCH_OFFER);
   require(chat.channel().empty() || is_channel_member(actor, chat.channel()),
           proto::RESULT_NOT_A_MEMBER);
   proto::ServerState state = get_server_state(*actor.data);
@@ -89,7 +93,9 @@ void send_chat(Transaction& transaction, const proto::Action::Chat& chat) {
       make_event("chat", {{"is_emote", make_boolean_value(is_emote)},
                           {"name", make_text_value(get_public_state(*actor.data).name())},
                           {"text", make_text_value(text)}});
-  if (chat.channel().empty()) {
+  if (is_reply) {
+    event.set_character(to_number(offerer));
+  } else if (chat.channel().empty()) {
     proto::Event::Area& area = *event.mutable_area();
     area.set_instance(to_number(actor.pose.instance));
     *area.mutable_center() = to_proto(actor.pose.position);

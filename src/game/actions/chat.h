@@ -15,8 +15,9 @@ void require_text(const std::string& text, std::size_t max_byte_count);
 void set_channel_membership(Transaction& transaction, ObjectId character,
                             const std::string& channel, bool is_member);
 
-// The rules of the actions chat and join_channel.
-void send_chat(Transaction& transaction, const proto::Action::Chat& chat);
+// The rules of the actions chat and join_channel. Unless `offerer` is 0, the chat replies to its
+// trade offer.
+void send_chat(Transaction& transaction, const proto::Action::Chat& chat, ObjectId offerer);
 void join_open_channel(Transaction& transaction, const std::string& channel);
 
 }  // namespace nimbara::game

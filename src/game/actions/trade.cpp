@@ -235,6 +235,12 @@ void accept_trade(Transaction& transaction, ObjectId offerer, std::uint64_t offe
   save_offers(transaction, transaction.get_actor_id(), std::move(offers));
 }
 
+bool has_offer_from(const Transaction& transaction, ObjectId offerer) {
+  return std::ranges::any_of(
+      read_current_offers(transaction, transaction.get_actor()),
+      [&](const Offer& offer) { return ObjectId{offer.shown.offerer()} == offerer; });
+}
+
 Duration find_offer_expiry(const Object& character) {
   Duration expiry = Duration::max();
   const proto::ControllerState state = get_controller_state(*character.data);

@@ -15,6 +15,8 @@ inline constexpr std::size_t max_total_offer_byte_count = 18'432;
 void offer_trade(Transaction& transaction, const Object& partner, const proto::TradeTerms& terms);
 void accept_trade(Transaction& transaction, ObjectId offerer, std::uint64_t offer_sequence);
 
+// Returns whether the actor has an unexpired offer from `offerer`.
+[[nodiscard]] bool has_offer_from(const Transaction& transaction, ObjectId offerer);
 // Returns the world time at which the character's first offer expires, or Duration::max().
 [[nodiscard]] Duration find_offer_expiry(const Object& character);
 // Removes the actor's expired offers.

@@ -25,6 +25,19 @@ TEST_F(ChatTest, LocalChatIsAnAreaEvent) {
   EXPECT_FALSE(get_event_field("is_emote").boolean());
 }
 
+TEST_F(ChatTest, ReplyReachesOnlyTheSenderOfAPendingOffer) {
+  const std::string reply = "chat { text: 'No, thanks' }";
+  EXPECT_EQ(run_as(alice, bob, reply), proto::RESULT_NO_SUCH_OFFER);
+  ASSERT_EQ(run_as(bob, alice, "offer_trade { requested_cash: 1 }"), proto::RESULT_OK);
+  ASSERT_EQ(run_as(alice, bob, reply), proto::RESULT_OK);
+  EXPECT_EQ(ObjectId{events_[0].character()}, bob);
+  EXPECT_FALSE(events_[0].has_area());
+  EXPECT_EQ(run_as(bob, alice, reply), proto::RESULT_NO_SUCH_OFFER);
+  EXPECT_EQ(run_as(alice, bob, "chat { text: 'a' channel: 'police' }"), proto::RESULT_MALFORMED);
+  world_time_ += trade_offer_timeout;
+  EXPECT_EQ(run_as(alice, bob, reply), proto::RESULT_NO_SUCH_OFFER);
+}
+
 TEST_F(ChatTest, RefusesBadText) {
   for (const char* text : {"", "  ", "/me ", "a\nb", "\x1b[2J", "\xc2\x9b"}) {
     EXPECT_EQ(send_text(text), proto::RESULT_MALFORMED) << text;

@@ -1,5 +1,5 @@
 // The play page does not tell the offerer of a decline. --control omits the decline, and expects no message.
-import { IS_CONTROL, expectEqual, findObject, requireOk, waitUntil } from "../../harness/index.js";
+import { IS_CONTROL, expectEqual, findObject, pollCondition, requireOk, waitUntil } from "../../harness/index.js";
 import { PlayCity } from "../../harness/pages.js";
 
 const city = await PlayCity.start();
@@ -18,10 +18,12 @@ await player.waitForText("#balance", "$503");
 await player.sendCommand("/ping");
 await player.submitChat("Bye");
 await waitUntil("the offerer receives the last message", () => messages.includes("Bye"));
-expectEqual("the number of reported declines", messages.filter((text) => text.startsWith("declines the offer of")).length, IS_CONTROL ? 0 : 1);
+const countDeclines = () => messages.filter((text) => text.startsWith("declines the offer of")).length;
+expectEqual("the number of reported declines", countDeclines(), IS_CONTROL ? 0 : 1);
 
 await requireOk(offerer.actions.offerTrade(recipient, { cash: 2 }, {}));
 await requireOk(offerer.actions.call("travel", { x: 90, y: 50 }));
 await player.waitForResults();
+messages.length = 0;
 await player.repeatUntilSent(() => player.clickButton("#offers", "$2", "Decline"));
-expectEqual("whether the page says that a distant offerer is not told", /too far away/.test(await player.readToasts()), true);
+expectEqual("whether an offerer 40 m away is told", await pollCondition(() => countDeclines() === 1, 30_000), true);
