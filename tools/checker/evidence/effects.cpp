@@ -18,6 +18,7 @@ void add_change(std::map<Key, std::int64_t>& changes, const Key& key, std::int64
 
 ChatMessage read_chat_message(const proto::Event& event) {
   ChatMessage message{.channel = event.channel(),
+                      .receiver = ObjectId{event.character()},
                       .instance = InstanceId{event.area().instance()},
                       .center = read_vector(event.area().center()),
                       .radius = event.area().radius()};

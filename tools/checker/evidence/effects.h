@@ -28,7 +28,8 @@ struct ChatMessage {
   std::string text;  // With the prefix of an emote.
   std::string speaker_name;
   std::string channel;
-  // Of local chat.
+  ObjectId receiver{};  // Only a reply to a trade offer has one.
+  // The area of local chat.
   InstanceId instance{};
   Vector3 center;
   std::uint32_t radius = 0;

@@ -37,6 +37,17 @@ void require_text(ActionJudge& judge, std::string_view text, std::size_t max_byt
                 "the text is blank, is not UTF-8 or has a control character");
 }
 
+void require_pending_offer(ActionJudge& judge, std::uint64_t offerer) {
+  const proto::ControllerState state = judge.actor.details->parse_controller_state();
+  std::int64_t expiry_us = INT64_MIN;
+  for (const auto& offer : state.trade_offers()) {
+    if (offer.offerer() == offerer) expiry_us = std::max(expiry_us, offer.expiry_world_time_us());
+  }
+  judge.require(expiry_us > judge.context.min_world_time_us, RESULT_NO_SUCH_OFFER,
+                "the actor has no offer from the target");
+  judge.allow_refusal(expiry_us <= judge.context.max_world_time_us, RESULT_NO_SUCH_OFFER);
+}
+
 void judge_chat(ActionJudge& judge) {
   const Action::Chat& chat = judge.action.chat();
   const SavedDetails& actor = *judge.actor.details;
@@ -45,7 +56,11 @@ void judge_chat(ActionJudge& judge) {
   require_text(judge, text, max_chat_byte_count);
   allow_rate_limit(judge, actor.parse_server_state().chat_world_time_us(), chat_burst_duration);
   ChatMessage message{chat.text(), actor.public_state.name(), chat.channel()};
-  if (chat.channel().empty()) {
+  if (judge.action.target() != 0) {
+    judge.require(chat.channel().empty(), RESULT_MALFORMED, "a reply has a channel");
+    require_pending_offer(judge, judge.action.target());
+    message.receiver = ObjectId{judge.action.target()};
+  } else if (chat.channel().empty()) {
     message.instance = actor.instance;
     message.center = judge.actor.position;
     message.radius = chat_radius;
