@@ -188,6 +188,10 @@ export class Cluster extends ProcessGroup {
     await this.waitForConsole();
   }
 
+  waitUntilConsoleShowsShard(account, shard) {
+    return waitUntil(`the console shows ${account} in shard ${shard}`, async () => (await this.requireApi(`object?object=${account}`)).shard === shard);
+  }
+
   waitForOperations() {
     return waitUntil("no operation is pending", async () => (await this.requireApi("log")).operations.every(({ result }) => result !== "PENDING"));
   }

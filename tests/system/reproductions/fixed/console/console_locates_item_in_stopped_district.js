@@ -6,7 +6,7 @@ const cluster = await Cluster.start({ shardCount: 2, hasConsole: true, tables: '
 const [recipient, sender] = await cluster.connectClients("recipient", "sender");
 const ring = await callAction(sender, "mint", { type: "ring" });
 await teleportPlayer(sender, 1900, 1900);
-await sleep(1000);
+await cluster.waitUntilConsoleShowsShard("sender", 1);
 await cluster.waitForHistory(sender);
 if (!IS_CONTROL) cluster.sendSignal("console", "SIGSTOP");
 await sleep(500); // The replicas answer its outstanding requests.

@@ -5,7 +5,7 @@ import { Cluster, IS_CONTROL, expectEqual, sleep, teleportPlayer, waitUntil } fr
 const cluster = await Cluster.start({ shardCount: 2, hasConsole: true });
 const ada = await cluster.connectClient("ada");
 await teleportPlayer(ada, 1900, 1900);
-await sleep(1000);
+await cluster.waitUntilConsoleShowsShard("ada", 1);
 await cluster.waitForHistory(ada);
 if (!IS_CONTROL) cluster.sendSignal("console", "SIGSTOP");
 await teleportPlayer(ada, 1800, 1800); // The replicas answer the console's outstanding requests.

@@ -5,7 +5,7 @@ import { Cluster, IS_CONTROL, expectEqual, sleep, teleportPlayer } from "../../h
 const cluster = await Cluster.start({ shardCount: 2, hasConsole: true });
 const ada = await cluster.connectClient("ada");
 await teleportPlayer(ada, 1900, 1900);
-await sleep(2000);
+await cluster.waitUntilConsoleShowsShard("ada", 1);
 await cluster.waitForHistory(ada);
 await cluster.stopProcesses(cluster.listReplicaNames(1));
 if (!IS_CONTROL) {

@@ -8,7 +8,7 @@ const shardCount = hasOption("--whole-city") ? 1 : 2;
 const cluster = await Cluster.start({ hasConsole: true, shardCount });
 const [, bob] = await cluster.connectClients("ada", "bob");
 await teleportPlayer(bob, 1500, 50);
-await waitUntil("bob is in the last shard", async () => (await cluster.requireApi("object?object=bob")).shard === shardCount - 1);
+await cluster.waitUntilConsoleShowsShard("bob", shardCount - 1);
 await cluster.waitForHistory(bob);
 await cluster.stopProcesses(cluster.listReplicaNames(shardCount - 1));
 if (!IS_CONTROL) {

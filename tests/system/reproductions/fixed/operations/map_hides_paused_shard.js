@@ -10,7 +10,10 @@ const page = await openMapPage(cluster);
 await page.locator("#totals").evaluate((totals) => {
   new globalThis.MutationObserver(() => (globalThis.hasNegativeRate ||= /-[1-9]/.test(totals.textContent))).observe(totals, { childList: true });
 });
-for (let trial = 0; trial < (IS_CONTROL ? 1 : 10); ++trial) { // An election in shard 0 suppresses the rates.
+// An election in shard 0 suppresses the rates.
+let stableTrialCount = 0;
+for (let trial = 0; trial < (IS_CONTROL ? 1 : 10) && stableTrialCount < 2; ++trial) {
+  const { term } = await cluster.fetchStatus(0);
   await page.locator("#replicas tr").nth(5).waitFor();
   if (!IS_CONTROL) cluster.sendSignal(cluster.listReplicaNames(1), "SIGSTOP");
   if (hasOption("--rates")) {
@@ -20,4 +23,5 @@ for (let trial = 0; trial < (IS_CONTROL ? 1 : 10); ++trial) { // An election in 
     expectEqual("whether a warning names shard 1", await pollCondition(() => warning.isVisible(), 8000), !IS_CONTROL);
   }
   cluster.sendSignal(cluster.listReplicaNames(1), "SIGCONT");
+  if ((await cluster.fetchStatus(0)).term === term) ++stableTrialCount;
 }

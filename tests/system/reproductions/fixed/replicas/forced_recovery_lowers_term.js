@@ -1,6 +1,6 @@
 // After a forced recovery from a survivor that is several terms behind, running nodes and gateways
 // ignored the new leader. In --control the survivor has the latest term.
-import { Cluster, IS_CONTROL, awaitResultCode, expectEqual, sleep } from "../../harness/index.js";
+import { Cluster, IS_CONTROL, awaitResultCode, expectEqual, pollCondition } from "../../harness/index.js";
 
 const cluster = await Cluster.start();
 await cluster.waitForVoters(0, 3);
@@ -11,8 +11,10 @@ for (let round = 0; round < 3; ++round) {
   await cluster.waitForVoters(0, 2, 3);
   const leaderName = await cluster.findLeaderName();
   const followerNames = names.filter((name) => name !== leaderName && cluster.isRunning(name));
+  const logSize = cluster.readLog(leaderName).length;
   cluster.sendSignal(followerNames, "SIGSTOP");
-  await sleep(3500); // The leader resigns without a quorum.
+  // Another replica may have become the leader meanwhile.
+  await pollCondition(() => cluster.readLog(leaderName).includes("lost the quorum", logSize), 3500);
   cluster.sendSignal(followerNames, "SIGCONT");
 }
 await cluster.connectClient("ada");
