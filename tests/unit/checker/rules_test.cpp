@@ -208,6 +208,19 @@ TEST(RulesTest, DetectsChatToOtherAudience) {
   EXPECT_THAT(run.list_safety_violations(), Contains(HasSubstr("other effects than its own")));
 }
 
+TEST(RulesTest, DetectsReplyToOtherCharacterThanOfferer) {
+  GameRun run;
+  const char* reply = "chat { text: 'no' }";
+  ASSERT_EQ(run.run_action(neighbor_id, actor_id, "offer_trade { requested_cash: 1 }").result(),
+            RESULT_OK);
+  EXPECT_EQ(run.run_action(neighbor_id, actor_id, reply).result(), RESULT_NO_SUCH_OFFER);
+  proto::Transaction& transaction = run.run_action(actor_id, neighbor_id, reply);
+  const auto has_rule_violation = Contains(HasSubstr("P13: "));
+  EXPECT_THAT(run.list_safety_violations(), testing::Not(has_rule_violation));
+  transaction.mutable_events(0)->set_character(to_number(actor_id));
+  EXPECT_THAT(run.list_safety_violations(), has_rule_violation);
+}
+
 TEST(RulesTest, AcceptsRateLimitAfterBurst) {
   GameRun run;
   for (const proto::ResultCode code : {RESULT_OK, RESULT_OK, RESULT_RATE_LIMITED}) {
