@@ -36,10 +36,11 @@ sdk: configure
 	cmake --install $(build_directory) --component sdk --prefix "$(PREFIX)"
 	npm pack --silent --workspaces --pack-destination "$(PREFIX)"
 
+# No test has a lower default seed count, so this runs a subset of `make test`.
 check: TESTS = simulator $(patsubst tests/unit/%/CMakeLists.txt,%,$(wildcard tests/unit/*/CMakeLists.txt))
 check: configure
 	cmake --build $(build_directory) --parallel $(JOBS) --target $(TESTS:%=%_tests)
-	NIMBARA_SEED_COUNT=12 $(ctest) --parallel $(JOBS) --no-tests=error
+	NIMBARA_SEED_COUNT=6 $(ctest) --parallel $(JOBS) --no-tests=error
 
 # Tests with a time limit have the label "timing". They run before the others, with six cores each.
 # The reproductions wait for half of their time, so each gets one core instead of two.
