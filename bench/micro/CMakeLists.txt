@@ -10,6 +10,10 @@ target_link_libraries(feed_benchmark PRIVATE nimbara_log)
 add_executable(dormant_benchmark dormant_benchmark.cpp)
 target_link_libraries(dormant_benchmark PRIVATE nimbara_bench_world nimbara_log)
 
+add_executable(record_benchmark record_benchmark.cpp
+               ${CMAKE_SOURCE_DIR}/src/cli/allocator_options.cpp)
+target_link_libraries(record_benchmark PRIVATE nimbara_log)
+
 add_executable(script_benchmark script_benchmark.cpp)
 target_link_libraries(script_benchmark PRIVATE nimbara_simulation)
 
@@ -25,5 +29,6 @@ if(NOT NIMBARA_SANITIZERS)
   # As the nimbara executable does.
   target_link_libraries(apply_benchmark PRIVATE ${JEMALLOC_LIBRARY})
   target_link_libraries(feed_benchmark PRIVATE ${JEMALLOC_LIBRARY})
+  target_link_libraries(record_benchmark PRIVATE ${JEMALLOC_LIBRARY})
   target_link_libraries(checker_benchmark PRIVATE ${JEMALLOC_LIBRARY})
 endif()

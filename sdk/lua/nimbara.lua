@@ -16,6 +16,7 @@
 ---| "item"
 ---| "prop"
 ---| "account"
+---| "record"
 
 ---@class Position
 ---@field x number
@@ -33,7 +34,7 @@
 ---@field type string? The name of its type in the world's files.
 ---@field fields table<string, any> The custom fields of its type. Writable. An assignment saves a copy of a table; see `nimbara.copy_table`.
 ---@field name string Writable.
----@field position Position? Nil for an item or an account.
+---@field position Position? Nil for an item, an account or a record.
 ---@field balance integer
 ---@field quantity integer The units of an item.
 ---@field price integer Of one unit of an item. Writable.
@@ -90,7 +91,7 @@
 ---@field radius? number With `near`; 20 by default.
 
 ---@class ObjectOptions
----@field position? Position Required, except for an account.
+---@field position? Position Required, except for an account or a record.
 ---@field name? string
 ---@field fields? table<string, Value>
 
@@ -111,6 +112,35 @@
 ---@field position Position
 ---@field distance number
 ---@field fields table<string, any> Its public fields.
+
+---@class QueryOptions
+---@field equal? table<string, Value> The values of the index's first fields. False stands for no object.
+---@field min? Value An inclusive bound of the next field.
+---@field max? Value
+---@field prefix? string Instead of `min` and `max`: the start of the next field, a text.
+---@field is_descending? boolean
+---@field limit? integer From 1 to 100; 20 by default.
+---@field cursor? string Continues after the page that returned it.
+
+---@class OnlinePlayerOptions
+---@field channel? string Only its members.
+---@field limit? integer From 1 to 100; 20 by default.
+---@field cursor? string Continues after the page that returned it.
+
+---A copy of an object's state. Reading it fetches nothing, and a write to it is not saved.
+---@class QueryEntry
+---@field object Object
+---@field fields table<string, any>
+---@field name string
+---@field balance integer
+---@field position Position?
+---@field account string? The account name of a character.
+
+---@class Transfer
+---@field time number Seconds since 1970.
+---@field amount integer Negative for a payment.
+---@field counterparty Object? Nil for a mint or a burn.
+---@field action string Such as "buy", "script" or "message".
 
 nimbara = {}
 
@@ -201,6 +231,25 @@ function nimbara.get_object(id) end
 ---@param key string
 ---@return Object?
 function nimbara.find_by_key(key) end
+
+---Returns a page of an index, with live and dormant objects. docs/records.md has the guarantees.
+---@param type string
+---@param index string
+---@param options? QueryOptions
+---@return QueryEntry[] entries
+---@return string? cursor Nil after the last page.
+function nimbara.query_index(type, index, options) end
+
+---Returns a page of the online characters, by id.
+---@param options? OnlinePlayerOptions
+---@return QueryEntry[] entries
+---@return string? cursor Nil after the last page.
+function nimbara.list_online_players(options) end
+
+---Returns the latest changes of the object's balance, newest first. Its type needs a recent_transfer_count.
+---@param object Object
+---@return Transfer[]
+function nimbara.list_recent_transfers(object) end
 
 ---Claims a unique key after this handler commits; on_key_claim gets the outcome. An object has at
 ---most one key.
@@ -383,6 +432,14 @@ function nimbara.set_channel_membership(character, channel, is_member) end
 ---@param name string
 ---@param contents? MessageContents
 function nimbara.send_message(sender, target, name, contents) end
+
+---Sends a message to each online member of a channel, and returns their number.
+---@param sender Object
+---@param channel string
+---@param name string
+---@param contents? {arguments: Value}
+---@return integer
+function nimbara.send_channel_message(sender, channel, name, contents) end
 
 ---Records an event for history and webhooks, and sends it to the players in `audience`.
 ---@param name string

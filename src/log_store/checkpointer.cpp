@@ -17,7 +17,13 @@ constexpr std::uint64_t spare_rate_factor = 2;
 constexpr int part_object_count = 32;
 
 std::uint64_t count_static_bytes(const Authority& authority) {
-  std::uint64_t byte_count = authority.get_store().get_dormant_table().get_byte_count();
+  // A restart replays a whole interval, so records and indexes, which may have 1 GiB, count less.
+  constexpr std::uint64_t page_divisor = 4;
+  const DormantTable& dormant = authority.get_store().get_dormant_table();
+  const std::uint64_t record_byte_count = dormant.get_records().get_pages().get_byte_count();
+  std::uint64_t byte_count =
+      dormant.get_byte_count() - record_byte_count +
+      (record_byte_count + authority.get_state().indexes.get_byte_count()) / page_divisor;
   for (const auto& [hash, chunk] : authority.get_metadata().asset_chunks)
     byte_count += chunk->size();
   return byte_count;
@@ -33,6 +39,7 @@ std::string serialize_state(AuthoritySnapshot state) {
   if (state.metadata.rules_version > 1) objects.swap(state.objects);
   std::erase_if(objects, [](const Object& object) { return object.id == ObjectId{}; });
   std::ranges::sort(objects, {}, &Object::id);
+  const PagedState pages = std::exchange(state.pages, {});
   std::string bytes;
   append_encoded_state(state.to_packed_proto(), bytes);
   proto::ShardState part;
@@ -43,6 +50,10 @@ std::string serialize_state(AuthoritySnapshot state) {
     }
   }
   append_encoded_state(std::move(part), bytes);
+  bytes.reserve(bytes.size() + pages.records.get_pages().get_byte_count() +
+                pages.indexes.get_byte_count());
+  pages.visit_parts(
+      [&](proto::ShardState page_part) { append_encoded_state(std::move(page_part), bytes); });
   return bytes;
 }
 

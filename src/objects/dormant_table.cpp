@@ -31,11 +31,12 @@ std::vector<std::string_view> PackedGroupList::collect_groups() const {
 }
 
 bool DormantTable::has_root(ObjectId id) const {
-  return (group_indexes_.find(id) & held_object_flag) == 0;
+  return (group_indexes_.find(id) & held_object_flag) == 0 || records_.contains(id);
 }
 
-ObjectIndex DormantTable::get_group_index(ObjectId id) const {
-  return group_indexes_.find(id) & ~held_object_flag;
+DormantTable::CacheKey DormantTable::get_cache_key(ObjectId id) const {
+  if (!is_in_group(id)) return {absent_object_index, id};
+  return {group_indexes_.find(id) & ~held_object_flag, ObjectId{}};
 }
 
 const Object* DormantTable::find(ObjectId id) const {
@@ -50,7 +51,7 @@ Object* DormantTable::find_writable(ObjectId id) {
 }
 
 std::span<const ObjectId> DormantTable::get_held_ids(ObjectId holder) const {
-  if (!contains(holder)) return {};
+  if (!is_in_group(holder)) return {};
   const auto& held_ids = get_unpacked_group(holder).held_ids;
   const auto entry = held_ids.find(holder);
   return entry == held_ids.end() ? std::span<const ObjectId>{} : entry->second;
@@ -69,10 +70,15 @@ void DormantTable::insert_group(std::string packed_group, std::span<const Object
 }
 
 std::vector<Object> DormantTable::extract_group(ObjectId id) {
-  const ObjectIndex index = get_group_index(id);
+  const CacheKey key = get_cache_key(id);
+  const ObjectIndex index = key.first;
   std::vector<Object> objects =
       extracted_groups_.emplace_back(std::move(get_unpacked_group(id))).objects;
-  cache_.erase(index);
+  cache_.erase(key);
+  if (index == absent_object_index) {
+    records_.erase_record(id);
+    return objects;
+  }
   for (Object& object : objects) {
     group_indexes_.erase(object.id);
     // An object that outlives the cache must not keep the memory of its whole group.
@@ -99,11 +105,12 @@ void DormantTable::clear_cache() {
 }
 
 DormantTable::UnpackedGroup& DormantTable::get_unpacked_group(ObjectId id) const {
-  const ObjectIndex index = get_group_index(id);
-  const auto [entry, is_new] = cache_.try_emplace(index);
+  const auto [entry, is_new] = cache_.try_emplace(get_cache_key(id));
   UnpackedGroup& group = entry->second;
   if (!is_new) return group;
-  group.objects = unpack_group(groups_.get_group(index));
+  const ObjectIndex index = entry->first.first;
+  group.objects = index == absent_object_index ? std::vector{records_.get_record(id)}
+                                               : unpack_group(groups_.get_group(index));
   for (const Object& object : group.objects) {
     if (!object.is_root()) group.held_ids[object.holder].push_back(object.id);
   }

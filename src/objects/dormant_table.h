@@ -1,4 +1,5 @@
-// The dormant groups of an ObjectStore, each packed with its contents (dormant_group.h).
+// The dormant groups of an ObjectStore, each packed with its contents (dormant_group.h), and
+// its dormant records (record_table.h).
 #pragma once
 
 #include <array>
@@ -7,6 +8,7 @@
 
 #include "objects/id_index.h"
 #include "objects/object.h"
+#include "objects/record_table.h"
 
 namespace nimbara {
 
@@ -32,16 +34,22 @@ class PackedGroupList {
 class DormantTable {
  public:
   [[nodiscard]] bool contains(ObjectId id) const {
-    return object_count_ != 0 && group_indexes_.find(id) != absent_object_index;
+    return is_in_group(id) || records_.contains(id);
   }
   [[nodiscard]] bool has_root(ObjectId id) const;
   [[nodiscard]] const Object* find(ObjectId id) const;
   // The caller may change the result, so collect_writable_ids then names its group.
   [[nodiscard]] Object* find_writable(ObjectId id);
   [[nodiscard]] std::span<const ObjectId> get_held_ids(ObjectId holder) const;
-  [[nodiscard]] std::vector<ObjectId> collect_ids() const { return group_indexes_.collect_ids(); }
-  [[nodiscard]] std::size_t get_object_count() const { return object_count_; }
-  [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
+  [[nodiscard]] std::size_t get_object_count() const {
+    return object_count_ + records_.get_pages().get_entry_count();
+  }
+  [[nodiscard]] std::size_t get_byte_count() const {
+    return byte_count_ + records_.get_pages().get_byte_count();
+  }
+  [[nodiscard]] const RecordTable& get_records() const { return records_; }
+  // Only for additions, of records that are not in the table.
+  [[nodiscard]] RecordTable& get_records() { return records_; }
   [[nodiscard]] const PackedGroupList& get_packed_groups() const { return groups_; }
 
   // `packed_group` is `objects`, none of which is in the table.
@@ -59,17 +67,24 @@ class DormantTable {
     bool is_writable = false;
   };
 
+  // The index of a group and 0, or absent_object_index and the id of a record.
+  using CacheKey = std::pair<ObjectIndex, ObjectId>;
+
+  [[nodiscard]] bool is_in_group(ObjectId id) const {
+    return object_count_ != 0 && group_indexes_.find(id) != absent_object_index;
+  }
   // For both, the table contains `id`.
-  [[nodiscard]] ObjectIndex get_group_index(ObjectId id) const;
+  [[nodiscard]] CacheKey get_cache_key(ObjectId id) const;
   [[nodiscard]] UnpackedGroup& get_unpacked_group(ObjectId id) const;
 
   PackedGroupList groups_;
+  RecordTable records_;
   IdIndex group_indexes_;  // Of every packed object; a held object has held_object_flag.
   std::vector<ObjectIndex> unused_indexes_;
   ObjectIndex next_index_ = 0;
   std::size_t object_count_ = 0;
   std::size_t byte_count_ = 0;
-  mutable std::map<ObjectIndex, UnpackedGroup> cache_;
+  mutable std::map<CacheKey, UnpackedGroup> cache_;
   std::vector<UnpackedGroup> extracted_groups_;  // They keep earlier pointers valid.
 };
 

@@ -43,6 +43,7 @@ void MessageTable::put_message(std::shared_ptr<const proto::Message> message) {
   usage_.add_charge(queued.charge);
   queues_.emplace(key, queued);
   queue_keys_.emplace(queued.id, key);
+  if (message->has_loan()) loan_ids_.insert(queued.id);
   messages_.emplace(queued.id, std::move(message));
 }
 
@@ -50,6 +51,7 @@ void MessageTable::erase_message(MessageId id) {
   if (messages_.erase(id) == 0) return;
   usage_.remove_charge(queues_.extract(queue_keys_.at(id)).mapped().charge);
   queue_keys_.erase(id);
+  loan_ids_.erase(id);
 }
 
 bool MessageTable::has_target(ObjectId target) const { return find_next_target(target) == target; }

@@ -64,6 +64,7 @@ class MessageTable {
 
   [[nodiscard]] const MessageMap& get_messages() const { return messages_; }
   [[nodiscard]] const MessageUsage& get_usage() const { return usage_; }
+  [[nodiscard]] const std::set<MessageId>& get_loan_ids() const { return loan_ids_; }
   [[nodiscard]] bool has_target(ObjectId target) const;
   // Returns the lowest target from `first_id` on that has a message.
   [[nodiscard]] std::optional<ObjectId> find_next_target(ObjectId first_id) const;
@@ -77,6 +78,7 @@ class MessageTable {
   MessageMap messages_;
   std::map<QueueKey, QueuedMessage> queues_;
   HashMap<MessageId, QueueKey> queue_keys_;
+  std::set<MessageId> loan_ids_;
   std::uint64_t last_arrival_number_ = 0;
   MessageUsage usage_;
 };

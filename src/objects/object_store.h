@@ -112,6 +112,10 @@ class ObjectStore {
   void insert_packed_group(std::string packed_group, std::span<const Object> objects) {
     dormant_.insert_group(std::move(packed_group), objects);
   }
+  // For a store that is being loaded, before anything is packed. Throws Rejection.
+  void append_record_page(std::string_view page) {
+    dormant_.get_records().get_pages().append_page(page);
+  }
   [[nodiscard]] const DormantTable& get_dormant_table() const { return dormant_; }
 
   [[nodiscard]] const MessageTable& get_message_table() const { return messages_; }

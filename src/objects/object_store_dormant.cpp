@@ -9,10 +9,12 @@ void ObjectStore::pack_dormant_groups(std::span<const ObjectId> candidate_ids) {
   dormant_.clear_cache();
   for (const ObjectId id : std::exchange(unpacked_root_ids_, {})) pack_group_if_dormant(id);
   for (const ObjectId id : candidate_ids) pack_group_if_dormant(id);
+  dormant_.get_records().get_pages().compress_pages();
 }
 
 void ObjectStore::pack_all_dormant_groups() {
   for (const Object& object : get_elements()) pack_group_if_dormant(object.id);
+  dormant_.get_records().get_pages().compress_pages();
   unused_indexes_ = decltype(unused_indexes_)();  // Unlike clear, this frees the memory.
   indexes_ = {};
   held_ids_ = decltype(held_ids_)();
@@ -43,6 +45,10 @@ void ObjectStore::pack_group_if_dormant(ObjectId root_id) {
     return object.session == SessionId{} && object.layers == 0;
   };
   if (!std::ranges::all_of(objects, is_dormant)) return;
+  if (objects.size() == 1 && fits_record_table(root)) {
+    erase(root_id);
+    return dormant_.get_records().put_record(objects.front());
+  }
   std::optional<std::string> packed_group = pack_group(objects);
   if (!packed_group) return;
   for (auto object = objects.rbegin(); object != objects.rend(); ++object) erase(object->id);

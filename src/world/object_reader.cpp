@@ -9,6 +9,7 @@
 #include "game/transaction/content.h"
 #include "game/transaction/objects.h"
 #include "protocol/codec/conversions.h"
+#include "world/index_reader.h"
 
 namespace nimbara::world {
 namespace {
@@ -17,6 +18,7 @@ constexpr std::int64_t max_stack_size = 1'000'000'000;
 constexpr std::int64_t max_health = 1'000'000;
 constexpr double max_weapon_range_m = 1'000;
 constexpr std::size_t max_placement_byte_count = 4U << 20U;
+constexpr std::string_view record_kind_name = "record";
 constexpr int first_placed_kind = proto::KIND_NPC_PEDESTRIAN;
 
 // Returns the names of the kinds from first_placed_kind on: "door" for KIND_DOOR.
@@ -66,13 +68,16 @@ ObjectReader::ObjectReader(const GeometryReader& geometry)
     type.set_kind(game::to_kind(kind));
     type.set_version(1);
   }
+  // A record is useless without fields, so "record" remains a valid name of a type.
+  std::erase(type_names_, record_kind_name);
+  std::erase_if(types_, [](const auto& type) { return type.kind() == proto::KIND_RECORD; });
 }
 
 proto::TypeDefinition ObjectReader::read_type(Section& section) {
   const std::vector<std::string> kind_names = list_kind_names();
   proto::TypeDefinition type;
   type.set_name(section.get_name());
-  if (std::ranges::count(kind_names, type.name()) != 0) {
+  if (std::ranges::count(kind_names, type.name()) != 0 && type.name() != record_kind_name) {
     section.report("", "this is the name of a built-in kind; choose another");
   }
   if (type.name() == game::character_type_name) {
@@ -90,6 +95,7 @@ proto::TypeDefinition ObjectReader::read_type(Section& section) {
   }
   read_properties(section, type.kind(), *type.mutable_public_state());
   read_field_definitions(section, type);
+  read_index_definitions(section, type);
   type_names_.push_back(type.name());
   types_.push_back(type);
   return type;
@@ -108,7 +114,7 @@ Placement ObjectReader::read_placement(Section& section) {
   }
   Placement placement{.digest = compute_digest(section)};
   proto::Object& root = placement.objects.emplace_back(game::make_root(kind, ObjectId{1}, {}));
-  if (kind == proto::KIND_ACCOUNT) {
+  if (!game::has_position(kind)) {
     root.clear_pose();
     root.clear_layers();
   } else {

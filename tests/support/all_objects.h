@@ -12,6 +12,10 @@ namespace nimbara {
   for (const auto group : store.get_dormant_table().get_packed_groups().collect_groups()) {
     std::ranges::move(unpack_group(group), std::back_inserter(objects));
   }
+  store.get_dormant_table().get_records().visit_records(ObjectId{}, [&](Object record) {
+    objects.push_back(std::move(record));
+    return true;
+  });
   return objects;
 }
 

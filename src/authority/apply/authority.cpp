@@ -80,7 +80,8 @@ AuthoritySnapshot Authority::take_snapshot(std::vector<Object> buffer) const {
   AuthoritySnapshot snapshot{
       .metadata = state_.metadata,
       .objects = std::move(buffer),
-      .dormant_groups = state_.store.get_dormant_table().get_packed_groups()};
+      .dormant_groups = state_.store.get_dormant_table().get_packed_groups(),
+      .pages = {state_.store.get_dormant_table().get_records(), state_.indexes}};
   snapshot.messages.reserve(state_.store.get_messages().size());
   // Loading appends each message to its target's queue, so this order restores the queues.
   const MessageTable& table = state_.store.get_message_table();
@@ -129,6 +130,10 @@ void Authority::dispatch(const proto::Record& record, ApplyResult& result) {
     case proto::Record::kStoreChunk:
       return store_chunk(record.store_chunk().data(), *state_.metadata.definition,
                          state_.metadata.asset_chunks);
+    case proto::Record::kFillIndexes:
+      return WorldInstaller(state_, result).fill_indexes(record.fill_indexes());
+    case proto::Record::kReadBarrier:
+      return;
     case proto::Record::kMoveCursor:
       return move_cursor(record.move_cursor(), state_.metadata.cursors);
     case proto::Record::kImportEntries:

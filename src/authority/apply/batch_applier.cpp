@@ -173,6 +173,7 @@ void BatchApplier::commit_transactions(const StoreEditor& editor, Tick tick) {
   std::vector<const StoreEditor::TouchedObject*> deletions;
   for (const StoreEditor::TouchedObject& touched : editor.get_touched_objects()) {
     Object* object = store_.find(touched.id);
+    state_.indexes.update_keys(touched.before ? &*touched.before : nullptr, object);
     if (object != nullptr) {
       object->tick = tick;
     } else if (!ids_in_transit.contains(touched.id)) {

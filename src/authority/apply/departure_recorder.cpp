@@ -23,6 +23,7 @@ void DepartureRecorder::seal_group(std::span<const ObjectId> members, ShardId de
                                  std::ranges::count(metadata_.recovery_accounts, members[0]) > 0);
   for (const ObjectId id : members) {
     Object root = store_.get(id);
+    state_.indexes.update_keys(&root, nullptr);
     root.epoch = get_successor(root.epoch);
     root.session = {};
     root.partition = {};

@@ -161,6 +161,7 @@ Object& KeyRegistrar::register_character() {
   }
   Object& character =
       store_.put(make_registered_character(*metadata_.definition, ++metadata_.last_counter));
+  state_.indexes.update_keys(nullptr, &character);
   result_.changes.push_back({.id = character.id});
   return character;
 }

@@ -90,6 +90,7 @@ void WorldInstaller::create_world(const proto::CreateWorld& world) {
   metadata_.last_counter = get_object_counter(highest_id);
   metadata_.has_packed_origin = !world.dormant_groups().empty();
   metadata_.definition = std::make_shared<const proto::WorldDefinition>(world.definition());
+  state_.indexes.install_definition(world.definition());
   metadata_.last_session = genesis_session;
   GrantAssigner(state_, result_).list_genesis_session();
 }
@@ -106,6 +107,7 @@ void WorldInstaller::change_definition(const proto::ChangeDefinition& change) {
 
   metadata_.asset_chunks = select_chunks(change.definition(), metadata_.asset_chunks);
   metadata_.definition = std::make_shared<const proto::WorldDefinition>(change.definition());
+  state_.indexes.install_definition(change.definition());
   metadata_.last_counter += change.new_objects_size();
   result_.has_definition_changed = true;
   for (const Object& object : new_objects.get_elements()) {
@@ -118,6 +120,15 @@ void WorldInstaller::change_definition(const proto::ChangeDefinition& change) {
     if (!GrantAssigner(state_, result_).grant_at_home(object))
       GrantAssigner(state_, result_).list_genesis_session();
   }
+}
+
+void WorldInstaller::fill_indexes(const proto::FillIndexes& fill) {
+  if (fill.definition_version() != metadata_.definition->version()) return;
+  for (std::uint64_t id = 0; const std::int64_t delta : fill.id_deltas()) {
+    id += static_cast<std::uint64_t>(delta);
+    state_.indexes.update_keys(nullptr, get_store().find(ObjectId{id}));
+  }
+  if (fill.is_last()) state_.indexes.mark_complete();
 }
 
 }  // namespace nimbara

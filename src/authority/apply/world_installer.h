@@ -11,6 +11,7 @@ class WorldInstaller : RecordApplier {
 
   void create_world(const proto::CreateWorld& world);
   void change_definition(const proto::ChangeDefinition& change);
+  void fill_indexes(const proto::FillIndexes& fill);
 };
 
 }  // namespace nimbara

@@ -168,6 +168,7 @@ RepairedCut repair_cut(std::span<const AuthoritySnapshot> shards) {
       state.clear_sealed_groups();
       state.clear_forwarded_messages();
       state.clear_shard_sequences();
+      state.clear_index_parts();  // The next leader fills the indexes from the repaired objects.
       state = Authority(state).take_snapshot().to_proto();  // Validates and sorts it.
     }
   }

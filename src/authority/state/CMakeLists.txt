@@ -1,2 +1,2 @@
 nimbara_add_library(authority_state nimbara_assets nimbara_authority_editor nimbara_core
-  nimbara_objects nimbara_protocol)
+  nimbara_index nimbara_objects nimbara_protocol)

@@ -38,6 +38,7 @@ std::optional<ShardId> AuthorityState::find_foreign_district(const Object& root)
 
 void AuthorityState::insert_object(Object object) {
   keys.put_key(object.data->unique_key(), object.id);
+  indexes.update_keys(nullptr, &object);
   store.put(std::move(object));
 }
 

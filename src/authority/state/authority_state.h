@@ -10,6 +10,7 @@
 #include "assets/asset.h"
 #include "authority/state/key_index.h"
 #include "authority/state/transfer_state.h"
+#include "index/index_set.h"
 #include "objects/object_store.h"
 #include "protocol/codec/step_history.h"
 #include "protocol/record.pb.h"
@@ -43,12 +44,22 @@ struct ShardMetadata {
   StepHistory steps;                        // From rules version 3.
 };
 
+// The part of a snapshot that may have millions of entries.
+struct PagedState {
+  RecordTable records;
+  IndexSet indexes;
+
+  // Visits messages of bounded size, whose concatenation has record_pages and index_parts.
+  void visit_parts(const std::function<void(proto::ShardState)>& visitor) const;
+};
+
 // A copy of the state that another thread may read.
 struct AuthoritySnapshot {
   ShardMetadata metadata;
   std::vector<Object> objects;
   std::vector<std::shared_ptr<const proto::Message>> messages;  // Each target's in queue order.
   PackedGroupList dormant_groups;
+  PagedState pages;
 
   // Lists every object in `objects`. Equal states give equal messages.
   [[nodiscard]] proto::ShardState to_proto() const;
@@ -56,7 +67,7 @@ struct AuthoritySnapshot {
   [[nodiscard]] proto::ShardState to_packed_proto() const;
 };
 
-// Moves the objects of state.dormant_groups to state.objects. Throws Rejection.
+// Moves the objects of dormant_groups and record_pages to state.objects. Throws Rejection.
 void unpack_dormant_groups(proto::ShardState& state,
                            const HashSet<std::string>& groups_to_keep_packed = {});
 
@@ -70,6 +81,7 @@ struct AuthorityState {
   ShardMetadata metadata;
   ObjectStore store;
   KeyIndex keys;
+  IndexSet indexes;
 
   [[nodiscard]] const proto::Session* find_open_session(SessionId id) const;
   [[nodiscard]] ObjectLocation locate_object(ObjectId id) const;

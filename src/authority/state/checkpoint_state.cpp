@@ -24,6 +24,15 @@ void add_dormant_groups(const AuthoritySnapshot& snapshot, proto::ShardState& st
   }
 }
 
+// `store` has state.objects, none of which is packed yet.
+void load_record_pages(const proto::ShardState& state, ObjectStore& store) {
+  for (const std::string& page : state.record_pages()) store.append_record_page(page);
+  for (const proto::Object& object : state.objects()) {
+    if (store.get_dormant_table().contains(ObjectId{object.id()}))
+      throw_rejection(proto::VERDICT_MALFORMED, "a record page repeats object {}", object.id());
+  }
+}
+
 }  // namespace
 
 void check_rules_version(std::uint32_t version) {
@@ -44,8 +53,29 @@ void unpack_dormant_groups(proto::ShardState& state,
       for (const Object& object : unpack_group(group)) *objects.Add() = to_proto(object);
     }
   }
+  RecordTable records;
+  for (const std::string& page : std::exchange(*state.mutable_record_pages(), {}))
+    records.get_pages().append_page(page);
+  records.visit_records(ObjectId{}, [&](const Object& record) {
+    *objects.Add() = to_proto(record);
+    return true;
+  });
   std::sort(objects.pointer_begin(), objects.pointer_end(),
             [](const auto* left, const auto* right) { return left->id() < right->id(); });
+}
+
+void PagedState::visit_parts(const std::function<void(proto::ShardState)>& visitor) const {
+  constexpr int max_part_page_count = 256;
+  proto::ShardState part;
+  records.get_pages().visit_pages([&](const MapPage& page) {
+    part.add_record_pages(page.encode_page());
+    if (part.record_pages_size() == max_part_page_count) visitor(std::exchange(part, {}));
+  });
+  visitor(std::exchange(part, {}));
+  indexes.visit_parts([&](proto::IndexPart index_part) {
+    *part.add_index_parts() = std::move(index_part);
+    visitor(std::exchange(part, {}));
+  });
 }
 
 proto::ShardState AuthoritySnapshot::to_proto() const {
@@ -89,6 +119,7 @@ proto::ShardState AuthoritySnapshot::to_packed_proto() const {
   for (const ObjectId id : metadata.recovery_accounts) state.add_recovery_accounts(to_number(id));
   metadata.steps.save_steps(state);
   add_dormant_groups(*this, state);
+  pages.visit_parts([&](const proto::ShardState& part) { state.MergeFrom(part); });
   return state;
 }
 
@@ -148,9 +179,12 @@ AuthorityState load_authority_state(const proto::ShardState& state) {
     if (state.has_definition()) check_definition(state.definition());
     metadata.transfers = load_transfer_state(state);
     check_references(loaded.store);
+    load_record_pages(state, loaded.store);
     loaded.store.pack_all_dormant_groups();
     loaded.load_packed_groups(state.dormant_groups());
     metadata.has_packed_origin = !state.dormant_groups().empty();
+    loaded.indexes.install_definition(state.definition());
+    loaded.indexes.load_parts(state.index_parts());
   } catch (const Rejection& rejection) {
     throw std::runtime_error(fmt::format("the shard state at index {} is inconsistent: {}",
                                          state.index(), rejection.detail));

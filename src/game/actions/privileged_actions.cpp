@@ -76,8 +76,8 @@ proto::Object make_held_item(const Object& holder, const CreateObject& request,
 
 proto::Object make_new_root(const Transaction& transaction, const CreateObject& request,
                             proto::Kind kind) {
-  require(request.has_pose() != (kind == proto::KIND_ACCOUNT), proto::RESULT_MALFORMED);
-  if (kind == proto::KIND_ACCOUNT) return make_account(ObjectId{});
+  require(request.has_pose() == has_position(kind), proto::RESULT_MALFORMED);
+  if (!has_position(kind)) return make_account(ObjectId{}, kind);
   Pose pose = from_proto(request.pose());
   pose.velocity = {};
   require_in_bounds(transaction, pose.position);

@@ -33,6 +33,7 @@ Content::Content(proto::Content message) : message_(std::move(message)) {
   sort_by_name(*message_.mutable_types());
   for (proto::TypeDefinition& type : *message_.mutable_types()) {
     sort_by_name(*type.mutable_fields());
+    has_recent_transfers_ |= type.recent_transfer_count() > 0;
   }
 }
 

@@ -4,11 +4,11 @@
 #include <string_view>
 
 #include "objects/object.h"
-#include "protocol/content.pb.h"
+#include "protocol/codec/field_values.h"
 
 namespace nimbara::game {
 
-inline constexpr std::string_view character_type_name = "character";
+using nimbara::character_type_name;
 
 class Content {
  public:
@@ -22,9 +22,12 @@ class Content {
   // Both return nullptr if the world defines no such type.
   [[nodiscard]] const proto::TypeDefinition* find_type(std::string_view name) const;
   [[nodiscard]] const proto::TypeDefinition* find_type(const Object& object) const;
+  // Returns whether any type has a recent_transfer_count.
+  [[nodiscard]] bool has_recent_transfers() const { return has_recent_transfers_; }
 
  private:
   proto::Content message_;
+  bool has_recent_transfers_ = false;
 };
 
 // Returns PublicState.type_name, or character_type_name for a character.

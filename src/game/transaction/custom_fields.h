@@ -20,10 +20,8 @@ template <typename Message>
 }
 
 [[nodiscard]] bool are_equal(const proto::Value& left, const proto::Value& right);
-// Returns whether `value` has the type of `field`, after any lossless numeric conversion of it.
-[[nodiscard]] bool convert_to_field_type(const proto::FieldDefinition& field, proto::Value& value);
-// Returns the value of an object that has not saved `field`.
-[[nodiscard]] proto::Value get_implicit_value(const proto::FieldDefinition& field);
+using nimbara::convert_to_field_type;
+using nimbara::get_implicit_value;
 
 [[nodiscard]] proto::Value get_field(const proto::ObjectData& data,
                                      const proto::FieldDefinition& field);

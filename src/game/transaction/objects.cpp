@@ -119,7 +119,7 @@ proto::Object make_item(ObjectId id, ObjectId holder, std::int64_t price) {
   return item;
 }
 
-proto::Object make_account(ObjectId id) { return make_object(proto::KIND_ACCOUNT, id); }
+proto::Object make_account(ObjectId id, proto::Kind kind) { return make_object(kind, id); }
 
 proto::PublicState get_public_state(const proto::ObjectData& data) {
   return parse_state<proto::PublicState>(data.public_state());

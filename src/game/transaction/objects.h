@@ -26,7 +26,8 @@ inline constexpr std::uint8_t online_character_layers = proto::LAYER_FINE | prot
 [[nodiscard]] proto::Object make_shop(ObjectId id, const Pose& pose, std::int64_t balance);
 [[nodiscard]] proto::Object make_container(ObjectId id, const Pose& pose);
 [[nodiscard]] proto::Object make_item(ObjectId id, ObjectId holder, std::int64_t price);
-[[nodiscard]] proto::Object make_account(ObjectId id);
+// `kind` is KIND_ACCOUNT or KIND_RECORD.
+[[nodiscard]] proto::Object make_account(ObjectId id, proto::Kind kind = proto::KIND_ACCOUNT);
 
 [[nodiscard]] constexpr proto::Kind to_kind(std::uint32_t number) {
   return number <= proto::Kind_MAX ? static_cast<proto::Kind>(number) : proto::KIND_UNKNOWN;
@@ -38,6 +39,11 @@ inline constexpr std::uint8_t online_character_layers = proto::LAYER_FINE | prot
 
 [[nodiscard]] constexpr bool is_npc(proto::Kind kind) {
   return kind == proto::KIND_NPC_PEDESTRIAN || kind == proto::KIND_NPC_VEHICLE;
+}
+
+// `kind` is that of a root.
+[[nodiscard]] constexpr bool has_position(proto::Kind kind) {
+  return kind != proto::KIND_ACCOUNT && kind != proto::KIND_RECORD;
 }
 
 // These return the default state for a section that does not parse.

@@ -30,6 +30,7 @@ class GrowthMonitor {
 
   const ObjectStore& store_;
   const ObjectTally& tally_;
+  const IndexSet& indexes_;
   const TransferState& transfers_;
   const MessageUsage& pending_usage_ = store_.get_message_table().get_usage();
   SessionTable& sessions_;

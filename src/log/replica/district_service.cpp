@@ -23,7 +23,10 @@ DistrictService::DistrictService(Environment& environment, const Authority& auth
       fences_(authority, links_, proposer),
       pool_(environment, authority, peers, links_, sessions, coordinator),
       relay_(authority, events, links_),
-      imports_(authority, peers, links_, proposer) {}
+      imports_(authority, peers, links_, proposer),
+      queries_(environment, authority, sessions, links_, proposer),
+      filler_(authority, proposer),
+      migrations_(authority, waker, proposer) {}
 
 void DistrictService::handle_attach(const Request& request) {
   pool_.handle_attach(request.connection, request.message.attach());
@@ -37,6 +40,11 @@ void DistrictService::handle_target_request(const Request& request) {
 
 void DistrictService::handle_key_request(const Request& request) {
   keys_.handle_request({request.connection}, request.message.key_request());
+}
+
+void DistrictService::handle_index_request(const Request& request) {
+  queries_.handle_node_request(sessions_.get_session(request.connection),
+                               request.message.index_request());
 }
 
 void DistrictService::handle_shard_message(ConnectionId connection, const std::string& bytes) {
@@ -69,6 +77,8 @@ void DistrictService::handle_link_message(ConnectionId connection, std::string_v
     locator_.handle_answer(ShardId{answer->source_shard()}, answer->location_answer());
   } else if (answer->has_existence_answer()) {
     searcher_.handle_answer(ShardId{answer->source_shard()}, answer->existence_answer());
+  } else if (answer->has_shard_page()) {
+    queries_.handle_shard_page(ShardId{answer->source_shard()}, answer->shard_page());
   } else if (answer->has_placement() || answer->has_node_moves()) {
     pool_.handle_answer(*answer);
   }
@@ -85,6 +95,8 @@ void DistrictService::subscribe_components(RecordSubscribers& subscribers) {
   subscribers.subscribe(accounting, pool_, {Record::kOpenSession});
   subscribers.subscribe(accounting, searcher_);
   subscribers.subscribe(accounting, claims_, {Record::kDecideKeyClaims});
+  subscribers.subscribe(accounting, queries_);
+  subscribers.subscribe(accounting, filler_, {Record::kFillIndexes});
   subscribers.subscribe(after_grants, imports_, {Record::kImportEntries});
   subscribers.subscribe(after_grants, definitions_);
   subscribers.subscribe(after_grants, keys_, {Record::kObserveShard});
@@ -94,11 +106,12 @@ void DistrictService::subscribe_components(RecordSubscribers& subscribers) {
 Instant DistrictService::poll() {
   const Instant now = environment_.get_time();
   searcher_.erase_abandoned_searches(now);
-  const Instant claim_deadline = claims_.poll(now);
-  if (get_shard_count(*authority_.get_metadata().definition) == 1) return claim_deadline;
+  const Instant local_deadline =
+      std::min({claims_.poll(now), filler_.poll(now), migrations_.poll(now), queries_.poll(now)});
+  if (get_shard_count(*authority_.get_metadata().definition) == 1) return local_deadline;
   relay_.poll();
   const Instant deadline = std::min({outbox_.poll(now), pool_.poll(), definitions_.poll(now)});
-  return std::min({claim_deadline, deadline, links_.poll()});
+  return std::min({local_deadline, deadline, links_.poll()});
 }
 
 void DistrictService::handle_shard_request(ConnectionId connection, proto::ShardMessage request) {
@@ -120,6 +133,8 @@ void DistrictService::handle_shard_request(ConnectionId connection, proto::Shard
     locator_.handle_query(connection, source, request.location_query());
   } else if (request.has_existence_query()) {
     searcher_.handle_query(connection, source, request.existence_query());
+  } else if (request.has_index_request()) {
+    queries_.handle_shard_request(connection, source, request.index_request());
   } else if (request.has_fence_request()) {
     if (!fences_.handle_request(connection, source, request.fence_request())) return;
     outbox_.discard_acknowledgments(source);

@@ -13,6 +13,9 @@
 #include "log/districts/target_resolver.h"
 #include "log/peers/request.h"
 #include "log/pipeline/record_subscribers.h"
+#include "log/queries/index_filler.h"
+#include "log/queries/migration_waker.h"
+#include "log/queries/query_service.h"
 #include "log/recovery/fence_responder.h"
 
 namespace nimbara::shard {
@@ -30,6 +33,7 @@ class DistrictService {
   void handle_attach(const Request& request);
   void handle_target_request(const Request& request);
   void handle_key_request(const Request& request);
+  void handle_index_request(const Request& request);
   // `bytes` is a ToReplica.shard_message.
   void handle_shard_message(ConnectionId connection, const std::string& bytes);
   void handle_disconnect(ConnectionId connection);
@@ -63,6 +67,9 @@ class DistrictService {
   EventRelay relay_;
   RestrictionRelay restrictions_{authority_, links_};
   ImportReceiver imports_;
+  QueryService queries_;
+  IndexFiller filler_;
+  MigrationWaker migrations_;
 };
 
 }  // namespace nimbara::shard

@@ -194,7 +194,7 @@ proto::Action build_spawn(Backend& /*backend*/, const ApiRequest& request) {
   proto::Action action;
   proto::Action::CreateObject& creation = *action.mutable_create_object();
   creation.set_type_name(request.arguments["type"]);
-  for (int kind = proto::KIND_NPC_PEDESTRIAN; kind <= proto::Kind_MAX; ++kind) {
+  for (int kind = proto::KIND_NPC_PEDESTRIAN; kind < proto::KIND_RECORD; ++kind) {
     if (get_kind_name(kind) != creation.type_name()) continue;
     creation.clear_type_name();
     creation.set_kind(static_cast<proto::Kind>(kind));

@@ -74,12 +74,12 @@ int create_object(lua_State* state, Invocation& invocation) {
   if (kind == proto::KIND_ITEM || kind == proto::KIND_PLAYER_CHARACTER) {
     raise_error(state, "create_object makes neither characters nor items; mint_item makes items");
   }
-  if (lua_isnil(state, options) != (kind == proto::KIND_ACCOUNT)) {
-    raise_error(state, "an account has no position, and every other object needs one");
+  if (lua_isnil(state, options) == game::has_position(kind)) {
+    raise_error(state, "an account or a record has no position, and every other object needs one");
   }
   proto::Action::CreateObject request;
   type != nullptr ? request.set_type_name(name) : request.set_kind(kind);
-  if (kind != proto::KIND_ACCOUNT) *request.mutable_pose() = to_proto(read_pose(state, options));
+  if (game::has_position(kind)) *request.mutable_pose() = to_proto(read_pose(state, options));
   const ObjectId id = game::create_object(transaction, Object{}, request);
   if (!invocation.get_handlers().find(HandlerType::create, name).empty())
     invocation.save_script_state(id, {});

@@ -7,6 +7,7 @@
 
 #include "core/time.h"
 #include "objects/object_store.h"
+#include "protocol/index.pb.h"
 
 namespace nimbara::script {
 
@@ -20,6 +21,9 @@ class Host {
   [[nodiscard]] virtual bool request_object(ObjectId id) = 0;
   // Returns id 0 for a free key.
   [[nodiscard]] virtual std::optional<ObjectId> request_key_owner(const std::string& key) = 0;
+  // `handler` is Transaction.handler. Returns nullptr until the page has arrived.
+  [[nodiscard]] virtual const proto::IndexPage* request_page(const std::string& handler,
+                                                             const proto::IndexQuery& query) = 0;
   // Returns saved copies of at least the visible objects within `radius`, or nullptr.
   [[nodiscard]] virtual const ObjectStore* request_ghosts(const Pose& center,
                                                           std::int32_t radius) = 0;

@@ -71,6 +71,7 @@ void open_environment(lua_State* state, HandlerTable& handlers, const game::Cont
   handlers.open_functions(state, content);
   open_object_functions(state);
   open_item_functions(state);
+  open_query_functions(state);
   open_event_functions(state);
   open_spatial_functions(state);
   open_level_functions(state);

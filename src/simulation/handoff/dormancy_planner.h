@@ -15,7 +15,7 @@ class DormancyPlanner {
   // Call it after ScriptSystem::refresh_root.
   void refresh_root(const Object& root);
   void release_root(ObjectId id) { account_change_times_.erase(id); }
-  // `idle_ids` are characters. It adds the idle accounts.
+  // `idle_ids` are characters. It adds the idle accounts and records. A new record is idle at once.
   [[nodiscard]] std::vector<PlannedHandoff> plan_handoffs(std::vector<ObjectId> idle_ids) const;
 
  private:

@@ -135,6 +135,10 @@ void Partition::handle_key_reply(const proto::KeyReply& reply) {
   if (scripts_.handle_key_reply(reply)) retry_handlers();
 }
 
+void Partition::handle_index_reply(const proto::IndexReply& reply) {
+  if (scripts_.get_jobs().handle_index_reply(reply)) retry_handlers();
+}
+
 void Partition::handle_message(const proto::Message& message) {
   if (message.has_loan()) {
     loans_.receive_loan(message);

@@ -39,6 +39,7 @@ class Partition {
   bool handle_input(proto::Input& input);
   bool handle_target_reply(const proto::TargetReply& reply);
   void handle_key_reply(const proto::KeyReply& reply);
+  void handle_index_reply(const proto::IndexReply& reply);
   // The message's target is in this partition.
   void handle_message(const proto::Message& message);
   void handle_order(const proto::HandoffOrder& order);

@@ -82,6 +82,11 @@ void Session::dispatch_message(proto::FromReplica& message) {
                                           ObjectId{message.key_reply().object()});
       for (auto& [id, partition] : partitions_) partition.handle_key_reply(message.key_reply());
       break;
+    case proto::FromReplica::kIndexReply:
+      if (proto::IndexReply reply; reply.ParseFromString(message.index_reply())) {
+        for (auto& [id, partition] : partitions_) partition.handle_index_reply(reply);
+      }
+      break;
     case proto::FromReplica::kMessage:
       // If the target has left, its next owner gets the message with the grant.
       if (Partition* owner = find_owner(ObjectId{message.message().target()})) {

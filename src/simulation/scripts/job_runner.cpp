@@ -70,6 +70,13 @@ bool JobRunner::handle_key_reply(const proto::KeyReply& reply) {
   return is_awaited;
 }
 
+bool JobRunner::handle_index_reply(const proto::IndexReply& reply) {
+  return std::ranges::any_of(jobs_, [&](Jobs& jobs) {
+    return std::ranges::any_of(jobs,
+                               [&](auto& entry) { return entry.second.handle_index_reply(reply); });
+  });
+}
+
 std::vector<ObjectId> JobRunner::poll_jobs() {
   for (auto& [id, job] : get_jobs(JobType::background)) {
     if (job.poll()) due_ids_.insert(id);

@@ -43,9 +43,10 @@ class JobRunner {
   void erase_job(JobType type, ObjectId root) { get_jobs(type).erase(root); }
   void release_root(ObjectId root);
 
-  // Both return whether a handler waited for the reply.
+  // These return whether a handler waited for the reply.
   bool handle_target_reply(const proto::TargetReply& reply);
   bool handle_key_reply(const proto::KeyReply& reply);
+  bool handle_index_reply(const proto::IndexReply& reply);
   // Repeats requests. Returns the actors whose action can rerun.
   [[nodiscard]] std::vector<ObjectId> poll_jobs();
   [[nodiscard]] Instant get_poll_time() const;

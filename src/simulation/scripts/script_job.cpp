@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration poll_interval = 10ms;
 constexpr Duration key_request_interval = 100ms;
+constexpr Duration min_page_request_interval = 100ms;
+constexpr Duration max_page_request_interval = 1s;
 constexpr Duration timeout = 20s;
 
 }  // namespace
@@ -39,6 +41,16 @@ std::optional<ObjectId> ScriptJob::request_key_owner(const std::string& key) {
   return std::nullopt;
 }
 
+const proto::IndexPage* ScriptJob::request_page(const std::string& handler,
+                                                const proto::IndexQuery& query) {
+  QueryCache::Key key{handler, query.SerializeAsString()};
+  if (const proto::IndexPage* page = queries_.find_page(key)) return page;
+  request_ = PageRequest{std::move(key), context_.scripts.get_definition_version(),
+                         min_page_request_interval};
+  queries_.keep_read_times();
+  return nullptr;
+}
+
 const ObjectStore* ScriptJob::request_ghosts(const Pose& center, std::int32_t radius) {
   const GhostRequest request{center, radius};
   if (are_ghosts_ready(request)) return &context_.ghost_feed.get_ghosts();
@@ -62,6 +74,9 @@ void ScriptJob::start_waiting(std::vector<ObjectId> parties) {
   poll_time_ = request_time_ + poll_interval;
   pin_.record_progress(request_time_);
   request_number_ = ++context_.target_request_count;
+  queries_.rewind_times();
+  // The leader answers a query after the records that precede it.
+  if (std::holds_alternative<PageRequest>(request_)) writer_.flush_transactions();
   send_request();
 }
 
@@ -102,6 +117,13 @@ bool ScriptJob::handle_key_reply(const proto::KeyReply& reply) {
   return true;
 }
 
+bool ScriptJob::handle_index_reply(const proto::IndexReply& reply) {
+  const auto* request = std::get_if<PageRequest>(&request_);
+  if (request == nullptr || reply.request_number() != request_number_) return false;
+  queries_.put_page(request->key, reply.page());
+  return true;
+}
+
 bool ScriptJob::are_ghosts_ready(const GhostRequest& request) {
   const auto& [center, radius] = request;
   const Vector3 extent{radius, radius, 0};
@@ -127,6 +149,10 @@ bool ScriptJob::is_answered() {
   if (std::holds_alternative<Condition>(request_)) return !is_waiting_for_condition();
   if (const auto* request = std::get_if<DefinitionRequest>(&request_))
     return context_.scripts.get_definition_version() > request->outdated_version;
+  if (const auto* request = std::get_if<PageRequest>(&request_)) {
+    return queries_.find_page(request->key) != nullptr ||
+           context_.scripts.get_definition_version() > request->definition_version;
+  }
   if (const auto* request = std::get_if<GhostRequest>(&request_)) return are_ghosts_ready(*request);
   if (const auto* request = std::get_if<KeyRequest>(&request_))
     return key_owners_.contains(*request);
@@ -142,6 +168,13 @@ void ScriptJob::send_request() {
   if (const auto* key = std::get_if<KeyRequest>(&request_)) {
     message.mutable_key_request()->set_key(*key);
     request_time_ = context_.environment.get_time() + key_request_interval;
+  } else if (auto* page = std::get_if<PageRequest>(&request_)) {
+    proto::IndexRequest request;
+    request.set_request_number(request_number_);
+    request.mutable_query()->ParseFromString(page->key.second);
+    message.set_index_request(request.SerializeAsString());
+    request_time_ = context_.environment.get_time() + page->repeat_interval;
+    page->repeat_interval = std::min(2 * page->repeat_interval, max_page_request_interval);
   } else if (const auto* target = std::get_if<ObjectId>(&request_)) {
     request_time_ = poll_time_;
     proto::TargetRequest& request = *message.mutable_target_request();

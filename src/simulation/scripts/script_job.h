@@ -7,6 +7,7 @@
 #include <set>
 #include <variant>
 
+#include "simulation/scripts/query_cache.h"
 #include "simulation/writer/partition_writer.h"
 #include "simulation/writer/party_pin.h"
 
@@ -23,12 +24,16 @@ class ScriptJob final : public script::Host {
   }
   bool request_object(ObjectId id) override;
   std::optional<ObjectId> request_key_owner(const std::string& key) override;
+  const proto::IndexPage* request_page(const std::string& handler,
+                                       const proto::IndexQuery& query) override;
   const ObjectStore* request_ghosts(const Pose& center, std::int32_t radius) override;
   void request_later_definition() override {
     request_ = DefinitionRequest{context_.scripts.get_definition_version()};
   }
   [[nodiscard]] bool has_commit_failed() const override { return has_commit_failed_; }
-  WallTime get_wall_time() override { return context_.environment.get_wall_time(); }
+  WallTime get_wall_time() override {
+    return queries_.repeat_time(context_.environment.get_wall_time());
+  }
   std::uint64_t get_random_seed() override;
 
   // Every later run waits for stopped loans of these roots, if it borrows them.
@@ -48,9 +53,10 @@ class ScriptJob final : public script::Host {
   // Returns whether it has requested an object whose group is too large for a loan.
   [[nodiscard]] bool has_refused_loan() const;
 
-  // Both return false for the answer to another request.
+  // These return false for the answer to another request.
   bool handle_target_reply(const proto::TargetReply& reply);
   bool handle_key_reply(const proto::KeyReply& reply);
+  bool handle_index_reply(const proto::IndexReply& reply);
 
   [[nodiscard]] PartyPin& get_pin() { return pin_; }
   [[nodiscard]] const PartyPin& get_pin() const { return pin_; }
@@ -66,6 +72,13 @@ class ScriptJob final : public script::Host {
     std::uint64_t outdated_version = 0;
   };
 
+  // A later definition also ends the wait, because it may have dropped the index.
+  struct PageRequest {
+    QueryCache::Key key;
+    std::uint64_t definition_version = 0;
+    Duration repeat_interval{};
+  };
+
   [[nodiscard]] bool are_ghosts_ready(const GhostRequest& request);
   [[nodiscard]] bool is_answered();
   void send_request();
@@ -78,9 +91,11 @@ class ScriptJob final : public script::Host {
   // The answers for objects that will not arrive: missing ones, and those too large for a loan.
   std::map<ObjectId, proto::TargetReply::Status> reply_statuses_;
   std::map<KeyRequest, ObjectId> key_owners_;
+  QueryCache queries_;
   bool has_commit_failed_ = false;
 
-  std::variant<ObjectId, KeyRequest, GhostRequest, DefinitionRequest, Condition> request_;
+  std::variant<ObjectId, KeyRequest, PageRequest, GhostRequest, DefinitionRequest, Condition>
+      request_;
   std::uint64_t request_number_ = 0;  // As in TargetRequest.
   Instant request_time_;              // Of the next repetition.
   Instant poll_time_;

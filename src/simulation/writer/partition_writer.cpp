@@ -7,6 +7,7 @@
 #include "game/actions/messages.h"
 #include "game/transaction/custom_fields.h"
 #include "game/transaction/objects.h"
+#include "game/transaction/recent_transfers.h"
 #include "objects/group_extent.h"
 
 namespace nimbara::simulation {
@@ -198,7 +199,11 @@ game::Transaction PartitionWriter::begin_transaction(ObjectId actor, const char*
   return transaction;
 }
 
-void PartitionWriter::update_moved_items(game::Transaction& transaction) {
+void PartitionWriter::add_derived_changes(game::Transaction& transaction) {
+  if (context_.content.has_recent_transfers()) {
+    game::record_recent_transfers(
+        transaction, to_microseconds(context_.environment.get_wall_time().time_since_epoch()));
+  }
   std::ranges::copy(game::relocate_fields_of_moved_items(transaction),
                     std::back_inserter(outdated_items_));
 }

@@ -61,7 +61,7 @@ class PartitionWriter {
     game::Transaction transaction = begin_transaction(actor, name);
     const auto run_rule = [&] {
       rule(transaction);
-      update_moved_items(transaction);
+      add_derived_changes(transaction);
       if (loan_editor_) defer_links(transaction);
     };
     if (transaction.attempt(run_rule) != proto::RESULT_OK || !close_loans(transaction))
@@ -113,7 +113,7 @@ class PartitionWriter {
   [[nodiscard]] Writer make_writer() const;
   [[nodiscard]] game::Transaction begin_transaction(ObjectId actor, const char* name);
   [[nodiscard]] proto::SessionRecord take_record(proto::BatchType type, Slot slot, Tick tick);
-  void update_moved_items(game::Transaction& transaction);
+  void add_derived_changes(game::Transaction& transaction);
   void commit_transaction(game::Transaction& transaction);
   // Returns 0 unless `root` is a copy of the running transaction.
   [[nodiscard]] MessageId find_open_loan(ObjectId root) const;

@@ -24,6 +24,10 @@ class RuntimeFixture : public game::RulesFixture, public Host {
   const ObjectStore* request_ghosts(const Pose& /*center*/, std::int32_t /*radius*/) override {
     return &ghosts_;
   }
+  const proto::IndexPage* request_page(const std::string& /*handler*/,
+                                       const proto::IndexQuery& /*query*/) override {
+    return nullptr;
+  }
   void request_later_definition() override {}
   WallTime get_wall_time() override { return WallTime{1'000s}; }
   std::uint64_t get_random_seed() override { return 1; }

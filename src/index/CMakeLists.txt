@@ -1,0 +1,1 @@
+nimbara_add_library(index nimbara_core nimbara_objects nimbara_protocol)

@@ -1,0 +1,107 @@
+#include "index/query_pages.h"
+
+#include <algorithm>
+
+#include "core/containers.h"
+#include "core/planted_bugs.h"
+
+namespace nimbara {
+namespace {
+
+const proto::ShardSequences& get_sequences(const proto::ShardPage& page, std::uint32_t shard) {
+  const auto entry = std::ranges::find(page.sequences(), shard, &proto::ShardSequences::shard);
+  return entry == page.sequences().end() ? proto::ShardSequences::default_instance() : *entry;
+}
+
+// `imports` are those of the entry's destination from its source.
+bool is_imported(const proto::ShardPage::TransitEntry& transit,
+                 const proto::ShardSequences& imports) {
+  if (transit.has_message_sequence()) return transit.message_sequence() <= imports.last_imported();
+  return transit.group_sequence() <= imports.last_imported_group() ||
+         std::ranges::binary_search(imports.later_imported_groups(), transit.group_sequence());
+}
+
+}  // namespace
+
+proto::IndexEntry make_index_entry(const proto::IndexQuery& query, std::string key,
+                                   const Object& object) {
+  proto::IndexEntry entry;
+  entry.set_key(std::move(key));
+  if (query.omits_objects()) return entry;
+  *entry.mutable_object() = to_proto(object);
+  entry.mutable_object()->mutable_data()->clear_input();
+  return entry;
+}
+
+bool covers_key(const proto::IndexQuery& query, const proto::IndexPage& page,
+                const std::string& key) {
+  return !page.has_more() ||
+         (!page.entries().empty() && !precedes_key(query, page.entries().rbegin()->key(), key));
+}
+
+bool PageBuilder::add_entry(const std::function<proto::IndexEntry()>& make_entry) {
+  if (std::cmp_greater_equal(page_.entries_size(), query_.max_entry_count()) ||
+      byte_count_ >= max_query_page_byte_count) {
+    page_.set_has_more(true);
+    return false;
+  }
+  byte_count_ += (*page_.add_entries() = make_entry()).ByteSizeLong();
+  return true;
+}
+
+proto::IndexPage merge_pages(const proto::IndexQuery& query,
+                             std::span<const proto::IndexPage* const> pages,
+                             std::vector<const proto::IndexEntry*> entries) {
+  std::ranges::stable_sort(entries, [&](const auto* first, const auto* second) {
+    return precedes_key(query, first->key(), second->key());
+  });
+  PageBuilder builder(query);
+  HashSet<ObjectId> ids;
+  for (const proto::IndexEntry* entry : entries) {
+    const auto covers_entry = [&](const auto* page) {
+      return covers_key(query, *page, entry->key());
+    };
+    if (!ids.insert(read_key_id(entry->key())).second) continue;
+    if (!std::ranges::all_of(pages, covers_entry) || !builder.add_entry([&] { return *entry; }))
+      break;
+  }
+  proto::IndexPage merged = builder.take_page();
+  if (std::ranges::any_of(pages, &proto::IndexPage::has_more)) merged.set_has_more(true);
+  return merged;
+}
+
+bool covers_all_transfers(std::span<const proto::ShardPage> pages,
+                          std::span<const std::uint64_t> earlier_indexes) {
+  for (std::uint32_t source = 0; source < pages.size(); ++source) {
+    if (pages[source].forgotten_index() <= earlier_indexes[source]) continue;
+    for (const proto::ShardSequences& forgotten : pages[source].forgotten_sequences()) {
+      if (forgotten.shard() >= pages.size()) continue;
+      const proto::ShardSequences& imports = get_sequences(pages[forgotten.shard()], source);
+      if (imports.last_imported_group() < forgotten.last_sealed_group() ||
+          imports.last_imported() < forgotten.last_forwarded()) {
+        return false;
+      }
+    }
+  }
+  return true;
+}
+
+proto::IndexPage merge_shard_pages(const proto::IndexQuery& query,
+                                   std::span<const proto::ShardPage> pages) {
+  std::vector<const proto::IndexPage*> resident_pages;
+  std::vector<const proto::IndexEntry*> entries;
+  for (std::uint32_t source = 0; source < pages.size(); ++source) {
+    resident_pages.push_back(&pages[source].page());
+    for (const proto::IndexEntry& entry : pages[source].page().entries()) entries.push_back(&entry);
+    for (const proto::ShardPage::TransitEntry& transit : pages[source].transit_entries()) {
+      // After the import, the destination has a later state of the object, or has deleted it.
+      if (transit.destination_shard() < pages.size() && !is_bug_planted("query_omits_transit") &&
+          !is_imported(transit, get_sequences(pages[transit.destination_shard()], source))) {
+        entries.push_back(&transit.entry());
+      }
+    }
+  }
+  return merge_pages(query, resident_pages, std::move(entries));
+}
+
+}  // namespace nimbara

@@ -1,0 +1,46 @@
+// Builds the page of a query from the entries of one shard or of several.
+#pragma once
+
+#include <span>
+
+#include "index/index_key.h"
+
+namespace nimbara {
+
+[[nodiscard]] proto::IndexEntry make_index_entry(const proto::IndexQuery& query, std::string key,
+                                                 const Object& object);
+
+// Returns whether `page` has every entry of its source up to `key`, in the order of the query.
+[[nodiscard]] bool covers_key(const proto::IndexQuery& query, const proto::IndexPage& page,
+                              const std::string& key);
+
+// Limits a page to max_entry_count, and ends it once it has max_query_page_byte_count.
+class PageBuilder {
+ public:
+  explicit PageBuilder(const proto::IndexQuery& query) : query_(query) {}
+
+  // Call it for each entry in the order of the query. Returns false if the page is full.
+  bool add_entry(const std::function<proto::IndexEntry()>& make_entry);
+  [[nodiscard]] proto::IndexPage take_page() { return std::move(page_); }
+
+ private:
+  const proto::IndexQuery& query_;
+  proto::IndexPage page_;
+  std::size_t byte_count_ = 0;
+};
+
+// Returns a page of the first `entries` that each of `pages` covers. An object with
+// several entries keeps its first.
+[[nodiscard]] proto::IndexPage merge_pages(const proto::IndexQuery& query,
+                                           std::span<const proto::IndexPage* const> pages,
+                                           std::vector<const proto::IndexEntry*> entries);
+
+// In both, `pages` are by shard. Returns false if an object may have left one shard before that was
+// read, and have reached another only after that was read. `earlier_indexes` has, by shard, a log
+// index that was applied before any of the reads began.
+[[nodiscard]] bool covers_all_transfers(std::span<const proto::ShardPage> pages,
+                                        std::span<const std::uint64_t> earlier_indexes);
+[[nodiscard]] proto::IndexPage merge_shard_pages(const proto::IndexQuery& query,
+                                                 std::span<const proto::ShardPage> pages);
+
+}  // namespace nimbara

@@ -1,0 +1,64 @@
+#include "index/saved_fields.h"
+
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/wire_format_lite.h>
+
+#include <optional>
+
+#include "protocol/codec/field_values.h"
+
+namespace nimbara {
+namespace {
+
+using google::protobuf::internal::WireFormatLite;
+
+// Removes everything up to the next length-delimited field with `field_number` from `message`, and
+// returns that field's bytes.
+std::optional<std::string_view> take_next_field(std::string_view& message, int field_number) {
+  const std::uint32_t expected_tag =
+      WireFormatLite::MakeTag(field_number, WireFormatLite::WIRETYPE_LENGTH_DELIMITED);
+  google::protobuf::io::CodedInputStream input(
+      reinterpret_cast<const std::uint8_t*>(message.data()), static_cast<int>(message.size()));
+  for (std::uint32_t tag = input.ReadTag(); tag != expected_tag; tag = input.ReadTag()) {
+    if (tag == 0 || !WireFormatLite::SkipField(&input, tag)) return std::nullopt;
+  }
+  int byte_count = 0;
+  if (!input.ReadVarintSizeAsInt(&byte_count) || !input.Skip(byte_count)) return std::nullopt;
+  const std::string_view bytes = message.substr(input.CurrentPosition() - byte_count, byte_count);
+  message.remove_prefix(input.CurrentPosition());
+  return bytes;
+}
+
+std::string_view find_field(std::string_view message, int field_number) {
+  return take_next_field(message, field_number).value_or("");
+}
+
+}  // namespace
+
+std::string_view read_type_name(const proto::ObjectData& data) {
+  if (data.kind() == proto::KIND_PLAYER_CHARACTER) return character_type_name;
+  return find_field(data.public_state(), proto::PublicState::kTypeNameFieldNumber);
+}
+
+proto::Value read_saved_field(const proto::ObjectData& data, const proto::FieldDefinition& field) {
+  // The owner of a woken object adopts the undeclared values that an edit has declared since.
+  const std::pair<std::string_view, int> lists[] = {
+      {data.server_state(), proto::ServerState::kFieldsFieldNumber},
+      {data.controller_state(), proto::ControllerState::kFieldsFieldNumber},
+      {data.public_state(), proto::PublicState::kFieldsFieldNumber},
+      {data.server_state(), proto::ServerState::kUndeclaredFieldsFieldNumber}};
+  proto::Value value;
+  for (auto [section, field_number] : lists) {
+    while (const std::optional<std::string_view> saved = take_next_field(section, field_number)) {
+      if (find_field(*saved, proto::Field::kNameFieldNumber) != field.name()) continue;
+      const std::string_view bytes = find_field(*saved, proto::Field::kValueFieldNumber);
+      if (value.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) &&
+          convert_to_field_type(field, value)) {
+        return value;
+      }
+    }
+  }
+  return get_implicit_value(field);
+}
+
+}  // namespace nimbara

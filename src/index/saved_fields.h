@@ -1,0 +1,17 @@
+// Reads single values from an object's serialized state sections, and parses nothing else.
+#pragma once
+
+#include <string_view>
+
+#include "protocol/content.pb.h"
+
+namespace nimbara {
+
+// As game::get_type_name. The result refers to `data`.
+[[nodiscard]] std::string_view read_type_name(const proto::ObjectData& data);
+
+// Returns the value that a script reads once the object is awake, unless it needs a migration.
+[[nodiscard]] proto::Value read_saved_field(const proto::ObjectData& data,
+                                            const proto::FieldDefinition& field);
+
+}  // namespace nimbara

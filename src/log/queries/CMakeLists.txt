@@ -1,0 +1,2 @@
+nimbara_add_library(log_queries nimbara_authority_apply nimbara_core nimbara_index
+  nimbara_log_peers nimbara_log_pipeline nimbara_objects nimbara_protocol)

@@ -1,0 +1,84 @@
+#include "log/queries/index_filler.h"
+
+#include "index/saved_fields.h"
+#include "objects/dormant_group.h"
+
+namespace nimbara::shard {
+namespace {
+
+// A slice takes the leader, and its record each replica, about a millisecond.
+constexpr int max_slice_object_count = 1'024;
+constexpr int max_slice_id_count = 256;
+constexpr Duration slice_interval = 5ms;
+constexpr int max_unapplied_record_count = 4;
+
+}  // namespace
+
+void IndexFiller::handle_applied(const proto::Record& record) {
+  if (record.has_fill_indexes()) --unapplied_record_count_;
+}
+
+Instant IndexFiller::poll(Instant now) {
+  const std::uint64_t version = authority_.get_metadata().definition->version();
+  if (std::exchange(definition_version_, version) != version) {
+    scan_.reset();
+    if (!authority_.get_state().indexes.is_complete()) scan_.emplace(authority_.get_state());
+  }
+  if (!scan_ || unapplied_record_count_ >= max_unapplied_record_count) return Instant::max();
+  if (now < next_slice_time_) return next_slice_time_;
+  next_slice_time_ = now + slice_interval;
+
+  proto::Record record;
+  const proto::FillIndexes& fill = *record.mutable_fill_indexes() = scan_->examine_slice();
+  if (fill.is_last()) scan_.reset();
+  if (fill.is_last() || !fill.id_deltas().empty()) {
+    ++unapplied_record_count_;
+    proposer_.propose(std::move(record));
+  }
+  return next_slice_time_;
+}
+
+IndexScan::IndexScan(const AuthorityState& state)
+    : store_(state.store),
+      definition_version_(state.metadata.definition->version()),
+      groups_(store_.get_dormant_table().get_packed_groups()),
+      records_(store_.get_dormant_table().get_records()) {
+  for (const auto& [encoding, index] : state.indexes.get_indexes()) {
+    if (!index.is_complete) type_names_.insert(index.schema.type_name());
+  }
+  for (const Object& object : store_.get_elements()) {
+    if (object.id != ObjectId{} && object.is_root()) remaining_live_ids_.push_back(object.id);
+  }
+}
+
+proto::FillIndexes IndexScan::examine_slice() {
+  proto::FillIndexes fill;
+  fill.set_definition_version(definition_version_);
+  std::uint64_t previous_id = 0;
+  int object_count = 0;
+  const auto has_capacity = [&] {
+    return object_count < max_slice_object_count && fill.id_deltas_size() < max_slice_id_count;
+  };
+  const auto examine_object = [&](const Object& object) {
+    ++object_count;
+    if (!object.is_root() || !type_names_.contains(read_type_name(*object.data))) return;
+    const std::uint64_t id = to_number(object.id);
+    fill.add_id_deltas(static_cast<std::int64_t>(id - std::exchange(previous_id, id)));
+  };
+  for (; has_capacity() && !remaining_live_ids_.empty(); remaining_live_ids_.pop_back()) {
+    if (const Object* root = store_.find(remaining_live_ids_.back())) examine_object(*root);
+  }
+  for (; has_capacity() && !remaining_groups_.empty(); remaining_groups_.pop_back())
+    std::ranges::for_each(unpack_group(remaining_groups_.back()), examine_object);
+  if (!has_capacity()) return fill;
+
+  fill.set_is_last(true);
+  records_.visit_records(next_record_id_, [&](const Object& record) {
+    next_record_id_ = record.id;
+    has_capacity() ? examine_object(record) : fill.set_is_last(false);
+    return fill.is_last();
+  });
+  return fill;
+}
+
+}  // namespace nimbara::shard

@@ -1,0 +1,28 @@
+// Wakes the dormant objects whose migration an index waits for, because only a node can run it.
+#pragma once
+
+#include "log/pipeline/dormant_waker.h"
+
+namespace nimbara::shard {
+
+class MigrationWaker {
+ public:
+  MigrationWaker(const Authority& authority, DormantWaker& waker, const RecordProposer& proposer)
+      : authority_(authority), waker_(waker), proposer_(proposer) {}
+
+  [[nodiscard]] Instant poll(Instant now);
+
+ private:
+  // Returns false if the pass has no further key.
+  bool continue_pass();
+
+  const Authority& authority_;
+  DormantWaker& waker_;
+  const RecordProposer& proposer_;
+  // The position of the pass over the outdated keys. Each index of a type has the same ones.
+  std::map<std::string, std::string> next_keys_;  // By type name.
+  std::uint64_t definition_version_ = 0;
+  Instant next_slice_time_;
+};
+
+}  // namespace nimbara::shard

@@ -1,0 +1,28 @@
+// Reads one shard's part of a query's answer from the applied state.
+#pragma once
+
+#include "log/queries/online_index.h"
+#include "log/queries/transit_table.h"
+
+namespace nimbara::shard {
+
+class ShardReader {
+ public:
+  explicit ShardReader(const Authority& authority) : authority_(authority) {}
+
+  void handle_applied(const ApplyResult& result, Instant now);
+  [[nodiscard]] proto::ShardPage read_page(const proto::IndexQuery& query, Instant now);
+
+ private:
+  [[nodiscard]] proto::IndexPage read_entries(const proto::IndexQuery& query,
+                                              const PagedMap& keys) const;
+  // Adds the roots of the pending loans to reply.page.
+  void merge_loans(const proto::IndexQuery& query, proto::ShardPage& reply) const;
+
+  const Authority& authority_;
+  // Each starts with the first query that needs it, so a world without queries pays nothing.
+  std::optional<TransitTable> transit_;
+  std::optional<OnlineIndex> online_;
+};
+
+}  // namespace nimbara::shard

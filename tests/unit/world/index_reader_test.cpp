@@ -1,0 +1,52 @@
+#include <gmock/gmock.h>
+
+#include "world/mistake.h"
+#include "world/world.h"
+
+namespace nimbara::world {
+namespace {
+
+using testing::HasSubstr;
+
+// `text` continues the table of the type "record".
+World parse_type(const std::string& text, const std::string& kind = "record") {
+  SourceFiles files = get_starter_files();
+  files["world/x.toml"] = "[types.record]\nkind = '" + kind +
+                          "'\nfields.price.type = 'integer'\nfields.title.type = 'text'\n"
+                          "fields.tags.type = 'table'\n" +
+                          text;
+  return parse_world(files);
+}
+
+TEST(IndexReaderTest, ReadsIndexAndPlacedRecord) {
+  const World world =
+      parse_type("indexes.by_title.fields = ['title', 'price']\n[placements.x]\ntype = 'record'");
+  const auto type =
+      std::ranges::find(world.content.types(), "record", &proto::TypeDefinition::name);
+  EXPECT_THAT(type->indexes(0).field_names(), testing::ElementsAre("title", "price"));
+  const proto::Object& record = world.placements.at("x").objects.at(0);
+  EXPECT_EQ(record.data().kind(), proto::KIND_RECORD);
+  EXPECT_FALSE(record.has_pose());
+}
+
+TEST(IndexReaderTest, ReportsMistakes) {
+  const auto throws = [](const std::string& cause) {
+    return testing::ThrowsMessage<InvalidWorld>(
+        testing::AllOf(HasSubstr("x.toml:6: types.record.indexes.x"), HasSubstr(cause)));
+  };
+  for (const auto& [fields, cause] : std::map<std::string, std::string>{
+           {"['prise']", R"(unknown field "prise"; did you mean "price"?)"},
+           {"['tags']", "is a table"},
+           {"['price', 'price']", "is listed twice"},
+           {"[]", "1 to 4 field names"},
+           {"'price'", "1 to 4 field names"},
+           {"['price', 1]", "1 to 4 field names"}}) {
+    const std::string text = "indexes.x.fields = " + fields;
+    EXPECT_THAT([&] { parse_type(text); }, throws(cause));
+  }
+  EXPECT_THAT([] { parse_type("indexes.x.fields = ['price']", "item"); },
+              throws("an item has no index"));
+}
+
+}  // namespace
+}  // namespace nimbara::world
