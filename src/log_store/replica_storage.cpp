@@ -55,9 +55,7 @@ void store_checkpoint(const storage::DataDirectory& directory,
                       const raft::SnapshotMetadata& metadata, std::string_view state) {
   const std::string membership =
       metadata.membership.empty() ? std::string() : raft::encode_membership(metadata.membership);
-  directory.write_checkpoint(
-      metadata.index,
-      storage::encode_checkpoint({{metadata.index, metadata.term}, membership, state}));
+  directory.write_checkpoint({{metadata.index, metadata.term}, membership, state});
 }
 
 proto::ShardState parse_shard_state(std::string_view bytes, LogIndex index) {
@@ -83,14 +81,16 @@ RecoveredReplica recover_replica(const storage::DataDirectory& directory) {
   RecoveredReplica replica{directory.read_identity()};
   storage::RecoveredLog log = directory.recover_log(replica.identity.replica_id);
   const auto checkpoint = storage::decode_checkpoint(log.checkpoint_bytes, "checkpoint");
-  if (checkpoint.position.index != LogIndex{}) {
-    replica.authority = Authority(parse_shard_state(checkpoint.state, checkpoint.position.index));
-  }
   replica.writer = std::move(log.writer);
 
   raft::StoredState& state = replica.raft_state;
   state.base = {checkpoint.position.index, checkpoint.position.term,
                 decode_stored_membership(checkpoint.metadata)};
+  if (state.base.index != LogIndex{}) {
+    const proto::ShardState shard_state = parse_shard_state(checkpoint.state, state.base.index);
+    std::string().swap(log.checkpoint_bytes);  // Otherwise the load would hold three copies.
+    replica.authority = Authority(shard_state);
+  }
   if (std::string_view hard_state = log.contents.hard_state; !hard_state.empty()) {
     state.term = storage::take_integer<Term>(hard_state);
   }

@@ -10,12 +10,17 @@ constexpr std::string_view checkpoint_magic = "NIMBCHKP";
 }  // namespace
 
 std::string encode_checkpoint(const CheckpointView& checkpoint) {
+  auto [bytes, trailer] = frame_checkpoint(checkpoint);
+  return bytes.append(checkpoint.state).append(trailer);
+}
+
+EnvelopeFraming frame_checkpoint(const CheckpointView& checkpoint) {
   std::string body;
   append_integer(body, checkpoint.position.index);
   append_integer(body, checkpoint.position.term);
   append_integer<std::uint64_t>(body, checkpoint.metadata.size());
   body += checkpoint.metadata;
-  return encode_envelope(checkpoint_magic, body, checkpoint.state);
+  return frame_envelope(checkpoint_magic, body, checkpoint.state);
 }
 
 CheckpointView decode_checkpoint(std::string_view bytes, std::string_view source_name) {

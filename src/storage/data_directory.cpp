@@ -105,6 +105,13 @@ void DataDirectory::write_checkpoint(LogIndex index, std::string_view bytes) con
   write_file_atomically(file_system_, make_path(to_number(index), checkpoint_extension), bytes);
 }
 
+void DataDirectory::write_checkpoint(const CheckpointView& checkpoint) const {
+  const auto [header, trailer] = frame_checkpoint(checkpoint);
+  const std::string_view parts[] = {header, checkpoint.state, trailer};
+  write_file_atomically(
+      file_system_, make_path(to_number(checkpoint.position.index), checkpoint_extension), parts);
+}
+
 void DataDirectory::trim(std::uint64_t replica_id, std::optional<LogIndex> reader_index) const {
   const auto indexes = list_files(checkpoint_extension);
   if (indexes.size() < checkpoint_generation_count) return;

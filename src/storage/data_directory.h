@@ -51,6 +51,8 @@ class DataDirectory {
   [[nodiscard]] Path set_aside() const;
 
   void write_checkpoint(LogIndex index, std::string_view bytes) const;
+  // Encodes it without a copy of its state.
+  void write_checkpoint(const CheckpointView& checkpoint) const;
   // Drops all but two checkpoints, and the segments beyond the retained size that precede both.
   // The entries from `reader_index` on stay, within reader_log_byte_count.
   void trim(std::uint64_t replica_id, std::optional<LogIndex> reader_index = {}) const;

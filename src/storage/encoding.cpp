@@ -17,16 +17,21 @@ std::uint32_t compute_checksum(std::string_view bytes, std::uint32_t prefix_chec
   return ~state;
 }
 
-std::string encode_envelope(std::string_view magic, std::string_view body,
-                            std::string_view body_suffix) {
-  std::string bytes;
-  bytes.reserve(envelope_byte_count + body.size() + body_suffix.size());
-  bytes += magic;
-  append_integer(bytes, format_version);
-  append_integer<std::uint64_t>(bytes, body.size() + body_suffix.size());
-  bytes.append(body).append(body_suffix);
-  append_integer(bytes, compute_checksum(bytes));
-  return bytes;
+std::string encode_envelope(std::string_view magic, std::string_view body) {
+  auto [header, trailer] = frame_envelope(magic, body, {});
+  return std::move(header) + trailer;
+}
+
+EnvelopeFraming frame_envelope(std::string_view magic, std::string_view body_prefix,
+                               std::string_view body_suffix) {
+  EnvelopeFraming framing;
+  framing.header.reserve(envelope_byte_count + body_prefix.size());
+  framing.header += magic;
+  append_integer(framing.header, format_version);
+  append_integer<std::uint64_t>(framing.header, body_prefix.size() + body_suffix.size());
+  framing.header += body_prefix;
+  append_integer(framing.trailer, compute_checksum(body_suffix, compute_checksum(framing.header)));
+  return framing;
 }
 
 std::string_view decode_envelope(std::string_view magic, std::string_view bytes,

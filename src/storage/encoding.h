@@ -35,9 +35,16 @@ template <typename Integer>
                                              std::uint32_t prefix_checksum = 0);
 
 // Returns `magic` (8 bytes), the format version, the length of the body, the body and a checksum.
-// The body is `body` followed by `body_suffix`.
-[[nodiscard]] std::string encode_envelope(std::string_view magic, std::string_view body,
-                                          std::string_view body_suffix = {});
+[[nodiscard]] std::string encode_envelope(std::string_view magic, std::string_view body);
+
+// The bytes before and after a part of an envelope that is too large to copy.
+struct EnvelopeFraming {
+  std::string header;
+  std::string trailer;
+};
+// The body is `body_prefix`, which the header includes, followed by `body_suffix`.
+[[nodiscard]] EnvelopeFraming frame_envelope(std::string_view magic, std::string_view body_prefix,
+                                             std::string_view body_suffix);
 
 // Returns the body. Throws DamageError, or std::runtime_error for an intact envelope of another
 // format version. `source_name` goes into the message.

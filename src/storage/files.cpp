@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <utility>
 
 namespace nimbara::storage {
 namespace {
@@ -72,12 +73,29 @@ void write_zeros(File& file, std::uint64_t offset, std::uint64_t end_offset) {
 }
 
 void write_file_atomically(FileSystem& file_system, const Path& path, std::string_view bytes) {
+  write_file_atomically(file_system, path, std::span(&bytes, 1));
+}
+
+void write_file_atomically(FileSystem& file_system, const Path& path,
+                           std::span<const std::string_view> parts) {
   const Path temporary_path = make_temporary_path(path);
   const auto file = file_system.open_file(temporary_path, OpenMode::create);
-  for (std::size_t offset = 0; offset < bytes.size(); offset += write_back_byte_count) {
-    file->write_at(offset, bytes.substr(offset, write_back_byte_count));
+  std::string buffer;
+  std::uint64_t offset = 0;
+  const auto flush_buffer = [&] {
+    file->write_at(std::exchange(offset, offset + buffer.size()), buffer);
     file->write_back();
+    buffer.clear();
+  };
+  for (std::string_view part : parts) {
+    while (!part.empty()) {
+      const std::string_view bytes = part.substr(0, write_back_byte_count - buffer.size());
+      buffer += bytes;
+      part.remove_prefix(bytes.size());
+      if (buffer.size() == write_back_byte_count) flush_buffer();
+    }
   }
+  if (!buffer.empty()) flush_buffer();
   file->sync();
   file_system.rename_file(temporary_path, path);
   file_system.sync_directory(path.parent_path());

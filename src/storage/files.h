@@ -39,5 +39,8 @@ void write_zeros(File& file, std::uint64_t offset, std::uint64_t end_offset);
 
 // Writes a temporary file, syncs it, renames it to `path` and syncs the directory.
 void write_file_atomically(FileSystem& file_system, const Path& path, std::string_view bytes);
+// The file is the concatenation of `parts`.
+void write_file_atomically(FileSystem& file_system, const Path& path,
+                           std::span<const std::string_view> parts);
 
 }  // namespace nimbara::storage
