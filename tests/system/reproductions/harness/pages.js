@@ -8,6 +8,7 @@ import { PlayerPage, TIMEOUT_MS, launchBrowser } from "../../play/player_page.js
 import { LocalCity } from "../../typescript/local_city.js";
 import { cleanupCallbacks } from "./cleanup.js";
 import { allocateAddress, requireCommand } from "./cluster.js";
+import { findObject, requireOk } from "./players.js";
 import { COMMON_SCRIPT, makeWorldFile } from "./worlds.js";
 
 const installerPath = fileURLToPath(new URL("../../../../scripts/install_packages.sh", import.meta.url));
@@ -136,4 +137,21 @@ export async function openMapPage(cluster) {
   await page.goto(`http://${address}/`);
   await page.locator("#replicas tr").nth(cluster.replicas.length - 1).waitFor();
   return page;
+}
+
+// Opens a page on which four rows have the button `label`, and moves the pointer to the second.
+export async function hoverSecondOfFourRows(label) {
+  const city = await PlayCity.start(SHOP_TABLES);
+  const player = await city.openGuestPage("ada");
+  for (const type of ITEM_TYPES) await player.sendCommand(`/mint type=${type}`);
+  await player.waitForText("#items", ITEM_TYPES.at(-1));
+  if (["Accept", "Decline"].includes(label)) {
+    const offerer = await city.connectClient("bob");
+    const recipient = await findObject(offerer, "player_character");
+    await Promise.all([1, 2, 3, 4].map((cash) => requireOk(offerer.actions.offerTrade(recipient, { cash }, {}))));
+  }
+  const buttons = player.page.getByRole("button", { name: label });
+  await waitUntil(`4 rows have the button ${label}`, async () => (await buttons.count()) === 4);
+  await buttons.nth(1).hover();
+  return { player, buttons };
 }

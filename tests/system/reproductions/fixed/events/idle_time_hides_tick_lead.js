@@ -1,5 +1,6 @@
 // A partition's ticks lead the slots by 6 s. A player without a gateway visits another district, returns, and idles for 7 s. The route
 // search then sees no lead and starts after the visit, whose chat is lost without the gap flag. --control omits the lead.
+import { raiseTickLead } from "../../harness/district_faults.js";
 import { Cluster, IS_CONTROL, ProxyGroup, callAction, expectEqual, recordChat, requireOk, sleep, teleportPlayer, waitUntil } from "../../harness/index.js";
 
 const cluster = await Cluster.start({ shardCount: 2, gatewayCount: 2, script: `
@@ -7,19 +8,7 @@ nimbara.define_action("displace", function(_, values) nimbara.teleport(values.ta
 const proxies = await ProxyGroup.start([cluster.gateways[1]]);
 proxies.stallTraffic();
 const listener = await cluster.connectClient("listener", { gateways: [cluster.gateways[0], ...proxies.addresses] });
-const [speaker, walker, ...travelers] = await Promise.all(Array.from({ length: 14 }, (_, index) =>
-  cluster.connectClient(`player${index}`, { gateways: [cluster.gateways[1]] })));
-await teleportPlayer(speaker, 1800, 50);
-walker.move({ x: 0, y: 1 });
-await walker.confirmMove();
-const getTickOffsetMs = () => 50 * walker.self.tick - performance.now();
-const finalOffsetMs = getTickOffsetMs() + (IS_CONTROL ? -Infinity : 6000);
-await Promise.all(travelers.map(async (traveler) => {
-  for (let index = 0; getTickOffsetMs() < finalOffsetMs; ++index) {
-    await teleportPlayer(traveler, index % 2 ? 200 : 1800, 1000);
-    await sleep(100 * Math.random());
-  }
-}));
+const { speaker, walker } = await raiseTickLead(cluster, IS_CONTROL ? -Infinity : 6000);
 await teleportPlayer(listener, 60, 50);
 await sleep(300);
 const chat = recordChat(listener);

@@ -3,25 +3,14 @@
 // the gap flag. With --idle the player has been idle and stays in its district, and gets the flag although nothing is lost.
 // --control omits the teleports.
 // Variants: --idle
+import { raiseTickLead } from "../../harness/district_faults.js";
 import { Cluster, IS_CONTROL, callAction, expectEqual, hasOption, recordChat, requireOk, sleep, teleportPlayer, waitUntil } from "../../harness/index.js";
 
 const isIdle = hasOption("--idle");
 const cluster = await Cluster.start({ shardCount: 2, gatewayCount: 2, script: `
 nimbara.define_action("displace", function(_, values) nimbara.teleport(values.target, { x = values.x, y = 50 }) end)` });
 const listener = await cluster.connectClient("listener", { gateways: [cluster.gateways[0]] });
-const [speaker, walker, ...travelers] = await Promise.all(Array.from({ length: 14 }, (_, index) =>
-  cluster.connectClient(`player${index}`, { gateways: [cluster.gateways[1]] })));
-await teleportPlayer(speaker, 1800, 50);
-walker.move({ x: 0, y: 1 });
-await walker.confirmMove();
-const getTickOffsetMs = () => 50 * walker.self.tick - performance.now();
-const finalOffsetMs = getTickOffsetMs() + (IS_CONTROL ? -Infinity : 16_000);
-await Promise.all(travelers.map(async (traveler) => {
-  for (let index = 0; getTickOffsetMs() < finalOffsetMs; ++index) {
-    await teleportPlayer(traveler, index % 2 ? 200 : 1800, 1000);
-    await sleep(100 * Math.random());
-  }
-}));
+const { speaker, walker } = await raiseTickLead(cluster, IS_CONTROL ? -Infinity : 16_000);
 if (!isIdle) await teleportPlayer(listener, 60, 50);
 await sleep(2000);
 const chat = recordChat(listener);

@@ -2,9 +2,9 @@
 // earlier zone handlers. --control resumes the borrower's node before the login.
 // With --takeover the character's node fails during the loan.
 // Variants: --takeover
-import assert from "node:assert";
 
-import { Cluster, IS_CONTROL, awaitResultCode, callAction, expectEqual, hasOption, sleep, teleportPlayer, waitUntil } from "../../harness/index.js";
+import { pauseNodeDuringLoan } from "../../harness/district_faults.js";
+import { Cluster, IS_CONTROL, callAction, expectEqual, hasOption, sleep, teleportPlayer, waitUntil } from "../../harness/index.js";
 
 const cluster = await Cluster.start({ shardCount: 2, tables: '[types.character.fields]\ntrace = { type = "text" }\n[zones.gate]\narea_m = [55, 0, 58, 900]', script: `
 local function make_tracer(text) return function(player) player.fields.trace = player.fields.trace .. text end end
@@ -16,17 +16,7 @@ nimbara.define_action("get_trace", function(player) return player.fields.trace e
 nimbara.define_action("credit", function(_, target) nimbara.mint_money(target, 1) end)` });
 const [lender, borrower] = await cluster.connectClients("lender", "borrower");
 await teleportPlayer(borrower, 1900, 50);
-for (let attempt = 0; ; ++attempt) {
-  assert(attempt < 100, "no pause of the borrower's node began during a loan");
-  const results = Array.from({ length: 30 }, () => borrower.actions.call("credit", lender.self.id));
-  await results[3];
-  await sleep(attempt % 20);
-  cluster.sendSignal("node-1", "SIGSTOP");
-  await sleep(200);
-  if ((await awaitResultCode(lender.actions.call("ping"), 2000)) === "no_result") break;
-  cluster.sendSignal("node-1", "SIGCONT");
-  await Promise.all(results);
-}
+await pauseNodeDuringLoan(cluster, lender, borrower, 2000);
 lender.move({ x: 8, y: 0 });
 await waitUntil("the lender has crossed the zone", () => lender.self.x > 62);
 lender.move({ x: 0, y: 0 });
