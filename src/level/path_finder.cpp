@@ -107,7 +107,8 @@ PathResult PathFinder::find_path(Vector3 start, Vector3 destination, int node_bu
 
 std::vector<Vector3> PathFinder::sample_corridor(const RecastPoint& start, const RecastPoint& end,
                                                  int polygon_count) const {
-  const int max_vertex_count = 2 * polygon_count;  // Both ends of each portal, and the endpoints.
+  // Both ends and a crossing of each portal, and the endpoints.
+  const int max_vertex_count = 3 * polygon_count;
   std::vector<float> coordinates(3 * max_vertex_count);
   std::vector<dtPolyRef> polygons(max_vertex_count);  // The one that follows each vertex.
   int vertex_count = 0;
