@@ -3,7 +3,6 @@
 
 #include <map>
 #include <memory>
-#include <string>
 
 #include "core/ids.h"
 
@@ -12,11 +11,10 @@ namespace nimbara::level {
 class CollisionMesh;
 class PathFinder;
 
-// Every member is null until the process has loaded its first levels.
+// Both members are null until the process has loaded its first levels.
 struct LoadedLevel {
   std::shared_ptr<const CollisionMesh> collision;
-  std::shared_ptr<PathFinder> path_finder;   // Only on a node, and only with a navmesh.
-  std::shared_ptr<const std::string> model;  // Only on a gateway.
+  std::shared_ptr<PathFinder> path_finder;  // Only on a node, and only with a navmesh.
 };
 
 using LevelSet = std::map<InstanceId, LoadedLevel>;

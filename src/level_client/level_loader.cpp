@@ -8,24 +8,22 @@
 namespace nimbara {
 namespace {
 
-std::string make_cache_key(const proto::Level& level) {
-  return level.model().hash() + level.collision().hash() + level.navmesh().hash();
+std::string make_geometry_key(const proto::Level& level) {
+  return level.collision().hash() + level.navmesh().hash();
+}
+
+std::string make_file_name(const proto::Asset& model) {
+  return assets::format_hash(assets::decode_hash(model.hash())) + ".glb";
 }
 
 bool are_levels_equal(const proto::Level& first, const proto::Level& second) {
-  return first.instance() == second.instance() && make_cache_key(first) == make_cache_key(second);
+  return first.instance() == second.instance() && first.model().hash() == second.model().hash() &&
+         make_geometry_key(first) == make_geometry_key(second);
 }
 
-std::string make_file_name(const proto::Level& level) {
-  return assets::format_hash(assets::decode_hash(level.model().hash())) + ".glb";
-}
-
-level::LoadedLevel decode_level(const proto::Level& level, const assets::ChunkMap& chunks) {
+level::LoadedLevel decode_geometry(const proto::Level& level, const assets::ChunkMap& chunks) {
   level::LoadedLevel loaded{std::make_shared<level::CollisionMesh>(
       level::decode_triangles(assets::assemble_asset(level.collision(), chunks)))};
-  if (level.has_model()) {
-    loaded.model = std::make_shared<std::string>(assets::assemble_asset(level.model(), chunks));
-  }
   if (level.has_navmesh()) {
     loaded.path_finder = std::make_shared<level::PathFinder>(
         level::decode_navmesh(assets::assemble_asset(level.navmesh(), chunks)), loaded.collision);
@@ -35,13 +33,28 @@ level::LoadedLevel decode_level(const proto::Level& level, const assets::ChunkMa
 
 }  // namespace
 
-// The background thread owns it until is_finished.
+// The background thread owns it from start_decoding until is_finished.
 struct LevelLoader::DecodeJob {
-  void decode_levels() {
+  [[nodiscard]] std::set<assets::Hash> collect_chunk_hashes() const {
+    std::set<assets::Hash> hashes;
+    const auto add_asset = [&](const proto::Asset& asset) {
+      for (const std::string& hash : asset.chunk_hashes()) hashes.insert(assets::decode_hash(hash));
+    };
+    for (const auto& [key, level] : geometries) {
+      add_asset(level.collision());
+      add_asset(level.navmesh());
+    }
+    if (model) add_asset(*model);
+    return hashes;
+  }
+
+  void decode_assets() {
     try {
-      for (const proto::Level& level : levels) {
-        const auto [entry, is_new] = results.try_emplace(make_cache_key(level));
-        if (is_new) entry->second = decode_level(level, chunks);
+      for (const auto& [key, level] : geometries)
+        results.geometries[key] = decode_geometry(level, chunks);
+      if (model) {
+        results.models[make_file_name(*model)] =
+            std::make_shared<std::string>(assets::assemble_asset(*model, chunks));
       }
     } catch (const std::runtime_error& exception) {
       error = exception.what();
@@ -49,9 +62,10 @@ struct LevelLoader::DecodeJob {
     chunks.clear();
   }
 
-  std::vector<proto::Level> levels;
+  std::map<std::string, proto::Level> geometries;
+  std::optional<proto::Asset> model;
   assets::ChunkMap chunks;
-  LevelCache results;
+  DecodedAssets results;
   std::optional<std::string> error;
   bool is_finished = false;
 };
@@ -60,67 +74,75 @@ void LevelLoader::request_levels(const proto::WorldDefinition& definition) {
   std::vector<proto::Level> levels(definition.levels().begin(), definition.levels().end());
   for (proto::Level& level : levels)
     role_ == Role::gateway ? level.clear_navmesh() : level.clear_model();
-  const bool is_first_request = is_complete() && !installed_levels_;
-  if (!is_first_request && state_ != State::failed &&
+  if (state_ != State::unrequested && state_ != State::failed &&
       std::ranges::equal(levels, requested_levels_, are_levels_equal)) {
     return;
   }
   requested_levels_ = std::move(levels);
-  job_.reset();
-  if (!installed_levels_) levels_.clear();
-  const std::vector<proto::Level> missing_levels = list_missing_levels();
-  std::set<assets::Hash> hashes;
-  for (const proto::Level& level : missing_levels) {
-    if (!installed_levels_) levels_.try_emplace(InstanceId{level.instance()});
-    for (const proto::Asset* asset : {&level.collision(), &level.model(), &level.navmesh()}) {
-      for (const std::string& hash : asset->chunk_hashes())
-        hashes.insert(assets::decode_hash(hash));
-    }
+  if (!has_installed_geometry_) levels_.clear();
+  unused_assets_.models.merge(std::exchange(assets_.models, {}));
+  for (const proto::Level& level : requested_levels_) {
+    if (!has_installed_geometry_) levels_.try_emplace(InstanceId{level.instance()});
+    if (!level.has_model()) continue;
+    const std::string name = make_file_name(level.model());
+    assets_.models.insert(unused_assets_.models.extract(name));
+    assets_.models.try_emplace(name);
   }
-  fetcher_.request_chunks(hashes);
-  state_ = State::fetching;
-  if (missing_levels.empty()) install_levels({});
-}
-
-LevelCatalog::Files LevelLoader::list_model_files() const {
-  LevelCatalog::Files files;
-  for (const proto::Level& level : requested_levels_) files.try_emplace(make_file_name(level));
-  if (!installed_levels_) return files;
-  for (const proto::Level& level : *installed_levels_)
-    files[make_file_name(level)] = cache_.at(make_cache_key(level)).model;
-  return files;
+  start_next_job();
 }
 
 Instant LevelLoader::poll() {
-  // Unmapping a large level takes milliseconds. The callers have dropped their references by now.
-  if (!unused_levels_.empty()) {
+  // Unmapping a large asset takes milliseconds. The callers have dropped their references by now.
+  if (!unused_assets_.geometries.empty() || !unused_assets_.models.empty()) {
     environment_.run_in_background(
         WorkQueue::script_loads,
-        [levels = std::make_shared<LevelCache>(std::exchange(unused_levels_, {}))] {
-          levels->clear();
+        [owner = std::make_shared<DecodedAssets>(std::exchange(unused_assets_, {}))] {
+          *owner = {};
         },
         [] {});
   }
-  if (state_ == State::fetching && fetcher_.is_complete()) start_decoding();
   if (state_ == State::decoding && job_->is_finished) finish_decoding();
+  if (state_ == State::fetching && fetcher_.is_complete()) start_decoding();
   return fetcher_.poll();
 }
 
-std::vector<proto::Level> LevelLoader::list_missing_levels() const {
-  std::vector<proto::Level> levels;
-  std::ranges::copy_if(requested_levels_, std::back_inserter(levels),
-                       [&](const auto& level) { return !cache_.contains(make_cache_key(level)); });
-  return levels;
+void LevelLoader::start_next_job() {
+  job_ = std::make_shared<DecodeJob>();
+  for (const proto::Level& level : requested_levels_) {
+    const std::string key = make_geometry_key(level);
+    if (!assets_.geometries.contains(key)) job_->geometries[key] = level;
+  }
+  if (job_->geometries.empty()) {
+    install_geometry();
+    const auto level = std::ranges::find_if(requested_levels_, [&](const proto::Level& candidate) {
+      return candidate.has_model() && !assets_.models.at(make_file_name(candidate.model()));
+    });
+    if (level != requested_levels_.end()) job_->model = level->model();
+  }
+  fetcher_.request_chunks(job_->collect_chunk_hashes());
+  if (job_->geometries.empty() && !job_->model) job_.reset();
+  state_ = job_ ? State::fetching : State::complete;
+}
+
+void LevelLoader::install_geometry() {
+  unused_assets_.geometries.merge(std::exchange(assets_.geometries, {}));
+  levels_.clear();
+  for (const proto::Level& level : requested_levels_) {
+    const std::string key = make_geometry_key(level);
+    assets_.geometries.insert(unused_assets_.geometries.extract(key));
+    levels_[InstanceId{level.instance()}] = assets_.geometries.at(key);
+  }
+  has_installed_geometry_ = true;
 }
 
 void LevelLoader::start_decoding() {
   state_ = State::decoding;
-  job_ = std::make_shared<DecodeJob>(DecodeJob{list_missing_levels(), fetcher_.take_chunks()});
+  job_->chunks = fetcher_.take_chunks();
   const std::weak_ptr<DecodeJob> reference = job_;
   environment_.run_in_background(
       WorkQueue::script_loads,
       [reference] {
-        if (const auto job = reference.lock()) job->decode_levels();
+        if (const auto job = reference.lock()) job->decode_assets();
       },
       [reference] {
         if (const auto job = reference.lock()) job->is_finished = true;
@@ -134,22 +156,11 @@ void LevelLoader::finish_decoding() {
     state_ = State::failed;
     return;
   }
-  spdlog::info("loaded new levels: {}", job->results.size());
-  install_levels(std::move(job->results));
-}
-
-void LevelLoader::install_levels(LevelCache new_levels) {
-  unused_levels_.merge(new_levels);
-  unused_levels_.merge(cache_);
-  cache_.clear();
-  levels_.clear();
-  for (const proto::Level& level : requested_levels_) {
-    const std::string key = make_cache_key(level);
-    cache_.insert(unused_levels_.extract(key));
-    levels_[InstanceId{level.instance()}] = cache_.at(key);
-  }
-  installed_levels_ = requested_levels_;
-  state_ = State::complete;
+  assets_.geometries.merge(job->results.geometries);
+  for (auto& [name, contents] : job->results.models) assets_.models[name] = std::move(contents);
+  has_changed_ = true;
+  start_next_job();
+  if (is_complete()) spdlog::info("loaded the levels; their count is {}", levels_.size());
 }
 
 }  // namespace nimbara

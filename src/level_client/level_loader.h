@@ -7,48 +7,55 @@
 
 namespace nimbara {
 
-// It fetches and decodes only the levels that it lacks, decodes them on WorkQueue::script_loads,
-// and then replaces all levels at once.
+// It fetches only the assets that it lacks, and decodes them on WorkQueue::script_loads. It first
+// replaces the geometry of all levels at once. A gateway then loads the models, which may be far
+// larger, one by one.
 class LevelLoader {
  public:
-  // `role` selects the members of level::LoadedLevel.
+  // Only Role::gateway loads models, and only another `role` loads navmeshes.
   LevelLoader(Environment& environment, Role role, ReplicaLister list_replicas)
       : environment_(environment), role_(role), fetcher_(environment, std::move(list_replicas)) {}
 
   // Replaces an unfinished request, unless `definition` has the same levels.
   void request_levels(const proto::WorldDefinition& definition);
-  // Returns whether get_levels has the levels of the latest request.
+  // Returns whether everything of the latest request is loaded.
   [[nodiscard]] bool is_complete() const { return state_ == State::complete; }
-  // Those of the latest completed request. Before the first, each requested instance has a level
-  // without members.
+  // The latest geometry that was loaded whole. Before the first, each requested instance has a
+  // level without members.
   [[nodiscard]] const level::LevelSet& get_levels() const { return levels_; }
-  // Returns the models of get_levels, and the requested ones without contents.
-  [[nodiscard]] LevelCatalog::Files list_model_files() const;
+  // Those of the latest request, without contents until they are loaded.
+  [[nodiscard]] LevelCatalog::Files list_model_files() const { return assets_.models; }
+  // Returns whether a poll has changed either result since the last call.
+  [[nodiscard]] bool take_change() { return std::exchange(has_changed_, false); }
 
   [[nodiscard]] ChunkFetcher& get_fetcher() { return fetcher_; }
   [[nodiscard]] Instant poll();
 
  private:
-  enum class State : std::uint8_t { complete, fetching, decoding, failed };
-  // By the concatenated hashes of a level's assets. Several instances may share one entry.
-  using LevelCache = std::map<std::string, level::LoadedLevel>;
+  enum class State : std::uint8_t { unrequested, fetching, decoding, complete, failed };
+  struct DecodedAssets {
+    // By the hashes of the collision triangles and of the navmesh.
+    std::map<std::string, level::LoadedLevel> geometries;
+    LevelCatalog::Files models;
+  };
   struct DecodeJob;
 
-  [[nodiscard]] std::vector<proto::Level> list_missing_levels() const;
+  void start_next_job();
+  void install_geometry();
   void start_decoding();
   void finish_decoding();
-  void install_levels(LevelCache new_levels);
 
   Environment& environment_;
   Role role_;
   ChunkFetcher fetcher_;
-  State state_ = State::complete;
+  State state_ = State::unrequested;
   std::vector<proto::Level> requested_levels_;  // Without the assets of the other role.
-  std::optional<std::vector<proto::Level>> installed_levels_;
-  std::shared_ptr<DecodeJob> job_;  // While decoding.
-  LevelCache cache_;
-  LevelCache unused_levels_;  // Until the next poll.
+  std::shared_ptr<DecodeJob> job_;              // While fetching or decoding.
+  DecodedAssets assets_;
+  DecodedAssets unused_assets_;  // Until the next poll.
   level::LevelSet levels_;
+  bool has_installed_geometry_ = false;
+  bool has_changed_ = false;
 };
 
 }  // namespace nimbara

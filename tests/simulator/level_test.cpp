@@ -132,6 +132,13 @@ class LevelCity {
     run_for(500ms);
   }
 
+  bool can_inspect_safe() {
+    SimulatedPlayer& player = city.players[0].get_process();
+    city.players[0].host->post([&] { player.inspect(get_id("safe")); });
+    run_for(500ms);
+    return player.get_client().get_inspection().is_accessible;
+  }
+
   // Returns the state of the running replica that has applied most, or an empty state.
   const Authority& get_state(ShardId shard) {
     static const Authority empty_state;
@@ -336,7 +343,8 @@ TEST_P(LevelTest, NpcWalksFromTheHillToTheRoofOnOnePathDespiteFaults) {
     run.start_faults(20s);
     for (const double z_m : {3.5, 10.5}) {
       run.wait_until("the next deck", [&] {
-        if ((npc = run.find_object(walker)) == nullptr) return false;
+        npc = run.find_object(walker);
+        if (npc == nullptr) return false;
         const Vector3 position = npc->pose.position;
         // A restarted replica replays the time before the walk.
         if (npc->epoch > first_epoch && std::ranges::count(expected_positions, position) == 0)
@@ -356,12 +364,6 @@ TEST_P(LevelTest, FloorBlocksReachInspectionAndAttacksAndSeparatesZones) {
   const ObjectId safe = run.get_id("safe");
   const ObjectId pistol = get_successor(safe);
   const ObjectId victim = run.city.players[1].character;
-  const auto can_inspect_safe = [&] {
-    SimulatedPlayer& player = run.city.players[0].get_process();
-    run.city.players[0].host->post([&] { player.inspect(safe); });
-    run.run_for(500ms);
-    return player.get_client().get_inspection().is_accessible;
-  };
   const auto count_zone_entries = [&] {
     const Object& character = *run.find_object(run.city.players[0].character);
     return game::collect_saved_fields(*character.data)["entry_count"].integer();
@@ -375,13 +377,13 @@ TEST_P(LevelTest, FloorBlocksReachInspectionAndAttacksAndSeparatesZones) {
   // At 2.9 m, the eye height is above the ceiling.
   for (const double z_m : {0.0, 2.9, 7.0}) {
     run.teleport_player(0, 191, 50, z_m);
-    EXPECT_FALSE(can_inspect_safe()) << z_m;
+    EXPECT_FALSE(run.can_inspect_safe()) << z_m;
     EXPECT_EQ(run.run_action(0, make_item_action(safe, "take", pistol)), proto::RESULT_OBSTRUCTED);
   }
   EXPECT_EQ(count_zone_entries(), 0);
   run.teleport_player(0, 191, 50, 3.5);
   EXPECT_EQ(count_zone_entries(), 1);
-  EXPECT_TRUE(can_inspect_safe());
+  EXPECT_TRUE(run.can_inspect_safe());
   EXPECT_EQ(run.run_action(0, make_item_action(safe, "take", pistol)), proto::RESULT_OK);
   const proto::Action open_gate = make_action(run.get_id("gate"), "toggle_door {}");
   EXPECT_EQ(run.run_action(0, open_gate), proto::RESULT_OBSTRUCTED);
@@ -421,6 +423,22 @@ TEST(LevelLoadTest, NodeGetsNoPartitionUntilItHasLoadedTheLevelAndThenLoadsNothi
   run.is_level_checked = true;
   run.run_for(1s);
   EXPECT_GT(run.expect_no_violations(), 0U);
+}
+
+TEST(LevelLoadTest, GatewayShowsNothingThroughAFloorWhileItLoads) {
+  LevelCity run(1, /*shard_count=*/1);
+  run.apply_level(1);
+  for (SimulatedHost* gateway : run.city.gateways) {
+    gateway->kill();
+    gateway->background_delay = {10s, 10s};  // For the geometry, and again for the model.
+    gateway->restart();
+  }
+  run.run_for(2s);
+  run.teleport_player(0, 191, 50, 0);
+  EXPECT_FALSE(run.can_inspect_safe());
+  run.teleport_player(0, 191, 50, 3.5);
+  run.run_for(8s);
+  EXPECT_TRUE(run.can_inspect_safe());
 }
 
 TEST(LevelLoadTest, LevelOutlastsTheReplacementOfEveryDisk) {

@@ -24,9 +24,8 @@ void LevelMirror::install_definition(const proto::WorldDefinition& full_definiti
 }
 
 Instant LevelMirror::poll() {
-  const bool was_complete = loader_.is_complete();
   const Instant deadline = loader_.poll();
-  if (loader_.is_complete() && !was_complete) publish_levels();
+  if (loader_.take_change()) publish_levels();
   return deadline;
 }
 
