@@ -44,4 +44,17 @@ triangles, the model has 10.8 MB, the triangles 0.7 MB and the navmesh 0.5 MB. T
 | 20 concurrent downloads, at the default 400 Mbit/s | 4.3 to 4.4 s | 55 to 62 ms |
 
 Three earlier runs showed gaps of 209 to 290 ms in the last phase. The measuring client had started 20 `curl` processes from its own event loop; with one process the gaps disappeared.
-No run had a loaded city or a level near the size limit.
+
+Three further runs used one shard, and one block of the demo level with a random texture of 200 MiB.
+
+| Phase | Duration | Longest gap between frames |
+|---|---|---|
+| Upload of 803 chunks, with its checkpoints | 12.8 s | 64 to 73 ms |
+| Load on the nodes, which skip the model | 0.2 to 0.3 s | 55 to 62 ms |
+| First download, which waits for the gateway's own fetch | 17.2 s | 60 to 84 ms |
+| Backup | 4.9 to 5.2 s | 57 to 62 ms |
+| A follower is killed, and catches up from an empty directory | Within 12 s | 109 to 137 ms |
+
+The last gap was not traced; all replicas shared one disk. Before that kill, the follower had 250 to 290 MiB resident, after a peak of 720 to 760 MiB. No run had a loaded city.
+
+This level showed a mistake. A gateway loaded its collision triangles together with the model, so its inspections lagged 13 s behind the nodes. It now loads the triangles first.

@@ -393,6 +393,13 @@ TEST_P(LevelTest, FloorBlocksReachInspectionAndAttacksAndSeparatesZones) {
   EXPECT_EQ(attack_victim(), 0U);
   run.teleport_player(1, 195, 50, 3.5);
   EXPECT_EQ(attack_victim(), 10U);
+
+  // A vertical move enters the zone too.
+  run.teleport_player(0, 191, 50, 6.5);
+  const SimulatedCity::Player& player = run.city.players[0];
+  player.host->post([&] { player.get_process().send_move({0, 0, -1'000}); });
+  run.run_for(1s);
+  EXPECT_EQ(count_zone_entries(), 2);
 }
 
 TEST(LevelLoadTest, NodeGetsNoPartitionUntilItHasLoadedTheLevelAndThenLoadsNothing) {
