@@ -8,6 +8,12 @@ namespace nimbara {
 namespace {
 
 constexpr DurationRange normal_disk_delay{200us, 2ms};
+constexpr std::array replica_stage_names{"relay", "feed"};
+
+void heal_stages(SimulatedHost& host) {
+  host.stage_delay = SimulatedHost::normal_stage_delay;
+  for (const char* name : replica_stage_names) host.get_stage(name).resume();
+}
 
 }  // namespace
 
@@ -22,7 +28,7 @@ void FaultInjector::inject_fault() {
   if (city_.list_shards().size() > 1 && draw_chance(4)) {
     return draw_chance(3) ? stop_shard() : partition_shards();
   }
-  switch (scheduler_.draw_number() % 18) {
+  switch (scheduler_.draw_number() % 20) {
     case 0:
     case 1:
       return kill_server();
@@ -55,6 +61,9 @@ void FaultInjector::inject_fault() {
     case 15:
     case 16:
       return start_slow_episode();
+    case 17:
+    case 18:
+      return delay_stage();
     default:
       SimulatedHost& host = draw_server();
       describe_fault("step the wall clock of", host);
@@ -70,7 +79,10 @@ void FaultInjector::heal() {
     host->resume();
     restart_server(*host);
   }
-  for (const Replica& replica : city_.replicas) replica.disk->clear_faults();
+  for (const Replica& replica : city_.replicas) {
+    replica.disk->clear_faults();
+    heal_stages(*replica.host);
+  }
 }
 
 void FaultInjector::kill_server() {
@@ -96,6 +108,21 @@ void FaultInjector::pause_server() {
   describe_fault("pause", host);
   host.pause();
   schedule_undo([&host] { host.resume(); });
+}
+
+// Only a leader's stages have work.
+void FaultInjector::delay_stage() {
+  const Replica* leader = city_.find_leader(draw_shard());
+  SimulatedHost& host = *(leader != nullptr ? *leader : draw_replica()).host;
+  if (draw_chance(2)) {
+    describe_fault("delay the stages of", host);
+    host.stage_delay = {10us, 60ms};
+  } else {
+    const char* name = draw_element(replica_stage_names);
+    describe_fault(fmt::format("pause the {} stage of", name), host);
+    host.get_stage(name).pause();
+  }
+  schedule_undo([&host] { heal_stages(host); });
 }
 
 void FaultInjector::shut_down_server() {

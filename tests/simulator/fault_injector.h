@@ -29,6 +29,7 @@ class FaultInjector {
   void kill_server();
   void cut_power(const std::vector<SimulatedHost*>& hosts);
   void pause_server();
+  void delay_stage();
   void shut_down_server();
   void partition_network();
   void slow_down_server();

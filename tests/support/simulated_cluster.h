@@ -56,6 +56,8 @@ struct DurationRange {
 // that process has a further SimulatedHost, which shares the machine's network, pauses and steal.
 class SimulatedHost final : public Environment, public BusyReporter, public StageHost {
  public:
+  static constexpr DurationRange normal_stage_delay{10us, 200us};
+
   SimulatedHost(Scheduler& scheduler, SimulatedNetwork& network, std::string address,
                 PeerIdentity identity, SimulatedHost* machine = nullptr);
   ~SimulatedHost() override;
@@ -122,9 +124,9 @@ class SimulatedHost final : public Environment, public BusyReporter, public Stag
   Duration script_instruction_duration{};
   // The CPU time of each get_time: a stand-in for the cost of the work that is no script.
   Duration clock_read_duration{};
-  DurationRange background_delay{200us, 2ms};  // Duration of one background job.
-  DurationRange network_delay{50us, 500us};    // Added to each message that this host sends.
-  DurationRange stage_delay{10us, 200us};      // From a stage's event or timer until it runs.
+  DurationRange background_delay{200us, 2ms};      // Duration of one background job.
+  DurationRange network_delay{50us, 500us};        // Added to each message that this host sends.
+  DurationRange stage_delay = normal_stage_delay;  // From a stage's event or timer until it runs.
   // Of the messages from and to this host. A loss delays its connection by retransmission_timeout.
   double loss_fraction = 0;
   Duration retransmission_timeout = 200ms;
