@@ -26,6 +26,10 @@ simulator. It now accepts the poses that hold during the event's transaction.
 borrowed character into the city stream, and a resumed session got it twice. That choice of stream now needs rules version 4.
 Test: `EventsTest.AreaEventForABorrowedCharacterIsInTheCityStreamOnlyFromRulesVersion4`.
 
+**A missed case**, found by a random run of the simulator: a lent character entered the borrower's shard one record before the
+handler summoned it. The log took only absent characters for borrowed, so it named nobody. A lent one now counts too.
+Test: `TransientPosesTest.BorrowedCharacterIsAReceiverAlsoAfterItHasEnteredTheBorrowersShard`.
+
 **Still open**, from the same tester: `open/area_event_between_two_records_is_lost.js`. A loan can end a record between two
 teleports of one step, so the log names nobody and no frame samples the pose. Naming the final poses of each `BATCH_ACTIONS` was
 considered but not built: n logins with an area event each would add about n²/2 entries to the stream, and an event in the next

@@ -52,7 +52,9 @@ std::vector<TransientPoses::Interval> TransientPoses::collect_intervals() const 
   }
   std::erase_if(intervals, [&](const Interval& interval) {
     if (deleted_ids.contains(interval.id)) return true;
-    const bool is_borrowed = store_.find(interval.id) == nullptr &&
+    // A lent character may have entered this shard, and still has its former pose there.
+    const Object* object = store_.find(interval.id);
+    const bool is_borrowed = (object == nullptr || object->is_lent()) &&
                              !batch_.transactions(interval.first_transaction_index).loans().empty();
     return interval.last_transaction_index == end_index && !is_borrowed;
   });

@@ -112,5 +112,18 @@ TEST_F(EventsTest, ARelayedBatchThatFollowsALostOneDoesNotHideItsRepetition) {
             2U);
 }
 
+TEST(TransientPosesTest, BorrowedCharacterIsAReceiverAlsoAfterItHasEnteredTheBorrowersShard) {
+  const auto batch = parse_text<proto::Batch>(R"(
+      transactions { loans: 7 operations { update { object: 11 pose { position { x: 900 } } } } }
+      transactions { events { area { center { x: 900 } radius: 10 } } })");
+  ObjectStore store;
+  const auto find_receivers = [&] {
+    return TransientPoses(batch, store).find_receivers(batch.transactions(1).events(0), 1);
+  };
+  EXPECT_THAT(find_receivers(), testing::ElementsAre(ObjectId{11}));
+  store.put(from_proto(parse_text<proto::Object>("id: 11 pose {} data { input {} borrower: 1 }")));
+  EXPECT_THAT(find_receivers(), testing::ElementsAre(ObjectId{11}));
+}
+
 }  // namespace
 }  // namespace nimbara::shard
