@@ -3,6 +3,21 @@
 #include "log/feed/feed_router.h"
 
 namespace nimbara::shard {
+namespace {
+
+constexpr std::size_t prefetch_distance = 8;
+
+// Unless it is inlined early, GCC takes it for a function without effects and drops the call.
+[[gnu::always_inline]] inline void prefetch_data(const Object& object) {
+  constexpr std::size_t cache_line_byte_count = 64;
+  if (!object.data) return;
+  for (std::size_t offset = 0; offset < sizeof(proto::ObjectData);
+       offset += cache_line_byte_count) {
+    __builtin_prefetch(reinterpret_cast<const char*>(object.data.get()) + offset);
+  }
+}
+
+}  // namespace
 
 void FeedSnapshot::add_object(const Object& object, const TopicSet& subscribed_topics) {
   for (const Topic& topic : collect_topics(object.id, get_placement(object))) {
@@ -17,6 +32,7 @@ void FeedSnapshot::write_upserts(ObjectEncoder& encoder, MessageBuilder& update)
   std::size_t byte_count = 0;
   for (std::size_t count = std::min(objects_.size(), snapshot_chunk_object_count);
        count > 0 && byte_count < chunk_byte_count; --count, objects_.pop_front()) {
+    if (objects_.size() > prefetch_distance) prefetch_data(objects_[prefetch_distance]);
     const Object& object = objects_.front();
     const Access access = get_access(object, topics_);
     if (access == Access::none) continue;

@@ -16,12 +16,15 @@ std::vector<Object> copy_objects(const ObjectStore& store, const std::vector<Obj
   std::vector<ObjectIndex> indexes;
   indexes.reserve(ids.size());
   for (const ObjectId id : ids) indexes.push_back(store.find_index(id));
-  std::vector<Object> objects;
-  objects.reserve(ids.size());
   for (std::size_t position = 0; position < ids.size(); ++position) {
     store.prefetch_ahead(indexes, position);
-    objects.push_back(store.get(ids[position]));
+    if (indexes[position] == absent_object_index) continue;
+    // The reference count, which the copy increments, precedes the data.
+    __builtin_prefetch(store.get_element(indexes[position]).data.get(), 1);
   }
+  std::vector<Object> objects;
+  objects.reserve(ids.size());
+  for (const ObjectId id : ids) objects.push_back(store.get(id));
   return objects;
 }
 
