@@ -3,6 +3,7 @@
 #pragma once
 
 #include "core/process.h"
+#include "log/peers/log_timing.h"
 #include "protocol/peer.pb.h"
 
 namespace nimbara::shard {
@@ -22,12 +23,11 @@ class PeerAbsenceDetector {
     (role == Role::gateway ? gateway_contact_time_ : node_contact_time_) = now;
   }
   [[nodiscard]] bool is_absent(Role role, Instant now) const {
-    return now - (role == Role::gateway ? gateway_contact_time_ : node_contact_time_) >= timeout;
+    return now - (role == Role::gateway ? gateway_contact_time_ : node_contact_time_) >=
+           log_timing.peer_absence_timeout;
   }
 
  private:
-  static constexpr Duration timeout = 500ms;
-
   Instant gateway_contact_time_;
   Instant node_contact_time_;
 };

@@ -1,11 +1,6 @@
 #include "log/failover/peer_loss_monitor.h"
 
 namespace nimbara::shard {
-namespace {
-
-constexpr Duration reachability_check_interval = 50ms;
-
-}  // namespace
 
 void PeerLossMonitor::start_leadership() {
   successor_selector_.clear_candidates();
@@ -42,7 +37,7 @@ void PeerLossMonitor::evaluate_probe(ShardLinks& links) {
 void PeerLossMonitor::probe_missing_peers(const ShardLinks& links) {
   const Instant now = environment_.get_time();
   if (now < next_reachability_check_time_) return;
-  next_reachability_check_time_ = now + reachability_check_interval;
+  next_reachability_check_time_ = now + log_timing.peer_check_interval;
   const ReachabilityMonitor& monitor = links.get_monitor();
   proto::Status status;
   log_.describe_replication(status);

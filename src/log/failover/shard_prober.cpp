@@ -4,21 +4,13 @@
 
 #include <algorithm>
 
+#include "log/peers/log_timing.h"
 #include "log_client/shard_link_pool.h"
 #include "protocol/shard.pb.h"
 
 namespace nimbara::shard {
 namespace {
 
-constexpr Duration follower_timeout = 300ms;
-// For the round after one in which a gateway or node replied later than that.
-constexpr Duration extended_follower_timeout = 1'200ms;
-// Longer than follower_timeout, so that it gets the followers' replies, and a slow shard favours
-// the leader.
-constexpr Duration leader_timeout = 500ms;
-// A leader without gateways or nodes also waits for a distant follower.
-constexpr Duration extended_leader_timeout = 1'500ms;
-constexpr Duration round_interval = 1s;
 constexpr Duration ping_lifetime = 1s;
 constexpr int max_probed_shard_count = 16;
 
@@ -88,7 +80,8 @@ void ShardProber::handle_shard_message(const std::string& bytes) {
 void ShardProber::record_presence(Role role) {
   if (request_time_) {
     const Duration delay = environment_.get_time() - *request_time_;
-    has_late_presence_ |= delay >= follower_timeout && delay < extended_follower_timeout;
+    has_late_presence_ |= delay >= log_timing.follower_probe_timeout &&
+                          delay < log_timing.extended_follower_probe_timeout;
   }
   if (!round_) return;
   proto::ProbeReply& reply = round_->own_reply;
@@ -125,7 +118,8 @@ void ShardProber::handle_message(ConnectionId connection, std::string_view bytes
              message.probe_reply().reachabilities_size() == round_->request.shards_size()) {
     round_->follower_replies[target.address] = message.probe_reply();
     if (has_more_roles(message.probe_reply(), round_->own_reply)) {
-      round_->min_end_time = environment_.get_time() + (leader_timeout - follower_timeout);
+      round_->min_end_time = environment_.get_time() +
+                             (log_timing.leader_probe_timeout - log_timing.follower_probe_timeout);
     }
   }
   close_connection(connection);
@@ -165,8 +159,8 @@ Instant ShardProber::get_deadline() const {
   if (round_->requester) {
     const bool is_complete = targets_.empty() && has_both_roles(own_reply);
     if (is_complete) return round_->start_time;
-    return round_->start_time +
-           (round_->is_extended ? extended_follower_timeout : follower_timeout);
+    return round_->start_time + (round_->is_extended ? log_timing.extended_follower_probe_timeout
+                                                     : log_timing.follower_probe_timeout);
   }
   // A slow dial to a distant follower must not count as a failed one.
   const bool needs_follower =
@@ -176,7 +170,8 @@ Instant ShardProber::get_deadline() const {
         return has_more_roles(entry.second, own_reply);
       });
   return std::max(round_->min_end_time,
-                  round_->start_time + (needs_follower ? extended_leader_timeout : leader_timeout));
+                  round_->start_time + (needs_follower ? log_timing.extended_leader_probe_timeout
+                                                       : log_timing.leader_probe_timeout));
 }
 
 void ShardProber::close_connection(ConnectionId connection) {
@@ -194,7 +189,7 @@ void ShardProber::finish_round() {
   Round round = *std::exchange(round_, std::nullopt);
   if (!round.requester) {
     result_ = std::move(round);
-    next_round_time_ = now + round_interval;
+    next_round_time_ = now + log_timing.probe_round_interval;
     return;
   }
   std::erase_if(pings_, [&](const auto& entry) { return now >= entry.second.expiry_time; });

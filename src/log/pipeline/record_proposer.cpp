@@ -1,15 +1,12 @@
 #include "log/pipeline/record_proposer.h"
 
 #include "coordinator/failure_detector.h"
+#include "log/peers/log_timing.h"
 #include "log/peers/message_encoding.h"
 #include "protocol/codec/varint.h"
 
 namespace nimbara::shard {
 namespace {
-
-// As fractions of the step. No player waits for the early batches (journal/leader-cost.md).
-constexpr int collection_divisor = 50;
-constexpr int early_collection_divisor = 25;
 
 // Returns the bytes of session_record, if it is the only field of the ToReplica `message`.
 std::optional<std::string_view> find_session_record(std::string_view message) {
@@ -58,9 +55,10 @@ bool RecordProposer::collect_batch(const proto::BatchHeader& header,
   if (step > collected_step_ && std::cmp_less_equal(header.slot(), next_slot)) {
     collected_step_ = step;
     missing_batch_count_ = metadata.map.partitions_size();
+    const LogTiming timing{.step = step_duration};
     collection_deadline_ =
         environment_.get_time() +
-        step_duration / (step.is_final ? collection_divisor : early_collection_divisor);
+        (step.is_final ? timing.batch_collection : timing.early_batch_collection);
   }
   if (step != collected_step_ || missing_batch_count_ == 0) return false;
   return --missing_batch_count_ > 0;

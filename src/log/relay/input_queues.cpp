@@ -6,12 +6,6 @@
 #include "protocol/codec/packed_moves.h"
 
 namespace nimbara::shard {
-namespace {
-
-// From this long before a step, plus the owner's round trip, moves are relayed at once.
-constexpr Duration step_margin = 2ms;
-
-}  // namespace
 
 void InputQueues::set_link(OwnerLink link) {
   const SessionId session = link.session;
@@ -65,7 +59,7 @@ Instant InputQueues::send_due_inputs(Instant now) {
     const auto link = links_.find(session);
     if (!queue.send_time) {
       const Duration round_trip = link == links_.end() ? Duration{} : link->second.round_trip;
-      queue.send_time = get_move_send_time(now, step_time - step_margin - round_trip);
+      queue.send_time = get_move_send_time(now, step_time - log_timing.move_margin - round_trip);
     }
     if (link == links_.end()) {
       ++entry;

@@ -7,29 +7,27 @@
 
 #include "authority/apply/authority.h"
 #include "core/limits.h"
+#include "log/peers/log_timing.h"
 #include "protocol/peer.pb.h"
 #include "raft/quorum.h"
 
 namespace nimbara {
 namespace {
 
+using shard::log_timing;
+
 constexpr Duration redial_interval = 100ms;
 constexpr Duration refusal_redial_interval = 2s;
 // After a partition, TCP's retransmission backoff can outlast a new connection's setup by far.
 constexpr Duration silence_timeout = 5s;
-// A replica that has not polled for busy_notice_delay sends busy notices on its Raft links. A
-// notice is its wait for a CPU in milliseconds, little-endian; every Raft message is longer.
+// A busy notice is a wait for a CPU in milliseconds, little-endian; every Raft message is longer.
 constexpr std::size_t busy_notice_byte_count = 2;
-constexpr Duration busy_notice_delay = 120ms;
-constexpr Duration busy_notice_interval = 50ms;
-// A replica whose call lasts longer counts as hung.
-constexpr Duration busy_timeout = 3s;
 constexpr std::size_t max_connections_per_peer = 2;  // Both ends may dial at once.
 
 std::string encode_busy_notice(Duration cpu_wait) {
   std::string bytes(busy_notice_byte_count, '\0');
   boost::endian::store_little_u16(reinterpret_cast<unsigned char*>(bytes.data()),
-                                  std::min(cpu_wait, busy_timeout) / 1ms);
+                                  std::min(cpu_wait, log_timing.busy_timeout) / 1ms);
   return bytes;
 }
 
@@ -326,23 +324,25 @@ void ReplicaPeers::complete_handshake(ConnectionId connection) {
 }
 
 void ReplicaPeers::schedule_busy_notices(Instant now) {
-  if (busy_reporter_ == nullptr || now - busy_schedule_time_ < busy_notice_interval / 2) return;
+  if (busy_reporter_ == nullptr || now - busy_schedule_time_ < log_timing.busy_notice_interval / 2)
+    return;
   busy_schedule_time_ = now;
   std::vector<ConnectionId> connections;
   for (const auto& [link, peer] : peers_) {
     if (link.type == LinkType::raft && !peer.connections.empty())
       connections.push_back(peer.connections.back());
   }
-  busy_reporter_->schedule_busy_report(connections, {.make_message = encode_busy_notice,
-                                                     .start_time = now + busy_notice_delay,
-                                                     .interval = busy_notice_interval});
+  busy_reporter_->schedule_busy_report(connections,
+                                       {.make_message = encode_busy_notice,
+                                        .start_time = now + log_timing.busy_notice_delay,
+                                        .interval = log_timing.busy_notice_interval});
 }
 
 void ReplicaPeers::handle_busy_notice(const Link& link, Duration cpu_wait) {
   const Instant now = environment_.get_time();
   std::optional<Instant>& start_time = peers_.at(link).busy_start_time;
   if (!start_time) start_time = now;
-  if (now - *start_time < busy_timeout) node_.handle_busy_notice(link.address, now);
+  if (now - *start_time < log_timing.busy_timeout) node_.handle_busy_notice(link.address, now);
   handle_cpu_wait_(link.address, cpu_wait);
 }
 

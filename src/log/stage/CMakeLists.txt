@@ -1,1 +1,1 @@
-nimbara_add_library(log_stage nimbara_core)
+nimbara_add_library(log_stage nimbara_core nimbara_log_peers)

@@ -94,7 +94,7 @@ class StageLink {
     if (now < check_time_) return check_time_;
     if (monitor_.check_stage(now, stage_->get_cpu_time())) send_message(StagePing{});
     flush_messages();
-    return check_time_ = now + stage_check_interval;
+    return check_time_ = now + log_timing.stage_check_interval;
   }
   [[nodiscard]] const StageMonitor& get_monitor() const { return monitor_; }
 

@@ -22,12 +22,14 @@ void StageMonitor::handle_pong(const StagePong& pong) {
 }
 
 bool StageMonitor::is_lagging() const {
-  return ping_ && ping_->check_count * stage_check_interval >= blocked_stage_timeout;
+  return ping_ &&
+         ping_->check_count * log_timing.stage_check_interval >= log_timing.blocked_stage_timeout;
 }
 
 bool StageMonitor::is_stalled() const {
-  return ping_ && (ping_->idle_check_count * stage_check_interval >= blocked_stage_timeout ||
-                   ping_->check_count * stage_check_interval >= busy_stage_timeout);
+  return ping_ && (ping_->idle_check_count * log_timing.stage_check_interval >=
+                       log_timing.blocked_stage_timeout ||
+                   ping_->check_count * log_timing.stage_check_interval >= log_timing.busy_timeout);
 }
 
 }  // namespace nimbara::shard

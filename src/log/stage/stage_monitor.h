@@ -5,14 +5,9 @@
 
 #include "core/delay_window.h"
 #include "core/stage.h"
+#include "log/peers/log_timing.h"
 
 namespace nimbara::shard {
-
-inline constexpr Duration stage_check_interval = 50ms;
-// A stage that leaves a ping unanswered has stalled after the first if it uses no CPU, and after
-// the second in any case. The same times end the leadership of a silent and of a busy replica.
-inline constexpr Duration blocked_stage_timeout = 250ms;
-inline constexpr Duration busy_stage_timeout = 3s;
 
 // Every stage handles these two, in order with its other messages.
 struct StagePing {};
@@ -27,11 +22,12 @@ struct StageStopped {};  // The stage sends peers nothing more of that leadershi
 // It counts checks instead of time, so that a pause of the whole process is no stall of a stage.
 class StageMonitor {
  public:
-  // Call it every stage_check_interval. Returns true if the caller must send a StagePing.
+  // Call it every log_timing.stage_check_interval. Returns true if the caller must send a
+  // StagePing.
   [[nodiscard]] bool check_stage(Instant now, Duration stage_cpu_time);
   void handle_pong(const StagePong& pong);
 
-  // Returns whether a ping has been unanswered for blocked_stage_timeout.
+  // Returns whether a ping has been unanswered for log_timing.blocked_stage_timeout.
   [[nodiscard]] bool is_lagging() const;
   [[nodiscard]] bool is_stalled() const;
   // As LatenessMonitor::get_lateness.

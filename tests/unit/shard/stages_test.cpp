@@ -28,9 +28,9 @@ class StagesTest : public ShardTest {
   void commit_mint() { commit_batch(2, {"mint { object: 2 balance: 1 }"}); }
 
   void run_with_heartbeats(Duration duration) {
-    for (Duration time{}; time < duration; time += stage_check_interval) {
+    for (Duration time{}; time < duration; time += log_timing.stage_check_interval) {
       for (const ConnectionId node : {west, east}) send_text(node, "heartbeat {}");
-      advance_time(stage_check_interval);
+      advance_time(log_timing.stage_check_interval);
     }
   }
 
@@ -119,7 +119,7 @@ TEST_F(StagesTest, LeaderStopsServingWhileTheMailboxOfAHungStageIsFull) {
   message.mutable_inputs()->mutable_inputs(0)->mutable_action()->set_action(
       std::string(max_mailbox_byte_count / 16, 'x'));
   for (int count = 0; count < 15; ++count) send_message(east, message);
-  run_with_heartbeats(2 * blocked_stage_timeout);
+  run_with_heartbeats(2 * log_timing.blocked_stage_timeout);
   EXPECT_EQ(service.find_stalled_stage(), "input relay");
   EXPECT_THAT(take_replies(gateway), testing::Each(has_fields("feed_update {}")));
 
