@@ -13,6 +13,24 @@ function(nimbara_add_library name)
   target_link_libraries(nimbara_${name} PUBLIC ${argument_UNPARSED_ARGUMENTS})
 endfunction()
 
+# Builds an executable that the packages contain. The remaining arguments are its sources.
+function(nimbara_add_executable name)
+  add_executable(${name} ${ARGN})
+  nimbara_reuse_headers(${name} library_headers)
+  target_link_libraries(${name} PRIVATE CLI11::CLI11)
+  # jemalloc halves the time spent in malloc and free (journal/transport.md). A sanitizer has its own.
+  if(NOT NIMBARA_SANITIZERS)
+    target_link_libraries(${name} PRIVATE ${JEMALLOC_LIBRARY})
+  endif()
+  # Otherwise initializers and cold code lie between the hot functions, and a start touches every page.
+  target_link_options(${name} PRIVATE LINKER:-z,keep-text-section-prefix LINKER:--gc-sections)
+  # The packages put their libraries there. Unlike RUNPATH, RPATH also serves indirect dependencies.
+  target_link_options(${name} PRIVATE LINKER:--disable-new-dtags)
+  set_property(TARGET ${name} PROPERTY BUILD_RPATH "$ORIGIN/../lib/nimbara")
+  target_compile_definitions(${name} PRIVATE NIMBARA_VERSION="${PROJECT_VERSION}")
+  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+endfunction()
+
 # Builds the .cpp files of the current directory as the GoogleTest program <name>_tests.
 # The remaining arguments are its dependencies, then optionally PROPERTIES and ctest properties.
 # The directory's test_properties.cmake, if any, sets those of single tests.

@@ -1,8 +1,10 @@
 #!/bin/bash
 # Usage: build_packages.sh NIMBARA_BINARY OUTPUT_DIRECTORY. Writes a tarball and a .deb.
+# nimbara-bench must be beside NIMBARA_BINARY.
 set -euo pipefail
 umask 022
 binary=$(realpath "$1")
+bench_binary=$(dirname "$binary")/nimbara-bench
 mkdir -p "$2"
 output_directory=$(realpath "$2")
 cd "$(dirname "$0")/.."
@@ -16,7 +18,7 @@ list_libraries() {
   local curl_library
   curl_library=$(c++ -print-file-name=libcurl.so.4)
   echo "$curl_library"
-  ldd "$binary" "$curl_library" | awk '$2 == "=>" { print $3 }' | sort -u
+  ldd "$binary" "$bench_binary" "$curl_library" | awk '$2 == "=>" { print $3 }' | sort -u
 }
 
 # The binary's RPATH finds them. glibc belongs to the system's loader, so it stays out.
@@ -33,6 +35,7 @@ bundle_libraries() {
 stage_files() {
   local prefix=$1
   install -D --strip "$binary" "$prefix/bin/nimbara"
+  install --strip "$bench_binary" "$prefix/bin/nimbara-bench"
   install packaging/reclaim_hook.sh "$prefix/bin/nimbara-reclaim-hook"
   bundle_libraries "$prefix"
   install -D -m 644 packaging/systemd/* -t "$prefix/lib/systemd/system"

@@ -6,6 +6,7 @@
 #include <iostream>
 
 #include "auth/token.h"
+#include "cli/bench_launcher.h"
 #include "cli/cluster_preparation.h"
 #include "cli/commands.h"
 #include "cli/console_server.h"
@@ -16,7 +17,6 @@
 #include "operations/history/service/configuration.h"
 #include "operations/launcher/local_cluster.h"
 #include "operations/map/live_map.h"
-#include "tools/harness/demo_bots.h"
 #include "world/saved_file.h"
 
 namespace nimbara::cli {
@@ -26,7 +26,6 @@ constexpr Duration supervision_interval = 100ms;
 constexpr Duration restart_delay = 1s;
 constexpr Duration console_error_restart_delay = 5s;  // Its cause usually needs an operator.
 constexpr Duration start_warning_delay = 15s;
-constexpr Duration bot_token_lifetime = 24h * 365;
 constexpr Duration guest_token_lifetime = 10min;
 
 void print_line(const std::string& line) { std::cout << line << '\n' << std::flush; }
@@ -132,17 +131,6 @@ bool wait_until_serving(const LocalCluster& cluster, const net::Credentials& cre
   return false;
 }
 
-bench::DemoBotOptions make_bot_options(const Deployment& deployment, const std::string& secret,
-                                       std::size_t bot_count) {
-  return {.gateway_addresses = deployment.gateway_addresses,
-          .issue_token =
-              [secret](const std::string& account, bool is_privileged) {
-                return sign_token(
-                    {account, WallTime::clock::now() + bot_token_lifetime, is_privileged}, secret);
-              },
-          .bot_count = bot_count};
-}
-
 // The supervisor restarts a killed node.
 LocalDemo make_local_demo(LocalCluster& cluster, const std::string& secret) {
   return {.gateway_addresses = cluster.get_deployment().gateway_addresses,
@@ -165,6 +153,7 @@ void serve_until_signal(LocalCluster& cluster, std::size_t bot_count,
   if (bot_count > 0 && deployment.gateway_addresses.empty()) {
     throw std::runtime_error("--bots needs a gateway, and gateway_addresses is empty");
   }
+  if (bot_count > 0) std::ignore = find_bench_executable();  // Fails before any server starts.
   const auto credentials = cluster.get_directory().load_credentials(Role::administrator);
   std::optional<LiveMap> map;
   if (!deployment.map_address.empty()) {
@@ -202,9 +191,9 @@ void serve_until_signal(LocalCluster& cluster, std::size_t bot_count,
     supervisor.supervise_processes(/*is_serving=*/false);
   }
 
-  std::optional<bench::DemoBots> bots;
-  if (bot_count > 0)
-    bots.emplace(make_bot_options(deployment, credentials.token_secret, bot_count));
+  const std::filesystem::path bot_log_file = cluster.get_directory().get_log_file("bots");
+  std::optional<BotProcess> bots;
+  if (bot_count > 0) bots.emplace(root, bot_count, bot_log_file);
   print_line(fmt::format("Gateways: {}", fmt::join(deployment.gateway_addresses, " ")));
   if (map) print_line("Live map: " + map->get_url());
   if (map && map->has_play_page()) print_line("Play: " + map->get_url() + "play/");
@@ -212,6 +201,8 @@ void serve_until_signal(LocalCluster& cluster, std::size_t bot_count,
   print_line("Press Ctrl-C to stop.");
   while (!signals.wait_for_signal(supervision_interval)) {
     supervisor.supervise_processes(/*is_serving=*/true);
+    if (bots && bots->take_exit())
+      print_line("The bots have exited. Log: " + bot_log_file.string());
     if (runs_console && !console_login) {
       console_login = describe_console_login(root);
       if (console_login) print_line(*console_login);

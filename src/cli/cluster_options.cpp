@@ -1,7 +1,8 @@
-// The command lines of `init`, `up`, `validate` and `apply`.
+// The command lines of `init`, `up`, `validate`, `apply`, `bench` and `rehearse`.
+#include "cli/bench_launcher.h"
 #include "cli/options.h"
 #include "protocol/codec/districts.h"
-#include "tools/harness/demo_bots.h"
+#include "tools/world/demo_scenario.h"
 
 namespace nimbara::cli {
 namespace {
@@ -74,6 +75,17 @@ void add_deployment_options(CLI::App& parser, DeploymentArguments& arguments) {
       ->type_name("ws[s]://HOST:PORT")
       ->needs("--gateways");
   add_address_option(parser, "--map", deployment.map_address, "Where `up` serves the live map");
+}
+
+// nimbara-bench parses their arguments, --help included.
+void add_bench_commands(CLI::App& app) {
+  for (const auto& [name, description] :
+       {std::pair{"bench", "Run a scenario and check it"},
+        {"rehearse", "Run and check a scenario on several machines, step by step"}}) {
+    CLI::App* parser = app.add_subcommand(name, description)->prefix_command();
+    parser->set_help_flag();
+    parser->callback([parser] { execute_bench_command(parser->get_name(), parser->remaining()); });
+  }
 }
 
 void add_cluster_commands(CLI::App& app) {

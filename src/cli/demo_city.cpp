@@ -7,6 +7,7 @@
 #include "cli/demo_plaza.h"
 #include "game/transaction/objects.h"
 #include "protocol/codec/conversions.h"
+#include "tools/world/demo_scenario.h"
 #include "tools/world/world_generator.h"
 
 namespace nimbara::cli {

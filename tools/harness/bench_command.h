@@ -13,7 +13,7 @@ struct BenchOptions {
   std::filesystem::path report_file;  // Empty: report.json in output_directory, if that is given.
   // Keeps the cluster's data and logs. Empty: a temporary directory, deleted at exit.
   std::filesystem::path output_directory;
-  std::filesystem::path executable = "/proc/self/exe";  // The nimbara binary to start.
+  std::filesystem::path executable;  // The nimbara binary to start.
   // Unless empty, each server's first start uses this binary, so that its restart upgrades it.
   std::filesystem::path initial_executable;
 };

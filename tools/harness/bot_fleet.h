@@ -7,10 +7,12 @@
 #include "tools/bots/bot.h"
 #include "tools/harness/bot_thread.h"
 #include "tools/harness/core_plan.h"
-#include "tools/harness/demo_bots.h"
 #include "tools/harness/tcp_proxy.h"
 
 namespace nimbara::bench {
+
+// Returns a signed token for `account`.
+using TokenIssuer = std::function<std::string(const std::string& account, bool is_privileged)>;
 
 struct FleetOptions {
   std::vector<std::size_t> player_indexes;

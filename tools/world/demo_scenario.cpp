@@ -1,3 +1,5 @@
+#include "tools/world/demo_scenario.h"
+
 #include "tools/scenario/parser.h"
 #include "tools/world/world_generator.h"
 

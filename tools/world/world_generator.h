@@ -50,7 +50,4 @@ struct GeneratedWorld {
 // which includes the seed. Throws std::runtime_error if its districts don't tile the city.
 [[nodiscard]] GeneratedWorld generate_world(const Scenario& scenario);
 
-// Returns the city of `nimbara init --demo`, whose cohorts are the bots of `nimbara up`.
-[[nodiscard]] Scenario make_demo_scenario();
-
 }  // namespace nimbara::bench

@@ -4,6 +4,7 @@
 #include "tests/system/bench/test_scenario.h"
 #include "tools/bots/workload.h"
 #include "tools/harness/demo_bots.h"
+#include "tools/world/demo_scenario.h"
 
 namespace nimbara::bench {
 namespace {

@@ -17,7 +17,7 @@ fail() {
 check_libraries() {
   local libraries
   local bundle=$1/bin/../lib/nimbara
-  libraries=$({ ldd "$1/bin/nimbara" && LD_LIBRARY_PATH=$bundle ldd "$bundle/libcurl.so.4"; } |
+  libraries=$({ ldd "$1"/bin/nimbara{,-bench} && LD_LIBRARY_PATH=$bundle ldd "$bundle/libcurl.so.4"; } |
     awk '$2 == "=>"' | grep -vF "$bundle/")
   if grep -vE '^\s*lib(c|m|resolv|dl|pthread|rt)\.so' <<< "$libraries"; then
     fail "$1 depends on the libraries above, which are neither bundled nor glibc's"

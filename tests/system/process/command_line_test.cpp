@@ -68,6 +68,22 @@ class CommandLineTest : public testing::Test {
   CommandRunner commands_;
 };
 
+TEST_F(CommandLineTest, PassesArgumentsAndExitCodesOfBenchExecutable) {
+  EXPECT_THAT(commands_.run_nimbara({"bench", "--help"}).output, HasSubstr("Usage: nimbara bench"));
+  EXPECT_THAT(commands_.run_nimbara({"rehearse", "check", "--help"}).output, HasSubstr("--dumps"));
+  expect_failure({"bench", "--seed", "3", "absent.toml"}, 2, "absent.toml");
+}
+
+TEST_F(CommandLineTest, NamesAbsentBenchExecutable) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path executable = directory.get_path() / "nimbara";
+  std::filesystem::copy_file(NIMBARA_EXECUTABLE, executable);
+  const auto result =
+      commands_.wait_for_exit(commands_.start_command({executable, "bench", "a.toml"}));
+  EXPECT_EQ(result.exit_code, 1);
+  EXPECT_THAT(result.output, HasSubstr("nimbara-bench does not exist"));
+}
+
 TEST_F(CommandLineTest, InvalidCommandLineExitsWithTwo) {
   expect_failure({}, 2, "A subcommand is required");
   expect_failure({"start"}, 2, "start");

@@ -1,7 +1,11 @@
-// The command lines of `bench` and `rehearse`.
+// The executable `nimbara-bench`, which `nimbara` starts for `bench`, `rehearse` and `up --bots`.
+#include "cli/command_line.h"
 #include "cli/options.h"
+#include "cli/termination_signals.h"
 #include "tools/harness/bench_command.h"
+#include "tools/harness/demo_bots.h"
 #include "tools/remote/rehearsal_commands.h"
+#include "tools/world/demo_scenario.h"
 
 namespace nimbara::cli {
 namespace {
@@ -20,6 +24,8 @@ void run_bench(const bench::BenchOptions& options) {
 
 void add_bench_command(CLI::App& app) {
   auto [parser, options] = add_command(app, "bench", "Run a scenario and check it", run_bench);
+  options.executable = std::filesystem::read_symlink("/proc/self/exe").replace_filename("nimbara");
+  app.add_option("--executable", options.executable, "The nimbara binary that `bench` starts");
   add_scenario_options(parser, options.scenario_file, options.seed);
   parser.add_option("--report", options.report_file, "Write the JSON report to this file");
   parser.add_option("--output-directory", options.output_directory,
@@ -102,11 +108,31 @@ void add_rehearse_command(CLI::App& app) {
     add(parser);
 }
 
-}  // namespace
-
-void add_bench_commands(CLI::App& app) {
-  add_bench_command(app);
-  add_rehearse_command(app);
+void run_demo_bots(const bench::DemoBotOptions& options) {
+  const TerminationSignals signals;
+  bench::run_demo_bots(options, [&] {
+    while (!signals.wait_for_signal(1h)) {
+    }
+  });
 }
 
+void add_demo_command(CLI::App& app) {
+  auto [parser, options] =
+      add_command(app, "demo-bots", "Run the players of a demo city until SIGTERM", run_demo_bots);
+  parser.add_option("directory", options.cluster_directory, "The cluster directory")->required();
+  add_number_option(parser, "--count", options.bot_count, 1, bench::max_demo_bot_count, "Players");
+}
+
+void add_commands(CLI::App& app) {
+  app.description("The load generator and the checker of Nimbara");
+  add_bench_command(app);
+  add_rehearse_command(app);
+  add_demo_command(app);
+}
+
+}  // namespace
 }  // namespace nimbara::cli
+
+int main(int argument_count, char** arguments) {
+  return nimbara::cli::run_command_line(nimbara::cli::add_commands, argument_count, arguments);
+}
