@@ -10,9 +10,6 @@ namespace {
 using Close = proto::FromGateway::Close;
 using ReadStatus = GatewayConnection::ReadStatus;
 
-constexpr Duration min_redial_delay = 50ms;
-constexpr Duration max_redial_delay = 500ms;
-
 bool has_id(const std::optional<GatewayConnection>& connection, ConnectionId id) {
   return connection && connection->get_id() == id;
 }
@@ -106,9 +103,8 @@ Instant GatewayPair::poll() {
   const bool needs_standby =
       proof_ && !standby_ && chooser_.has_alternative(get_advertised_active_address());
   if (is_closed_ || (active_ && !needs_standby)) return deadline;
-  if (now < dial_time_) return std::min(deadline, dial_time_);
-  dial_connection(now);
-  return std::min(deadline, dial_time_);
+  if (now >= redials_.get_dial_time()) dial_connection();
+  return std::min(deadline, redials_.get_dial_time());
 }
 
 std::string GatewayPair::get_address(const Connection& connection) {
@@ -175,8 +171,7 @@ void GatewayPair::handle_active_message(GatewayConnection& active, std::string_v
     if (frame.has_welcome()) {
       proof_ = frame.welcome().session();
       policy_.record_welcome(active);
-      failed_dial_count_ = 0;
-      timeout_count_ = 0;
+      redials_.record_welcome();
     }
     listener_.handle_frame(frame);
   }
@@ -201,7 +196,7 @@ void GatewayPair::handle_standby_message(GatewayConnection& standby, std::string
   }
   if (active_) policy_.record_heartbeat(message.heartbeat(), standby, *active_, shard_);
   if (was_ready) return;
-  failed_dial_count_ = 0;
+  redials_.restart_backoff();
   if (standby.get_shard() != shard_) standby.send_ping(shard_);
   listener_.handle_event({ConnectionEvent::Type::standby_ready, get_standby_address()});
 }
@@ -256,7 +251,7 @@ void GatewayPair::drop_active(const std::string& detail) {
   const std::string address = get_active_address();
   const bool was_in_use = active_ && active_->has_welcome();
   if (std::exchange(is_redirected_, false)) {
-    failed_dial_count_ = 0;
+    redials_.restart_backoff();
   } else {
     chooser_.avoid_gateway(get_advertised_active_address(), failure_avoidance);
   }
@@ -264,7 +259,10 @@ void GatewayPair::drop_active(const std::string& detail) {
   active_ = std::exchange(standby_, std::nullopt);
   policy_.forget_standby();
   if (active_ && active_->is_connected()) activate_connection(*active_);
-  if (!active_ && failed_dial_count_ < options_.gateway_addresses.size()) dial_time_ = {};
+  if (was_in_use) redials_.restart_backoff();
+  if (!active_ && redials_.get_attempt_count() < options_.gateway_addresses.size()) {
+    redials_.skip_delay();
+  }
   if (was_in_use) {
     listener_.handle_event(
         {.type = ConnectionEvent::Type::active_closed, .address = address, .detail = detail});
@@ -290,13 +288,11 @@ void GatewayPair::drop_candidate() {
 }
 
 // Dials the missing connection.
-void GatewayPair::dial_connection(Instant now) {
+void GatewayPair::dial_connection() {
   const std::string address =
-      chooser_.choose_address(get_advertised_active_address(), failed_dial_count_ > 0);
+      chooser_.choose_address(get_advertised_active_address(), redials_.get_attempt_count() > 0);
   (active_ ? standby_ : active_).emplace(environment_, address);
-  // Counted as failed until the gateway answers.
-  ++failed_dial_count_;
-  dial_time_ = now + std::min<Duration>(max_redial_delay, failed_dial_count_ * min_redial_delay);
+  redials_.record_dial(environment_);
 }
 
 }  // namespace nimbara::sdk

@@ -8,6 +8,7 @@
 #include "client.h"
 #include "gateway_chooser.h"
 #include "gateway_connection.h"
+#include "redial_schedule.h"
 #include "redundant_connection.h"
 #include "resume_point.h"
 #include "switch_policy.h"
@@ -66,7 +67,7 @@ class GatewayPair {
   void drop_active(const std::string& detail);
   void drop_standby(const std::string& detail, bool was_ready);
   void drop_candidate();
-  void dial_connection(Instant now);
+  void dial_connection();
 
   // gateway_pair_timeouts.cpp
   // These return their next deadline.
@@ -96,9 +97,7 @@ class GatewayPair {
   Instant candidate_time_;                  // Of the next search for a better standby.
   std::optional<Instant> next_trial_time_;  // Set during a stall.
   std::optional<Instant> trial_end_time_;   // Set if the latest candidate is a trial candidate.
-  Instant dial_time_;
-  std::size_t failed_dial_count_ = 0;
-  std::size_t timeout_count_ = 0;  // Of active connections, since the latest welcome.
+  RedialSchedule redials_;
   std::uint32_t login_id_ = static_cast<std::uint32_t>(environment_.draw_random_number());
   std::optional<proto::SessionProof> proof_;
   ResumePoint resume_point_;

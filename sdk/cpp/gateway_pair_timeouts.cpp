@@ -12,7 +12,6 @@ constexpr Duration comparison_interval = 300ms;  // Of a standby's pings beside 
 // A connection that has not answered its hello, and an established one with no better alternative.
 constexpr Duration connect_timeout = 2s;
 constexpr Duration abandon_timeout = 15s;
-constexpr std::size_t max_timeout_doubling_count = 2;
 // Longer than an election. The spread and the growing interval limit the dials in a log outage.
 constexpr Duration min_trial_stall = 2s;
 constexpr Duration trial_spread = 1'500ms;
@@ -29,11 +28,8 @@ Instant GatewayPair::check_active(Instant now) {
   if (!active_) return Instant::max();
   // Before the login there is no standby, so a gateway without the log is left for the next one.
   const bool can_rotate = !proof_ && chooser_.has_alternative(active_->get_advertised_address());
-  // Each new attempt adds to an overload, so the timeout doubles after each pass over the gateways.
-  const std::size_t pass_count =
-      timeout_count_ / std::max<std::size_t>(2, options_.gateway_addresses.size());
   const Duration timeout =
-      connect_timeout * (1 << std::min(pass_count, max_timeout_doubling_count));
+      connect_timeout * redials_.get_timeout_factor(options_.gateway_addresses.size());
   const Instant abandon_time =
       can_rotate ? active_->get_progress_time() + timeout
                  : active_->get_receive_time() + std::max(timeout, get_timeout(*active_));
@@ -46,7 +42,7 @@ Instant GatewayPair::check_active(Instant now) {
       chooser_.avoid_gateway(active_->get_advertised_address(), failure_avoidance);
       swap_connections();
     } else {
-      ++timeout_count_;
+      redials_.record_timeout();
       environment_.close(active_->get_id());
       drop_active("the gateway or its link to the log is silent");
     }
