@@ -73,6 +73,12 @@ std::size_t BotFleet::count_ready_bots() const {
   return std::ranges::count_if(bots_, &Bot::is_ready);
 }
 
+std::size_t BotFleet::count_connection_changes() const {
+  std::size_t count = 0;
+  for (const BotThread& thread : threads_) count += thread.get_connection_change_count();
+  return count;
+}
+
 std::vector<std::size_t> BotFleet::count_sessions() const {
   std::vector<std::size_t> counts(gateway_count_);
   for (const auto& bot : bots_) {

@@ -32,6 +32,7 @@ class BotFleet {
 
   [[nodiscard]] std::size_t get_bot_count() const { return bots_.size(); }
   [[nodiscard]] std::size_t count_ready_bots() const;
+  [[nodiscard]] std::size_t count_connection_changes() const;
   // Returns the number of sessions that each gateway serves.
   [[nodiscard]] std::vector<std::size_t> count_sessions() const;
   // Requires a degrade_network fault in the scenario.

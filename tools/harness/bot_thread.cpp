@@ -22,6 +22,7 @@ class BotThread::EventStamper final : public Process {
   EventStamper(BotThread& thread, std::size_t bot_index) : thread_(thread), bot_index_(bot_index) {}
 
   void handle_connect(ConnectionId connection, const PeerIdentity& /*peer*/) override {
+    ++thread_.connection_change_count_;
     queue_event({NetworkEvent::Type::connect, connection}, {Instant::clock::now()});
   }
   void handle_message(ConnectionId connection, std::string_view message) override {
@@ -30,6 +31,7 @@ class BotThread::EventStamper final : public Process {
     if (++thread_.message_count_ % messages_per_timer_run == 0) thread_.run_due_timers();
   }
   void handle_disconnect(ConnectionId connection) override {
+    ++thread_.connection_change_count_;
     queue_event({NetworkEvent::Type::disconnect, connection}, {Instant::clock::now()});
   }
   [[nodiscard]] Instant poll() override { return Instant::max(); }

@@ -21,6 +21,9 @@ class BotThread {
   void add_bot(net::Host& host, StampedProcess& bot);
   void start(std::vector<int> cpus);
 
+  // Returns how many connections have opened, failed or ended. Any thread may call it.
+  [[nodiscard]] std::size_t get_connection_change_count() const { return connection_change_count_; }
+
   // For BotOptions::yield_thread.
   void run_due_timers() { scheduler_.run_due_timers(Instant::clock::now()); }
 
@@ -47,6 +50,7 @@ class BotThread {
   std::vector<std::unique_ptr<EventStamper>> stampers_;
   Instant read_time_;  // The start of the latest complete read_sockets.
   std::size_t message_count_ = 0;
+  std::atomic<std::size_t> connection_change_count_ = 0;
   std::atomic<bool> is_shutdown_requested_ = false;
   std::atomic<bool> is_stop_requested_ = false;
   std::future<void> completion_;  // Its destructor waits for the thread.

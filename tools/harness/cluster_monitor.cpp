@@ -21,6 +21,10 @@ constexpr Duration token_lifetime = 72h;
 // A world may be too small to give every node an area. The setup then continues once the map has
 // been unchanged for this long.
 constexpr Duration map_stability_duration = 3s;
+// The connections are stable once at most a hundredth of the bots change one in this period.
+constexpr Duration connection_stability_duration = 2s;
+constexpr std::size_t bots_per_stable_connection_change = 100;
+constexpr Duration max_connection_wait = 30s;
 
 std::size_t count_owners(const proto::Status& status) {
   return std::ranges::count_if(status.nodes(), [](const proto::Status::Node& node) {
@@ -37,6 +41,21 @@ proto::PartitionMap get_partition_map(const proto::Status& status) {
   proto::PartitionMap map;
   for (const auto& entry : status.partitions()) *map.add_partitions() = entry.partition();
   return map;
+}
+
+// A bot dials its standby and the advised gateways after its login. Thousands of those TLS
+// handshakes would delay the sends of the first seconds of the load.
+void wait_for_stable_connections(const BotFleet& fleet) {
+  const Instant deadline = Instant::clock::now() + max_connection_wait;
+  const std::size_t max_change_count = fleet.get_bot_count() / bots_per_stable_connection_change;
+  while (Instant::clock::now() < deadline) {
+    const std::size_t previous_count = fleet.count_connection_changes();
+    std::this_thread::sleep_for(connection_stability_duration);
+    throw_if_interrupted();
+    if (fleet.count_connection_changes() - previous_count <= max_change_count) return;
+  }
+  print_progress("warning", fmt::format("the bots still change their connections after {} s",
+                                        to_seconds(max_connection_wait)));
 }
 
 }  // namespace
@@ -160,6 +179,7 @@ void ClusterMonitor::wait_for_bots(const BotFleet& fleet) {
     return fmt::format("of {} bots, {} are online and {} are ready, with their group boarded",
                        fleet.get_bot_count(), count_online_bots(fleet), fleet.count_ready_bots());
   });
+  if (workload_.get_scenario().run.has_light_bots) wait_for_stable_connections(fleet);
   refresh_status();
   print_progress("setup", fmt::format("{} bots are ready", fleet.get_bot_count()));
 }
