@@ -15,7 +15,7 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-constexpr std::uint64_t npc_count = min_parallel_row_count + 1'000;
+constexpr std::uint64_t npc_count = 3 * min_lane_row_count + 100;
 constexpr std::uint32_t session = 2;
 
 class ParallelReplayTest : public testing::Test {
@@ -131,6 +131,22 @@ TEST_F(ParallelReplayTest, ReportsObjectInTwoSlices) {
   replay_log();
   EXPECT_THAT(get_result(Promise::complete_log).violations,
               ElementsAre(HasSubstr("object 700 has no pose, or moves twice")));
+}
+
+TEST_F(ParallelReplayTest, UsesSeveralLanesOnlyWithoutRepeatedObject) {
+  const std::vector<InitialObject> initial_objects = replay_log().initial_objects;
+  const auto count_lanes = [&](std::span<const InitialObject> objects) {
+    DecodedRecord decoded;
+    decode_record(log_.back().record(), objects, decoded);
+    return decoded.lane_count;
+  };
+  proto::Batch& batch = add_step(make_rows());
+  EXPECT_EQ(count_lanes(initial_objects), 3);
+  EXPECT_EQ(count_lanes({}), 3);
+  const MovementRow row{ObjectId{700}, Epoch{2}};
+  batch.add_slices()->set_rows(encode_movement({&row, 1}));
+  EXPECT_EQ(count_lanes(initial_objects), 1);
+  EXPECT_EQ(count_lanes({}), 1);
 }
 
 TEST_F(ParallelReplayTest, ComparesEveryObjectOfCheckpoint) {

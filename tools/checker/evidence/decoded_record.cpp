@@ -1,10 +1,24 @@
 #include "tools/checker/evidence/decoded_record.h"
 
+#include <algorithm>
+
 namespace nimbara::bench {
 namespace {
 
-// Neighbouring objects share a lane, so that two lanes seldom write one cache line.
-constexpr std::size_t objects_per_stripe = 64;
+bool has_repeated_object(const DecodedRecord& decoded, std::size_t initial_object_count) {
+  std::vector<bool> has_row(initial_object_count);
+  HashSet<ObjectId> other_ids;
+  for (std::size_t index = 0; index < decoded.rows.size(); ++index) {
+    const ObjectNumber number = decoded.initial_objects[index];
+    if (number == no_object) {
+      if (!other_ids.insert(decoded.rows[index].id).second) return true;
+    } else {
+      if (has_row[number]) return true;
+      has_row[number] = true;
+    }
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -13,23 +27,21 @@ void decode_record(const proto::Record& record, std::span<const InitialObject> i
   const auto& slices = record.session_record().batch().slices();
   std::size_t row_count = 0;
   for (const proto::MovementSlice& slice : slices) row_count += count_slice_rows(slice.rows());
-  const bool is_parallel = row_count >= min_parallel_row_count;
-  decoded.lanes.resize(is_parallel ? replay_lane_count : 1);
-  for (std::vector<LocatedRow>& lane : decoded.lanes) {
-    lane.reserve(is_parallel ? row_count / replay_lane_count * 5 / 4 : row_count);
-  }
-  std::vector<DecodedRow> rows;
+  decoded.rows.reserve(row_count);
   for (const proto::MovementSlice& slice : slices) {
-    rows.clear();
-    const bool is_malformed = !append_slice_rows(slice.rows(), rows);
-    for (const DecodedRow& row : rows) {
-      const ObjectNumber number = find_initial_object(initial_objects, row.id);
-      const std::size_t lane = is_parallel ? number / objects_per_stripe % replay_lane_count : 0;
-      decoded.lanes[lane].push_back(
-          {row, number, static_cast<std::uint32_t>(decoded.slices.size())});
-    }
-    decoded.slices.push_back(
-        {{InstanceId{slice.instance()}, slice.cell_x(), slice.cell_y()}, is_malformed});
+    const bool is_malformed = !append_slice_rows(slice.rows(), decoded.rows);
+    decoded.slices.push_back({{InstanceId{slice.instance()}, slice.cell_x(), slice.cell_y()},
+                              decoded.rows.size(),
+                              is_malformed});
+  }
+  decoded.initial_objects.resize(decoded.rows.size());
+  std::ranges::transform(decoded.rows, decoded.initial_objects.begin(), [&](const DecodedRow& row) {
+    return find_initial_object(initial_objects, row.id);
+  });
+  const std::size_t lane_count =
+      std::min(decoded.rows.size() / min_lane_row_count, replay_lane_count);
+  if (lane_count > 1 && !has_repeated_object(decoded, initial_objects.size())) {
+    decoded.lane_count = lane_count;
   }
 }
 

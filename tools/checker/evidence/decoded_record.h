@@ -6,29 +6,27 @@
 
 namespace nimbara::bench {
 
-// Fewer rows are not worth waking other threads for.
-inline constexpr std::size_t min_parallel_row_count = 2'048;
+// Fewer rows are not worth waking another thread for.
+inline constexpr std::size_t min_lane_row_count = 2'048;
 
 struct DecodedSlice {
   Cell cell;
+  std::size_t end_row_index = 0;
   bool is_malformed = false;  // It then has no rows.
-};
-
-struct LocatedRow : DecodedRow {
-  ObjectNumber initial_object = no_object;  // no_object for any other object.
-  std::uint32_t slice_index = 0;
 };
 
 struct DecodedRecord {
   std::size_t byte_count = 0;           // As saved.
   bool has_wrong_latest_steps = false;  // Of a checkpoint.
   std::vector<DecodedSlice> slices;
-  // One lane, or from min_parallel_row_count rows on replay_lane_count lanes. The rows of one
-  // object are in one lane, in their saved order, so the lanes can be applied concurrently.
-  std::vector<std::vector<LocatedRow>> lanes;
+  std::vector<DecodedRow> rows;
+  std::vector<ObjectNumber> initial_objects;  // By row; no_object for any other object.
+  // The rows may be applied concurrently in this many ranges of equal size. It is 1 if an object
+  // has two rows, which a correct log never has.
+  std::size_t lane_count = 1;
 };
 
-// Sets the slices and the lanes of `decoded`.
+// Sets the slices, rows, initial_objects and lane_count of `decoded`.
 void decode_record(const proto::Record& record, std::span<const InitialObject> initial_objects,
                    DecodedRecord& decoded);
 

@@ -31,7 +31,7 @@ inline constexpr BatchNumber no_batch = std::numeric_limits<BatchNumber>::max();
   return {message.x(), message.y(), message.z()};
 }
 
-// The rows of a large batch are divided into this many lanes, each applied by one thread.
+// The rows of a large batch are divided into at most this many lanes, which run concurrently.
 inline constexpr std::size_t replay_lane_count = 16;
 
 inline constexpr std::string_view broadcast_channel_name = "*";

@@ -24,14 +24,13 @@ void MovementChecker::apply_slices() {
   for (const DecodedSlice& slice : record.slices) {
     if (slice.is_malformed) state_.report({complete_log}, "a slice is malformed");
   }
-  std::vector<LaneResult> results(record.lanes.size());
+  std::vector<LaneResult> results(record.lane_count);
   tasks_.run_tasks(results.size(), [&](std::size_t lane) {
     results[lane] = RowChecker(state_, versions_, fences_, obstacles_, lane).apply_rows();
   });
   SavedBatch& batch = state_.timeline.batches.back();
-  for (std::size_t lane = 0; lane < results.size(); ++lane) {
-    const LaneResult& result = results[lane];
-    batch.movement_row_count += record.lanes[lane].size();
+  batch.movement_row_count = record.rows.size();
+  for (const LaneResult& result : results) {
     batch.state_change_count += result.state_change_count;
     for (const ObjectNumber number : result.outside_objects) margins_.note_position(number);
     std::ranges::copy(result.moved_group_members, std::back_inserter(moved_group_members_));

@@ -22,14 +22,13 @@ using enum Promise;
 std::uint64_t get_momentum_step_count(MotionState state) { return state.counters >> 14U & 511U; }
 
 [[gnu::always_inline]] inline void RowChecker::prefetch_objects(
-    std::span<const LocatedRow> rows) const {
-  if (rows.size() <= 2 * prefetch_row_count) return;
-  if (const ObjectNumber number = rows[2 * prefetch_row_count].initial_object;
-      number != no_object) {
+    std::span<const ObjectNumber> numbers) const {
+  if (numbers.size() <= 2 * prefetch_row_count) return;
+  if (const ObjectNumber number = numbers[2 * prefetch_row_count]; number != no_object) {
     __builtin_prefetch(&state_.objects[number].epoch);
     __builtin_prefetch(&state_.objects[number].max_step_squared);
   }
-  if (const ObjectNumber number = rows[prefetch_row_count].initial_object;
+  if (const ObjectNumber number = numbers[prefetch_row_count];
       number != no_object && state_.objects[number].run_velocities != nullptr) {
     const ReplayedObject& object = state_.objects[number];
     __builtin_prefetch(object.run_velocities->data() + (object.run_version_count - 1));
@@ -110,12 +109,17 @@ std::uint64_t get_momentum_step_count(MotionState state) { return state.counters
 
 LaneResult RowChecker::apply_rows() && {
   const DecodedRecord& record = *state_.decoded_record;
-  for (std::span rows(record.lanes[lane_]); !rows.empty(); rows = rows.subspan(1)) {
-    prefetch_objects(rows);
-    const LocatedRow& row = rows.front();
+  const std::size_t first_index = record.rows.size() * lane_ / record.lane_count;
+  const std::size_t end_index = record.rows.size() * (lane_ + 1) / record.lane_count;
+  const auto numbers = std::span(record.initial_objects).first(end_index);
+  auto slice = record.slices.begin();
+  for (std::size_t index = first_index; index < end_index; ++index) {
+    while (index >= slice->end_row_index) ++slice;
+    prefetch_objects(numbers.subspan(index));
+    const DecodedRow& row = record.rows[index];
     const ObjectNumber number =
-        row.initial_object == no_object ? state_.timeline.find_object(row.id) : row.initial_object;
-    check_and_apply_row(row, number, record.slices[row.slice_index].cell);
+        numbers[index] == no_object ? state_.timeline.find_object(row.id) : numbers[index];
+    check_and_apply_row(row, number, slice->cell);
   }
   start_runs();
   return std::move(result_);

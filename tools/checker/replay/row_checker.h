@@ -30,8 +30,8 @@ class RowChecker {
   [[nodiscard]] LaneResult apply_rows() &&;
 
  private:
-  // `rows` are the remaining ones of the lane.
-  void prefetch_objects(std::span<const LocatedRow> rows) const;
+  // `numbers` are the initial objects of the lane's remaining rows.
+  void prefetch_objects(std::span<const ObjectNumber> numbers) const;
   void check_and_apply_row(const DecodedRow& row, ObjectNumber number, const Cell& cell);
   void apply_row(const DecodedRow& row, ObjectNumber number);
   [[nodiscard]] bool extend_run(ObjectNumber number, const DecodedRow& row);

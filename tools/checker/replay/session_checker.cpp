@@ -56,10 +56,8 @@ void SessionChecker::apply_rejection(const proto::DumpEntry& entry) {
   }
   state_.findings.add_coverage(Coverage::stale_write_rejected,
                                !is_open || entry.verdict() == proto::VERDICT_STALE_EPOCH);
-  for (const std::vector<LocatedRow>& lane : state_.decoded_record->lanes) {
-    for (const LocatedRow& row : lane) {
-      state_.timeline.rejected_versions.emplace(row.id, Tick{record.batch().header().tick()});
-    }
+  for (const DecodedRow& row : state_.decoded_record->rows) {
+    state_.timeline.rejected_versions.emplace(row.id, Tick{record.batch().header().tick()});
   }
   if (!is_open) return;
   state_.timeline.rejections.push_back(
