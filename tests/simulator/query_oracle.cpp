@@ -50,6 +50,7 @@ void QueryOracle::add_transaction(const proto::Transaction& transaction, Instant
     if (operation.has_create()) {
       const proto::Object& object = operation.create().object();
       type_names_[ObjectId{object.id()}] = game::get_public_state(object.data()).type_name();
+      states[ObjectId{object.id()}] = read_values(game::get_server_state(object.data()).fields());
     } else if (operation.update().has_server_state()) {
       proto::ServerState state;
       state.ParseFromString(operation.update().server_state());
