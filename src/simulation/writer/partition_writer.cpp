@@ -8,6 +8,7 @@
 #include "game/transaction/custom_fields.h"
 #include "game/transaction/objects.h"
 #include "game/transaction/recent_transfers.h"
+#include "game/transaction/record_creation.h"
 #include "objects/group_extent.h"
 
 namespace nimbara::simulation {
@@ -206,6 +207,7 @@ void PartitionWriter::add_derived_changes(game::Transaction& transaction) {
   }
   std::ranges::copy(game::relocate_fields_of_moved_items(transaction),
                     std::back_inserter(outdated_items_));
+  game::merge_record_creations(transaction.get_record());
 }
 
 void PartitionWriter::commit_transaction(game::Transaction& transaction) {
