@@ -12,7 +12,7 @@ namespace nimbara {
 class IndexSet {
  public:
   struct Index {
-    static constexpr std::size_t max_page_byte_count = 2'048;
+    static constexpr std::size_t max_page_byte_count = 1'024;
 
     proto::IndexSchema schema;
     PagedMap keys{max_page_byte_count};

@@ -101,8 +101,12 @@ MapPage::Cursor MapPage::seek_key(std::string_view key) const {
     const std::size_t value_byte_count = reader.read_varint();
     const std::string_view suffix = reader.read_bytes(suffix_byte_count);
     if (shared_byte_count == matched_byte_count) {
-      if (suffix >= key.substr(matched_byte_count)) break;
-      matched_byte_count += count_shared_bytes(suffix, key.substr(matched_byte_count));
+      const std::string_view rest = key.substr(matched_byte_count);
+      const std::size_t count = count_shared_bytes(suffix, rest);
+      if (count == rest.size() ||
+          (count < suffix.size() && std::char_traits<char>::lt(rest[count], suffix[count])))
+        break;
+      matched_byte_count += count;
     }
     entry_offset = keys_.size() - reader.get_remaining_byte_count();
     value_offset += value_byte_count;
