@@ -11,5 +11,6 @@ end)
 
 nimbara.define_action("commands", function()
   return '/job /quit /parcel /balance /deposit amount= /withdraw amount= /phone /text to= text="" '
-    .. '/inbox /911 text="" /cuff /uncuff /offer item= price= /accept offer='
+    .. '/inbox /911 text="" /cuff /uncuff /offer item= price= /accept offer= /history with= /erase '
+    .. '/buy_car color= /garage /drive plate= /park /search name= /officers /auction item= price= /listings item= /buyout listing='
 end)

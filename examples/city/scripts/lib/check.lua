@@ -13,10 +13,11 @@ function check.get_integer(arguments, name, min, max)
   return value
 end
 
-function check.get_text(arguments, name)
+function check.get_text(arguments, name, max_byte_count)
+  max_byte_count = max_byte_count or 160
   local value = check.get_value(arguments, name)
-  if type(value) ~= "string" or value == "" or #value > 160 then
-    nimbara.refuse(name .. '= must be a "text" of 1 to 160 bytes')
+  if type(value) ~= "string" or value == "" or #value > max_byte_count then
+    nimbara.refuse(('%s= must be a "text" of 1 to %d bytes'):format(name, max_byte_count))
   end
   return value
 end

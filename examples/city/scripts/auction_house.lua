@@ -1,0 +1,50 @@
+-- A listing is a record that holds the item, so it sells while the seller is offline.
+local check = require("lib.check")
+local list_page = require("lib.list_page")
+local notify = require("lib.notify")
+
+local MAX_PRICE = 1000000
+local MAX_LISTING_COUNT = 20 -- Per seller.
+
+nimbara.define_action("auction", function(seller, arguments)
+  check.require_uncuffed(seller)
+  local item_type = check.get_text(arguments, "item", 64)
+  local item = nimbara.find_item(seller, item_type) or nimbara.refuse("item= must name an item that you hold")
+  local price = check.get_integer(arguments, "price", 1, MAX_PRICE)
+  -- A query sees the seller's earlier actions, so a burst of them can't exceed the limit.
+  if #nimbara.query_index("listing", "by_seller", {equal = {seller = seller}, limit = MAX_LISTING_COUNT}) == MAX_LISTING_COUNT then
+    nimbara.refuse("you have too many listings")
+  end
+  local listing = nimbara.create_object("listing", {fields = {seller = seller, item_type = item_type, price = price}})
+  nimbara.transfer_item(item, seller, listing, 1)
+  return listing
+end)
+
+-- With item=, the cheapest listings of that type; otherwise the player's own.
+nimbara.define_action("listings", function(player, arguments)
+  local index, equal = "by_seller", {seller = player}
+  if check.get_value(arguments, "item") ~= nil then
+    index, equal = "by_price", {item_type = check.get_text(arguments, "item", 64)}
+  end
+  return list_page("listing", index, {equal = equal}, arguments, function(entry)
+    return {listing = entry.object, item = entry.fields.item_type, price = entry.fields.price}
+  end)
+end)
+
+-- The seller's own buyout is free, and so cancels the listing. Of two buyers, the second finds it deleted.
+nimbara.define_action("buyout", function(buyer, arguments)
+  check.require_uncuffed(buyer)
+  local listing = check.get_value(arguments, "listing")
+  if type(listing) ~= "userdata" or not listing.is_accessible or listing.type ~= "listing" then
+    nimbara.refuse("no such listing")
+  end
+  if listing.fields.seller ~= buyer then
+    nimbara.send_message(buyer, listing.fields.seller, "sale", {money = listing.fields.price, arguments = listing.fields.item_type})
+  end
+  for _, item in ipairs(listing.items) do nimbara.transfer_item(item, listing, buyer) end
+  nimbara.delete_object(listing)
+end)
+
+nimbara.on_message("sale", function(seller, message)
+  notify(seller, ("Sold: %s for $%d"):format(message.arguments, message.money))
+end)
