@@ -71,6 +71,7 @@ export class CompactEvidence {
       batch.fences = this.#filterList(batch.fences, "object");
       batch.transactions = this.#filterList(batch.transactions, "actor");
       for (const slice of batch.slices ?? []) slice.rows = this.#filterList(slice.rows, "object");
+      delete batch.movement;
       batch.slices = batch.slices?.filter(({ rows }) => rows.length > 0);
     }
     if (handoff) {

@@ -9,6 +9,10 @@ export function formatMotionState({ counters = "0", offset = "0" } = {}) {
   return { counters, offset };
 }
 
+export function formatPosture({ pitch = 0, roll = 0, animation_state = "" } = {}) {
+  return `${pitch} ${roll} ${animation_state}`;
+}
+
 // Flattens an Object message, with every default value filled in.
 export function flattenObject(message) {
   const { data = {} } = message;
@@ -32,6 +36,7 @@ export function flattenObject(message) {
     layers: message.layers ?? 0,
     last_move_sequence: Number(message.last_move_sequence ?? 0),
     motion_state: formatMotionState(message.motion_state),
+    posture: formatPosture(message.posture),
     holder: message.holder ?? "0",
     kind: data.kind,
     unique_key: data.unique_key ?? "",

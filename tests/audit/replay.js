@@ -2,8 +2,9 @@
 // records of all shards to one copy of each object, and reports each rule that one of them breaks.
 import { Crossings } from "./crossings.js";
 import { Fences } from "./fences.js";
-import { findDifferences, flattenObject } from "./object_state.js";
+import { findDifferences, flattenObject, formatPosture } from "./object_state.js";
 import { ObjectTable } from "./object_table.js";
+import { MovementExpander } from "./packed_movement.js";
 import { Kind, QUANTA_PER_METER, decodeMessage } from "./schema.js";
 import { getOrInsert } from "./support.js";
 
@@ -43,6 +44,7 @@ export class Replay extends ObjectTable {
       sessions: new Map(),
       nodeNames: new Map(), // By session.
       lastSession: GENESIS_SESSION,
+      movementExpander: new MovementExpander(),
     }));
   }
 
@@ -258,7 +260,8 @@ export class Replay extends ObjectTable {
     return object;
   }
 
-  #applyBatch(session, { header, fences = [], transactions = [], slices = [], motion_states = [] }) {
+  #applyBatch(session, { header, fences = [], transactions = [], slices = [], movement, motion_states = [] }) {
+    if (movement) slices = this.#shardState.movementExpander.expandBatch(session, { header, movement });
     const batch = {
       shard: this.shard,
       session,
@@ -344,6 +347,7 @@ export class Replay extends ObjectTable {
     object.y += object.vy;
     object.z += object.vz;
     object.heading = row.heading ?? object.heading;
+    if (row.posture) object.posture = formatPosture(row.posture);
     object.last_move_sequence += Number(row.move_sequence_increase ?? 0);
     if (object.kind === Kind.KIND_NPC_PEDESTRIAN || object.kind === Kind.KIND_NPC_VEHICLE) {
       this.#checkMovementGap(object);
