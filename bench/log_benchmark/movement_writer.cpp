@@ -122,12 +122,14 @@ Instant MovementWriter::send_due_batches(Instant now) {
 }
 
 std::string MovementWriter::make_batch() {
-  for (auto& [id, epoch, pose, initial_position] : objects_) {
+  encoder_.start_step(proto::BATCH_STEP, last_sequence_);
+  for (std::uint32_t index = 0; auto& [id, epoch, pose, initial_position] : objects_) {
     const std::uint64_t random_bits = random_();
     const Vector3 drift = pose.position - initial_position;
     const Vector3 change{draw_velocity_change(random_bits, drift.x, pose.velocity.x),
                          draw_velocity_change(random_bits >> 32U, drift.y, pose.velocity.y)};
-    slices_.add_row(pose) = {.id = id, .epoch = epoch, .velocity_change = change};
+    encoder_.add_row(index, {id, epoch}, pose);
+    encoder_.set_steering(index++, change, std::nullopt);
     pose.velocity = pose.velocity + change;
     pose.position = pose.position + pose.velocity;
   }
@@ -139,8 +141,7 @@ std::string MovementWriter::make_batch() {
   proto::BatchHeader& header = *record.mutable_batch()->mutable_header();
   header.set_partition(partition_);
   header.set_tick(last_sequence_);
-  slices_.write_slices(*record.mutable_batch());
-  steps_.compress_record(record);
+  record.mutable_batch()->set_movement(encoder_.finish_step());
   return message.SerializeAsString();
 }
 

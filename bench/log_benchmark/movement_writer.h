@@ -7,8 +7,7 @@
 
 #include "bench/log_benchmark/load.h"
 #include "log_client/log_link.h"
-#include "protocol/codec/step_history.h"
-#include "simulation/movement/slice_builder.h"
+#include "protocol/codec/step_encoder.h"
 
 namespace nimbara::bench {
 
@@ -65,8 +64,7 @@ class MovementWriter final : public Process {
   Instant heartbeat_time_ = Instant::max();
   std::vector<MovingObject> objects_;
   std::mt19937_64 random_;
-  simulation::SliceBuilder slices_;
-  StepHistory steps_;
+  StepEncoder encoder_;
   std::optional<SendSchedule> schedule_;
   std::string next_batch_;  // Encoded ahead of its send time, which the latency starts at.
   std::vector<Commit> commits_;

@@ -5,11 +5,11 @@
 
 #include <algorithm>
 #include <ctime>
-#include <map>
 #include <random>
 
 #include "log_client/feed_mirror.h"
 #include "owned_world.h"
+#include "protocol/codec/step_encoder.h"
 
 namespace nimbara {
 namespace {
@@ -38,22 +38,25 @@ Authority create_city() {
 }
 
 std::vector<proto::Record> make_batches(std::vector<Object>& objects, std::uint64_t tick,
-                                        bool is_steering) {
+                                        bool is_steering, std::span<StepEncoder> encoders) {
   std::mt19937 random(tick);
   std::uniform_int_distribution<std::int32_t> change(-30, 30);
-  std::map<Cell, std::vector<MovementRow>> cells;
-  for (Object& object : objects) {
+  for (StepEncoder& encoder : encoders)
+    encoder.start_step(proto::BATCH_STEP, (tick - 1) * batch_count);
+  for (std::uint32_t index = 0; Object & object : objects) {
     MovementRow row{object.id, object.epoch};
     if (is_steering || random() % mean_leg_step_count == 0) {
       row.velocity_change = {change(random), change(random), 0};
       row.heading = static_cast<std::uint16_t>(random());
     }
-    cells[get_cell(object.pose, fine_cell_shift)].push_back(row);
+    const std::int32_t cell_x = get_cell(object.pose, fine_cell_shift).x;
+    StepEncoder& encoder = encoders[std::clamp<std::int32_t>(cell_x / 4, 0, batch_count - 1)];
+    encoder.add_row(index, {object.id, object.epoch}, object.pose);
+    encoder.set_changes(index++, row);
     apply_movement(row, Tick{tick}, object);
   }
   std::vector<proto::Record> records(batch_count);
-  for (const auto& [cell, rows] : cells) {
-    const std::size_t batch_index = std::clamp<std::int32_t>(cell.x / 4, 0, batch_count - 1);
+  for (std::size_t batch_index = 0; batch_index < batch_count; ++batch_index) {
     proto::SessionRecord& record = *records[batch_index].mutable_session_record();
     record.set_session(owner_session);
     record.set_sequence((tick - 1) * batch_count + batch_index + 1);
@@ -62,7 +65,7 @@ std::vector<proto::Record> make_batches(std::vector<Object>& objects, std::uint6
     header.set_tick(tick);
     // Each batch has its own previous step, as in eight partitions, but needs no handoffs.
     header.set_type(static_cast<proto::BatchType>(batch_index));
-    add_movement_slice(cell, encode_movement(rows), *record.mutable_batch());
+    record.mutable_batch()->set_movement(encoders[batch_index].finish_step());
   }
   return records;
 }
@@ -96,32 +99,36 @@ void measure_load(bool is_steering, std::size_t evicted_byte_count) {
   IdleObserver observer;
   MirrorStore mirror(observer);
   for (const Object& object : objects) mirror.put_object(to_proto(object));
-  StepHistory history;
+  std::vector<StepEncoder> encoders(batch_count);
+  FeedSliceWriter feed_writer;
+  FeedSliceReader feed_reader;
   std::vector<char> eviction_buffer(evicted_byte_count);
-  std::vector<MovementRow> rows;
   std::vector<double> log_times;
   std::vector<double> mirror_times;
   std::size_t byte_count = 0;
+  std::size_t feed_byte_count = 0;
   for (std::uint64_t tick = 1; tick <= tick_count; ++tick) {
     std::vector<std::string> records;
     std::vector<std::string> updates;
-    for (proto::Record& record : make_batches(objects, tick, is_steering)) {
-      proto::FeedUpdate update;
-      for (const auto& slice : record.session_record().batch().slices()) {
-        update.add_slices(slice.rows());
-      }
-      updates.push_back(update.SerializeAsString());
-      history.compress_record(*record.mutable_session_record());
+    for (proto::Record& record : make_batches(objects, tick, is_steering, encoders)) {
       byte_count += records.emplace_back(record.SerializeAsString()).size();
     }
-    log_times.push_back(measure_tick<proto::Record>(
-        records, eviction_buffer, [&](const auto& record) { apply_record(authority, record); }));
+    std::vector<std::shared_ptr<const SliceList>> slice_lists;
+    log_times.push_back(
+        measure_tick<proto::Record>(records, eviction_buffer, [&](const auto& record) {
+          slice_lists.push_back(apply_record(authority, record).slices);
+        }));
+    for (const std::shared_ptr<const SliceList>& list : slice_lists) {
+      for (const SliceList::Slice& slice : list->get_slices()) feed_writer.add_slice(slice);
+      proto::FeedUpdate update;
+      update.add_slices(std::string(feed_writer.get_bytes()));
+      feed_writer.clear_bytes();
+      feed_byte_count += updates.emplace_back(update.SerializeAsString()).size();
+    }
     mirror_times.push_back(
         measure_tick<proto::FeedUpdate>(updates, eviction_buffer, [&](const auto& update) {
-          rows.clear();
-          for (const std::string& slice : update.slices())
-            std::ignore = decode_movement(slice, rows);
-          mirror.apply_update(update, rows, {});
+          NIMBARA_CHECK(feed_reader.read_update(update.slices()), "an update is malformed");
+          mirror.apply_update(update, feed_reader.get_slices(), {});
         }));
   }
   for (const Object& object : objects) {
@@ -131,10 +138,12 @@ void measure_load(bool is_steering, std::size_t evicted_byte_count) {
   }
   std::ranges::sort(log_times);
   std::ranges::sort(mirror_times);
-  fmt::print("{}, {} caches: log {:.1f} ns, mirror {:.1f} ns, {:.2f} log bytes per row\n",
-             is_steering ? "steering" : "straight", evicted_byte_count > 0 ? "cold" : "warm",
-             log_times[tick_count / 2], mirror_times[tick_count / 2],
-             static_cast<double>(byte_count) / tick_count / object_count);
+  fmt::print(
+      "{}, {} caches: log {:.1f} ns, mirror {:.1f} ns, {:.2f} log and {:.2f} feed bytes per row\n",
+      is_steering ? "steering" : "straight", evicted_byte_count > 0 ? "cold" : "warm",
+      log_times[tick_count / 2], mirror_times[tick_count / 2],
+      static_cast<double>(byte_count) / tick_count / object_count,
+      static_cast<double>(feed_byte_count) / tick_count / object_count);
 }
 
 }  // namespace

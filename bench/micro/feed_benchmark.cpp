@@ -7,6 +7,7 @@
 
 #include "log/feed/feed_publisher.h"
 #include "owned_world.h"
+#include "protocol/codec/step_encoder.h"
 #include "tests/support/inline_stage_host.h"
 
 namespace nimbara {
@@ -161,32 +162,27 @@ class FeedBenchmark {
     poll_stages();
   }
 
-  // One batch for each column of cells.
   void run_slot() {
     ++tick_;
-    std::map<std::int32_t, std::map<std::int32_t, std::vector<MovementRow>>> columns;
-    for (Object& object : objects_) {
-      const Cell cell = get_cell(object.pose, fine_cell_shift);
-      columns[cell.x][cell.y].push_back({object.id, object.epoch});
+    encoder_.start_step(proto::BATCH_STEP, sequence_);
+    for (std::uint32_t index = 0; Object & object : objects_) {
+      encoder_.add_row(index++, {object.id, object.epoch}, object.pose);
       apply_movement({}, Tick{tick_}, object);
     }
-    for (const auto& [x, cells] : columns) {
-      proto::Record record;
-      record.set_world_time_us(static_cast<std::int64_t>(tick_) * 50'000);
-      record.mutable_session_record()->set_session(owner_session);
-      record.mutable_session_record()->set_sequence(++sequence_);
-      proto::Batch& batch = *record.mutable_session_record()->mutable_batch();
-      batch.mutable_header()->set_partition(1);
-      batch.mutable_header()->set_tick(tick_);
-      for (const auto& [y, rows] : cells) {
-        add_movement_slice({.x = x, .y = y}, encode_movement(rows), batch);
-      }
-      const ApplyResult result = apply_record(authority_, record);
-      apply_cost_.measure_call([&] { feed_.handle_applied(record, result); });
-      poll_stages();
-    }
+    proto::Record record;
+    record.set_world_time_us(static_cast<std::int64_t>(tick_) * 50'000);
+    record.mutable_session_record()->set_session(owner_session);
+    record.mutable_session_record()->set_sequence(++sequence_);
+    proto::Batch& batch = *record.mutable_session_record()->mutable_batch();
+    batch.mutable_header()->set_partition(1);
+    batch.mutable_header()->set_tick(tick_);
+    batch.set_movement(encoder_.finish_step());
+    const ApplyResult result = apply_record(authority_, record);
+    apply_cost_.measure_call([&] { feed_.handle_applied(record, result); });
+    poll_stages();
   }
 
+  StepEncoder encoder_;
   CountingEnvironment environment_;
   Authority authority_ = create_city();
   std::vector<Object> objects_ = authority_.take_snapshot().objects;

@@ -1,7 +1,9 @@
 // Cache prefetching, for state that a thread visits too seldom to keep it in its cache.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
+#include <span>
 
 namespace nimbara {
 
@@ -15,6 +17,15 @@ namespace nimbara {
     __builtin_prefetch(bytes + offset);
   }
   __builtin_prefetch(last);
+}
+
+// Starts loading an array. The hardware continues a long one by itself.
+template <typename Range>
+[[gnu::always_inline]] inline void prefetch_range(const Range& range) {
+  constexpr std::size_t max_byte_count = 2'048;
+  const std::span bytes = std::as_bytes(std::span(range));
+  if (!bytes.empty())
+    prefetch_range(bytes.data(), &bytes[std::min(bytes.size(), max_byte_count) - 1]);
 }
 
 }  // namespace nimbara

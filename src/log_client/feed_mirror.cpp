@@ -1,13 +1,40 @@
 #include "log_client/feed_mirror.h"
 
-#include <array>
 #include <utility>
 
-namespace nimbara {
+#include "protocol/codec/change_columns.h"
 
-void MirrorStore::apply_steps(const proto::FeedUpdate& update, std::span<const MovementRow> rows,
+namespace nimbara {
+namespace {
+
+constexpr std::size_t initial_prefetch_count = 64;
+
+struct ObjectUpdater {
+  [[nodiscard]] Object* find_object(std::uint32_t row) const {
+    return indexes[row] == absent_object_index ? nullptr : &objects[indexes[row]];
+  }
+  void add_velocity(std::uint32_t row, Vector3 change) const {
+    if (Object* object = find_object(row)) object->pose.velocity = object->pose.velocity + change;
+  }
+  void set_heading(std::uint32_t row, std::uint16_t heading) const {
+    if (Object* object = find_object(row)) object->pose.heading = heading;
+  }
+  void add_move_sequence(std::uint32_t row, std::uint64_t increase) const {
+    if (Object* object = find_object(row)) object->last_move_sequence += increase;
+  }
+  void set_posture(std::uint32_t row, const Posture& posture) const {
+    if (Object* object = find_object(row)) object->posture = posture;
+  }
+
+  Object* objects;
+  const ObjectIndex* indexes;  // By row.
+};
+
+}  // namespace
+
+void MirrorStore::apply_steps(const proto::FeedUpdate& update, std::span<const FeedSlice> slices,
                               std::span<const PoseRow> poses, const IndexFilter& can_move) {
-  apply_rows(update, rows, can_move);
+  apply_slices(slices, Tick{update.batch().tick()}, can_move);
   for (const PoseRow& row : poses) {
     const Object* object = store_.find(row.id);
     if (object != nullptr && (!can_move || can_move(store_.get_index(*object))))
@@ -15,35 +42,46 @@ void MirrorStore::apply_steps(const proto::FeedUpdate& update, std::span<const M
   }
 }
 
-void MirrorStore::apply_rows(const proto::FeedUpdate& update, std::span<const MovementRow> rows,
-                             const IndexFilter& can_move) {
-  const Tick tick{update.batch().tick()};
+void MirrorStore::apply_slices(std::span<const FeedSlice> slices, Tick tick,
+                               const IndexFilter& can_move) {
   const std::span<Object> objects = store_.get_elements();
-  const std::span<const ObjectIndex> indexes =
-      locator_.guess_indexes(store_, update.slices(), rows);
-  // The observer reads each group of objects while it is still in the first-level cache.
-  std::array<ObjectIndex, 64> group{};
-  std::size_t group_size = 0;
-  for (const ObjectIndex index : indexes.first(std::min(group.size(), indexes.size()))) {
-    store_.prefetch_object(index);
-  }
-  for (std::size_t row_index = 0; row_index < rows.size(); ++row_index) {
-    store_.prefetch_ahead(indexes, row_index);
-    ObjectIndex index = indexes[row_index];
-    if (index == absent_object_index) continue;
-    if (objects[index].id != rows[row_index].id) [[unlikely]] {
-      const Object* object = store_.find(rows[row_index].id);
-      if (object == nullptr) continue;
-      index = store_.get_index(*object);
+  std::size_t row_count = 0;
+  for (const FeedSlice& slice : slices) row_count += slice.rows.size();
+  row_indexes_.resize(row_count);
+  auto output = row_indexes_.begin();
+  for (const FeedSlice& slice : slices)
+    output = std::ranges::transform(slice.rows, output, &FeedSlice::Row::index_hint).out;
+  for (std::size_t row = 0; row < std::min(row_count, initial_prefetch_count); ++row)
+    store_.prefetch_object(row_indexes_[row]);
+  std::size_t offset = 0;
+  for (const FeedSlice& slice : slices) {
+    locate_rows(slice, offset, can_move);
+    const std::span indexes = std::span(row_indexes_).subspan(offset, slice.rows.size());
+    offset += indexes.size();
+    visit_columns(slice.columns, indexes.size(), ObjectUpdater{objects.data(), indexes.data()});
+    std::size_t moved_count = 0;
+    for (const ObjectIndex index : indexes) {
+      if (index == absent_object_index) continue;
+      Object& object = objects[index];
+      object.pose.position = object.pose.position + object.pose.velocity;
+      object.tick = tick;
+      indexes[moved_count++] = index;
     }
-    if (can_move && !can_move(index)) continue;
-    apply_movement(rows[row_index], tick, objects[index]);
-    group[group_size++] = index;
-    if (group_size < group.size()) continue;
-    observer_.handle_movement(group);
-    group_size = 0;
+    // The observer reads each slice's objects while they are still in the cache.
+    if (moved_count > 0) observer_.handle_movement(indexes.first(moved_count));
   }
-  if (group_size > 0) observer_.handle_movement(std::span(group).first(group_size));
+}
+
+void MirrorStore::locate_rows(const FeedSlice& slice, std::size_t offset,
+                              const IndexFilter& can_move) {
+  const std::span<Object> objects = store_.get_elements();
+  for (auto& [id, index] : slice.rows) {
+    store_.prefetch_ahead(row_indexes_, offset);
+    if (index >= objects.size() || objects[index].id != id) [[unlikely]]
+      index = store_.find_index(id);
+    const bool is_refused = index != absent_object_index && can_move && !can_move(index);
+    row_indexes_[offset++] = is_refused ? absent_object_index : index;
+  }
 }
 
 void MirrorStore::apply_pose(const PoseRow& row, const Object& object, Tick tick) {
@@ -51,6 +89,7 @@ void MirrorStore::apply_pose(const PoseRow& row, const Object& object, Tick tick
   Object& stored = store_.get_elements()[index];
   stored.pose = {stored.pose.instance, row.position, row.velocity, row.heading};
   stored.last_move_sequence = row.last_move_sequence;
+  stored.posture = row.posture;
   // A holder topic repeats its root's pose in each batch with that root's partition and tick.
   if (std::exchange(stored.tick, tick) != tick) observer_.handle_movement({&index, 1});
 }
@@ -84,9 +123,9 @@ std::vector<ObjectId> MirrorStore::collect_absent_ids(const proto::FeedUpdate& u
   return ids;
 }
 
-void MirrorStore::apply_update(const proto::FeedUpdate& update, std::span<const MovementRow> rows,
+void MirrorStore::apply_update(const proto::FeedUpdate& update, std::span<const FeedSlice> slices,
                                std::span<const PoseRow> poses, const IndexFilter& can_change) {
-  apply_steps(update, rows, poses, can_change);
+  apply_steps(update, slices, poses, can_change);
   for (const proto::Object& message : update.upserts()) put_object(message);
   for (const ObjectId id : collect_absent_ids(update)) {
     const Object* object = store_.find(id);

@@ -7,7 +7,6 @@
 #include "log_client/feed_subscription.h"
 #include "objects/object_data_cache.h"
 #include "objects/object_store.h"
-#include "objects/row_locator.h"
 
 namespace nimbara {
 
@@ -31,16 +30,16 @@ class MirrorStore {
 
   explicit MirrorStore(MirrorObserver& observer) : observer_(observer) {}
 
-  // `rows` and `poses` are decoded from `update`. It skips absent objects, and those that
+  // `slices` and `poses` are decoded from `update`. It skips absent objects, and those that
   // `can_move` refuses.
-  void apply_steps(const proto::FeedUpdate& update, std::span<const MovementRow> rows,
+  void apply_steps(const proto::FeedUpdate& update, std::span<const FeedSlice> slices,
                    std::span<const PoseRow> poses, const IndexFilter& can_move);
   ObjectIndex put_object(const proto::Object& message);
   // Does nothing if the object is absent.
   void remove_object(ObjectId id);
   // Applies the only feed of the store. It neither moves nor removes an object that `can_change`
   // refuses.
-  void apply_update(const proto::FeedUpdate& update, std::span<const MovementRow> rows,
+  void apply_update(const proto::FeedUpdate& update, std::span<const FeedSlice> slices,
                     std::span<const PoseRow> poses, const IndexFilter& can_change = {});
   // Returns the removals of `update` and, if it is a reset, the objects that it has no upsert for.
   [[nodiscard]] std::vector<ObjectId> collect_absent_ids(const proto::FeedUpdate& update) const;
@@ -48,14 +47,16 @@ class MirrorStore {
   [[nodiscard]] const ObjectStore& get_store() const { return store_; }
 
  private:
-  void apply_rows(const proto::FeedUpdate& update, std::span<const MovementRow> rows,
-                  const IndexFilter& can_move);
+  void apply_slices(std::span<const FeedSlice> slices, Tick tick, const IndexFilter& can_move);
+  // Corrects the hints of `slice` and their copies, which start at row_indexes_[offset]. A row that
+  // must not move gets absent_object_index there.
+  void locate_rows(const FeedSlice& slice, std::size_t offset, const IndexFilter& can_move);
   void apply_pose(const PoseRow& row, const Object& object, Tick tick);
 
   MirrorObserver& observer_;
   ObjectStore store_;
   ObjectDataCache data_cache_;
-  RowLocator locator_;
+  std::vector<ObjectIndex> row_indexes_;  // A buffer of apply_slices.
 };
 
 }  // namespace nimbara

@@ -152,12 +152,10 @@ void FeedSubscription::request_replay(std::int64_t world_time_us) {
   link_.send(message);
 }
 
-bool FeedSubscription::accept_update(const proto::FeedUpdate& update,
-                                     std::vector<MovementRow>& rows) {
+bool FeedSubscription::accept_update(const proto::FeedUpdate& update) {
   if (update.request() < reset_request_) return false;
-  rows.clear();
   bool is_valid = LogIndex{update.index()} >= index_;
-  for (const std::string& slice : update.slices()) is_valid &= decode_movement(slice, rows);
+  is_valid &= slices_.read_update(update.slices());
   poses_.clear();
   for (const std::string& poses : update.poses()) is_valid &= decode_pose_rows(poses, poses_);
   for (const proto::Object& object : update.upserts()) is_valid &= object.id() != 0;

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "log_client/log_link.h"
-#include "protocol/codec/movement.h"
+#include "protocol/codec/feed_slices.h"
 #include "protocol/codec/pose_rows.h"
 
 namespace nimbara {
@@ -61,9 +61,10 @@ class FeedSubscription {
   [[nodiscard]] bool is_synchronized() const {
     return reset_request_ != 0 && answered_request_ >= synchronizing_request_;
   }
-  // Returns false for an update that must be ignored. Otherwise `rows` has its movement.
-  [[nodiscard]] bool accept_update(const proto::FeedUpdate& update, std::vector<MovementRow>& rows);
-  // Of the latest accepted update.
+  // Returns false for an update that must be ignored.
+  [[nodiscard]] bool accept_update(const proto::FeedUpdate& update);
+  // These three describe the latest accepted update. The slices refer to its bytes.
+  [[nodiscard]] std::span<const FeedSlice> get_slices() const { return slices_.get_slices(); }
   [[nodiscard]] std::span<const PoseRow> get_poses() const { return poses_; }
   [[nodiscard]] LogIndex get_index() const { return index_; }
   // Of the leader at the latest resubscribe.
@@ -104,6 +105,7 @@ class FeedSubscription {
   Term term_;
   bool has_record_loss_ = false;
   std::optional<std::int64_t> world_time_us_;  // At `index_`. Absent if a snapshot is needed.
+  FeedSliceReader slices_;
   std::vector<PoseRow> poses_;
   proto::ImportedGroups imported_groups_;
 };

@@ -6,7 +6,7 @@ namespace nimbara {
 
 bool MergedStore::apply_update(ShardId shard, FeedSubscription& subscription,
                                const proto::FeedUpdate& update) {
-  if (!subscription.accept_update(update, rows_)) return false;
+  if (!subscription.accept_update(update)) return false;
   if (is_merging_ && subscription.take_record_loss()) forget_lost_state(shard);
   ++update_count_;
   is_merging_ ? merge_update(shard, subscription, update) : copy_update(subscription, update);
@@ -34,8 +34,9 @@ void MergedStore::copy_update(const FeedSubscription& subscription,
                               const proto::FeedUpdate& update) {
   for (const ObjectId id : collect_retained_roots(ShardId{}, update))
     retain_root(get_store().get(id), {});
-  if (departures_.empty()) return store_.apply_update(update, rows_, subscription.get_poses());
-  store_.apply_update(update, rows_, subscription.get_poses(),
+  if (departures_.empty())
+    return store_.apply_update(update, subscription.get_slices(), subscription.get_poses());
+  store_.apply_update(update, subscription.get_slices(), subscription.get_poses(),
                       [&](ObjectIndex index) { return !departures_.contains(index); });
   for (const proto::Object& message : update.upserts()) {
     const Object* object = get_store().find(ObjectId{message.id()});
@@ -47,10 +48,11 @@ void MergedStore::copy_update(const FeedSubscription& subscription,
 void MergedStore::merge_update(ShardId shard, const FeedSubscription& subscription,
                                const proto::FeedUpdate& update) {
   const std::set<ObjectId> retained_ids = collect_retained_roots(shard, update);
-  store_.apply_steps(update, rows_, subscription.get_poses(), [&](ObjectIndex index) {
-    return origins_[index].source == to_number(shard) &&
-           !retained_ids.contains(get_store().get_elements()[index].id);
-  });
+  store_.apply_steps(update, subscription.get_slices(), subscription.get_poses(),
+                     [&](ObjectIndex index) {
+                       return origins_[index].source == to_number(shard) &&
+                              !retained_ids.contains(get_store().get_elements()[index].id);
+                     });
   merge_upserts(shard, subscription, update);
   merge_removals(shard, update, retained_ids);
 }

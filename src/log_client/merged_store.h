@@ -128,7 +128,6 @@ class MergedStore {
   HashMap<ObjectId, Epoch> old_removed_epochs_;
   // By holder: the items that its source still lists in it, but that the store has newer elsewhere.
   std::multimap<ObjectId, ObjectId> taken_items_;
-  std::vector<MovementRow> rows_;
 };
 
 }  // namespace nimbara

@@ -16,13 +16,6 @@ namespace {
 
 using EntryVisitor = std::function<void(const proto::DumpEntry&)>;
 
-void restore_keys(const SliceList& slices, proto::Record& record) {
-  auto message = record.mutable_session_record()->mutable_batch()->mutable_slices()->begin();
-  for (const SliceList::Slice& slice : slices.get_slices()) {
-    (message++)->set_rows(std::string(slice.rows));
-  }
-}
-
 class DumpReplay {
  public:
   DumpReplay(storage::FileSystem& file_system, std::vector<storage::Path> directories,
@@ -71,7 +64,10 @@ class DumpReplay {
       initial_packed_groups_.insert(packed_groups.begin(), packed_groups.end());
       const ApplyResult result = authority_.apply(frame.index, entry.record());
       add_apply_result(authority_, result, entry);
-      if (expands_slices_ && result.slices) restore_keys(*result.slices, *entry.mutable_record());
+      if (expands_slices_ && result.slices) {
+        result.slices->write_expanded_slices(
+            *entry.mutable_record()->mutable_session_record()->mutable_batch());
+      }
     } else {
       authority_.skip_entry(frame.index);
     }

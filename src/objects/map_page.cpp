@@ -1,7 +1,6 @@
 #include "objects/map_page.h"
 
 #include <algorithm>
-#include <array>
 
 #include "objects/rejection.h"
 #include "objects/zstd_frame.h"
@@ -11,11 +10,6 @@ namespace nimbara {
 namespace {
 
 constexpr std::size_t max_value_section_byte_count = 16U << 20U;
-
-void append_varint(std::uint64_t value, std::string& bytes) {
-  std::array<char, max_varint_byte_count> buffer{};
-  bytes.append(buffer.data(), write_varint(value, buffer.data()));
-}
 
 std::size_t count_shared_bytes(std::string_view first, std::string_view second) {
   return std::ranges::mismatch(first, second).in1 - first.begin();

@@ -1,69 +1,141 @@
 #include "objects/motion_blocks.h"
 
-#include <algorithm>
 #include <utility>
+
+#include "core/check.h"
+#include "core/prefetch.h"
+#include "protocol/codec/key_edits.h"
 
 namespace nimbara {
 namespace {
 
-void copy_motion(const MotionBlock& block, const MotionBlock::Member& member, Object& object) {
-  if (!member.has_stepped) return;
-  object.pose.position =
-      member.position + get_displacement(member.velocity, block.implied_step_count);
-  object.pose.velocity = member.velocity;
-  object.pose.heading = member.heading;
+constexpr std::size_t max_edit_count = 64;
+
+void copy_motion(const MotionBlock& block, std::uint32_t row, Object& object) {
+  const auto [x, y] = block.motions[row];
+  const AxisMotion z = block.members[row].z;
+  const std::uint32_t step_count = block.step_count;
+  object.pose.position = {x.get_position(step_count), y.get_position(step_count),
+                          z.get_position(step_count)};
+  object.pose.velocity = {x.velocity, y.velocity, z.velocity};
+  object.pose.heading = block.headings[row];
   object.tick = block.tick;
 }
 
 }  // namespace
 
-MotionBlocks::BlockNumber MotionBlocks::put_block(BlockNumber number, MotionBlock block) {
-  if (number == no_block && unused_numbers_.empty()) {
-    number = static_cast<BlockNumber>(blocks_.size());
+MotionBlocks::BlockNumber MotionBlocks::add_block(std::size_t row_count) {
+  if (unused_numbers_.empty()) {
+    unused_numbers_.push_back(static_cast<BlockNumber>(blocks_.size()));
     blocks_.emplace_back();
-  } else if (number == no_block) {
-    number = unused_numbers_.back();
-    unused_numbers_.pop_back();
   }
-  for (std::uint32_t row = 0; row < block.members.size(); ++row) {
-    const ObjectIndex index = block.members[row].index;
-    if (index >= locations_.size()) locations_.resize(index + 1);
-    locations_[index] = {number, row};
-  }
-  blocks_[number] = std::move(block);
+  const BlockNumber number = unused_numbers_.back();
+  unused_numbers_.pop_back();
+  MotionBlock& block = blocks_[number];
+  ++block.version;
+  block.motions.resize(row_count);
+  block.headings.resize(row_count);
+  block.members.resize(row_count);
   return number;
 }
 
+void MotionBlocks::unpin_block(BlockNumber number) {
+  MotionBlock& block = blocks_[number];
+  if (--block.reference_count > 0) return;
+  block = {.version = block.version + 1};
+  unused_numbers_.push_back(number);
+}
+
+void MotionBlocks::edit_block(BlockNumber number, const KeyEdits& edits) {
+  MotionBlock& block = blocks_[number];
+  const auto edit_column = [&]<typename Value>(std::vector<Value>& column) {
+    edits.edit_rows(column, [](const RowKey& /*key*/) { return Value{}; });
+  };
+  edit_column(block.motions);
+  edit_column(block.headings);
+  edit_column(block.members);
+  ++block.version;
+  block.edit_count +=
+      static_cast<std::uint32_t>(edits.leaving_rows.size() + edits.entering_rows.size());
+  if (block.edit_count <= max_edit_count) return;
+  block.edit_count = 0;
+  for (std::uint32_t row = 0; row < block.members.size(); ++row) {
+    const ObjectIndex index = block.members[row].index;
+    if (index != absent_object_index) locations_[index].row_hint = row;
+  }
+}
+
+void MotionBlocks::add_member(BlockNumber number, std::uint32_t row, ObjectIndex index,
+                              const Object& object) {
+  MotionBlock& block = blocks_[number];
+  const Pose& pose = object.pose;
+  const auto make_motion = [&](std::int32_t Vector3::*axis) {
+    AxisMotion motion{pose.position.*axis};
+    motion.add_velocity(pose.velocity.*axis, block.step_count);
+    return motion;
+  };
+  block.motions[row] = {make_motion(&Vector3::x), make_motion(&Vector3::y)};
+  block.headings[row] = pose.heading;
+  block.members[row] = {make_motion(&Vector3::z), index, object.layers != proto::LAYER_FINE};
+  block.may_have_other_layers |= block.members[row].has_other_layers;
+  ++block.reference_count;
+  if (index >= locations_.size()) locations_.resize(index + 1);
+  locations_[index] = {number, row};
+}
+
+std::uint32_t MotionBlocks::find_row(ObjectIndex index) const {
+  Location& location = locations_[index];
+  const std::vector<MotionBlock::Member>& members = blocks_[location.block].members;
+  for (std::uint32_t distance = 0;; ++distance) {
+    NIMBARA_CHECK(distance <= max_edit_count, "block {} lacks element {} near row {}",
+                  location.block, index, location.row_hint);
+    for (const std::uint32_t row : {location.row_hint - distance, location.row_hint + distance}) {
+      if (row >= members.size() || members[row].index != index) continue;
+      if (distance > 0) location.row_hint = row;
+      return row;
+    }
+  }
+}
+
 void MotionBlocks::write_back(ObjectIndex index, Object& object) const {
-  const MotionBlock& block = blocks_[locations_[index].block];
-  copy_motion(block, block.members[locations_[index].row], object);
+  copy_motion(blocks_[locations_[index].block], find_row(index), object);
 }
 
 void MotionBlocks::release_member(ObjectIndex index, Object& object) {
-  write_back(index, object);
-  const Location location = std::exchange(locations_[index], {});
-  MotionBlock& block = blocks_[location.block];
-  block.members[location.row].index = absent_object_index;
-  block.is_intact = false;
-  if (--block.member_count > 0) return;
-  block = {};
-  unused_numbers_.push_back(location.block);
+  const BlockNumber number = locations_[index].block;
+  const std::uint32_t row = find_row(index);
+  copy_motion(blocks_[number], row, object);
+  blocks_[number].members[row].index = absent_object_index;
+  locations_[index] = {};
+  unpin_block(number);
 }
 
 void MotionBlocks::write_back_all(std::span<Object> objects) const {
-  constexpr std::size_t prefetch_distance = 32;
-  const auto get_location = [&](std::size_t index) {
-    return locations_[std::min(index, locations_.size() - 1)];
+  const auto get_members = [&](std::size_t number) {
+    return std::span(blocks_[std::min(number, blocks_.size() - 1)].members);
   };
-  for (ObjectIndex index = 0; index < locations_.size(); ++index) {
-    if (const Location far = get_location(index + 2 * prefetch_distance); far.block != no_block) {
-      __builtin_prefetch(&blocks_[far.block].implied_step_count);
-      __builtin_prefetch(&blocks_[far.block].members);
+  for (std::size_t number = 0; number < blocks_.size(); ++number) {
+    prefetch_range(get_members(number + 2));
+    prefetch_range(blocks_[number].motions);
+    for (const MotionBlock::Member& member : get_members(number + 1)) {
+      if (member.index == absent_object_index) continue;
+      __builtin_prefetch(&objects[member.index].tick, 1);
+      __builtin_prefetch(&objects[member.index].pose.heading, 1);
     }
-    if (const Location near = get_location(index + prefetch_distance); near.block != no_block) {
-      __builtin_prefetch(&blocks_[near.block].members[near.row]);
+    const MotionBlock& block = blocks_[number];
+    for (std::uint32_t row = 0; row < block.members.size(); ++row) {
+      const ObjectIndex index = block.members[row].index;
+      if (index != absent_object_index) copy_motion(block, row, objects[index]);
     }
-    if (locations_[index].block != no_block) write_back(index, objects[index]);
+  }
+}
+
+void MotionBlocks::release_all() {
+  locations_.clear();
+  for (BlockNumber number = 0; number < blocks_.size(); ++number) {
+    if (blocks_[number].reference_count == 0) continue;
+    blocks_[number].reference_count = 1;
+    unpin_block(number);
   }
 }
 

@@ -6,7 +6,6 @@
 // anything may change one. Blocks are a cache, and never affect a verdict or a checkpoint.
 #pragma once
 
-#include <string>
 #include <vector>
 
 #include "objects/id_index.h"
@@ -14,37 +13,50 @@
 
 namespace nimbara {
 
-struct MotionBlock {
-  struct Member {
-    Vector3 position;  // Before the block's implied steps.
-    Vector3 velocity;
-    ObjectIndex index = absent_object_index;  // Absent once it is released.
-    std::uint16_t heading = 0;
-    bool has_stepped = false;       // Until then its Object is current.
-    bool has_other_layers = false;  // Than exactly LAYER_FINE.
-  };
+struct KeyEdits;
 
-  // All members are in this cell and have this grant, at the epochs in `keys`.
-  Cell cell;
-  SessionId session{};
-  PartitionId partition{};
-  std::uint32_t member_count = 0;  // Without the released ones.
-  // Uniform steps that only this counter records, and how many keep every member in the cell.
-  std::uint32_t implied_step_count = 0;
-  std::uint32_t max_implied_step_count = 0;
-  Tick tick{};
-  std::uint64_t batch_number = 0;  // Of the latest batch with a slice for this block.
-  bool is_intact = false;          // No member has joined or left since the latest step.
-  std::string keys;
-  std::vector<Member> members;  // One for each row of `keys`.
+// One coordinate of a moving object. The arithmetic wraps, like the sum of the object's steps.
+struct AxisMotion {
+  std::int32_t origin = 0;  // The position that the present velocity implies for step count 0.
+  std::int32_t velocity = 0;
+
+  [[nodiscard]] std::int32_t get_position(std::uint32_t step_count) const {
+    return static_cast<std::int32_t>(origin + velocity * step_count);
+  }
+  // Keeps the position at `step_count`.
+  void add_velocity(std::int32_t change, std::uint32_t step_count) {
+    origin = static_cast<std::int32_t>(origin - change * step_count);
+    velocity = static_cast<std::int32_t>(std::int64_t{velocity} + change);
+  }
 };
 
-// Returns `velocity` times `step_count`. It wraps like the sum of that many steps.
-[[nodiscard]] constexpr Vector3 get_displacement(Vector3 velocity, std::int64_t step_count) {
-  return {static_cast<std::int32_t>(velocity.x * step_count),
-          static_cast<std::int32_t>(velocity.y * step_count),
-          static_cast<std::int32_t>(velocity.z * step_count)};
-}
+struct alignas(64) MotionBlock {
+  struct HorizontalMotion {
+    AxisMotion x;
+    AxisMotion y;
+  };
+  // What a step on level ground does not read.
+  struct Member {
+    AxisMotion z;
+    ObjectIndex index = absent_object_index;  // Absent if the row is vacant.
+    bool has_other_layers = false;            // Than exactly LAYER_FINE.
+  };
+
+  std::uint64_t version = 0;  // See Membership. It keeps rising when the block is reused.
+  Tick tick{};
+  std::uint64_t batch_number = 0;     // Of the latest batch with a slice for this block.
+  std::uint32_t reference_count = 0;  // The occupied rows, plus 1 while it is pinned.
+  std::uint32_t step_count = 0;
+  std::uint32_t safe_step_count = 0;  // Further steps that need no visit of the rows.
+  std::uint32_t edit_count = 0;       // Since the members' row hints were last exact.
+  bool may_have_other_layers = false;
+
+  // Each has one row per key of the slice. A row is vacant until its key is checked, and after its
+  // release.
+  std::vector<HorizontalMotion> motions;
+  std::vector<std::uint16_t> headings;
+  std::vector<Member> members;
+};
 
 class MotionBlocks {
  public:
@@ -55,28 +67,41 @@ class MotionBlocks {
     return index < locations_.size() ? locations_[index].block : no_block;
   }
   [[nodiscard]] bool is_empty() const { return locations_.empty(); }
-  // The reference is valid until the next put_block.
+  [[nodiscard]] bool has_block(BlockNumber number) const { return number < blocks_.size(); }
+  // The reference is valid until the next add_block.
   [[nodiscard]] MotionBlock& get_block(BlockNumber number) { return blocks_[number]; }
-  // Replaces block `number`, or adds one if that is no_block. Its members belong to no other block,
-  // and include those of the replaced one.
-  BlockNumber put_block(BlockNumber number, MotionBlock block);
   [[nodiscard]] std::uint64_t take_batch_number() { return ++last_batch_number_; }
+
+  // Returns a block of vacant rows. The caller pins it.
+  [[nodiscard]] BlockNumber add_block(std::size_t row_count);
+  // A block without members is cleared and reused, unless it is pinned.
+  void pin_block(BlockNumber number) { ++blocks_[number].reference_count; }
+  void unpin_block(BlockNumber number);
+  // The leaving rows are vacant, and the entering ones will be.
+  void edit_block(BlockNumber number, const KeyEdits& edits);
+  // `row` is vacant, and the object at `index` is in no block.
+  void add_member(BlockNumber number, std::uint32_t row, ObjectIndex index, const Object& object);
 
   // Both need a member.
   void write_back(ObjectIndex index, Object& object) const;
-  // Also writes back. A block without members is cleared and reused.
-  void release_member(ObjectIndex index, Object& object);
+  void release_member(ObjectIndex index, Object& object);  // Also writes back.
   void write_back_all(std::span<Object> objects) const;
+  // Call it after write_back_all.
+  void release_all();
 
  private:
   struct Location {
     BlockNumber block = no_block;
-    std::uint32_t row = 0;
+    // Within the block's edit_count of the row. Updating it for each edit would miss the cache once
+    // for every later row.
+    std::uint32_t row_hint = 0;
   };
+
+  [[nodiscard]] std::uint32_t find_row(ObjectIndex index) const;
 
   std::vector<MotionBlock> blocks_;
   std::vector<BlockNumber> unused_numbers_;
-  std::vector<Location> locations_;  // By ObjectIndex.
+  mutable std::vector<Location> locations_;  // By ObjectIndex.
   std::uint64_t last_batch_number_ = 0;
 };
 

@@ -17,6 +17,7 @@ Object from_proto(const proto::Object& message, std::shared_ptr<const proto::Obj
           .pose = from_proto(message.pose()),
           .has_pose = message.has_pose(),
           .layers = static_cast<std::uint8_t>(message.layers()),
+          .posture = from_proto(message.posture()),
           .last_move_sequence = message.last_move_sequence(),
           .holder = ObjectId{message.holder()},
           .grant_index = LogIndex{message.grant_index()},
@@ -35,6 +36,7 @@ proto::Object to_proto(const Object& object) {
   if (object.has_pose) *message.mutable_pose() = to_proto(object.pose);
   message.set_layers(object.layers);
   message.set_last_move_sequence(object.last_move_sequence);
+  if (object.posture != Posture{}) *message.mutable_posture() = to_proto(object.posture);
   message.set_holder(to_number(object.holder));
   *message.mutable_data() = *object.data;
   if (object.motion_state != MotionState{}) {

@@ -21,6 +21,7 @@ struct Object {
   Pose pose;  // Meaningful only if has_pose.
   bool has_pose = false;
   std::uint8_t layers = 0;  // Bits of proto::Layer.
+  Posture posture;
   std::uint64_t last_move_sequence = 0;
   ObjectId holder{};
   LogIndex grant_index{};
@@ -50,6 +51,7 @@ inline void apply_movement(const MovementRow& row, Tick tick, Object& object) {
   object.pose.position = object.pose.position + object.pose.velocity;
   if (row.heading) object.pose.heading = *row.heading;
   if (row.move_sequence_increase != 0) object.last_move_sequence += row.move_sequence_increase;
+  if (row.posture) object.posture = *row.posture;
   object.tick = tick;
 }
 

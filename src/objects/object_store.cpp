@@ -61,16 +61,12 @@ void ObjectStore::write_back_blocks() const {
 
 void ObjectStore::release_blocks() {
   write_back_blocks();
-  blocks_ = {};
+  blocks_.release_all();
 }
 
-void ObjectStore::locate_rows(std::span<const MovementRow> rows,
-                              std::vector<ObjectIndex>& indexes) const {
-  indexes.resize(rows.size());
-  for (std::size_t row_index = 0; row_index < rows.size(); ++row_index) {
-    indexes[row_index] = indexes_.locate_entry(rows[row_index].id);
-  }
-  for (ObjectIndex& index : indexes) index = indexes_.read_entry(index);
+void ObjectStore::set_motion_state(ObjectId id, MotionState state) {
+  const ObjectIndex index = indexes_.find(id);
+  (index == absent_object_index ? get(id) : objects_[index]).motion_state = state;
 }
 
 void ObjectStore::remove_from_holder(const Object& object) {

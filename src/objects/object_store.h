@@ -45,8 +45,8 @@ class ObjectStore {
   // Like find, for an object that must exist.
   [[nodiscard]] const Object& get(ObjectId id) const;
   [[nodiscard]] Object& get(ObjectId id);
-  // Sets `indexes[i]` to the index of the object of `rows[i]`, or absent_object_index.
-  void locate_rows(std::span<const MovementRow> rows, std::vector<ObjectIndex>& indexes) const;
+  // Unlike a change through `get`, it leaves the object in its motion block.
+  void set_motion_state(ObjectId id, MotionState state);
   // For a loop over `indexes` that is at `position`: starts loading an object that it will reach.
   // Unless it is inlined early, GCC takes it for a function without effects and drops the call.
   [[gnu::always_inline]] void prefetch_ahead(std::span<const ObjectIndex> indexes,

@@ -60,12 +60,12 @@ void apply_transactions(const proto::Batch& batch, StoreEditor& editor, const Ob
   }
 }
 
-std::shared_ptr<const SliceList> expand_slices(const proto::SessionRecord& record,
-                                               const StepHistory& steps) {
-  auto slices = SliceList::expand_batch(record.batch(), steps.find_previous_slices(record));
+std::shared_ptr<SliceList> read_slices(const proto::SessionRecord& record,
+                                       const StepHistory& steps) {
+  auto slices = SliceList::read_batch(record.batch(), steps.find_previous_slices(record));
   if (slices == nullptr) {
     throw_rejection(proto::VERDICT_MALFORMED,
-                    "a slice has malformed keys, or omits keys that the previous step lacks");
+                    "a slice is malformed, or omits keys that the previous step lacks");
   }
   return slices;
 }
@@ -130,9 +130,10 @@ void BatchApplier::apply_batch(proto::Session& session, const proto::SessionReco
   std::vector<HandoffGroups> sealed_groups;
   try {
     apply_transactions(batch, editor, store_, observer);
-    if (!batch.slices().empty()) {
-      result_.slices = expand_slices(record, metadata_.steps);
-      movement.emplace(store_, writer, tick, *result_.slices);
+    if (has_slices(batch)) {
+      const std::shared_ptr<SliceList> slices = read_slices(record, metadata_.steps);
+      result_.slices = slices;
+      movement.emplace(store_, writer, tick, *slices).check_rows();
     }
     motion_rows = check_motion_states(batch, store_, writer);
     sealed_groups = check_seals(writer.session, batch);
@@ -145,7 +146,7 @@ void BatchApplier::apply_batch(proto::Session& session, const proto::SessionReco
     if (metadata_.rules_version >= 3) metadata_.steps.add_step(record, result_.slices);
   }
   session.set_last_counter(editor.get_last_counter());
-  for (const MotionStateRow& row : motion_rows) store_.get(row.id).motion_state = row.state;
+  for (const MotionStateRow& row : motion_rows) store_.set_motion_state(row.id, row.state);
   KeyRegistrar(state_, result_).commit_key_claims(editor);
   commit_transactions(editor, tick);
   for (int index = 0; const HandoffGroups& groups : sealed_groups) {

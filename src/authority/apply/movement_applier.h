@@ -6,36 +6,44 @@
 
 namespace nimbara {
 
-// A slice with the keys of an intact block passes every check of its rows by that comparison,
-// because any change of a member's grant would have released it.
+// Every row is fenced by its key. Only the vacant rows of a block need that check: an occupied one
+// has passed it with the same key, and any change of its object's grant would have vacated it.
 class MovementApplier {
  public:
-  // Checks the slices, and changes no object. Throws Rejection.
-  MovementApplier(ObjectStore& store, const Writer& writer, Tick tick, const SliceList& slices);
+  // It sets the membership of each of `slices`.
+  MovementApplier(ObjectStore& store, const Writer& writer, Tick tick, SliceList& slices);
+  MovementApplier(const MovementApplier&) = delete;
+  MovementApplier& operator=(const MovementApplier&) = delete;
+  ~MovementApplier();
 
-  // Call it before the store changes again. Adds to `result` the changes of the objects that
-  // `editor` has not touched.
+  // Changes no object. Throws Rejection.
+  void check_rows();
+  // Call it after check_rows, before the store changes again. Adds to `result` the changes of the
+  // objects that `editor` has not touched.
   void move_objects(const StoreEditor& editor, ApplyResult& result);
 
  private:
   using BlockNumber = MotionBlocks::BlockNumber;
   using Slice = SliceList::Slice;
-  // A row that needs its Object.
+  struct VacantRow {
+    const Slice* slice = nullptr;
+    std::uint32_t row = 0;
+    ObjectIndex index = absent_object_index;
+  };
+  // A row that ApplyResult::changes must list.
   struct NotableRow {
     ObjectIndex index = 0;
     Cell cell;
-    std::uint64_t move_sequence_increase = 0;
     bool has_left_cell = false;
   };
 
-  void decode_changes();
-  void find_likely_blocks();
-  [[nodiscard]] BlockNumber find_block(ObjectId id) const;
-  [[nodiscard]] bool can_continue(BlockNumber number, const Slice& slice) const;
-  [[nodiscard]] BlockNumber rebuild_block(BlockNumber number, const Slice& slice);
-  void keep_members(const MotionBlock& old_block, MotionBlock& block);
-  void admit_member(const RowKey& key, const MotionBlock& block, MotionBlock::Member& member);
-  void step_block(MotionBlock& block, std::span<const RowChange> changes);
+  // Gives `slice` a block with one row for each of its keys.
+  void prepare_block(Slice& slice);
+  void edit_block(const Slice& slice);
+  void collect_vacant_rows(const Slice& slice, const MotionBlock& block);
+  void check_vacant_rows();
+  void step_block(const Slice& slice);
+  void collect_notable_rows(Cell cell, std::uint32_t max_safe_step_count, MotionBlock& block);
   void finish_notable_rows(const StoreEditor& editor, ApplyResult& result);
 
   ObjectStore& store_;
@@ -43,15 +51,11 @@ class MovementApplier {
   const Writer& writer_;
   Tick tick_;
   std::uint64_t batch_number_;
-  std::span<const Slice> slices_;
-  std::vector<BlockNumber> block_numbers_;  // By slice; no_block for one without rows.
-  std::vector<RowChange> changes_;          // Of the slices that are not uniform.
+  std::span<Slice> slices_;
+  std::vector<BlockNumber> pinned_numbers_;
+  std::vector<VacantRow> vacant_rows_;
   std::vector<NotableRow> notable_rows_;
-
-  // Buffers of rebuild_block.
-  std::vector<RowKey> keys_;
-  std::vector<RowKey> old_keys_;
-  std::vector<ObjectIndex> dropped_indexes_;
+  KeyEdits edits_;  // Of the slice in prepare_block.
 };
 
 }  // namespace nimbara

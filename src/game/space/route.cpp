@@ -5,6 +5,7 @@
 #include <optional>
 #include <ranges>
 
+#include "game/space/direction.h"
 #include "game/space/speed.h"
 #include "protocol/codec/conversions.h"
 
@@ -202,9 +203,7 @@ Leg weave_along(const Terrain& terrain, const Object& npc, const Course& course)
   const Vector3 position = npc.pose.position;
   const Vector3 offset = course.waypoint - position;
   if (offset.z != 0 || get_distance({}, offset) < course.step_length) return {};
-  const auto bearing =
-      static_cast<int>(std::atan2(static_cast<float>(offset.y), static_cast<float>(offset.x)) *
-                       heading_units_per_radian);
+  const int bearing = estimate_heading(offset);
   const int deviation = std::clamp<int>(static_cast<std::int16_t>(npc.pose.heading - bearing),
                                         -max_deviation, max_deviation);
   const std::uint64_t position_bits =
@@ -213,11 +212,8 @@ Leg weave_along(const Terrain& terrain, const Object& npc, const Course& course)
   auto turn = static_cast<int>((fraction + std::copysign(0.5, fraction)) * course.weave_degrees *
                                heading_units_per_degree);
   if (std::abs(deviation + turn) > max_deviation) turn = -turn;
-  const auto heading = static_cast<std::uint16_t>(bearing + deviation + turn);
-  const auto angle = static_cast<float>(heading * (1 / heading_units_per_radian));
-  const Vector3 velocity{
-      static_cast<std::int32_t>(std::lrint(course.step_length * std::cos(angle))),
-      static_cast<std::int32_t>(std::lrint(course.step_length * std::sin(angle))), 0};
+  const std::uint16_t heading = round_heading(bearing + deviation + turn);
+  const Vector3 velocity = make_heading_vector(heading, course.step_length);
   return {velocity, heading, terrain.is_path_clear(npc.pose, velocity) ? 1U : 0U};
 }
 

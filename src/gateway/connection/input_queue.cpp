@@ -5,6 +5,7 @@
 #include "core/limits.h"
 #include "protocol/codec/conversions.h"
 #include "protocol/codec/packed_moves.h"
+#include "protocol/codec/posture.h"
 
 namespace nimbara::gateway {
 
@@ -27,8 +28,13 @@ std::uint64_t InputQueue::get_max_pending_action_count() const {
   return static_cast<std::uint64_t>(max_pending_action_count * rate_factor_);
 }
 
-void InputQueue::add_move(const proto::ToGateway::Move& move) {
-  if (move.sequence() <= move_.sequence()) return;
+std::optional<std::string> InputQueue::add_move(const proto::ToGateway::Move& move) {
+  if (const std::size_t byte_count = move.posture().animation_state().size();
+      byte_count > max_animation_state_byte_count) {
+    return fmt::format("the animation_state of move {} has {} bytes; the limit is {}",
+                       move.sequence(), byte_count, max_animation_state_byte_count);
+  }
+  if (move.sequence() <= move_.sequence()) return std::nullopt;
   move_.set_sequence(move.sequence());
   // The conversion drops unknown fields, so the size of an input is bounded.
   *move_.mutable_velocity_mm_per_s() = to_proto(from_proto(move.velocity_mm_per_s()));
@@ -36,7 +42,10 @@ void InputQueue::add_move(const proto::ToGateway::Move& move) {
   move_.clear_position();
   if (move.has_position()) *move_.mutable_position() = to_proto(from_proto(move.position()));
   move_.set_instance(move.instance());
+  // Later moves repeat it, because one of them may supersede this one before it is saved.
+  if (move.has_posture()) *move_.mutable_posture() = to_proto(from_proto(move.posture()));
   move_delivery_ = {};
+  return std::nullopt;
 }
 
 std::optional<std::string> InputQueue::add_action(const proto::ToGateway::Action& action) {

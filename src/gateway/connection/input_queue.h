@@ -33,8 +33,8 @@ class InputQueue {
   InputQueue(const GatewayLimits& limits, bool is_privileged, std::shared_ptr<ActionQuota> quota,
              Instant now);
 
-  void add_move(const proto::ToGateway::Move& move);
-  // Returns the cause if the action violates the protocol.
+  // Both return the cause if the input violates the protocol.
+  [[nodiscard]] std::optional<std::string> add_move(const proto::ToGateway::Move& move);
   [[nodiscard]] std::optional<std::string> add_action(const proto::ToGateway::Action& action);
   // The client refuses further actions itself.
   [[nodiscard]] std::uint64_t get_max_pending_action_count() const;

@@ -47,7 +47,12 @@ void PlayerSession::refuse_login() {
 }
 
 void PlayerSession::handle_request(const proto::ToGateway& request, Instant now) {
-  if (request.has_move()) inputs_.get_queue().add_move(request.move());
+  if (request.has_move()) {
+    if (const auto error = inputs_.get_queue().add_move(request.move())) {
+      channel_.close_connection(CloseMessage::REASON_PROTOCOL_ERROR, *error);
+      return;
+    }
+  }
   if (request.has_inspect()) frames_.get_private_view().start_inspection(request.inspect());
   if (request.has_logout() && !login_.is_logging_out()) {
     login_.start_logout();

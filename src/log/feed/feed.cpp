@@ -231,6 +231,7 @@ void Feed::restart_subscription(Subscriber& subscriber, const proto::Subscribe& 
   subscriber.topics.reserve(std::min<std::size_t>(subscribe.added_size(), max_topic_count));
   subscriber.is_synchronized = false;
   subscriber.copies.discard_copy();
+  subscriber.slices = {};  // The subscriber has ignored the updates since it sent `subscribe`.
   const LogIndex index{subscribe.minimum_index()};
   const bool can_resume = subscribe.has_resume_world_time_us() &&
                           history_.has_entries_after(index) &&
@@ -335,6 +336,10 @@ void Feed::send_entry(Subscriber& subscriber, const FeedEntry& entry) {
 void Feed::send_update(Subscriber& subscriber, const proto::FeedUpdate& header) {
   const LogIndex index{header.index()};
   subscriber.update.add_number(Update::kRequestFieldNumber, subscriber.request);
+  if (!subscriber.slices.get_bytes().empty()) {
+    subscriber.update.add_bytes(Update::kSlicesFieldNumber, subscriber.slices.get_bytes());
+    subscriber.slices.clear_bytes();
+  }
   if (!subscriber.poses.empty()) {
     subscriber.update.add_bytes(Update::kPosesFieldNumber, subscriber.poses);
     subscriber.poses.clear();

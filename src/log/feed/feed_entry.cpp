@@ -19,7 +19,9 @@ void add_slices(std::shared_ptr<const SliceList> slices, FeedEntry& entry) {
   entry.slices = slices->get_slices();
   entry.slice_list = std::move(slices);
   for (const SliceList::Slice& slice : entry.slices) {
-    entry.byte_count += sizeof slice + slice.rows.size();
+    entry.byte_count += sizeof slice + slice.body.size();
+    // Edits fill the key buffers that the entries share, and half of each buffer is a copy.
+    if (slice.has_edits()) entry.byte_count += 2 * slice.keys.size_bytes();
   }
 }
 
@@ -111,8 +113,9 @@ void PoseList::add_step(const Object& object, const Placement& placement) {
   }
   ++blocks.back().row_count;
   const Pose& pose = object.pose;
-  append_pose_row(
-      {object.id, pose.position, pose.velocity, pose.heading, object.last_move_sequence}, bytes);
+  append_pose_row({object.id, pose.position, pose.velocity, pose.heading, object.last_move_sequence,
+                   object.posture},
+                  bytes);
   rows.push_back({object.id, bytes.size()});
 }
 

@@ -58,9 +58,8 @@ void FeedRouter::route_entry(const FeedEntry& entry) {
     }
   }
   for (const SliceList::Slice& slice : entry.slices) {
-    visit_recipients({proto::LAYER_FINE, slice.cell}, [&](FeedRecipient& recipient) {
-      recipient.update.add_bytes(Update::kSlicesFieldNumber, slice.rows);
-    });
+    visit_recipients({proto::LAYER_FINE, slice.cell},
+                     [&](FeedRecipient& recipient) { recipient.slices.add_slice(slice); });
   }
   route_poses(entry.poses);
   for (const FeedEntry::Change& change : entry.changes) {
@@ -100,8 +99,7 @@ void FeedRouter::replay_entry(const FeedEntry& entry, const RecipientMap& holder
     const auto cell = holder_cells.find({proto::LAYER_FINE, slice.cell});
     if (cell == holder_cells.end()) continue;
     for (FeedRecipient* recipient : cell->second) {
-      if (recipient->is_replaying)
-        recipient->update.add_bytes(Update::kSlicesFieldNumber, slice.rows);
+      if (recipient->is_replaying) recipient->slices.add_slice(slice);
     }
   }
   is_replaying_ = true;

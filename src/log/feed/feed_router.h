@@ -7,6 +7,7 @@
 #include "log/feed/feed_entry.h"
 #include "log/feed/feed_topics.h"
 #include "log/peers/message_encoding.h"
+#include "protocol/codec/feed_slices.h"
 
 namespace nimbara::shard {
 
@@ -14,13 +15,16 @@ namespace nimbara::shard {
 [[nodiscard]] Access get_access(const Object& object, const TopicSet& topics);
 
 struct FeedRecipient {
-  [[nodiscard]] bool has_pending_update() const { return !update.is_empty() || !poses.empty(); }
+  [[nodiscard]] bool has_pending_update() const {
+    return !update.is_empty() || !poses.empty() || !slices.get_bytes().empty();
+  }
 
   TopicSet topics;               // Only FeedRouter changes them.
   bool is_synchronized = false;  // It gets each entry when that is applied.
   bool is_replaying = false;     // It gets the entry of the next replay_entry.
   MessageBuilder update;
-  std::string poses;  // For FeedUpdate.poses.
+  FeedSliceWriter slices;  // For FeedUpdate.slices.
+  std::string poses;       // For FeedUpdate.poses.
 
   // FeedRouter's notes on the object or pose block with the number `visit_number`.
   std::uint64_t visit_number = 0;

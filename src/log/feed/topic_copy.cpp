@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/codec/change_columns.h"
 #include "protocol/codec/pose_rows.h"
 
 namespace nimbara::shard {
@@ -84,14 +85,11 @@ void TopicCopy::put_object(Object object) {
 }
 
 void TopicCopy::apply_slices(const FeedEntry& entry, Tick tick) {
-  std::vector<MovementRow> rows;
   for (const SliceList::Slice& slice : entry.slices) {
     if (!topics_.contains({proto::LAYER_FINE, slice.cell})) continue;
-    const bool is_valid = decode_movement(slice.rows, rows);
-    NIMBARA_CHECK(is_valid, "a slice of entry {} is malformed", to_number(entry.get_index()));
-  }
-  for (const MovementRow& row : rows) {
-    if (Object* object = find_object(row.id)) {
+    for (const MovementRow& row : expand_rows(slice.keys, slice.get_columns())) {
+      Object* object = find_object(row.id);
+      if (object == nullptr) continue;
       apply_movement(row, tick, *object);
       object->epoch = row.epoch;
     }
@@ -112,6 +110,7 @@ void TopicCopy::apply_poses(const PoseList& poses, Tick tick) {
     NIMBARA_CHECK(is_valid, "the pose row of object {} is malformed", to_number(id));
     object->pose = {object->pose.instance, rows[0].position, rows[0].velocity, rows[0].heading};
     object->last_move_sequence = rows[0].last_move_sequence;
+    object->posture = rows[0].posture;
     object->tick = tick;
   }
 }

@@ -62,6 +62,11 @@ void ObjectEncoder::encode_object(const Object& object, Access access, std::stri
   } else {
     message_.clear_pose();
   }
+  if (object.posture != Posture{}) {
+    *message_.mutable_posture() = to_proto(object.posture);
+  } else {
+    message_.clear_posture();
+  }
   if (is_owner && object.motion_state != MotionState{}) {
     *message_.mutable_motion_state() = to_proto(object.motion_state);
   } else {

@@ -1,8 +1,5 @@
 #include "protocol/codec/movement.h"
 
-#include <memory>
-#include <tuple>
-
 #include "protocol/codec/varint.h"
 
 namespace nimbara {
@@ -12,8 +9,8 @@ constexpr unsigned horizontal_flag = 1;
 constexpr unsigned vertical_flag = 2;
 constexpr unsigned heading_flag = 4;
 constexpr unsigned sequence_flag = 8;
-// Id, epoch, run length, flags and five values.
-constexpr std::size_t max_row_byte_count = 9 * max_varint_byte_count;
+
+constexpr std::size_t get_flag_byte_count(std::size_t row_count) { return (row_count + 1) / 2; }
 
 unsigned get_flags(const MovementRow& row) {
   const Vector3& change = row.velocity_change;
@@ -22,25 +19,30 @@ unsigned get_flags(const MovementRow& row) {
          (row.move_sequence_increase != 0 ? sequence_flag : 0);
 }
 
-char* write_epochs(std::span<const MovementRow> rows, char* output) {
+template <typename Row>
+void append_keys(std::span<const Row> rows, std::string& bytes) {
+  append_varint(rows.size(), bytes);
+  std::uint64_t previous_id = 0;
+  for (const Row& row : rows) {
+    append_varint(to_number(row.id) - previous_id, bytes);
+    previous_id = to_number(row.id);
+  }
   for (std::size_t begin = 0, end = 0; begin < rows.size(); begin = end) {
     while (end < rows.size() && rows[end].epoch == rows[begin].epoch) ++end;
     const bool has_length = end - begin > 1;
-    output = write_varint(to_number(rows[begin].epoch) << 1U | (has_length ? 1U : 0U), output);
-    if (has_length) output = write_varint(end - begin, output);
+    append_varint(to_number(rows[begin].epoch) << 1U | (has_length ? 1U : 0U), bytes);
+    if (has_length) append_varint(end - begin, bytes);
   }
-  return output;
 }
 
-char* write_values(const MovementRow& row, unsigned flags, char* output) {
+void append_values(const MovementRow& row, unsigned flags, std::string& bytes) {
   if ((flags & horizontal_flag) != 0) {
-    output = write_signed_varint(row.velocity_change.x, output);
-    output = write_signed_varint(row.velocity_change.y, output);
+    append_varint(encode_zigzag(row.velocity_change.x), bytes);
+    append_varint(encode_zigzag(row.velocity_change.y), bytes);
   }
-  if ((flags & vertical_flag) != 0) output = write_signed_varint(row.velocity_change.z, output);
-  if (row.heading) output = write_varint(*row.heading, output);
-  if ((flags & sequence_flag) != 0) output = write_varint(row.move_sequence_increase, output);
-  return output;
+  if ((flags & vertical_flag) != 0) append_varint(encode_zigzag(row.velocity_change.z), bytes);
+  if (row.heading) append_varint(*row.heading, bytes);
+  if ((flags & sequence_flag) != 0) append_varint(row.move_sequence_increase, bytes);
 }
 
 template <typename Row>
@@ -67,21 +69,17 @@ bool read_epochs(VarintReader& reader, std::span<Row> rows) {
   return true;
 }
 
-// Returns the size of the keys in bytes, or 0 if they are malformed.
+// Appends to `rows`.
 template <typename Row>
-[[gnu::flatten]] std::size_t append_keys(std::string_view bytes, std::vector<Row>& rows) {
-  VarintReader reader(bytes);
+bool read_keys(VarintReader& reader, std::vector<Row>& rows) {
   const std::uint64_t row_count = reader.read_varint();
-  if (row_count > reader.get_remaining_byte_count()) return 0;
+  if (row_count > reader.get_remaining_byte_count()) return false;
   rows.resize(rows.size() + row_count);
   const std::span<Row> new_rows = std::span(rows).last(row_count);
-  if (!read_ids(reader, new_rows) || !read_epochs(reader, new_rows) || reader.has_failed())
-    return 0;
-  return bytes.size() - reader.get_remaining_byte_count();
+  return read_ids(reader, new_rows) && read_epochs(reader, new_rows) && !reader.has_failed();
 }
 
-template <typename Row>
-void read_values(VarintReader& reader, unsigned flags, Row& row) {
+void read_values(VarintReader& reader, unsigned flags, MovementRow& row) {
   if ((flags & horizontal_flag) != 0) {
     row.velocity_change.x = reader.read_signed_varint();
     row.velocity_change.y = reader.read_signed_varint();
@@ -91,8 +89,9 @@ void read_values(VarintReader& reader, unsigned flags, Row& row) {
   if ((flags & sequence_flag) != 0) row.move_sequence_increase = reader.read_varint();
 }
 
-template <typename Row>
-[[gnu::flatten]] bool read_changes(std::string_view bytes, std::span<Row> rows) {
+}  // namespace
+
+bool decode_row_changes(std::string_view bytes, std::span<MovementRow> rows) {
   VarintReader reader(bytes);
   const std::string_view flag_column = reader.read_bytes(get_flag_byte_count(rows.size()));
   if (reader.has_failed()) return false;
@@ -104,48 +103,33 @@ template <typename Row>
   return !reader.has_failed() && reader.get_remaining_byte_count() == 0;
 }
 
-}  // namespace
-
 std::string encode_movement(std::span<const MovementRow> rows) {
-  const auto buffer =
-      std::make_unique_for_overwrite<char[]>((rows.size() + 1) * max_row_byte_count);
-  char* output = write_varint(rows.size(), buffer.get());
-  std::uint64_t previous_id = 0;
-  for (const MovementRow& row : rows) {
-    output = write_varint(to_number(row.id) - previous_id, output);
-    previous_id = to_number(row.id);
-  }
-  char* const flag_column = write_epochs(rows, output);
-  output = flag_column + get_flag_byte_count(rows.size());
+  std::string bytes;
+  append_keys(rows, bytes);
+  const std::size_t flag_offset = bytes.size();
+  bytes.resize(flag_offset + get_flag_byte_count(rows.size()));
   for (std::size_t index = 0; index < rows.size(); ++index) {
     const unsigned flags = get_flags(rows[index]);
-    char& flag_pair = flag_column[index / 2];
-    flag_pair = static_cast<char>(index % 2 == 0 ? flags : flag_pair | flags << 4U);
-    if (flags != 0) output = write_values(rows[index], flags, output);
+    char& flag_pair = bytes[flag_offset + index / 2];
+    flag_pair = static_cast<char>(flag_pair | flags << (index % 2 * 4));
+    if (flags != 0) append_values(rows[index], flags, bytes);
   }
-  return {buffer.get(), output};
+  return bytes;
 }
 
 bool decode_movement(std::string_view bytes, std::vector<MovementRow>& rows) {
   const std::size_t first_index = rows.size();
-  const std::size_t key_byte_count = append_keys(bytes, rows);
-  return key_byte_count != 0 &&
-         read_changes(bytes.substr(key_byte_count), std::span(rows).subspan(first_index));
-}
-
-std::size_t decode_row_keys(std::string_view bytes, std::vector<RowKey>& keys) {
-  keys.clear();
-  return append_keys(bytes, keys);
-}
-
-ObjectId decode_first_id(std::string_view bytes) {
   VarintReader reader(bytes);
-  std::ignore = reader.read_varint();
-  return ObjectId{reader.read_varint()};
+  return read_keys(reader, rows) &&
+         decode_row_changes(reader.read_bytes(reader.get_remaining_byte_count()),
+                            std::span(rows).subspan(first_index));
 }
 
-bool decode_row_changes(std::string_view bytes, std::span<RowChange> changes) {
-  return read_changes(bytes, changes);
+void append_row_keys(std::span<const RowKey> keys, std::string& bytes) { append_keys(keys, bytes); }
+
+bool read_row_keys(VarintReader& reader, std::vector<RowKey>& keys) {
+  keys.clear();
+  return read_keys(reader, keys);
 }
 
 }  // namespace nimbara

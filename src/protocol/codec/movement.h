@@ -1,4 +1,5 @@
-// The packed columns of a movement slice. All integers are LEB128 varints; signed ones are zigzag.
+// MovementSlice.rows, the form of a slice that needs no previous step. All integers are LEB128
+// varints; signed ones are zigzag.
 //
 //   row_count
 //   ids:     row_count differences from the previous id (the first from 0); ids ascend
@@ -23,6 +24,7 @@
 #include <vector>
 
 #include "core/geometry.h"
+#include "protocol/codec/posture.h"
 
 namespace nimbara {
 
@@ -32,19 +34,14 @@ struct MovementRow {
   Vector3 velocity_change;
   std::optional<std::uint16_t> heading;
   std::uint64_t move_sequence_increase = 0;
+  std::optional<Posture> posture;  // Only Batch.movement and the feed can hold it.
   bool operator==(const MovementRow&) const = default;
 };
 
-// The two halves of a MovementRow.
 struct RowKey {
   ObjectId id{};
   Epoch epoch{};
   bool operator==(const RowKey&) const = default;
-};
-struct RowChange {
-  Vector3 velocity_change;
-  std::optional<std::uint16_t> heading;
-  std::uint64_t move_sequence_increase = 0;
 };
 
 // `rows` must have strictly ascending ids.
@@ -54,15 +51,10 @@ struct RowChange {
 // malformed; the appended rows are then unspecified.
 [[nodiscard]] bool decode_movement(std::string_view bytes, std::vector<MovementRow>& rows);
 
-// Sets `keys` to those at the start of `bytes`. Returns their size in bytes, or 0 if malformed.
-std::size_t decode_row_keys(std::string_view bytes, std::vector<RowKey>& keys);
-// `bytes` starts with well-formed keys of at least one row.
-[[nodiscard]] ObjectId decode_first_id(std::string_view bytes);
-// `changes` has one blank element per row. Returns false if `bytes` is malformed.
-[[nodiscard]] bool decode_row_changes(std::string_view bytes, std::span<RowChange> changes);
-
-[[nodiscard]] constexpr std::size_t get_flag_byte_count(std::size_t row_count) {
-  return (row_count + 1) / 2;
-}
+// `keys` must have strictly ascending ids.
+void append_row_keys(std::span<const RowKey> keys, std::string& bytes);
+// Both return false if their input is malformed. `rows` has one blank element per row.
+[[nodiscard]] bool read_row_keys(VarintReader& reader, std::vector<RowKey>& keys);
+[[nodiscard]] bool decode_row_changes(std::string_view bytes, std::span<MovementRow> rows);
 
 }  // namespace nimbara

@@ -2,10 +2,14 @@
 
 #include <array>
 
+#include "protocol/codec/posture.h"
+
 namespace nimbara {
 namespace {
 
-constexpr std::size_t max_varint_count = 12;
+// Three varints have 64 bits, and nine have at most 33.
+constexpr std::size_t max_move_byte_count =
+    3 * max_varint_byte_count + 9 * (max_varint_byte_count / 2) + max_packed_posture_byte_count;
 
 char* write_vector(const proto::Vector3& vector, char* output) {
   for (const std::int32_t value : {vector.x(), vector.y(), vector.z()}) {
@@ -24,12 +28,14 @@ void read_vector(VarintReader& reader, proto::Vector3& vector) {
 
 void append_packed_move(ObjectId character, std::uint64_t login_epoch,
                         const proto::Input::Move& move, std::string& moves) {
-  std::array<char, max_varint_count * max_varint_byte_count> buffer{};
+  std::array<char, max_move_byte_count> buffer{};
   static_assert(sizeof buffer < 0x80, "the byte count must be a varint of one byte");
   char* const byte_count = write_varint(to_number(character), buffer.data());
   char* end = write_varint(login_epoch, byte_count + 1);
-  end = write_varint(move.heading(), write_varint(move.sequence(), end));
+  end = write_varint(std::uint64_t{move.heading()} << 1U | (move.has_posture() ? 1U : 0U),
+                     write_varint(move.sequence(), end));
   end = write_vector(move.velocity_mm_per_s(), end);
+  if (move.has_posture()) end = write_posture(from_proto(move.posture()), end);
   if (move.has_position()) end = write_vector(move.position(), write_varint(move.instance(), end));
   *byte_count = static_cast<char>(end - byte_count - 1);
   moves.append(buffer.data(), end);
@@ -44,8 +50,10 @@ void visit_inputs(proto::Inputs inputs, const std::function<void(proto::Input&)>
     input.set_login_epoch(reader.read_varint());
     proto::Input::Move& move = *input.mutable_move();
     move.set_sequence(reader.read_varint());
-    move.set_heading(static_cast<std::uint32_t>(reader.read_varint()));
+    const std::uint64_t heading_and_flag = reader.read_varint();
+    move.set_heading(static_cast<std::uint32_t>(heading_and_flag >> 1U));
     read_vector(reader, *move.mutable_velocity_mm_per_s());
+    if ((heading_and_flag & 1U) != 0) *move.mutable_posture() = to_proto(read_posture(reader));
     if (reader.get_remaining_byte_count() > 0) {
       move.set_instance(static_cast<std::uint32_t>(reader.read_varint()));
       read_vector(reader, *move.mutable_position());

@@ -22,20 +22,26 @@ Vector3 read_vector(VarintReader& reader) {
 }  // namespace
 
 void append_pose_row(const PoseRow& row, std::string& bytes) {
-  std::array<char, row_value_count * max_varint_byte_count> buffer{};
+  std::array<char, row_value_count * max_varint_byte_count + max_packed_posture_byte_count>
+      buffer{};
   char* end = write_varint(to_number(row.id), buffer.data());
   end = write_vector(row.position, end);
   end = write_vector(row.velocity, end);
-  end = write_varint(row.heading, end);
+  const bool has_posture = row.posture != Posture{};
+  end = write_varint(2U * row.heading + (has_posture ? 1 : 0), end);
   end = write_varint(row.last_move_sequence, end);
+  if (has_posture) end = write_posture(row.posture, end);
   bytes += std::string_view(buffer.data(), end);
 }
 
 bool decode_pose_rows(std::string_view bytes, std::vector<PoseRow>& rows) {
   VarintReader reader(bytes);
   while (reader.get_remaining_byte_count() > 0) {
-    rows.push_back({ObjectId{reader.read_varint()}, read_vector(reader), read_vector(reader),
-                    static_cast<std::uint16_t>(reader.read_varint()), reader.read_varint()});
+    rows.push_back({ObjectId{reader.read_varint()}, read_vector(reader), read_vector(reader)});
+    const std::uint64_t heading_and_flag = reader.read_varint();
+    rows.back().heading = static_cast<std::uint16_t>(heading_and_flag >> 1U);
+    rows.back().last_move_sequence = reader.read_varint();
+    if ((heading_and_flag & 1U) != 0) rows.back().posture = read_posture(reader);
   }
   return !reader.has_failed();
 }

@@ -1,7 +1,8 @@
 // The results of steps, for subscribers that don't get the objects' movement slices. Rows are
 // independent, so any concatenation of them is valid. Each consists of these LEB128 varints:
 //
-//   id, position (3, zigzag), velocity (3, zigzag), heading, last_move_sequence
+//   id, position (3, zigzag), velocity (3, zigzag), heading << 1 | has_posture,
+//   last_move_sequence, and the posture of protocol/codec/posture.h unless it is zero
 #pragma once
 
 #include <string>
@@ -9,6 +10,7 @@
 #include <vector>
 
 #include "core/geometry.h"
+#include "protocol/codec/posture.h"
 
 namespace nimbara {
 
@@ -18,6 +20,7 @@ struct PoseRow {
   Vector3 velocity;
   std::uint16_t heading = 0;
   std::uint64_t last_move_sequence = 0;
+  Posture posture;
   bool operator==(const PoseRow&) const = default;
 };
 

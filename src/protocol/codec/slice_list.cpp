@@ -1,80 +1,116 @@
 #include "protocol/codec/slice_list.h"
 
-#include <algorithm>
-
-#include "protocol/codec/movement.h"
+#include "core/prefetch.h"
+#include "protocol/codec/change_columns.h"
+#include "protocol/codec/slice_converter.h"
 
 namespace nimbara {
-namespace {
 
-using Slice = SliceList::Slice;
-
-Cell get_slice_cell(const proto::MovementSlice& slice) {
-  return {InstanceId{slice.instance()}, slice.cell_x(), slice.cell_y()};
-}
-
-// Drops the leading slices up to `cell`, and returns the first one that has it. No keys are
-// repeated twice, so a small record can't expand to more than the previous step.
-const Slice* take_slice(std::span<const Slice>& slices, const Cell& cell) {
-  const Slice* found = nullptr;
-  for (; !slices.empty() && slices.front().cell <= cell; slices = slices.subspan(1)) {
-    if (found == nullptr && slices.front().cell == cell) found = slices.data();
-  }
-  return found;
-}
-
-bool is_uniform(std::string_view changes, std::size_t row_count) {
-  return changes.size() == get_flag_byte_count(row_count) &&
-         changes.find_first_not_of('\0') == std::string_view::npos;
-}
-
-}  // namespace
-
-std::shared_ptr<const SliceList> SliceList::expand_batch(const proto::Batch& batch,
-                                                         std::span<const Slice> previous) {
-  auto list = std::make_shared<SliceList>();
-  list->slices_.reserve(batch.slices().size());
+// Append-only: `keys` never exceeds its first capacity, so the spans of earlier steps stay valid.
+struct SliceList::KeyBuffer {
   std::vector<RowKey> keys;
-  std::size_t max_byte_count = 0;
-  // Until the second loop, `rows` is what precedes the message's `changes`.
-  for (const proto::MovementSlice& message : batch.slices()) {
-    Slice& slice = list->slices_.emplace_back(Slice{get_slice_cell(message)});
-    const Slice* base = take_slice(previous, slice.cell);
-    if (message.has_changes()) {
-      if (base == nullptr) return nullptr;
-      slice = {slice.cell, base->row_count, base->key_byte_count, message.changes().empty(),
-               base->get_keys()};
-    } else {
-      slice.rows = message.rows();
-      slice.key_byte_count = static_cast<std::uint32_t>(decode_row_keys(slice.rows, keys));
-      if (slice.key_byte_count == 0) return nullptr;
-      slice.row_count = static_cast<std::uint32_t>(keys.size());
-      slice.is_uniform = is_uniform(slice.get_changes(), slice.row_count);
-    }
-    max_byte_count +=
-        slice.rows.size() + message.changes().size() + get_flag_byte_count(slice.row_count);
+};
+
+std::shared_ptr<SliceList> SliceList::read_batch(const proto::Batch& batch,
+                                                 const SliceList* previous) {
+  auto list = std::make_shared<SliceList>();
+  std::span<const Slice> bases;
+  if (previous != nullptr) {
+    bases = previous->slices_;
+    list->key_buffer_ = previous->key_buffer_;
   }
-  list->bytes_.resize(max_byte_count);
-  char* output = list->bytes_.data();
-  for (int index = 0; Slice & slice : list->slices_) {
-    const proto::MovementSlice& message = batch.slices(index++);
-    char* const begin = output;
-    output += slice.rows.copy(output, slice.rows.size());
-    output += message.has_changes() && slice.is_uniform
-                  ? get_flag_byte_count(slice.row_count)
-                  : message.changes().copy(output, message.changes().size());
-    slice.rows = {begin, output};
+  list->bytes_ = batch.movement();
+  if (!batch.slices().empty()) {
+    std::optional<std::string> movement = convert_slices(batch, bases);
+    if (!movement || !batch.movement().empty()) return nullptr;
+    list->bytes_ = *std::move(movement);
   }
-  return list;
+  const std::optional<std::size_t> key_count = list->read_slices(bases);
+  return key_count && list->read_bodies(list->allocate_keys(*key_count)) ? list : nullptr;
 }
 
-void SliceList::omit_repeated_keys(proto::Batch& batch, std::span<const Slice> previous) {
-  for (proto::MovementSlice& message : *batch.mutable_slices()) {
-    const Slice* base = take_slice(previous, get_slice_cell(message));
-    const std::string_view rows = message.rows();
-    if (base == nullptr || !rows.starts_with(base->get_keys())) continue;
-    const std::string_view changes = rows.substr(base->key_byte_count);
-    message.set_changes(std::string(is_uniform(changes, base->row_count) ? "" : changes));
+// Until read_bodies, a slice has the keys of its base, and an edit_byte_count of 0 or 1.
+std::optional<std::size_t> SliceList::read_slices(std::span<const Slice> bases) {
+  slices_.reserve(bases.size() + bases.size() / 16 + 1);
+  std::size_t key_count = 0;
+  VarintReader reader(bytes_);
+  while (reader.get_remaining_byte_count() > 0) {
+    const std::uint64_t base_distance = reader.read_varint();
+    if (base_distance > bases.size()) return std::nullopt;
+    if (base_distance == 0) {
+      slices_.push_back({{InstanceId{static_cast<std::uint32_t>(reader.read_varint())},
+                          reader.read_signed_varint(), reader.read_signed_varint()}});
+    } else {
+      slices_.push_back(bases[base_distance - 1]);
+      bases = bases.subspan(base_distance);
+    }
+    Slice& slice = slices_.back();
+    const SliceBody body = SliceBody::read_body(reader);
+    slice.body = body.bytes;
+    slice.edit_byte_count = body.has_edits ? 1 : 0;
+    if (!body.has_edits) continue;
+    VarintReader edits(body.bytes);
+    const std::uint64_t leave_count = edits.read_varint();
+    const std::uint64_t enter_count = edits.read_varint();
+    if (enter_count > body.bytes.size()) return std::nullopt;
+    key_count += slice.keys.size() + enter_count - std::min(enter_count, leave_count);
+    prefetch_range(slice.keys);
+  }
+  return reader.has_failed() ? std::nullopt : std::optional(key_count);
+}
+
+// A full buffer is replaced by one with the keys of this step, and room for as many again.
+RowKey* SliceList::allocate_keys(std::size_t key_count) {
+  if (!key_buffer_ || key_buffer_->keys.capacity() - key_buffer_->keys.size() < key_count) {
+    std::size_t kept_count = 0;
+    for (const Slice& slice : slices_) kept_count += slice.has_edits() ? 0 : slice.keys.size();
+    key_buffer_ = std::make_shared<KeyBuffer>();  // The previous step still owns the old one.
+    std::vector<RowKey>& keys = key_buffer_->keys;
+    keys.reserve(2 * (kept_count + key_count));
+    for (Slice& slice : slices_) {
+      if (slice.has_edits()) continue;
+      keys.insert(keys.end(), slice.keys.begin(), slice.keys.end());
+      slice.keys = std::span(keys).last(slice.keys.size());
+    }
+  }
+  std::vector<RowKey>& keys = key_buffer_->keys;
+  keys.resize(keys.size() + key_count);
+  return std::span(keys).last(key_count).data();
+}
+
+bool SliceList::read_bodies(RowKey* new_keys) {
+  KeyEdits edits;
+  for (Slice& slice : slices_) {
+    std::string_view columns = slice.body;
+    if (slice.has_edits()) {
+      const std::size_t base_row_count = slice.keys.size();
+      if (!edits.take_edits(base_row_count, columns)) return false;
+      slice.edit_byte_count = static_cast<std::uint32_t>(slice.body.size() - columns.size());
+      std::ranges::copy(slice.keys, new_keys);
+      edits.edit_rows(new_keys, base_row_count, std::identity{});
+      const std::span keys = slice.keys = {new_keys, edits.get_row_count(base_row_count)};
+      new_keys += keys.size();
+      for (const std::size_t row : edits.entering_rows) {
+        if (keys[row].id <= (row == 0 ? ObjectId{} : keys[row - 1].id)) return false;
+        if (row + 1 < keys.size() && keys[row + 1].id <= keys[row].id) return false;
+      }
+    }
+    if (!columns.empty() && !are_columns_well_formed(columns, slice.keys.size())) return false;
+  }
+  return true;
+}
+
+void SliceList::write_expanded_slices(proto::Batch& batch) const {
+  batch.clear_slices();
+  for (const Slice& slice : slices_) {
+    const std::vector<MovementRow> rows = expand_rows(slice.keys, slice.get_columns());
+    add_movement_slice(slice.cell, encode_movement(rows), batch);
+    for (const MovementRow& row : rows) {
+      if (!row.posture) continue;
+      proto::MovementSlice::RowPosture& message = *batch.mutable_slices()->rbegin()->add_postures();
+      message.set_object(to_number(row.id));
+      *message.mutable_posture() = to_proto(*row.posture);
+    }
   }
 }
 
@@ -84,6 +120,17 @@ void add_movement_slice(const Cell& cell, std::string rows, proto::Batch& batch)
   slice.set_cell_x(cell.x);
   slice.set_cell_y(cell.y);
   slice.set_rows(std::move(rows));
+}
+
+void append_packed_slice(std::size_t base_distance, const Cell& cell, const SliceBody& body,
+                         std::string& movement) {
+  append_varint(base_distance, movement);
+  if (base_distance == 0) {
+    append_varint(to_number(cell.instance), movement);
+    append_varint(encode_zigzag(cell.x), movement);
+    append_varint(encode_zigzag(cell.y), movement);
+  }
+  body.write_body(movement);
 }
 
 }  // namespace nimbara

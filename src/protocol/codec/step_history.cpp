@@ -2,8 +2,6 @@
 
 #include <climits>
 
-#include "core/check.h"
-
 namespace nimbara {
 
 StepHistory::Key StepHistory::get_key(const proto::SessionRecord& record) {
@@ -11,11 +9,11 @@ StepHistory::Key StepHistory::get_key(const proto::SessionRecord& record) {
   return {SessionId{record.session()}, PartitionId{header.partition()}, header.type()};
 }
 
-std::span<const SliceList::Slice> StepHistory::find_previous_slices(
-    const proto::SessionRecord& record) const {
+const SliceList* StepHistory::find_previous_slices(const proto::SessionRecord& record) const {
   const auto entry = steps_.find(get_key(record));
-  if (entry == steps_.end() || record.sequence() - entry->second.sequence > max_step_age) return {};
-  return entry->second.slices->get_slices();
+  if (entry == steps_.end() || record.sequence() - entry->second.sequence > max_step_age)
+    return nullptr;
+  return entry->second.slices.get();
 }
 
 void StepHistory::add_step(const proto::SessionRecord& record,
@@ -34,15 +32,6 @@ void StepHistory::erase_session(SessionId session) {
                 [&](const auto& entry) { return std::get<SessionId>(entry.first) == session; });
 }
 
-void StepHistory::compress_record(proto::SessionRecord& record) {
-  if (record.batch().slices().empty()) return;
-  const std::span<const SliceList::Slice> previous = find_previous_slices(record);
-  SliceList::omit_repeated_keys(*record.mutable_batch(), previous);
-  std::shared_ptr<const SliceList> slices = SliceList::expand_batch(record.batch(), previous);
-  NIMBARA_CHECK(slices != nullptr, "record {} has a malformed slice", record.sequence());
-  add_step(record, std::move(slices));
-}
-
 void StepHistory::save_steps(proto::ShardState& state) const {
   for (const auto& [key, step] : steps_) {
     const auto [session, partition, type] = key;
@@ -52,15 +41,14 @@ void StepHistory::save_steps(proto::ShardState& state) const {
     proto::Batch& batch = *record.mutable_batch();
     batch.mutable_header()->set_partition(to_number(partition));
     batch.mutable_header()->set_type(type);
-    for (const SliceList::Slice& slice : step.slices->get_slices()) {
-      add_movement_slice(slice.cell, std::string(slice.rows), batch);
-    }
+    step.slices->write_expanded_slices(batch);
+    for (proto::MovementSlice& slice : *batch.mutable_slices()) slice.clear_postures();
   }
 }
 
 bool StepHistory::load_steps(const proto::ShardState& state) {
   for (const proto::SessionRecord& record : state.latest_steps()) {
-    std::shared_ptr<const SliceList> slices = SliceList::expand_batch(record.batch(), {});
+    std::shared_ptr<const SliceList> slices = SliceList::read_batch(record.batch(), nullptr);
     if (slices == nullptr) return false;
     steps_[get_key(record)] = {record.sequence(), std::move(slices)};
   }

@@ -1,4 +1,4 @@
-// The slices whose keys a later slice may omit. A session's node and the log keep equal copies,
+// The slices whose keys a later slice may omit. A node's StepEncoder keeps equal keys,
 // because the log accepts the session's records in order or closes it.
 //
 // A *step* is a batch with slices. A batch's *previous step* is the latest one with its session,
@@ -16,15 +16,11 @@ inline constexpr std::uint64_t max_step_age = 1'024;
 
 class StepHistory {
  public:
-  // Returns the slices of the record's previous step, if it has one.
-  [[nodiscard]] std::span<const SliceList::Slice> find_previous_slices(
-      const proto::SessionRecord& record) const;
+  // Returns the slices of the record's previous step, or null.
+  [[nodiscard]] const SliceList* find_previous_slices(const proto::SessionRecord& record) const;
   // `slices` are the record's. Also drops the session's steps that are too old.
   void add_step(const proto::SessionRecord& record, std::shared_ptr<const SliceList> slices);
   void erase_session(SessionId session);
-
-  // For a writer, which passes every record once it has its session and sequence.
-  void compress_record(proto::SessionRecord& record);
 
   void save_steps(proto::ShardState& state) const;
   // Returns false if a step is malformed.

@@ -4,11 +4,20 @@
 #include <bit>
 #include <cstdint>
 #include <cstring>
+#include <string>
 #include <string_view>
 
 namespace nimbara {
 
 inline constexpr std::size_t max_varint_byte_count = 10;
+
+[[nodiscard]] constexpr std::uint32_t encode_zigzag(std::int32_t value) {
+  return (static_cast<std::uint32_t>(value) << 1U) ^ static_cast<std::uint32_t>(value >> 31);
+}
+
+[[nodiscard]] constexpr std::int32_t decode_zigzag(std::uint32_t value) {
+  return static_cast<std::int32_t>((value >> 1U) ^ (0U - (value & 1U)));
+}
 
 // Both write at `output`, which has room for max_varint_byte_count, and return the end.
 inline char* write_varint(std::uint64_t value, char* output) {
@@ -18,8 +27,12 @@ inline char* write_varint(std::uint64_t value, char* output) {
 }
 
 inline char* write_signed_varint(std::int32_t value, char* output) {
-  return write_varint(
-      (static_cast<std::uint32_t>(value) << 1U) ^ static_cast<std::uint32_t>(value >> 31), output);
+  return write_varint(encode_zigzag(value), output);
+}
+
+inline void append_varint(std::uint64_t value, std::string& bytes) {
+  for (; value >= 0x80; value >>= 7U) bytes.push_back(static_cast<char>(value | 0x80U));
+  bytes.push_back(static_cast<char>(value));
 }
 
 // After a read past the end or an overlong varint, reads return 0 and has_failed is true.
@@ -49,8 +62,7 @@ class VarintReader {
   }
 
   [[nodiscard]] std::int32_t read_signed_varint() {
-    const auto value = static_cast<std::uint32_t>(read_varint());
-    return static_cast<std::int32_t>((value >> 1U) ^ (0U - (value & 1U)));
+    return decode_zigzag(static_cast<std::uint32_t>(read_varint()));
   }
 
   // Returns an empty view if fewer than `count` bytes remain.

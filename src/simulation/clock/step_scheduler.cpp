@@ -12,6 +12,10 @@ constexpr int max_slot_count_per_step = 9;
 constexpr std::size_t clock_rate_step_count = 8;
 // Gateways resend the moves when they see the takeover's map.
 constexpr Duration move_resend_delay = 6ms;
+constexpr int min_early_step_lead_percent = 30;
+constexpr int max_early_step_lead_percent = 80;
+// After the node, the replication, the leader's apply and a gateway's mirror each work on the rows.
+constexpr int early_step_stage_count = 4;
 
 }  // namespace
 
@@ -90,7 +94,19 @@ void StepScheduler::discount_stall(std::uint64_t slot_count) {
 }
 
 void StepScheduler::record_step_cost(Duration movement_cost) {
+  movement_cost += std::exchange(uncounted_early_step_cost_, {});
   movement_cost_ += (movement_cost - movement_cost_) / cost_smoothing_divisor;
+}
+
+void StepScheduler::record_early_step_cost(Duration cost) {
+  uncounted_early_step_cost_ = cost;
+  early_step_cost_ += (std::min(cost, step_duration_) - early_step_cost_) / cost_smoothing_divisor;
+}
+
+Duration StepScheduler::get_early_step_lead() const {
+  return std::clamp(early_step_cost_ * early_step_stage_count,
+                    step_duration_ * min_early_step_lead_percent / 100,
+                    step_duration_ * max_early_step_lead_percent / 100);
 }
 
 std::uint32_t StepScheduler::get_clock_rate_permille() const {

@@ -46,6 +46,11 @@ class StepScheduler {
   bool finish_step(Instant now, Slot current_slot);
   // Adds the time that the movement and the Lua handlers of the finished step took.
   void record_step_cost(Duration movement_cost);
+  // Adds the time of the NPCs' early step, which also counts for the next record_step_cost.
+  void record_early_step_cost(Duration cost);
+  // Returns how long before its slot the uncoupled NPCs take a step. The log and the gateways are
+  // then done with their rows when the players' arrive (journal/early-steps.md).
+  [[nodiscard]] Duration get_early_step_lead() const;
 
   [[nodiscard]] std::uint32_t get_clock_rate_permille() const;
   [[nodiscard]] Duration get_step_cost() const { return movement_cost_ + script_cost_; }
@@ -68,7 +73,9 @@ class StepScheduler {
   Duration previous_max_poll_interval_{};
   Duration script_cost_{};
   Duration remaining_script_cost_{};
-  Duration movement_cost_{};  // Smoothed.
+  Duration movement_cost_{};              // Smoothed.
+  Duration early_step_cost_{};            // Smoothed.
+  Duration uncounted_early_step_cost_{};  // Since the latest record_step_cost.
   bool is_shedding_ = false;
 };
 

@@ -47,6 +47,7 @@ MovementSystem::MovementSystem(SessionContext& context, PartitionWriter& writer,
 
 void MovementSystem::adopt_root(const Object& root, Slot covered_slot, bool is_advanced) {
   get_state(root) = {.is_advanced = is_advanced, .covered_slot = covered_slot};
+  for (IndexSet* indexes : {&npcs_, &late_npcs_}) indexes->erase_index(store_.get_index(root));
   refresh_root(root);
 }
 
@@ -89,8 +90,8 @@ Slot MovementSystem::get_covered_slot(const Object& root) {
 }
 
 void MovementSystem::step_early(Slot slot) {
-  start_pass();
-  merge_added_npcs();
+  start_pass(proto::BATCH_EARLY_STEP);
+  late_npcs_ = {};
   writer_.send_early_batch(slot, [&](Tick tick) {
     step_npcs(npcs_, slot, tick);
     write_rows();
@@ -99,9 +100,10 @@ void MovementSystem::step_early(Slot slot) {
 }
 
 void MovementSystem::step_all(Slot previous_slot, Slot slot) {
-  start_pass();
+  start_pass(proto::BATCH_STEP);
   previous_slot_ = previous_slot;
-  step_remaining_npcs(slot);
+  step_npcs(early_slot_ ? late_npcs_ : npcs_, slot, std::nullopt);
+  early_slot_.reset();
   for (auto& [id, controller] : controllers_) {
     Object& character = store_.get(id);
     if (character.layers != 0) {
@@ -120,7 +122,7 @@ void MovementSystem::step_all(Slot previous_slot, Slot slot) {
 }
 
 void MovementSystem::step_roots(std::span<const ObjectId> root_ids, Slot slot) {
-  start_pass();
+  start_pass(proto::BATCH_CATCH_UP);
   previous_slot_ = Slot{to_number(slot) - 1};
   for (const ObjectId id : root_ids) {
     const Object& root = store_.get(id);
@@ -135,7 +137,8 @@ MovementSystem::RootState& MovementSystem::get_state(const Object& root) {
   return states_[index];
 }
 
-void MovementSystem::start_pass() {
+void MovementSystem::start_pass(proto::BatchType type) {
+  encoder_.start_step(type, to_number(context_.outbox.get_last_sequence()));
   ++pass_;
   const std::uint64_t version = context_.definition.version();
   if (std::exchange(definition_version_, version) == version) return;
@@ -143,31 +146,28 @@ void MovementSystem::start_pass() {
 }
 
 void MovementSystem::add_npc(const Object& npc) {
-  added_npcs_.push_back({get_cell(npc.pose, fine_cell_shift), npc.id, store_.get_index(npc)});
+  get_state(npc).npc_id = npc.id;
+  npcs_.insert_index(store_.get_index(npc));
+  late_npcs_.insert_index(store_.get_index(npc));
 }
 
-void MovementSystem::merge_added_npcs() {
-  if (added_npcs_.empty()) return;
-  std::ranges::sort(added_npcs_);
-  const auto first_added = npcs_.insert(npcs_.end(), added_npcs_.begin(), added_npcs_.end());
-  std::inplace_merge(npcs_.begin(), first_added, npcs_.end());
-  npcs_.erase(std::unique(npcs_.begin(), npcs_.end()), npcs_.end());
-  added_npcs_.clear();
-}
-
-inline void MovementSystem::continue_leg(Object& npc) {
+[[gnu::always_inline]] inline void MovementSystem::continue_leg(Object& npc, ObjectIndex index) {
   if (npc.pose.velocity == Vector3{}) return;
-  MovementRow& row = slices_.add_row(npc.pose);
-  row.id = npc.id;
-  row.epoch = npc.epoch;
+  encoder_.add_row(index, {npc.id, npc.epoch}, npc.pose);
   npc.pose.position = npc.pose.position + npc.pose.velocity;
   planner_.check_position(npc);
 }
 
-inline bool MovementSystem::continue_weaving(Object& npc, const game::Course& course) {
-  const game::Leg leg = game::weave_along(context_.terrain, npc, course);
+[[gnu::always_inline]] inline bool MovementSystem::continue_weaving(Object& npc,
+                                                                    ObjectIndex index) {
+  const game::Leg leg = game::weave_along(context_.terrain, npc, courses_[index]);
   if (leg.step_count == 0) return false;
-  move_member(npc, {leg.velocity, leg.heading});
+  Pose& pose = npc.pose;
+  encoder_.add_row(index, {npc.id, npc.epoch}, pose);
+  // It repeats an unchanged heading, because a column with every row needs no row indexes.
+  encoder_.set_steering(index, leg.velocity - pose.velocity, leg.heading);
+  pose = {pose.instance, pose.position + leg.velocity, leg.velocity, leg.heading};
+  planner_.check_position(npc);
   return true;
 }
 
@@ -180,63 +180,32 @@ void MovementSystem::keep_plan(const Object& npc, const game::Leg& leg) {
   courses_[store_.get_index(npc)] = leg.course;
 }
 
-// After step_early, added_npcs_ has every NPC that it omitted or that has arrived since.
-void MovementSystem::step_remaining_npcs(Slot slot) {
-  if (!early_slot_) {
-    merge_added_npcs();
-    return step_npcs(npcs_, slot, std::nullopt);
-  }
-  std::vector<NpcEntry> entries = std::exchange(added_npcs_, {});
-  std::ranges::sort(entries);
-  step_npcs(entries, slot, std::nullopt);
-  added_npcs_.insert(added_npcs_.end(), entries.begin(), entries.end());
-  early_slot_.reset();
-}
-
 // The hot loop: nearly every iteration continues a leg or a course.
-void MovementSystem::step_npcs(std::vector<NpcEntry>& entries, Slot slot,
-                               std::optional<Tick> early_tick) {
+void MovementSystem::step_npcs(const IndexSet& indexes, Slot slot, std::optional<Tick> early_tick) {
   const std::span<Object> objects = store_.get_elements();
-  std::size_t kept_count = 0;
-  for (std::size_t index = 0; index < entries.size(); ++index) {
-    // Other processes evict the objects between two steps, and id order is not memory order.
-    const ObjectIndex upcoming =
-        entries[std::min(index + prefetch_distance, entries.size() - 1)].index;
-    __builtin_prefetch(&objects[upcoming].id);
-    __builtin_prefetch(&objects[upcoming].pose.heading);
-    __builtin_prefetch(&states_[upcoming]);
-    if (upcoming < courses_.size()) __builtin_prefetch(&courses_[upcoming]);
-    const NpcEntry entry = entries[index];
-    Object& npc = objects[entry.index];
-    if (npc.id != entry.id) continue;
-    RootState& state = states_[entry.index];
-    bool has_route_ended = false;
+  indexes.visit_indexes([&](ObjectIndex index) {
+    __builtin_prefetch(&objects[std::min(index + prefetch_distance, objects.size() - 1)].pose);
+    Object& npc = objects[index];
+    RootState& state = states_[index];
+    if (npc.id != state.npc_id) return npcs_.erase_index(index);
     if (state.last_pass == pass_ || state.early_slot == early_slot_) [[unlikely]] {
-      // It has stepped: early, with its group, or by its second entry after a teleport.
+      // It has stepped: early, or with its group.
     } else if (state.leg_step_count > 0) [[likely]] {
       state.last_pass = pass_;
       --state.leg_step_count;
-      continue_leg(npc);
-    } else if (state.is_weaving && continue_weaving(npc, courses_[entry.index])) {
+      continue_leg(npc, index);
+    } else if (state.is_weaving && continue_weaving(npc, index)) {
       state.last_pass = pass_;
-    } else if (!early_tick || (npc.data->links().empty() && writer_.can_change_early(npc.id))) {
-      has_route_ended = step_group(npc, slot);
-    } else {
-      add_npc(npc);
-      continue;
+    } else if (early_tick && !(npc.data->links().empty() && writer_.can_change_early(npc.id))) {
+      return late_npcs_.insert_index(index);
+    } else if (step_group(npc, slot)) {
+      npcs_.erase_index(index);
     }
     if (early_tick) {
       npc.tick = *early_tick;
       state.early_slot = slot;
     }
-    if (has_route_ended) continue;
-    if (get_cell(npc.pose, fine_cell_shift) == entry.cell) [[likely]] {
-      entries[kept_count++] = entry;
-    } else {
-      add_npc(npc);
-    }
-  }
-  entries.resize(kept_count);
+  });
 }
 
 bool MovementSystem::step_group(const Object& member, Slot slot) {
@@ -371,13 +340,16 @@ Vector3 MovementSystem::clip_motion(Vector3 displacement, bool is_blocked_by_doo
 }
 
 void MovementSystem::move_member(Object& member, const Motion& motion,
-                                 std::uint64_t move_sequence_increase) {
+                                 std::uint64_t move_sequence_increase,
+                                 const std::optional<Posture>& posture) {
   MovementRow row{member.id, member.epoch, motion.displacement - member.pose.velocity};
   if (motion.heading != member.pose.heading) row.heading = motion.heading;
   row.move_sequence_increase = move_sequence_increase;
+  if (posture != member.posture) row.posture = posture;
   const bool stays_still = motion.displacement == Vector3{} && member.pose.velocity == Vector3{};
-  if (stays_still && !row.heading && row.move_sequence_increase == 0) return;
-  slices_.add_row(member.pose) = row;
+  if (stays_still && !row.heading && row.move_sequence_increase == 0 && !row.posture) return;
+  encoder_.add_row(store_.get_index(member), {member.id, member.epoch}, member.pose);
+  encoder_.set_changes(store_.get_index(member), row);
   apply_movement(row, member.tick, member);
   planner_.check_position(member);
 }
@@ -388,7 +360,10 @@ void MovementSystem::move_character(Object& character, Controller& controller, c
                                       ? *motion.driver_command
                                       : get_motion(character, controller);
   const std::optional<proto::Input> move = std::exchange(controller.unapplied_move, {});
-  move_member(character, motion, move ? move->move().sequence() - character.last_move_sequence : 0);
+  std::optional<Posture> posture;
+  if (move && move->move().has_posture()) posture = from_proto(move->move().posture());
+  move_member(character, motion, move ? move->move().sequence() - character.last_move_sequence : 0,
+              posture);
   if (command.is_report)
     command.vector = is_driver ? command.vector - motion.displacement : Vector3{};
   // move_age stays 0 while each step has a new move.
@@ -414,7 +389,7 @@ void MovementSystem::save_motion(Object& character, Controller& controller,
 }
 
 void MovementSystem::write_rows() {
-  slices_.write_slices(writer_.get_batch());
+  writer_.get_batch().set_movement(encoder_.finish_step());
   *writer_.get_batch().mutable_motion_states() = encode_motion_states(motion_rows_);
   motion_rows_.clear();
 }

@@ -6,8 +6,9 @@
 #include "game/actions/coupling.h"
 #include "game/space/motion.h"
 #include "game/space/route.h"
+#include "protocol/codec/step_encoder.h"
 #include "simulation/handoff/handoff_planner.h"
-#include "simulation/movement/slice_builder.h"
+#include "simulation/movement/index_set.h"
 
 namespace nimbara::simulation {
 
@@ -35,9 +36,7 @@ class MovementSystem {
   // last slot before its suspension.
   [[nodiscard]] Slot get_covered_slot(const Object& root);
 
-  [[nodiscard]] bool can_step_early() const {
-    return !early_slot_ && !(npcs_.empty() && added_npcs_.empty());
-  }
+  [[nodiscard]] bool can_step_early() const { return !early_slot_ && !npcs_.is_empty(); }
   // Sends the step of the uncoupled NPCs as a batch of its own. The next step_all omits them.
   void step_early(Slot slot);
 
@@ -53,6 +52,7 @@ class MovementSystem {
     bool is_stopped = false;      // Frozen, or stopped by a loan or a full presence queue.
     bool is_advanced = false;     // From adopt_root until it has omitted that step.
     std::uint64_t last_pass = 0;  // The latest call of step_all or step_roots that visited it.
+    ObjectId npc_id{};  // Of the latest add_npc. Another object may have its index by now.
     Slot covered_slot{};
     Slot early_slot{};  // Of the latest step_early that moved it.
 
@@ -60,12 +60,6 @@ class MovementSystem {
       leg_step_count = 0;
       is_weaving = false;
     }
-  };
-  struct NpcEntry {
-    Cell cell;
-    ObjectId id{};
-    ObjectIndex index = 0;
-    auto operator<=>(const NpcEntry&) const = default;
   };
   struct Motion {
     Vector3 displacement;
@@ -75,16 +69,14 @@ class MovementSystem {
   };
 
   [[nodiscard]] RootState& get_state(const Object& root);
-  void start_pass();
+  void start_pass(proto::BatchType type);
   void add_npc(const Object& npc);
-  void merge_added_npcs();
-  void continue_leg(Object& npc);
+  void continue_leg(Object& npc, ObjectIndex index);
   // Returns false if the step needs the whole route.
-  bool continue_weaving(Object& npc, const game::Course& course);
+  bool continue_weaving(Object& npc, ObjectIndex index);
   void keep_plan(const Object& npc, const game::Leg& leg);
   // `early_tick` is set if step_early calls it.
-  void step_npcs(std::vector<NpcEntry>& entries, Slot slot, std::optional<Tick> early_tick);
-  void step_remaining_npcs(Slot slot);
+  void step_npcs(const IndexSet& indexes, Slot slot, std::optional<Tick> early_tick);
   // Returns true if the group follows a route that has ended.
   bool step_group(const Object& member, Slot slot);
   // Returns whether the node has the doors that can block `displacement` for a member.
@@ -97,7 +89,8 @@ class MovementSystem {
   [[nodiscard]] std::optional<Motion> steer_by_command(const game::Steering& steering);
   [[nodiscard]] Motion steer_by_route(ObjectId npc_id);
   [[nodiscard]] Vector3 clip_motion(Vector3 displacement, bool is_blocked_by_doors);
-  void move_member(Object& member, const Motion& motion, std::uint64_t move_sequence_increase = 0);
+  void move_member(Object& member, const Motion& motion, std::uint64_t move_sequence_increase = 0,
+                   const std::optional<Posture>& posture = {});
   void move_character(Object& character, Controller& controller, const Motion& motion,
                       bool is_driver, Slot slot);
   void save_motion(Object& character, Controller& controller, game::CharacterMotion motion,
@@ -109,7 +102,7 @@ class MovementSystem {
   ObjectStore& store_;
   ControllerTable& controllers_;
   HandoffPlanner& planner_;
-  SliceBuilder slices_;
+  StepEncoder encoder_;
   std::vector<MotionStateRow> motion_rows_;
 
   std::uint64_t pass_ = 0;
@@ -118,9 +111,8 @@ class MovementSystem {
   std::optional<Slot> early_slot_;        // From step_early until the next step_all.
   std::vector<RootState> states_;         // By ObjectIndex.
   std::vector<game::Course> courses_;     // By ObjectIndex; empty until an NPC weaves.
-  // Ascending, so that each slice is filled in one run. The next step drops outdated entries.
-  std::vector<NpcEntry> npcs_;
-  std::vector<NpcEntry> added_npcs_;
+  IndexSet npcs_;       // Those with a route. The next step drops outdated indexes.
+  IndexSet late_npcs_;  // Those that the latest step_early omitted, or that were added since.
   std::set<ObjectId> suspended_ids_;
   std::vector<ObjectId> driverless_ids_;  // Roots that may need a row that stops them.
 

@@ -9,10 +9,6 @@
 namespace nimbara::simulation {
 namespace {
 
-// Uncoupled NPCs step this fraction of a slot early. The log and the gateways are then done with
-// their rows when the players' arrive (journal/early-steps.md).
-constexpr int early_step_lead_percent = 30;
-
 // Completes game::remove_couplings, also for a former owner that failed in between.
 void clear_stale_parent(PartitionWriter& writer, ObjectId id) {
   const Object* root = writer.get_store().find(id);
@@ -283,7 +279,7 @@ void Partition::catch_up(std::span<const ObjectId> root_ids, Slot covered_slot) 
     scripts_.get_presence().record_zone_changes(member_ids);
     movement_.step_roots(root_ids, slot);
     const proto::Batch& batch = writer_.get_batch();
-    if (batch.slices().empty() && batch.motion_states().empty()) continue;
+    if (batch.movement().empty() && batch.motion_states().empty()) continue;
     writer_.send_batch(proto::BATCH_CATCH_UP, slot);
   }
   scripts_.get_presence().record_zone_changes(member_ids);
@@ -300,7 +296,7 @@ bool Partition::can_start_step() {
 Instant Partition::get_early_step_time() {
   if (!movement_.can_step_early() || !can_start_step()) return Instant::max();
   return context_.get_start_time(get_successor(scheduler_.get_covered_slot())) -
-         context_.step_duration * early_step_lead_percent / 100;
+         scheduler_.get_early_step_lead();
 }
 
 void Partition::step_early() {
@@ -308,7 +304,7 @@ void Partition::step_early() {
   refresh_changed_roots();
   movement_.step_early(get_successor(scheduler_.get_covered_slot()));
   refresh_changed_roots();
-  early_step_cost_ = context_.environment.get_time() - start_time;
+  scheduler_.record_early_step_cost(context_.environment.get_time() - start_time);
 }
 
 void Partition::finish_step() {
@@ -327,12 +323,17 @@ void Partition::finish_step() {
   const Duration handler_cost = scripts_.finish_step(context_.step_duration * skipped_slot_count);
   scripts_.get_presence().record_zone_changes();
   refresh_changed_roots();
+  // A partition that is late keeps the NPCs' own batch. In the other one all their keys would be
+  // new.
+  if (movement_.can_step_early()) {
+    movement_.step_early(slot);
+    refresh_changed_roots();
+  }
   movement_.step_all(previous_slot, slot);
   writer_.set_clock_rate(scheduler_.get_clock_rate_permille());
   unsaved_steps_.push_back(writer_.send_batch(proto::BATCH_STEP, slot));
   scripts_.get_presence().record_zone_changes();
-  scheduler_.record_step_cost(context_.environment.get_time() - start_time + handler_cost +
-                              std::exchange(early_step_cost_, {}));
+  scheduler_.record_step_cost(context_.environment.get_time() - start_time + handler_cost);
   refresh_changed_roots();
 
   hand_off(dormancy_.plan_handoffs(std::move(idle_ids)));

@@ -86,7 +86,6 @@ class Partition {
   DormancyPlanner dormancy_{context_.environment, store_, scripts_};
   ScriptCostTable script_costs_{store_, scripts_.get_jobs().get_costs()};
   std::deque<Sequence> unsaved_steps_;
-  Duration early_step_cost_{};  // Since the latest finish_step.
   bool is_shedding_handlers_ = false;
 };
 

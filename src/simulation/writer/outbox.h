@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "log_client/log_link.h"
-#include "protocol/codec/step_history.h"
 
 namespace nimbara::simulation {
 
@@ -55,7 +54,6 @@ class Outbox {
   bool is_attached_ = false;
   Sequence last_sequence_{};
   Sequence saved_sequence_{};
-  StepHistory steps_;
   std::deque<UnsavedRecord> unsaved_records_;
   proto::ToReplica returned_inputs_;
   std::set<MessageKey> consumed_messages_;

@@ -137,7 +137,7 @@ void PartitionWriter::send_early_batch(Slot slot, const std::function<void(Tick)
 
   early_tick_ = std::max(Tick{to_number(slot)}, get_successor(highest_tick_));
   add_changes(early_tick_);
-  if (!batch_.slices().empty() || has_unsent_changes()) {
+  if (!batch_.movement().empty() || has_unsent_changes()) {
     context_.outbox.send_record(take_record(proto::BATCH_EARLY_STEP, slot, early_tick_));
   }
 

@@ -5,9 +5,11 @@
 #include "log_store/replica_storage.h"
 #include "operations/history/service/entry_extractor.h"
 #include "protocol/codec/rules_version.h"
+#include "protocol/codec/step_encoder.h"
 #include "protocol/shard.pb.h"
 #include "tests/fuzz/targets/support.h"
 #include "tests/support/all_objects.h"
+#include "tests/support/feed_rows.h"
 #include "tests/unit/authority/transfer_fixture.h"
 
 namespace nimbara::fuzz {
@@ -401,6 +403,45 @@ std::vector<Input> make_slice_seeds() {
   return {{{0, encode_movement(rows)}}};
 }
 
+// Each step is the Batch.movement of one partition's next step, and also a feed update.
+bool run_packed_steps(const Input& input) {
+  std::shared_ptr<const SliceList> previous;
+  FeedSliceReader feed_reader;
+  for (const Step& step : input) {
+    proto::FeedUpdate update;
+    update.add_slices(step.payload);
+    if (feed_reader.read_update(update.slices())) {
+      for (const FeedSlice& slice : feed_reader.get_slices())
+        std::ignore = expand_rows(std::vector<RowKey>(slice.rows.size()), slice.columns);
+    }
+    proto::Batch batch;
+    batch.set_movement(step.payload);
+    const std::shared_ptr<const SliceList> slices = SliceList::read_batch(batch, previous.get());
+    if (!slices) continue;
+    slices->write_expanded_slices(batch);
+    for (const proto::MovementSlice& slice : batch.slices())
+      NIMBARA_CHECK(decode_slice(slice.rows()), "an accepted slice expands to malformed rows");
+    previous = slices;
+  }
+  return previous != nullptr;
+}
+
+std::vector<Input> make_packed_step_seeds() {
+  StepEncoder encoder;
+  Input input;
+  std::vector<MovementRow> rows;
+  for (std::uint32_t step = 0; step < 3; ++step) {
+    encoder.start_step(proto::BATCH_STEP, step);
+    for (std::uint32_t index = step + 1; index < step + 6; ++index)
+      encoder.add_row(index, {ObjectId{index}, Epoch{2}}, {});
+    rows.push_back({ObjectId{step + 1}, Epoch{2}, {5, -6, 7}, 8, 9, Posture(1, -2, "aim")});
+    encoder.set_changes(4, rows.back());
+    input.push_back({0, encoder.finish_step()});
+  }
+  input.push_back({0, encode_feed_rows(rows)});
+  return {input};
+}
+
 bool run_replies(const Input& input) {
   NullEnvironment environment;
   LogLink link(environment, {"a:1"});
@@ -417,7 +458,7 @@ bool run_replies(const Input& input) {
     const auto message = link.handle_message(connection, step.payload);
     if (!message) continue;
     for (const proto::Object& object : message->grant().objects()) std::ignore = from_proto(object);
-    for (const std::string& slice : message->feed_update().slices()) decode_slice(slice);
+    std::ignore = FeedSliceReader().read_update(message->feed_update().slices());
   }
   return link.has_leader();
 }
@@ -426,7 +467,7 @@ std::vector<Input> make_reply_seeds() {
   const auto make_reply = make_step<proto::FromReplica>;
   return {{make_reply(0, "leader_status { term: 1 is_leader: true replica_addresses: 'a:1' }"),
            make_reply(0, "grant { objects { id: 1 pose { heading: 1 } data { links: 2 } } }"),
-           make_reply(0, "feed_update { slices: '\\001\\001\\002\\000' }")}};
+           make_reply(0, "feed_update { slices: '\\000\\001\\011\\000\\001\\001\\002' }")}};
 }
 
 }  // namespace
@@ -458,7 +499,8 @@ std::vector<Target> list_shard_targets() {
            make_shard_message_seeds},
           {"to_replica", proto::ToReplica::descriptor(), run_requests, make_request_seeds},
           {"from_replica", proto::FromReplica::descriptor(), run_replies, make_reply_seeds},
-          {"movement", nullptr, run_slices, make_slice_seeds}};
+          {"movement", nullptr, run_slices, make_slice_seeds},
+          {"packed_movement", nullptr, run_packed_steps, make_packed_step_seeds}};
 }
 
 }  // namespace nimbara::fuzz

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "log_client/feed_mirror.h"
+#include "tests/support/feed_rows.h"
 
 namespace nimbara {
 namespace {
@@ -18,8 +19,12 @@ class MirrorTest : public testing::Test, MirrorObserver {
   std::vector<std::uint64_t> apply_step() {
     const std::vector<MovementRow> rows{{ObjectId{1}}, {ObjectId{2}}};
     proto::FeedUpdate update;
-    update.add_slices(encode_movement(rows));
-    mirror_.apply_update(update, rows, {});
+    update.add_slices(encode_feed_rows(rows));
+    // Later steps reuse the slice, with its index hints.
+    if (reader_.get_slices().empty()) {
+      EXPECT_TRUE(reader_.read_update(update.slices()));
+    }
+    mirror_.apply_update(update, reader_.get_slices(), {});
     return std::exchange(moved_ids_, {});
   }
 
@@ -31,6 +36,7 @@ class MirrorTest : public testing::Test, MirrorObserver {
   void handle_upsert(ObjectIndex /*index*/, const Object* /*before*/) override {}
   void handle_removal(ObjectIndex /*index*/) override {}
 
+  FeedSliceReader reader_;
   MirrorStore mirror_{*this};
   std::vector<std::uint64_t> moved_ids_;
 };

@@ -1,6 +1,8 @@
-// Motion blocks and omitted keys, which must be invisible in every state and verdict.
+// Batch.slices, as in the records of rules versions 1 to 4. Motion blocks and omitted keys must be
+// invisible in every state and verdict.
 #include <random>
 
+#include "tests/support/key_omitter.h"
 #include "tests/unit/authority/authority_fixture.h"
 
 namespace nimbara {
@@ -15,7 +17,7 @@ class MotionTest : public AuthorityTest {
     add_slice(record, -1,
               {{ObjectId{1}, Epoch{2}, {velocity_change, 0, 0}},
                {ObjectId{2}, Epoch{2}, {velocity_change, 0, 0}}});
-    history_.compress_record(*record.mutable_session_record());
+    omitter_.omit_repeated_keys(*record.mutable_session_record()->mutable_batch());
     return record;
   }
 
@@ -29,7 +31,7 @@ class MotionTest : public AuthorityTest {
     }
   }
 
-  StepHistory history_;
+  KeyOmitter omitter_;
 };
 
 TEST_F(MotionTest, ReadersSeeImpliedSteps) {
@@ -67,8 +69,6 @@ TEST_F(MotionTest, OmittedKeysNeedARecentStep) {
 
   for (std::uint64_t count = 0; count < max_step_age; ++count) apply_batch(2, {});
   record = make_step();
-  ASSERT_TRUE(record.session_record().batch().slices(0).has_rows());
-  record.mutable_session_record()->mutable_batch()->mutable_slices(0)->set_changes("");
   expect_rejection(record, proto::VERDICT_MALFORMED);
 }
 
@@ -212,7 +212,7 @@ TEST_P(RandomMotionTest, MatchesRowByRowApplication) {
     if (draw_chance(50)) reload_with_rules_version(newest_rules_version);
     proto::Record record = make_random_step();
     if (draw_chance(10)) expect_corruption_is_rejected(record);
-    history_.compress_record(*record.mutable_session_record());
+    omitter_.omit_repeated_keys(*record.mutable_session_record()->mutable_batch());
 
     const ApplyResult result = apply_record(record);
 

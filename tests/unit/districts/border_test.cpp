@@ -58,7 +58,7 @@ TEST_F(BorderTest, AVehicleTakesExactlyOneStepInEachSlotAcrossBorders) {
   int seal_count = 0;
   observe_record = [&](const Authority&, const proto::Record& record, const ApplyResult& result) {
     const proto::Batch& batch = record.session_record().batch();
-    if (!batch.slices().empty()) slots.push_back(batch.header().slot());
+    if (!batch.movement().empty()) slots.push_back(batch.header().slot());
     seal_count += static_cast<int>(result.departures.size());
   };
 

@@ -160,7 +160,7 @@ TEST_P(ScriptsTest, CoupledGroupFromBeyondTheMarginMovesOnlyInItsDistrict) {
   observe_record = [&](const Authority& authority, const proto::Record& record,
                        const ApplyResult&) {
     if (authority.get_metadata().definition->shard() == 3) return;
-    far_slice_count += record.session_record().batch().slices_size();
+    far_slice_count += record.session_record().batch().movement().empty() ? 0 : 1;
   };
   const std::int32_t start_x = get_object(driver).pose.position.x;
   const Instant start_time = cluster.get_scheduler().get_time();

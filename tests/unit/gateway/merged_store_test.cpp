@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "tests/support/feed_rows.h"
 #include "tests/unit/shard/shard_fixture.h"
 
 namespace nimbara::gateway {
@@ -91,7 +92,7 @@ TEST_F(MergedStoreTest, ReportsNoStepForRepeatedPoseOfHolder) {
 TEST_F(MergedStoreTest, RetainedRootSkipsTheStepOfItsRemoval) {
   report_holder(0, sender_id, 5, /*has_item=*/true);
   auto update = parse_text<proto::FeedUpdate>("request: 1 batch { tick: 6 }");
-  update.add_slices(encode_movement(std::vector<MovementRow>{{.id = ObjectId{sender_id}}}));
+  update.add_slices(encode_feed_rows(std::vector<MovementRow>{{.id = ObjectId{sender_id}}}));
   update.add_removals(sender_id);
   ASSERT_TRUE(store_.apply_update(ShardId{0}, subscription_, update));
   EXPECT_EQ(store_.get_store().get(ObjectId{sender_id}).tick, Tick{5});

@@ -89,6 +89,14 @@ TEST_F(ProtocolErrorTest, ClosesOnOversizedAction) {
                         "20000 bytes");
 }
 
+TEST_F(ProtocolErrorTest, ClosesOnOversizedAnimationState) {
+  proto::ToGateway message;
+  message.mutable_move()->set_sequence(1);
+  message.mutable_move()->mutable_posture()->set_animation_state(std::string(17, 'x'));
+  expect_protocol_error({make_hello("bob").SerializeAsString(), message.SerializeAsString()},
+                        "animation_state of move 1 has 17 bytes");
+}
+
 TEST_F(ProtocolErrorTest, ClosesAboveMessageRate) {
   proto::ToGateway ping;
   ping.mutable_ping();

@@ -29,6 +29,11 @@ proto::Input draw_move(std::mt19937_64& random) {
   move.set_sequence(draw_number());
   move.set_heading(static_cast<std::uint32_t>(draw_number()));
   draw_vector(*move.mutable_velocity_mm_per_s());
+  if (random() % 2 == 0) {
+    move.mutable_posture()->set_pitch(static_cast<std::int16_t>(draw_number()));
+    move.mutable_posture()->set_roll(static_cast<std::int16_t>(draw_number()));
+    move.mutable_posture()->set_animation_state(std::string(random() % 17, '\xFF'));
+  }
   if (random() % 2 == 0) return input;
   move.set_instance(static_cast<std::uint32_t>(draw_number()));
   draw_vector(*move.mutable_position());

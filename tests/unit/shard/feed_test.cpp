@@ -4,6 +4,7 @@
 
 #include "log/feed/topic_copier.h"
 #include "log_client/feed_mirror.h"
+#include "protocol/codec/change_columns.h"
 #include "tests/support/all_objects.h"
 #include "tests/unit/shard/shard_fixture.h"
 
@@ -64,8 +65,13 @@ TEST_F(FeedTest, MovementInASubscribedCellIsOnlyASlice) {
   EXPECT_EQ(take_update(gateway).upserts_size(), 3);
   commit_move(1, {-5, 0, 0});
   const proto::FeedUpdate update = take_update(gateway);
-  EXPECT_THAT(update.slices(),
-              ElementsAre(encode_movement({{{ObjectId{1}, Epoch{2}, {-5, 0, 0}}}})));
+  FeedSliceReader reader;
+  ASSERT_TRUE(reader.read_update(update.slices()));
+  ASSERT_EQ(reader.get_slices().size(), 1U);
+  const FeedSlice& slice = reader.get_slices()[0];
+  ASSERT_EQ(slice.rows.size(), 1U);
+  EXPECT_THAT(expand_rows({{{slice.rows[0].id}}}, slice.columns),
+              ElementsAre(MovementRow{ObjectId{1}, {}, {-5, 0, 0}}));
   EXPECT_THAT(update.upserts(), IsEmpty());
 }
 
@@ -371,13 +377,12 @@ class FeedMirror : public FeedSubscription {
   FeedMirror(LogLink& link, MirrorObserver& observer) : FeedSubscription(link), store_(observer) {}
 
   void apply_update(const proto::FeedUpdate& update) {
-    if (accept_update(update, rows_)) store_.apply_update(update, rows_, get_poses());
+    if (accept_update(update)) store_.apply_update(update, get_slices(), get_poses());
   }
   [[nodiscard]] const ObjectStore& get_store() const { return store_.get_store(); }
 
  private:
   MirrorStore store_;
-  std::vector<MovementRow> rows_;
 };
 
 // Compares a FeedMirror with an independent filter of the state machine's store.

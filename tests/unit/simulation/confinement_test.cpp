@@ -143,7 +143,7 @@ TEST_F(ConfinementTest, RefusalMatchesTheSavedPositionOfAMovingNpc) {
                 step_count % 2 == 0 ? proto::RESULT_OBSTRUCTED : proto::RESULT_WRONG_KIND)
           << "action " << transaction.action_sequence();
     }
-    step_count += saved.record.batch().slices_size();
+    step_count += saved.record.batch().movement().empty() ? 0 : 1;
   }
   EXPECT_EQ(step_count, get_step_count());
 }

@@ -21,7 +21,8 @@ TEST_F(MovementTest, IdlePartitionSendsOneEmptyStepPerSlot) {
   for (const FakeLeader::SavedRecord& saved : records) {
     const proto::Batch& batch = saved.record.batch();
     EXPECT_EQ(batch.header().tick(), batch.header().slot());
-    EXPECT_EQ(batch.slices_size() + batch.transactions_size(), 0);
+    EXPECT_EQ(batch.movement(), "");
+    EXPECT_EQ(batch.transactions_size(), 0);
   }
 }
 
@@ -48,6 +49,24 @@ TEST_F(MovementTest, CharacterStopsAfterTheMoveTimeout) {
   cluster_.run_for(6s);
   EXPECT_EQ(get_x_m(player), 125);
   EXPECT_EQ(get_object(player).pose.velocity, Vector3{});
+}
+
+TEST_F(MovementTest, PostureStaysUntilAMoveHasAnother) {
+  const ObjectId player = add_character(100, 100);
+  start_cluster();
+  const Posture aim(-300, 20, "aim");
+  proto::Input input = make_input(player);
+  for (const auto& [posture, expected] :
+       {std::pair{std::optional(aim), aim}, {std::nullopt, aim}, {Posture{}, Posture{}}}) {
+    proto::Input::Move& move = *input.mutable_move();
+    move.set_sequence(move.sequence() + 1);
+    move.clear_posture();
+    if (posture) *move.mutable_posture() = to_proto(*posture);
+    send_input(input);
+    cluster_.run_for(110ms);
+    EXPECT_EQ(get_object(player).last_move_sequence, move.sequence());
+    EXPECT_EQ(get_object(player).posture, expected);
+  }
 }
 
 TEST_F(MovementTest, OlderMoveIsIgnoredAndAZeroMoveSavesItsSequence) {
@@ -151,9 +170,27 @@ TEST_F(MovementTest, NpcStepsEarlyAtTheTickOfItsSlot) {
     const bool is_early = batch.header().type() == proto::BATCH_EARLY_STEP;
     early_step_count += is_early ? 1 : 0;
     EXPECT_EQ(batch.header().tick(), batch.header().slot());
-    EXPECT_EQ(batch.slices_size(), is_early ? 1 : 0);
+    EXPECT_EQ(batch.movement().empty(), !is_early);
   }
   EXPECT_EQ(early_step_count, 20U);
+}
+
+TEST_F(MovementTest, LatePartitionKeepsTheKeysOfItsNpcs) {
+  add_object(game::make_npc(proto::KIND_NPC_VEHICLE, {}, make_pose(100, 100),
+                            game::make_wander_route(1'000)));
+  start_cluster();
+  cluster_.run_for(200ms);
+  const std::size_t first_index = get_leader().get_saved_records().size();
+  west_host_.pause();
+  cluster_.run_for(150ms);
+  west_host_.resume();
+  cluster_.run_for(850ms);
+  const std::string unchanged_slice{1, 0};
+  std::size_t step_count = 0;
+  for (const auto& saved : std::span(get_leader().get_saved_records()).subspan(first_index)) {
+    step_count += saved.record.batch().movement() == unchanged_slice ? 1 : 0;
+  }
+  EXPECT_EQ(step_count, 20U);
 }
 
 // The actions fall before the early step, between it and the step, and after both. Those of the

@@ -5,6 +5,16 @@
 namespace nimbara::simulation {
 namespace {
 
+TEST(StepSchedulerTest, EarlyStepLeadFollowsItsCostWithinLimits) {
+  StepScheduler scheduler(50ms, Slot{0}, Instant{});
+  for (const auto& [cost, expected_lead] :
+       {std::pair{1ms, 15ms}, {6ms, 24ms}, {900ms, 40ms}, {1ms, 15ms}}) {
+    for (int step = 0; step < 100; ++step) scheduler.record_early_step_cost(cost);
+    EXPECT_EQ(std::chrono::round<std::chrono::milliseconds>(scheduler.get_early_step_lead()),
+              expected_lead);
+  }
+}
+
 TEST(StepSchedulerTest, ReportsOutageAsOneStepAtTheLowestRate) {
   constexpr Duration step_duration = 50ms;
   StepScheduler scheduler(step_duration, Slot{0}, Instant{});

@@ -7,6 +7,7 @@
 #include "protocol/codec/conversions.h"
 #include "protocol/codec/packed_moves.h"
 #include "protocol/codec/partition_map.h"
+#include "tests/support/feed_rows.h"
 #include "tests/support/world_definition.h"
 
 namespace nimbara {
@@ -347,7 +348,7 @@ void FakeLog::send_update(ConnectionId connection, proto::FeedUpdate update) {
       update.add_removals(id);
     }
   }
-  if (!rows.empty()) update.add_slices(encode_movement(rows));
+  if (!rows.empty()) update.add_slices(encode_feed_rows(rows));
   update.set_index(slot_ + extra_index_);
   update.set_request(subscriber.request);
   proto::FromReplica message;
