@@ -63,7 +63,9 @@ Vector3 Terrain::clip_climb(Vector3 position, Vector3 displacement) const {
 }
 
 bool Terrain::is_path_clear(const Pose& pose, Vector3 displacement) const {
-  bool is_clear = clip_to_bounds(pose.position, displacement) == displacement;
+  // The first condition implies the second, and is much cheaper.
+  bool is_clear = (displacement.z == 0 && bounds_.contains(pose.position + displacement)) ||
+                  clip_to_bounds(pose.position, displacement) == displacement;
   buildings_.visit_boxes(pose, displacement, [&](ObjectId /*id*/, const Box& box) {
     is_clear = is_clear && clip_displacement(displacement, {&box, 1}) == displacement;
   });
