@@ -21,10 +21,11 @@ class ViewTest : public GatewayFixture {
     });
   }
 
-  // Rows alone are too small to load a connection. Each object's update takes 300 bytes more.
+  // Rows alone are too small to load a connection. Each object's update takes 300 bytes more,
+  // because every byte of its name changes.
   void rename_objects(std::uint64_t object_count, Tick tick) {
     for (std::uint64_t id = 1; id <= object_count; ++id) {
-      set_name(ObjectId{id}, std::string(290, 'n') + std::to_string(to_number(tick)));
+      set_name(ObjectId{id}, std::string(294, static_cast<char>('!' + to_number(tick) % 89)));
     }
   }
 
