@@ -217,7 +217,7 @@ class TickOrderTest : public testing::TestWithParam<bool> {
 };
 
 TEST_P(TickOrderTest, ReportsRepeatedAndLowerTicks) {
-  for (const std::uint64_t tick : {11, 11, 12, 9}) receive_record(tick, 0);
+  for (std::int32_t x = 0; const std::uint64_t tick : {11, 11, 12, 9}) receive_record(tick, ++x);
   EXPECT_THAT(list_violating_frames(), ElementsAre(3, 5));
 }
 
