@@ -20,6 +20,9 @@ constexpr std::size_t max_excess_byte_count = std::size_t{4} << 20U;
 // exceeds the 16 kB after which a client must acknowledge.
 constexpr Duration window_period = 1s;
 constexpr std::uint64_t min_window_byte_count = 20'000;
+// While a client lacks bytes from before the period, its link is the limit, and not its
+// acknowledgements. Its window then halves down to this size.
+constexpr std::uint64_t min_slow_window_byte_count = 4'000;
 
 }  // namespace
 
@@ -92,6 +95,10 @@ void PlayerChannel::record_receipt(std::uint64_t acknowledged_byte_count, Instan
   period_.was_congested = period_.was_congested || is_congested();
   acknowledged_byte_count_ =
       std::clamp(acknowledged_byte_count, acknowledged_byte_count_, sent_byte_count_);
+  const std::uint64_t read_byte_count = acknowledged_byte_count_ - period_.acknowledged_byte_count;
+  window_byte_count_ =
+      std::max(window_byte_count_,
+               std::min({2 * read_byte_count, min_window_byte_count, max_queued_byte_count_}));
   if (now - period_.start_time >= window_period) resize_window(now);
 }
 
@@ -124,10 +131,16 @@ bool PlayerChannel::has_bandwidth(Instant now) {
 
 void PlayerChannel::resize_window(Instant now) {
   const std::uint64_t read_byte_count = acknowledged_byte_count_ - period_.acknowledged_byte_count;
-  const std::uint64_t byte_count = period_.was_congested ? read_byte_count : 2 * window_byte_count_;
+  const bool is_behind = acknowledged_byte_count_ < period_.sent_byte_count;
+  const std::uint64_t byte_count =
+      period_.was_congested || is_behind ? read_byte_count : 2 * window_byte_count_;
+  const std::uint64_t minimum =
+      is_behind
+          ? std::clamp(window_byte_count_ / 2, min_slow_window_byte_count, min_window_byte_count)
+          : min_window_byte_count;
   window_byte_count_ =
-      std::min<std::uint64_t>(std::max(byte_count, min_window_byte_count), max_queued_byte_count_);
-  period_ = {now, acknowledged_byte_count_};
+      std::min<std::uint64_t>(std::max(byte_count, minimum), max_queued_byte_count_);
+  period_ = {now, acknowledged_byte_count_, sent_byte_count_};
 }
 
 bool PlayerChannel::is_congested() const {

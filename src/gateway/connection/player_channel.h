@@ -54,7 +54,8 @@ class PlayerChannel {
   // The current measurement of the client's read rate.
   struct WindowPeriod {
     Instant start_time;
-    std::uint64_t acknowledged_byte_count = 0;  // At start_time.
+    std::uint64_t acknowledged_byte_count = 0;  // At start_time, as is the next.
+    std::uint64_t sent_byte_count = 0;
     bool was_congested = false;
   };
 

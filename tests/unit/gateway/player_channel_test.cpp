@@ -40,5 +40,11 @@ TEST_F(PlayerChannelTest, QueuesAboutOneSecondForSlowClientAndRecovers) {
   EXPECT_GT(run_transfer(0, 700ms), 65'536U);
 }
 
+TEST_F(PlayerChannelTest, QueuesLessThanTheAcknowledgementIntervalForVerySlowClient) {
+  EXPECT_LT(run_transfer(2'000, 40s), 12'000U);
+  EXPECT_EQ(run_transfer(1'000'000, 5s), 0U);
+  EXPECT_GT(run_transfer(0, 700ms), 65'536U);
+}
+
 }  // namespace
 }  // namespace nimbara::gateway
