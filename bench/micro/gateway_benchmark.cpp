@@ -18,11 +18,13 @@ namespace {
 constexpr const char* secret = "benchmark secret";
 constexpr double city_radius_m = 2'250;  // 16 square kilometres.
 constexpr double old_town_radius_m = 220;
-constexpr double plaza_radius_m = 50;
 
 struct Options {
   int player_count = 1'000;
   int plaza_player_count = 400;
+  double plaza_radius_m = 50;
+  int other_player_count = 0;  // In the plaza, and connected to other gateways.
+  bool has_light_clients = false;
   int slot_count = 60;
   std::uint32_t seed = 1;
 };
@@ -78,6 +80,7 @@ class Benchmark final : private ClientObserver {
     add_objects(log, proto::KIND_NPC_VEHICLE, 6'000, city_radius_m, 11);
     add_objects(log, proto::KIND_PLAYER_VEHICLE, 150, old_town_radius_m, 14);
     add_objects(log, proto::KIND_DOOR, 400, old_town_radius_m, 0);
+    add_other_players(log);
     cluster_.add_host("gateway:1", Role::gateway).start([this](Environment& environment) {
       return std::make_unique<TimedProcess<Gateway>>(gateway_time_, environment,
                                                      GatewayOptions{{"log:1"}, secret});
@@ -103,7 +106,8 @@ class Benchmark final : private ClientObserver {
     const double duration_s = to_seconds(options_.slot_count * fake_slot_duration);
     fmt::print("gateway: {:.2f} ms per slot\n",
                to_milliseconds(gateway_time_) / options_.slot_count);
-    fmt::print("clients: {:.2f} million updates/s, {:.1f} ns each\n",
+    fmt::print("clients: {:.2f} ms per slot; {:.2f} million updates/s, {:.1f} ns each\n",
+               to_milliseconds(client_time_) / options_.slot_count,
                static_cast<double>(update_count_) / duration_s / 1e6,
                to_seconds(client_time_) * 1e9 / static_cast<double>(update_count_));
     fmt::print("plaza client: {:.1f} kB/s\n",
@@ -132,13 +136,29 @@ class Benchmark final : private ClientObserver {
       log.add_object(kind, draw_pose(radius_m, speed_mps));
   }
 
+  // Each turns around every 2 s.
+  void add_other_players(FakeLog& log) {
+    std::vector<ObjectId> ids(options_.other_player_count);
+    for (ObjectId& id : ids) {
+      id = log.add_object(proto::KIND_PLAYER_VEHICLE, draw_pose(options_.plaza_radius_m, 1.5));
+    }
+    log.on_step = [&log, ids](Tick tick) {
+      for (std::size_t index = to_number(tick) % 40; index < ids.size(); index += 40) {
+        log.edit_object(ids[index], [](Object& object, proto::ObjectData& /*data*/) {
+          object.pose.velocity = Vector3{} - object.pose.velocity;
+        });
+      }
+    };
+  }
+
   void add_player(FakeLog& log, int index) {
     const std::string account = fmt::format("player:{}", index);
     const bool is_in_plaza = index < options_.plaza_player_count;
-    log.add_account(account, draw_pose(is_in_plaza ? plaza_radius_m : city_radius_m, 0));
+    log.add_account(account, draw_pose(is_in_plaza ? options_.plaza_radius_m : city_radius_m, 0));
     SimulatedHost& host = *players_.emplace_back(&cluster_.add_host(account, Role::player));
-    const ClientOptions options{{"ws://gateway:1"},
-                                sign_token({account, host.get_wall_time() + 1h}, secret)};
+    ClientOptions options{{"ws://gateway:1"},
+                          sign_token({account, host.get_wall_time() + 1h}, secret)};
+    options.decodes_only_own_group = options_.has_light_clients;
     ClientObserver& observer = *this;
     host.start([this, options, &observer](Environment& environment) {
       return std::make_unique<TimedProcess<Client>>(client_time_, environment, options, observer);
@@ -179,6 +199,9 @@ int main(int argument_count, char** arguments) try {
   CLI::App parser("Measures one gateway and its clients at festival density");
   parser.add_option("--players", options.player_count)->check(CLI::PositiveNumber);
   parser.add_option("--plaza-players", options.plaza_player_count)->check(CLI::PositiveNumber);
+  parser.add_option("--plaza-radius-m", options.plaza_radius_m)->check(CLI::PositiveNumber);
+  parser.add_option("--other-players", options.other_player_count)->check(CLI::NonNegativeNumber);
+  parser.add_flag("--light-clients", options.has_light_clients);
   parser.add_option("--slots", options.slot_count)->check(CLI::PositiveNumber);
   parser.add_option("--seed", options.seed);
   CLI11_PARSE(parser, argument_count, arguments);

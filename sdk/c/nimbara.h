@@ -21,6 +21,10 @@ typedef struct nimbara_pose {
   double heading;
 } nimbara_pose;
 
+typedef struct nimbara_velocity {
+  double x, y, z; /* In m/s of game time. */
+} nimbara_velocity;
+
 typedef struct nimbara_object {
   uint64_t id;
   uint64_t tick;
@@ -71,6 +75,7 @@ typedef struct nimbara_update {
   const nimbara_object* objects; /* The whole view, in no order. */
   size_t object_count;
   nimbara_player player;
+  const nimbara_velocity* velocities; /* One for each of `objects`. */
 } nimbara_update;
 
 /* Returns the cause of this thread's latest failure; valid until the next failure. */

@@ -55,10 +55,15 @@ void UpdateCollector::begin_update() {
 const nimbara_update& UpdateCollector::finish_update() {
   if (std::exchange(is_view_stale_, false)) {
     objects_.clear();
+    velocities_.clear();
+    const double tick_hz = client_->get_definition().tick_hz();
     for (const ViewObject& object : client_->get_view()) {
       objects_.push_back({to_number(object.id), to_number(object.tick),
                           convert_pose(object.position, object.heading),
                           static_cast<std::uint32_t>(object.kind)});
+      const auto [x, y, z] = object.velocity;
+      velocities_.push_back(
+          {to_meters(x * tick_hz), to_meters(y * tick_hz), to_meters(z * tick_hz)});
     }
   }
   const PrivateState& state = client_->get_private_state();
@@ -68,7 +73,8 @@ const nimbara_update& UpdateCollector::finish_update() {
              objects_.size(),
              {to_number(client_->get_character()), state.last_move_sequence,
               convert_pose(state.pose.position, state.pose.heading), state.balance,
-              client_->get_clock_rate(), to_number(state.pose.instance)}};
+              client_->get_clock_rate(), to_number(state.pose.instance)},
+             velocities_.data()};
   return update_;
 }
 

@@ -44,6 +44,7 @@ class UpdateCollector final : public ClientObserver {
   std::vector<nimbara_event> events_;
   std::deque<std::string> strings_;  // Of events_.
   std::vector<nimbara_object> objects_;
+  std::vector<nimbara_velocity> velocities_;
   ItemFormatter inventory_formatter_;
   ItemFormatter inspection_formatter_;
   nimbara_update update_{};

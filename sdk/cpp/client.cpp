@@ -9,7 +9,7 @@
 #include "game/transaction/constants.h"
 #include "gateway_pair.h"
 #include "protocol/codec/conversions.h"
-#include "view_table.h"
+#include "view_decoder.h"
 
 namespace nimbara {
 namespace {
@@ -92,7 +92,7 @@ class Client::Session final : private sdk::GatewayPair::Listener {
         environment_(environment),
         observer_(observer),
         gateways_(environment, options_, *this),
-        view_(options_.view_filter),
+        view_(options_.decodes_only_own_group),
         actions_(options_.backlog.actions.begin(), options_.backlog.actions.end()),
         first_sequence_(options_.backlog.first_sequence) {
     std::ranges::for_each(actions_, check_action_size);
@@ -339,7 +339,7 @@ class Client::Session final : private sdk::GatewayPair::Listener {
   sdk::GatewayPair gateways_;
   State state_ = State::logging_in;
   ObjectId character_{};
-  sdk::ViewTable view_;
+  sdk::ViewDecoder view_;
   PrivateState private_state_;
   bool is_inventory_reset_pending_ = false;  // From a welcome until the next private_change.
   double clock_rate_ = 1;

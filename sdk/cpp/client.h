@@ -21,9 +21,8 @@ struct ClientOptions {
   // standby. Gateways send heartbeats. The default outlasts a slot and one TCP retransmission
   // timeout.
   Duration silence_timeout = 290ms;
-  // Unless it is empty, the client decodes only the objects that it accepts, and the own character.
-  // The gateway still sends all.
-  ObjectFilter view_filter;
+  // With it, the view has only the character and its coupled group. The gateway still sends all.
+  bool decodes_only_own_group = false;
 };
 
 // The methods run inside Client::handle_message, handle_disconnect and poll, after the client's

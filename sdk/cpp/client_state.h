@@ -27,15 +27,13 @@ struct ObjectState {
   std::uint16_t heading = 0;  // The high 8 bits of the saved heading.
   std::uint64_t last_move_sequence = 0;
   std::uint64_t last_action_sequence = 0;
+  Vector3 velocity;  // The latest step's displacement in quanta; within 4 mm on each axis.
 };
 
 struct ViewObject : ObjectState {
   proto::Kind kind = proto::KIND_UNKNOWN;
   std::shared_ptr<const ObjectDetails> details;  // Never null.
 };
-
-// Returns whether the view keeps an object. It must always give the same answer for one object.
-using ObjectFilter = std::function<bool(ObjectId id, proto::Kind kind)>;
 
 struct ObjectUpdate : ObjectState {
   // The gateway sent the object as new to the view. The tick may equal that of an earlier stay, or

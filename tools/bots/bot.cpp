@@ -52,14 +52,6 @@ std::optional<ClientHistory> make_identity(const Workload& workload, const Cohor
       .is_sampled = options.is_sampled};
 }
 
-// A light bot reads only its character and the vehicles and containers of its group from the view.
-ObjectFilter make_view_filter(const Scenario& scenario, const BotOptions& options) {
-  if (!scenario.run.has_light_bots || options.is_sampled) return {};
-  return [](ObjectId /*id*/, proto::Kind kind) {
-    return kind == proto::KIND_PLAYER_VEHICLE || kind == proto::KIND_CONTAINER;
-  };
-}
-
 }  // namespace
 
 bool needs_privilege(const Workload& workload, std::size_t player_index) {
@@ -89,7 +81,8 @@ Bot::Bot(Environment& environment, Workload& workload, std::size_t player_index,
       player_(network_ ? *network_ : environment,
               {.gateway_addresses = options.gateway_addresses,
                .token = options.token,
-               .view_filter = make_view_filter(workload.get_scenario(), options)},
+               .decodes_only_own_group =
+                   workload.get_scenario().run.has_light_bots && !options.is_sampled},
               make_identity(workload, cohort_, player_index, options), options.yield_thread),
       context_{workload, player_index, player_},
       planner_(workload, context_.get_identity()),

@@ -34,7 +34,7 @@ export interface PairListener {
   endSession(reason: SessionEndReason, detail: string): void;
 }
 
-const PROTOCOL_VERSION = 2;
+const PROTOCOL_VERSION = 3;
 const ACTIVE_PING_INTERVAL = 500;
 const STANDBY_PING_INTERVAL = 2000;
 const COMPARISON_INTERVAL = 300; // Of a standby's pings beside a slow gateway.

@@ -1,6 +1,6 @@
 // The objects and items that a client sees.
 import { create, type DescMessage, fromBinary, type MessageShape } from "@bufbuild/protobuf";
-import { decodeLocation, type Location, type Pose } from "./geometry.js";
+import { decodeLocation, type Location, type Pose, type Vector3 } from "./geometry.js";
 import * as proto from "./protocol.js";
 import { decodeFields, type Fields, type ObjectId } from "./values.js";
 import { CHARACTER_TYPE_NAME, type Kind, type World } from "./world.js";
@@ -40,6 +40,8 @@ export interface WorldObject extends Readonly<Details>, Readonly<Pose> {
   readonly id: ObjectId;
   /** Orders the states of this object. x, y, z and heading are the saved pose at this tick. */
   readonly tick: number;
+  /** Of the latest step, in m/s of game time. */
+  readonly velocity: Readonly<Vector3>;
   readonly lastMoveSequence: number;
   readonly lastActionSequence: number;
   /** The objects that it is coupled to. */

@@ -1,12 +1,11 @@
-// The client's copy of the objects in view. docs/protocol.md has the format of a frame.
-import { create, fromBinary } from "@bufbuild/protobuf";
-import { BinaryReader } from "@bufbuild/protobuf/wire";
+// The client's copy of the objects in view.
 import { FULL_TURN } from "./geometry.js";
 import { Track } from "./interpolation.js";
 import { decodeDetails, type Details, type WorldObject } from "./objects.js";
 import * as proto from "./protocol.js";
-import { HANDLE_LIMIT, type RowChanges, visitRows } from "./rows.js";
+import { createEmptyState, type EncodedDetails, type ObjectState } from "./rows.js";
 import type { ObjectId } from "./values.js";
+import { ViewDecoder } from "./view_decoder.js";
 import { decodeKind, type World } from "./world.js";
 
 type Mutable<Type> = { -readonly [Key in keyof Type]: Type[Key] };
@@ -14,7 +13,7 @@ type Mutable<Type> = { -readonly [Key in keyof Type]: Type[Key] };
 export interface ViewEntry {
   readonly object: Mutable<WorldObject>;
   readonly track: Track;
-  publicState: Uint8Array;
+  details: EncodedDetails;
 }
 
 export interface ViewChanges {
@@ -22,11 +21,12 @@ export interface ViewChanges {
   removed: WorldObject[];
   /** With their previous public state. */
   changed: [WorldObject, Details][];
-  /** Every object with a record or a row. */
+  /** Every object with a new state. */
   updated: WorldObject[];
 }
 
 const UNITS_PER_METER = 32;
+const VELOCITY_UNITS_PER_METER = 128;
 const HEADING_STEP = FULL_TURN / 256;
 
 function areEqual<Element>(first: ArrayLike<Element>, second: ArrayLike<Element>): boolean {
@@ -37,18 +37,12 @@ function areEqual<Element>(first: ArrayLike<Element>, second: ArrayLike<Element>
   return true;
 }
 
-// A row changes only the low 32 bits of a counter.
-function advanceCounter(counter: number, change: number): number {
-  const lowBits = counter >>> 0;
-  return counter - lowBits + ((lowBits + change) >>> 0);
-}
-
 export class View {
   readonly objects = new Map<ObjectId, WorldObject>();
   readonly doors = new Set<WorldObject>();
   readonly entries = new Map<ObjectId, ViewEntry>();
-  readonly #entriesByHandle = new Map<number, ViewEntry>();
-  // Without a handle since the last welcome. One that enters again keeps its identity.
+  #decoder = new ViewDecoder();
+  // Absent since the last welcome. One that enters again keeps its identity.
   #formerEntries = new Map<ObjectId, ViewEntry>();
   #now = 0;
   #stepDuration = 0;
@@ -67,20 +61,16 @@ export class View {
       this.#formerEntries = new Map(this.entries);
       this.entries.clear();
       this.objects.clear();
-      this.#entriesByHandle.clear();
+      this.#decoder = new ViewDecoder();
     }
-    this.#vacateHandles(frame, changes);
-    for (const reader = new BinaryReader(frame.records); reader.pos < reader.len;) {
-      const handle = Number(reader.uint64());
-      const record = fromBinary(proto.ObjectRecordSchema, reader.bytes());
-      if (record.id === 0n) applyDetails(this.#getEntry(handle), record, world, changes);
-      else this.#applyRecord(handle, record, world, changes);
+    const { removals, states } = this.#decoder.decodeFrame(frame.view);
+    for (const id of removals) {
+      const object = this.objects.get(id);
+      if (object) changes.removed.push(object);
+      this.entries.delete(id);
+      this.objects.delete(id);
     }
-    visitRows(frame.rows, (handle, rowChanges) => {
-      const entry = this.#getEntry(handle);
-      this.#applyRow(entry, rowChanges);
-      changes.updated.push(entry.object);
-    });
+    for (const state of states) this.#applyState(state, world, changes);
     for (const { object } of this.#formerEntries.values()) changes.removed.push(object);
     this.#formerEntries.clear();
     for (const object of changes.removed) this.doors.delete(object);
@@ -90,82 +80,37 @@ export class View {
 
   /** Applies the field defaults of a changed definition. */
   refreshDetails(world: World): void {
-    for (const { object, publicState } of this.entries.values()) {
-      Object.assign(object, decodeDetails(object.kind, publicState, world));
+    for (const { object, details } of this.entries.values()) {
+      Object.assign(object, decodeDetails(object.kind, details.publicState, world));
     }
   }
 
-  #assignHandle(handle: number, entry: ViewEntry): void {
-    if (handle < 0 || handle >= HANDLE_LIMIT || this.#entriesByHandle.has(handle)) {
-      throw new Error(`handle ${handle} is not available`);
-    }
-    this.#entriesByHandle.set(handle, entry);
-  }
-
-  #getEntry(handle: number): ViewEntry {
-    const entry = this.#entriesByHandle.get(handle);
-    if (!entry) throw new Error(`handle ${handle} is unused`);
-    return entry;
-  }
-
-  #vacateHandles({ vacatedHandles, destinationHandles }: proto.Frame, changes: ViewChanges): void {
-    if (vacatedHandles.length !== destinationHandles.length) {
-      throw new Error("the numbers of vacated handles and destination handles differ");
-    }
-    for (const [index, handle] of vacatedHandles.entries()) {
-      const entry = this.#getEntry(handle);
-      const destination = destinationHandles[index] ?? -1;
-      if (destination === -1) {
-        this.entries.delete(entry.object.id);
-        this.objects.delete(entry.object.id);
-        changes.removed.push(entry.object);
-      } else {
-        this.#assignHandle(destination, entry);
-      }
-      this.#entriesByHandle.delete(handle);
-    }
-  }
-
-  #applyRecord(handle: number, record: proto.ObjectRecord, world: World, changes: ViewChanges) {
-    const { id } = record;
-    let entry = this.#entriesByHandle.get(handle);
-    let isNew = false;
-    if (!entry) {
-      if (this.entries.has(id)) throw new Error(`object ${id} has two handles`);
-      isNew = !this.#formerEntries.has(id);
-      entry = this.#formerEntries.get(id) ?? createEntry(record, world);
+  #applyState(state: ObjectState, world: World, changes: ViewChanges): void {
+    const { details, tick } = state;
+    const { id } = details;
+    const shownEntry = this.entries.get(id);
+    const isNew = !shownEntry && !this.#formerEntries.has(id);
+    const entry = shownEntry ?? this.#formerEntries.get(id) ?? createEntry(details, world);
+    const { object, track } = entry;
+    if (!shownEntry) {
       this.#formerEntries.delete(id);
-      this.#assignHandle(handle, entry);
       this.entries.set(id, entry);
-      this.objects.set(id, entry.object);
+      this.objects.set(id, object);
     }
-    const { object } = entry;
-    if (object.id !== id) throw new Error(`handle ${handle} has object ${object.id}, not ${id}`);
     if (isNew) changes.added.push(object);
-    else applyDetails(entry, record, world, changes);
-    object.x = record.x / UNITS_PER_METER;
-    object.y = record.y / UNITS_PER_METER;
-    object.z = record.z / UNITS_PER_METER;
-    object.heading = (record.heading & 255) * HEADING_STEP;
-    object.lastMoveSequence = Number(record.lastMoveSequence);
-    object.lastActionSequence = Number(record.lastActionSequence);
-    const tick = Number(record.tick);
-    entry.track.setTarget(object, this.#now, isNew ? 0 : this.#getInterval(tick - object.tick));
+    const hasNewDetails = applyDetails(entry, details, world, changes);
+    if (shownEntry && tick === object.tick && !hasNewDetails) return;
+    const toSpeed = (units: number) => (units * 1000) / (VELOCITY_UNITS_PER_METER * this.#stepDuration);
+    object.x = state.x / UNITS_PER_METER;
+    object.y = state.y / UNITS_PER_METER;
+    object.z = state.z / UNITS_PER_METER;
+    object.heading = state.heading * HEADING_STEP;
+    object.velocity = { x: toSpeed(state.xVelocity), y: toSpeed(state.yVelocity), z: toSpeed(state.zVelocity) };
+    object.lastMoveSequence = state.moveSequence;
+    object.lastActionSequence = state.actionSequence;
+    track.setTarget(object, this.#now, isNew ? 0 : this.#getInterval(tick - object.tick));
     object.tick = tick;
     changes.updated.push(object);
-  }
-
-  #applyRow({ object, track }: ViewEntry, changes: RowChanges): void {
-    const tick = advanceCounter(object.tick, changes.tick);
-    object.lastMoveSequence = advanceCounter(object.lastMoveSequence, changes.move);
-    object.lastActionSequence = advanceCounter(object.lastActionSequence, changes.action);
-    object.x += changes.x / UNITS_PER_METER;
-    object.y += changes.y / UNITS_PER_METER;
-    object.z += changes.z / UNITS_PER_METER;
-    const headingSteps = Math.round(object.heading / HEADING_STEP) + changes.heading;
-    object.heading = (headingSteps & 255) * HEADING_STEP;
-    track.setTarget(object, this.#now, this.#getInterval(tick - object.tick));
-    object.tick = tick;
   }
 
   // A moving object's next update is as far away as its last one; a slow clock skips ticks. A longer
@@ -176,28 +121,29 @@ export class View {
   }
 }
 
-function applyDetails(entry: ViewEntry, record: proto.ObjectRecord, world: World, changes: ViewChanges): void {
-  const { object } = entry;
-  const { id, links, publicState } = record;
-  if (areEqual(entry.publicState, publicState) && areEqual(object.links, links)) return;
+/** Returns whether `details` differ from those of `entry`. */
+function applyDetails(entry: ViewEntry, details: EncodedDetails, world: World, changes: ViewChanges): boolean {
+  const { object, details: previous } = entry;
+  const { kind, links, publicState } = details;
+  entry.details = details;
+  if (details === previous || (areEqual(previous.publicState, publicState) && areEqual(previous.links, links))) return false;
   changes.changed.push([object, { ...object }]);
-  const kind = id === 0n ? object.kind : decodeKind(record.kind);
-  Object.assign(object, decodeDetails(kind, publicState, world), { links });
-  entry.publicState = publicState.slice();
+  Object.assign(object, decodeDetails(decodeKind(kind), publicState, world), { links });
+  return true;
 }
 
 /** Returns the own character of a service login, which is in no view and so has no public state. */
 export function createServiceCharacter(id: ObjectId, world: World): WorldObject {
-  return createEntry(create(proto.ObjectRecordSchema, { id, kind: proto.Kind.PLAYER_CHARACTER }), world).object;
+  return createEntry(createEmptyState(id, proto.Kind.PLAYER_CHARACTER, true).details, world).object;
 }
 
-function createEntry(record: proto.ObjectRecord, world: World): ViewEntry {
-  const { id, links } = record;
-  const details = decodeDetails(decodeKind(record.kind), record.publicState, world);
+function createEntry(details: EncodedDetails, world: World): ViewEntry {
+  const { id, kind, links, publicState } = details;
   const counters = { tick: 0, lastMoveSequence: 0, lastActionSequence: 0 };
+  const motion = { x: 0, y: 0, z: 0, heading: 0, velocity: { x: 0, y: 0, z: 0 } };
   return {
-    object: { id, x: 0, y: 0, z: 0, heading: 0, ...counters, links, ...details },
+    object: { id, ...motion, ...counters, links, ...decodeDetails(decodeKind(kind), publicState, world) },
     track: new Track(),
-    publicState: record.publicState.slice(), // A subarray would keep the whole frame in memory.
+    details,
   };
 }

@@ -11,10 +11,9 @@ constexpr Duration divided_group_timeout = 300ms;
 constexpr Duration spectated_target_timeout = 3s;
 
 bool has_content(const proto::Frame& frame) {
-  return !frame.rows().empty() || !frame.records().empty() || !frame.vacated_handles().empty() ||
-         frame.has_welcome() || frame.has_own_pose() || !frame.results().empty() ||
-         frame.has_definition() || frame.has_private_change() || frame.has_inspection_change() ||
-         !frame.events().empty() || frame.has_event_gap();
+  return !frame.view().empty() || frame.has_welcome() || frame.has_own_pose() ||
+         !frame.results().empty() || frame.has_definition() || frame.has_private_change() ||
+         frame.has_inspection_change() || !frame.events().empty() || frame.has_event_gap();
 }
 
 }  // namespace
@@ -29,7 +28,7 @@ FramePublisher::FramePublisher(GatewayContext& context, PlayerChannel& channel,
       can_spectate_(can_spectate),
       subscription_(context.feeds.world.get_mirror(), context.feeds.links,
                     context.definition.get_policy(), context.options.limits.max_topic_count),
-      view_(context.feeds.world),
+      view_(context.feeds.world, context.definition.get_policy(), positions),
       private_view_(context.feeds.world),
       spectator_(context.feeds.world) {}
 
@@ -70,7 +69,6 @@ void FramePublisher::prepare_round(const Object* character) {
   if (round_character_ == nullptr || !context_.definition.is_installed()) return;
   follow_character(*round_character_);
   events_.prepare_round(*round_character_, *viewpoint_, subscription_.get_shards());
-  if (auto cells = subscription_.take_view_cells()) view_.replace_cells(std::move(*cells));
   if (private_view_.resolve_inspected_holder(
           subscription_, context_.feeds.links, round_character_->pose.position,
           context_.definition.get_message().interaction_radius_m())) {
@@ -92,25 +90,17 @@ void FramePublisher::prepare_round(const Object* character) {
 
 void FramePublisher::publish_round(const std::optional<Round>& round, FrameScratch& scratch,
                                    Instant now) {
-  view_.read_changes(scratch.workspace);
   events_.get_delivery().start_round(now, context_.definition.get_policy().slot_duration);
   if (round_character_ == nullptr) return;
   if (!is_established_) {
     if (!can_send_welcome(*round_character_)) return;
-    constexpr LayerPlan all_work{true, true, true};
-    const FramePlan plan{.is_first_frame = true, .fine = all_work, .coarse = all_work};
-    scratch.selector.select_objects(view_, *viewpoint_, plan);
     group_deadline_ = std::min(group_deadline_, now + divided_group_timeout);
-    if (scratch.selector.has_withheld_group() && now < group_deadline_) {
-      for (ViewedBlock& viewed : view_.get_blocks()) viewed.selected = 0;
-      return;
-    }
+    if (now < group_deadline_ && view_.has_withheld_group(scratch.workspace, *viewpoint_)) return;
     is_established_ = true;
     view_phase_ = to_number(round_character_->id);
-    send_frame(plan, *round_character_, scratch, now);
+    send_frame({.is_first_frame = true}, *round_character_, scratch, now);
   } else if (round) {
     if (const auto plan = plan_frame(*round, *round_character_, now)) {
-      scratch.selector.select_objects(view_, *viewpoint_, *plan);
       send_frame(*plan, *round_character_, scratch, now);
     }
   }
@@ -132,7 +122,7 @@ std::optional<FramePlan> FramePublisher::plan_frame(const Round& round, const Ob
   // The outer tiers are postponed and not skipped, so that no layer starves.
   view_phase_ -= round.new_slot_count;
   if (is_congested && !private_view_.has_unsent_results(character)) return std::nullopt;
-  return FramePlan{.slot = round.slot, .has_near_set = !is_congested, .is_throttled = true};
+  return FramePlan{.has_near_set = !is_congested, .is_throttled = true};
 }
 
 void FramePublisher::send_frame(const FramePlan& plan, const Object& character,
@@ -145,8 +135,8 @@ void FramePublisher::send_frame(const FramePlan& plan, const Object& character,
       !plan.is_first_frame && context_.definition.is_installed()) {
     *frame.mutable_definition() = context_.definition.get_message();
   }
-  positions_.withhold_objects(character.id, view_);
-  view_.write_frame(scratch.workspace, frame);
+  positions_.forget_reached_positions();
+  view_.write_frame(scratch.workspace, plan, character, *viewpoint_, *frame.mutable_view());
   if (plan.is_first_frame && !is_resumed_ && !context_.feeds.world.has_private_state(character))
     private_view_.write_lent_character(character, frame);
   private_view_.write_character(character, plan.is_throttled, frame);

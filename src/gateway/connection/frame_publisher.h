@@ -6,19 +6,17 @@
 #include "gateway/connection/character_lookup.h"
 #include "gateway/connection/player_channel.h"
 #include "gateway/connection/session_events.h"
+#include "gateway/view/client_view.h"
 #include "gateway/view/private_view.h"
 #include "gateway/view/spectator.h"
-#include "gateway/view/view_selector.h"
 
 namespace nimbara::gateway {
 
 // The memory that the frames of a round use in turn.
 struct FrameScratch {
-  FrameScratch(const MirroredWorld& world, const ViewPolicy& policy)
-      : selector(world, policy, workspace) {}
+  explicit FrameScratch(MirroredWorld& world) : workspace(world) {}
 
   ViewWorkspace workspace;
-  ViewSelector selector;
   proto::FromGateway message;
 };
 

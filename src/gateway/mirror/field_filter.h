@@ -13,15 +13,16 @@ class FieldFilter {
   void set_definition(const proto::WorldDefinition& definition) {
     content_ = game::Content(definition);
   }
-  // Returns whether `object` had a filtered state that is no longer valid.
+  // Returns whether the public state that clients may receive of an unchanged `object` is new.
   bool update_object(const Object& object);
-  void remove_object(const Object& object) { filtered_states_.erase(object.id); }
-  // Returns the serialized PublicState that clients may receive.
-  [[nodiscard]] const std::string& get_public_state(const Object& object) const;
+  void remove_object(const Object& object) { filtered_data_.erase(object.id); }
+  // The result has the kind, the links, and the public state that clients may receive.
+  [[nodiscard]] const std::shared_ptr<const proto::ObjectData>& get_filtered_data(
+      const Object& object) const;
 
  private:
   game::Content content_;
-  HashMap<ObjectId, std::string> filtered_states_;
+  HashMap<ObjectId, std::shared_ptr<const proto::ObjectData>> filtered_data_;
 };
 
 }  // namespace nimbara::gateway

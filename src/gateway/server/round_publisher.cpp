@@ -75,10 +75,10 @@ void RoundPublisher::prepare_round(std::optional<Round> round, Instant now) {
     remaining_connections_.push_back(&connection);
   });
   std::ranges::reverse(remaining_connections_);
+  scratch_.workspace.begin_round(round_);
 }
 
 void RoundPublisher::finish_round() {
-  context_.feeds.world.finish_round();
   const Instant end_time = context_.environment.get_time();
   join_round_time_ = end_time + join_round_interval;
   if (!round_) return;

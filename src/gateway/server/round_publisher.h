@@ -35,7 +35,7 @@ class RoundPublisher {
 
   GatewayContext& context_;
   ConnectionTable& connections_;
-  FrameScratch scratch_{context_.feeds.world, context_.definition.get_policy()};
+  FrameScratch scratch_{context_.feeds.world};
   std::optional<Round> round_;
   Instant start_time_;
   std::vector<PlayerConnection*> remaining_connections_;  // The last one is next.

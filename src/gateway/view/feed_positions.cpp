@@ -31,15 +31,8 @@ bool FeedPositions::can_start_view(std::span<const ShardId> shards, Instant now)
          std::ranges::all_of(shards, is_current_or_stalled);
 }
 
-void FeedPositions::withhold_objects(ObjectId character, ClientView& view) {
+void FeedPositions::forget_reached_positions() {
   std::erase_if(minimum_indexes_, [&](const auto& entry) { return is_reached(entry.first); });
-  for (ViewedBlock& viewed : view.get_blocks()) {
-    visit_elements(viewed.selected & ~viewed.in_view, [&](std::uint32_t element) {
-      const ObjectIndex index = viewed.block->indexes[element];
-      const ObjectId id = mirror_.get_store().get_elements()[index].id;
-      if (!is_copy_recent(index) && id != character) viewed.selected &= ~to_mask(element);
-    });
-  }
 }
 
 void FeedPositions::write_positions(std::span<const ShardId> shards, proto::Frame& frame) const {

@@ -9,12 +9,11 @@
 #include <map>
 #include <span>
 
+#include "gateway/upstream/city_mirror.h"
 #include "gateway/upstream/snapshot_barrier.h"
-#include "gateway/view/client_view.h"
 
 namespace nimbara::gateway {
 
-// The const methods are thread-safe.
 class FeedPositions {
  public:
   FeedPositions(ShardLinks& links, const CityMirror& mirror,
@@ -24,16 +23,17 @@ class FeedPositions {
   // Returns whether each of the linked `shards` is current or stalled, and no object is missing
   // between their feeds. The view's topics must be ready.
   [[nodiscard]] bool can_start_view(std::span<const ShardId> shards, Instant now);
-  // Keeps objects from entering the view while their copies may be outdated. The session has
-  // checked the tick of `character`.
-  void withhold_objects(ObjectId character, ClientView& view);
+  // Call it for each frame.
+  void forget_reached_positions();
+  // Returns false while the copy may be outdated, so that it must not enter the view. The result is
+  // equal for roots with equal origin keys.
+  [[nodiscard]] bool is_copy_recent(ObjectIndex index) const;
   // Sets `index`, `positions` and `is_view_stalled`, for a view that depends on `shards`.
   void write_positions(std::span<const ShardId> shards, proto::Frame& frame) const;
 
  private:
   [[nodiscard]] LogIndex get_position(ShardId shard) const;
   [[nodiscard]] bool is_current(ShardId shard) const;
-  [[nodiscard]] bool is_copy_recent(ObjectIndex index) const;
 
   ShardLinks& links_;
   const CityMirror& mirror_;

@@ -1,7 +1,5 @@
 #include "gateway/view/subscriptions.h"
 
-#include "gateway/mirror/object_block.h"
-
 namespace nimbara::gateway {
 namespace {
 
@@ -82,16 +80,7 @@ void ViewSubscription::follow_character(const Object& character, ShardId shard,
     are_shards_outdated = true;
   }
   if (are_shards_outdated) collect_shards();
-  if (!group.empty() || !group_topics_.get_topics().empty() || !member_cells_.empty()) {
-    follow_group(group);
-  }
-}
-
-std::optional<std::vector<Topic>> ViewSubscription::take_view_cells() {
-  if (!std::exchange(has_view_changed_, false)) return std::nullopt;
-  std::vector<Topic> cells;
-  std::ranges::set_union(cells_.get_topics(), member_cells_, std::back_inserter(cells));
-  return cells;
+  if (!group.empty() || !group_topics_.get_topics().empty()) follow_group(group);
 }
 
 void ViewSubscription::collect_shards() {
@@ -106,20 +95,14 @@ void ViewSubscription::collect_shards() {
 // movement as rows.
 void ViewSubscription::follow_group(std::span<const ObjectId> group) {
   std::vector<Topic> topics;
-  std::vector<Topic> member_cells;
   for (const ObjectId id : group) {
     if (const Object* member = mirror_.get_store().find(id)) {
-      const Topic home_cell = get_home_cell(*member);
-      if (!cells_.has_topic(home_cell)) member_cells.push_back(home_cell);
       const Topic cell{proto::LAYER_FINE, get_cell(member->pose, fine_cell_shift)};
       if (!cells_.has_topic(cell)) topics.push_back(cell);
     }
     topics.push_back({.holder = id});
   }
   replace_within_limit(group_topics_, std::move(topics), /*is_new_view=*/false);
-  sort_and_deduplicate(member_cells);
-  has_view_changed_ |= member_cells != member_cells_;
-  member_cells_ = std::move(member_cells);
 }
 
 void ViewSubscription::replace_cells(const Pose& center) {
@@ -146,20 +129,19 @@ void ViewSubscription::replace_cells(const Pose& center) {
   add_layer(proto::LAYER_COARSE, coarse_cell_shift, policy_.far);
   const bool is_new_view =
       !cells_.has_topic({proto::LAYER_FINE, get_cell(center, fine_cell_shift)});
-  has_view_changed_ |= replace_within_limit(cells_, std::move(topics), is_new_view);
+  replace_within_limit(cells_, std::move(topics), is_new_view);
 }
 
-bool ViewSubscription::replace_within_limit(TopicSet& set, std::vector<Topic> topics,
+void ViewSubscription::replace_within_limit(TopicSet& set, std::vector<Topic> topics,
                                             bool is_new_view) {
   const std::size_t previous_count = count_topics(links_);
   std::vector<Topic> previous_topics = set.get_topics();
-  if (!set.replace_topics(std::move(topics), character_shard_)) return false;
+  if (!set.replace_topics(std::move(topics), character_shard_)) return;
   // New views stop first, so that those which only move still have room.
   const std::size_t limit = is_new_view ? topic_limit_ : topic_limit_ + topic_limit_ / 8;
-  if (count_topics(links_) <= std::max(limit, previous_count)) return true;
+  if (count_topics(links_) <= std::max(limit, previous_count)) return;
   set.replace_topics(std::move(previous_topics), character_shard_);
   is_refused_ = true;
-  return false;
 }
 
 }  // namespace nimbara::gateway

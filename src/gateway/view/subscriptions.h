@@ -50,15 +50,13 @@ class ViewSubscription {
   }
   // Returns the ascending shards that may have objects of the view, the character's included.
   [[nodiscard]] std::span<const ShardId> get_shards() const { return shards_; }
-  // Returns the ascending cells of the view's blocks, if they changed since the previous call.
-  [[nodiscard]] std::optional<std::vector<Topic>> take_view_cells();
 
  private:
   void replace_cells(const Pose& center);
   void collect_shards();
   void follow_group(std::span<const ObjectId> group);
   // Like TopicSet::replace_topics, unless that takes the gateway beyond its limit.
-  bool replace_within_limit(TopicSet& set, std::vector<Topic> topics, bool is_new_view);
+  void replace_within_limit(TopicSet& set, std::vector<Topic> topics, bool is_new_view);
 
   CityMirror& mirror_;
   const ShardLinks& links_;
@@ -69,8 +67,6 @@ class ViewSubscription {
   std::optional<Pose> center_;
   ShardId character_shard_{};
   std::vector<ShardId> shards_;
-  bool has_view_changed_ = false;
-  std::vector<Topic> member_cells_;  // The home cells of members outside cells_; ascending.
   TopicSet cells_;
   TopicSet group_topics_;
 };

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/codec/client_rows.h"
 #include "protocol/codec/conversions.h"
 
 namespace nimbara::gateway {

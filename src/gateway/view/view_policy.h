@@ -5,16 +5,13 @@
 
 #include "core/geometry.h"
 #include "core/time.h"
+#include "protocol/codec/view_sections.h"
 #include "protocol/object.pb.h"
 
 namespace nimbara::gateway {
 
 struct ViewPolicy {
-  // An object enters the view within entry_radius and leaves it beyond exit_radius.
-  struct Tier {
-    float entry_radius = 0;
-    float exit_radius = 0;
-  };
+  using Tier = Viewpoint::Tier;
 
   ViewPolicy() = default;
   explicit ViewPolicy(const proto::WorldDefinition& definition);

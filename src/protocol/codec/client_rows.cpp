@@ -4,19 +4,13 @@
 #include <tuple>
 #include <utility>
 
-#include "protocol/codec/varint.h"
-
 namespace nimbara {
 namespace {
 
-// The low bits of a selector.
-constexpr std::uint32_t last_selector_flag = 1;
-constexpr std::uint32_t mask_flag = 2;
-constexpr std::uint32_t selector_flag_count = 2;
 // Added to the bit count in the first byte of a column.
 constexpr std::uint32_t sparse_flag = 64;
 constexpr std::uint32_t max_value_bit_count = 32;
-// The column's header and padding, and the word that BitWriter writes beyond its end.
+// The column's header, flags and padding, and the word that BitWriter writes beyond its end.
 constexpr std::size_t max_column_overhead_byte_count = 32;
 // What the default change and the padding add to a sparse column.
 constexpr std::size_t sparse_overhead_bit_count = 12;
@@ -134,42 +128,14 @@ char* write_column(std::span<const RowFields> changes, const ColumnStatistics& s
   return word >> (bit_offset % 8);
 }
 
-// Calls `visit` with the block number and the elements of each selector of a group, and stops if
-// that returns false.
-template <typename Visitor>
-bool read_selectors(VarintReader& reader, Visitor visit) {
-  for (bool is_last = false; !is_last;) {
-    const std::uint64_t selector = reader.read_varint();
-    const std::uint64_t number = selector >> selector_flag_count;
-    is_last = (selector & last_selector_flag) != 0;
-    const bool has_mask = (selector & mask_flag) != 0;
-    const std::uint64_t block_number = has_mask ? number : number / block_element_count;
-    const ElementMask elements = has_mask ? load_bits(reader.read_bytes(sizeof(ElementMask)), 0)
-                                          : ElementMask{1} << number % block_element_count;
-    if (reader.has_failed() || block_number >= max_view_block_count ||
-        !visit(static_cast<std::uint32_t>(block_number), elements)) {
-      return false;
-    }
-  }
-  return true;
-}
-
-// Both lists extend to the end of the frame's rows, so that most loads are whole words.
+// Both lists extend to the end of the tile's rows, so that most loads are whole words.
 struct PackedColumn {
-  // Returns the flags of the 64 rows from `first_row` on, without those from `end_row` on.
-  [[nodiscard]] std::uint64_t load_flags(std::size_t first_row, std::size_t end_row) const {
-    return load_bits(flags, first_row) &
-           UINT64_MAX >> (64 - std::min<std::size_t>(end_row - first_row, 64));
-  }
-  [[nodiscard]] bool has_value(std::size_t row) const {
-    return !is_sparse || (load_bits(flags, row) & 1U) != 0;
+  // Returns the flags of the first `row_count` rows.
+  [[nodiscard]] std::uint64_t load_flags(std::size_t row_count) const {
+    return row_count == 0 ? 0 : load_bits(flags, 0) & UINT64_MAX >> (64 - row_count);
   }
   [[nodiscard]] std::size_t count_values_before(std::size_t row) const {
-    if (!is_sparse) return row;
-    std::size_t value_count = 0;
-    for (std::size_t first = 0; first < row; first += 64)
-      value_count += std::popcount(load_flags(first, row));
-    return value_count;
+    return is_sparse ? std::popcount(load_flags(row)) : row;
   }
   [[nodiscard, gnu::always_inline]] std::uint32_t load_change(std::size_t value_index) const {
     return min_change +
@@ -184,15 +150,26 @@ struct PackedColumn {
   std::string_view values;
 };
 
-// Calls `visit` with the field and the contents of each column of a group. `reader` reads a suffix
-// of `bytes`.
-template <typename Visitor>
-bool read_columns(std::string_view bytes, VarintReader& reader, std::size_t row_count,
-                  Visitor visit) {
+// `column` is a copy, so that the compiler knows that no store to `changes` alters it.
+void unpack_column(const PackedColumn column, std::size_t field, std::span<RowFields> changes) {
+  std::size_t value_index = 0;
+  if (!column.is_sparse) {
+    for (RowFields& change : changes) change[field] = column.load_change(value_index++);
+    return;
+  }
+  for (RowFields& change : changes) change[field] = column.default_change;
+  visit_elements(column.load_flags(changes.size()), [&](std::uint32_t row) {
+    changes[row][field] = column.load_change(value_index++);
+  });
+}
+
+// The columns are the first `byte_count` bytes of `bytes`.
+bool read_columns(std::string_view bytes, std::size_t byte_count, std::span<RowFields> changes) {
+  const std::size_t row_count = changes.size();
+  VarintReader reader(bytes);
   const std::uint64_t field_mask = reader.read_varint();
-  if (reader.has_failed() || field_mask >> row_field_count != 0) return false;
-  for (std::size_t field = 0; field < row_field_count; ++field) {
-    if ((field_mask >> field & 1U) == 0) continue;
+  if (field_mask >> row_field_count != 0) return false;
+  for (std::uint64_t fields = field_mask; fields != 0; fields &= fields - 1) {
     const std::uint64_t header = reader.read_varint();
     PackedColumn column{(header & sparse_flag) != 0, header & ~std::uint64_t{sparse_flag}};
     if (column.bit_count > max_value_bit_count) return false;
@@ -204,130 +181,43 @@ bool read_columns(std::string_view bytes, VarintReader& reader, std::size_t row_
     std::ignore =
         reader.read_bytes((column.count_values_before(row_count) * column.bit_count + 7) / 8);
     if (reader.has_failed()) return false;
-    visit(field, column);
+    unpack_column(column, std::countr_zero(fields), changes);
   }
-  return true;
-}
-
-// `column` is a copy, so that the compiler knows that no store to `changes` alters it.
-void unpack_column(const PackedColumn column, std::size_t field, std::span<RowFields> changes) {
-  std::size_t value_index = 0;
-  if (!column.is_sparse) {
-    for (RowFields& change : changes) change[field] = column.load_change(value_index++);
-    return;
-  }
-  for (RowFields& change : changes) change[field] = column.default_change;
-  for (std::size_t first = 0; first < changes.size(); first += 64) {
-    visit_elements(column.load_flags(first, changes.size()), [&](std::uint32_t row) {
-      changes[first + row][field] = column.load_change(value_index++);
-    });
-  }
-}
-
-// Appends the handles. Without the limit, repeated handles would expand each byte to 256.
-bool add_handles(std::uint32_t block_number, ElementMask elements, DecodedRows& rows) {
-  if (rows.handles.size() / block_element_count >= max_view_block_count) return false;
-  visit_elements(elements, [&](std::uint32_t element) {
-    rows.handles.push_back(block_number * block_element_count + element);
-  });
-  return true;
-}
-
-// Returns the changes of the handles that had none, set to 0.
-std::span<RowFields> add_changes(DecodedRows& rows) {
-  const std::size_t first_row = rows.changes.size();
-  rows.changes.resize(rows.handles.size());
-  return std::span(rows.changes).subspan(first_row);
+  return !reader.has_failed() && bytes.size() - reader.get_remaining_byte_count() == byte_count;
 }
 
 }  // namespace
 
-void append_row_selector(std::uint32_t block_number, ElementMask elements, bool is_last,
-                         std::string& bytes) {
-  std::array<char, max_varint_byte_count + sizeof elements> buffer{};
-  const std::uint32_t last_flag = is_last ? last_selector_flag : 0;
-  // Two handles are shorter than a mask.
-  const ElementMask later_elements = elements & (elements - 1);
-  if ((later_elements & (later_elements - 1)) != 0) {
-    char* mask =
-        write_varint(block_number << selector_flag_count | mask_flag | last_flag, buffer.data());
-    std::memcpy(mask, &elements, sizeof elements);
-    bytes.append(buffer.data(), mask + sizeof elements - buffer.data());
-    return;
-  }
-  char* end = buffer.data();
-  visit_elements(elements, [&](std::uint32_t element) {
-    const ViewHandle handle = block_number * block_element_count + element;
-    end = write_varint(handle << selector_flag_count | (elements >> element == 1 ? last_flag : 0),
-                       end);
-  });
-  bytes.append(buffer.data(), end - buffer.data());
-}
-
-void append_row_columns(std::span<const RowFields> changes, std::string& bytes) {
-  const std::size_t start = bytes.size();
-  bytes.resize(start + changes.size_bytes() +
-               row_field_count * (changes.size() / 8 + max_column_overhead_byte_count));
-  char* end = &bytes[start + 1];
+void append_row_block(ElementMask elements, std::span<const RowFields> changes,
+                      ByteBuffer& output) {
+  output.append_varint(elements);
+  if (elements == 0) return;
+  const std::size_t start = output.begin_sized_part();
   const ColumnStatistics statistics = compute_statistics(changes);
-  unsigned field_mask = 0;
+  std::uint32_t field_mask = 0;
   for (std::size_t field = 0; field < row_field_count; ++field) {
-    char* column_end = write_column(changes, statistics, field, end);
-    if (std::exchange(end, column_end) != column_end) field_mask |= 1U << field;
+    field_mask |= std::uint32_t{(statistics.min[field] | statistics.max[field]) != 0} << field;
   }
-  bytes[start] = static_cast<char>(field_mask);
-  bytes.resize(end - bytes.data());
+  char* end = write_varint(field_mask,
+                           output.reserve_bytes(changes.size_bytes() +
+                                                row_field_count * max_column_overhead_byte_count));
+  visit_elements(field_mask,
+                 [&](std::uint32_t field) { end = write_column(changes, statistics, field, end); });
+  output.commit_bytes(end);
+  output.end_sized_part(start);
 }
 
-bool decode_rows(std::string_view bytes, DecodedRows& rows) {
-  rows.handles.clear();
-  rows.changes.clear();
-  const auto add_selector = [&](std::uint32_t block_number, ElementMask elements) {
-    return add_handles(block_number, elements, rows);
-  };
-  for (VarintReader reader(bytes); reader.get_remaining_byte_count() > 0;) {
-    if (!read_selectors(reader, add_selector)) return false;
-    const std::span<RowFields> changes = add_changes(rows);
-    const auto add_column = [&](std::size_t field, const PackedColumn& column) {
-      unpack_column(column, field, changes);
-    };
-    if (!read_columns(bytes, reader, changes.size(), add_column)) return false;
-  }
-  return true;
-}
-
-bool decode_selected_rows(std::string_view bytes, std::span<const ElementMask> elements_by_block,
-                          DecodedRows& rows) {
-  rows.handles.clear();
-  rows.changes.clear();
-  std::size_t row_count = 0;             // Of the current group.
-  std::vector<std::size_t> row_indexes;  // Of its selected rows.
-  const auto add_selector = [&](std::uint32_t block_number, ElementMask elements) {
-    const ElementMask selected_elements =
-        block_number < elements_by_block.size() ? elements & elements_by_block[block_number] : 0;
-    visit_elements(selected_elements, [&](std::uint32_t element) {
-      row_indexes.push_back(row_count +
-                            std::popcount(elements & ((ElementMask{1} << element) - 1)));
-    });
-    row_count += std::popcount(elements);
-    return add_handles(block_number, selected_elements, rows);
-  };
-  for (VarintReader reader(bytes); reader.get_remaining_byte_count() > 0;) {
-    row_count = 0;
-    row_indexes.clear();
-    if (!read_selectors(reader, add_selector)) return false;
-    const std::span<RowFields> changes = add_changes(rows);
-    const auto add_column = [&](std::size_t field, const PackedColumn& column) {
-      for (std::size_t index = 0; index < changes.size(); ++index) {
-        const std::size_t row = row_indexes[index];
-        changes[index][field] = column.has_value(row)
-                                    ? column.load_change(column.count_values_before(row))
-                                    : column.default_change;
-      }
-    };
-    if (!read_columns(bytes, reader, row_count, add_column)) return false;
-  }
-  return true;
+std::optional<ElementMask> read_row_block(VarintReader& reader, std::vector<RowFields>& changes) {
+  const ElementMask elements = reader.read_varint();
+  const std::string_view columns = reader.read_bytes(elements == 0 ? 0 : reader.read_varint());
+  if (reader.has_failed()) return std::nullopt;
+  if (elements == 0) return elements;
+  const std::size_t row_count = std::popcount(elements);
+  static constexpr std::array<RowFields, block_element_count> zeros{};
+  changes.insert(changes.end(), zeros.begin(), zeros.begin() + row_count);
+  const std::string_view bytes(columns.data(), columns.size() + reader.get_remaining_byte_count());
+  if (!read_columns(bytes, columns.size(), std::span(changes).last(row_count))) return std::nullopt;
+  return elements;
 }
 
 }  // namespace nimbara

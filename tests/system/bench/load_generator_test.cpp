@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "protocol/client.pb.h"
+#include "protocol/codec/view_sections.h"
 #include "tests/unit/net/scripted_process.h"
 #include "tools/bots/player.h"
 #include "tools/harness/bot_thread.h"
@@ -162,7 +163,7 @@ TEST(BotThreadTest, StampLagCoversTheArrivalOfAMessageThatWasReadLate) {
 class TickOrderTest : public testing::TestWithParam<bool> {
  protected:
   static constexpr ConnectionId connection{1};
-  static constexpr char other_handle = 1;
+  static constexpr ObjectId other_id{2};
 
   TickOrderTest() {
     player_.schedule_login({});
@@ -172,21 +173,25 @@ class TickOrderTest : public testing::TestWithParam<bool> {
   }
 
   void receive_record(std::uint64_t tick, std::int32_t x, bool is_reset = false) {
-    proto::ObjectRecord record;
-    record.set_id(2);
-    record.set_tick(tick);
-    record.set_x(x);
-    const std::string bytes = record.SerializeAsString();
+    ByteBuffer view;
+    const std::size_t viewpoint_start = begin_section(SectionType::viewpoint, 0, view);
+    append_viewpoint({.mid = {100, 100}}, view);
+    view.end_sized_part(viewpoint_start);
+    const std::size_t record_start = begin_section(SectionType::record, 0, view);
+    append_record_header({other_id}, view);
+    append_row({static_cast<std::uint32_t>(tick), static_cast<std::uint32_t>(x)}, {}, view);
+    view.end_sized_part(record_start);
     proto::Frame frame;
-    frame.set_records(std::string{other_handle, static_cast<char>(bytes.size())} + bytes);
+    frame.set_view(std::string(view.get_bytes()));
     if (is_reset) frame.mutable_welcome()->set_character(1);
     receive_frame(frame);
   }
 
   void receive_removal() {
     proto::Frame frame;
-    frame.add_vacated_handles(other_handle);
-    frame.add_destination_handles(-1);
+    ByteBuffer view;
+    append_removal_section(other_id, view);
+    frame.set_view(std::string(view.get_bytes()));
     receive_frame(frame);
   }
 

@@ -40,13 +40,17 @@ Json describe_view(std::span<const ViewObject> view) {
   Json elements = Json::array();
   for (const ViewObject& object : objects) {
     const Vector3 position = to_view_units(object.position);
-    elements.push_back({{"id", format_id(object.id)},
-                        {"kind", static_cast<int>(object.kind)},
-                        {"tick", to_number(object.tick)},
-                        {"position", {position.x, position.y, position.z}},
-                        {"heading", object.heading >> 8U},
-                        {"move_sequence", object.last_move_sequence},
-                        {"name", object.details->public_state.name()}});
+    elements.push_back(
+        {{"id", format_id(object.id)},
+         {"kind", static_cast<int>(object.kind)},
+         {"tick", to_number(object.tick)},
+         {"position", {position.x, position.y, position.z}},
+         {"heading", object.heading >> 8U},
+         {"velocity",
+          {to_velocity_units(object.velocity.x), to_velocity_units(object.velocity.y),
+           to_velocity_units(object.velocity.z)}},
+         {"move_sequence", object.last_move_sequence},
+         {"name", object.details->public_state.name()}});
   }
   return elements;
 }

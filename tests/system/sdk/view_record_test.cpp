@@ -2,63 +2,59 @@
 
 #include <gmock/gmock.h>
 
-#include "protocol/client.pb.h"
-#include "protocol/codec/client_rows.h"
-
 namespace nimbara::sdk {
 namespace {
 
-proto::ObjectRecord make_record() {
-  proto::ObjectRecord record;
-  record.set_id(UINT64_MAX);
-  record.set_tick(300);
-  record.set_x(-70'000);
-  record.set_y(70'001);
-  record.set_z(-1);
-  record.set_heading(255);
-  record.set_last_move_sequence(7);
-  record.set_last_action_sequence(8);
-  record.set_kind(proto::KIND_DOOR);
-  record.set_public_state("\x08\x01");
-  record.add_links(5);
-  record.add_links(1'000);
-  return record;
+std::string encode_record(std::span<const std::uint64_t> links) {
+  RowFields fields{};
+  fields[tick_field] = 300;
+  fields[x_field] = -70'000;
+  fields[y_field] = 70'001;
+  fields[z_field] = -1;
+  fields[heading_field] = 255;
+  fields[x_velocity_field] = -2;
+  fields[y_velocity_field] = 3;
+  fields[z_velocity_field] = 4;
+  fields[move_sequence_field] = 7;
+  fields[action_sequence_field] = 8;
+  ByteBuffer buffer;
+  append_record_header({ObjectId{UINT64_MAX}, proto::KIND_DOOR, false, {1, 2, 3}}, buffer);
+  append_row(fields, DetailsChange{links, "", "\x08\x01"}, buffer);
+  return std::string(buffer.get_bytes());
 }
 
-TEST(ViewRecordTest, ReadsEveryFieldOfTheSchemaAndSkipsUnknownOnes) {
-  ASSERT_EQ(proto::ObjectRecord::descriptor()->field_count(), 11);
-  proto::ObjectRecord message = make_record();
-  auto& unknown_fields = *proto::ObjectRecord::GetReflection()->MutableUnknownFields(&message);
-  unknown_fields.AddVarint(100, 1);
-  unknown_fields.AddFixed32(101, 2);
-  unknown_fields.AddFixed64(102, 3);
-  unknown_fields.AddLengthDelimited(103, "text");
-  const std::string bytes = message.SerializeAsString();
-  ViewRecord record;
-  ASSERT_TRUE(record.parse_bytes(bytes));
-  EXPECT_THAT(record.state,
+ViewObject decode_record(std::string_view bytes) {
+  VarintReader reader(bytes);
+  return read_record(reader);
+}
+
+constexpr std::array<std::uint64_t, 2> two_links{5, 1'000};
+
+TEST(ViewRecordTest, ReadsEveryField) {
+  const ViewObject object = decode_record(encode_record(two_links));
+  EXPECT_THAT(static_cast<const ObjectState&>(object),
               testing::FieldsAre(
-                  ObjectId{UINT64_MAX}, Tick{300},
+                  ObjectId{UINT64_MAX}, Tick{0x1'0000'0000 + 300},
                   Vector3{from_view_units(-70'000), from_view_units(70'001), from_view_units(-1)},
-                  0xFF00, 7U, 8U));
-  EXPECT_EQ(record.kind, proto::KIND_DOOR);
-  EXPECT_TRUE(record.intern_details()->public_state.is_open());
-  EXPECT_THAT(record.links, testing::ElementsAre(ObjectId{5}, ObjectId{1'000}));
+                  0xFF00, 0x2'0000'0007U, 0x3'0000'0008U, Vector3{-64, 96, 128}));
+  EXPECT_EQ(object.kind, proto::KIND_DOOR);
+  EXPECT_TRUE(object.details->public_state.is_open());
+  EXPECT_THAT(object.details->links, testing::ElementsAre(ObjectId{5}, ObjectId{1'000}));
 }
 
-TEST(ViewRecordTest, RejectsTheSameTruncationsAsProtobuf) {
-  for (std::string bytes = make_record().SerializeAsString(); !bytes.empty(); bytes.pop_back()) {
-    EXPECT_EQ(ViewRecord().parse_bytes(bytes), proto::ObjectRecord().ParseFromString(bytes))
-        << bytes.size();
+TEST(ViewRecordTest, RejectsEveryTruncation) {
+  std::string bytes = encode_record(two_links);
+  for (bytes.pop_back(); !bytes.empty(); bytes.pop_back()) {
+    EXPECT_EQ(decode_record(bytes).details, nullptr) << bytes.size();
   }
 }
 
 TEST(ViewRecordTest, SharesOnlyEqualDetails) {
   for (std::uint64_t link = 1; link < 50'000; ++link) {  // More than the cache holds.
-    const ViewRecord record{.links = {ObjectId{link}}};
-    const auto details = record.intern_details();
-    ASSERT_EQ(details->links, record.links);
-    ASSERT_EQ(record.intern_details(), details);
+    const std::string bytes = encode_record({&link, 1});
+    const DetailsPointer details = decode_record(bytes).details;
+    ASSERT_THAT(details->links, testing::ElementsAre(ObjectId{link}));
+    ASSERT_EQ(decode_record(bytes).details, details);
   }
 }
 

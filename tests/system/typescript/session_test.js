@@ -42,8 +42,8 @@ function makeDefinition(fieldNames) {
 }
 
 const WELCOME = { character: 7n, session: { loginEpoch: 1n }, definition: makeDefinition(["carats"]) };
-const OWN_RECORD = encodeMessage(proto.ObjectRecordSchema, { id: 7n, kind: proto.Kind.PLAYER_CHARACTER });
-const FIRST_FRAME = { welcome: WELCOME, records: new Uint8Array([0, OWN_RECORD.length, ...OWN_RECORD]) };
+// The view has only the section of the own group, with a record of object 7.
+const FIRST_FRAME = { welcome: WELCOME, view: new Uint8Array([5, 3, 7, 4 * proto.Kind.PLAYER_CHARACTER, 0]) };
 
 function makeInspectionFrame(price, carats) {
   const publicState = encodeMessage(proto.PublicStateSchema, { typeName: "gem", price, fields: [{ name: "carats", value: makeNumber(carats) }] });

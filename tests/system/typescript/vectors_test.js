@@ -7,13 +7,14 @@ import { createScriptedClient } from "./fake_socket.js";
 
 const DIRECTORY = new URL("../sdk/vectors/", import.meta.url);
 
-function describeObject({ id, kind, tick, x, y, z, heading, lastMoveSequence, name }) {
+function describeObject({ id, kind, tick, x, y, z, heading, velocity, lastMoveSequence, name }) {
   return {
     id: String(id),
     kind: Kind[kind.toUpperCase()],
     tick,
     position: [x * 32, y * 32, z * 32],
     heading: Math.round((heading * 128) / Math.PI),
+    velocity: [velocity.x, velocity.y, velocity.z].map((speed) => (speed * 128) / 20),
     move_sequence: lastMoveSequence,
     name,
   };

@@ -5,6 +5,7 @@
 
 #include <array>
 
+#include "gateway/mirror/mirrored_world.h"
 #include "tests/unit/shard/shard_fixture.h"
 
 namespace nimbara::gateway {

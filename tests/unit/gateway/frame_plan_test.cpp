@@ -1,6 +1,6 @@
-#include <gtest/gtest.h>
+#include "gateway/view/frame_plan.h"
 
-#include "gateway/view/view_selector.h"
+#include <gtest/gtest.h>
 
 namespace nimbara::gateway {
 namespace {
@@ -13,8 +13,8 @@ TEST(FramePlanTest, LatePartitionDoesNotRepeatOuterTiersOfOtherObjects) {
     const Round round{
         .slot = Slot{slot}, .due_slots = {Slot{slot}, Slot{slot - 1}}, .new_slot_count = 1};
     const FramePlan plan = make_frame_plan(policy, round, /*phase=*/0);
-    EXPECT_EQ(plan.fine.is_mid_due, slot % 4 <= 1) << slot;
-    EXPECT_EQ(plan.fine.is_mid_due && !plan.fine.is_late, slot % 4 == 0) << slot;
+    EXPECT_EQ(plan.mid_rows >= RowSelection::late, slot % 4 <= 1) << slot;
+    EXPECT_EQ(plan.mid_rows == RowSelection::all, slot % 4 == 0) << slot;
     EXPECT_TRUE(plan.has_near_set) << slot;
   }
 }

@@ -49,7 +49,7 @@ TEST_F(ProtocolErrorTest, ClosesOnOtherVersion) {
   proto::ToGateway hello = make_hello("bob");
   hello.mutable_hello()->set_protocol_version(99);
   expect_protocol_error({hello.SerializeAsString()},
-                        "protocol_version is 99; the gateway supports 2");
+                        "protocol_version is 99; the gateway supports 3");
 }
 
 TEST_F(ProtocolErrorTest, ClosesOnDeactivateBeforeLogin) {

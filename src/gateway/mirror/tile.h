@@ -1,0 +1,161 @@
+// The visible objects of one layer in one square of the world, and immutable snapshots of them. A
+// client's state of a tile is a pointer to a snapshot.
+#pragma once
+
+#include <boost/smart_ptr/intrusive_ptr.hpp>
+#include <boost/smart_ptr/intrusive_ref_counter.hpp>
+#include <memory>
+#include <vector>
+
+#include "objects/object_store.h"
+#include "protocol/codec/view_sections.h"
+
+namespace nimbara::gateway {
+
+inline constexpr int tile_shift = 18;  // 64 m (journal/layered-streams.md).
+static_assert(tile_shift <= fine_cell_shift, "the mirror must have all objects of a tile or none");
+inline constexpr std::int32_t tile_side = 1 << (tile_shift - view_unit_shift);  // In view units.
+
+// Counts the rounds of a gateway from 1.
+using RoundNumber = std::uint64_t;
+
+struct TileKey {
+  // Returns whether any point of the tile is within `radius`. Both lengths are in view units.
+  [[nodiscard]] bool intersects_circle(InstanceId instance, Vector3 center, float radius) const {
+    const auto get_gap = [](std::int32_t coordinate, std::int32_t tile) {
+      return static_cast<float>(coordinate -
+                                std::clamp(coordinate, tile * tile_side, (tile + 1) * tile_side));
+    };
+    const float x_gap = get_gap(center.x, cell.x);
+    const float y_gap = get_gap(center.y, cell.y);
+    return x_gap * x_gap + y_gap * y_gap <= radius * radius && instance == cell.instance;
+  }
+  bool operator==(const TileKey&) const = default;
+
+  Cell cell;
+  bool is_coarse = false;  // It has the objects with LAYER_COARSE; a fine tile has the others.
+};
+
+[[nodiscard]] constexpr std::size_t hash_value(const TileKey& key) {
+  return hash_value(key.cell) * 2 + std::size_t{key.is_coarse};
+}
+
+// The fields of an element, with two more values in their padding. All are 0 for an unused one.
+struct ElementState : RowFields {
+  // It changes with the element's TileMember.
+  [[nodiscard]] std::uint32_t get_version() const { return (*this)[version_index]; }
+  [[nodiscard]] bool has_links() const { return ((*this)[flags_index] & links_flag) != 0; }
+  // Both compare 15 bits, so they are true once in a while for an object at rest.
+  [[nodiscard]] bool has_changed_in(std::uint32_t period) const {
+    return (((*this)[flags_index] ^ period) & period_mask) == 0 && get_version() != 0;
+  }
+  [[nodiscard]] bool has_stepped_in(Slot slot) const {
+    return ((*this)[flags_index] & step_mask) == encode_step(slot);
+  }
+
+  void set_member(std::uint32_t version, bool is_linked) {
+    (*this)[version_index] = version;
+    set_flags(links_flag, is_linked ? links_flag : 0);
+  }
+  void record_change(std::uint32_t period) { set_flags(period_mask, period); }
+  void record_step(Slot slot) { set_flags(step_mask, encode_step(slot)); }
+
+ private:
+  static constexpr std::size_t version_index = row_field_count;
+  static constexpr std::size_t flags_index = row_field_count + 1;
+  static_assert(flags_index < std::tuple_size_v<RowFields>);
+  static constexpr std::uint32_t period_mask = 0x7FFF;
+  static constexpr std::uint32_t links_flag = 0x8000;
+  static constexpr std::uint32_t step_mask = 0xFFFF'0000;
+
+  [[nodiscard]] static std::uint32_t encode_step(Slot slot) {
+    return (2 * to_number(slot) + 1) << 16U;
+  }
+  void set_flags(std::uint32_t mask, std::uint32_t bits) {
+    (*this)[flags_index] = ((*this)[flags_index] & ~mask) | (bits & mask);
+  }
+};
+
+// What movement does not change. An unused element has id 0.
+struct TileMember {
+  // Returns whether a row can describe the change from `other`.
+  [[nodiscard]] bool continues(const TileMember& other) const {
+    return serial_number == other.serial_number && id == other.id;
+  }
+
+  ObjectId id{};
+  std::uint32_t serial_number = 0;  // The version of its insertion.
+  ObjectIndex index = 0;            // Valid while it is in the tile.
+  CounterHighBits high_bits{};
+  // Read only the kind, the public state and the links. Equal pointers mean equal values.
+  std::shared_ptr<const proto::ObjectData> details;
+};
+
+template <typename Type>
+using ReferenceCounted = boost::intrusive_ref_counter<Type, boost::thread_unsafe_counter>;
+
+// Copied on write, so that the snapshots of a tile share it until a member changes.
+struct MemberList : ReferenceCounted<MemberList> {
+  std::vector<TileMember> members;  // By element.
+};
+
+struct TileSnapshot : ReferenceCounted<TileSnapshot> {
+  TileSnapshot(boost::intrusive_ptr<const MemberList> list,
+               std::vector<ElementState> element_states)
+      : member_list(std::move(list)), states(std::move(element_states)) {}
+
+  [[nodiscard]] std::span<const TileMember> get_members() const { return member_list->members; }
+  // Returns whether `element` has the member and the details of `state`. It reads no member.
+  [[nodiscard]] bool has_version_of(const ElementState& state, std::size_t element) const {
+    return state.get_version() == (element < states.size() ? states[element].get_version() : 0);
+  }
+  [[nodiscard]] bool has_member(const TileMember& member, std::size_t element) const {
+    return element < states.size() && member.continues(get_members()[element]);
+  }
+
+  // These two belong to the TileEncoder.
+  mutable std::uint32_t cache_index = 0;
+  mutable RoundNumber cache_round = 0;
+  boost::intrusive_ptr<const MemberList> member_list;
+  std::vector<ElementState> states;
+};
+using SnapshotPointer = boost::intrusive_ptr<const TileSnapshot>;
+
+struct alignas(64) Tile {
+  [[nodiscard]] std::span<const TileMember> get_members() const { return member_list->members; }
+
+  TileKey key;
+  // The last one is used. A step writes its state here, while its object is in the cache, but only
+  // if view_count is above 0.
+  std::vector<ElementState> states;
+  boost::intrusive_ptr<MemberList> member_list;
+  SnapshotPointer snapshot;  // The latest one.
+  std::uint32_t view_count = 0;
+  bool is_snapshot_current = false;
+
+  std::uint32_t object_count = 0;
+  std::uint32_t first_unused_element = 0;  // A lower bound.
+  // Each of these belongs to the named class, which validates it.
+  std::uint32_t base_layer_number = 0;
+  std::uint32_t near_selector_index = 0;
+};
+
+struct TileLocation {
+  Tile* tile = nullptr;  // Null if the object is invisible.
+  std::uint32_t element = 0;
+};
+
+[[nodiscard]] inline bool has_same_details(const proto::ObjectData& left,
+                                           const proto::ObjectData& right) {
+  return &left == &right ||
+         (left.kind() == right.kind() && left.public_state() == right.public_state() &&
+          std::ranges::equal(left.links(), right.links()));
+}
+
+[[nodiscard]] inline CounterHighBits get_counter_high_bits(const Object& object) {
+  return {static_cast<std::uint32_t>(to_number(object.tick) >> 32U),
+          static_cast<std::uint32_t>(object.last_move_sequence >> 32U),
+          static_cast<std::uint32_t>(object.data->input().last_action_sequence() >> 32U)};
+}
+
+}  // namespace nimbara::gateway

@@ -1,0 +1,248 @@
+#include "gateway/view/base_layer.h"
+
+#include "gateway/mirror/prefetch.h"
+
+namespace nimbara::gateway {
+namespace {
+
+bool is_near_tile(const FrameScope& scope, const TileKey& key) {
+  return key.intersects_circle(
+      scope.instance, scope.center,
+      scope.policy.near_radius + scope.policy.near_margin + max_viewer_displacement);
+}
+
+bool is_tile_needed(const FrameScope& scope, const ViewedTile& viewed) {
+  const Tile& tile = *viewed.tile;
+  const bool is_empty = tile.states.empty() && viewed.base->states.empty();
+  return !is_empty && scope.is_in_range(tile.key, tile_keep_margin);
+}
+
+RowSelection choose_rows(const FrameScope& scope, const FramePlan& plan, const TileKey& key) {
+  const bool is_far = key.is_coarse && !key.intersects_circle(scope.instance, scope.center,
+                                                              scope.policy.mid.entry_radius);
+  return is_far ? plan.far_rows : plan.mid_rows;
+}
+
+bool has_withheld_member(const WithheldObjects& withheld, const TileSnapshot& snapshot) {
+  return !withheld.is_empty() &&
+         std::ranges::any_of(snapshot.get_members(), [&](const TileMember& member) {
+           return withheld.contains(member.id);
+         });
+}
+
+bool can_share_update(const FrameScope& scope, const TileSnapshot& base, const TileUpdate& update) {
+  return !has_withheld_member(scope.withheld, base) &&
+         !has_withheld_member(scope.withheld, *update.target) &&
+         std::ranges::all_of(scope.workspace.encoder.get_entry_samples(update),
+                             [&](ObjectIndex index) { return scope.can_enter_view(index); });
+}
+
+// Returns `shared_target` without the objects that the client must not get, and with the frozen
+// ones as they are in its base. `known_ids` has the objects that the client has in any tile.
+SnapshotPointer make_private_target(const FrameScope& scope, const ViewedTile& viewed,
+                                    const TileSnapshot& shared_target,
+                                    const HashSet<ObjectId>& known_ids) {
+  const boost::intrusive_ptr list(new MemberList(*shared_target.member_list));
+  boost::intrusive_ptr target(new TileSnapshot(list, shared_target.states));
+  std::vector<TileMember>& members = list->members;
+  std::vector<ElementState>& states = target->states;
+  for (std::size_t element = 0; element < members.size(); ++element) {
+    const ObjectId id = members[element].id;
+    if (id == ObjectId{}) continue;
+    if (scope.withheld.contains(id) ||
+        (!known_ids.contains(id) && !scope.can_enter_view(members[element].index))) {
+      members[element] = {};
+      states[element] = {};
+    }
+  }
+  const TileSnapshot& base = *viewed.base;
+  members.resize(std::max(members.size(), base.states.size()));
+  states.resize(members.size());
+  for (std::size_t element = 0; element < base.states.size(); ++element) {
+    if (!scope.withheld.is_frozen(base.get_members()[element].id)) continue;
+    // An object that has taken the element moves to the next unused one.
+    std::size_t unused = element;
+    while (unused < members.size() && members[unused].id != ObjectId{}) ++unused;
+    members.resize(std::max(members.size(), unused + 1));
+    states.resize(members.size());
+    members[unused] = TileMember(members[element]);
+    states[unused] = states[element];
+    members[element] = base.get_members()[element];
+    states[element] = base.states[element];
+  }
+  return target;
+}
+
+}  // namespace
+
+BaseLayer::~BaseLayer() {
+  for (const ViewedTile& viewed : tiles_) {
+    if (viewed.tile != nullptr) table_.release_tile(*viewed.tile);
+  }
+}
+
+template <typename Visitor>
+void BaseLayer::visit_object_ids(Visitor visit) const {
+  std::ranges::for_each(loose_ids_, visit);
+  for (const ViewedTile& viewed : tiles_) {
+    if (viewed.tile != nullptr) {
+      std::ranges::for_each(viewed.base->get_members(), visit, &TileMember::id);
+    }
+  }
+}
+
+void BaseLayer::write_updates(const FrameScope& scope, const FramePlan& plan) {
+  ViewWorkspace& workspace = scope.workspace;
+  add_tiles(scope);
+  workspace.tile_numbers.clear();
+  for (std::uint32_t number = 0; number < tiles_.size(); ++number) {
+    const ViewedTile& viewed = tiles_[number];
+    if (viewed.tile == nullptr || !is_tile_needed(scope, viewed)) continue;
+    workspace.tile_numbers.push_back(number);
+    prefetch_range(viewed.base->states);
+    prefetch_range(viewed.tile->states);
+    __builtin_prefetch(viewed.tile->member_list.get());
+    __builtin_prefetch(viewed.tile->snapshot.get());
+  }
+
+  workspace.updates.assign(tiles_.size(), {});
+  std::optional<HashSet<ObjectId>> known_ids;
+  for (const std::uint32_t number : workspace.tile_numbers) {
+    const auto& [tile, base] = tiles_[number];
+    workspace.updates[number] =
+        workspace.encoder.encode_update(*tile, *base, choose_rows(scope, plan, tile->key));
+    if (known_ids || can_share_update(scope, *base, workspace.updates[number])) continue;
+    visit_object_ids([&ids = known_ids.emplace()](ObjectId id) { ids.insert(id); });
+  }
+  near_tiles_.clear();
+  for (std::uint32_t number = 0; number < tiles_.size(); ++number) {
+    if (tiles_[number].tile != nullptr) write_update(scope, number, known_ids);
+  }
+  settle_loose_objects(scope);
+}
+
+void BaseLayer::add_new_near_tiles(const FrameScope& scope) {
+  for (const TileKey& key : table_.get_new_tile_keys()) {
+    if (!is_near_tile(scope, key) || std::ranges::count(near_tiles_, key, &NearTile::key) > 0)
+      continue;
+    Tile* tile = table_.find_tile(key);
+    if (tile == nullptr) continue;
+    if (const auto number = open_tile(scope, *tile)) near_tiles_.push_back({key, *number, tile});
+  }
+}
+
+std::optional<std::uint32_t> BaseLayer::open_tile(const FrameScope& scope, Tile& tile) {
+  const auto near = std::ranges::find(near_tiles_, &tile, &NearTile::tile);
+  if (near != near_tiles_.end()) return near->number;
+  const auto viewed = std::ranges::find(tiles_, &tile, &ViewedTile::tile);
+  if (viewed != tiles_.end()) return viewed - tiles_.begin();
+  if (scope.is_in_range(tile.key)) add_tile(scope, tile);
+  return has_tile(tile) ? std::optional(tile.base_layer_number) : std::nullopt;
+}
+
+std::size_t BaseLayer::count_objects() const {
+  std::size_t object_count = 0;
+  for (const ViewedTile& viewed : tiles_) {
+    if (viewed.tile != nullptr) object_count += viewed.tile->object_count;
+  }
+  return object_count;
+}
+
+bool BaseLayer::has_object(ObjectId id) const {
+  bool is_found = false;
+  visit_object_ids([&](ObjectId candidate) { is_found |= candidate == id; });
+  return is_found;
+}
+
+void BaseLayer::add_loose_object(ObjectId id) {
+  const auto position = std::ranges::lower_bound(loose_ids_, id);
+  if (position == loose_ids_.end() || *position != id) loose_ids_.insert(position, id);
+}
+
+void BaseLayer::write_loose_removals(ByteBuffer& output) {
+  std::erase_if(loose_ids_, [&](ObjectId id) {
+    if (table_.find_location(id).tile != nullptr) return false;
+    append_removal_section(id, output);
+    return true;
+  });
+}
+
+// Valid during write_updates, and after add_tile.
+bool BaseLayer::has_tile(const Tile& tile) const {
+  return tile.base_layer_number < tiles_.size() && tiles_[tile.base_layer_number].tile == &tile;
+}
+
+void BaseLayer::add_tile(const FrameScope& scope, Tile& tile) {
+  if (has_tile(tile)) return;
+  table_.hold_tile(tile);
+  if (unused_numbers_.empty()) {
+    if (tiles_.size() == max_view_tile_count) return table_.release_tile(tile);
+    unused_numbers_.push_back(tiles_.size());
+    tiles_.emplace_back();
+  }
+  tile.base_layer_number = unused_numbers_.back();
+  unused_numbers_.pop_back();
+  tiles_[tile.base_layer_number] = {&tile, scope.workspace.encoder.get_empty_snapshot()};
+}
+
+void BaseLayer::add_tiles(const FrameScope& scope) {
+  for (const ViewedTile& viewed : tiles_) {
+    if (viewed.tile != nullptr) prefetch_range(std::span(viewed.tile, 1));
+    __builtin_prefetch(viewed.base.get());
+  }
+  for (std::uint32_t number = 0; number < tiles_.size(); ++number) {
+    if (tiles_[number].tile != nullptr) tiles_[number].tile->base_layer_number = number;
+  }
+  std::vector<Tile*>& tiles = scope.workspace.tiles;
+  tiles.clear();
+  for (const bool is_coarse : {false, true}) {
+    const ViewPolicy::Tier& tier = is_coarse ? scope.policy.far : scope.policy.mid;
+    table_.collect_tiles(is_coarse, scope.instance, scope.center, tier.exit_radius, tiles);
+  }
+  for (Tile* tile : tiles) add_tile(scope, *tile);
+}
+
+// An update without a target drops the tile. `known_ids` is present if any update is not shared.
+void BaseLayer::write_update(const FrameScope& scope, std::uint32_t number,
+                             const std::optional<HashSet<ObjectId>>& known_ids) {
+  ViewWorkspace& workspace = scope.workspace;
+  ViewedTile& viewed = tiles_[number];
+  TileUpdate& update = workspace.updates[number];
+  ByteBuffer& output = workspace.output;
+  const std::size_t section_start = output.get_size();
+  const std::size_t start = begin_section(SectionType::tile_update, number, output);
+  if (!update.target) {
+    append_tile_update(viewed.tile->key, *viewed.base, *workspace.encoder.get_empty_snapshot(),
+                       output);
+  } else if (known_ids && !can_share_update(scope, *viewed.base, update)) {
+    update.target = make_private_target(scope, viewed, *update.target, *known_ids);
+    append_tile_update(viewed.tile->key, *viewed.base, *update.target, output);
+  } else {
+    output.append_range(workspace.encoder.get_buffer(), update.bytes);
+  }
+  if (output.get_size() == start) {
+    output.truncate_bytes(section_start);
+  } else {
+    output.end_sized_part(start);
+  }
+  viewed.base = std::move(update.target);
+  if (!viewed.base) {
+    table_.release_tile(*std::exchange(viewed.tile, nullptr));
+    unused_numbers_.push_back(number);
+  } else if (is_near_tile(scope, viewed.tile->key)) {
+    near_tiles_.push_back({viewed.tile->key, number, viewed.tile});
+  }
+}
+
+void BaseLayer::settle_loose_objects(const FrameScope& scope) {
+  std::erase_if(loose_ids_, [&](ObjectId id) {
+    if (scope.withheld.is_frozen(id)) return false;
+    const Tile* tile = table_.find_location(id).tile;
+    if (tile == nullptr || !has_tile(*tile) || scope.withheld.contains(id)) {
+      append_removal_section(id, scope.workspace.output);
+    }
+    return true;
+  });
+}
+
+}  // namespace nimbara::gateway

@@ -1,0 +1,97 @@
+// The tiles that one client has, and its snapshot of each.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+
+#include "gateway/view/feed_positions.h"
+#include "gateway/view/view_workspace.h"
+
+namespace nimbara::gateway {
+
+// A viewer that is this far from its latest tile updates needs new ones. In view units.
+inline constexpr auto max_viewer_displacement = static_cast<float>(16 * view_units_per_meter);
+// A tile stays in a view up to this far beyond the exit radius. In view units.
+inline constexpr auto tile_keep_margin = static_cast<float>(4 * view_units_per_meter);
+
+// The inputs of one frame.
+struct FrameScope {
+  // Returns whether `tile` may have an object within its tier's exit radius plus `margin`.
+  [[nodiscard]] bool is_in_range(const TileKey& tile, float margin = 0) const {
+    const ViewPolicy::Tier& tier = tile.is_coarse ? policy.far : policy.mid;
+    return tile.intersects_circle(instance, center, tier.exit_radius + margin);
+  }
+  // For an object that the client lacks. The session has checked the tick of its character.
+  [[nodiscard]] bool can_enter_view(ObjectIndex index) const {
+    return index == character || positions.is_copy_recent(index);
+  }
+
+  ViewWorkspace& workspace;
+  const ViewPolicy& policy;
+  const FeedPositions& positions;
+  ObjectIndex character = 0;
+  ObjectIndex viewer = 0;  // The character, or the one that it spectates.
+  InstanceId instance{};
+  Vector3 center;                          // In view units.
+  std::span<const ObjectIndex> own_group;  // Includes `viewer`.
+  WithheldObjects withheld;
+};
+
+struct ViewedTile {
+  Tile* tile = nullptr;  // Null if the tile number is unused.
+  SnapshotPointer base;
+};
+
+class BaseLayer {
+ public:
+  struct NearTile {
+    TileKey key;
+    std::uint32_t number = 0;
+    Tile* tile = nullptr;
+  };
+
+  explicit BaseLayer(TileTable& table) : table_(table) {}
+  ~BaseLayer();
+  BaseLayer(const BaseLayer&) = delete;
+  BaseLayer& operator=(const BaseLayer&) = delete;
+
+  // Adds and drops tiles, and writes the update of each.
+  void write_updates(const FrameScope& scope, const FramePlan& plan);
+  // The next two add tiles between two updates, with empty bases.
+  void add_new_near_tiles(const FrameScope& scope);
+  // Returns the tile's number, or nothing if the view lacks it and it is out of range.
+  [[nodiscard]] std::optional<std::uint32_t> open_tile(const FrameScope& scope, Tile& tile);
+
+  [[nodiscard]] const ViewedTile& get_tile(std::uint32_t number) const { return tiles_[number]; }
+  // Returns the tiles that may have a part of the near set until the next updates.
+  [[nodiscard]] std::span<const NearTile> get_near_tiles() const {
+    return {near_tiles_.data(), near_tiles_.size()};
+  }
+  // Includes the objects that are in a tile of the view, but beyond its radius.
+  [[nodiscard]] std::size_t count_objects() const;
+  // It searches every member.
+  [[nodiscard]] bool has_object(ObjectId id) const;
+
+  // For an object that gets a state outside its tile. The client keeps it until its removal
+  // section, or until it has entered a tile.
+  void add_loose_object(ObjectId id);
+  // Removes the loose objects that are no longer visible.
+  void write_loose_removals(ByteBuffer& output);
+
+ private:
+  template <typename Visitor>
+  void visit_object_ids(Visitor visit) const;
+  [[nodiscard]] bool has_tile(const Tile& tile) const;
+  void add_tile(const FrameScope& scope, Tile& tile);
+  void add_tiles(const FrameScope& scope);
+  void write_update(const FrameScope& scope, std::uint32_t number,
+                    const std::optional<HashSet<ObjectId>>& known_ids);
+  void settle_loose_objects(const FrameScope& scope);
+
+  TileTable& table_;
+  std::vector<ViewedTile> tiles_;  // By tile number.
+  std::vector<std::uint32_t> unused_numbers_;
+  boost::container::small_vector<NearTile, 12> near_tiles_;
+  std::vector<ObjectId> loose_ids_;  // Ascending.
+};
+
+}  // namespace nimbara::gateway

@@ -1,0 +1,51 @@
+// Coupled groups whose members have copies from different feeds. A group is in one shard, so one of
+// those copies is outdated, and no frame may show them together.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "gateway/mirror/mirrored_world.h"
+
+namespace nimbara::gateway {
+
+enum class MemberWait : std::uint8_t {
+  none,
+  holder_topic,  // A running shard is about to bring the member.
+  transit,  // Neither of the conflicting copies has a source, so an import may have to come first.
+};
+
+// Returns what the group of `character` waits for, if a member is missing or has a copy from
+// another feed. Each member must have a holder topic.
+[[nodiscard]] MemberWait find_member_wait(const MirroredWorld& world, const ShardLinks& links,
+                                          const Object& character);
+
+struct DividedLink {
+  ObjectIndex member = 0;
+  ObjectIndex linked_root = 0;
+};
+
+[[nodiscard]] std::vector<DividedLink> collect_divided_links(const MirroredWorld& world);
+
+// What one view does about the divided links. Both lists are ascending.
+struct WithheldObjects {
+  [[nodiscard]] bool is_empty() const { return frozen_ids.empty() && removed_ids.empty(); }
+  [[nodiscard]] bool is_frozen(ObjectId id) const {
+    return std::ranges::binary_search(frozen_ids, id);
+  }
+  [[nodiscard]] bool contains(ObjectId id) const {
+    return is_frozen(id) || std::ranges::binary_search(removed_ids, id);
+  }
+
+  std::vector<ObjectId> frozen_ids;   // They keep the state that the client has, if it has any.
+  std::vector<ObjectId> removed_ids;  // They leave the view.
+};
+
+// A part of a group is frozen while it has a divided link to a root that `may_show_root` accepts.
+// The part of `viewer` gets a frame in that state only if its shard can't report the other root,
+// which is then removed.
+[[nodiscard]] WithheldObjects select_withheld_objects(
+    const MirroredWorld& world, std::span<const DividedLink> links, ObjectIndex viewer,
+    const std::function<bool(ObjectIndex)>& may_show_root);
+
+}  // namespace nimbara::gateway

@@ -1,0 +1,162 @@
+#include "gateway/view/tile_encoder.h"
+
+namespace nimbara::gateway {
+namespace {
+
+constexpr unsigned min_eager_view_count = 6;
+
+}  // namespace
+
+void TileEncoder::begin_round(Slot slot) {
+  slot_ = slot;
+  buffer_.truncate_bytes(0);
+  entries_.clear();
+  near_rows_.clear();
+  entry_samples_.clear();
+}
+
+TileUpdate TileEncoder::encode_update(Tile& tile, const TileSnapshot& base, RowSelection rows) {
+  if (rows == RowSelection::essential && base.member_list == tile.member_list &&
+      std::ranges::none_of(tile.states, &ElementState::has_links)) {
+    return {&base};
+  }
+  const SnapshotPointer& present = TileTable::take_snapshot(tile);
+  if (present == &base) return {present};
+  if (!is_shared(tile, base)) return make_update(tile, base, rows);
+  TileUpdate& update = open_entry(tile, base).updates[static_cast<std::size_t>(rows)];
+  if (!update.target) update = make_update(tile, base, rows);
+  return update;
+}
+
+TileEncoder::NearRows TileEncoder::open_near_rows(Tile& tile, const TileSnapshot& base) {
+  NearRows rows;
+  rows.encoder_ = this;
+  rows.base_ = &base;
+  rows.tile_ = &tile;
+  if (!is_shared(tile, base)) return rows;
+  std::optional<std::size_t>& first_row = open_entry(tile, base).first_near_row;
+  if (!first_row) {
+    first_row = near_rows_.size();
+    near_rows_.resize(near_rows_.size() + tile.states.size());
+    if (base.use_count() >= min_eager_view_count && &base != empty_snapshot_) {
+      // In a crowd most rows are needed, and in this order their states load without a miss.
+      for (std::uint32_t element = 0; element < tile.states.size(); ++element) {
+        if (tile.states[element].get_version() == 0) continue;
+        near_rows_[*first_row + element] = encode_near_row(tile, base, element);
+      }
+    }
+  }
+  rows.first_row_ = first_row;
+  return rows;
+}
+
+ByteRange TileEncoder::encode_removals(Tile& tile, const TileSnapshot& base) {
+  if (base.member_list == tile.member_list || base.states.empty()) return {};
+  std::optional<ByteRange>& removals = open_entry(tile, base).removals;
+  if (removals) return *removals;
+  const std::size_t start = buffer_.get_size();
+  for (std::size_t element = 0; element < base.states.size(); ++element) {
+    if (element < tile.states.size() && base.has_version_of(tile.states[element], element))
+      continue;
+    const ObjectId id = base.get_members()[element].id;
+    if (id != ObjectId{} && world_.get_tiles().find_location(id).tile == nullptr) {
+      append_removal_section(id, buffer_);
+    }
+  }
+  return removals.emplace(buffer_.get_range_from(start));
+}
+
+bool TileEncoder::is_shared(const Tile& tile, const TileSnapshot& base) const {
+  return base.use_count() > (tile.snapshot == &base ? 2U : 1U) ||
+         base.cache_round == world_.get_tiles().get_round_number();
+}
+
+TileEncoder::CacheEntry& TileEncoder::open_entry(Tile& tile, const TileSnapshot& base) {
+  TileTable& tiles = world_.get_tiles();
+  // All tiles share the empty snapshot, so it can't be a key.
+  const TileSnapshot& key = &base == empty_snapshot_ ? *TileTable::take_snapshot(tile) : base;
+  if (std::exchange(key.cache_round, tiles.get_round_number()) != tiles.get_round_number()) {
+    key.cache_index = entries_.size();
+    entries_.emplace_back();
+  }
+  if (&key == &base) return entries_[key.cache_index];
+  std::optional<std::uint32_t>& index = entries_[key.cache_index].empty_base_index;
+  if (index) return entries_[*index];
+  index = entries_.size();
+  return entries_.emplace_back();
+}
+
+TileUpdate TileEncoder::make_update(const Tile& tile, const TileSnapshot& base, RowSelection rows) {
+  TileUpdate update{rows == RowSelection::all ? tile.snapshot : select_rows(tile, base, rows)};
+  const std::size_t start = buffer_.get_size();
+  append_tile_update(tile.key, base, *update.target, buffer_);
+  update.bytes = buffer_.get_range_from(start);
+  sample_entries(tile, base, update);
+  return update;
+}
+
+SnapshotPointer TileEncoder::select_rows(const Tile& tile, const TileSnapshot& base,
+                                         RowSelection rows) const {
+  const TileSnapshot& present = *tile.snapshot;
+  const auto is_selected = [&](std::size_t element) {
+    const ElementState& state = present.states[element];
+    const auto tick_lead = static_cast<std::int32_t>(state[tick_field] - to_number(slot_));
+    return state.has_links() || (rows == RowSelection::late && tick_lead < 0) ||
+           !base.has_version_of(state, element);
+  };
+  std::size_t selected_count = 0;
+  for (std::size_t element = 0; element < present.states.size(); ++element) {
+    selected_count += is_selected(element) ? 1 : 0;
+  }
+  if (selected_count == present.states.size()) return &present;
+  if (selected_count == 0 && base.member_list == present.member_list) return &base;
+  boost::intrusive_ptr target(new TileSnapshot(present.member_list, present.states));
+  for (std::size_t element = 0; element < std::min(present.states.size(), base.states.size());
+       ++element) {
+    if (!is_selected(element)) target->states[element] = base.states[element];
+  }
+  return target;
+}
+
+void TileEncoder::sample_entries(const Tile& tile, const TileSnapshot& base, TileUpdate& update) {
+  if (base.member_list == tile.snapshot->member_list) return;
+  const MergedStore& merged = world_.get_mirror().get_merged_store();
+  update.first_sample = entry_samples_.size();
+  HashSet<std::uint64_t> origin_keys;
+  std::optional<std::uint64_t> previous_key;
+  for (std::size_t element = 0; element < tile.states.size(); ++element) {
+    if (base.has_version_of(tile.states[element], element)) continue;
+    const TileMember& member = tile.get_members()[element];
+    if (member.id == ObjectId{} || base.has_member(member, element)) continue;
+    const ObjectIndex index = member.index;
+    // Most tiles have one origin, and then need no set.
+    const std::uint64_t key = merged.get_origin_key(index);
+    if (!previous_key || (key != previous_key && origin_keys.insert(key).second)) {
+      entry_samples_.push_back(index);
+    }
+    previous_key = key;
+  }
+  update.sample_count = entry_samples_.size() - update.first_sample;
+}
+
+NearRow TileEncoder::encode_near_row(const Tile& tile, const TileSnapshot& base,
+                                     std::uint32_t element) {
+  const ElementState& state = tile.states[element];
+  const std::size_t start = buffer_.get_size();
+  if (base.has_version_of(state, element)) {
+    const RowFields change = subtract_fields(state, base.states[element]);
+    if (is_zero(change)) return {.type = NearRow::Type::unchanged};
+    buffer_.append_varint(element);
+    append_row(change, std::nullopt, buffer_);
+  } else if (const TileMember& member = tile.get_members()[element];
+             base.has_member(member, element)) {
+    buffer_.append_varint(element);
+    append_element_row(base, element, member, state, buffer_);
+  } else {
+    append_record(make_record_header(member, tile.key), state, *member.details, buffer_);
+    return {start, buffer_.get_size() - start, NearRow::Type::record};
+  }
+  return {start, buffer_.get_size() - start, NearRow::Type::row};
+}
+
+}  // namespace nimbara::gateway

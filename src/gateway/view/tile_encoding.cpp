@@ -1,0 +1,109 @@
+#include "gateway/view/tile_encoding.h"
+
+#include <boost/container/small_vector.hpp>
+
+namespace nimbara::gateway {
+namespace {
+
+using ElementList = boost::container::small_vector<std::uint32_t, block_element_count>;
+
+// Returns the elements whose change a packed row can't describe, in ascending order.
+ElementList collect_edited_elements(const TileSnapshot& base, const TileSnapshot& target) {
+  ElementList elements;
+  if (base.member_list == target.member_list) return elements;
+  for (std::uint32_t element = 0; element < target.states.size(); ++element) {
+    if (!base.has_version_of(target.states[element], element)) elements.push_back(element);
+  }
+  return elements;
+}
+
+void append_edit(const TileKey& key, const TileSnapshot& base, const TileSnapshot& target,
+                 std::uint32_t element, ByteBuffer& output) {
+  const TileMember& member = target.get_members()[element];
+  if (member.id == ObjectId{}) {
+    append_element_edit(ElementEdit::removal, element, output);
+  } else if (base.has_member(member, element)) {
+    append_element_edit(ElementEdit::row, element, output);
+    append_element_row(base, element, member, target.states[element], output);
+  } else {
+    append_element_edit(ElementEdit::record, element, output);
+    append_record(make_record_header(member, key), target.states[element], *member.details, output);
+  }
+}
+
+// Omits the blocks after the last one that has a row.
+void append_row_blocks(const TileSnapshot& base, const TileSnapshot& target,
+                       const ElementList& edited_elements, ByteBuffer& output) {
+  const std::size_t element_count = std::min(base.states.size(), target.states.size());
+  auto edited = edited_elements.begin();
+  std::size_t used_size = output.get_size();
+  std::array<RowFields, block_element_count> changes;  // NOLINT: each is written before it is read.
+  for (std::size_t first = 0; first < element_count; first += block_element_count) {
+    const std::size_t end = std::min(element_count, first + block_element_count);
+    ElementMask candidates = ~ElementMask{0} >> (first + block_element_count - end);
+    for (; edited != edited_elements.end() && *edited < end; ++edited) {
+      candidates &= ~(ElementMask{1} << (*edited - first));
+    }
+    ElementMask elements = 0;
+    std::size_t row_count = 0;
+    visit_elements(candidates, [&](std::uint32_t offset) {
+      const RowFields change =
+          subtract_fields(target.states[first + offset], base.states[first + offset]);
+      // Without a branch, which would be mispredicted in a crowd that partly stands still.
+      const ElementMask has_row = is_zero(change) ? 0 : 1;
+      changes[row_count] = change;
+      elements |= has_row << offset;
+      row_count += has_row;
+    });
+    append_row_block(elements, std::span(changes).first(row_count), output);
+    if (row_count > 0) used_size = output.get_size();
+  }
+  output.truncate_bytes(used_size);
+}
+
+}  // namespace
+
+SnapshotPointer make_empty_snapshot() { return new TileSnapshot(new MemberList, {}); }
+
+RecordHeader make_record_header(const TileMember& member, const TileKey& key) {
+  return {member.id, member.details->kind(), key.is_coarse, member.high_bits};
+}
+
+DetailsChange make_details_change(std::string_view previous_public_state,
+                                  const proto::ObjectData& details) {
+  const auto link_count = static_cast<std::size_t>(details.links_size());
+  return {{details.links().data(), link_count}, previous_public_state, details.public_state()};
+}
+
+void append_record(const RecordHeader& header, const RowFields& state,
+                   const proto::ObjectData& details, ByteBuffer& output) {
+  append_record_header(header, output);
+  append_row(state, make_details_change("", details), output);
+}
+
+void append_element_row(const TileSnapshot& base, std::uint32_t element, const TileMember& member,
+                        const ElementState& state, ByteBuffer& output) {
+  append_row(
+      subtract_fields(state, base.states[element]),
+      make_details_change(base.get_members()[element].details->public_state(), *member.details),
+      output);
+}
+
+void append_tile_update(const TileKey& key, const TileSnapshot& base, const TileSnapshot& target,
+                        ByteBuffer& output) {
+  if (&base == &target) return;
+  const std::size_t start = output.get_size();
+  const ElementList edited_elements = collect_edited_elements(base, target);
+  output.append_varint(target.states.size());
+  output.append_varint(edited_elements.size());
+  const std::size_t header_end = output.get_size();
+  for (const std::uint32_t element : edited_elements) {
+    append_edit(key, base, target, element, output);
+  }
+  append_row_blocks(base, target, edited_elements, output);
+  if (output.get_size() == header_end && base.states.size() == target.states.size()) {
+    output.truncate_bytes(start);
+  }
+}
+
+}  // namespace nimbara::gateway

@@ -1,0 +1,35 @@
+// What the views of one gateway share during a round, and the memory that they use in turn.
+#pragma once
+
+#include "gateway/view/divided_groups.h"
+#include "gateway/view/near_selector.h"
+#include "gateway/view/tile_encoder.h"
+
+namespace nimbara::gateway {
+
+struct ViewWorkspace {
+  explicit ViewWorkspace(MirroredWorld& mirrored_world) : world(mirrored_world), encoder(world) {}
+
+  // Call it after MirroredWorld::begin_round. A round without `round` sends only first frames.
+  void begin_round(const std::optional<Round>& round) {
+    encoder.begin_round(round ? round->slot : Slot{});
+    if (round) near_selector.begin_round(round->slot, world.get_tiles().end_period());
+    divided_links = collect_divided_links(world);
+    group_frame_numbers.resize(world.get_groups().get_number_limit());
+  }
+
+  MirroredWorld& world;
+  TileEncoder encoder;
+  NearSelector near_selector;
+  std::vector<DividedLink> divided_links;
+
+  // Of the frame that is being written.
+  std::uint64_t frame_number = 0;
+  std::vector<std::uint64_t> group_frame_numbers;  // Of the latest frame that has each group.
+  ByteBuffer output;
+  std::vector<Tile*> tiles;
+  std::vector<std::uint32_t> tile_numbers;
+  std::vector<TileUpdate> updates;
+};
+
+}  // namespace nimbara::gateway
