@@ -174,7 +174,7 @@ export class Client {
     );
     connection.send({
       hello: {
-        protocol_version: 2,
+        protocol_version: 3,
         token: this.#token,
         session: this.#session,
         follows_advice: this.#followsAdvice,

@@ -30,13 +30,7 @@ export class CompactEvidence {
     state.objects = this.#filterList(state.objects, "id");
     const compactFrame = ({ time, frame, updates, removals }) => ({
       time,
-      frame: {
-        ...frame,
-        records: undefined,
-        rows: undefined,
-        vacated_handles: undefined,
-        destination_handles: undefined,
-      },
+      frame: { ...frame, view: undefined },
       updates: updates.filter((update) => update.state.id > this.#lastCityId),
       removals: removals.filter((id) => id > this.#lastCityId),
     });

@@ -4,6 +4,8 @@ import { LoginChecks } from "./login_checks.js";
 import { findDifferences, formatResult, getDistanceInMeters } from "./object_state.js";
 import { Kind, QUANTA_PER_METER } from "./schema.js";
 
+const LAYER_COARSE = 2;
+const QUANTA_PER_VELOCITY_UNIT = 32;
 const QUANTA_PER_VIEW_UNIT = QUANTA_PER_METER / 32;
 // The view's membership is sampled at least this many frames and slots apart: 1 s.
 const SAMPLE_INTERVAL = 20;
@@ -121,7 +123,7 @@ export class SessionChecks {
   }
 
   #checkUpdate({ isEntry, state }) {
-    const { id, tick, x, y, z, heading, ...exactFields } = state;
+    const { id, tick, x, y, z, heading, vx, vy, vz, has_far_tier, ...exactFields } = state;
     this.count("view update");
     if (isEntry && this.#view.has(id)) this.#report("P14", `${this.name} sees object ${id} twice`);
     const lastTick = this.#lastTicks.get(id) ?? -1;
@@ -136,6 +138,10 @@ export class SessionChecks {
     for (const [axis, value] of Object.entries({ x, y, z })) {
       if (Math.abs(value - object[axis] / QUANTA_PER_VIEW_UNIT) > 0.5) fields.push(axis);
     }
+    for (const [axis, value] of Object.entries({ vx, vy, vz })) {
+      if (Math.abs(value - object[axis] / QUANTA_PER_VELOCITY_UNIT) > 0.5) fields.push(axis);
+    }
+    if (has_far_tier !== Boolean(object.layers & LAYER_COARSE)) fields.push("tier");
     if (Math.abs(((heading - object.heading / 256 + 384) % 256) - 128) > 1) fields.push("heading");
     if (fields.length > 0)
       this.#report("P17", `${this.name} sees an unsaved ${fields} of object ${id}`);

@@ -1,53 +1,71 @@
 // Decodes the view changes of a login's frames, as docs/protocol.md specifies them.
-import { createReader, decodeMessage } from "./schema.js";
+import { createReader } from "./schema.js";
 
-const HANDLES_PER_BLOCK = 64;
+const ELEMENTS_PER_BLOCK = 64;
+const DETAILS_BIT = 13;
 const advanceCounter = (old, change) => old - (old % 2 ** 32) + (((old % 2 ** 32) + change) >>> 0);
 const displace = (old, change) => (old + change) | 0;
 const ROW_FIELDS = [
   ["tick", advanceCounter],
   ["x", displace],
   ["y", displace],
-  ["z", displace],
   ["heading", (old, change) => (old + change) & 255],
   ["last_move_sequence", advanceCounter],
+  ["vx", displace],
+  ["vy", displace],
+  ["z", displace],
+  ["vz", displace],
   ["last_action_sequence", advanceCounter],
 ];
+const ZERO_FIELDS = Object.fromEntries(ROW_FIELDS.map(([field]) => [field, 0]));
 
-function decodeRecord(bytes) {
-  const record = decodeMessage("ObjectRecord", bytes);
-  const { id, x = 0, y = 0, z = 0, heading = 0, kind, public_state = "", links = [] } = record;
-  return {
-    id,
-    x,
-    y,
-    z,
-    heading,
-    kind,
-    public_state,
-    links,
-    tick: Number(record.tick ?? 0),
-    last_move_sequence: Number(record.last_move_sequence ?? 0),
-    last_action_sequence: Number(record.last_action_sequence ?? 0),
-  };
+const hasBytes = (reader) => reader.pos < reader.len;
+const readPart = (reader) => createReader(reader.bytes());
+const readId = (reader) => reader.uint64().toString();
+const hasSameFields = (first, second) => ROW_FIELDS.every(([field]) => first[field] === second[field]);
+const hasSameDetails = (first, second) =>
+  first.kind === second.kind && first.public_state === second.public_state && String(first.links) === String(second.links);
+
+function readIds(reader) {
+  const ids = [];
+  while (hasBytes(reader)) ids.push(readId(reader));
+  return ids;
 }
 
-// Returns the ids of the objects that leave `view`.
-function moveHandles(view, { vacated_handles = [], destination_handles = [] }) {
-  const removals = [];
-  vacated_handles.forEach((handle, index) => {
-    const state = view.get(handle);
-    view.delete(handle);
-    if (destination_handles[index] < 0) removals.push(state.id);
-    else view.set(destination_handles[index], state);
-  });
-  return removals;
-}
-
-function* readRecords(bytes) {
-  for (const reader = createReader(bytes); reader.pos < reader.len;) {
-    yield [reader.uint32(), decodeRecord(reader.bytes())];
+// Both states are in base64.
+function readPatch(reader, state) {
+  const before = Buffer.from(state, "base64");
+  const parts = [];
+  let offset = 0;
+  while (hasBytes(reader)) {
+    parts.push(before.subarray(offset, (offset += reader.uint32())));
+    offset += reader.uint32();
+    parts.push(reader.bytes());
   }
+  return Buffer.concat([...parts, before.subarray(offset)]).toString("base64");
+}
+
+function readRow(reader, base) {
+  const state = { ...base };
+  const mask = reader.uint32();
+  ROW_FIELDS.forEach(([field, applyChange], bit) => {
+    if (mask & (1 << bit)) state[field] = applyChange(state[field], reader.sint32());
+  });
+  if (mask & (1 << DETAILS_BIT)) {
+    state.links = readIds(readPart(reader));
+    state.public_state = readPatch(readPart(reader), base.public_state);
+  }
+  return state;
+}
+
+function readRecord(reader) {
+  const id = readId(reader);
+  const flags = reader.uint32();
+  const base = { id, kind: flags >>> 2, has_far_tier: Boolean(flags & 1), public_state: "", links: [], ...ZERO_FIELDS };
+  if (flags & 2) {
+    for (const field of ["tick", "last_move_sequence", "last_action_sequence"]) base[field] = reader.uint32() * 2 ** 32;
+  }
+  return readRow(reader, base);
 }
 
 function readPackedValues(reader, valueCount, bitCount) {
@@ -61,21 +79,6 @@ function readPackedValues(reader, valueCount, bitCount) {
   return values;
 }
 
-function readHandles(reader) {
-  const handles = [];
-  for (let selector = 0; !(selector & 1);) {
-    selector = reader.uint32();
-    if (selector & 2) {
-      readPackedValues(reader, HANDLES_PER_BLOCK, 1).forEach((isSelected, element) => {
-        if (isSelected) handles.push((selector >>> 2) * HANDLES_PER_BLOCK + element);
-      });
-    } else {
-      handles.push(selector >>> 2);
-    }
-  }
-  return handles;
-}
-
 function readColumn(reader, rowCount) {
   const header = reader.uint32();
   const minimum = reader.sint32();
@@ -85,13 +88,20 @@ function readColumn(reader, rowCount) {
   return flags.map((hasValue) => (hasValue ? minimum + values.next().value : defaultChange));
 }
 
-function* readRows(view, bytes) {
-  for (const reader = createReader(bytes); reader.pos < reader.len;) {
-    const rows = readHandles(reader).map((handle) => [handle, { ...getState(view, handle) }]);
-    const fieldMask = reader.uint32();
+// Returns each element that has a packed row, with its new state.
+function* readBlocks(reader, tile) {
+  for (let first = 0; hasBytes(reader); first += ELEMENTS_PER_BLOCK) {
+    const { low, high } = reader.uint64();
+    const rows = [];
+    for (let bit = 0; bit < ELEMENTS_PER_BLOCK; bit++) {
+      if (((bit < 32 ? low : high) >>> bit % 32) & 1) rows.push([first + bit, { ...getBase(tile, first + bit) }]);
+    }
+    if (rows.length === 0) continue;
+    const columns = readPart(reader);
+    const fieldMask = columns.uint32();
     ROW_FIELDS.forEach(([field, applyChange], bit) => {
       if (!(fieldMask & (1 << bit))) return;
-      readColumn(reader, rows.length).forEach((change, row) => {
+      readColumn(columns, rows.length).forEach((change, row) => {
         const [, state] = rows[row];
         state[field] = applyChange(state[field], change);
       });
@@ -100,40 +110,94 @@ function* readRows(view, bytes) {
   }
 }
 
-function getState(view, handle) {
-  if (!view.has(handle)) throw new Error(`a frame changes the unused handle ${handle}`);
-  return view.get(handle);
+function getBase(tile, element) {
+  if (!tile[element]) throw new Error(`a frame changes the unused element ${element}`);
+  return tile[element];
+}
+
+// Returns the new states, and adds the ids of the objects that leave `tile` to `departedIds`.
+function readTileUpdate(reader, tile, departedIds) {
+  const states = [];
+  for (const base of tile.splice(reader.uint32())) if (base) departedIds.add(base.id);
+  for (let editCount = reader.uint32(); editCount > 0; editCount--) {
+    const header = reader.uint32();
+    const [element, type] = [header >>> 2, header & 3];
+    if (type !== 2 && tile[element]) departedIds.add(tile[element].id);
+    if (type === 0) tile[element] = undefined;
+    else states.push((tile[element] = type === 1 ? readRecord(reader) : readRow(reader, getBase(tile, element))));
+  }
+  for (const [element, state] of readBlocks(reader, tile)) states.push((tile[element] = state));
+  return states;
 }
 
 export class ViewDecoder {
-  #view = new Map(); // By handle.
+  #tiles = [];
+  #view = new Map(); // By id.
+  #ownGroup = [];
+  #viewpoint;
 
   // Returns the frame's `removals`, as ids, and its `updates`, as { isEntry, state }.
   decodeFrame(frame) {
-    const view = this.#view;
-    if (frame.welcome) view.clear();
-    const removals = moveHandles(view, frame);
+    if (frame.welcome) {
+      this.#tiles = [];
+      this.#view.clear();
+    }
+    const previousViewpoint = this.#viewpoint;
+    const { states, leavingIds } = this.#readSections(createReader(Buffer.from(frame.view ?? "", "base64")));
     const updates = [];
-    const [records, rows] = [frame.records, frame.rows].map((text) =>
-      Buffer.from(text ?? "", "base64"),
-    );
-    const handlesWithoutRow = new Set();
-    for (const changes of [readRecords(records), readRows(view, rows)]) {
-      for (const [handle, state] of changes) {
-        if (state.id === undefined) {
-          const { public_state, links } = state;
-          view.set(handle, { ...getState(view, handle), public_state, links });
-          handlesWithoutRow.add(handle);
-          continue;
-        }
-        handlesWithoutRow.delete(handle);
-        updates.push({ isEntry: !view.has(handle), state });
-        view.set(handle, state);
+    const showState = (state) => {
+      const shown = this.#view.get(state.id);
+      if (!this.#isInRange(state, shown ? "exit" : "entry")) {
+        if (shown) leavingIds.add(state.id);
+      } else if (!shown || !hasSameFields(shown, state) || !hasSameDetails(shown, state)) {
+        // Any other repeated or lower tick is an update, which the checks report.
+        updates.push({ isEntry: !shown, state });
+        this.#view.set(state.id, state);
+      }
+    };
+    states.forEach(showState);
+    if (this.#viewpoint !== previousViewpoint) {
+      this.#view.forEach(showState);
+      for (const base of this.#tiles.flat()) if (base && !this.#view.has(base.id)) showState(base);
+    }
+    return { updates, removals: [...leavingIds].filter((id) => !this.#isOwnMember(id) && this.#view.delete(id)) };
+  }
+
+  #readSections(reader) {
+    const states = [];
+    const departedIds = new Set();
+    const removedIds = [];
+    while (hasBytes(reader)) {
+      const header = reader.uint32();
+      const [tile, type] = [(this.#tiles[header >>> 3] ??= []), header & 7];
+      const section = readPart(reader);
+      const readTier = () => ({ entry: section.uint32(), exit: section.uint32() });
+      if (type === 0) states.push(...readTileUpdate(section, tile, departedIds));
+      while (type === 1 && hasBytes(section)) states.push(readRow(section, getBase(tile, section.uint32())));
+      if (type === 2) states.push(readRecord(section));
+      if (type === 3) removedIds.push(readId(section));
+      if (type === 4) this.#viewpoint = { x: section.sint32(), y: section.sint32(), z: section.sint32(), mid: readTier(), far: readTier() };
+      if (type === 5) {
+        for (this.#ownGroup = []; hasBytes(section);) this.#ownGroup.push(readRecord(section));
+        states.push(...this.#ownGroup);
+      }
+      while (type === 6 && hasBytes(section)) {
+        const index = section.uint32();
+        states.push((this.#ownGroup[index] = readRow(section, getBase(this.#ownGroup, index))));
       }
     }
-    // Such an update repeats its tick, which the checks report.
-    for (const handle of handlesWithoutRow) updates.push({ isEntry: false, state: view.get(handle) });
-    return { updates, removals };
+    for (const { id } of states) departedIds.delete(id);
+    return { states, leavingIds: new Set([...departedIds, ...removedIds]) };
+  }
+
+  #isOwnMember(id) {
+    return this.#ownGroup.some((member) => member.id === id);
+  }
+
+  #isInRange(state, radius) {
+    const { x, y, z, mid, far } = this.#viewpoint;
+    const limit = (state.has_far_tier ? far : mid)[radius];
+    return (state.x - x) ** 2 + (state.y - y) ** 2 + (state.z - z) ** 2 <= limit ** 2 || this.#isOwnMember(state.id);
   }
 }
 
