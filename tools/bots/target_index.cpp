@@ -28,10 +28,10 @@ std::vector<const proto::Object*> list_indexed_objects(const GeneratedWorld& wor
 
 }  // namespace
 
-TargetIndex::TargetIndex(const GeneratedWorld& world) {
-  const std::vector<const proto::Object*> objects = list_indexed_objects(world);
-  entries_ = std::vector<Entry>(objects.size());
-  positions_ = std::vector<AtomicPoint>(objects.size());
+TargetIndex::TargetIndex(const GeneratedWorld& world) : TargetIndex(list_indexed_objects(world)) {}
+
+TargetIndex::TargetIndex(const std::vector<const proto::Object*>& objects)
+    : entries_(objects.size()), positions_(objects.size()) {
   for (std::size_t index = 0; index < objects.size(); ++index) {
     const proto::Object& object = *objects[index];
     proto::PublicState state;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/containers.h"
+#include "tools/bots/shared_array.h"
 #include "tools/world/world_generator.h"
 
 namespace nimbara::bench {
@@ -72,10 +73,12 @@ class TargetIndex {
     AtomicPoint velocity_mps;
   };
 
+  explicit TargetIndex(const std::vector<const proto::Object*>& objects);
+
   [[nodiscard]] Target make_target(std::size_t index) const;
 
-  std::vector<Entry> entries_;          // Ordered by kind.
-  std::vector<AtomicPoint> positions_;  // Parallel to entries_, and compact for linear searches.
+  SharedArray<Entry> entries_;          // Ordered by kind.
+  SharedArray<AtomicPoint> positions_;  // Parallel to entries_, and compact for linear searches.
   HashMap<ObjectId, std::size_t> indexes_by_id_;
 };
 

@@ -1,4 +1,4 @@
-// Finds a bot's targets: in its view, or with run.light_bots in what the bots of the process
+// Finds a bot's targets: in its view, or with run.light_bots in what the other bots
 // publish. Sampled bots then use the latter too, so that their choices don't reveal them.
 #pragma once
 

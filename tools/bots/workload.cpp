@@ -47,6 +47,7 @@ Workload::Workload(Scenario scenario)
       objects_by_kind_(proto::Kind_ARRAYSIZE),
       positions_(world_.players.size()),
       statuses_(world_.players.size()) {
+  start_time_[0] = Instant::max();
   for (const proto::Object& object : world_.world.objects()) {
     objects_by_kind_[object.data().kind()].push_back(ObjectId{object.id()});
   }
@@ -144,13 +145,13 @@ Point Workload::get_initial_position(ObjectId id) const {
 }
 
 double Workload::to_scenario_time(Instant time) const {
-  const Instant start_time = start_time_;
+  const Instant start_time = start_time_[0];
   return start_time == Instant::max() ? -never_s : to_seconds(time - start_time);
 }
 
 Instant Workload::to_instant(double time_s) const {
   constexpr double max_time_s = 2e9;
-  const Instant start_time = start_time_;
+  const Instant start_time = start_time_[0];
   if (start_time == Instant::max() || time_s > max_time_s) return Instant::max();
   // Rounds up, so that the scenario time of the result is not below time_s.
   return start_time + from_seconds(std::max(time_s, -max_time_s)) + 1us;
@@ -247,7 +248,7 @@ proto::PartitionMap Workload::get_partitions() const {
 HarnessRecord Workload::make_harness_record() const {
   const RunSettings& run = scenario_.run;
   HarnessRecord record{.initial_world = world_.world,
-                       .load_start_time = start_time_,
+                       .load_start_time = start_time_[0],
                        .load_end_time = to_instant(run.duration_s),
                        .drain_end_time = to_instant(run.duration_s + run.drain_s)};
   for (const Zone& zone : scenario_.zones) {

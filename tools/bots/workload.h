@@ -32,7 +32,7 @@ struct BurstPlan {
 
 enum class PlayerStatus : std::uint8_t { offline, uncoupled, coupled };
 
-// Thread-safe.
+// Thread-safe. A forked child shares time 0, the targets, and the players' positions and statuses.
 class Workload {
  public:
   // Generates the scenario's world.
@@ -54,7 +54,7 @@ class Workload {
   [[nodiscard]] bool is_player(ObjectId id) const { return player_characters_.contains(id); }
 
   // Sets time 0, which should be at least 100 ms ahead so that every bot notices it in time.
-  void start_load(Instant start_time) { start_time_ = start_time; }
+  void start_load(Instant start_time) { start_time_[0] = start_time; }
   // Returns the scenario time in seconds: -infinity until start_load.
   [[nodiscard]] double to_scenario_time(Instant time) const;
   // Returns Instant::max() for never_s and until start_load.
@@ -66,7 +66,7 @@ class Workload {
   [[nodiscard]] Point get_position(std::size_t player_index) const;
   [[nodiscard]] Point get_centroid(const std::string& cohort) const;
   void publish_status(std::size_t player_index, PlayerStatus status);
-  // The players of other processes are offline.
+  // The players of other shares are offline.
   [[nodiscard]] PlayerStatus get_status(std::size_t player_index) const {
     return statuses_[player_index];
   }
@@ -103,9 +103,9 @@ class Workload {
   std::vector<BurstPlan> burst_plans_;
   std::vector<std::size_t> local_players_;
 
-  std::atomic<Instant> start_time_ = Instant::max();
-  std::vector<AtomicPoint> positions_;
-  std::vector<std::atomic<PlayerStatus>> statuses_;
+  SharedArray<std::atomic<Instant>> start_time_{1};
+  SharedArray<AtomicPoint> positions_;
+  SharedArray<std::atomic<PlayerStatus>> statuses_;
   mutable std::mutex status_mutex_;  // Guards the members below.
   HashMap<ObjectId, Point> npc_positions_;
   std::map<std::string, Point> npc_centroids_;  // By directed placement.

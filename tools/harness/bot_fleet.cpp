@@ -3,12 +3,15 @@
 #include <fmt/core.h>
 #include <sys/resource.h>
 
+#include "auth/token.h"
 #include "tools/harness/downlink_limiter.h"
+#include "tools/harness/gateway_certificate.h"
 
 namespace nimbara::bench {
 namespace {
 
 constexpr std::size_t bots_per_sampled_observer = 10;
+constexpr Duration token_lifetime = 24h * 365;
 
 // A bot has an active and a standby connection.
 void check_descriptor_limit(std::size_t bot_count) {
@@ -32,10 +35,19 @@ std::vector<bool> draw_sample(std::size_t bot_count) {
 
 }  // namespace
 
+FleetOptions make_fleet_options(const ClusterDirectory& directory,
+                                std::vector<std::size_t> player_indexes,
+                                const std::vector<int>& cpus) {
+  const std::size_t bot_count = player_indexes.size();
+  return {.player_indexes = std::move(player_indexes),
+          .gateway_addresses = directory.load_deployment().gateway_addresses,
+          .gateway_authority_file = find_gateway_authority_file(directory),
+          .token_secret = directory.load_credentials(Role::administrator).token_secret,
+          .thread_cpus = divide_generator_cpus(cpus, bot_count).bot_thread_cpus};
+}
+
 BotFleet::BotFleet(Workload& workload, const FleetOptions& options)
-    : gateway_count_(options.gateway_addresses.size()),
-      cores_(divide_generator_cpus(options.cpus, options.player_indexes.size())),
-      threads_(cores_.bot_thread_cpus.size()) {
+    : gateway_count_(options.gateway_addresses.size()), threads_(options.thread_cpus.size()) {
   const std::size_t bot_count = options.player_indexes.size();
   check_descriptor_limit(bot_count);
   const Scenario& scenario = workload.get_scenario();
@@ -47,9 +59,10 @@ BotFleet::BotFleet(Workload& workload, const FleetOptions& options)
   const std::vector<bool> is_sampled = draw_sample(bot_count);
   for (std::size_t index = 0; index < bot_count; ++index) {
     const std::size_t player_index = options.player_indexes[index];
-    const std::string token =
-        options.issue_token(workload.get_world().players[player_index].account,
-                            needs_privilege(workload, player_index));
+    const std::string token = sign_token(
+        {workload.get_world().players[player_index].account,
+         WallTime::clock::now() + token_lifetime, needs_privilege(workload, player_index)},
+        options.token_secret);
     BotThread& thread = threads_[index % threads_.size()];
     net::Host& host =
         thread.add_host({.gateway_authority_file = options.gateway_authority_file,
@@ -63,20 +76,22 @@ BotFleet::BotFleet(Workload& workload, const FleetOptions& options)
     thread.add_bot(host, *bots_.back());
   }
   for (std::size_t index = 0; index < threads_.size(); ++index) {
-    threads_[index].start(cores_.bot_thread_cpus[index]);
+    threads_[index].start(options.thread_cpus[index]);
   }
 }
 
 BotFleet::~BotFleet() = default;
 
-std::size_t BotFleet::count_ready_bots() const {
-  return std::ranges::count_if(bots_, &Bot::is_ready);
-}
-
-std::size_t BotFleet::count_connection_changes() const {
-  std::size_t count = 0;
-  for (const BotThread& thread : threads_) count += thread.get_connection_change_count();
-  return count;
+FleetStatus BotFleet::get_status() const {
+  FleetStatus status{bots_.size()};
+  for (const auto& bot : bots_) {
+    status.ready_count += bot->is_ready() ? 1 : 0;
+    status.online_count += bot->get_gateway_index() ? 1 : 0;
+  }
+  for (const BotThread& thread : threads_) {
+    status.connection_change_count += thread.get_connection_change_count();
+  }
+  return status;
 }
 
 std::vector<std::size_t> BotFleet::count_sessions() const {

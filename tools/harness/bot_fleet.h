@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "operations/launcher/local_cluster.h"
 #include "tools/bots/bot.h"
 #include "tools/harness/bot_thread.h"
 #include "tools/harness/core_plan.h"
@@ -11,17 +12,32 @@
 
 namespace nimbara::bench {
 
-// Returns a signed token for `account`.
-using TokenIssuer = std::function<std::string(const std::string& account, bool is_privileged)>;
-
 struct FleetOptions {
   std::vector<std::size_t> player_indexes;
   std::vector<std::string> gateway_addresses;
   std::filesystem::path gateway_authority_file;  // As in net::HostOptions.
-  TokenIssuer issue_token;
+  std::string token_secret;
   bool records_history = true;
   bool is_talkative = false;
-  std::vector<int> cpus = get_available_cpus();  // See divide_generator_cpus.
+  std::vector<std::vector<int>> thread_cpus;  // As GeneratorCores::bot_thread_cpus.
+};
+
+// Returns the options with which those players join the cluster of `directory` from `cpus`.
+[[nodiscard]] FleetOptions make_fleet_options(const ClusterDirectory& directory,
+                                              std::vector<std::size_t> player_indexes,
+                                              const std::vector<int>& cpus);
+
+struct FleetStatus {
+  std::size_t bot_count = 0;
+  std::size_t ready_count = 0;
+  std::size_t online_count = 0;
+  std::size_t connection_change_count = 0;
+
+  [[nodiscard]] FleetStatus operator+(const FleetStatus& other) const {
+    return {bot_count + other.bot_count, ready_count + other.ready_count,
+            online_count + other.online_count,
+            connection_change_count + other.connection_change_count};
+  }
 };
 
 class BotFleet {
@@ -30,9 +46,7 @@ class BotFleet {
   BotFleet(Workload& workload, const FleetOptions& options);
   ~BotFleet();
 
-  [[nodiscard]] std::size_t get_bot_count() const { return bots_.size(); }
-  [[nodiscard]] std::size_t count_ready_bots() const;
-  [[nodiscard]] std::size_t count_connection_changes() const;
+  [[nodiscard]] FleetStatus get_status() const;
   // Returns the number of sessions that each gateway serves.
   [[nodiscard]] std::vector<std::size_t> count_sessions() const;
   // Requires a degrade_network fault in the scenario.
@@ -50,7 +64,6 @@ class BotFleet {
   TcpProxy downlink_proxy_;
   ClientLinksByAddress gateway_links_;
   std::vector<std::unique_ptr<Bot>> bots_;
-  GeneratorCores cores_;
   std::vector<BotThread> threads_;  // Last, so that they end first.
 };
 

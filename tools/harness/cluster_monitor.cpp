@@ -2,11 +2,9 @@
 
 #include <fmt/format.h>
 
-#include <numeric>
 #include <thread>
 #include <utility>
 
-#include "auth/token.h"
 #include "net/wall_clock_offset.h"
 #include "tools/harness/interruption.h"
 #include "tools/harness/progress.h"
@@ -17,7 +15,6 @@ namespace {
 constexpr Duration setup_poll_interval = 100ms;
 constexpr Duration status_timeout = 500ms;
 constexpr Duration final_read_timeout = 5s;
-constexpr Duration token_lifetime = 72h;
 // A world may be too small to give every node an area. The setup then continues once the map has
 // been unchanged for this long.
 constexpr Duration map_stability_duration = 3s;
@@ -32,11 +29,6 @@ std::size_t count_owners(const proto::Status& status) {
   });
 }
 
-std::size_t count_online_bots(const BotFleet& fleet) {
-  const std::vector<std::size_t> session_counts = fleet.count_sessions();
-  return std::reduce(session_counts.begin(), session_counts.end());
-}
-
 proto::PartitionMap get_partition_map(const proto::Status& status) {
   proto::PartitionMap map;
   for (const auto& entry : status.partitions()) *map.add_partitions() = entry.partition();
@@ -45,14 +37,15 @@ proto::PartitionMap get_partition_map(const proto::Status& status) {
 
 // A bot dials its standby and the advised gateways after its login. Thousands of those TLS
 // handshakes would delay the sends of the first seconds of the load.
-void wait_for_stable_connections(const BotFleet& fleet) {
+void wait_for_stable_connections(const std::function<FleetStatus()>& get_fleet_status) {
   const Instant deadline = Instant::clock::now() + max_connection_wait;
-  const std::size_t max_change_count = fleet.get_bot_count() / bots_per_stable_connection_change;
+  const std::size_t max_change_count =
+      get_fleet_status().bot_count / bots_per_stable_connection_change;
   while (Instant::clock::now() < deadline) {
-    const std::size_t previous_count = fleet.count_connection_changes();
+    const std::size_t previous_count = get_fleet_status().connection_change_count;
     std::this_thread::sleep_for(connection_stability_duration);
     throw_if_interrupted();
-    if (fleet.count_connection_changes() - previous_count <= max_change_count) return;
+    if (get_fleet_status().connection_change_count - previous_count <= max_change_count) return;
   }
   print_progress("warning", fmt::format("the bots still change their connections after {} s",
                                         to_seconds(max_connection_wait)));
@@ -70,21 +63,10 @@ ClusterMonitor::ClusterMonitor(Workload& workload, const ShardAddresses& shard_a
                                const net::Credentials& administrator_credentials,
                                std::function<void()> check_setup)
     : workload_(workload),
-      token_secret_(administrator_credentials.token_secret),
       check_setup_(std::move(check_setup)),
       status_client_(shard_addresses, administrator_credentials),
       setup_deadline_(Instant::clock::now() +
                       from_seconds(workload.get_scenario().run.setup_timeout_s)) {}
-
-FleetOptions ClusterMonitor::make_fleet_options(std::vector<std::string> gateway_addresses) const {
-  FleetOptions options{.gateway_addresses = std::move(gateway_addresses)};
-  options.player_indexes.resize(workload_.get_world().players.size());
-  std::iota(options.player_indexes.begin(), options.player_indexes.end(), 0);
-  options.issue_token = [secret = token_secret_](const std::string& account, bool is_privileged) {
-    return sign_token({account, WallTime::clock::now() + token_lifetime, is_privileged}, secret);
-  };
-  return options;
-}
 
 std::optional<proto::Status> ClusterMonitor::fetch_shard_status(ShardId shard) {
   return status_client_.get_client(shard).fetch_status({}, status_timeout);
@@ -104,7 +86,7 @@ std::size_t ClusterMonitor::refresh_status() {
   return silent_count;
 }
 
-void ClusterMonitor::print_load_progress(const BotFleet& fleet) {
+void ClusterMonitor::print_load_progress(const FleetStatus& fleet) {
   const bool is_draining =
       workload_.to_scenario_time(Instant::clock::now()) >= workload_.get_scenario().run.duration_s;
   const std::size_t silent_count = refresh_status();
@@ -116,7 +98,7 @@ void ClusterMonitor::print_load_progress(const BotFleet& fleet) {
                         workload_.get_scenario().deployment.shard_count,
                         to_milliseconds(status_timeout));
   print_progress(workload_, fmt::format("{}: {} players online, {}", is_draining ? "drain" : "load",
-                                        count_online_bots(fleet), cluster));
+                                        fleet.online_count, cluster));
 }
 
 void ClusterMonitor::prepare_phases(Range window_s) {
@@ -173,15 +155,16 @@ void ClusterMonitor::wait_for_nodes() {
                                       count_owners(status_), node_count, status_.object_count()));
 }
 
-void ClusterMonitor::wait_for_bots(const BotFleet& fleet) {
+void ClusterMonitor::wait_for_bots(const std::function<FleetStatus()>& get_fleet_status) {
   wait_during_setup([&]() -> std::string {
-    if (fleet.count_ready_bots() == fleet.get_bot_count()) return "";
+    const FleetStatus fleet = get_fleet_status();
+    if (fleet.ready_count == fleet.bot_count) return "";
     return fmt::format("of {} bots, {} are online and {} are ready, with their group boarded",
-                       fleet.get_bot_count(), count_online_bots(fleet), fleet.count_ready_bots());
+                       fleet.bot_count, fleet.online_count, fleet.ready_count);
   });
-  if (workload_.get_scenario().run.has_light_bots) wait_for_stable_connections(fleet);
+  if (workload_.get_scenario().run.has_light_bots) wait_for_stable_connections(get_fleet_status);
   refresh_status();
-  print_progress("setup", fmt::format("{} bots are ready", fleet.get_bot_count()));
+  print_progress("setup", fmt::format("{} bots are ready", get_fleet_status().bot_count));
 }
 
 }  // namespace nimbara::bench

@@ -20,16 +20,13 @@ class ClusterMonitor {
       Workload& workload, const ShardAddresses& shard_addresses,
       const net::Credentials& administrator_credentials, std::function<void()> check_setup = [] {});
 
-  // Returns the options for every player of the workload.
-  [[nodiscard]] FleetOptions make_fleet_options(std::vector<std::string> gateway_addresses) const;
-
   // Both throw std::runtime_error after setup_timeout_s or a signal.
   void wait_for_nodes();
-  void wait_for_bots(const BotFleet& fleet);
+  void wait_for_bots(const std::function<FleetStatus()>& get_fleet_status);
 
   // Returns the status of the leader of `shard`, without objects, if it answers in time.
   [[nodiscard]] std::optional<proto::Status> fetch_shard_status(ShardId shard);
-  void print_load_progress(const BotFleet& fleet);
+  void print_load_progress(const FleetStatus& fleet);
   // Publishes the positions of NPCs if a movement phase that needs them starts in `window_s`.
   void prepare_phases(Range window_s);
   // Returns HarnessRecord::final_reads.
@@ -42,7 +39,6 @@ class ClusterMonitor {
   void wait_during_setup(const std::function<std::string()>& get_obstacle);
 
   Workload& workload_;
-  std::string token_secret_;
   std::function<void()> check_setup_;
   CityStatusClient status_client_;
   Instant setup_deadline_;

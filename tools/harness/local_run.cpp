@@ -3,10 +3,12 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <numeric>
 #include <thread>
 #include <utility>
 
 #include "net/address.h"
+#include "tools/harness/bot_processes.h"
 #include "tools/harness/cluster_monitor.h"
 #include "tools/harness/core_plan.h"
 #include "tools/harness/dump_processes.h"
@@ -27,6 +29,12 @@ std::filesystem::path get_timing_file(const ClusterDirectory& directory, Process
   return directory.get_log_file(get_process_name(id)).replace_extension("timing");
 }
 
+std::vector<std::size_t> list_all_players(const Workload& workload) {
+  std::vector<std::size_t> indexes(workload.get_world().players.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  return indexes;
+}
+
 class ClusterRun {
  public:
   ClusterRun(Workload& workload, const std::filesystem::path& executable,
@@ -38,6 +46,10 @@ class ClusterRun {
         affinity_(
             divide_generator_cpus(cores_.get_generator_cpus(), workload.get_world().players.size())
                 .harness_cpus),
+        bot_processes_(
+            workload,
+            make_fleet_options(directory, list_all_players(workload), cores_.get_generator_cpus()),
+            directory.get_root()),
         proxy_(directory.load_deployment().replica_addresses, scenario_.seed),
         machines_(scenario_, directory),
         cluster_(
@@ -56,15 +68,14 @@ class ClusterRun {
     cluster_.start_all();
     initial_executable_.clear();
     monitor_.wait_for_nodes();
-    FleetOptions options = monitor_.make_fleet_options(cluster_.get_deployment().gateway_addresses);
-    options.gateway_authority_file = find_gateway_authority_file(cluster_.get_directory());
-    options.cpus = cores_.get_generator_cpus();
-    BotFleet fleet(workload_, options);
-    monitor_.wait_for_bots(fleet);
+    bot_processes_.start_bots();
+    BotFleet fleet(workload_, bot_processes_.get_own_options());
+    monitor_.wait_for_bots([&] { return fleet.get_status() + bot_processes_.get_status(); });
     workload_.start_load(Instant::clock::now() + load_start_delay);
     HarnessRecord& record = outcome_.history.harness = workload_.make_harness_record();
     FaultInjector injector(workload_, cluster_, proxy_, machines_, fleet);
     monitor_load(fleet, injector);
+    bot_processes_.request_stop();
     outcome_.history.clients = fleet.stop_and_take_histories();
     record.faults = injector.finish();
     record.final_reads = monitor_.fetch_final_reads();
@@ -72,6 +83,8 @@ class ClusterRun {
                       std::back_inserter(outcome_.crashes));
     collect_crashes(&injector);
     cluster_.stop_all();
+    std::ranges::move(bot_processes_.take_histories(),
+                      std::back_inserter(outcome_.history.clients));
     for (const ProcessId id : list_server_processes(cluster_)) {
       const std::filesystem::path file = get_timing_file(cluster_.get_directory(), id);
       if (std::filesystem::exists(file)) outcome_.timing_files.push_back(file);
@@ -109,10 +122,7 @@ class ClusterRun {
       std::this_thread::sleep_until(time);
       throw_if_interrupted();
       record.resource_samples.push_back(sampler.take_sample());
-      record.resource_samples.back().processes.push_back(
-          {{Role::administrator, 0, generator_process_name},
-           read_cpu_time(::getpid()).value_or(Duration{}),
-           read_resident_byte_count(::getpid())});
+      record.resource_samples.back().processes.push_back(sample_generator());
       operations_.advance_load(record.resource_samples.back());
       collect_crashes(&injector);
       monitor_.prepare_phases({workload_.to_scenario_time(time + sample_interval),
@@ -120,9 +130,20 @@ class ClusterRun {
       if (time < progress_time) continue;
       progress_time += progress_interval;
       record.clock_samples.push_back(sample_clocks());
-      monitor_.print_load_progress(fleet);
+      monitor_.print_load_progress(fleet.get_status() + bot_processes_.get_status());
     }
     std::this_thread::sleep_until(record.drain_end_time);
+  }
+
+  [[nodiscard]] ResourceSample::ProcessUsage sample_generator() const {
+    ResourceSample::ProcessUsage usage{{Role::administrator, 0, generator_process_name}};
+    std::vector<pid_t> pids = bot_processes_.list_pids();
+    pids.push_back(::getpid());
+    for (const pid_t pid : pids) {
+      usage.cpu_time += read_cpu_time(pid).value_or(Duration{});
+      usage.resident_byte_count += read_resident_byte_count(pid);
+    }
+    return usage;
   }
 
   void collect_crashes(const FaultInjector* injector) {
@@ -142,6 +163,7 @@ class ClusterRun {
   const Scenario& scenario_;
   CorePlan cores_;
   ScopedAffinity affinity_;
+  BotProcesses bot_processes_;  // It forks, so it precedes the members that start threads.
   LinkProxy proxy_;
   MachineFaults machines_;
   LocalCluster cluster_;

@@ -5,7 +5,6 @@
 #include <thread>
 
 #include "tools/harness/cluster_monitor.h"
-#include "tools/harness/gateway_certificate.h"
 #include "tools/harness/interruption.h"
 #include "tools/harness/progress.h"
 #include "tools/harness/target_resolver.h"
@@ -80,7 +79,7 @@ void monitor_load(ClusterMonitor& monitor, const BotFleet& fleet,
     if (time >= progress_time) {
       progress_time += progress_interval;
       record.clock_samples.push_back(sample_clocks());
-      monitor.print_load_progress(fleet);
+      monitor.print_load_progress(fleet.get_status());
     }
     std::this_thread::sleep_until(std::min(time + sample_interval, record.drain_end_time));
   }
@@ -127,14 +126,13 @@ History run_bots(Workload& workload, const ClusterDirectory& directory,
   ClusterMonitor monitor(workload, deployment.list_shard_addresses(),
                          directory.load_credentials(Role::administrator));
   monitor.wait_for_nodes();
-  FleetOptions options = monitor.make_fleet_options(deployment.gateway_addresses);
-  options.gateway_authority_file = find_gateway_authority_file(directory);
   workload.set_local_players(player_indexes);
-  options.player_indexes = std::move(player_indexes);
+  const std::vector<int> cpus = get_available_cpus();
+  const FleetOptions options = make_fleet_options(directory, std::move(player_indexes), cpus);
   const ScopedAffinity affinity(
-      divide_generator_cpus(options.cpus, options.player_indexes.size()).harness_cpus);
+      divide_generator_cpus(cpus, options.player_indexes.size()).harness_cpus);
   BotFleet fleet(workload, options);
-  monitor.wait_for_bots(fleet);
+  monitor.wait_for_bots([&] { return fleet.get_status(); });
   workload.start_load(choose_start_time(start_unix_time_s));
   History history{.harness = workload.make_harness_record()};
   monitor_load(monitor, fleet, deployment, is_first_share, history.harness);

@@ -1,10 +1,15 @@
 #include <gmock/gmock.h>
+#include <sys/wait.h>
 
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "net/files.h"
 #include "operations/launcher/deployment.h"
+#include "operations/launcher/process_spawner.h"
+#include "protocol/game.pb.h"
 #include "tests/support/error_matchers.h"
+#include "tests/support/report_checks.h"
 #include "tests/support/temporary_directory.h"
 #include "tests/system/bench/smoke_report.h"
 #include "tests/system/bench/test_scenario.h"
@@ -14,6 +19,7 @@
 #include "tools/harness/downlink_limiter.h"
 #include "tools/harness/link_proxy.h"
 #include "tools/harness/target_resolver.h"
+#include "tools/history/history.h"
 
 namespace nimbara::bench {
 namespace {
@@ -185,6 +191,49 @@ TEST(BenchCommandTest, HoldsSafetyPromisesAcrossDistrictBorder) {
   const nlohmann::json report = nlohmann::json::parse(std::ifstream(report_file));
   expect_correct_smoke_run(report, exit_code);
   EXPECT_EQ(report.at("metrics").at("server_crash_count"), 0);
+}
+
+TEST(BenchCommandTest, DividesBotsAmongProcessesUnderLowDescriptorLimit) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path scenario_file = directory.get_path() / "scenario.toml";
+  std::ofstream(scenario_file) << R"(format_version = 1
+name = "two_processes"
+seed = 1
+run = { duration_s = 4, drain_s = 5, light_bots = true }
+deployment = { simulation_node_count = 1, log_replica_count = 1, gateway_count = 2 }
+city = { width_m = 300, height_m = 300 }
+objects = { player_character = 100, item = 400 }
+inventory = { player_fraction = 1.0 }
+zones = [{ name = "square", center_m = [150, 150], radius_m = 4 }]
+cohorts = [{ name = "players", player_count = 100, spawn_zone = "square", move_input_hz = 5 }]
+actions = [{ cohorts = ["players"], window_s = [0, 4], rate_per_player_hz = 0.5, mix = { give = 1 } }]
+pass = { promises = "all" }
+)";
+  const std::filesystem::path log_file = directory.get_path() / "log";
+  ProcessSpawner spawner;
+  ::waitpid(
+      spawner.spawn_process(
+          {.arguments = {"/bin/sh", "-c", R"(ulimit -n 200 && exec "$0" "$@")", NIMBARA_EXECUTABLE,
+                         "bench", scenario_file, "--output-directory", directory.get_path()},
+           .log_file = log_file}),
+      nullptr, 0);
+  ASSERT_THAT(net::read_file(log_file), testing::HasSubstr("100 players online"));
+  expect_no_safety_violation(
+      nlohmann::json::parse(std::ifstream(directory.get_path() / "report.json")));
+
+  const History history = load_history(directory.get_path() / "history.bin");
+  ASSERT_EQ(history.clients.size(), 100);
+  EXPECT_EQ(std::ranges::count_if(history.clients, &ClientHistory::is_sampled), 10);
+  // Consecutive characters are in different processes.
+  int cross_process_count = 0;
+  for (const ClientHistory& client : history.clients) {
+    for (const ActionInput& input : client.actions) {
+      proto::Action action;
+      ASSERT_TRUE(action.ParseFromString(input.action));
+      cross_process_count += static_cast<int>((action.target() ^ to_number(client.character)) & 1U);
+    }
+  }
+  EXPECT_GT(cross_process_count, 50);
 }
 
 TEST(BenchCommandTest, NamesServerThatExitsDuringSetup) {

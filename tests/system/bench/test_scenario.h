@@ -27,7 +27,7 @@ inline constexpr const char* one_cohort_text =
 
 // `text` starts at line 14, after the cohort "players".
 inline Scenario make_scenario(const std::string& text) {
-  return parse_scenario(std::string(base_scenario_text) + one_cohort_text + text);
+  return parse_scenario(std::string(base_scenario_text).append(one_cohort_text).append(text));
 }
 
 }  // namespace nimbara::bench
