@@ -34,7 +34,9 @@ void RoundPublisher::send_frames(Instant now) {
   Environment& environment = context_.environment;
   context_.feeds.links.send_inputs();
   environment.flush_messages();
+  const Instant read_time = context_.feeds.links.get_urgent_read_time(now);
   for (; !remaining_connections_.empty(); remaining_connections_.pop_back()) {
+    if (now >= read_time) return;
     PlayerConnection& connection = *remaining_connections_.back();
     PlayerSession* session = connection.find_session();
     if (session == nullptr) continue;
