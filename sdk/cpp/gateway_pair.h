@@ -8,9 +8,9 @@
 #include "client.h"
 #include "gateway_chooser.h"
 #include "gateway_connection.h"
+#include "protocol/codec/resume_point.h"
 #include "redial_schedule.h"
 #include "redundant_connection.h"
-#include "resume_point.h"
 #include "switch_policy.h"
 
 namespace nimbara::sdk {

@@ -74,7 +74,9 @@ struct SimulateArguments {
   std::optional<ShardId> pinned_shard;
 };
 
-// Returns half of the CPUs in this process's affinity mask, from 1 to 4.
+// Returns the number of CPUs in this process's affinity mask.
+[[nodiscard]] std::size_t count_usable_cpus();
+// Returns half of those, from 1 to 8.
 [[nodiscard]] std::size_t get_default_thread_count();
 
 struct GatewayArguments {
@@ -85,7 +87,7 @@ struct GatewayArguments {
   bool allows_plaintext = false;
   GatewayLimits limits;
   net::DownloadLimits download_limits;
-  std::size_t thread_count = get_default_thread_count();
+  std::size_t thread_count = std::min(count_usable_cpus(), max_gateway_thread_count);
 };
 
 void run_log(const LogArguments& arguments);

@@ -134,11 +134,15 @@ void run_simulate(const SimulateArguments& arguments) {
           .pinned_shard = arguments.pinned_shard});
 }
 
-std::size_t get_default_thread_count() {
+std::size_t count_usable_cpus() {
   cpu_set_t cpus;
   // The call fails only if the machine has more CPUs than cpu_set_t holds.
-  if (::sched_getaffinity(0, sizeof cpus, &cpus) != 0) return max_default_thread_count;
-  return std::clamp<std::size_t>(CPU_COUNT(&cpus) / 2, 1, max_default_thread_count);
+  if (::sched_getaffinity(0, sizeof cpus, &cpus) != 0) return CPU_SETSIZE;
+  return CPU_COUNT(&cpus);
+}
+
+std::size_t get_default_thread_count() {
+  return std::clamp<std::size_t>(count_usable_cpus() / 2, 1, max_default_thread_count);
 }
 
 void run_gateway(const GatewayArguments& arguments) {
@@ -156,7 +160,7 @@ void run_gateway(const GatewayArguments& arguments) {
   net::DownloadServer download_server(level_catalog, arguments.download_limits);
   run_process<Gateway>(
       Role::gateway, arguments.access, {},
-      {.handshake_thread_count = arguments.thread_count,
+      {.handshake_thread_count = std::min(arguments.thread_count, get_default_thread_count()),
        .player_read_interval = gateway_read_interval},
       {.credentials = credentials,
        .listen_address = net::format_address(address),
@@ -170,7 +174,8 @@ void run_gateway(const GatewayArguments& arguments) {
           .limits = arguments.limits,
           .advertised_address = advertised_address,
           .name = net::is_wildcard(address) ? make_process_name() : net::format_address(address),
-          .level_catalog = level_catalog});
+          .level_catalog = level_catalog,
+          .max_thread_count = arguments.thread_count});
 }
 
 }  // namespace nimbara::cli

@@ -58,7 +58,8 @@ class StageHost {
   [[nodiscard]] virtual std::shared_ptr<SharedConnection> share_connection(
       ConnectionId connection) = 0;
 
-  // Call it in the handle_connect of an accepted peer link. No further event for it follows here.
+  // Call it in the handle_connect of an accepted peer link, or for a player link in a poll. No
+  // further event for the connection follows here.
   [[nodiscard]] virtual std::unique_ptr<ConnectionTransfer> release_connection(
       ConnectionId connection) = 0;
   // handle_connect follows, and then the messages that have arrived meanwhile.

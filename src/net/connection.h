@@ -56,8 +56,11 @@ class SocketTransfer : public ConnectionTransfer {
  public:
   // Call it once. setup.observer gets handle_established from a completion handler.
   [[nodiscard]] virtual std::shared_ptr<Connection> resume_connection(const ConnectionSetup& setup,
-                                                                      SenderPool& senders) = 0;
+                                                                      SenderPool& senders,
+                                                                      SocketPoller& poller) = 0;
   ConnectionId id{};
+  bool is_player = false;
+  std::shared_ptr<const void> accept_token;  // Of the host that has accepted the connection.
 };
 
 class Connection : public std::enable_shared_from_this<Connection> {
@@ -76,9 +79,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   [[nodiscard]] virtual std::optional<SegmentCounts> read_segment_counts() const { return {}; }
   // Returns null for a player link.
   [[nodiscard]] virtual ConcurrentSender make_concurrent_sender() { return {}; }
-  // These two return null for a player link. After the second, the object is closed.
+  // Returns null for a player link.
   [[nodiscard]] virtual std::shared_ptr<SharedConnection> make_shared_connection() { return {}; }
-  [[nodiscard]] virtual std::unique_ptr<SocketTransfer> start_transfer() { return {}; }
+  // Afterwards the object is closed.
+  [[nodiscard]] virtual std::unique_ptr<SocketTransfer> start_transfer() = 0;
   // Writes the queue and waits for the peer's close, for at most one second.
   void close();
 

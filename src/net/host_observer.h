@@ -6,7 +6,8 @@
 
 namespace nimbara::net {
 
-// Sees the timers and messages of a Host's process.
+// Sees the timers and messages of a Host's process. If that accepts players, its stages call the
+// same observer concurrently.
 class HostObserver {
  public:
   virtual ~HostObserver() = default;

@@ -45,7 +45,8 @@ struct PeerTransfer final : SocketTransfer {
     ::close(descriptor);
   }
   [[nodiscard]] std::shared_ptr<Connection> resume_connection(const ConnectionSetup& setup,
-                                                              SenderPool& senders) override;
+                                                              SenderPool& senders,
+                                                              SocketPoller& /*poller*/) override;
 
   asio::ip::tcp protocol = asio::ip::tcp::v4();
   int descriptor = -1;
@@ -234,7 +235,8 @@ class PeerConnection final : public Connection {
 };
 
 std::shared_ptr<Connection> PeerTransfer::resume_connection(const ConnectionSetup& setup,
-                                                            SenderPool& senders) {
+                                                            SenderPool& senders,
+                                                            SocketPoller& /*poller*/) {
   auto connection = std::make_shared<PeerConnection>(setup, senders, /*tls_context=*/nullptr);
   connection->finish_transfer(*this);
   return connection;

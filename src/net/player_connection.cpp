@@ -1,7 +1,9 @@
 // After the handshake the socket moves from Asio to the SocketPoller, and a message costs one
 // system call in each direction.
 #include <sys/socket.h>
+#include <unistd.h>
 
+#include <boost/asio/post.hpp>
 #include <random>
 
 #include "core/limits.h"
@@ -19,9 +21,26 @@ constexpr TcpLimits player_limits{.acknowledgement_timeout = 60s, .max_unsent_by
 // About 4 days at the downlink limit. A client whose TLS library lacks key updates then reconnects.
 constexpr std::size_t max_byte_count_per_key = std::size_t{64} << 30U;
 
+// An accepted link between two loops.
+struct PlayerTransfer final : SocketTransfer {
+  ~PlayerTransfer() override {
+    if (descriptor >= 0) ::close(descriptor);
+  }
+  [[nodiscard]] std::shared_ptr<Connection> resume_connection(const ConnectionSetup& setup,
+                                                              SenderPool& senders,
+                                                              SocketPoller& poller) override;
+
+  int descriptor = -1;
+  std::unique_ptr<TlsSession> tls;
+  std::optional<FrameDecoder> decoder;
+  std::optional<std::string> ping_payload;
+  std::string output;
+};
+
 class PlayerConnection final : public Connection, public PolledSocket, private FrameHandler {
  public:
-  PlayerConnection(const ConnectionSetup& setup, SocketPoller& poller, HandshakePool& handshakes,
+  // `handshakes` is null for a connection that finishes a transfer.
+  PlayerConnection(const ConnectionSetup& setup, SocketPoller& poller, HandshakePool* handshakes,
                    OpenSslPointer<SSL_CTX> tls_context)
       : Connection(setup, player_limits),
         poller_(poller),
@@ -43,6 +62,38 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
     return read_tcp_info(descriptor_);
   }
 
+  [[nodiscard]] std::unique_ptr<SocketTransfer> start_transfer() override {
+    flush();
+    auto transfer = std::make_unique<PlayerTransfer>();
+    poller_.remove_socket(descriptor_);
+    transfer->descriptor = std::exchange(descriptor_, -1);
+    transfer->tls = std::move(tls_);
+    transfer->decoder = std::move(decoder_);
+    transfer->ping_payload = std::move(ping_payload_);
+    transfer->output = output_.substr(written_byte_count_);
+    abandon_connection();
+    return transfer;
+  }
+
+  // The poller gets the socket only in the handler, so that no message precedes handle_established.
+  // It then reports the socket if it is readable or writable.
+  void finish_transfer(PlayerTransfer& transfer) {
+    tls_ = std::move(transfer.tls);
+    decoder_ = std::move(transfer.decoder);
+    decoder_->set_handler(*this);
+    ping_payload_ = std::move(transfer.ping_payload);
+    output_ = std::move(transfer.output);
+    is_write_blocked_ = !output_.empty();
+    ErrorCode error;  // Asio only closes the socket, so the protocol is irrelevant.
+    socket_.assign(asio::ip::tcp::v4(), transfer.descriptor, error);
+    if (!error) transfer.descriptor = -1;
+    asio::post(socket_.get_executor(), make_handler([this, error] {
+                 if (const ErrorCode cause = error ? error : transfer_socket())
+                   return fail(cause.message());
+                 report_established({});
+               }));
+  }
+
  private:
   void start_handshake(const Address* dialled_address) override {
     const bool is_client = dialled_address != nullptr;
@@ -52,7 +103,7 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
     if (tls_context_ != nullptr)
       tls_ = std::make_unique<TlsSession>(*tls_context_, dialled_address, max_byte_count_per_key);
     const auto submit_step = [this](HandshakeStep step) {
-      latest_step_id_ = handshakes_.submit_step(std::move(step), latest_step_id_.has_value());
+      latest_step_id_ = handshakes_->submit_step(std::move(step), latest_step_id_.has_value());
     };
     start_websocket_handshake(socket_, tls_.get(), dialled_address, submit_step,
                               make_handler([this, is_client](HandshakeResult result) {
@@ -91,7 +142,7 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
     if (descriptor_ >= 0) {
       poller_.close_socket(descriptor_);
     } else if (latest_step_id_) {
-      handshakes_.cancel_step(*latest_step_id_);
+      handshakes_->cancel_step(*latest_step_id_);
     }
   }
 
@@ -184,8 +235,8 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
   }
 
   SocketPoller& poller_;
-  HandshakePool& handshakes_;
   DownloadServer* download_server_;
+  HandshakePool* handshakes_;
   std::optional<HandshakePool::StepId> latest_step_id_;
   OpenSslPointer<SSL_CTX> tls_context_;
   std::unique_ptr<TlsSession> tls_;  // Null for ws://.
@@ -200,12 +251,21 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
   std::optional<std::string> ping_payload_;  // Of the latest ping that has no pong yet.
 };
 
+std::shared_ptr<Connection> PlayerTransfer::resume_connection(const ConnectionSetup& setup,
+                                                              SenderPool& /*senders*/,
+                                                              SocketPoller& poller) {
+  auto connection = std::make_shared<PlayerConnection>(setup, poller, /*handshakes=*/nullptr,
+                                                       /*tls_context=*/nullptr);
+  connection->finish_transfer(*this);
+  return connection;
+}
+
 }  // namespace
 
 std::shared_ptr<Connection> make_player_connection(const ConnectionSetup& setup,
                                                    SocketPoller& poller, HandshakePool& handshakes,
                                                    OpenSslPointer<SSL_CTX> tls_context) {
-  return std::make_shared<PlayerConnection>(setup, poller, handshakes, std::move(tls_context));
+  return std::make_shared<PlayerConnection>(setup, poller, &handshakes, std::move(tls_context));
 }
 
 }  // namespace nimbara::net

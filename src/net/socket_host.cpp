@@ -100,8 +100,10 @@ std::unique_ptr<Stage> SocketHost::start_stage(const std::string& name,
                                                const ProcessFactory& make_process) {
   HostOptions options = options_;
   options.listen_address.clear();
-  options.observer = nullptr;
-  const auto loop = std::make_shared<EventLoop>();
+  // The stages of a host that accepts players serve them as it does.
+  if (!listener_ || !listener_->get_address().is_websocket) options.observer = nullptr;
+  const auto loop = std::make_shared<EventLoop>(
+      LoopOptions{.player_read_interval = loop_.poller.get_batch_interval()});
   auto& host = static_cast<SocketHost&>(loop->add_host(std::move(options)));
   host.last_connection_id_ = allocate_connection_id_range();
   std::unique_ptr<Process> process = make_process(host);
@@ -124,10 +126,11 @@ std::shared_ptr<SharedConnection> SocketHost::share_connection(ConnectionId id) 
 
 std::unique_ptr<ConnectionTransfer> SocketHost::release_connection(ConnectionId id) {
   const std::optional<Link> link = remove_link(id);
-  NIMBARA_CHECK(link && link->is_established && !link->is_player,
-                "connection {} is no established peer link", to_number(id));
+  NIMBARA_CHECK(link && link->is_established, "connection {} is not established", to_number(id));
   std::unique_ptr<SocketTransfer> transfer = link->connection->start_transfer();
   transfer->id = id;
+  transfer->is_player = link->is_player;
+  transfer->accept_token = link->accept_token;
   return transfer;
 }
 
@@ -135,7 +138,9 @@ void SocketHost::adopt_connection(std::unique_ptr<ConnectionTransfer> transfer) 
   auto& socket = static_cast<SocketTransfer&>(*transfer);
   const ConnectionSetup setup{loop_.context.get_executor(), socket.id, this,
                               options_.handshake_timeout, &loop_.open_connection_count};
-  links_[socket.id].connection = socket.resume_connection(setup, loop_.senders);
+  links_[socket.id] = {.connection = socket.resume_connection(setup, loop_.senders, loop_.poller),
+                       .accept_token = socket.accept_token,
+                       .is_player = socket.is_player};
 }
 
 void SocketHost::request_poll() {
@@ -226,12 +231,14 @@ ConnectionId SocketHost::dial(const std::string& address) {
 }
 
 void SocketHost::accept_socket(Socket socket) {
-  if (accepted_connection_count_ >= options_.max_accepted_connection_count) return;
+  if (std::cmp_greater(accept_token_.use_count(), options_.max_accepted_connection_count)) return;
   const ConnectionId id = last_connection_id_ = get_successor(last_connection_id_);
   const bool is_player = listener_->get_address().is_websocket;
   const auto connection = make_connection(id, listener_->get_address(), /*is_accepted=*/true);
-  links_[id] = {.connection = connection, .is_accepted = true, .is_player = is_player};
-  ++accepted_connection_count_;
+  links_[id] = {.connection = connection,
+                .is_accepted = true,
+                .accept_token = accept_token_,
+                .is_player = is_player};
   connection->accept(std::move(socket));
 }
 
@@ -245,7 +252,6 @@ std::optional<SocketHost::Link> SocketHost::remove_link(ConnectionId id) {
   if (entry == links_.end()) return std::nullopt;
   Link link = std::move(entry->second);
   links_.erase(entry);
-  if (link.is_accepted) --accepted_connection_count_;
   return link;
 }
 

@@ -96,6 +96,7 @@ class SocketHost final : public Host,
   struct Link {
     std::shared_ptr<Connection> connection;  // Null if the dialled address was unusable.
     bool is_accepted = false;
+    std::shared_ptr<const void> accept_token;  // An accepted link keeps it in any stage.
     bool is_player = false;
     bool is_replica = false;
     bool is_established = false;
@@ -128,7 +129,8 @@ class SocketHost final : public Host,
   std::vector<ConnectionId> connections_to_flush_;
   Instant flush_deadline_;  // Meaningful while connections_to_flush_ has an element.
   ConnectionId last_connection_id_{};
-  std::size_t accepted_connection_count_ = 0;
+  // Its copies count the accepted connections.
+  std::shared_ptr<const void> accept_token_ = std::make_shared<char>();
   std::string last_warning_;
   bool is_poll_requested_ = false;
   bool is_polling_ = false;

@@ -55,8 +55,12 @@ ErrorCode SocketPoller::add_socket(int descriptor, std::shared_ptr<PolledSocket>
 
 // Closing alone would leave the socket registered while a forked child still has it open.
 void SocketPoller::close_socket(int descriptor) {
-  ::epoll_ctl(epoll_descriptor_, EPOLL_CTL_DEL, descriptor, nullptr);
+  remove_socket(descriptor);
   ::close(descriptor);
+}
+
+void SocketPoller::remove_socket(int descriptor) {
+  ::epoll_ctl(epoll_descriptor_, EPOLL_CTL_DEL, descriptor, nullptr);
   sockets_[descriptor].reset();
   --socket_count_;
 }

@@ -35,7 +35,10 @@ class SocketPoller {
   // Takes ownership of `descriptor`, also on failure, and keeps `socket` until close_socket.
   [[nodiscard]] ErrorCode add_socket(int descriptor, std::shared_ptr<PolledSocket> socket);
   void close_socket(int descriptor);
+  // Like close_socket, but the caller then owns `descriptor`.
+  void remove_socket(int descriptor);
   [[nodiscard]] std::size_t get_socket_count() const { return socket_count_; }
+  [[nodiscard]] Duration get_batch_interval() const { return batch_interval_; }
   // Extends the `batch_interval` that the next schedule_read starts.
   void defer_read(Instant time) { deferred_read_time_ = time; }
   // Call it before the thread waits for events.

@@ -166,12 +166,12 @@ bool FrameDecoder::validate_header(const Header& header) {
 
 void FrameDecoder::deliver_frame(const Header& header, std::string_view payload) {
   if (header.opcode == Opcode::pong) return;
-  if (header.opcode == Opcode::ping) return handler_.handle_ping(payload);
+  if (header.opcode == Opcode::ping) return handler_->handle_ping(payload);
   if (header.opcode == Opcode::close) return deliver_close(payload);
   expects_continuation_ = !header.is_final;
-  if (header.is_final && fragments_.empty()) return handler_.handle_message(payload);
+  if (header.is_final && fragments_.empty()) return handler_->handle_message(payload);
   fragments_.append(payload);
-  if (header.is_final) handler_.handle_message(std::exchange(fragments_, {}));
+  if (header.is_final) handler_->handle_message(std::exchange(fragments_, {}));
 }
 
 // The reason that may follow the status is never used, so its encoding is not checked.
@@ -188,7 +188,7 @@ void FrameDecoder::deliver_close(std::string_view payload) {
 
 void FrameDecoder::report_close(CloseStatus status, const std::string& cause) {
   is_closed_ = true;
-  handler_.handle_close(status, cause);
+  handler_->handle_close(status, cause);
 }
 
 }  // namespace nimbara::net

@@ -45,10 +45,11 @@ class FrameDecoder {
  public:
   // A server expects masked frames, and a client expects unmasked ones.
   FrameDecoder(FrameHandler& handler, bool expects_mask, std::size_t max_message_byte_count)
-      : handler_(handler),
+      : handler_(&handler),
         expects_mask_(expects_mask),
         max_message_byte_count_(max_message_byte_count) {}
 
+  void set_handler(FrameHandler& handler) { handler_ = &handler; }
   // Consumes the next part of the stream, which it overwrites while unmasking. Ignores everything
   // after handle_close.
   void decode_bytes(std::span<char> bytes);
@@ -65,7 +66,7 @@ class FrameDecoder {
   void deliver_close(std::string_view payload);
   void report_close(CloseStatus status, const std::string& cause);
 
-  FrameHandler& handler_;
+  FrameHandler* handler_;
   bool expects_mask_;
   std::size_t max_message_byte_count_;
   std::string incomplete_frame_;

@@ -124,6 +124,7 @@ class SimulatedHost final : public Environment, public BusyReporter, public Stag
   Duration script_instruction_duration{};
   // The CPU time of each get_time: a stand-in for the cost of the work that is no script.
   Duration clock_read_duration{};
+  Duration send_duration{};  // The CPU time of each send, also by a stage of this host.
   DurationRange background_delay{200us, 2ms};      // Duration of one background job.
   DurationRange network_delay{50us, 500us};        // Added to each message that this host sends.
   DurationRange stage_delay = normal_stage_delay;  // From a stage's event or timer until it runs.

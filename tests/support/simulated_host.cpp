@@ -175,6 +175,8 @@ ConnectionId SimulatedHost::dial(const std::string& address) {
 }
 
 void SimulatedHost::send(ConnectionId connection, std::string message) {
+  if (const Duration duration = get_machine().send_duration; duration > Duration{})
+    consume_cpu(duration);
   network_.send(connection, std::move(message));
 }
 

@@ -44,6 +44,7 @@ class DelayMonitor {
 
   [[nodiscard]] DelayRange get_delays(ShardId shard) const;
   [[nodiscard]] Duration get_lateness() const { return lateness_.get_lateness(); }
+  [[nodiscard]] double get_cpu_share() const { return cpu_share_; }
   // Judges a few seconds, so the pings of standby connections suffice.
   [[nodiscard]] bool is_lossy() const;
   // Returns whether the gateway is saturated, or waits for a CPU.

@@ -42,6 +42,7 @@ void GatewayAdvisor::write_assignment(proto::GatewayReport& report) const {
 void GatewayAdvisor::install_directory(const std::string& bytes) {
   proto::GatewayDirectory directory;
   if (!directory.ParseFromString(bytes)) return;
+  directory_ = bytes;
   ++directory_version_;
   district_areas_.clear();
   for (const proto::GatewayDirectory::Entry& entry : directory.gateways()) {

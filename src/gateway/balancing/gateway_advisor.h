@@ -36,6 +36,9 @@ class GatewayAdvisor {
   void write_assignment(proto::GatewayReport& report) const;
   // `bytes` is a serialized GatewayDirectory.
   void install_directory(const std::string& bytes);
+  [[nodiscard]] std::uint64_t get_directory_version() const { return directory_version_; }
+  // Returns the argument of the latest install_directory.
+  [[nodiscard]] const std::string& get_directory() const { return directory_; }
 
   // Returns the advice for `character` if it differs from `state`, which it updates.
   [[nodiscard]] std::optional<proto::FromGateway::Advice> update_advice(const Object& character,
@@ -53,6 +56,7 @@ class GatewayAdvisor {
 
   const ShardLinks& links_;
   std::string address_;
+  std::string directory_;
   std::map<ShardId, std::vector<Area>> district_areas_;  // By ascending start.
   std::uint64_t directory_version_ = 0;                  // 0 before the first directory.
 };

@@ -14,7 +14,7 @@ struct LoadState {
   DelayMonitor delays;
   RecoveryTimer recovery;
   GatewayAdvisor advisor;
-  std::uint32_t session_count = 0;  // Includes the sessions that wait for their first frame.
+  std::uint32_t session_count = 0;  // Of all threads, with those that await their first frame.
 };
 
 }  // namespace nimbara::gateway

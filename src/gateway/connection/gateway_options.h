@@ -10,6 +10,8 @@
 
 namespace nimbara {
 
+inline constexpr std::size_t max_gateway_thread_count = 256;
+
 struct GatewayLimits {
   std::size_t max_connection_count = 10'000;  // Active, standby and unauthenticated together.
   Duration hello_timeout = 5s;
@@ -35,6 +37,10 @@ struct GatewayOptions {
   std::string name = "gateway";  // In reports of slow machines, without an advertised_address.
   // The gateway keeps it up to date for a net::DownloadServer.
   std::shared_ptr<LevelCatalog> level_catalog = std::make_shared<LevelCatalog>();
+  // Threads that serve clients, the main one included. Above 1, the Environment is a StageHost.
+  std::size_t max_thread_count = 1;
+  // Above this mean, another thread starts. It limits the duration of a round.
+  std::size_t sessions_per_thread = 640;
 };
 
 }  // namespace nimbara

@@ -17,9 +17,9 @@ InputForwarder::InputForwarder(GatewayContext& context, const PlayerChannel& cha
       channel_(channel),
       lookup_(lookup),
       queue_(context.options.limits, claims.is_privileged,
-             context.action_quotas.acquire_quota(claims.account, claims.is_privileged,
-                                                 context.options.limits,
-                                                 context.environment.get_time()),
+             context.shared_limits.action_quotas.acquire_quota(claims.account, claims.is_privileged,
+                                                               context.options.limits,
+                                                               context.environment.get_time()),
              context.environment.get_time()) {}
 
 InputWriter InputForwarder::make_input_writer(std::uint64_t login_epoch) {

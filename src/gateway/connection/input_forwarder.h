@@ -15,7 +15,7 @@ class InputForwarder {
                  const CharacterLookup& lookup, const TokenClaims& claims);
 
   [[nodiscard]] InputQueue& get_queue() { return queue_; }
-  [[nodiscard]] bool is_resend_check_due(Instant now) const { return now >= resend_check_time_; }
+  [[nodiscard]] Instant get_resend_check_time() const { return resend_check_time_; }
 
   [[nodiscard]] InputWriter make_input_writer(std::uint64_t login_epoch);
   void forward_inputs(const Object& character, std::uint64_t login_epoch, Instant now);

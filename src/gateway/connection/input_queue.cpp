@@ -71,6 +71,7 @@ void InputQueue::forward_inputs(const Object& character, Instant now, const Inpu
   max_applied_sequence_ = std::max(max_applied_sequence_, applied_sequence);
   actions_.erase(actions_.begin(), actions_.upper_bound(applied_sequence));
   std::uint64_t expected_sequence = applied_sequence + 1;
+  const std::scoped_lock lock(quota_->mutex);
   for (auto& [sequence, pending] : actions_) {
     if (sequence != expected_sequence++) break;  // An action after a gap can't apply.
     if (!pending.delivery.send_time)

@@ -10,7 +10,7 @@ bool InstalledDefinition::install_definition(const proto::WorldDefinition& full_
   if (is_installed() && message_.SerializeAsString() == message.SerializeAsString()) return false;
   message_ = std::move(message);
   is_allowlist_required_ = gateway::is_allowlist_required(message_);
-  terrain_ = game::Terrain(message_);
+  terrain_ = game::Terrain(message_, levels_);
   policy_ = ViewPolicy(message_);
   policy_.definition_version = ++change_count_;
   return true;

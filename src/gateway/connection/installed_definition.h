@@ -11,7 +11,8 @@ class InstalledDefinition {
  public:
   // Returns whether the clients' part of `full_definition` differs from the installed one.
   [[nodiscard]] bool install_definition(const proto::WorldDefinition& full_definition);
-  void set_levels(level::LevelSet levels) { terrain_.set_levels(std::move(levels)); }
+  void set_levels(level::LevelSet levels) { terrain_.set_levels(levels_ = std::move(levels)); }
+  [[nodiscard]] const level::LevelSet& get_levels() const { return levels_; }
 
   [[nodiscard]] bool is_installed() const { return change_count_ > 0; }
   [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
@@ -23,6 +24,7 @@ class InstalledDefinition {
  private:
   std::uint64_t change_count_ = 0;
   proto::WorldDefinition message_;
+  level::LevelSet levels_;
   game::Terrain terrain_{proto::WorldDefinition{}};
   ViewPolicy policy_;
   bool is_allowlist_required_ = false;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/codec/addresses.h"
 #include "protocol/codec/districts.h"
 
 namespace nimbara::gateway {
@@ -21,9 +22,26 @@ void LoadReport::add_session(Location location, std::size_t visible_object_count
   ++tile_session_counts_[location.district][location.tile];
 }
 
+void LoadReport::add_report(const LoadReport& other) {
+  for (const auto& [district, other_load] : other.loads_) {
+    proto::GatewayReport::Load& load = loads_[district];
+    load.set_shard(other_load.shard());
+    load.set_session_count(load.session_count() + other_load.session_count());
+    load.set_visible_object_count(load.visible_object_count() + other_load.visible_object_count());
+    for (const auto& [tile, count] : other.tile_session_counts_.at(district))
+      tile_session_counts_[district][tile] += count;
+  }
+}
+
 void LoadReport::send_report(GatewayContext& context, bool is_leaving) const {
   const std::string& address = context.options.advertised_address;
-  if (!address.empty()) context.feeds.links.open_feed(directory_shard);
+  const bool is_advertised = !address.empty() && context.thread_index == 0;
+  std::string name = address.empty() ? context.options.name : address;
+  if (context.thread_index > 0) {
+    const std::string suffix = fmt::format(" (thread {})", context.thread_index);
+    name = name.substr(0, max_gateway_address_byte_count - suffix.size()) + suffix;
+  }
+  if (is_advertised) context.feeds.links.open_feed(directory_shard);
   DelayRange delays{Duration::max()};  // Of the fastest shard.
   for (const auto& [shard, feed] : context.feeds.links.get_feeds()) {
     delays =
@@ -37,8 +55,8 @@ void LoadReport::send_report(GatewayContext& context, bool is_leaving) const {
   if (context.load.delays.is_lossy()) context.load.recovery.record_fault(now);
   for (auto& [shard, feed] : context.feeds.links.get_feeds()) {
     proto::GatewayReport report;
-    report.set_address(address.empty() ? context.options.name : address);
-    report.set_is_unadvertised(address.empty() || shard != directory_shard);
+    report.set_address(name);
+    report.set_is_unadvertised(!is_advertised || shard != directory_shard);
     report.set_is_leaving(is_leaving);
     report.set_delay_us(to_report_microseconds(context.load.delays.get_delays(shard).minimum));
     report.set_lateness_us(to_report_microseconds(context.load.delays.get_lateness()));

@@ -10,6 +10,8 @@ namespace nimbara::gateway {
 class LoadReport {
  public:
   void add_session(Location location, std::size_t visible_object_count);
+  void add_report(const LoadReport& other);
+  // Only the main thread reports its address and the sessions to the directory.
   // Call it a few times per second, after the first definition. Updates `context.load.recovery`.
   void send_report(GatewayContext& context, bool is_leaving) const;
 

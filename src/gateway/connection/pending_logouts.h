@@ -17,6 +17,7 @@ class PendingLogouts {
   // Call it periodically. It forgets each logout whose login has ended or whose deadline has
   // passed.
   void resend_logouts(Instant now);
+  [[nodiscard]] bool has_logouts() const { return !logouts_.empty(); }
 
  private:
   struct Logout {

@@ -28,7 +28,7 @@ constexpr std::uint64_t min_slow_window_byte_count = 4'000;
 
 PlayerChannel::PlayerChannel(Environment& environment, ConnectionId connection,
                              std::size_t max_queued_byte_count)
-    : environment_(environment),
+    : environment_(&environment),
       connection_(connection),
       max_queued_byte_count_(max_queued_byte_count),
       send_time_(environment.get_time()),
@@ -46,6 +46,7 @@ void PlayerChannel::send_message(const proto::FromGateway& message) {
   } else {
     send_fragments(bytes);
   }
+  if (message.has_frame()) frame_summary_.record_frame(message.frame());
   if (!message.frame().results().empty()) result_end_offset_ = sent_byte_count_;
 }
 
@@ -60,7 +61,7 @@ void PlayerChannel::send_fragments(const std::string& bytes) {
 }
 
 void PlayerChannel::check_queue_limit() {
-  const std::size_t queued_byte_count = environment_.get_queued_byte_count(connection_);
+  const std::size_t queued_byte_count = environment_->get_queued_byte_count(connection_);
   largest_queued_byte_count_ = std::min(largest_queued_byte_count_, queued_byte_count);
   if (queued_byte_count - largest_queued_byte_count_ <=
       max_queued_byte_count_ + max_excess_byte_count) {
@@ -76,8 +77,9 @@ void PlayerChannel::close_connection(CloseMessage::Reason reason, const std::str
   message.mutable_close()->set_reason(reason);
   message.mutable_close()->set_detail(detail);
   if (!is_redundant_) send_bytes(message.SerializeAsString());
-  environment_.close(connection_);
+  environment_->close(connection_);
   is_closed_ = true;
+  registration_.reset();
 }
 
 std::optional<RoundTripSample> PlayerChannel::measure_round_trip(const proto::ToGateway& message,
@@ -92,6 +94,7 @@ std::optional<RoundTripSample> PlayerChannel::measure_round_trip(const proto::To
 
 void PlayerChannel::record_receipt(std::uint64_t acknowledged_byte_count, Instant now) {
   receive_time_ = now;
+  if (registration_) registration_->receive_time.store(now, std::memory_order_relaxed);
   period_.was_congested = period_.was_congested || is_congested();
   acknowledged_byte_count_ =
       std::clamp(acknowledged_byte_count, acknowledged_byte_count_, sent_byte_count_);
@@ -117,7 +120,7 @@ bool PlayerChannel::can_afford_copies(Instant now) const {
   reserve.consume_units(downlink_burst_byte_count / 2);
   return reserve.has_capacity(now) && !is_congested() &&
          (!copy_connection_ ||
-          environment_.get_queued_byte_count(*copy_connection_) <= max_queued_byte_count_);
+          environment_->get_queued_byte_count(*copy_connection_) <= max_queued_byte_count_);
 }
 
 bool PlayerChannel::has_bandwidth(Instant now) {
@@ -145,19 +148,19 @@ void PlayerChannel::resize_window(Instant now) {
 
 bool PlayerChannel::is_congested() const {
   return sent_byte_count_ - acknowledged_byte_count_ > window_byte_count_ ||
-         environment_.get_queued_byte_count(connection_) > max_queued_byte_count_;
+         environment_->get_queued_byte_count(connection_) > max_queued_byte_count_;
 }
 
 void PlayerChannel::send_bytes(std::string bytes) {
-  send_time_ = environment_.get_time();
+  send_time_ = environment_->get_time();
   round_trips_.record_message(sent_byte_count_, send_time_);
   sent_byte_count_ += bytes.size();
   bandwidth_.consume_units(static_cast<double>(bytes.size()));
   if (copy_connection_) {
     bandwidth_.consume_units(static_cast<double>(bytes.size()));
-    environment_.send(*copy_connection_, bytes);
+    environment_->send(*copy_connection_, bytes);
   }
-  environment_.send(connection_, std::move(bytes));
+  environment_->send(connection_, std::move(bytes));
 }
 
 }  // namespace nimbara::gateway

@@ -6,6 +6,8 @@
 #include "core/process.h"
 #include "core/rate_limiter.h"
 #include "gateway/balancing/round_trip_meter.h"
+#include "gateway/connection/account_connections.h"
+#include "gateway/connection/frame_summary.h"
 #include "protocol/client.pb.h"
 
 namespace nimbara::gateway {
@@ -16,6 +18,16 @@ class PlayerChannel {
  public:
   PlayerChannel(Environment& environment, ConnectionId connection,
                 std::size_t max_queued_byte_count);
+
+  // Call it on the thread that has adopted the connection.
+  void set_environment(Environment& environment) { environment_ = &environment; }
+  // The channel keeps `registration` current, until it is closed.
+  void set_registration(std::unique_ptr<AccountConnections::Registration> registration) {
+    registration_ = std::move(registration);
+  }
+  void record_login(std::uint64_t login_epoch) {
+    if (registration_) registration_->login_epoch = login_epoch;
+  }
 
   void send_message(const proto::FromGateway& message);
   // Closes the connection if the client has left too much unread.
@@ -35,6 +47,11 @@ class PlayerChannel {
   [[nodiscard]] bool can_afford_copies(Instant now) const;
   [[nodiscard]] ConnectionId get_connection() const { return connection_; }
   [[nodiscard]] bool is_closed() const { return is_closed_; }
+  [[nodiscard]] bool is_displaced() const { return registration_ && registration_->is_displaced; }
+  [[nodiscard]] ConnectionId take_displaced_connection() {
+    return registration_ ? std::exchange(registration_->displaced_connection, {}) : ConnectionId{};
+  }
+  [[nodiscard]] FrameSummary& get_frame_summary() { return frame_summary_; }
   // Returns whether too many bytes are queued or unread.
   [[nodiscard]] bool is_congested() const;
   // Returns whether the mean rate is below the downlink limit. It is never false for over 1 s.
@@ -63,7 +80,7 @@ class PlayerChannel {
   void send_bytes(std::string bytes);
   void resize_window(Instant now);
 
-  Environment& environment_;
+  Environment* environment_;
   ConnectionId connection_;
   std::optional<ConnectionId> copy_connection_;
   std::size_t max_queued_byte_count_;
@@ -72,6 +89,8 @@ class PlayerChannel {
   Instant capacity_time_;  // When has_bandwidth was last true.
   RateLimiter bandwidth_;
   RoundTripMeter round_trips_;
+  FrameSummary frame_summary_;
+  std::unique_ptr<AccountConnections::Registration> registration_;
   std::uint64_t window_byte_count_;
   WindowPeriod period_;
   std::uint64_t sent_byte_count_ = 0;

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "core/check.h"
 #include "core/limits.h"
 #include "gateway/connection/session_proof.h"
 #include "protocol/codec/accounts.h"
@@ -27,6 +28,13 @@ RateLimiter make_message_limiter(double factor, Instant now) {
   return limiter;
 }
 
+ClientState make_client_state(const GatewayContext& context, Instant now) {
+  return {.connection_token = context.shared_limits.connection_token,
+          .accept_time = now,
+          .message_limiter = make_message_limiter(1, now),
+          .deactivation_limiter = {max_deactivations_per_second, deactivation_burst, now}};
+}
+
 bool has_log_contact(ShardLinks& links) {
   return std::ranges::any_of(links.get_feeds(),
                              [](const auto& entry) { return !entry.second.monitor.is_stalled(); });
@@ -37,21 +45,48 @@ bool has_log_contact(ShardLinks& links) {
 PlayerConnection::PlayerConnection(GatewayContext& context, ConnectionId connection)
     : context_(context),
       channel_(context.environment, connection, context.options.limits.max_queued_byte_count),
-      accept_time_(context.environment.get_time()),
-      message_limiter_(make_message_limiter(1, accept_time_)),
-      deactivation_limiter_(max_deactivations_per_second, deactivation_burst, accept_time_) {}
+      client_(make_client_state(context, channel_.get_receive_time())) {}
+
+PlayerConnection::PlayerConnection(GatewayContext& context, ConnectionMigration migration)
+    : context_(context),
+      channel_(std::move(migration.channel)),
+      client_(std::move(migration.client)) {
+  channel_.set_environment(context.environment);
+  if (client_.redundancy_key != 0) {
+    accept_offer();
+  } else if (migration.session && client_.claims) {
+    PlayerSession& session = make_session(*client_.claims, migration.session->activation);
+    session.finish_migration(*std::move(migration.session));
+  } else if (client_.pinged_shard && context.feeds.links.has_shard(*client_.pinged_shard)) {
+    context.feeds.links.open_feed(*client_.pinged_shard);
+  }
+}
 
 PlayerConnection::~PlayerConnection() {
-  if (Redundancy* offer = find_offer(accepted_key_)) offer->withdraw_offer();
-  if (!claims_) return;
-  const auto entry = context_.account_connections.find(claims_->account);
-  if (entry == context_.account_connections.end()) return;
-  std::erase(entry->second, this);
-  if (entry->second.empty()) context_.account_connections.erase(entry);
+  if (Redundancy* offer = find_offer(client_.redundancy_key)) offer->withdraw_offer();
+}
+
+ConnectionMigration PlayerConnection::start_migration() {
+  NIMBARA_CHECK(client_.claims && !channel_.is_closed(),
+                "connection {} is closed or unauthenticated", to_number(channel_.get_connection()));
+  redundancy_.reset();
+  std::optional<SessionMigration> session;
+  if (session_) {
+    client_.proof = session_->get_proof();
+    session = session_->start_migration();
+  }
+  return {std::move(channel_), std::move(client_), std::move(session)};
+}
+
+std::optional<std::size_t> PlayerConnection::find_offer_thread() const {
+  const std::size_t index = get_offer_thread_index(client_.redundancy_key);
+  return client_.redundancy_key == 0 || index == context_.thread_index ? std::nullopt
+                                                                       : std::optional(index);
 }
 
 bool PlayerConnection::handle_message(std::string_view bytes, bool accepts_only_inputs,
                                       Instant now) {
+  close_if_displaced();
   if (channel_.is_closed()) return true;
   proto::ToGateway message;
   if (bytes.size() > max_client_message_byte_count ||
@@ -60,17 +95,17 @@ bool PlayerConnection::handle_message(std::string_view bytes, bool accepts_only_
   } else if (accepts_only_inputs && !message.has_move() && !message.has_action() &&
              !message.has_ping()) {
     return false;
-  } else if (!message_limiter_.try_consume_unit(now)) {
+  } else if (!client_.message_limiter.try_consume_unit(now)) {
     reject_message(
         fmt::format("the client sent more than {} messages per second", max_messages_per_second));
-  } else if (accepted_key_ != 0) {
+  } else if (client_.redundancy_key != 0) {
     forward_copy(message, now);
   } else {
-    if (const auto sample = channel_.measure_round_trip(message, now); sample && claims_) {
-      context_.load.delays.record_client_sample(claims_->account, *sample, now);
+    if (const auto sample = channel_.measure_round_trip(message, now); sample && client_.claims) {
+      context_.load.delays.record_client_sample(client_.claims->account, *sample, now);
       if (session_)
-        context_.load.delays.record_active_connection(claims_->account, channel_.get_connection(),
-                                                      now);
+        context_.load.delays.record_active_connection(client_.claims->account,
+                                                      channel_.get_connection(), now);
       if (redundancy_) redundancy_->record_round_trip(sample->round_trip, now);
     }
     channel_.record_receipt(message.received_byte_count(), now);
@@ -80,11 +115,13 @@ bool PlayerConnection::handle_message(std::string_view bytes, bool accepts_only_
 }
 
 void PlayerConnection::check_limits(Instant now) {
+  close_if_displaced();
   if (redundancy_) redundancy_->check_offer(now);
-  if (accepted_key_ != 0) {
-    if (find_offer(accepted_key_) == nullptr)
+  if (client_.redundancy_key != 0) {
+    if (find_offer(client_.redundancy_key) == nullptr)
       channel_.close_connection(CloseMessage::REASON_UNAVAILABLE, "");
-  } else if (!claims_ && now - accept_time_ >= context_.options.limits.hello_timeout) {
+  } else if (!client_.claims &&
+             now - client_.accept_time >= context_.options.limits.hello_timeout) {
     channel_.close_connection(CloseMessage::REASON_UNAVAILABLE, "no hello before the timeout");
   } else if (now - channel_.get_receive_time() >= idle_timeout) {
     channel_.close_connection(CloseMessage::REASON_UNAVAILABLE,
@@ -96,14 +133,20 @@ void PlayerConnection::check_limits(Instant now) {
 }
 
 void PlayerConnection::check_session(Instant now) {
+  close_if_displaced();
   PlayerSession* session = find_session();
   if (session == nullptr) return;
   session->advance_session(now);
   if (now - channel_.get_send_time() >= heartbeat_interval) send_heartbeat(now);
 }
 
+Instant PlayerConnection::get_check_time() const {
+  if (!session_) return Instant::max();
+  return std::min(session_->get_advance_time(), channel_.get_send_time() + heartbeat_interval);
+}
+
 void PlayerConnection::dispatch_message(const proto::ToGateway& message, Instant now) {
-  if (!claims_) {
+  if (!client_.claims) {
     message.has_hello() ? handle_hello(message.hello(), now)
                         : reject_message("the first message is not a hello");
   } else if (message.has_hello()) {
@@ -111,12 +154,12 @@ void PlayerConnection::dispatch_message(const proto::ToGateway& message, Instant
   } else if (message.type_case() == proto::ToGateway::TYPE_NOT_SET) {
     reject_message("the message has no known type");
   } else if (message.has_ping()) {
-    if (message.ping().has_shard()) pinged_shard_ = ShardId{message.ping().shard()};
+    if (message.ping().has_shard()) client_.pinged_shard = ShardId{message.ping().shard()};
     if (!session_ || message.ping().has_padding_byte_count()) {
       send_heartbeat(now, message.ping().padding_byte_count());
     }
   } else if (message.has_activate()) {
-    !session_ ? start_session(*claims_, message.activate(), now)
+    !session_ ? start_session(*client_.claims, message.activate(), now)
               : reject_message("the connection is already active");
   } else if (message.has_deactivate() && session_) {
     stop_session(now);
@@ -132,20 +175,23 @@ void PlayerConnection::handle_hello(const proto::ToGateway::Hello& hello, Instan
                                hello.protocol_version(), client_protocol_version));
     return;
   }
-  claims_ = authenticate_hello(hello);
-  if (!claims_) return;
-  const TokenClaims& claims = *claims_;
+  client_.claims = authenticate_hello(hello);
+  if (!client_.claims) return;
+  const TokenClaims& claims = *client_.claims;
   if (claims.is_privileged) {
-    message_limiter_ = make_message_limiter(context_.options.limits.privileged_rate_factor, now);
+    client_.message_limiter =
+        make_message_limiter(context_.options.limits.privileged_rate_factor, now);
   }
-  login_id_ = hello.login_id();
+  client_.login_id = hello.login_id();
   if (hello.follows_advice()) {
-    advice_mode_ = hello.accepts_redirect() ? AdviceMode::redirect : AdviceMode::advice;
+    client_.advice_mode = hello.accepts_redirect() ? AdviceMode::redirect : AdviceMode::advice;
   }
-  if (hello.redundancy_key() != 0) return accept_offer(hello.redundancy_key(), claims.account);
-  register_connection(claims.account);
+  client_.redundancy_key = hello.redundancy_key();
+  if (find_offer_thread()) return;
+  if (client_.redundancy_key != 0) return accept_offer();
+  register_connection(claims.account, now);
   if (channel_.is_closed()) return;
-  proof_ ? send_heartbeat(now) : start_session(claims, {}, now);
+  client_.proof ? send_heartbeat(now) : start_session(claims, {}, now);
 }
 
 std::optional<TokenClaims> PlayerConnection::authenticate_hello(
@@ -156,8 +202,8 @@ std::optional<TokenClaims> PlayerConnection::authenticate_hello(
     const TokenVerdict identity = verify_token(hello.token(), secret, std::nullopt);
     const auto* token = std::get_if<TokenClaims>(&identity);
     auto claims = token ? verify_session_proof(hello.session(), *token, secret) : std::nullopt;
-    is_proof_unsigned_ = !claims;
-    proof_.emplace(hello.session()).set_character(claims ? hello.session().character() : 0);
+    client_.is_proof_unsigned = !claims;
+    client_.proof.emplace(hello.session()).set_character(claims ? hello.session().character() : 0);
     if (claims) return claims;
   }
   // A proof that `secret` has not signed needs a token that could log in, so it gains nothing. The
@@ -179,26 +225,20 @@ std::optional<TokenClaims> PlayerConnection::authenticate_hello(
 
 // A standby's proof is not compared with the log, so it may be that of an ended session or of a
 // banned account. Such a connection never displaces one of a later login.
-void PlayerConnection::register_connection(const std::string& account) {
-  std::vector<PlayerConnection*>& connections = context_.account_connections[account];
-  std::erase_if(connections,
-                [](const auto* connection) { return connection->channel_.is_closed(); });
-  connections.push_back(this);
-  const std::size_t limit = context_.options.limits.max_account_connection_count;
-  if (connections.size() <= limit) return;
-  PlayerConnection* oldest = std::ranges::min(connections, {}, [](const auto* connection) {
-    return std::pair(connection->get_login_epoch(), connection->channel_.get_receive_time());
-  });
-  oldest->channel_.close_connection(
-      CloseMessage::REASON_UNAVAILABLE,
-      fmt::format("the account has more than {} connections to this gateway", limit));
+void PlayerConnection::register_connection(const std::string& account, Instant now) {
+  // A login that is not saved yet will have a higher epoch than any other.
+  const std::uint64_t login_epoch = client_.proof ? client_.proof->login_epoch() : UINT64_MAX;
+  channel_.set_registration(context_.shared_limits.account_connections.add_connection(
+      channel_.get_connection(), account, client_.is_proof_unsigned ? 0 : login_epoch,
+      context_.options.limits.max_account_connection_count, now));
+  close_if_displaced();
 }
 
-// A login that is not saved yet will have a higher epoch than any other.
-std::uint64_t PlayerConnection::get_login_epoch() const {
-  if (is_proof_unsigned_) return 0;
-  const std::optional<proto::SessionProof>& proof = session_ ? session_->get_proof() : proof_;
-  return proof ? proof->login_epoch() : UINT64_MAX;
+void PlayerConnection::close_if_displaced() {
+  if (!channel_.is_displaced()) return;
+  channel_.close_connection(CloseMessage::REASON_UNAVAILABLE,
+                            fmt::format("the account has more than {} connections to this gateway",
+                                        context_.options.limits.max_account_connection_count));
 }
 
 Redundancy* PlayerConnection::find_offer(std::uint64_t key) const {
@@ -206,22 +246,23 @@ Redundancy* PlayerConnection::find_offer(std::uint64_t key) const {
   return entry == context_.redundancy_offers.end() ? nullptr : entry->second;
 }
 
-void PlayerConnection::accept_offer(std::uint64_t key, const std::string& account) {
-  Redundancy* offer = find_offer(key);
+void PlayerConnection::accept_offer() {
+  Redundancy* offer = find_offer(client_.redundancy_key);
   const PlayerSession* session = offer == nullptr ? nullptr : offer->find_session();
-  if (session != nullptr && session->get_account() == account && offer->accept_offer(channel_)) {
-    accepted_key_ = key;
-  } else {
-    channel_.close_connection(CloseMessage::REASON_UNAVAILABLE,
-                              "redundancy_key matches no open offer to the account");
+  if (session != nullptr && client_.claims && session->get_account() == client_.claims->account &&
+      offer->accept_offer(channel_)) {
+    return;
   }
+  client_.redundancy_key = 0;
+  channel_.close_connection(CloseMessage::REASON_UNAVAILABLE,
+                            "redundancy_key matches no open offer to the account");
 }
 
 void PlayerConnection::forward_copy(const proto::ToGateway& message, Instant now) {
   if (!message.has_move() && !message.has_action()) {
     return reject_message("a redundant connection accepts only move and action");
   }
-  Redundancy* offer = find_offer(accepted_key_);
+  Redundancy* offer = find_offer(client_.redundancy_key);
   PlayerSession* session = offer == nullptr ? nullptr : offer->find_session();
   if (session != nullptr) session->handle_request(message, now);
 }
@@ -234,17 +275,22 @@ void PlayerConnection::start_session(const TokenClaims& claims,
         fmt::format("an account with the prefix '{}' needs a token with claim 'service'",
                     console_account_prefix));
   }
-  PlayerSession& session =
-      session_.emplace(context_, channel_, claims, proof_, login_id_, activation, advice_mode_);
+  make_session(claims, activation).advance_session(now);
+}
+
+PlayerSession& PlayerConnection::make_session(const TokenClaims& claims,
+                                              const proto::ToGateway::Activate& activation) {
+  PlayerSession& session = session_.emplace(context_, channel_, claims, client_.proof,
+                                            client_.login_id, activation, client_.advice_mode);
   redundancy_.emplace(context_, channel_, session);
-  session.advance_session(now);
+  return session;
 }
 
 void PlayerConnection::stop_session(Instant now) {
-  proof_ = session_ ? session_->get_proof() : std::nullopt;
-  if (!proof_) {
+  client_.proof = session_ ? session_->get_proof() : std::nullopt;
+  if (!client_.proof) {
     reject_message("deactivate precedes the login's first frame");
-  } else if (!deactivation_limiter_.try_consume_unit(now)) {
+  } else if (!client_.deactivation_limiter.try_consume_unit(now)) {
     reject_message(fmt::format("the client sent more than {} deactivate per second",
                                max_deactivations_per_second));
   } else {
@@ -261,7 +307,8 @@ void PlayerConnection::stop_session(Instant now) {
 const ShardFeed& PlayerConnection::select_reported_feed(Instant now) {
   ShardLinks& links = context_.feeds.links;
   if (session_ && context_.definition.is_installed()) return links.open_feed(session_->get_shard());
-  if (pinged_shard_ && links.has_shard(*pinged_shard_)) return links.open_feed(*pinged_shard_);
+  if (client_.pinged_shard && links.has_shard(*client_.pinged_shard))
+    return links.open_feed(*client_.pinged_shard);
   return std::ranges::max_element(links.get_feeds(), {},
                                   [now](const auto& entry) {
                                     const proto::FromGateway::Heartbeat heartbeat =

@@ -9,9 +9,32 @@
 
 namespace nimbara::gateway {
 
+// What a client has presented on one connection, and its rate limits there.
+struct ClientState {
+  std::shared_ptr<const void> connection_token;  // Of SharedLimits.
+  Instant accept_time;
+  RateLimiter message_limiter;
+  RateLimiter deactivation_limiter;
+  std::optional<TokenClaims> claims;
+  std::optional<proto::SessionProof> proof;
+  bool is_proof_unsigned = false;
+  std::uint32_t login_id = 0;
+  AdviceMode advice_mode = AdviceMode::none;
+  std::optional<ShardId> pinged_shard;
+  std::uint64_t redundancy_key = 0;  // Not 0 for a redundant connection.
+};
+
+// A connection between two threads. It refers to the state of neither.
+struct ConnectionMigration {
+  PlayerChannel channel;
+  ClientState client;
+  std::optional<SessionMigration> session;
+};
+
 class PlayerConnection {
  public:
   PlayerConnection(GatewayContext& context, ConnectionId connection);
+  PlayerConnection(GatewayContext& context, ConnectionMigration migration);
   ~PlayerConnection();
   PlayerConnection(const PlayerConnection&) = delete;
   PlayerConnection& operator=(const PlayerConnection&) = delete;
@@ -23,7 +46,21 @@ class PlayerConnection {
   void check_limits(Instant now);
   // Advances the session, and sends a heartbeat if one is due.
   void check_session(Instant now);
+  // Before this time, check_session has nothing to do.
+  [[nodiscard]] Instant get_check_time() const;
+  // Enforces the account's limit of connections. Each check and each message do so too.
+  void close_if_displaced();
+  // Requires an open, authenticated connection whose session, if any, can migrate, and which has
+  // accepted no offer. Destroy the object afterwards.
+  [[nodiscard]] ConnectionMigration start_migration();
+  // Makes a connection with a redundancy key carry its offer's copies, or closes it.
+  void accept_offer();
 
+  [[nodiscard]] bool is_standby() const {
+    return client_.claims && !session_ && client_.redundancy_key == 0;
+  }
+  // Returns the thread that has made the offer of a redundant connection, unless it is this one.
+  [[nodiscard]] std::optional<std::size_t> find_offer_thread() const;
   [[nodiscard]] PlayerChannel& get_channel() { return channel_; }
   // Null unless the connection is active and open.
   [[nodiscard]] PlayerSession* find_session() {
@@ -33,16 +70,15 @@ class PlayerConnection {
  private:
   void dispatch_message(const proto::ToGateway& message, Instant now);
   void handle_hello(const proto::ToGateway::Hello& hello, Instant now);
-  // Sets proof_. Closes the channel and returns nothing if it refuses `hello`.
+  // Sets client_.proof. Closes the channel and returns nothing if it refuses `hello`.
   [[nodiscard]] std::optional<TokenClaims> authenticate_hello(const proto::ToGateway::Hello& hello);
-  // Closes one connection of `account`, possibly this one, if it then has too many.
-  void register_connection(const std::string& account);
-  [[nodiscard]] std::uint64_t get_login_epoch() const;
+  void register_connection(const std::string& account, Instant now);
   [[nodiscard]] Redundancy* find_offer(std::uint64_t key) const;
-  void accept_offer(std::uint64_t key, const std::string& account);
   void forward_copy(const proto::ToGateway& message, Instant now);
   void start_session(const TokenClaims& claims, const proto::ToGateway::Activate& activation,
                      Instant now);
+  PlayerSession& make_session(const TokenClaims& claims,
+                              const proto::ToGateway::Activate& activation);
   void stop_session(Instant now);
   [[nodiscard]] const ShardFeed& select_reported_feed(Instant now);
   void send_heartbeat(Instant now, std::size_t padding_byte_count = 0);
@@ -50,18 +86,9 @@ class PlayerConnection {
 
   GatewayContext& context_;
   PlayerChannel channel_;
-  Instant accept_time_;
-  RateLimiter message_limiter_;
-  RateLimiter deactivation_limiter_;
-  std::optional<TokenClaims> claims_;
-  std::optional<proto::SessionProof> proof_;
-  bool is_proof_unsigned_ = false;
-  std::uint32_t login_id_ = 0;
-  AdviceMode advice_mode_ = AdviceMode::none;
-  std::optional<ShardId> pinged_shard_;
+  ClientState client_;
   std::optional<PlayerSession> session_;
   std::optional<Redundancy> redundancy_;  // With session_.
-  std::uint64_t accepted_key_ = 0;        // Not 0 for a redundant connection.
 };
 
 }  // namespace nimbara::gateway

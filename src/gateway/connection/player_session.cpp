@@ -1,5 +1,6 @@
 #include "gateway/connection/player_session.h"
 
+#include "protocol/codec/area_keys.h"
 #include "protocol/codec/districts.h"
 
 namespace nimbara::gateway {
@@ -10,6 +11,14 @@ namespace {
 constexpr Duration logout_result_timeout = 4s;
 // After it, a login no longer waits for the inventory of a lent character.
 constexpr Duration lent_inventory_timeout = 2s;
+// A character keeps its area key until it has moved this far along an axis, so that a crowd on the
+// border of two tiles causes no migrations.
+constexpr std::int64_t area_hysteresis = std::int64_t{128} * quanta_per_meter;
+
+bool is_within_hysteresis(Vector3 first, Vector3 second) {
+  return std::max(std::abs(std::int64_t{first.x} - second.x),
+                  std::abs(std::int64_t{first.y} - second.y)) < area_hysteresis;
+}
 
 }  // namespace
 
@@ -25,12 +34,66 @@ PlayerSession::PlayerSession(GatewayContext& context, PlayerChannel& channel, To
       inputs_(context, channel, lookup_, login_.get_claims()),
       frames_(context, channel, lookup_, positions_, login_.get_claims().is_service),
       advice_mode_(advice_mode) {
+  channel.get_frame_summary() = FrameSummary(activation);
   const std::optional<proto::SessionProof>& resumed = get_proof();
   if (!resumed) return;
   frames_.resume_session(activation);
   if (resumed->character() != 0 && context.feeds.links.has_districts()) {
     lookup_.set_id(ObjectId{resumed->character()}, /*is_claimed=*/true);
   }
+}
+
+std::optional<std::uint64_t> PlayerSession::update_area_key() {
+  const Object* character = lookup_.find_character();
+  if (character == nullptr) return std::nullopt;
+  if (!area_position_ || !is_within_hysteresis(*area_position_, character->pose.position))
+    area_position_ = character->pose.position;
+  return get_area_key(get_area_tile(*area_position_), character->id);
+}
+
+// A client repeats an inspection and a logout only after its own switch. Another thread would lack
+// the contents of a lent character, and the objects of a silent shard.
+bool PlayerSession::can_migrate() {
+  const Object* character = lookup_.find_character();
+  if (character == nullptr || login_.is_logging_out()) return false;
+  if (!is_thread_confirmed_) return true;
+  const FrameSummary& summary = channel_.get_frame_summary();
+  const ShardFeed* feed = context_.feeds.links.find_feed(get_shard());
+  return frames_.is_established() && (!inspection_ || summary.has_inspection_ended()) &&
+         context_.feeds.world.has_private_state(*character) && !summary.is_view_stalled() &&
+         feed != nullptr && !feed->monitor.is_silent() && !channel_.is_congested();
+}
+
+SessionMigration PlayerSession::start_migration() {
+  return {.character = get_character(),
+          .activation = channel_.get_frame_summary().make_activation(get_shard()),
+          .inputs = std::move(inputs_.get_queue()),
+          .inspection = frames_.is_established() ? std::nullopt : inspection_,
+          .advice_mode = advice_mode_,
+          .advice = {.location = advice_.location, .addresses = advice_.addresses},
+          .area_position = area_position_};
+}
+
+void PlayerSession::finish_migration(SessionMigration migration) {
+  lookup_.set_id(migration.character, /*is_claimed=*/false);
+  inputs_.get_queue() = std::move(migration.inputs);
+  if (migration.inspection) start_inspection(*migration.inspection);
+  advice_mode_ = migration.advice_mode;
+  advice_ = std::move(migration.advice);
+  area_position_ = migration.area_position;
+  confirm_thread();
+}
+
+void PlayerSession::start_inspection(const proto::ToGateway::Inspect& request) {
+  frames_.get_private_view().start_inspection(request);
+  channel_.get_frame_summary().record_inspection_request();
+  inspection_ = request.holder() == 0 ? std::nullopt : std::optional(request);
+}
+
+void PlayerSession::prepare_round() {
+  const Object* character = find_controlled_character();
+  if (character != nullptr) channel_.get_frame_summary().set_round_tick(character->tick);
+  frames_.prepare_round(character);
 }
 
 void PlayerSession::set_character(ObjectId character) {
@@ -53,7 +116,7 @@ void PlayerSession::handle_request(const proto::ToGateway& request, Instant now)
       return;
     }
   }
-  if (request.has_inspect()) frames_.get_private_view().start_inspection(request.inspect());
+  if (request.has_inspect()) start_inspection(request.inspect());
   if (request.has_logout() && !login_.is_logging_out()) {
     login_.start_logout();
     result_deadline_ = now + logout_result_timeout;
@@ -70,7 +133,7 @@ void PlayerSession::handle_request(const proto::ToGateway& request, Instant now)
 }
 
 void PlayerSession::advance_session(Instant now) {
-  if (frames_.is_established() && !inputs_.is_resend_check_due(now)) return;
+  if (now < get_advance_time()) return;
   if (needs_character()) {
     if (!context_.definition.is_installed() || !inputs_.try_send_request(now)) return;
     proto::ToReplica message;
@@ -88,7 +151,7 @@ bool PlayerSession::try_complete_join(Instant now) {
   advance_session(now);
   const Object* character = find_controlled_character();
   const std::optional<proto::SessionProof>& proof = get_proof();
-  if (character == nullptr || !proof) return false;
+  if (character == nullptr || !proof || !is_thread_confirmed_) return false;
   frames_.follow_character(*character);
   if (!frames_.can_start_view(now)) return false;
   frames_.set_welcome(*proof, inputs_.get_queue().get_max_pending_action_count());
@@ -132,10 +195,11 @@ bool PlayerSession::try_redirect() {
 // The login is a compare-and-set on login_epoch. After a lost race it names the new epoch.
 void PlayerSession::advance_login(Instant now) {
   const Object* character = lookup_.find_character();
-  if (character == nullptr || try_redirect()) return;
+  if (character == nullptr || try_redirect() || !is_thread_confirmed_) return;
   frames_.follow_character(*character);
   if (!frames_.can_send_welcome(*character)) return;
   if (login_.try_complete_login(*character)) {
+    channel_.record_login(character->data->input().login_epoch());
     // An earlier connection has logged in, and the events since then went there.
     if (!login_.has_written_request()) frames_.report_event_gap();
     return;

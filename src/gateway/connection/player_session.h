@@ -14,6 +14,17 @@ namespace nimbara::gateway {
 // What a client's Hello asks for.
 enum class AdviceMode : std::uint8_t { none, advice, redirect };
 
+// What a session takes to another thread, besides its proof.
+struct SessionMigration {
+  ObjectId character{};
+  proto::ToGateway::Activate activation;
+  InputQueue inputs;
+  std::optional<proto::ToGateway::Inspect> inspection;  // No frame has answered it.
+  AdviceMode advice_mode{};
+  AdviceState advice;
+  std::optional<Vector3> area_position;
+};
+
 // Every method that ends the session does so by closing the channel.
 class PlayerSession {
  public:
@@ -37,6 +48,20 @@ class PlayerSession {
   // Returns whether an AccountReply for the account would help.
   [[nodiscard]] bool needs_character() const { return lookup_.get_id() == ObjectId{}; }
 
+  // Returns the key of protocol/codec/area_keys.h that chooses the session's thread, once the
+  // mirror has the character.
+  [[nodiscard]] std::optional<std::uint64_t> update_area_key();
+  // Until confirm_thread, the session neither logs in nor subscribes to a cell.
+  [[nodiscard]] bool is_thread_confirmed() const { return is_thread_confirmed_; }
+  void confirm_thread() { is_thread_confirmed_ = true; }
+  // Returns whether another thread can continue the session without the client's help, and without
+  // a loss of anything that the client sees.
+  [[nodiscard]] bool can_migrate();
+  // Requires can_migrate. Destroy the session afterwards.
+  [[nodiscard]] SessionMigration start_migration();
+  // Call it on a new session, which was constructed with `migration.activation`.
+  void finish_migration(SessionMigration migration);
+
   void set_character(ObjectId character);
   // The log has no capacity to register or wake the character.
   void refuse_login();
@@ -44,6 +69,9 @@ class PlayerSession {
   void handle_request(const proto::ToGateway& request, Instant now);
   // Continues the login or resumption, and sends the inputs that are due.
   void advance_session(Instant now);
+  [[nodiscard]] Instant get_advance_time() const {
+    return frames_.is_established() ? inputs_.get_resend_check_time() : Instant::min();
+  }
   // Advances the session, and returns whether the mirror has everything for its first frame.
   [[nodiscard]] bool try_complete_join(Instant now);
   // Ends the session if a forced recovery or a restore has undone what its client has seen.
@@ -57,13 +85,14 @@ class PlayerSession {
 
   // Call both once in every round of the world, from a successful try_complete_join on. Without
   // `round` the second sends only a first frame.
-  void prepare_round() { frames_.prepare_round(find_controlled_character()); }
+  void prepare_round();
   void publish_round(const std::optional<Round>& round, FrameScratch& scratch, Instant now) {
     frames_.publish_round(round, scratch, now);
   }
 
  private:
   [[nodiscard]] bool try_redirect();
+  void start_inspection(const proto::ToGateway::Inspect& request);
   void advance_login(Instant now);
   void forward_inputs(Instant now);
   [[nodiscard]] const Object* find_controlled_character();
@@ -81,6 +110,9 @@ class PlayerSession {
   bool has_forwarded_immediate_logout_ = false;
   AdviceMode advice_mode_;
   AdviceState advice_;
+  bool is_thread_confirmed_ = false;
+  std::optional<Vector3> area_position_;                 // A recent position of the character.
+  std::optional<proto::ToGateway::Inspect> inspection_;  // The latest request, unless it stops.
 };
 
 }  // namespace nimbara::gateway

@@ -29,7 +29,9 @@ void Redundancy::record_round_trip(Duration round_trip, Instant now) {
       !channel_.can_afford_copies(now)) {
     return;
   }
-  const std::uint64_t key = context_.environment.draw_random_number() | 1U;
+  const std::uint64_t key =
+      (context_.environment.draw_random_number() | 1U) * max_gateway_thread_count +
+      context_.thread_index;
   if (!context_.redundancy_offers.try_emplace(key, this).second) return;
   key_ = key;
   base_round_trip_ = channel_.get_min_round_trip();

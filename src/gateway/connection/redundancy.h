@@ -9,6 +9,11 @@ namespace nimbara::gateway {
 
 class PlayerSession;
 
+// Returns the index of the thread that has made the offer with `key`.
+[[nodiscard]] constexpr std::size_t get_offer_thread_index(std::uint64_t key) {
+  return key % max_gateway_thread_count;
+}
+
 // One per active connection. While it has an offer, GatewayContext::redundancy_offers points to it.
 class Redundancy {
  public:

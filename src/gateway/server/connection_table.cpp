@@ -5,10 +5,20 @@
 namespace nimbara::gateway {
 
 PlayerConnection& ConnectionTable::add_connection(ConnectionId id) {
-  const auto [entry, is_new] = records_.try_emplace(id, std::make_unique<Record>(context_, id));
-  NIMBARA_CHECK(is_new, "connection {} was added twice", to_number(id));
-  add_entry(*entry->second);
-  return entry->second->connection;
+  return add_record(std::make_unique<Record>(context_, id));
+}
+
+PlayerConnection& ConnectionTable::add_connection(ConnectionMigration migration) {
+  return add_record(std::make_unique<Record>(context_, std::move(migration)));
+}
+
+PlayerConnection* ConnectionTable::find_connection(ConnectionId id) {
+  const auto entry = records_.find(id);
+  return entry == records_.end() ? nullptr : &entry->second->connection;
+}
+
+void ConnectionTable::update_state(PlayerConnection& connection) {
+  update_state(*records_.at(connection.get_channel().get_connection()));
 }
 
 void ConnectionTable::remove_connection(ConnectionId id) {
@@ -25,9 +35,11 @@ bool ConnectionTable::handle_message(ConnectionId id, std::string_view bytes,
   Record& record = *entry->second;
   const Instant now = context_.environment.get_time();
   if (!record.connection.handle_message(bytes, accepts_only_inputs, now)) return false;
-  const bool has_session = record.connection.find_session() != nullptr;
-  if (has_session == (record.state == ConnectionState::inactive))
-    set_state(record, has_session ? ConnectionState::joining : ConnectionState::inactive);
+  update_state(record);
+  get_entry(record).check_time = record.connection.get_check_time();
+  const ConnectionId displaced = record.connection.get_channel().take_displaced_connection();
+  if (displaced == ConnectionId{}) return true;
+  if (PlayerConnection* connection = find_connection(displaced)) connection->close_if_displaced();
   return true;
 }
 
@@ -47,8 +59,20 @@ void ConnectionTable::admit_joined_sessions(std::size_t max_count) {
 }
 
 void ConnectionTable::check_sessions(Instant now) {
-  for (const ConnectionState state : session_states)
-    visit_records(state, [now](Record& record) { record.connection.check_session(now); });
+  const Instant start_time = check_start_time_.emplace(check_start_time_.value_or(now));
+  context_.feeds.links.send_inputs();
+  const Instant read_time = context_.feeds.links.get_urgent_read_time();
+  for (const ConnectionState state : session_states) {
+    for (Entry& entry : lists_[to_number(state)].entries) {
+      if (entry.check_time > start_time || entry.record == nullptr) continue;
+      PlayerConnection& connection = entry.record->connection;
+      connection.check_session(now);
+      context_.environment.flush_messages();
+      entry.check_time = std::max(connection.get_check_time(), now + 1ns);
+      if (connection.get_channel().get_send_time() >= read_time) return;
+    }
+  }
+  check_start_time_.reset();
 }
 
 void ConnectionTable::check_limits(Instant now) {
@@ -73,10 +97,27 @@ void ConnectionTable::sort_established_sessions() {
   compact_list(list);
 }
 
+PlayerConnection& ConnectionTable::add_record(std::unique_ptr<Record> record) {
+  const ConnectionId id = record->connection.get_channel().get_connection();
+  const auto [entry, is_new] = records_.try_emplace(id, std::move(record));
+  NIMBARA_CHECK(is_new, "connection {} was added twice", to_number(id));
+  add_entry(*entry->second);
+  update_state(*entry->second);
+  return entry->second->connection;
+}
+
+void ConnectionTable::update_state(Record& record) {
+  using enum ConnectionState;
+  ConnectionState state = record.connection.find_offer_thread() ? routing : inactive;
+  if (const PlayerSession* session = record.connection.find_session())
+    state = session->is_thread_confirmed() ? std::max(record.state, joining) : routing;
+  if (state != record.state) set_state(record, state);
+}
+
 void ConnectionTable::set_state(Record& record, ConnectionState state) {
-  NIMBARA_CHECK(
-      state == ConnectionState::inactive || to_number(state) == to_number(record.state) + 1,
-      "a connection changed from state {} to {}", to_number(record.state), to_number(state));
+  NIMBARA_CHECK(state == ConnectionState::inactive || state > record.state,
+                "a connection changed from state {} to {}", to_number(record.state),
+                to_number(state));
   remove_entry(record);
   record.state = state;
   add_entry(record);

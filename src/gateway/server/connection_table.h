@@ -8,9 +8,10 @@
 
 namespace nimbara::gateway {
 
-// A connection advances by one state at a time, and may return to `inactive` from any.
+// A connection advances through these states, and may return to `inactive` from any.
 enum class ConnectionState : std::uint8_t {
   inactive,     // Unauthenticated, standby or redundant.
+  routing,      // A new session or redundant connection that may belong on another thread.
   joining,      // Its session waits for the login or for the mirror.
   joined,       // Its session waits for admission to a round.
   established,  // Its session takes part in every round.
@@ -21,6 +22,10 @@ class ConnectionTable {
   explicit ConnectionTable(GatewayContext& context) : context_(context) {}
 
   PlayerConnection& add_connection(ConnectionId id);
+  PlayerConnection& add_connection(ConnectionMigration migration);
+  [[nodiscard]] PlayerConnection* find_connection(ConnectionId id);
+  // Call it after PlayerSession::confirm_thread.
+  void update_state(PlayerConnection& connection);
   // Ignores an unknown `id`.
   void remove_connection(ConnectionId id);
   // As in PlayerConnection. Ignores an unknown `id`.
@@ -28,8 +33,10 @@ class ConnectionTable {
   void advance_joining_sessions(Instant now);
   // Makes the `max_count` oldest joined connections established.
   void admit_joined_sessions(std::size_t max_count);
-  // Calls PlayerConnection::check_session.
+  // Calls PlayerConnection::check_session where it is due. Since that may send as many messages as
+  // a round, it stops at the next urgent read of inputs; the next call then continues.
   void check_sessions(Instant now);
+  [[nodiscard]] bool has_unchecked_sessions() const { return check_start_time_.has_value(); }
   // Calls PlayerConnection::check_limits, and removes the closed connections.
   void check_limits(Instant now);
   // Orders the established connections by descending view size, so that each round begins with the
@@ -50,23 +57,31 @@ class ConnectionTable {
   }
   template <typename Visitor>
   void visit_sessions(ConnectionState state, Visitor visit) {
-    visit_connections(state,
-                      [&](PlayerConnection& connection) { visit(*connection.find_session()); });
+    visit_records(state, [&](Record& record) {
+      PlayerSession* session = record.connection.find_session();
+      if (session == nullptr) return;
+      visit(*session);
+      get_entry(record).check_time = record.connection.get_check_time();
+    });
   }
 
   static constexpr std::array session_states{ConnectionState::established, ConnectionState::joined,
-                                             ConnectionState::joining};
+                                             ConnectionState::joining, ConnectionState::routing};
 
  private:
   struct Record {
     Record(GatewayContext& context, ConnectionId id) : connection(context, id) {}
+    Record(GatewayContext& context, ConnectionMigration migration)
+        : connection(context, std::move(migration)) {}
 
     ConnectionState state = ConnectionState::inactive;
     std::size_t entry_index = 0;  // In the list of `state`.
     PlayerConnection connection;
   };
   struct Entry {
-    Record* record = nullptr;   // Null after the connection has left the state.
+    Record* record = nullptr;  // Null after the connection has left the state.
+    // At most PlayerConnection::get_check_time, so that a scan touches no other connection.
+    Instant check_time = Instant::min();
     std::size_t view_size = 0;  // At the latest sort_established_sessions.
   };
   struct StateList {
@@ -81,6 +96,11 @@ class ConnectionTable {
       if (entry.record != nullptr) visit(*entry.record);
     }
   }
+  [[nodiscard]] Entry& get_entry(const Record& record) {
+    return lists_[to_number(record.state)].entries[record.entry_index];
+  }
+  PlayerConnection& add_record(std::unique_ptr<Record> record);
+  void update_state(Record& record);
   void set_state(Record& record, ConnectionState state);
   void add_entry(Record& record);
   void remove_entry(const Record& record);
@@ -89,6 +109,7 @@ class ConnectionTable {
   GatewayContext& context_;
   HashMap<ConnectionId, std::unique_ptr<Record>> records_;
   std::array<StateList, session_states.size() + 1> lists_;  // By ConnectionState.
+  std::optional<Instant> check_start_time_;                 // Of an interrupted check_sessions.
 };
 
 }  // namespace nimbara::gateway

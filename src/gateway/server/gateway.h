@@ -15,7 +15,8 @@ class Gateway final : public Process {
   Gateway(Environment& environment, GatewayOptions options);
   ~Gateway() override;
 
-  // Returns the number of logged-in players whose active connection ends here.
+  // Returns the number of logged-in players whose active connection ends here. The share of further
+  // threads is that of their latest reports.
   [[nodiscard]] std::size_t get_session_count() const;
   [[nodiscard]] HealthReport report_health();
 
@@ -28,7 +29,7 @@ class Gateway final : public Process {
   [[nodiscard]] bool is_finished() const override;
 
  private:
-  class Server;
+  struct Server;
   std::unique_ptr<Server> server_;
 };
 

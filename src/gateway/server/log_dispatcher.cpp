@@ -37,6 +37,9 @@ void LogDispatcher::apply_held_update() {
 
 void LogDispatcher::advance_sessions(Instant now) {
   resend_after_arrivals(now);
+  const std::size_t joining_count = connections_.count_connections(ConnectionState::joining);
+  router_.route_new_connections(now);
+  can_joining_advance_ |= connections_.count_connections(ConnectionState::joining) > joining_count;
   if (std::exchange(can_joining_advance_, false)) connections_.advance_joining_sessions(now);
   if (std::exchange(has_expired_requests_, false)) connections_.check_sessions(now);
 }
@@ -66,13 +69,13 @@ void LogDispatcher::install_definition(const proto::WorldDefinition& definition)
       !context_.definition.install_definition(definition)) {
     return;
   }
-  context_.levels.install_definition(definition);
+  if (context_.levels) context_.levels->install_definition(definition);
   feeds.world.install_definition(context_.definition.get_message());
   feeds.scheduler.set_slot_duration(context_.definition.get_policy().slot_duration);
 }
 
 void LogDispatcher::handle_account_reply(const proto::AccountReply& reply) {
-  connections_.visit_sessions(ConnectionState::joining, [&](PlayerSession& session) {
+  connections_.visit_sessions(ConnectionState::routing, [&](PlayerSession& session) {
     if (session.needs_character() && session.get_account() == reply.account())
       session.set_character(ObjectId{reply.character()});
   });

@@ -1,6 +1,7 @@
 // Passes the messages of the log to the mirror and to the sessions that wait for them.
 #pragma once
 
+#include "gateway/server/connection_router.h"
 #include "gateway/server/round_publisher.h"
 
 namespace nimbara::gateway {
@@ -8,8 +9,9 @@ namespace nimbara::gateway {
 // Call no method while a round is suspended.
 class LogDispatcher {
  public:
-  LogDispatcher(GatewayContext& context, ConnectionTable& connections, RoundPublisher& rounds)
-      : context_(context), connections_(connections), rounds_(rounds) {}
+  LogDispatcher(GatewayContext& context, ConnectionTable& connections, ConnectionRouter& router,
+                RoundPublisher& rounds)
+      : context_(context), connections_(connections), router_(router), rounds_(rounds) {}
 
   // An update that would overwrite an unsent step starts a round. If that round is suspended, the
   // update is held: call apply_held_update when the round has ended.
@@ -34,6 +36,7 @@ class LogDispatcher {
 
   GatewayContext& context_;
   ConnectionTable& connections_;
+  ConnectionRouter& router_;
   RoundPublisher& rounds_;
   std::optional<HeldUpdate> held_update_;
   bool can_joining_advance_ = false;

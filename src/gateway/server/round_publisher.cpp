@@ -34,7 +34,7 @@ void RoundPublisher::send_frames(Instant now) {
   Environment& environment = context_.environment;
   context_.feeds.links.send_inputs();
   environment.flush_messages();
-  const Instant read_time = context_.feeds.links.get_urgent_read_time(now);
+  const Instant read_time = context_.feeds.links.get_urgent_read_time();
   for (; !remaining_connections_.empty(); remaining_connections_.pop_back()) {
     if (now >= read_time) return;
     PlayerConnection& connection = *remaining_connections_.back();
@@ -59,8 +59,10 @@ void RoundPublisher::report_stages() {
 // established session, so they wait for most other sessions of a mass switch too.
 Instant RoundPublisher::get_join_round_time() const {
   const std::size_t joined_count = connections_.count_connections(ConnectionState::joined);
-  const bool must_wait = joined_count < connections_.count_connections(ConnectionState::joining) ||
-                         context_.feeds.scheduler.has_unsent_steps();
+  const bool must_wait =
+      joined_count < connections_.count_connections(ConnectionState::routing) +
+                         connections_.count_connections(ConnectionState::joining) ||
+      context_.feeds.scheduler.has_unsent_steps();
   return joined_count == 0 || must_wait ? Instant::max() : join_round_time_;
 }
 

@@ -57,7 +57,7 @@ void ShutdownController::drain_sessions(std::size_t max_count, Instant now) {
 
 void ShutdownController::close_waiting_connections() {
   using enum ConnectionState;
-  for (const ConnectionState state : {inactive, joining, joined}) {
+  for (const ConnectionState state : {inactive, routing, joining, joined}) {
     connections_.visit_connections(state, [&](PlayerConnection& connection) {
       connection.get_channel().close_connection(CloseMessage::REASON_UNAVAILABLE, find_refusal());
     });

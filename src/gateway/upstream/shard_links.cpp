@@ -43,7 +43,6 @@ ShardLinks::ShardLinks(Environment& environment, const std::vector<std::string>&
           .try_emplace(ShardId{}, environment, ShardId{}, replica_addresses, LogIndex{})
           .first->second;
   feed.is_permanent = true;
-  feed.monitor.delay_stability();
 }
 
 bool ShardLinks::install_definition(const proto::WorldDefinition& definition) {
@@ -110,10 +109,10 @@ Instant ShardLinks::get_read_time(Instant now) const {
   return time;
 }
 
-Instant ShardLinks::get_urgent_read_time(Instant now) const {
+Instant ShardLinks::get_urgent_read_time() const {
   Instant time = Instant::max();
   for (const auto& [shard, feed] : get_feeds())
-    time = std::min(time, feed.input_schedule.get_urgent_read_time(now));
+    time = std::min(time, feed.input_schedule.get_urgent_read_time(input_read_time_));
   return time;
 }
 

@@ -66,9 +66,12 @@ class ShardLinks {
 
   // Redials silent leaders and drops idle links. Returns the shards of the latter.
   [[nodiscard]] std::vector<ShardId> check_links(Instant now);
-  // Both are the minimum of InputSchedule's over the links.
+  // Returns the minimum of InputSchedule::get_read_time over the links.
   [[nodiscard]] Instant get_read_time(Instant now) const;
-  [[nodiscard]] Instant get_urgent_read_time(Instant now) const;
+  // The players' inputs that arrived before `time` are read before any further long work.
+  void record_input_read(Instant time) { input_read_time_ = time; }
+  // Returns when long work must be interrupted for the next read. That time may have passed.
+  [[nodiscard]] Instant get_urgent_read_time() const;
   // Sends the inputs that are due. Returns the next deadline.
   Instant send_inputs();
   // Sends the changes of topics and the inputs, and dials. Returns the next deadline.
@@ -77,6 +80,7 @@ class ShardLinks {
  private:
   Environment& environment_;
   ShardLinkPool<ShardFeed> pool_;
+  Instant input_read_time_;
   bool has_definition_ = false;
   // Of each link at its latest check_links.
   std::map<ShardId, LogIndex> checked_indexes_;

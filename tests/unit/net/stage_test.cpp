@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "core/mailbox.h"
+#include "tests/support/server_certificate.h"
 #include "tests/support/temporary_directory.h"
 #include "tests/unit/net/scripted_process.h"
 
@@ -108,6 +109,46 @@ TEST_F(StageTest, ReportsCpuTimeOfItsOwnThread) {
     });
   });
   loop_.run();
+}
+
+// The transfer happens with unsent output, and with a part of a message in the decoder.
+TEST_F(StageTest, TransferredPlayerLinkLosesNoByteAndStillCountsAsAccepted) {
+  const ServerCertificate certificate = make_server_certificate(directory_.get_path());
+  ScriptedProcess gateway(loop_, {.listen_address = "wss://:0",
+                                  .server_certificate = certificate,
+                                  .max_accepted_connection_count = 1});
+  ScriptedProcess player(loop_, {.gateway_authority_file = certificate.chain_file});
+  std::vector<std::string> messages;
+  for (char byte = 0; byte < 100; ++byte) messages.emplace_back(60'000, byte);
+  std::optional<ConnectionId> accepted;
+  gateway.connect_callback = [&](ConnectionId connection) { accepted = connection; };
+  gateway.poll_callback = [&] {
+    if (!accepted || gateway.messages.empty()) return Instant::max();
+    for (const std::string& message : messages) gateway.host.send(*accepted, message);
+    const auto transfer = std::make_shared<std::unique_ptr<ConnectionTransfer>>(
+        get_stage_host(gateway.host).release_connection(*std::exchange(accepted, std::nullopt)));
+    post_task([transfer](Environment& environment) {
+      get_stage_host(environment).adopt_connection(std::move(*transfer));
+    });
+    return Instant::max();
+  };
+  player.connect_callback = [&](ConnectionId connection) {
+    if (player.peers.size() > 1) return loop_.stop();
+    for (const std::string& message : messages) player.host.send(connection, message);
+  };
+  player.message_callback = [&](ConnectionId) {
+    if (player.messages.back() == "echo " + messages.back()) player.dial_process(gateway);
+  };
+  player.disconnect_callback = [&] { loop_.stop(); };
+  player.dial_process(gateway);
+  loop_.run();
+
+  std::vector<std::string> expected_messages = messages;
+  expected_messages.emplace_back("other");
+  for (std::size_t index = gateway.messages.size(); index < messages.size(); ++index)
+    expected_messages.push_back("echo " + messages[index]);
+  EXPECT_TRUE(player.messages == expected_messages);
+  EXPECT_EQ(player.peers.size(), 1U);
 }
 
 TEST_F(StageTest, TransferredConnectionKeepsItsIdentityAndEarlyMessages) {

@@ -202,6 +202,12 @@ void FakeLog::handle_message(ConnectionId connection, std::string_view bytes) {
     reply.mutable_account_reply()->set_character(to_number(accounts_.at(account)));
     environment_.send(connection, reply.SerializeAsString());
   }
+  if (sends_move_deadlines && message.inputs().has_send_time_ns()) {
+    proto::FromReplica reply;
+    reply.mutable_move_deadline()->set_deadline_ns((step_time_ - 1ms).time_since_epoch().count());
+    reply.mutable_move_deadline()->set_step_ns(fake_slot_duration.count());
+    environment_.send(connection, reply.SerializeAsString());
+  }
   visit_inputs(message.inputs(), [&](const proto::Input& input) {
     received_inputs.push_back(input);
     if (!drops_inputs) pending_inputs_.push_back(input);

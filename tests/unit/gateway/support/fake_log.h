@@ -69,6 +69,7 @@ class FakeLog final : public Process {
 
   proto::WorldDefinition definition;
   bool drops_inputs = false;
+  bool sends_move_deadlines = false;
   std::vector<proto::Input> received_inputs;
   std::size_t locate_request_count = 0;
   std::function<void(Tick)> on_step;  // Runs after each step.

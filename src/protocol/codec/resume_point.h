@@ -5,19 +5,19 @@
 
 #include "protocol/client.pb.h"
 
-namespace nimbara::sdk {
+namespace nimbara {
 
 class ResumePoint {
  public:
+  ResumePoint() = default;
+  explicit ResumePoint(const proto::ToGateway::Activate& activate)
+      : index_(activate.minimum_index()) {
+    record_positions(activate);
+  }
+
   void record_frame(const proto::Frame& frame) {
     index_ = frame.index();
-    for (const proto::ShardPosition& position : frame.positions()) {
-      proto::ShardPosition& highest = positions_[position.shard()];
-      if (position.index() >= highest.index()) highest = position;
-    }
-    for (const proto::ShardPosition& position : frame.event_positions()) {
-      event_positions_[position.shard()] = position;
-    }
+    record_positions(frame);
   }
 
   void write_positions(proto::ToGateway::Activate& activate) const {
@@ -29,9 +29,20 @@ class ResumePoint {
   }
 
  private:
+  template <typename Message>
+  void record_positions(const Message& message) {
+    for (const proto::ShardPosition& position : message.positions()) {
+      proto::ShardPosition& highest = positions_[position.shard()];
+      if (position.index() >= highest.index()) highest = position;
+    }
+    for (const proto::ShardPosition& position : message.event_positions()) {
+      event_positions_[position.shard()] = position;
+    }
+  }
+
   std::uint64_t index_ = 0;
   std::map<std::uint32_t, proto::ShardPosition> positions_;        // By shard.
   std::map<std::uint32_t, proto::ShardPosition> event_positions_;  // By stream.
 };
 
-}  // namespace nimbara::sdk
+}  // namespace nimbara

@@ -1,0 +1,81 @@
+#include "gateway/balancing/thread_planner.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/codec/area_keys.h"
+
+namespace nimbara::gateway {
+namespace {
+
+// Areas stay while none has more keys than this multiple of the mean, plus the margin.
+constexpr double max_area_ratio = 1.2;
+constexpr double area_margin = 4;
+
+// A thread that waits for a CPU has a low share, so an oversubscribed machine gets no more threads.
+constexpr double growth_cpu_share = 0.7;
+constexpr Duration growth_delay = 3s;  // Outlasts a burst of logins.
+// Below this share of sessions_per_thread, the mirror is the cost, which each thread would repeat.
+constexpr double min_occupancy = 0.125;
+// The load of the remaining threads after a reduction is at most this.
+constexpr double reduced_cpu_share = 0.5;
+constexpr double reduced_occupancy = 0.85;
+constexpr Duration reduction_delay = 30s;
+
+// Returns keys[index], or the edge of a tile if at most `tolerance` keys are between them. Two
+// threads then mirror no tile for the sake of a few sessions. `keys` is sorted.
+std::uint64_t choose_boundary(const std::vector<std::uint64_t>& keys, std::size_t index,
+                              std::size_t tolerance) {
+  const std::uint64_t tile_start = keys[index] - (keys[index] - 1) % keys_per_tile;
+  for (const std::uint64_t edge : {tile_start, tile_start + keys_per_tile}) {
+    const std::size_t edge_index = std::ranges::lower_bound(keys, edge) - keys.begin();
+    if (std::max(edge_index, index) - std::min(edge_index, index) <= tolerance) return edge;
+  }
+  return keys[index];
+}
+
+}  // namespace
+
+std::size_t ThreadAreas::find_thread(std::uint64_t key) const {
+  return std::ranges::upper_bound(boundaries_, key) - boundaries_.begin();
+}
+
+void ThreadAreas::divide_keys(std::vector<std::uint64_t> keys, std::size_t thread_count) {
+  if (thread_count == get_thread_count()) {
+    std::vector<double> key_counts(thread_count);
+    for (const std::uint64_t key : keys) ++key_counts[find_thread(key)];
+    const double mean_count = static_cast<double>(keys.size()) / static_cast<double>(thread_count);
+    if (std::ranges::max(key_counts) <= max_area_ratio * mean_count + area_margin) return;
+  }
+  std::ranges::sort(keys);
+  boundaries_.clear();
+  const std::size_t tolerance = 1 + keys.size() / thread_count / 20;
+  for (std::size_t index = 1; index < thread_count; ++index) {
+    boundaries_.push_back(
+        keys.empty() ? UINT64_MAX
+                     : choose_boundary(keys, keys.size() * index / thread_count, tolerance));
+  }
+  std::ranges::sort(boundaries_);
+}
+
+void ThreadCountPlanner::record_load(std::size_t session_count, double max_cpu_share, Instant now) {
+  const double demand =
+      static_cast<double>(session_count) / static_cast<double>(sessions_per_thread_);
+  const auto count = static_cast<double>(thread_count_);
+  const bool is_busy = max_cpu_share > growth_cpu_share && demand >= min_occupancy * (count + 1);
+  const bool has_spare_thread = demand < reduced_occupancy * (count - 1) &&
+                                max_cpu_share * count < reduced_cpu_share * (count - 1);
+  growth_time_ = is_busy ? std::min(growth_time_, now + growth_delay) : Instant::max();
+  reduction_time_ =
+      has_spare_thread ? std::min(reduction_time_, now + reduction_delay) : Instant::max();
+
+  std::size_t new_count = thread_count_;
+  if (now >= growth_time_) ++new_count;
+  if (now >= reduction_time_) --new_count;
+  const std::size_t min_count = (session_count + sessions_per_thread_ - 1) / sessions_per_thread_;
+  new_count = std::min(std::max(new_count, min_count), max_thread_count_);
+  if (std::exchange(thread_count_, new_count) != new_count)
+    growth_time_ = reduction_time_ = Instant::max();
+}
+
+}  // namespace nimbara::gateway

@@ -1,0 +1,43 @@
+// Chooses the number of a gateway's threads, and their areas; see journal/gateway-threads.md.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "core/time.h"
+
+namespace nimbara::gateway {
+
+// Ranges of the keys of protocol/codec/area_keys.h. Thread n serves the nth range.
+class ThreadAreas {
+ public:
+  [[nodiscard]] std::size_t get_thread_count() const { return boundaries_.size() + 1; }
+  [[nodiscard]] std::size_t find_thread(std::uint64_t key) const;
+  // Gives each of `thread_count` threads an equal share of `keys`, unless the present areas are
+  // that many and nearly equal.
+  void divide_keys(std::vector<std::uint64_t> keys, std::size_t thread_count);
+
+ private:
+  std::vector<std::uint64_t> boundaries_;  // The lowest key of each thread but the first.
+};
+
+// Each thread has its own mirror and links, so the count is the lowest that the load allows.
+class ThreadCountPlanner {
+ public:
+  ThreadCountPlanner(std::size_t max_thread_count, std::size_t sessions_per_thread)
+      : max_thread_count_(max_thread_count), sessions_per_thread_(sessions_per_thread) {}
+
+  // Call it a few times per second. `max_cpu_share` is that of the busiest thread.
+  void record_load(std::size_t session_count, double max_cpu_share, Instant now);
+  [[nodiscard]] std::size_t get_thread_count() const { return thread_count_; }
+
+ private:
+  std::size_t max_thread_count_;
+  std::size_t sessions_per_thread_;
+  std::size_t thread_count_ = 1;
+  // When the count changes by one, if the load stays as it is.
+  Instant growth_time_ = Instant::max();
+  Instant reduction_time_ = Instant::max();
+};
+
+}  // namespace nimbara::gateway

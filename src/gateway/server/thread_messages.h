@@ -1,0 +1,62 @@
+// The messages between the threads of one gateway.
+#pragma once
+
+#include <set>
+#include <variant>
+
+#include "core/mailbox.h"
+#include "core/stage.h"
+#include "gateway/balancing/thread_planner.h"
+#include "gateway/connection/player_connection.h"
+
+namespace nimbara::gateway {
+
+struct ThreadHealth {
+  std::string unready_reason;  // As in HealthReport.
+  bool is_lagging = false;
+  std::size_t established_session_count = 0;
+  std::set<ShardId> linked_shards;
+};
+
+// From each thread that has the definition to the ThreadCoordinator, a few times per second.
+struct ThreadReport {
+  std::size_t thread_index = 0;
+  Instant time;
+  ThreadHealth health;
+  bool is_idle = false;  // It has no connection, and repeats no logout.
+  double cpu_share = 0;
+  std::size_t session_count = 0;
+  std::vector<std::uint64_t> area_keys;  // Of the sessions that have one.
+  LoadReport load;
+  // Only the main thread receives these two from the log.
+  std::string directory;  // Of GatewayAdvisor.
+  level::LevelSet levels;
+};
+
+struct ThreadPlan;
+
+struct MigratingConnection {
+  std::unique_ptr<ConnectionTransfer> transport;
+  std::unique_ptr<ConnectionMigration> state;
+};
+
+// The limit of connections bounds the migrations, and a full mailbox gets no plans.
+using ThreadMailbox = Mailbox<std::variant<std::shared_ptr<const ThreadPlan>, MigratingConnection>>;
+inline constexpr std::size_t max_mailbox_byte_count = std::size_t{256} << 10U;
+
+// From the ThreadCoordinator to each thread, a few times per second.
+struct ThreadPlan {
+  struct Thread {
+    std::weak_ptr<ThreadMailbox> mailbox;  // Weak, because a mailbox holds plans.
+    bool accepts_connections = false;
+    std::size_t session_count = 0;
+  };
+
+  std::vector<Thread> threads;  // Those after the threads of `areas` are starting or draining.
+  ThreadAreas areas;
+  LoadReport load;  // Of all threads but the main one.
+  std::string directory;
+  level::LevelSet levels;
+};
+
+}  // namespace nimbara::gateway
