@@ -26,7 +26,8 @@ CityOptions draw_city_options(std::uint64_t seed) {
                           .min_partition_width_m = 8},
           .are_nodes_pinned = shard_count > 1 && random() % 3 == 0,
           .are_gateways_advertised = shard_count > 1 && random() % 3 != 0,
-          .are_views_audited = true};
+          .are_views_audited = true,
+          .max_gateway_thread_count = 1 + random() % 4};
 }
 
 void count_events(const std::vector<proto::DumpEntry>& dump,

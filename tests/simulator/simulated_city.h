@@ -19,7 +19,8 @@ struct CityOptions {
   bool are_nodes_pinned = false;  // To the shards in turn; otherwise the node pool places them.
   bool are_gateways_advertised = false;
   std::optional<std::uint32_t> max_session_id_count;  // As in SimulationNodeOptions.
-  bool are_views_audited = false;  // Costs a scan of the shard's objects per entry.
+  bool are_views_audited = false;            // Costs a scan of the shard's objects per entry.
+  std::size_t max_gateway_thread_count = 1;  // A gateway starts one for every two sessions.
 };
 
 class SimulatedCity {
