@@ -51,11 +51,12 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
   void enqueue(std::string message) override { enqueue_frame(Opcode::binary, std::move(message)); }
 
   void flush() override {
-    if (!is_write_blocked_) write_output();
+    if (output_.empty()) return write_output();
+    output_ += take_wire_bytes();
   }
 
   [[nodiscard]] std::size_t get_queued_byte_count() const override {
-    return output_.size() - written_byte_count_;
+    return frames_.size() + output_.size() - written_byte_count_;
   }
 
   [[nodiscard]] std::optional<SegmentCounts> read_segment_counts() const override {
@@ -83,7 +84,6 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
     decoder_->set_handler(*this);
     ping_payload_ = std::move(transfer.ping_payload);
     output_ = std::move(transfer.output);
-    is_write_blocked_ = !output_.empty();
     ErrorCode error;  // Asio only closes the socket, so the protocol is irrelevant.
     socket_.assign(asio::ip::tcp::v4(), transfer.descriptor, error);
     if (!error) transfer.descriptor = -1;
@@ -149,6 +149,7 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
   // A closing connection discards its input until the end of the stream, because closing a socket
   // with unread input sends a reset, which can destroy output that the peer has not read.
   void handle_readable(std::span<char> buffer) override {
+    if (tls_) tls_->prefetch_state();
     const ssize_t byte_count = poller_.read_socket(descriptor_, buffer);
     if (byte_count == 0) return fail("end of stream");
     if (byte_count > 0 && tls_)
@@ -172,7 +173,7 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
   }
 
   void handle_writable() override {
-    if (is_write_blocked_) write_output();
+    if (!output_.empty()) write_output();
   }
 
   void handle_message(std::string_view message) override {
@@ -193,43 +194,51 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
     std::optional<std::uint32_t> masking_key;
     if (key_generator_) masking_key = (*key_generator_)();
     std::string frame = encode_frame(opcode, std::move(payload), masking_key);
-    if (tls_) {
-      append_encrypted(frame);
-    } else if (output_.empty()) {
-      output_ = std::move(frame);
-    } else {
-      output_ += frame;
-    }
+    frames_ = frames_.empty() ? std::move(frame) : std::move(frames_) + frame;
   }
 
-  void append_encrypted(std::string_view frame) {
-    if (!tls_->encrypt(frame)) ::shutdown(descriptor_, SHUT_RDWR);  // The next read fails.
-    boost::beast::flat_buffer& records = tls_->get_output();
-    output_.append(static_cast<const char*>(records.cdata().data()), records.size());
+  // Empties frames_, and returns their bytes for the socket, which are valid until the next call on
+  // this thread. All frames share TLS records.
+  [[nodiscard]] std::string_view take_wire_bytes() {
+    thread_local std::string frames;
+    thread_local boost::beast::flat_buffer records;
+    std::string(std::move(frames_)).swap(frames);
+    frames_.clear();
+    if (!tls_ || frames.empty()) return frames;
+    tls_->prefetch_state();
     records.clear();
+    if (!tls_->encrypt_into(frames, records))
+      ::shutdown(descriptor_, SHUT_RDWR);  // The next read fails.
+    return {static_cast<const char*>(records.cdata().data()), records.size()};
   }
 
   void write_output() {
     if (ping_payload_ && state_ == State::established) {
       enqueue_frame(Opcode::pong, *std::exchange(ping_payload_, std::nullopt));
     }
-    if (output_.empty()) return;
-    const ssize_t byte_count = ::send(descriptor_, output_.data() + written_byte_count_,
-                                      get_queued_byte_count(), MSG_NOSIGNAL);
-    if (byte_count >= 0) {
-      consume_output(byte_count);
-    } else if (errno != EAGAIN) {
-      // A read reports the error, after the messages that arrived before it.
-      ::shutdown(descriptor_, SHUT_RDWR);
-      consume_output(get_queued_byte_count());
+    const std::string_view bytes = take_wire_bytes();
+    if (!output_.empty()) {
+      output_ += bytes;
+      consume_output(write_socket(std::string_view(output_).substr(written_byte_count_)));
+    } else if (!bytes.empty()) {
+      output_ = bytes.substr(write_socket(bytes));
     }
-    is_write_blocked_ = !output_.empty();
     if (state_ == State::closing && output_.empty()) ::shutdown(descriptor_, SHUT_WR);
+  }
+
+  // Returns how many of `bytes` are sent or discarded.
+  [[nodiscard]] std::size_t write_socket(std::string_view bytes) const {
+    const ssize_t byte_count = ::send(descriptor_, bytes.data(), bytes.size(), MSG_NOSIGNAL);
+    if (byte_count >= 0) return byte_count;
+    if (errno == EAGAIN) return 0;
+    // A read reports the error, after the messages that arrived before it.
+    ::shutdown(descriptor_, SHUT_RDWR);
+    return bytes.size();
   }
 
   void consume_output(std::size_t byte_count) {
     written_byte_count_ += byte_count;
-    if (written_byte_count_ < get_queued_byte_count()) return;  // Keeps the copying linear.
+    if (2 * written_byte_count_ < output_.size()) return;  // Keeps the copying linear.
     output_.erase(0, std::exchange(written_byte_count_, 0));
     output_.shrink_to_fit();
   }
@@ -241,9 +250,10 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
   OpenSslPointer<SSL_CTX> tls_context_;
   std::unique_ptr<TlsSession> tls_;  // Null for ws://.
   int descriptor_ = -1;              // Owned by poller_.
-  bool is_write_blocked_ = false;
   CloseStatus close_status_ = CloseStatus::normal;
-  std::string output_;  // Encoded frames, of which the first written_byte_count_ bytes are sent.
+  std::string frames_;  // Enqueued since the latest flush.
+  // What the socket has not accepted at once. The first written_byte_count_ bytes are sent by now.
+  std::string output_;
   std::size_t written_byte_count_ = 0;
   // Clients only. It is not cryptographic: masks protect proxies from scripts in browsers only.
   std::optional<std::minstd_rand> key_generator_;

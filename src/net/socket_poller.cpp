@@ -7,11 +7,18 @@
 #include <cstring>
 
 #include "core/check.h"
+#include "core/prefetch.h"
 
 namespace nimbara::net {
 namespace {
 
 constexpr std::size_t read_byte_count = std::size_t{64} << 10U;
+
+[[gnu::always_inline]] inline void prefetch_socket(const PolledSocket* socket) {
+  constexpr std::size_t byte_count = 256;  // Covers the fields that a read uses.
+  const auto* bytes = reinterpret_cast<const char*>(socket);
+  if (bytes != nullptr) prefetch_range(bytes, bytes + byte_count);
+}
 
 int create_epoll_instance() {
   const int descriptor = ::epoll_create1(EPOLL_CLOEXEC);
@@ -130,6 +137,7 @@ bool SocketPoller::deliver_events() {
       ::epoll_wait(epoll_descriptor_, events_.data(), static_cast<int>(events_.size()), 0);
   for (int index = 0; index < event_count; ++index) {
     const epoll_event event = events_[index];
+    if (index + 1 < event_count) prefetch_socket(sockets_[events_[index + 1].data.fd].get());
     // A handler may close its own socket or a later one.
     const std::shared_ptr<PolledSocket>& entry = sockets_[event.data.fd];
     const std::shared_ptr<PolledSocket> socket = entry;

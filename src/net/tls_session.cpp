@@ -6,6 +6,8 @@
 #include <array>
 #include <cstring>
 
+#include "core/prefetch.h"
+
 namespace nimbara::net {
 namespace {
 
@@ -69,6 +71,21 @@ bool TlsSession::encrypt(std::string_view plaintext) {
          SSL_write(session_.get(), plaintext.data(), static_cast<int>(plaintext.size())) > 0;
 }
 
+bool TlsSession::encrypt_into(std::string_view plaintext, boost::beast::flat_buffer& records) {
+  records.commit(boost::asio::buffer_copy(records.prepare(output_.size()), output_.cdata()));
+  output_.clear();
+  destination_ = &records;
+  const bool has_succeeded = encrypt(plaintext);
+  destination_ = &output_;
+  return has_succeeded;
+}
+
+void TlsSession::prefetch_state() const {
+  constexpr std::size_t session_byte_count = 7'500;  // Just below sizeof(SSL) in OpenSSL 3.0.
+  const auto* bytes = reinterpret_cast<const char*>(session_.get());
+  prefetch_range(bytes, bytes + session_byte_count);
+}
+
 const X509& TlsSession::get_peer_certificate() const {
   return *SSL_get0_peer_certificate(session_.get());
 }
@@ -95,7 +112,7 @@ int TlsSession::read_records(BIO* bio, char* destination, int capacity) {
 }
 
 int TlsSession::write_records(BIO* bio, const char* source, int byte_count) {
-  boost::beast::flat_buffer& output = static_cast<TlsSession*>(BIO_get_data(bio))->output_;
+  boost::beast::flat_buffer& output = *static_cast<TlsSession*>(BIO_get_data(bio))->destination_;
   std::memcpy(output.prepare(byte_count).data(), source, byte_count);
   output.commit(byte_count);
   return byte_count;

@@ -26,6 +26,10 @@ class TlsSession {
   [[nodiscard]] std::string decrypt(std::string_view records, boost::beast::flat_buffer& plaintext);
   // Appends to the output. Needs is_established, and returns false after a failure.
   [[nodiscard]] bool encrypt(std::string_view plaintext);
+  // Like encrypt, but moves the output to `records`, which many sessions can share.
+  [[nodiscard]] bool encrypt_into(std::string_view plaintext, boost::beast::flat_buffer& records);
+  // Call it some time before decrypt or encrypt; cache misses are most of a small record's cost.
+  void prefetch_state() const;
 
   // The records to send. The caller consumes them.
   [[nodiscard]] boost::beast::flat_buffer& get_output() { return output_; }
@@ -43,6 +47,7 @@ class TlsSession {
   // OpenSSL's memory BIO would add a copy and a memset in each direction.
   std::string_view input_;
   boost::beast::flat_buffer output_;
+  boost::beast::flat_buffer* destination_ = &output_;  // Of the records that OpenSSL writes.
   OpenSslPointer<SSL> session_;
   std::size_t max_byte_count_per_key_;
   std::size_t key_byte_count_ = 0;  // Encrypted since the latest key update.

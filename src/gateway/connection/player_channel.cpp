@@ -23,6 +23,7 @@ constexpr std::uint64_t min_window_byte_count = 20'000;
 // While a client lacks bytes from before the period, its link is the limit, and not its
 // acknowledgements. Its window then halves down to this size.
 constexpr std::uint64_t min_slow_window_byte_count = 4'000;
+constexpr Duration registration_interval = 500ms;  // Each update is a cache miss.
 
 }  // namespace
 
@@ -94,7 +95,10 @@ std::optional<RoundTripSample> PlayerChannel::measure_round_trip(const proto::To
 
 void PlayerChannel::record_receipt(std::uint64_t acknowledged_byte_count, Instant now) {
   receive_time_ = now;
-  if (registration_) registration_->receive_time.store(now, std::memory_order_relaxed);
+  if (now >= registration_time_ && registration_) {
+    registration_time_ = now + registration_interval;
+    registration_->receive_time = now;
+  }
   period_.was_congested = period_.was_congested || is_congested();
   acknowledged_byte_count_ =
       std::clamp(acknowledged_byte_count, acknowledged_byte_count_, sent_byte_count_);
@@ -147,8 +151,12 @@ void PlayerChannel::resize_window(Instant now) {
 }
 
 bool PlayerChannel::is_congested() const {
-  return sent_byte_count_ - acknowledged_byte_count_ > window_byte_count_ ||
-         environment_->get_queued_byte_count(connection_) > max_queued_byte_count_;
+  if (sent_byte_count_ - acknowledged_byte_count_ > window_byte_count_) return true;
+  // The divisor allows for the overhead of WebSocket and TLS in the queue.
+  if (sent_byte_count_ - drained_byte_count_ < max_queued_byte_count_ / 4) return false;
+  const std::size_t queued_byte_count = environment_->get_queued_byte_count(connection_);
+  if (queued_byte_count == 0) drained_byte_count_ = sent_byte_count_;
+  return queued_byte_count > max_queued_byte_count_;
 }
 
 void PlayerChannel::send_bytes(std::string bytes) {

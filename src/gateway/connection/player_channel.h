@@ -86,7 +86,8 @@ class PlayerChannel {
   std::size_t max_queued_byte_count_;
   Instant send_time_;
   Instant receive_time_;
-  Instant capacity_time_;  // When has_bandwidth was last true.
+  Instant registration_time_;  // Of the next update of registration_.
+  Instant capacity_time_;      // When has_bandwidth was last true.
   RateLimiter bandwidth_;
   RoundTripMeter round_trips_;
   FrameSummary frame_summary_;
@@ -95,6 +96,7 @@ class PlayerChannel {
   WindowPeriod period_;
   std::uint64_t sent_byte_count_ = 0;
   std::uint64_t acknowledged_byte_count_ = 0;
+  mutable std::uint64_t drained_byte_count_ = 0;  // sent_byte_count_ when nothing was queued.
   std::uint64_t result_end_offset_ = 0;  // sent_byte_count_ after the latest frame with results.
   std::size_t largest_queued_byte_count_ = 0;  // Upper bound on the queued part of one message.
   bool is_redundant_ = false;

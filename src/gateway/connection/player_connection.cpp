@@ -86,9 +86,11 @@ std::optional<std::size_t> PlayerConnection::find_offer_thread() const {
 
 bool PlayerConnection::handle_message(std::string_view bytes, bool accepts_only_inputs,
                                       Instant now) {
-  close_if_displaced();
   if (channel_.is_closed()) return true;
-  proto::ToGateway message;
+  // A move or a ping fits, and needs no allocation.
+  alignas(std::max_align_t) std::array<char, 1'024> arena_block;  // NOLINT(*-member-init)
+  google::protobuf::Arena arena(arena_block.data(), arena_block.size());
+  proto::ToGateway& message = *google::protobuf::Arena::CreateMessage<proto::ToGateway>(&arena);
   if (bytes.size() > max_client_message_byte_count ||
       !message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     reject_message(fmt::format("a message of {} bytes is not a valid ToGateway", bytes.size()));

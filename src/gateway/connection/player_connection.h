@@ -48,7 +48,7 @@ class PlayerConnection {
   void check_session(Instant now);
   // Before this time, check_session has nothing to do.
   [[nodiscard]] Instant get_check_time() const;
-  // Enforces the account's limit of connections. Each check and each message do so too.
+  // Enforces the account's limit of connections. Both checks do so too.
   void close_if_displaced();
   // Requires an open, authenticated connection whose session, if any, can migrate, and which has
   // accepted no offer. Destroy the object afterwards.

@@ -1,6 +1,7 @@
 #include "gateway/server/round_publisher.h"
 
 #include "core/check.h"
+#include "core/prefetch.h"
 
 namespace nimbara::gateway {
 namespace {
@@ -37,6 +38,10 @@ void RoundPublisher::send_frames(Instant now) {
   const Instant read_time = context_.feeds.links.get_urgent_read_time();
   for (; !remaining_connections_.empty(); remaining_connections_.pop_back()) {
     if (now >= read_time) return;
+    if (remaining_connections_.size() > 1) {
+      const PlayerConnection* next = remaining_connections_.end()[-2];
+      prefetch_range(next, next + 1);
+    }
     PlayerConnection& connection = *remaining_connections_.back();
     PlayerSession* session = connection.find_session();
     if (session == nullptr) continue;
