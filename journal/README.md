@@ -76,6 +76,7 @@ The [manual](../docs) describes the present.
 - [When a gateway sends frames](gateway-rounds.md)
 - [Gateways by area inside a shard](gateway-areas.md)
 - [Dividing the city among gateways](gateway-scale-out.md)
+- [Gateway threads](gateway-threads.md)
 - [When a gateway reads its players](player-reads.md)
 - [Selecting and encoding a client's updates](view-encoding.md)
 - [Views as deltas between shared snapshots of tiles](view-deltas.md)

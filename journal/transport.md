@@ -133,3 +133,49 @@ the server processes each, kernel included.
 
 The core counts do not separate the three, so the profile decided. mimalloc was expected to win; why
 this build of it is slower was not examined.
+
+## TLS records of player links
+
+The workers of the tables above are gone; see [gateway-threads.md](gateway-threads.md).
+
+A scratch program has 500 loopback connections per variant. In each round its server sends one frame and reads one 30-byte input on each, after
+48 MB of other memory have passed through the cache. The variants alternate within one process. Figures are the server's CPU µs per
+client and round, as medians of 41 rounds, in three runs on a busy machine with OpenSSL 3.0.19. They exclude `epoll_wait` and wake-ups.
+
+| Variant, each alone | 750-byte frame | 6,000-byte frame |
+|---|---|---|
+| Plain TCP, the floor | 12.3, 11.7, 12.9 | 12.7, 14.6, 14.1 |
+| Plain TCP with CUBIC | 12.6, 11.9, 12.3 | 12.7, 14.1, 14.0 |
+| TLS as in 0.4.0, with AES-256-GCM | 23.8, 22.5, 23.7 | 26.4, 30.3, 28.7 |
+| No `ERR_clear_error` before a read | 23.2, 22.1, 23.4 | 25.5, 30.3, 28.2 |
+| Read-ahead | 22.9, 22.3, 24.1 | 25.7, 30.5, 28.6 |
+| OpenSSL keeps its buffers | 24.8, 22.6, 23.7 | 26.2, 32.6, 29.8 |
+| AES-128-GCM | 23.3, 22.0, 23.3 | 25.7, 31.0, 28.2 |
+| ChaCha20-Poly1305 | 24.0, 22.2, 23.9 | 25.5, 30.8, 28.7 |
+| A socket BIO with read-ahead | 24.4, 23.0, 24.0 | 26.6, 31.2, 28.4 |
+| 16 records, then their 16 system calls | 23.1, 21.5, 23.5 | 25.9, 31.0, 27.8 |
+| **One output buffer for all connections** | 22.2, 21.7, 23.0 | 24.7, 30.1, 27.6 |
+
+The guess was that options or the cipher would matter. None gains more than about 0.5 µs, so all stay as they were, and the cipher remains
+the system's choice. Decrypting 30 bytes takes 5 µs, nearly as long as encrypting 750, which points at cache misses in each
+connection's state. A second series started from the shared buffer without `ERR_clear_error`; its figures are the excess over plain TCP in the same run:
+
+| Variant | µs above plain TCP |
+|---|---|
+| No prefetch | 11.2, 9.6, 11.0 |
+| **Prefetch of the `SSL` object** | 10.5, 8.6, 10.5 |
+| Huge pages for the heap (`MALLOC_CONF=thp:always`), no prefetch | 9.4, 9.2, 8.5 |
+
+Huge pages would apply to every role, and their cost in memory was not measured, so they stay off. The cipher contexts are private to OpenSSL and
+can't be prefetched. The kernel of these machines has no TLS module. So about 9 µs per client and slot remain above plain TCP.
+
+The product got the shared buffer, one record for the fragments of a frame (up to TLS's 16 KiB), prefetches of the `SSL` object and of the next
+connection, inputs parsed on the stack, and fewer lookups of the send queue. They were measured only together: one gateway with 400 bots on `wss://` and 0.4.0's
+view code, all on four busy CPUs, alternating.
+
+| µs per client and slot | User | Kernel |
+|---|---|---|
+| Before | 39.8, 44.3, 47.4 | 18.5, 21.6, 23.5 |
+| After | 40.5, 43.0, 46.1 | 22.1, 22.4, 22.6 |
+
+The gain is below the spread of those runs. In a profile before the change, `send` was 19% of the gateway, OpenSSL 14%, `recv` 4%, `epoll_wait` 3% and the sampling of `TCP_INFO` 1%.

@@ -26,7 +26,10 @@ constexpr double saturated_cpu_share = 0.9;
 constexpr Duration max_healthy_machine_delay = 15ms;
 constexpr Duration cpu_share_memory = 300ms;
 constexpr Duration saturation_memory = 2s;  // Outlasts the samples of a DelayWindow.
-// Such a gateway allows one of 16 groups of clients to leave in each period.
+constexpr double full_cpu_share = 0.7;
+// Above 100 ms, a client comes only from a gateway that is five times as slow.
+constexpr Duration full_gateway_delay = 101ms;
+// A saturated gateway allows one of 16 groups of clients to leave in each period.
 constexpr unsigned departure_group_bit_count = 4;
 constexpr Duration departure_period = 500ms;
 
@@ -72,6 +75,13 @@ void DelayMonitor::record_client_sample(const std::string& account, const RoundT
 }
 
 DelayRange DelayMonitor::get_delays(ShardId shard) const {
+  DelayRange range = get_measured_delays(shard);
+  if (!has_spare_thread_ && interval_start_time_ < room_time_)
+    range.maximum = std::max(range.maximum, full_gateway_delay);
+  return range;
+}
+
+DelayRange DelayMonitor::get_measured_delays(ShardId shard) const {
   const auto entry = shards_.find(shard);
   return entry == shards_.end() ? DelayRange{} : entry->second.range;
 }
@@ -101,6 +111,7 @@ void DelayMonitor::finish_interval(Instant now) {
       to_seconds(cpu_time - std::exchange(interval_start_cpu_time_, cpu_time)) / elapsed_s;
   cpu_share_ = std::lerp(share, cpu_share_, std::exp(-elapsed_s / to_seconds(cpu_share_memory)));
   if (cpu_share_ > busy_cpu_share) busy_end_time_ = now + saturation_memory;
+  if (cpu_share_ > full_cpu_share) room_time_ = now + saturation_memory;
   if (cpu_share_ > saturated_cpu_share) saturation_end_time_ = now + saturation_memory;
 
   const double decay = std::exp(-elapsed_s / to_seconds(loss_memory));

@@ -42,7 +42,13 @@ class DelayMonitor {
     retransmissions_.offer_connection(account, connection, now);
   }
 
+  // A gateway that can start another thread has room for more clients at any load.
+  void set_spare_thread(bool has_spare_thread) { has_spare_thread_ = has_spare_thread; }
+
+  // Without room, the maximum is what more clients would cause. It keeps away those of a gateway
+  // that is only slightly slower, and is equal between two full gateways, which follow advice.
   [[nodiscard]] DelayRange get_delays(ShardId shard) const;
+  [[nodiscard]] DelayRange get_measured_delays(ShardId shard) const;
   [[nodiscard]] Duration get_lateness() const { return lateness_.get_lateness(); }
   [[nodiscard]] double get_cpu_share() const { return cpu_share_; }
   // Judges a few seconds, so the pings of standby connections suffice.
@@ -94,6 +100,8 @@ class DelayMonitor {
   double cpu_share_ = 0;  // A moving average.
   Instant busy_end_time_;
   Instant saturation_end_time_;
+  Instant room_time_;  // Until then, the thread has no CPU time for more clients.
+  bool has_spare_thread_ = false;
   bool is_slowed_by_load_ = false;
 };
 

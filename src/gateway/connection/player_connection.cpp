@@ -157,8 +157,10 @@ void PlayerConnection::dispatch_message(const proto::ToGateway& message, Instant
     reject_message("the message has no known type");
   } else if (message.has_ping()) {
     if (message.ping().has_shard()) client_.pinged_shard = ShardId{message.ping().shard()};
-    if (!session_ || message.ping().has_padding_byte_count()) {
+    if (message.ping().has_padding_byte_count()) {
       send_heartbeat(now, message.ping().padding_byte_count());
+    } else if (!session_) {
+      send_heartbeat(now);
     }
   } else if (message.has_activate()) {
     !session_ ? start_session(*client_.claims, message.activate(), now)
@@ -321,21 +323,23 @@ const ShardFeed& PlayerConnection::select_reported_feed(Instant now) {
       ->second;
 }
 
-void PlayerConnection::send_heartbeat(Instant now, std::size_t padding_byte_count) {
+void PlayerConnection::send_heartbeat(Instant now, std::optional<std::size_t> padding_byte_count) {
   const ShardFeed& feed = select_reported_feed(now);
   proto::FromGateway message;
   proto::FromGateway::Heartbeat& heartbeat = *message.mutable_heartbeat();
   heartbeat = feed.monitor.make_heartbeat(now);
-  // The client measures a standby's round trip itself.
-  const DelayRange delays = context_.load.delays.get_delays(feed.shard);
+  // The client measures a standby's round trip itself. A lack of room must not delay a failover.
+  const DelayRange delays = padding_byte_count
+                                ? context_.load.delays.get_measured_delays(feed.shard)
+                                : context_.load.delays.get_delays(feed.shard);
   write_delays(delays, session_ ? channel_.get_min_round_trip() : Duration{}, heartbeat);
   heartbeat.set_is_slow(delays.is_slow() && (!session_ || context_.load.delays.is_departure_allowed(
                                                               session_->get_character())));
   heartbeat.set_is_recovering(context_.load.recovery.is_recovering(now));
   heartbeat.set_shard(to_number(feed.shard));
   heartbeat.set_session_count(context_.load.session_count);
-  if (padding_byte_count > 0 && channel_.has_bandwidth(now)) {
-    heartbeat.mutable_padding()->resize(std::min(padding_byte_count, max_padding_byte_count));
+  if (padding_byte_count && *padding_byte_count > 0 && channel_.has_bandwidth(now)) {
+    heartbeat.mutable_padding()->resize(std::min(*padding_byte_count, max_padding_byte_count));
   }
   channel_.send_message(message);
 }

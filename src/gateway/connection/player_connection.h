@@ -81,7 +81,8 @@ class PlayerConnection {
                               const proto::ToGateway::Activate& activation);
   void stop_session(Instant now);
   [[nodiscard]] const ShardFeed& select_reported_feed(Instant now);
-  void send_heartbeat(Instant now, std::size_t padding_byte_count = 0);
+  // A ping has `padding_byte_count` if its client suspects that the active gateway has failed.
+  void send_heartbeat(Instant now, std::optional<std::size_t> padding_byte_count = std::nullopt);
   void reject_message(const std::string& detail);
 
   GatewayContext& context_;

@@ -89,6 +89,7 @@ void ConnectionRouter::install_plan(std::shared_ptr<const ThreadPlan> plan) {
     if (index != context_.thread_index) other_session_count_ += plan_->threads[index].session_count;
   }
   load.session_count += other_session_count_;
+  load.delays.set_spare_thread(plan_->areas.get_thread_count() < context_.options.max_thread_count);
   if (context_.thread_index == 0) return;
   context_.definition.set_levels(plan_->levels);
   if (plan_->directory != load.advisor.get_directory())

@@ -40,7 +40,7 @@ void RoundPublisher::send_frames(Instant now) {
     if (now >= read_time) return;
     if (remaining_connections_.size() > 1) {
       const PlayerConnection* next = remaining_connections_.end()[-2];
-      prefetch_range(next, next + 1);
+      nimbara::prefetch_range(next, next + 1);
     }
     PlayerConnection& connection = *remaining_connections_.back();
     PlayerSession* session = connection.find_session();
