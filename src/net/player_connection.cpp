@@ -244,8 +244,8 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
   }
 
   SocketPoller& poller_;
-  DownloadServer* download_server_;
   HandshakePool* handshakes_;
+  DownloadServer* download_server_;
   std::optional<HandshakePool::StepId> latest_step_id_;
   OpenSslPointer<SSL_CTX> tls_context_;
   std::unique_ptr<TlsSession> tls_;  // Null for ws://.
