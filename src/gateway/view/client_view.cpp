@@ -6,7 +6,7 @@ namespace nimbara::gateway {
 namespace {
 
 // A viewpoint makes the client measure its distance to every object. In view units.
-constexpr double max_moving_viewpoint_error = 2 * view_units_per_meter;
+constexpr double max_viewpoint_error = 2 * view_units_per_meter;
 
 }  // namespace
 
@@ -28,7 +28,11 @@ void ClientView::write_frame(ViewWorkspace& workspace, FramePlan plan, const Obj
   if (own_group_layer_.write_section(scope, base_layer_)) sent_center_.reset();
   add_urgent_updates(scope, plan);
   if (plan.has_tile_updates) {
-    write_viewpoint(scope, plan.is_first_frame);
+    if (is_viewpoint_due(scope, plan)) {
+      // The client then shows bases that have come into range, so all must be present states.
+      plan.mid_rows = plan.far_rows = RowSelection::all;
+      write_viewpoint(scope, plan.is_first_frame);
+    }
     base_layer_.write_updates(scope, plan);
     origin_ = {scope.instance, scope.center, policy_.definition_version};
   }
@@ -78,11 +82,15 @@ void ClientView::add_urgent_updates(const FrameScope& scope, FramePlan& plan) co
   plan.mid_rows = plan.far_rows = RowSelection::all;
 }
 
+bool ClientView::is_viewpoint_due(const FrameScope& scope, const FramePlan& plan) const {
+  if (!sent_center_ || !origin_ || origin_->definition_version != policy_.definition_version)
+    return true;
+  const double error = get_distance(*sent_center_, scope.center);
+  if (plan.far_rows != RowSelection::all) return error > max_viewpoint_error;
+  return error > (origin_->center == scope.center ? 0 : max_viewpoint_error / 2);
+}
+
 void ClientView::write_viewpoint(const FrameScope& scope, bool is_first_frame) {
-  if (sent_center_ && origin_ && origin_->definition_version == policy_.definition_version) {
-    const double max_error = origin_->center == scope.center ? 0 : max_moving_viewpoint_error;
-    if (get_distance(*sent_center_, scope.center) <= max_error) return;
-  }
   Viewpoint viewpoint{scope.center, policy_.mid, policy_.far};
   sent_center_ = scope.center;
   if (is_first_frame) {

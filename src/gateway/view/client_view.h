@@ -32,6 +32,7 @@ class ClientView {
   [[nodiscard]] FrameScope make_scope(ViewWorkspace& workspace, const Object& viewer);
   // Adds the tile updates that can't wait for their slot.
   void add_urgent_updates(const FrameScope& scope, FramePlan& plan) const;
+  [[nodiscard]] bool is_viewpoint_due(const FrameScope& scope, const FramePlan& plan) const;
   void write_viewpoint(const FrameScope& scope, bool is_first_frame);
 
   const ViewPolicy& policy_;

@@ -67,6 +67,19 @@ TEST_F(LayeredViewTest, NearObjectEntersAndLeavesInTheNextFrameAtEveryPhase) {
   }
 }
 
+TEST_F(LayeredViewTest, ObjectEntersWithItsPresentStateWhenTheViewerApproaches) {
+  for (int index = 0; index < 30; ++index) {
+    get_log().add_object(proto::KIND_PLAYER_VEHICLE, make_pose(315 + 2 * index, 10, 0, 1));
+  }
+  const Player& player = log_in("ada");
+  const Client& client = player.get_client();
+  player.post_command([](Client& sender) { sender.send_move({20'000, 0, 0}, 0); });
+  for (std::size_t count = 1; count <= 30; count = client.get_view().size()) {
+    ASSERT_TRUE(cluster_.run_until([&] { return client.get_view().size() > count; }, 2s));
+    EXPECT_EQ(client.get_view().back().tick, client.get_private_state().tick);
+  }
+}
+
 TEST_F(LayeredViewTest, LastObjectOfADispersedCrowdStaysInView) {
   std::vector<ObjectId> ids(300);
   for (ObjectId& id : ids) id = get_log().add_object(proto::KIND_PROP, make_pose(5, 5, 1));
