@@ -206,13 +206,17 @@ void ViewTable::apply_packed_row(ElementAddress address, const RowFields& change
 [[gnu::noinline]] bool ViewTable::apply_row(ElementAddress address, const Row& row,
                                             bool is_near_row, ViewChanges& changes) {
   const bool has_far_tier = get_element(address).has_far_tier;
-  SeparateBase& base = separate_base(address);
-  if (is_near_row && !row.has_details && !base.details &&
-      try_show_step(base.object_index, apply_change(base, row.change), has_far_tier, changes)) {
+  const SeparateBase& current = separate_base(address);
+  if (is_near_row && !row.has_details && !current.details &&
+      try_show_step(current.object_index, apply_change(current, row.change), has_far_tier,
+                    changes)) {
     return true;
   }
-  std::uint32_t index = base.object_index != no_index ? base.object_index : find_index(base.id);
+  std::uint32_t index =
+      current.object_index != no_index ? current.object_index : find_index(current.id);
+  // It invalidates `current` if a malformed frame has given the object a second element.
   if (index != no_index) detach_object(index);
+  SeparateBase& base = separate_base(address);
   ViewObject object{apply_change(base, row.change), base.kind, base.details};
   if (row.has_details) {
     object.details = apply_details(base.details->serialized_public_state, row,
