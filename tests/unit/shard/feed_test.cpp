@@ -580,6 +580,8 @@ TEST_P(FeedPropertyTest, SnapshotFromSeveralPartsEqualsTheStateAtItsIndex) {
       step % 2 == 0 ? mirror.add_topic(topic) : mirror.remove_topic(topic);
     }
     for (int count = 0; count < 12; ++count) toggle_random_topic();
+    commit_batch(2, {"update { object: 1 layers: 1 }", "update { object: 2 layers: 3 }"});
+    record_last_changes();
     if (step % 4 == 0) {
       change_term();
       expire_history();
@@ -590,8 +592,11 @@ TEST_P(FeedPropertyTest, SnapshotFromSeveralPartsEqualsTheStateAtItsIndex) {
     exchange_messages();
     const auto is_ready = [&] { return mirror.is_synchronized() && !mirror.has_unanswered_cell(); };
     ASSERT_TRUE(step % 2 != 0 || !is_ready()) << "step " << step;
+    // Any other change is an upsert, which would repair a step that the snapshot has missed.
+    const bool has_only_steps = draw_integer(0, 2) != 0;
     for (int count = 0; count < 10; ++count) {
-      commit_random_change();
+      has_only_steps ? commit_move(1 + count % 2, {draw_integer(-9, 9), 0, 0})
+                     : commit_random_change();
       record_last_changes();
       if (draw_integer(0, 3) == 0) toggle_random_topic();
       if (draw_integer(0, 3) == 0) exchange_messages();
