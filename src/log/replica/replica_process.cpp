@@ -152,8 +152,7 @@ class ReplicaProcess::Implementation final : public RecordLog {
   [[nodiscard]] Instant poll() {
     const Instant selector_deadline = selector_.poll(get_applied_index());
     const Instant peers_deadline = peers_.poll();
-    service_.receive_stage_messages();
-    service_.flush_messages();  // Probes don't wait for the entries that this poll applies.
+    answer_gateways();
     Instant raft_deadline = execute_effects();
     Instant service_deadline = service_.poll();
     const std::optional<std::string> successor = service_.take_successor();
@@ -172,6 +171,12 @@ class ReplicaProcess::Implementation final : public RecordLog {
     }
     return std::min({selector_deadline, peers_deadline, raft_deadline, service_deadline,
                      stream_server_.poll(), shutdown_deadline_.value_or(Instant::max())});
+  }
+
+  // Their requests arrive through the relay, and must not wait for work that has arrived later.
+  void answer_gateways() {
+    service_.receive_stage_messages();
+    service_.flush_messages();
   }
 
   // Returns whether it has started a leadership transfer.
@@ -303,6 +308,7 @@ void ReplicaProcess::handle_connect(ConnectionId connection, const PeerIdentity&
 }
 
 void ReplicaProcess::handle_message(ConnectionId connection, std::string_view message) {
+  implementation_->answer_gateways();
   if (const auto peer = implementation_->peers_.release_shard_link(connection, message)) {
     implementation_->service_.handle_connect(connection, *peer);
   }
