@@ -43,6 +43,7 @@ The [manual](../docs) describes the present.
 - [What the feed costs the leader](feed-fan-out.md)
 - [Resuming the feed](feed-resumption.md)
 - [A feed from followers](hedged-feed.md)
+- [Taking the input relay and the feed off the apply thread](replica-stages.md)
 - [Dormant objects](dormant-objects.md)
 - [Removing tombstones](tombstone-removal.md)
 - [Bounded work: messages, grants, snapshots and sizes](bounded-work.md)
