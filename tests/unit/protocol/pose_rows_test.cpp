@@ -9,7 +9,8 @@ const PoseRow extreme_row{ObjectId{UINT64_MAX},
                           {INT32_MIN, INT32_MAX, -1},
                           {INT32_MAX, 1, INT32_MIN},
                           UINT16_MAX,
-                          UINT64_MAX};
+                          UINT64_MAX,
+                          {INT16_MIN, INT16_MAX, "sixteen bytes..."}};
 
 TEST(PoseRowsTest, DecodesAConcatenationOfRows) {
   const std::vector<PoseRow> expected_rows{extreme_row, {ObjectId{1}}, extreme_row};

@@ -5,6 +5,7 @@
 #include "log/feed/topic_copier.h"
 #include "log_client/feed_mirror.h"
 #include "protocol/codec/change_columns.h"
+#include "protocol/codec/step_encoder.h"
 #include "tests/support/all_objects.h"
 #include "tests/unit/shard/shard_fixture.h"
 
@@ -93,6 +94,25 @@ TEST_F(FeedTest, CoarseAndHolderTopicsShareOnePoseRowUnlessTheSliceIsSent) {
   take_replies(gateway);
   commit_move(2, {-5, 0, 0});
   EXPECT_THAT(take_poses(gateway), IsEmpty());
+}
+
+TEST_F(FeedTest, PoseRowsAndSnapshotsHaveThePosture) {
+  send_text(gateway, "subscribe { request: 1 is_reset: true added { holder: 2 } }");
+  take_replies(gateway);
+  const Posture posture(-1, 2, "aim");
+  StepEncoder encoder;
+  encoder.start_step(proto::BATCH_STEP, /*sequence=*/0);
+  encoder.add_row(0, {ObjectId{2}, Epoch{2}}, get_object(2).pose);
+  encoder.set_changes(0, {.posture = posture});
+  proto::Record record = make_batch(2, {});
+  record.mutable_session_record()->mutable_batch()->set_movement(encoder.finish_step());
+  commit_record(record);
+  EXPECT_THAT(take_poses(gateway), ElementsAre(testing::Field(&PoseRow::posture, posture)));
+
+  send_text(gateway, "subscribe { request: 2 is_reset: true added { holder: 2 } }");
+  const proto::FeedUpdate snapshot = take_update(gateway);
+  ASSERT_GT(snapshot.upserts_size(), 0);
+  EXPECT_EQ(from_proto(snapshot.upserts(0).posture()), posture);
 }
 
 TEST_F(FeedTest, NewLeaderReplaysEachStepThatItAppliedAsAFollower) {
