@@ -4,6 +4,7 @@
 
 #include "log_store/replica_storage.h"
 #include "objects/state_codec.h"
+#include "protocol/codec/rules.h"
 
 namespace nimbara {
 namespace {
@@ -36,7 +37,7 @@ std::uint64_t count_static_bytes(const Authority& authority) {
 std::string serialize_state(AuthoritySnapshot state) {
   // Under rules version 1, to_packed_proto sorts the dormant objects in between the others.
   std::vector<Object> objects;
-  if (state.metadata.rules_version > 1) objects.swap(state.objects);
+  if (Rules{state.metadata.rules_version}.packs_dormant_groups) objects.swap(state.objects);
   std::erase_if(objects, [](const Object& object) { return object.id == ObjectId{}; });
   std::ranges::sort(objects, {}, &Object::id);
   const PagedState pages = std::exchange(state.pages, {});

@@ -8,6 +8,7 @@
 #include "authority/apply/movement_applier.h"
 #include "authority/editor/fencing.h"
 #include "protocol/codec/event_limits.h"
+#include "protocol/codec/rules.h"
 
 namespace nimbara {
 namespace {
@@ -123,7 +124,7 @@ void BatchApplier::apply_batch(proto::Session& session, const proto::SessionReco
     check_write(get_fenced_object(store_, ObjectId{fence.object()}), Epoch{fence.epoch()}, writer,
                 tick);
   }
-  if (metadata_.rules_version >= 2) check_events(batch);
+  if (Rules{metadata_.rules_version}.limits_events) check_events(batch);
   StoreEditor editor(store_, writer);
   std::optional<MovementApplier> movement;
   std::vector<MotionStateRow> motion_rows;
@@ -143,7 +144,8 @@ void BatchApplier::apply_batch(proto::Session& session, const proto::SessionReco
   }
   if (movement) {
     movement->move_objects(editor, result_);
-    if (metadata_.rules_version >= 3) metadata_.steps.add_step(record, result_.slices);
+    if (Rules{metadata_.rules_version}.keeps_latest_steps)
+      metadata_.steps.add_step(record, result_.slices);
   }
   session.set_last_counter(editor.get_last_counter());
   for (const MotionStateRow& row : motion_rows) store_.set_motion_state(row.id, row.state);
@@ -186,7 +188,7 @@ void BatchApplier::commit_transactions(const StoreEditor& editor, Tick tick) {
     ++result_.state_change_count;
   }
   // The order of the notices in the outbox must follow from the record alone.
-  if (metadata_.rules_version >= 3)
+  if (Rules{metadata_.rules_version}.sorts_deletion_notices)
     std::ranges::sort(deletions, {}, &StoreEditor::TouchedObject::id);
   for (const StoreEditor::TouchedObject* deleted : deletions) {
     const bool is_claiming_key =

@@ -5,6 +5,7 @@
 #include "authority/apply/key_registrar.h"
 #include "authority/apply/outbox_writer.h"
 #include "protocol/codec/districts.h"
+#include "protocol/codec/rules.h"
 
 namespace nimbara {
 
@@ -14,12 +15,12 @@ void DepartureRecorder::seal_group(std::span<const ObjectId> members, ShardId de
   group->set_destination_shard(to_number(destination));
   group->set_destination_partition(to_number(partition));
   group->set_covered_slot(covered_slot);
-  if (metadata_.rules_version >= 3) {
+  if (Rules{metadata_.rules_version}.numbers_sealed_groups) {
     proto::ShardSequences& sequences = metadata_.transfers.edit_sequences(destination);
     sequences.set_last_sealed_group(sequences.last_sealed_group() + 1);
     group->set_sequence(sequences.last_sealed_group());
   }
-  group->set_is_recovery_account(metadata_.rules_version >= 4 &&
+  group->set_is_recovery_account(Rules{metadata_.rules_version}.moves_recovery_accounts &&
                                  std::ranges::count(metadata_.recovery_accounts, members[0]) > 0);
   for (const ObjectId id : members) {
     Object root = store_.get(id);
@@ -60,7 +61,7 @@ void DepartureRecorder::record_deletion(ObjectId id, const std::optional<Object>
   }
   if (own_shard != directory_shard && !metadata_.definition->districts().empty() &&
       (keys_.has_key(id) || is_claiming_key)) {
-    if (metadata_.rules_version >= 3) {
+    if (Rules{metadata_.rules_version}.removes_tombstones) {
       shards.insert(directory_shard);
     } else {
       proto::ForwardedMessage notice;
@@ -78,7 +79,7 @@ void DepartureRecorder::record_departure(const Object& root, ShardId destination
     tombstone = *earlier;
   } else {
     // A root with another shard's id and no tombstone was imported without a sequence.
-    tombstone.is_removable = metadata_.rules_version >= 3 &&
+    tombstone.is_removable = Rules{metadata_.rules_version}.removes_tombstones &&
                              get_object_shard(root.id) == ShardId{metadata_.definition->shard()};
   }
   tombstone.epoch = root.epoch;

@@ -8,6 +8,7 @@
 #include "authority/apply/outbox_writer.h"
 #include "protocol/codec/accounts.h"
 #include "protocol/codec/districts.h"
+#include "protocol/codec/rules.h"
 
 namespace nimbara {
 namespace {
@@ -100,7 +101,8 @@ void ImportApplier::import_group(const proto::SealedGroup& group) {
     }
     // After a forced recovery has lost a registration, the account may have a later character.
     const std::string& key = object.data().unique_key();
-    if (metadata_.rules_version >= 4 && ShardId{metadata_.definition->shard()} == directory_shard &&
+    if (Rules{metadata_.rules_version}.drops_taken_account_keys_on_import &&
+        ShardId{metadata_.definition->shard()} == directory_shard &&
         key.starts_with(account_key_prefix) && keys_.is_taken(key) &&
         keys_.find_owner(key) != imported.id) {
       auto data = std::make_shared<proto::ObjectData>(*imported.data);
@@ -135,8 +137,8 @@ void ImportApplier::import_message(ShardId source, const proto::ForwardedMessage
     metadata_.transfers.tombstones.put(id, {std::max(state_.locate_object(id).epoch, Epoch{1})});
     return KeyRegistrar(state_, result_).release_key(id);
   }
-  if (metadata_.rules_version == 4 && !forwarded.message().has_loan() &&
-      !metadata_.transfers.is_fenced) {
+  if (Rules{metadata_.rules_version}.drops_duplicate_items_on_import &&
+      !forwarded.message().has_loan() && !metadata_.transfers.is_fenced) {
     proto::Message message = forwarded.message();
     remove_received_items(get_store(), message);
     state_.insert_message(message);

@@ -7,6 +7,7 @@
 #include "core/limits.h"
 #include "protocol/codec/accounts.h"
 #include "protocol/codec/districts.h"
+#include "protocol/codec/rules.h"
 
 namespace nimbara {
 
@@ -76,7 +77,7 @@ void KeyRegistrar::apply_claim_notice(const proto::KeyClaimNotice& notice) {
   const auto must_precede = [&](const proto::KeyClaimNotice& earlier) {
     return earlier.key() == notice.key() || earlier.object() == notice.object();
   };
-  if (metadata_.rules_version >= 4 &&
+  if (Rules{metadata_.rules_version}.contests_key_claims &&
       (metadata_.transfers.is_fenced || keys_.is_taken(notice.key()) ||
        std::ranges::any_of(contested, must_precede))) {
     return contested.push_back(notice);

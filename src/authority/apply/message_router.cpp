@@ -6,6 +6,7 @@
 #include "authority/apply/key_registrar.h"
 #include "authority/apply/outbox_writer.h"
 #include "protocol/codec/districts.h"
+#include "protocol/codec/rules.h"
 
 namespace nimbara {
 namespace {
@@ -21,8 +22,9 @@ void select_messages_of_removed_roots(const AuthorityState& state, std::set<Obje
   for (const proto::Tombstone& departure : result.departures)
     roots.insert(ObjectId{departure.object()});
   const MessageTable& table = state.store.get_message_table();
-  const std::size_t excessive_count =
-      state.metadata.rules_version >= 3 ? max_rerouted_message_count + 1 : SIZE_MAX;
+  const std::size_t excessive_count = Rules{state.metadata.rules_version}.limits_rerouted_messages
+                                          ? max_rerouted_message_count + 1
+                                          : SIZE_MAX;
   std::vector<MessageId> queued_ids;
   for (const ObjectId root : roots) {
     for (const auto& queued : table.collect_queue(root, excessive_count - queued_ids.size())) {
@@ -52,7 +54,8 @@ std::optional<ShardId> find_next_shard(const AuthorityState& state, const proto:
   const proto::Loan& loan = message.loan();
   if (loan.has_next_shard() && is_other_shard(*state.metadata.definition, loan.next_shard()))
     return ShardId{loan.next_shard()};
-  if (message.has_loan() && !message.is_returned() && state.metadata.rules_version >= 4)
+  if (message.has_loan() && !message.is_returned() &&
+      Rules{state.metadata.rules_version}.routes_without_tombstones)
     return std::nullopt;
   return state.locate_object(ObjectId{message.target()}).shard;
 }
@@ -122,8 +125,8 @@ void MessageRouter::forward_messages_of_departures() {
 // the message stays pending until the leader has located its target.
 void MessageRouter::route_new_message(MessageId id) {
   const proto::Message& message = *store_.get_messages().at(id);
-  if (metadata_.rules_version < 4 || (message.has_loan() && !message.is_returned()) ||
-      !find_next_shard(state_, message))
+  if (!Rules{metadata_.rules_version}.routes_without_tombstones ||
+      (message.has_loan() && !message.is_returned()) || !find_next_shard(state_, message))
     return route_message(id);
   result_.undeliverable_messages.push_back(id);
 }
@@ -132,8 +135,8 @@ void MessageRouter::route_message(MessageId id, std::optional<ShardId> target_sh
   const std::shared_ptr<const proto::Message> message = store_.get_messages().at(id);
   const ObjectId target{message->target()};
   if (store_.has_root(target)) {
-    if (metadata_.rules_version >= 4 && message->has_loan() && message->is_returned() &&
-        !is_loan_awaited(store_, *message)) {
+    if (Rules{metadata_.rules_version}.drops_unawaited_loans && message->has_loan() &&
+        message->is_returned() && !is_loan_awaited(store_, *message)) {
       return remove_message(*message);
     }
     result_.deliverable_messages.push_back(id);

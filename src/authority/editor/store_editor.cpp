@@ -7,6 +7,7 @@
 #include "core/limits.h"
 #include "core/planted_bugs.h"
 #include "protocol/codec/conversions.h"
+#include "protocol/codec/rules.h"
 
 namespace nimbara {
 namespace {
@@ -51,12 +52,15 @@ void check_section_sizes(ObjectId id, const proto::ObjectData& data, std::uint32
                     "a state section of object {} has {} bytes; the limit is {}", to_number(id),
                     section.size(), max_byte_count);
   };
-  check_size(data.public_state(),
-             rules_version >= 4 ? max_public_section_byte_count : max_state_section_byte_count);
-  check_size(data.controller_state(),
-             rules_version >= 4 ? max_controller_section_byte_count : max_state_section_byte_count);
-  check_size(data.server_state(),
-             rules_version >= 3 ? max_server_section_byte_count : max_state_section_byte_count);
+  check_size(data.public_state(), Rules{rules_version}.has_own_client_section_limits
+                                      ? max_public_section_byte_count
+                                      : max_state_section_byte_count);
+  check_size(data.controller_state(), Rules{rules_version}.has_own_client_section_limits
+                                          ? max_controller_section_byte_count
+                                          : max_state_section_byte_count);
+  check_size(data.server_state(), Rules{rules_version}.has_own_server_section_limit
+                                      ? max_server_section_byte_count
+                                      : max_state_section_byte_count);
 }
 
 void check_new_object(const proto::Object& message, std::uint32_t rules_version) {
@@ -212,16 +216,18 @@ void StoreEditor::update_object(const Operation::Update& update) {
 void StoreEditor::change_login(const Operation::ChangeLogin& change) {
   const ObjectId id{change.character()};
   proto::InputState& input =
-      edit_input(writer_.rules_version >= 4 && change.nonce() != 0 ? touch_possibly_lent_object(id)
-                                                                   : touch_object(id));
+      edit_input(Rules{writer_.rules_version}.allows_input_of_lent_characters && change.nonce() != 0
+                     ? touch_possibly_lent_object(id)
+                     : touch_object(id));
   input.set_login_epoch(input.login_epoch() + 1);
   input.set_login_nonce(change.nonce());
 }
 
 void StoreEditor::record_result(const Operation::RecordResult& record) {
   const ObjectId id{record.character()};
-  proto::InputState& input =
-      edit_input(writer_.rules_version >= 4 ? touch_possibly_lent_object(id) : touch_object(id));
+  proto::InputState& input = edit_input(Rules{writer_.rules_version}.allows_input_of_lent_characters
+                                            ? touch_possibly_lent_object(id)
+                                            : touch_object(id));
   if (record.result().sequence() != input.last_action_sequence() + 1 &&
       !is_bug_planted("no_input_deduplication")) {
     throw_rejection(proto::VERDICT_INVALID_OPERATION,

@@ -3,6 +3,7 @@
 
 #include "authority/editor/store_editor.h"
 #include "core/limits.h"
+#include "protocol/codec/rules.h"
 
 namespace nimbara {
 
@@ -52,7 +53,8 @@ void StoreEditor::consume_message(const Operation::ConsumeMessage& consume) {
   if (message->has_loan()) return consume_loan(*message, consume.is_refused());
   const ObjectId target{message->target()};
   if (!touch_object(target).is_root() ||
-      (consume.is_refused() && message->is_returned() && writer_.rules_version < 3)) {
+      (consume.is_refused() && message->is_returned() &&
+       !Rules{writer_.rules_version}.allows_refusal_of_returned_messages)) {
     throw_rejection(proto::VERDICT_INVALID_OPERATION,
                     "message {} has a held target, or is refused after its return", consume.id());
   }

@@ -6,19 +6,18 @@
 #include "authority/state/authority_state.h"
 #include "objects/dormant_group.h"
 #include "objects/rejection.h"
+#include "protocol/codec/rules.h"
 #include "protocol/codec/rules_version.h"
 
 namespace nimbara {
 namespace {
 
 // Earlier releases ignore ShardState.dormant_groups, but refuse a state with this version.
-constexpr std::uint32_t first_packed_rules_version = 2;
-
 void add_dormant_groups(const AuthoritySnapshot& snapshot, proto::ShardState& state) {
   std::vector<std::string_view> groups = snapshot.dormant_groups.collect_groups();
   std::ranges::sort(groups);
   for (const std::string_view group : groups) state.add_dormant_groups(group.data(), group.size());
-  if (snapshot.metadata.rules_version < first_packed_rules_version &&
+  if (!Rules{snapshot.metadata.rules_version}.packs_dormant_groups &&
       !snapshot.metadata.has_packed_origin) {
     unpack_dormant_groups(state);
   }

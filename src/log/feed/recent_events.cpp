@@ -3,6 +3,7 @@
 #include "log/feed/transient_poses.h"
 #include "protocol/codec/conversions.h"
 #include "protocol/codec/districts.h"
+#include "protocol/codec/rules.h"
 
 namespace nimbara::shard {
 namespace {
@@ -46,7 +47,8 @@ void RecentEvents::handle_applied(const proto::Record& record, const ApplyResult
       // The gateway of a borrowed character need not be linked to this shard. Under older rules
       // the event stays in the stream that a resuming client's positions refer to.
       const bool has_borrowed_receiver =
-          metadata.rules_version >= 4 && std::ranges::any_of(receivers, is_borrowed);
+          Rules{metadata.rules_version}.streams_events_of_borrowed_receivers_to_city &&
+          std::ranges::any_of(receivers, is_borrowed);
       proto::EventBatch& batch =
           batches[has_borrowed_receiver ? get_city_stream(ShardId{metadata.definition->shard()})
                                         : select_stream(event, *metadata.definition)];
