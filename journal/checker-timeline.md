@@ -116,3 +116,26 @@ figure is one run.
 
 Applying partitions in parallel was rejected by reasoning: in an incorrect log two sessions write one
 object, which the checker must report and not race on.
+
+## Rows on several threads
+
+The rows of one batch are independent unless an object has two, so a batch can be divided without that race. The shards' entries
+stay in their merged order, which the rules for seals, imports and doors need.
+
+| Option | Result |
+|---|---|
+| The decoding threads sort the rows into 16 lanes by object | The replay's CPU time rose from 19.1, 16.5 and 18.4 s to 28.0, 24.8 and 25.9 s, with batches of 2,600 rows. Decoding took three times as long. |
+| **Ranges of at least 2,048 rows, and one range if an object has two rows** | Chosen; see below. |
+| Deferring the rows of consecutive batches of all shards to one parallel pass | It saves only wake-ups, and group and momentum checks need the state after each batch. Not built. |
+
+With 1M NPCs for 15 s, in three alternating runs on four cores of a busy machine:
+
+| Replay | Before | After |
+|---|---|---|
+| Main thread, s | 30.6, 23.1, 26.3 | 20.7, 20.7, 25.0 |
+| All threads, s | 71.3, 58.2, 61.4 | 67.5, 66.1, 80.6 |
+| Elapsed, s | 39.6, 32.0, 32.6 | 33.8, 32.2, 41.3 |
+
+So no gain in elapsed time is shown: those four cores also read and decode the log. An idle machine was not measured. About 10 µs per
+object stay on the main thread for loading the world and its first grants. On the same cores, 60 s of the growth load took 123 s, with
+351 CPU seconds, 49 of them on the main thread, and 13.5 GiB. 10 s of a plaza of 5,000 took 177 CPU seconds, 3 of them on the main thread.

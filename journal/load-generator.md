@@ -126,6 +126,48 @@ Before the last change, the profile of the half festival was flat: 42% in the ke
 unlocking, 13% in OpenSSL, and 36% in our code, with no function of ours above 2%. In the plaza the largest entries of our code are now
 the sample's recording and decoding.
 
+## Fourth design: 10,000 bots on one machine
+
+The aim was 600 µs of CPU per player-second. **It was missed:** the result is 1,050 to 1,380 µs, against 1,400 to 1,540 before.
+All figures are from a busy machine (load average 100 to 150), where compilers shared the bots' core and evicted its caches.
+The load was `one_shard_10x` scaled to 300 players for 15 s, with `wss://`, one core for the bots and three for the servers.
+
+The profile had no hot function. Accessors of one line, such as `Client::is_finished`, each took 0.5 to 2%: a thread visits a bot twice
+per slot, and then followed dozens of pointers, one cache miss after another.
+
+| Change | Share of the former profile's entries that it addresses |
+|---|---|
+| `Player` copies its character's state once per frame, so that a move doesn't read the view | 4% |
+| Behaviors, the trade acceptor and the search for the movement phase run only when they are due | 3% |
+| A move no longer polls the client, and the hot members of the bot and the client are adjacent and prefetched | 5% |
+| The client keeps no Protobuf object between messages, whose cold blocks the next message freed | 2% |
+| Light bots take shops, doors and vehicles from a shared index | Not measurable alone; it lets a decoder skip all but the own group |
+
+The changes were timed only together, in alternating runs of 574249b6 and the new code:
+
+| Seeds | Bots' cores before | After | Transactions before | After |
+|---|---|---|---|---|
+| 11, 12, 13 | 0.46, 0.46, 0.34 | 0.40, 0.36, 0.32 | 812, 820, 840 | 808, 815, 834 |
+| 21, 22, 23, with the wait for handshakes | 0.42, 0.44, 0.46 | 0.32, 0.38, 0.41 | 810, 807, 830 | 803, 814, 825 |
+
+A first single pair had suggested a third. Of what remains with 600 bots on one core, the kernel has 40% (26 points are `send`, which on
+loopback includes the gateway's receive path), OpenSSL 19%, and our code 33%, about a quarter of it in `src/net`. A socket and TLS
+alone therefore cost about 750 µs on that machine, which is above the aim.
+
+| Rejected | Reason |
+|---|---|
+| Huge pages for the heap | 0.45 cores against 0.47, in one run each |
+| Reading a socket only just before its bot's move | TCP has one timestamp per read, so the earlier of two frames would lose its arrival time. Not built. |
+| A record layer of our own for TLS | The gateways don't have one either. Not built. |
+
+Two obstacles appeared only at size:
+
+- **Handshakes during the load.** With 600 bots on one core, the handshake thread took a quarter of that core for ten seconds after the
+  last login, and the decode lag p99 was 735 ms. A light run now starts once the connections are stable; that lag was then 75 ms. Each is one run.
+- **File descriptors.** The hard limit of a process was 20,000, so `nimbara bench` refused 10,000 bots. The shares of a rehearsal would
+  change the workload, since they don't see each other's players. The harness now forks bot processes, with the positions and targets in
+  shared memory. With two of them, all 10,000 bots logged in and played on four cores, at 2 Hz and without TLS; that run was overloaded.
+
 ## Keeping the workload honest
 
 - **Reactions have their own timer.** A bot that accepted a trade inside its frame handler would

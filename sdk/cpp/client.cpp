@@ -333,9 +333,9 @@ class Client::Session final : private sdk::GatewayPair::Listener {
 
   ClientOptions options_;
   proto::WorldDefinition definition_;
-  // Client::prefetch_state loads the members from here on.
   Environment& environment_;
   ClientObserver& observer_;
+  // Client::prefetch_state loads the members from here on.
   sdk::GatewayPair gateways_;
   State state_ = State::logging_in;
   ObjectId character_{};
@@ -453,7 +453,7 @@ std::uint64_t Client::get_received_byte_count() const {
 }
 
 void Client::prefetch_state() const {
-  prefetch_range(&session_->definition_ + 1, &session_->is_logout_sent_);
+  prefetch_range(&session_->gateways_, &session_->is_logout_sent_);
 }
 
 bool Client::owns_connection(ConnectionId connection) const {
