@@ -69,6 +69,7 @@ void set_parent(Transaction& transaction, const Object& child, ObjectId parent) 
   proto::PublicState state = get_public_state(*child.data);
   state.set_parent(to_number(parent));
   transaction.set_state(child.id, state);
+  leave_navmesh_path(transaction, child.id);
 }
 
 // Does nothing unless `rider` has a seat in `vehicle`.

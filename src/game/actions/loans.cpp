@@ -71,6 +71,9 @@ void repeat_motion(Transaction& transaction, const Object& lent, const Object& b
     Pose pose = is_same_location(borrowed.pose, lent.pose) ? current_pose : borrowed.pose;
     pose.heading = borrowed.pose.heading;
     pose.velocity = current_pose.velocity;
+    // The restored route reflects the teleport, and may be a navmesh path from the new position.
+    if (is_npc(get_kind(lent)))
+      return transaction.set_pose(lent.id, pose, transaction.get_object(lent.id).motion_state);
     reposition_root(transaction, lent.id, pose);
   }
   if (get_kind(lent) == proto::KIND_PLAYER_CHARACTER && has_started_momentum(lent, borrowed)) {

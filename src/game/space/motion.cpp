@@ -65,9 +65,20 @@ MotionState encode_motion(CharacterMotion motion, const Pose& pose) {
               z_field.pack_signed_value(vector.z)};
 }
 
+void leave_navmesh_path(Transaction& transaction, ObjectId id) {
+  const Object root = transaction.get_object(id);
+  if (!is_npc(get_kind(root))) return;
+  proto::ServerState state = get_server_state(*root.data);
+  if (!state.route().is_navmesh_path()) return;
+  state.mutable_route()->clear_is_navmesh_path();
+  transaction.set_state(id, state);
+}
+
 void reposition_root(Transaction& transaction, ObjectId id, const Pose& pose) {
   const Object root = transaction.get_object(id);
   if (get_kind(root) != proto::KIND_PLAYER_CHARACTER) {
+    if (pose.instance != root.pose.instance || pose.position != root.pose.position)
+      leave_navmesh_path(transaction, id);
     return transaction.set_pose(id, pose, root.motion_state);
   }
   CharacterMotion motion = decode_motion(root);

@@ -25,7 +25,11 @@ struct CharacterMotion {
 [[nodiscard]] CharacterMotion decode_motion(const Object& character);
 [[nodiscard]] MotionState encode_motion(CharacterMotion motion, const Pose& pose);
 
-// Sets the pose of a root. A character keeps its commanded velocity, and forgets a pose report.
+// Makes the navmesh path of root `id`, if it has one, a plain route. No obstacle stops an NPC on
+// such a path, so call it when anything but its route moves the NPC.
+void leave_navmesh_path(Transaction& transaction, ObjectId id);
+// Sets the pose of a root. A character keeps its commanded velocity, and forgets a pose report. An
+// NPC whose position or instance changes leaves its navmesh path.
 void reposition_root(Transaction& transaction, ObjectId id, const Pose& pose);
 // The character keeps its velocity until its next move, and may move at `speed_mm_per_s`, both for
 // momentum_duration of game time.

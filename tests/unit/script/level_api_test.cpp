@@ -1,4 +1,5 @@
 #include "game/space/obstacle_map.h"
+#include "game/space/route.h"
 #include "level/demo_level.h"
 #include "level/importer.h"
 #include "level/path_finder.h"
@@ -28,6 +29,19 @@ class LevelApiTest : public RuntimeFixture {
   void expect_success(const std::string& body) { EXPECT_EQ(describe_run(body), "RESULT_OK"); }
   proto::Route get_route() {
     return game::get_server_state(*store_.get(game::pedestrian).data).route();
+  }
+  // Follows the pedestrian's route to its end, and counts the steps that cross an obstacle.
+  int count_obstructed_steps() {
+    Object npc = store_.get(game::pedestrian);
+    proto::Route route = get_route();
+    int step_count = 0;
+    while (true) {
+      const game::Leg leg = game::plan_leg(terrain_, definition_.tick_hz(), npc, route);
+      if (leg.step_count == 0) return step_count;
+      if (!terrain_.is_path_clear(npc.pose, leg.velocity)) ++step_count;
+      npc.pose.position = npc.pose.position + leg.velocity;
+      npc.pose.velocity = leg.velocity;
+    }
   }
 
   game::Terrain terrain_{definition_};
@@ -88,6 +102,35 @@ TEST_F(LevelApiTest, SetDestinationSavesThePathOrKeepsTheRoute) {
     assert(is_found == false and cause == "unreachable"))");
   EXPECT_EQ(get_route().SerializeAsString(), route.SerializeAsString());
   EXPECT_EQ(describe_run("nimbara.set_destination(bob, 2, alice)"), "RESULT_WRONG_KIND");
+}
+
+TEST_F(LevelApiTest, WallObstructsAPathAfterATeleport) {
+  expect_success(R"(
+    local npc = nimbara.get_object(9)
+    assert(nimbara.set_destination(npc, 2, { x = 100, y = 128 }))
+    nimbara.teleport(npc, { x = 20, y = 20 }) -- Inside a closed house.
+  )");
+  EXPECT_EQ(count_obstructed_steps(), 0);
+}
+
+TEST_F(LevelApiTest, BuildingObstructsAPathAfterAChangeOfInstance) {
+  expect_success(R"(
+    local npc = nimbara.get_object(9)
+    nimbara.teleport(npc, { x = 5, y = 5 })
+    assert(nimbara.set_destination(npc, 2, { x = 30, y = 5 }))
+    nimbara.teleport(npc, npc))");
+  EXPECT_TRUE(get_route().is_navmesh_path());
+  expect_success("nimbara.teleport(nimbara.get_object(9), { x = 5, y = 5, instance = 7 })");
+  EXPECT_EQ(count_obstructed_steps(), 0);
+}
+
+TEST_F(LevelApiTest, CouplingToAParentMakesAPathAPlainRoute) {
+  expect_success(R"(
+    local npc = nimbara.get_object(9)
+    assert(nimbara.set_destination(npc, 2, { x = 100, y = 128 }))
+    nimbara.couple(npc, alice))");
+  EXPECT_FALSE(get_route().is_navmesh_path());
+  EXPECT_FALSE(get_route().waypoints().empty());
 }
 
 TEST_F(LevelApiTest, WallOfTheLevelObstructsAPlainRoute) {
