@@ -133,6 +133,7 @@ struct alignas(64) Tile {
   std::uint32_t view_count = 0;
   bool is_snapshot_current = false;
 
+  RoundNumber removal_round = 0;  // At least that in which a member last became invisible.
   std::uint32_t object_count = 0;
   std::uint32_t first_unused_element = 0;  // A lower bound.
   // Each of these belongs to the named class, which validates it.

@@ -77,6 +77,7 @@ void TileTable::record_change(ObjectIndex index) {
 void TileTable::remove_object(ObjectIndex index) {
   Tile* tile = placements_[index].tile;
   if (tile == nullptr) return;
+  tile->removal_round = round_number_ + 1;
   vacate_element(index);
   shrink_tile(*tile);
 }
@@ -186,7 +187,10 @@ void TileTable::place_object(ObjectIndex index) {
   }
   const TileKey key = get_tile_key(object);
   if (placement.tile == nullptr || placement.tile->key != key || !update_member(index)) {
-    remove_object(index);
+    if (Tile* previous = placement.tile) {
+      vacate_element(index);
+      shrink_tile(*previous);
+    }
     occupy_element(open_tile(key), {.id = object.id,
                                     .index = index,
                                     .high_bits = get_counter_high_bits(object),

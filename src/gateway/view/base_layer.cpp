@@ -1,6 +1,6 @@
 #include "gateway/view/base_layer.h"
 
-#include "gateway/mirror/prefetch.h"
+#include "core/prefetch.h"
 
 namespace nimbara::gateway {
 namespace {
@@ -93,6 +93,7 @@ void BaseLayer::visit_object_ids(Visitor visit) const {
 
 void BaseLayer::write_updates(const FrameScope& scope, const FramePlan& plan) {
   ViewWorkspace& workspace = scope.workspace;
+  update_round_ = table_.get_round_number();
   add_tiles(scope);
   workspace.tile_numbers.clear();
   for (std::uint32_t number = 0; number < tiles_.size(); ++number) {

@@ -61,6 +61,7 @@ class BaseLayer {
   // Returns the tile's number, or nothing if the view lacks it and it is out of range.
   [[nodiscard]] std::optional<std::uint32_t> open_tile(const FrameScope& scope, Tile& tile);
 
+  [[nodiscard]] RoundNumber get_update_round() const { return update_round_; }
   [[nodiscard]] const ViewedTile& get_tile(std::uint32_t number) const { return tiles_[number]; }
   // Returns the tiles that may have a part of the near set until the next updates.
   [[nodiscard]] std::span<const NearTile> get_near_tiles() const {
@@ -88,6 +89,7 @@ class BaseLayer {
   void settle_loose_objects(const FrameScope& scope);
 
   TileTable& table_;
+  RoundNumber update_round_ = 0;   // Of the latest write_updates.
   std::vector<ViewedTile> tiles_;  // By tile number.
   std::vector<std::uint32_t> unused_numbers_;
   boost::container::small_vector<NearTile, 12> near_tiles_;

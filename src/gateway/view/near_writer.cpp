@@ -1,6 +1,6 @@
 #include "gateway/view/near_writer.h"
 
-#include "gateway/mirror/prefetch.h"
+#include "core/prefetch.h"
 
 namespace nimbara::gateway {
 
@@ -62,7 +62,7 @@ void NearWriter::write_removals() {
     if (!key.intersects_circle(scope_.instance, scope_.center, radius)) continue;
     workspace_.tiles.push_back(tile);
     workspace_.tile_numbers.push_back(number);
-    __builtin_prefetch(tile);
+    prefetch_range(std::span(tile, 1));
     __builtin_prefetch(&base_layer_.get_tile(number));
   }
   for (const std::uint32_t number : workspace_.tile_numbers) {
@@ -72,6 +72,7 @@ void NearWriter::write_removals() {
   }
   for (const std::uint32_t number : workspace_.tile_numbers) {
     const auto& [tile, base] = base_layer_.get_tile(number);
+    if (tile->removal_round <= base_layer_.get_update_round()) continue;
     const ByteRange removals = workspace_.encoder.encode_removals(*tile, *base);
     workspace_.output.append_range(workspace_.encoder.get_buffer(), removals);
   }
