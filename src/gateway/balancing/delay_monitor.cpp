@@ -91,6 +91,8 @@ bool DelayMonitor::is_lossy() const {
          max_healthy_loss_fraction * std::max<double>(recent_trial_count_, min_trial_count);
 }
 
+bool DelayMonitor::is_saturated() const { return cpu_share_ > saturated_cpu_share; }
+
 bool DelayMonitor::is_overloaded() const {
   return interval_start_time_ < saturation_end_time_ || get_lateness() > min_loss_delay / 2;
 }
@@ -112,7 +114,7 @@ void DelayMonitor::finish_interval(Instant now) {
   cpu_share_ = std::lerp(share, cpu_share_, std::exp(-elapsed_s / to_seconds(cpu_share_memory)));
   if (cpu_share_ > busy_cpu_share) busy_end_time_ = now + saturation_memory;
   if (cpu_share_ > full_cpu_share) room_time_ = now + saturation_memory;
-  if (cpu_share_ > saturated_cpu_share) saturation_end_time_ = now + saturation_memory;
+  if (is_saturated()) saturation_end_time_ = now + saturation_memory;
 
   const double decay = std::exp(-elapsed_s / to_seconds(loss_memory));
   recent_trial_count_ =

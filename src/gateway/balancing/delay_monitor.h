@@ -53,7 +53,9 @@ class DelayMonitor {
   [[nodiscard]] double get_cpu_share() const { return cpu_share_; }
   // Judges a few seconds, so the pings of standby connections suffice.
   [[nodiscard]] bool is_lossy() const;
-  // Returns whether the gateway is saturated, or waits for a CPU.
+  // Returns whether the thread uses nearly all of a CPU now.
+  [[nodiscard]] bool is_saturated() const;
+  // Returns whether the gateway was recently saturated, or waits for a CPU.
   [[nodiscard]] bool is_overloaded() const;
   // Returns whether the client of `character` is told now that the gateway is slow. If its own
   // load is the cause, it tells a few at a time, since all of them would slow the next one as much.

@@ -68,6 +68,7 @@ Instant GatewayThread::poll() {
   const Instant now = context_.environment.get_time();
   context_.feeds.check_probes(now);
   const Instant sample_time = context_.load.delays.poll();
+  context_.feeds.scheduler.set_saturated(context_.load.delays.is_saturated());
   log_.advance_sessions(now);
   if (deferred_log_events_.empty()) rounds_.start_round_if_due(now);
   if (rounds_.is_suspended()) return yield_to_inputs();

@@ -28,6 +28,10 @@ bool is_slightly_behind(Slot slot, Slot reference) {
   return slot < reference && to_number(reference) - to_number(slot) <= max_expected_lag_slot_count;
 }
 
+void insert_slot(Slot slot, std::vector<Slot>& slots) {
+  if (std::ranges::find(slots, slot) == slots.end()) slots.push_back(slot);
+}
+
 bool is_step(const proto::BatchHeader& header) {
   return header.partition() != 0 && header.type() != proto::BATCH_ACTIONS;
 }
@@ -62,7 +66,8 @@ void RoundScheduler::record_update(ShardId shard, const proto::FeedUpdate& updat
   if (is_step(update.batch()) && update.batch().type() != proto::BATCH_EARLY_STEP) {
     record_step(update.batch(), now, progress);
   }
-  if (update.batch().has_overdue_action() && !progress.is_lagging) record_overdue_action(now);
+  if (update.batch().has_overdue_action() && !progress.is_lagging && !is_saturated_)
+    record_overdue_action(now);
 }
 
 Instant RoundScheduler::get_deadline() const {
@@ -74,8 +79,10 @@ Instant RoundScheduler::get_deadline() const {
 Round RoundScheduler::start_round(Instant now) {
   Round round{.slot = highest_slot_,
               .new_slot_count = to_number(highest_slot_) - to_number(published_slot_)};
-  round.is_full = (unsent_slots_.empty() && follow_up_deadline_ == Instant::max()) ||
-                  std::max(round.new_slot_count, unsent_slots_.size()) > max_due_slot_count;
+  round.is_full = unsent_slots_.empty() && follow_up_deadline_ == Instant::max();
+  round.first_step_time = unsent_slots_.empty() ? now : first_step_time_;
+  for (const Slot slot : std::exchange(postponed_slots_, {})) insert_slot(slot, unsent_slots_);
+  round.is_full |= std::max(round.new_slot_count, unsent_slots_.size()) > max_due_slot_count;
   if (!round.is_full) {
     for (std::uint64_t age = 0; age < round.new_slot_count; ++age) {
       round.due_slots.push_back(Slot{to_number(highest_slot_) - age});
@@ -83,7 +90,6 @@ Round RoundScheduler::start_round(Instant now) {
     std::ranges::copy_if(unsent_slots_, std::back_inserter(round.due_slots),
                          [&](Slot slot) { return slot <= published_slot_; });
   }
-  round.first_step_time = unsent_slots_.empty() ? now : first_step_time_;
   round_time_ = now;
   if (round.is_full || round.new_slot_count > 0) main_round_time_ = now;
   step_deadline_ = follow_up_deadline_ = Instant::max();
@@ -125,7 +131,9 @@ void RoundScheduler::install_map(const proto::PartitionMap& map, ShardProgress& 
 void RoundScheduler::record_step(const proto::BatchHeader& header, Instant now,
                                  ShardProgress& progress) {
   const Slot slot{header.slot()};
-  const bool starts_round = !progress.is_lagging || is_coalescing();
+  const bool is_postponed = is_saturated_ && slot <= published_slot_;
+  if (is_postponed) insert_slot(slot, postponed_slots_);
+  const bool starts_round = !is_postponed && (!progress.is_lagging || is_coalescing());
   const auto partition = progress.partitions.find(PartitionId{header.partition()});
   if (partition != progress.partitions.end()) {
     if (header.type() == proto::BATCH_STEP) {
@@ -140,7 +148,7 @@ void RoundScheduler::record_step(const proto::BatchHeader& header, Instant now,
   progress.highest_slot = std::max(progress.highest_slot, slot);
   highest_slot_ = std::max(highest_slot_, slot);
   if (unsent_slots_.empty()) first_step_time_ = now;
-  if (std::ranges::find(unsent_slots_, slot) == unsent_slots_.end()) unsent_slots_.push_back(slot);
+  insert_slot(slot, unsent_slots_);
   if (header.type() == proto::BATCH_CATCH_UP && slot <= published_slot_) {
     follow_up_deadline_ = get_follow_up_time();
   } else {

@@ -38,6 +38,9 @@ class RoundScheduler {
   // take the time that the lagging one needs, rounds are rare: steps coalesce and it catches up.
   void set_lagging(ShardId shard, bool is_lagging) { shards_[shard].is_lagging = is_lagging; }
   [[nodiscard]] bool is_coalescing() const;
+  // A thread without spare CPU time sends one round per slot. Late steps and overdue actions then
+  // wait for the next slot's round.
+  void set_saturated(bool is_saturated) { is_saturated_ = is_saturated; }
   void remove_shard(ShardId shard) { shards_.erase(shard); }
 
   // Returns whether the next round waits only for more steps of its slot.
@@ -74,7 +77,8 @@ class RoundScheduler {
   std::map<ShardId, ShardProgress> shards_;
   Slot highest_slot_{};
   Slot published_slot_{};
-  std::vector<Slot> unsent_slots_;  // Distinct.
+  std::vector<Slot> unsent_slots_;     // Distinct.
+  std::vector<Slot> postponed_slots_;  // Of the late steps that started no round; distinct.
   // Meaningful while unsent_slots_ has an element.
   Instant first_step_time_;
   Instant step_deadline_ = Instant::max();
@@ -84,6 +88,7 @@ class RoundScheduler {
   // Of the latest round that was full or had a new slot.
   Instant main_round_time_;
   Duration main_round_duration_{};
+  bool is_saturated_ = false;
   bool has_dilated_partition_ = false;  // At the latest round.
 };
 

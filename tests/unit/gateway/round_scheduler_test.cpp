@@ -51,6 +51,22 @@ TEST_F(RoundSchedulerTest, RepeatsSlotForLatePartition) {
   EXPECT_THAT(round.due_slots, ElementsAre(Slot{101}));
 }
 
+TEST_F(RoundSchedulerTest, SaturatedThreadSendsLateStepWithTheNextSlot) {
+  scheduler_.set_saturated(true);
+  scheduler_.record_update(shard, make_step(1, 101), start);
+  std::ignore = scheduler_.start_round(start + 8ms);
+  proto::FeedUpdate late_step = make_step(2, 101);
+  late_step.mutable_batch()->set_has_overdue_action(true);
+  scheduler_.record_update(shard, late_step, start + 20ms);
+  EXPECT_GT(scheduler_.get_deadline(), start + 100ms);
+
+  scheduler_.record_update(shard, make_step(1, 102), start + 50ms);
+  EXPECT_FALSE(scheduler_.is_round_due_before(shard, make_step(2, 102).batch(), start + 51ms));
+  scheduler_.record_update(shard, make_step(2, 102), start + 51ms);
+  EXPECT_EQ(scheduler_.get_deadline(), start + 51ms);
+  EXPECT_THAT(scheduler_.start_round(start + 51ms).due_slots, ElementsAre(Slot{102}, Slot{101}));
+}
+
 TEST_F(RoundSchedulerTest, SendsLateStepBeforeItsPartitionReachesTheUnsentSlot) {
   scheduler_.record_update(shard, make_step(1, 101), start);
   std::ignore = scheduler_.start_round(start + 8ms);
