@@ -10,7 +10,7 @@ constexpr Duration interval_duration = 100ms;
 constexpr std::size_t range_interval_count = 4;
 constexpr Duration max_stall_delay = 30ms;
 constexpr Duration min_stall = 180ms;  // Linux retransmits after at least 200 ms.
-constexpr Duration stall_memory = 2'500ms;
+constexpr Duration stall_retention = 2'500ms;
 constexpr Duration account_quota_lifetime = 1s;  // After its latest sample.
 // An account has at most three samples per interval, so no single one decides either statistic.
 constexpr std::size_t min_median_sample_count = 25;
@@ -18,14 +18,14 @@ constexpr std::size_t min_trial_count = 50;
 // So 5% of loss counts as much as the repair of one loss takes.
 constexpr Duration full_loss_delay = 20 * min_loss_delay;
 constexpr Duration max_loss_delay = 100ms;
-constexpr Duration loss_memory = 2s;
+constexpr Duration loss_retention = 2s;
 constexpr double max_healthy_loss_fraction = 0.025;
 // A busy gateway reads its clients late, and a saturated one its feed too.
 constexpr double busy_cpu_share = 0.6;
 constexpr double saturated_cpu_share = 0.9;
 constexpr Duration max_healthy_machine_delay = 15ms;
-constexpr Duration cpu_share_memory = 300ms;
-constexpr Duration saturation_memory = 2s;  // Outlasts the samples of a DelayWindow.
+constexpr Duration cpu_share_time_constant = 300ms;
+constexpr Duration saturation_retention = 2s;  // Outlasts the samples of a DelayWindow.
 constexpr double full_cpu_share = 0.7;
 // Above 100 ms, a client comes only from a gateway that is five times as slow.
 constexpr Duration full_gateway_delay = 101ms;
@@ -40,7 +40,7 @@ constexpr Duration departure_period = 500ms;
 void DelayMonitor::ShardDelays::record_round_trip(Duration round_trip, Instant now) {
   if (round_trip >= min_stall) {
     stall = round_trip;
-    stall_expiry_time = now + stall_memory;
+    stall_expiry_time = now + stall_retention;
   }
   std::shift_left(latest_round_trips.begin(), latest_round_trips.end(), 1);
   latest_round_trips.back() = std::max(round_trip, Duration{});
@@ -111,12 +111,13 @@ void DelayMonitor::finish_interval(Instant now) {
   const Duration cpu_time = environment_.get_cpu_time();
   const double share =
       to_seconds(cpu_time - std::exchange(interval_start_cpu_time_, cpu_time)) / elapsed_s;
-  cpu_share_ = std::lerp(share, cpu_share_, std::exp(-elapsed_s / to_seconds(cpu_share_memory)));
-  if (cpu_share_ > busy_cpu_share) busy_end_time_ = now + saturation_memory;
-  if (cpu_share_ > full_cpu_share) room_time_ = now + saturation_memory;
-  if (is_saturated()) saturation_end_time_ = now + saturation_memory;
+  cpu_share_ =
+      std::lerp(share, cpu_share_, std::exp(-elapsed_s / to_seconds(cpu_share_time_constant)));
+  if (cpu_share_ > busy_cpu_share) busy_end_time_ = now + saturation_retention;
+  if (cpu_share_ > full_cpu_share) room_time_ = now + saturation_retention;
+  if (is_saturated()) saturation_end_time_ = now + saturation_retention;
 
-  const double decay = std::exp(-elapsed_s / to_seconds(loss_memory));
+  const double decay = std::exp(-elapsed_s / to_seconds(loss_retention));
   recent_trial_count_ =
       decay * recent_trial_count_ + static_cast<double>(client_samples_.trial_count);
   recent_loss_count_ = decay * recent_loss_count_ + static_cast<double>(client_samples_.loss_count);

@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration min_duration = 10s;
 constexpr Duration max_duration = 10min;
-constexpr Duration relapse_window = 60s;
+constexpr Duration backoff_reset_interval = 60s;
 constexpr Duration min_fault_free_duration = 3s;
 
 }  // namespace
@@ -18,8 +18,8 @@ void RecoveryTimer::record_sessions(std::uint32_t session_count, bool is_slow, I
   if (has_lost_clients_ || 4 * session_count >= 3 * peak_session_count_) return;
   has_lost_clients_ = true;
   if (is_recovering(now)) return;
-  const bool is_relapse = end_time_ && now < *end_time_ + relapse_window;
-  duration_ = is_relapse ? std::min(2 * duration_, max_duration) : min_duration;
+  const bool is_repetition = end_time_ && now < *end_time_ + backoff_reset_interval;
+  duration_ = is_repetition ? std::min(2 * duration_, max_duration) : min_duration;
   start_time_ = now;
   end_time_ = now + duration_;
 }

@@ -10,7 +10,7 @@ constexpr std::size_t min_connection_count = 10;
 constexpr std::size_t max_connection_count = 200;
 constexpr Duration offer_timeout = 500ms;
 // That is 32 frames, so 5% of loss affects 81% of the connections, and 1% affects 28%.
-constexpr Duration loss_memory = 1'600ms;
+constexpr Duration loss_retention = 1'600ms;
 // The delay rises linearly between these fractions of affected connections.
 constexpr double healthy_fraction = 0.4;
 constexpr double lossy_fraction = 0.6;
@@ -53,7 +53,7 @@ bool RetransmissionMonitor::update_counts(SampledConnection& connection, Instant
   const auto counts = counter_->read_segment_counts(connection.id);
   if (!counts) return false;
   if (counts->retransmitted_count != connection.counts.retransmitted_count)
-    connection.loss_expiry_time = now + loss_memory;
+    connection.loss_expiry_time = now + loss_retention;
   connection.counts = *counts;
   return now - connection.offer_time < offer_timeout;
 }

@@ -1,15 +1,6 @@
 #include "gateway/connection/input_forwarder.h"
 
 namespace nimbara::gateway {
-namespace {
-
-constexpr Duration keep_alive_interval = 5s;
-// Each input of the client causes a check too, so a client that moves at 20 Hz needs no other.
-constexpr Duration resend_check_interval = 60ms;
-// Nothing is sent to the log for a client that has been silent for longer: it may have left.
-constexpr Duration liveness_timeout = 2s;
-
-}  // namespace
 
 InputForwarder::InputForwarder(GatewayContext& context, const PlayerChannel& channel,
                                const CharacterLookup& lookup, const TokenClaims& claims)
@@ -31,17 +22,19 @@ void InputForwarder::forward_inputs(const Object& character, std::uint64_t login
                                     Instant now) {
   if (!is_client_live(now)) return;
   const InputWriter writer = make_input_writer(login_epoch);
+  const GatewayTiming& timing = context_.feeds.links.get_timing();
+  queue_.set_resend_interval(timing.input_resend_interval);
   queue_.forward_inputs(character, now, writer);
-  resend_check_time_ = now + resend_check_interval;
+  resend_check_time_ = now + timing.resend_check_interval;
   if (now >= keep_alive_time_) {
-    keep_alive_time_ = now + keep_alive_interval;
+    keep_alive_time_ = now + GatewayTiming::keep_alive_interval;
     writer.add_input().mutable_keep_alive();
   }
 }
 
 bool InputForwarder::try_send_request(Instant now) {
   if (now < request_time_ || !is_client_live(now)) return false;
-  request_time_ = now + input_resend_interval;
+  request_time_ = now + context_.feeds.links.get_timing().input_resend_interval;
   return true;
 }
 
@@ -53,7 +46,7 @@ void InputForwarder::expire_requests() {
 }
 
 bool InputForwarder::is_client_live(Instant now) const {
-  return now - channel_.get_receive_time() <= liveness_timeout;
+  return now - channel_.get_receive_time() <= GatewayTiming::liveness_timeout;
 }
 
 }  // namespace nimbara::gateway

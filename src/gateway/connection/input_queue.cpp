@@ -91,7 +91,7 @@ void InputQueue::forward_inputs(const Object& character, Instant now, const Inpu
 // Only the first transmission counts against the rate limit.
 bool InputQueue::try_send(Delivery& delivery, RateLimiter& limiter, Instant now) const {
   const bool is_due = delivery.send_time ? delivery.expiry_count != expiry_count_ ||
-                                               now - *delivery.send_time >= input_resend_interval
+                                               now - *delivery.send_time >= resend_interval_
                                          : limiter.try_consume_unit(now);
   if (is_due) delivery = {now, expiry_count_};
   return is_due;

@@ -13,7 +13,6 @@
 
 namespace nimbara::gateway {
 
-inline constexpr Duration input_resend_interval = 100ms;
 inline constexpr std::size_t max_action_byte_count = 16'384;
 
 // Appends the inputs of one login to a batch.
@@ -44,6 +43,7 @@ class InputQueue {
     return std::max(max_applied_sequence_, acknowledged_sequence_);
   }
 
+  void set_resend_interval(Duration interval) { resend_interval_ = interval; }
   // Forgets the actions that `character` has applied, and appends the inputs that are due.
   void forward_inputs(const Object& character, Instant now, const InputWriter& writer);
   // Makes every forwarded input due again.
@@ -67,6 +67,7 @@ class InputQueue {
   double rate_factor_;
   RateLimiter move_limiter_;
   std::shared_ptr<ActionQuota> quota_;
+  Duration resend_interval_{};
   std::uint64_t expiry_count_ = 0;
   proto::Input::Move move_;  // The latest; its sequence is 0 before the first.
   Delivery move_delivery_;

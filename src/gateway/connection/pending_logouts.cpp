@@ -3,18 +3,13 @@
 #include "gateway/connection/input_queue.h"
 
 namespace nimbara::gateway {
-namespace {
-
-constexpr Duration logout_timeout = 60s;  // After it, the node's input timeout ends the login.
-
-}  // namespace
 
 void PendingLogouts::add_logout(ObjectId character, std::uint64_t login_epoch, Instant now) {
   Logout& logout = logouts_.try_emplace(character, world_).first->second;
   logout.topic.replace_topics({{.holder = character}});
   logout.login_epoch = login_epoch;
-  logout.resend_time = now + input_resend_interval;
-  logout.deadline = now + logout_timeout;
+  logout.resend_time = now + links_.get_timing().input_resend_interval;
+  logout.deadline = now + GatewayTiming::logout_timeout;
 }
 
 void PendingLogouts::resend_logouts(Instant now) {
@@ -26,7 +21,7 @@ void PendingLogouts::resend_logouts(Instant now) {
   });
   for (auto& [character, logout] : logouts_) {
     if (now < logout.resend_time || world_.get_store().find(character) == nullptr) continue;
-    logout.resend_time = now + input_resend_interval;
+    logout.resend_time = now + links_.get_timing().input_resend_interval;
     ShardFeed& feed = links_.open_feed(world_.get_mirror().get_holder_shard(character));
     const InputWriter writer{*feed.input_message.mutable_inputs(), character, logout.login_epoch};
     writer.add_input().mutable_logout();

@@ -10,8 +10,6 @@
 namespace nimbara::gateway {
 namespace {
 
-constexpr Duration heartbeat_interval = 100ms;
-constexpr Duration idle_timeout = 30s;
 // Inputs above their own rates only wait. Messages above this rate close the connection.
 constexpr double max_messages_per_second = 2'000;
 constexpr Duration initial_burst_duration = 2s;
@@ -20,11 +18,13 @@ constexpr double max_deactivations_per_second = 1;
 constexpr double deactivation_burst = 4;
 constexpr std::size_t max_padding_byte_count = 8'000;
 
-// After a stall of the link or the gateway, the messages of up to idle_timeout arrive together.
+// After a stall of the link or the gateway, the messages of up to GatewayTiming::idle_timeout
+// arrive together.
 RateLimiter make_message_limiter(double factor, Instant now) {
   const double rate = max_messages_per_second * factor;
-  RateLimiter limiter(rate, rate * to_seconds(idle_timeout + initial_burst_duration), now);
-  limiter.consume_units(rate * to_seconds(idle_timeout));
+  RateLimiter limiter(rate, rate * to_seconds(GatewayTiming::idle_timeout + initial_burst_duration),
+                      now);
+  limiter.consume_units(rate * to_seconds(GatewayTiming::idle_timeout));
   return limiter;
 }
 
@@ -125,9 +125,10 @@ void PlayerConnection::check_limits(Instant now) {
   } else if (!client_.claims &&
              now - client_.accept_time >= context_.options.limits.hello_timeout) {
     channel_.close_connection(CloseMessage::REASON_UNAVAILABLE, "no hello before the timeout");
-  } else if (now - channel_.get_receive_time() >= idle_timeout) {
-    channel_.close_connection(CloseMessage::REASON_UNAVAILABLE,
-                              fmt::format("no message for {} s", to_seconds(idle_timeout)));
+  } else if (now - channel_.get_receive_time() >= GatewayTiming::idle_timeout) {
+    channel_.close_connection(
+        CloseMessage::REASON_UNAVAILABLE,
+        fmt::format("no message for {} s", to_seconds(GatewayTiming::idle_timeout)));
   } else {
     channel_.check_queue_limit();
     if (PlayerSession* session = find_session()) session->check_record_loss(now);
@@ -139,12 +140,13 @@ void PlayerConnection::check_session(Instant now) {
   PlayerSession* session = find_session();
   if (session == nullptr) return;
   session->advance_session(now);
-  if (now - channel_.get_send_time() >= heartbeat_interval) send_heartbeat(now);
+  if (now - channel_.get_send_time() >= GatewayTiming::heartbeat_interval) send_heartbeat(now);
 }
 
 Instant PlayerConnection::get_check_time() const {
   if (!session_) return Instant::max();
-  return std::min(session_->get_advance_time(), channel_.get_send_time() + heartbeat_interval);
+  return std::min(session_->get_advance_time(),
+                  channel_.get_send_time() + GatewayTiming::heartbeat_interval);
 }
 
 void PlayerConnection::dispatch_message(const proto::ToGateway& message, Instant now) {

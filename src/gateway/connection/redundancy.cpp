@@ -7,7 +7,7 @@ namespace {
 // worsen.
 constexpr Duration min_round_trip = 20ms;
 constexpr Duration max_loss_interval = 10s;  // Between the two losses that cause an offer.
-constexpr Duration loss_memory = 60s;
+constexpr Duration loss_retention = 60s;
 constexpr Duration offer_interval = 30s;  // After a withdrawal.
 // The copies must not hide a failed active connection from its client.
 constexpr Duration max_client_silence = 1'500ms;
@@ -55,8 +55,8 @@ bool Redundancy::accept_offer(PlayerChannel& redundant_channel) {
 
 void Redundancy::check_offer(Instant now) {
   if (key_ == 0 || !loss_time_) return;
-  if (now - *loss_time_ > loss_memory || now - channel_.get_receive_time() > max_client_silence ||
-      !channel_.can_afford_copies(now)) {
+  if (now - *loss_time_ > loss_retention ||
+      now - channel_.get_receive_time() > max_client_silence || !channel_.can_afford_copies(now)) {
     withdraw_offer();
   }
 }

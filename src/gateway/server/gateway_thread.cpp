@@ -3,12 +3,6 @@
 #include <fmt/core.h>
 
 namespace nimbara::gateway {
-namespace {
-
-constexpr Duration timer_interval = 20ms;
-constexpr Duration limit_check_interval = 250ms;
-
-}  // namespace
 
 GatewayThread::GatewayThread(Environment& environment, const ThreadSetup& setup)
     : context_(environment, setup.options, setup.shared_limits, setup.thread_index),
@@ -166,13 +160,13 @@ void GatewayThread::dispatch_message(ConnectionId connection, std::string_view b
 }
 
 void GatewayThread::check_timers(Instant now) {
-  timer_time_ = now + timer_interval;
+  timer_time_ = now + GatewayTiming::timer_interval;
   const std::tuple basis(context_.definition.is_installed(), router_.get_plan().threads.size(),
                          context_.load.advisor.get_directory_version());
   const bool is_report_outdated =
       std::exchange(report_basis_, basis) != basis && router_.get_plan().threads.size() > 1;
   if (now >= limit_check_time_ || is_report_outdated) {
-    limit_check_time_ = now + limit_check_interval;
+    limit_check_time_ = now + GatewayTiming::report_interval;
     connections_.check_limits(now);
     context_.feeds.trails.expire_trails(now);
     context_.logouts.resend_logouts(now);

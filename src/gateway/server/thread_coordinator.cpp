@@ -5,11 +5,6 @@
 namespace nimbara::gateway {
 namespace {
 
-// A thread whose latest report is older gets no connections, or makes the gateway unready.
-constexpr Duration max_routing_report_age = 600ms;
-constexpr Duration max_healthy_report_age = 2s;
-// By then no thread still routes by a plan in which the draining one had an area.
-constexpr Duration min_drain_duration = 5s;
 constexpr std::size_t plan_byte_count = 16'384;  // An estimate, for the limit of a mailbox.
 
 }  // namespace
@@ -74,9 +69,10 @@ ThreadHealth ThreadCoordinator::combine_health(ThreadHealth health) const {
     health.linked_shards.insert(report.health.linked_shards.begin(),
                                 report.health.linked_shards.end());
     if (!health.unready_reason.empty()) continue;
-    health.unready_reason = environment_.get_time() - report.time > max_healthy_report_age
-                                ? fmt::format("thread {} does not answer", report.thread_index)
-                                : report.health.unready_reason;
+    health.unready_reason =
+        environment_.get_time() - report.time > GatewayTiming::max_healthy_report_age
+            ? fmt::format("thread {} does not answer", report.thread_index)
+            : report.health.unready_reason;
   }
   return health;
 }
@@ -86,7 +82,7 @@ void ThreadCoordinator::plan_thread_count(Instant now) {
   double max_cpu_share = 0;
   for (const Thread& thread : threads_) {
     session_count += thread.report.session_count;
-    if (now - thread.report.time <= max_healthy_report_age)
+    if (now - thread.report.time <= GatewayTiming::max_healthy_report_age)
       max_cpu_share = std::max(max_cpu_share, thread.report.cpu_share);
   }
   const std::size_t former_count = planner_.get_thread_count();
@@ -113,7 +109,7 @@ void ThreadCoordinator::update_states(Instant now) {
   using enum ThreadState;
   for (std::size_t index = 0; index < threads_.size(); ++index) {
     Thread& thread = threads_[index];
-    if (thread.state == serving) thread.stop_time = now + min_drain_duration;
+    if (thread.state == serving) thread.stop_time = now + GatewayTiming::min_thread_drain_duration;
     if (thread.state == serving || thread.state == draining)
       thread.state = index < planner_.get_thread_count() ? serving : draining;
   }
@@ -144,7 +140,7 @@ void ThreadCoordinator::send_plan(Instant now) {
     const ThreadReport& report = thread.report;
     const bool is_running =
         thread.state == ThreadState::serving || thread.state == ThreadState::draining;
-    const bool is_healthy = now - report.time <= max_routing_report_age &&
+    const bool is_healthy = now - report.time <= GatewayTiming::max_routing_report_age &&
                             report.health.unready_reason.empty() && !report.health.is_lagging;
     plan->threads.push_back({thread.mailbox, is_running && is_healthy, report.session_count});
     plan->load.add_report(report.load);

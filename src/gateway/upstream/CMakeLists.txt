@@ -1,2 +1,3 @@
-nimbara_add_library(gateway_upstream nimbara_core nimbara_log_client nimbara_objects
+nimbara_add_library(gateway_upstream nimbara_core nimbara_game_transaction
+  nimbara_log_client nimbara_objects
   nimbara_protocol)

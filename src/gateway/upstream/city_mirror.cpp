@@ -4,7 +4,7 @@ namespace nimbara::gateway {
 namespace {
 
 // Longer than a deposed leader serves its feed.
-constexpr Duration removal_memory = 30s;
+constexpr Duration removal_retention = 30s;
 
 }  // namespace
 
@@ -34,7 +34,7 @@ void CityMirror::check_removal_memory(Instant now) {
       return;
   }
   store_.forget_old_removals();
-  forget_time_ = now + removal_memory;
+  forget_time_ = now + removal_retention;
 }
 
 }  // namespace nimbara::gateway

@@ -3,18 +3,17 @@
 #include <algorithm>
 #include <utility>
 
+#include "gateway/upstream/gateway_timing.h"
+
 namespace nimbara::gateway {
 namespace {
 
-constexpr Duration probe_interval = 40ms;
 constexpr Duration receipt_interval = 200ms;
 constexpr Duration max_update_gap = 60ms;
 constexpr Duration max_lag = 150ms;
-constexpr Duration max_stable_silence = 300ms;
 // A new leader may send the gateways snapshots in turn. All of them recover within this time of
 // the first, so no client switches needlessly.
 constexpr Duration stabilization_delay = 1'500ms;
-constexpr Duration stall_timeout = 1s;
 
 // No object has either id.
 Topic get_probe(std::uint64_t number) { return {.holder = ObjectId{UINT64_MAX - number % 2}}; }
@@ -43,7 +42,7 @@ void LogMonitor::check_probe(Instant now) {
 
 void LogMonitor::send_probe_if_due(Instant now) {
   if (!is_probe_pending_ &&
-      (now - answer_time_ >= probe_interval || confirmed_time_ < requested_time_)) {
+      (now - answer_time_ >= GatewayTiming::probe_interval || confirmed_time_ < requested_time_)) {
     probe_time_ = now;
     is_probe_pending_ = true;
     wait_start_time_ = now;
@@ -70,9 +69,9 @@ std::uint32_t LogMonitor::get_silence_ms() const {
   return static_cast<std::uint32_t>(std::min<Duration>(get_silence(), 1h) / 1ms);
 }
 
-bool LogMonitor::is_silent() const { return get_silence() > max_stable_silence; }
+bool LogMonitor::is_silent() const { return get_silence() > GatewayTiming::max_stable_silence; }
 
-bool LogMonitor::is_stalled() const { return get_silence() > stall_timeout; }
+bool LogMonitor::is_stalled() const { return get_silence() > GatewayTiming::stall_timeout; }
 
 Duration LogMonitor::get_silence() const {
   return std::max(drained_time_, answer_time_) - answer_time_;

@@ -9,7 +9,8 @@ namespace nimbara::gateway {
 namespace {
 
 // The idle timeout spans several pings of a standby, each of which renews a link.
-constexpr ShardLinkTimeouts timeouts{.idle_timeout = 10s, .silence_timeout = 2s};
+constexpr ShardLinkTimeouts timeouts{.idle_timeout = 10s,
+                                     .silence_timeout = GatewayTiming::redial_timeout};
 // Inputs are dropped above this backlog to the leader; they are resent later.
 constexpr std::size_t max_leader_queue_byte_count = std::size_t{4} << 20U;
 
@@ -53,6 +54,7 @@ bool ShardLinks::install_definition(const proto::WorldDefinition& definition) {
     get_feeds().insert(std::move(node));
   }
   pool_.install_layout(definition);
+  if (definition.tick_hz() > 0) timing_ = {Duration{1s} / definition.tick_hz()};
   return true;
 }
 

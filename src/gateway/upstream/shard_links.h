@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 
+#include "gateway/upstream/gateway_timing.h"
 #include "gateway/upstream/input_schedule.h"
 #include "gateway/upstream/log_monitor.h"
 #include "log_client/shard_link_pool.h"
@@ -45,6 +46,7 @@ class ShardLinks {
   [[nodiscard]] bool install_definition(const proto::WorldDefinition& definition);
   // Has only the districts and the version.
   [[nodiscard]] const proto::WorldDefinition& get_layout() const { return pool_.get_layout(); }
+  [[nodiscard]] const GatewayTiming& get_timing() const { return timing_; }
   [[nodiscard]] bool has_districts() const { return get_layout().districts_size() > 1; }
   [[nodiscard]] bool has_shard(ShardId shard) const;
 
@@ -80,6 +82,7 @@ class ShardLinks {
  private:
   Environment& environment_;
   ShardLinkPool<ShardFeed> pool_;
+  GatewayTiming timing_;
   Instant input_read_time_;
   bool has_definition_ = false;
   // Of each link at its latest check_links.
