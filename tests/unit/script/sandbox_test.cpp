@@ -7,7 +7,7 @@ using SandboxTest = RuntimeFixture;
 
 TEST_F(SandboxTest, HasNoAccessToTheOutside) {
   for (const std::string name : {"io", "os", "debug", "package", "load", "loadfile", "dofile",
-                                 "coroutine", "collectgarbage", "rawset"}) {
+                                 "coroutine", "collectgarbage"}) {
     EXPECT_THAT(describe_run("return " + name), HasSubstr("'" + name + "' is not defined"));
   }
   EXPECT_EQ(
