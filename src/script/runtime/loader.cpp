@@ -9,6 +9,7 @@
 
 #include "script/bindings/api.h"
 #include "script/bindings/libraries.h"
+#include "script/bindings/library_support.h"
 #include "script/bindings/source_checks.h"
 #include "script/sandbox/freezing.h"
 
@@ -32,8 +33,22 @@ std::string get_module_name(std::string_view path) {
   return name.starts_with("scripts/") ? name.substr(name.find('/') + 1) : name;
 }
 
+bool has_script(lua_State* state, const std::string& module_name) {
+  lua_getfield(state, LUA_REGISTRYINDEX, chunks_key);
+  const bool is_found = lua_getfield(state, -1, module_name.c_str()) != LUA_TNIL;
+  lua_pop(state, 2);
+  return is_found;
+}
+
 int require_module(lua_State* state) {
-  const std::string name = get_module_name(get_string(state, 1));
+  std::string name = get_module_name(get_string(state, 1));
+  if (!has_script(state, name)) {
+    if (is_standard_module(name)) {
+      lua_getglobal(state, name.c_str());
+      return 1;
+    }
+    if (has_script(state, name + "/init")) name += "/init";
+  }
   lua_getfield(state, LUA_REGISTRYINDEX, modules_key);
   const int modules = lua_gettop(state);
   push_contents(state, modules);
@@ -54,10 +69,6 @@ int require_module(lua_State* state) {
   return 1;
 }
 
-int refuse_undefined_global(lua_State* state) {
-  raise_error(state, fmt::format("'{}' is not defined", get_string(state, 2)));
-}
-
 void open_environment(lua_State* state, HandlerTable& handlers, const game::Content& content) {
   for (const char* key : {chunks_key, modules_key}) {
     lua_newtable(state);
@@ -66,6 +77,7 @@ void open_environment(lua_State* state, HandlerTable& handlers, const game::Cont
   open_libraries(state);
   lua_register(state, "pcall", call_protected);
   lua_register(state, "require", require_module);
+  open_library_support(state);
   open_object_properties(state);
   lua_newtable(state);
   handlers.open_functions(state, content);
@@ -79,7 +91,7 @@ void open_environment(lua_State* state, HandlerTable& handlers, const game::Cont
 
   lua_pushglobaltable(state);
   lua_newtable(state);
-  lua_pushcfunction(state, refuse_undefined_global);
+  push_undefined_global_handler(state);
   lua_setfield(state, -2, "__index");
   lua_setmetatable(state, -2);
   freeze_reachable(state, global_write_message);
