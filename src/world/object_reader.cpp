@@ -73,7 +73,8 @@ ObjectReader::ObjectReader(const GeometryReader& geometry)
   std::erase_if(types_, [](const auto& type) { return type.kind() == proto::KIND_RECORD; });
 }
 
-proto::TypeDefinition ObjectReader::read_type(Section& section) {
+proto::TypeDefinition ObjectReader::read_type(TypeSections& sections) {
+  Section& section = sections.front();
   const std::vector<std::string> kind_names = list_kind_names();
   proto::TypeDefinition type;
   type.set_name(section.get_name());
@@ -94,8 +95,14 @@ proto::TypeDefinition ObjectReader::read_type(Section& section) {
         section.read_integer("max_stack_size", {1, max_stack_size}).value_or(1));
   }
   read_properties(section, type.kind(), *type.mutable_public_state());
-  read_field_definitions(section, type);
-  read_index_definitions(section, type);
+  for (Section& part : sections) read_field_definitions(part, type);
+  for (Section& part : sections) {
+    read_index_definitions(part, type);
+    part.report_unknown_keys();
+  }
+  // The definition then does not depend on which file has a field or an index.
+  std::ranges::sort(*type.mutable_fields(), {}, &proto::FieldDefinition::name);
+  std::ranges::sort(*type.mutable_indexes(), {}, &proto::IndexDefinition::name);
   type_names_.push_back(type.name());
   types_.push_back(type);
   return type;

@@ -5,6 +5,7 @@
 
 #include "world/field_reader.h"
 #include "world/geometry_reader.h"
+#include "world/type_sections.h"
 #include "world/world.h"
 
 namespace nimbara::world {
@@ -14,7 +15,7 @@ class ObjectReader {
  public:
   explicit ObjectReader(const GeometryReader& geometry);
 
-  [[nodiscard]] proto::TypeDefinition read_type(Section& section);
+  [[nodiscard]] proto::TypeDefinition read_type(TypeSections& sections);
   [[nodiscard]] Placement read_placement(Section& section);
   [[nodiscard]] proto::ObjectData read_new_character(Section& section) const;
 

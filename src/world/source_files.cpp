@@ -23,40 +23,49 @@ bool is_visible_file(const fs::path& path, std::string_view directory, std::stri
          std::ranges::none_of(path, [](const fs::path& part) { return part.native()[0] == '.'; });
 }
 
-std::set<std::string> list_source_paths(const fs::path& directory) {
-  std::set<std::string> paths{std::string(main_file_name)};
-  for (const fs::path& subdirectory : {directory / "world", directory / "scripts"}) {
+// Returns whether `path` is in features/NAME/tests/.
+bool is_in_feature_tests(const fs::path& path) {
+  return std::distance(path.begin(), path.end()) > 3 && *std::next(path.begin(), 2) == "tests";
+}
+
+bool is_feature_file(const fs::path& path, std::string_view extension) {
+  return is_visible_file(path, "features", extension) && !is_in_feature_tests(path);
+}
+
+bool is_test_file(const fs::path& path) {
+  return is_visible_file(path, "tests", ".lua") ||
+         (is_visible_file(path, "features", ".lua") && is_in_feature_tests(path));
+}
+
+std::set<std::string> list_paths(const fs::path& directory,
+                                 std::initializer_list<const char*> subdirectory_names,
+                                 bool (*is_included)(const fs::path&)) {
+  std::set<std::string> paths;
+  for (const char* name : subdirectory_names) {
+    const fs::path subdirectory = directory / name;
     if (!fs::is_directory(subdirectory)) continue;
     for (const fs::directory_entry& entry : fs::recursive_directory_iterator(
              subdirectory, fs::directory_options::follow_directory_symlink)) {
       const fs::path path = entry.path().lexically_relative(directory);
-      if (is_definition_file(path) || is_script_file(path)) paths.insert(path);
+      if (is_included(path)) paths.insert(path);
     }
   }
   return paths;
 }
 
-}  // namespace
-
-bool has_world_files(const fs::path& directory) { return fs::exists(directory / main_file_name); }
-
-bool is_definition_file(const fs::path& relative_path) {
-  return relative_path == main_file_name || is_visible_file(relative_path, "world", ".toml");
+std::set<std::string> list_source_paths(const fs::path& directory) {
+  std::set<std::string> paths = list_paths(
+      directory, {"world", "scripts", "features"},
+      [](const fs::path& path) { return is_definition_file(path) || is_script_file(path); });
+  paths.emplace(main_file_name);
+  return paths;
 }
 
-bool is_script_file(const fs::path& relative_path) {
-  return is_visible_file(relative_path, "scripts", ".lua");
-}
-
-SourceFiles read_source_files(const fs::path& directory) {
-  if (!has_world_files(directory)) {
-    throw std::runtime_error(fmt::format("{} does not exist; `nimbara init` creates world files",
-                                         (directory / main_file_name).string()));
-  }
+SourceFiles read_files(const fs::path& directory, const std::set<std::string>& paths) {
   SourceFiles files;
   std::vector<Mistake> mistakes;
   std::uintmax_t total_byte_count = 0;
-  for (const std::string& path : list_source_paths(directory)) {
+  for (const std::string& path : paths) {
     try {
       total_byte_count += fs::file_size(directory / path);
       if (total_byte_count > max_total_byte_count) {
@@ -71,6 +80,32 @@ SourceFiles read_source_files(const fs::path& directory) {
   }
   if (!mistakes.empty()) throw InvalidWorld(std::move(mistakes));
   return files;
+}
+
+}  // namespace
+
+bool has_world_files(const fs::path& directory) { return fs::exists(directory / main_file_name); }
+
+bool is_definition_file(const fs::path& relative_path) {
+  return relative_path == main_file_name || is_visible_file(relative_path, "world", ".toml") ||
+         is_feature_file(relative_path, ".toml");
+}
+
+bool is_script_file(const fs::path& relative_path) {
+  return is_visible_file(relative_path, "scripts", ".lua") ||
+         is_feature_file(relative_path, ".lua");
+}
+
+SourceFiles read_source_files(const fs::path& directory) {
+  if (!has_world_files(directory)) {
+    throw std::runtime_error(fmt::format("{} does not exist; `nimbara init` creates world files",
+                                         (directory / main_file_name).string()));
+  }
+  return read_files(directory, list_source_paths(directory));
+}
+
+SourceFiles read_test_files(const fs::path& directory) {
+  return read_files(directory, list_paths(directory, {"tests", "features"}, is_test_file));
 }
 
 std::string get_source_fingerprint(const fs::path& directory) {

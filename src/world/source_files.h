@@ -3,6 +3,8 @@
 //   world.toml     the settings, and any definitions
 //   world/**.toml  more definitions
 //   scripts/**.lua
+//   tests/**.lua
+//   features/NAME/ definitions, scripts and tests/ of one feature
 #pragma once
 
 #include <filesystem>
@@ -22,6 +24,8 @@ using SourceFiles = std::map<std::string, std::string>;
 
 // Throws InvalidWorld for a file that is missing, unreadable or too large, and IncompleteSave.
 [[nodiscard]] SourceFiles read_source_files(const std::filesystem::path& directory);
+// Like read_source_files, for the Lua tests, which are no part of the definition.
+[[nodiscard]] SourceFiles read_test_files(const std::filesystem::path& directory);
 
 // Returns a text that changes when a file is added, removed or saved.
 [[nodiscard]] std::string get_source_fingerprint(const std::filesystem::path& directory);

@@ -205,8 +205,8 @@ class WorldParser {
 
   void read_objects() {
     ObjectReader reader(geometry_);
-    visit_named_tables(
-        "types", [&](Section& type) { *world_.content.add_types() = reader.read_type(type); });
+    for (TypeSections& sections : collect_type_sections(roots_))
+      *world_.content.add_types() = reader.read_type(sections);
     world_.content = game::Content(world_.content).get_message();  // Sorts the types.
     visit_settings("new_character", [&](Section& section) {
       *world_.definition.mutable_new_character() = reader.read_new_character(section);
