@@ -3,11 +3,11 @@
 
 #include <deque>
 
+#include "simulator/memory_file_system.h"
+#include "simulator/simulated_cluster.h"
 #include "tests/simulator/log_observer.h"
 #include "tests/simulator/simulated_player.h"
 #include "tests/simulator/view_audit.h"
-#include "tests/support/memory_file_system.h"
-#include "tests/support/simulated_cluster.h"
 
 namespace nimbara {
 

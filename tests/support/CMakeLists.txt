@@ -1,1 +1,2 @@
-nimbara_add_library(test_support nimbara_storage nimbara_protocol)
+add_library(nimbara_test_support INTERFACE)
+target_link_libraries(nimbara_test_support INTERFACE nimbara_protocol nimbara_simulator)

@@ -4,7 +4,7 @@
 #include <array>
 #include <ostream>
 
-#include "tests/support/simulated_cluster.h"
+#include "simulator/simulated_cluster.h"
 
 namespace nimbara {
 

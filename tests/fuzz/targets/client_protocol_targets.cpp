@@ -4,8 +4,8 @@
 #include "gateway/server/gateway.h"
 #include "protocol/client.pb.h"
 #include "protocol/codec/client_rows.h"
+#include "simulator/simulated_cluster.h"
 #include "tests/fuzz/targets/support.h"
-#include "tests/support/simulated_cluster.h"
 #include "tests/unit/gateway/support/fake_log.h"
 
 namespace nimbara::fuzz {

@@ -2,9 +2,9 @@
 // the checksums, which a fuzzer can't guess, unless raw_bit is set.
 #include "log_store/replica_storage.h"
 #include "raft/raft.h"
+#include "simulator/memory_file_system.h"
 #include "storage/files.h"
 #include "tests/fuzz/targets/support.h"
-#include "tests/support/memory_file_system.h"
 
 namespace nimbara::fuzz {
 namespace {

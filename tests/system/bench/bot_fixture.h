@@ -8,8 +8,8 @@
 #include "log/replica/replica_process.h"
 #include "log_store/bootstrap.h"
 #include "simulation/node/simulation_node.h"
-#include "tests/support/memory_file_system.h"
-#include "tests/support/simulated_cluster.h"
+#include "simulator/memory_file_system.h"
+#include "simulator/simulated_cluster.h"
 #include "tests/system/bench/test_scenario.h"
 #include "tools/bots/bot.h"
 

@@ -3,7 +3,7 @@
 #include "core/backoff.h"
 #include "core/lateness_monitor.h"
 #include "core/slowness_detector.h"
-#include "tests/support/simulated_cluster.h"
+#include "simulator/simulated_cluster.h"
 
 namespace nimbara {
 namespace {

@@ -9,9 +9,9 @@
 #include "game/transaction/objects.h"
 #include "log/replica/replica_process.h"
 #include "protocol/content.pb.h"
+#include "simulator/memory_file_system.h"
+#include "simulator/simulated_cluster.h"
 #include "tests/support/city_inventory.h"
-#include "tests/support/memory_file_system.h"
-#include "tests/support/simulated_cluster.h"
 #include "tests/unit/districts/input_driver.h"
 
 namespace nimbara {

@@ -9,7 +9,7 @@
 #include "auth/token.h"
 #include "client.h"
 #include "gateway/server/gateway.h"
-#include "tests/support/simulated_cluster.h"
+#include "simulator/simulated_cluster.h"
 #include "tests/unit/gateway/support/fake_log.h"
 
 namespace nimbara {

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "tests/support/simulated_cluster.h"
+#include "simulator/simulated_cluster.h"
 
 namespace nimbara::gateway {
 namespace {

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
+#include "simulator/simulated_cluster.h"
 #include "switch_policy.h"
-#include "tests/support/simulated_cluster.h"
 
 namespace nimbara::sdk {
 namespace {

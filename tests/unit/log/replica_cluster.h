@@ -5,8 +5,8 @@
 
 #include "log/replica/replica_process.h"
 #include "log_store/dump.h"
-#include "tests/support/memory_file_system.h"
-#include "tests/support/simulated_cluster.h"
+#include "simulator/memory_file_system.h"
+#include "simulator/simulated_cluster.h"
 
 namespace nimbara {
 

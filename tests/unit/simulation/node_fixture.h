@@ -3,7 +3,7 @@
 
 #include <gtest/gtest.h>
 
-#include "tests/support/simulated_cluster.h"
+#include "simulator/simulated_cluster.h"
 #include "tests/unit/game/action_builders.h"
 #include "tests/unit/simulation/fake_leader.h"
 

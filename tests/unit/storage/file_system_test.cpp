@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
+#include "simulator/memory_file_system.h"
 #include "storage/files.h"
 #include "storage/posix_file_system.h"
-#include "tests/support/memory_file_system.h"
 #include "tests/support/temporary_directory.h"
 
 namespace nimbara::storage {

@@ -4,9 +4,9 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include "simulator/memory_file_system.h"
 #include "storage/data_directory.h"
 #include "storage/files.h"
-#include "tests/support/memory_file_system.h"
 
 namespace nimbara::storage {
 

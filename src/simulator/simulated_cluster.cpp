@@ -1,4 +1,4 @@
-#include "tests/support/simulated_cluster.h"
+#include "simulator/simulated_cluster.h"
 
 #include <algorithm>
 

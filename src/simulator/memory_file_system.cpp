@@ -1,4 +1,4 @@
-#include "tests/support/memory_file_system.h"
+#include "simulator/memory_file_system.h"
 
 #include <fmt/core.h>
 

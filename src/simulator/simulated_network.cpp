@@ -2,7 +2,7 @@
 #include <utility>
 #include <vector>
 
-#include "tests/support/simulated_cluster.h"
+#include "simulator/simulated_cluster.h"
 
 namespace nimbara {
 namespace {

@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "core/check.h"
-#include "tests/support/simulated_cluster.h"
+#include "simulator/simulated_cluster.h"
 
 namespace nimbara {
 namespace {

@@ -1,0 +1,1 @@
+nimbara_add_library(simulator nimbara_core nimbara_storage)
