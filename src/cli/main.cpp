@@ -9,6 +9,7 @@ void add_commands(CLI::App& app) {
   app.description("The crash-safe backbone of a roleplay city");
   add_cluster_commands(app);
   add_level_command(app);
+  add_test_command(app);
   add_role_commands(app);
   add_administrator_commands(app);
   add_machine_commands(app);

@@ -16,6 +16,7 @@ void add_history_commands(CLI::App& app);
 void add_staff_commands(CLI::App& app);
 void add_bench_commands(CLI::App& app);
 void add_level_command(CLI::App& app);
+void add_test_command(CLI::App& app);
 
 template <typename Arguments>
 struct Command {

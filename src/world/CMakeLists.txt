@@ -16,5 +16,6 @@ endforeach()
 embed_file(${starter}/gitignore .gitignore)
 embed_file(${starter}/luarc.json .luarc.json)
 embed_file(${CMAKE_SOURCE_DIR}/sdk/lua/nimbara.lua annotations/nimbara.lua)
+embed_file(${CMAKE_SOURCE_DIR}/sdk/lua/nimbara_test.lua annotations/nimbara_test.lua)
 file(CONFIGURE OUTPUT ${CMAKE_BINARY_DIR}/generated/world/starter_files.inc
      CONTENT "@file_table@" @ONLY)

@@ -1,0 +1,12 @@
+test.define("a listing sells once, while its seller is offline", function()
+  local seller, buyer = test.log_in("ada"), test.log_in("bob")
+  nimbara.mint_item(seller, "guitar")
+  local listing = test.call_action(seller, "auction", {item = "guitar", price = 120})
+  test.log_out(seller)
+
+  test.call_action(buyer, "buyout", {listing = listing})
+
+  test.assert_equal(test.try_action(buyer, "buyout", {listing = listing}).detail, "no such listing")
+  test.assert_equal(buyer.items[1].type, "guitar")
+  test.assert_equal({seller.balance, buyer.balance}, {620, 380})
+end)
