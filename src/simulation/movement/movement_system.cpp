@@ -14,7 +14,7 @@
 namespace nimbara::simulation {
 namespace {
 
-constexpr std::size_t prefetch_distance = 16;
+constexpr std::size_t prefetch_distance = 32;
 
 // A report only chooses the direction of each step, so no rate of reports gains speed. One from
 // before a teleport is too far away, and stops the character.
@@ -184,7 +184,11 @@ void MovementSystem::keep_plan(const Object& npc, const game::Leg& leg) {
 void MovementSystem::step_npcs(const IndexSet& indexes, Slot slot, std::optional<Tick> early_tick) {
   const std::span<Object> objects = store_.get_elements();
   indexes.visit_indexes([&](ObjectIndex index) {
-    __builtin_prefetch(&objects[std::min(index + prefetch_distance, objects.size() - 1)].pose);
+    // Other processes evict the objects between two steps.
+    const std::size_t upcoming = std::min(index + prefetch_distance, states_.size() - 1);
+    __builtin_prefetch(&objects[upcoming].id);
+    __builtin_prefetch(&objects[upcoming].pose.heading);
+    __builtin_prefetch(&states_[upcoming]);
     Object& npc = objects[index];
     RootState& state = states_[index];
     if (npc.id != state.npc_id) return npcs_.erase_index(index);
