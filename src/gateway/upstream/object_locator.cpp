@@ -109,6 +109,17 @@ void ObjectLocator::settle_departures() {
   }
 }
 
+std::vector<ObjectIndex> ObjectLocator::list_departed_roots() const {
+  std::vector<ObjectIndex> indexes;
+  for (const auto& [id, search] : searches_) {
+    const ObjectIndex index = get_store().find_index(id);
+    if (index != absent_object_index && get_store().get_element(index).is_root() &&
+        !store_.get_source(index))
+      indexes.push_back(index);
+  }
+  return indexes;
+}
+
 ObjectId ObjectLocator::find_companion(ObjectIndex index) const {
   for (const auto& [id, search] : searches_) {
     const Object* holder = router_.has_holder(id) ? get_store().find(id) : nullptr;

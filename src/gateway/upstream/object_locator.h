@@ -30,6 +30,8 @@ class ObjectLocator final : public MergedStore::Listener {
     const auto search = searches_.find(holder);
     return search != searches_.end() && search->second.is_nonexistent;
   }
+  // Returns the stored roots that have no source.
+  [[nodiscard]] std::vector<ObjectIndex> list_departed_roots() const;
   // Returns the followed holders that have appeared in another shard since the previous call.
   [[nodiscard]] std::set<ObjectId> take_arrived_holders() { return std::exchange(arrivals_, {}); }
 

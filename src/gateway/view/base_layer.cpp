@@ -149,6 +149,20 @@ std::size_t BaseLayer::count_objects() const {
   return object_count;
 }
 
+std::optional<Vector3> BaseLayer::find_base_position(ObjectId id) const {
+  for (const auto& [tile, base] : tiles_) {
+    if (tile == nullptr) continue;
+    const std::span<const TileMember> members = base->get_members();
+    const auto member = std::ranges::find(members, id, &TileMember::id);
+    if (member == members.end()) continue;
+    const ElementState& state = base->states[member - members.begin()];
+    return Vector3{static_cast<std::int32_t>(state[x_field]),
+                   static_cast<std::int32_t>(state[y_field]),
+                   static_cast<std::int32_t>(state[z_field])};
+  }
+  return std::nullopt;
+}
+
 bool BaseLayer::has_object(ObjectId id) const {
   bool is_found = false;
   visit_object_ids([&](ObjectId candidate) { is_found |= candidate == id; });

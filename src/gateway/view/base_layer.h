@@ -69,7 +69,8 @@ class BaseLayer {
   }
   // Includes the objects that are in a tile of the view, but beyond its radius.
   [[nodiscard]] std::size_t count_objects() const;
-  // It searches every member.
+  // Both search every member. The position is in view units.
+  [[nodiscard]] std::optional<Vector3> find_base_position(ObjectId id) const;
   [[nodiscard]] bool has_object(ObjectId id) const;
 
   // For an object that gets a state outside its tile. The client keeps it until its removal

@@ -27,7 +27,9 @@ void ClientView::write_frame(ViewWorkspace& workspace, FramePlan plan, const Obj
   // A former member may be out of range.
   if (own_group_layer_.write_section(scope, base_layer_)) sent_center_.reset();
   add_urgent_updates(scope, plan);
+  removed_ids_ = scope.withheld.removed_ids;
   if (plan.has_tile_updates) {
+    withhold_departed_roots(scope);
     if (is_viewpoint_due(scope, plan)) {
       // The client then shows bases that have come into range, so all must be present states.
       plan.mid_rows = plan.far_rows = RowSelection::all;
@@ -43,7 +45,6 @@ void ClientView::write_frame(ViewWorkspace& workspace, FramePlan plan, const Obj
     if (plan.has_near_set) writer.write_near_set(near_radius_);
     writer.finish_section();
   }
-  removed_ids_ = std::move(scope.withheld.removed_ids);
   bytes = workspace.output.get_bytes();
 }
 
@@ -88,6 +89,34 @@ bool ClientView::is_viewpoint_due(const FrameScope& scope, const FramePlan& plan
   const double error = get_distance(*sent_center_, scope.center);
   if (plan.far_rows != RowSelection::all) return error > max_viewpoint_error;
   return error > (origin_->center == scope.center ? 0 : max_viewpoint_error / 2);
+}
+
+void ClientView::withhold_departed_roots(FrameScope& scope) const {
+  if (!origin_) return;
+  MirroredWorld& world = scope.workspace.world;
+  for (const ObjectIndex index : scope.workspace.departed_roots) {
+    const Object& root = world.get_store().get_element(index);
+    const Vector3 position = to_view_units(root.pose.position);
+    const ViewPolicy::Tier& tier =
+        (root.layers & proto::LAYER_COARSE) != 0 ? policy_.far : policy_.mid;
+    if (get_distance(position, scope.center) > tier.exit_radius + max_viewpoint_error ||
+        scope.can_enter_view(index) || scope.withheld.contains(root.id) ||
+        std::ranges::count(scope.own_group, index) > 0) {
+      continue;
+    }
+    const auto insert_root = [&](std::vector<ObjectId>& ids) {
+      ids.insert(std::ranges::lower_bound(ids, root.id), root.id);
+    };
+    const std::optional<Vector3> base_position = base_layer_.find_base_position(root.id);
+    if (!base_position) continue;
+    if (std::min(get_distance(position, origin_->center),
+                 get_distance(*base_position, origin_->center)) >
+        tier.exit_radius + max_viewpoint_error) {
+      insert_root(scope.withheld.removed_ids);
+    } else if (world.get_groups().find_group_number(index) == GroupTable::no_group) {
+      insert_root(scope.withheld.frozen_ids);
+    }
+  }
 }
 
 void ClientView::write_viewpoint(const FrameScope& scope, bool is_first_frame) {

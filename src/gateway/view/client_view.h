@@ -33,6 +33,8 @@ class ClientView {
   // Adds the tile updates that can't wait for their slot.
   void add_urgent_updates(const FrameScope& scope, FramePlan& plan) const;
   [[nodiscard]] bool is_viewpoint_due(const FrameScope& scope, const FramePlan& plan) const;
+  // An outdated copy gets no row, and leaves its tile before a viewpoint brings it into range.
+  void withhold_departed_roots(FrameScope& scope) const;
   void write_viewpoint(const FrameScope& scope, bool is_first_frame);
 
   const ViewPolicy& policy_;

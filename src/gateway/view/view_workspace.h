@@ -15,6 +15,11 @@ struct ViewWorkspace {
     encoder.begin_round(round ? round->slot : Slot{});
     if (round) near_selector.begin_round(round->slot, world.get_tiles().end_period());
     divided_links = collect_divided_links(world);
+    departed_roots = world.get_mirror().get_locator().list_departed_roots();
+    std::erase_if(departed_roots, [&](ObjectIndex index) {
+      const Tile* tile = world.get_tiles().get_location(index).tile;
+      return tile == nullptr || tile->view_count == 0;
+    });
     group_frame_numbers.resize(world.get_groups().get_number_limit());
   }
 
@@ -22,6 +27,7 @@ struct ViewWorkspace {
   TileEncoder encoder;
   NearSelector near_selector;
   std::vector<DividedLink> divided_links;
+  std::vector<ObjectIndex> departed_roots;  // Without a source, and in the tile of some view.
 
   // Of the frame that is being written.
   std::uint64_t frame_number = 0;

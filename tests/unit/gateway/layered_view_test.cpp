@@ -80,6 +80,22 @@ TEST_F(LayeredViewTest, ObjectEntersWithItsPresentStateWhenTheViewerApproaches) 
   }
 }
 
+// The gateway keeps the deleted prop, because the viewer's new cells are still unanswered.
+TEST_F(LayeredViewTest, OutdatedCopyOutOfRangeDoesNotEnterWithAViewpoint) {
+  const ObjectId prop = get_log().add_object(proto::KIND_PROP, make_pose(120, 0));
+  Player& player = log_in("ada");
+  const ObjectId traveller = log_in("bob").get_client().get_character();
+  log_host_.network_delay = {250ms, 250ms};
+  cluster_.run_for(1s);
+  set_pose(traveller, make_pose(2'000, 0));
+  cluster_.run_for(200ms);
+  get_log().delete_object(prop);
+  set_pose(player.get_client().get_character(), make_pose(60, 0));
+  cluster_.run_for(2s);
+  EXPECT_EQ(player.get_client().get_private_state().pose.position, make_pose(60, 0).position);
+  EXPECT_TRUE(player.updates[prop].empty());
+}
+
 TEST_F(LayeredViewTest, LastObjectOfADispersedCrowdStaysInView) {
   std::vector<ObjectId> ids(300);
   for (ObjectId& id : ids) id = get_log().add_object(proto::KIND_PROP, make_pose(5, 5, 1));
