@@ -46,7 +46,37 @@ The last commit with the former path is 2161bc21, and 14d6286c replaces it.
 
 ## Measurements
 
-MEASUREMENTS
+All figures are from four CPUs of a busy machine, with a load average of about 90 on 32 cores. Old (574249b6) and
+new ran alternately, three times each. The builds also differ by other changes, so the first table counts only the `perf`
+samples of the view's and the decoder's functions, at 2 kHz for 15 s of load. **No full-size run was made.**
+
+| Scenario, one gateway | Gateway's view work | Bots' decoder | Mean kB/s |
+|---|---|---|---|
+| Plaza: `plaza_5000` with 600 players within 50 m | 8,136-9,499 → 4,461-4,788 | 4,177-4,828 → 4,164-4,588 | 23-32 → 39-54 |
+| Sparse: the densities of `one_shard_10x` without its crowd, with 500 players | 7,520-7,768 → 7,495-7,884 | 1,966-2,045 → 1,631-1,655 | 6.0-6.7 → 12.4-12.8 |
+
+All twelve runs were overloaded, with a view completeness of 0.61 to 0.98, so they sent fewer and larger frames than a
+healthy run. In a quieter minute, one sparse pair had a completeness of 1, with 7,735 → 7,101 samples and 3.8 → 7.1 kB/s.
+One new plaza run had 0.9999, with 4,176 samples, about 11 µs per frame, and 33 kB/s.
+
+`gateway_benchmark` times all handlers, including the simulated network. In ms per slot:
+
+| Arguments | Gateway | Clients | Plaza client, kB/s |
+|---|---|---|---|
+| `--players 600 --plaza-players 600 --plaza-radius-m 95 --other-players 4400 --light-clients` | 24.8-36.2 → 13.7-21.8 | 6.9-9.5 → 3.5-5.5 | 65 → 83 |
+| `--players 200 --plaza-players 200 --plaza-radius-m 95 --other-players 4800` | 7.5-13.4 → 7.1-7.8 | 9.1-15.8 → 23.5-26.2 | 61 → 83 |
+| None: the festival | 28.7-31.3 → 27.5-30.1 | 14.3-15.7 → 37.0-39.5 | 18 → 31 |
+| `--players 600 --plaza-players 1` | 17.1-18.2 → 18.2-19.4 | 4.9-5.1 → 10.2-10.7 | 13 → 28 |
+
+**The design halves the view work in a crowd, and gains nothing for lone players.** It misses the prototype's 1 to 2 µs.
+**It costs 1.3 to 2.1 times the bytes,** for whole tiles, velocities and near rows of about 8 bytes. A client that decodes
+everything takes 1.5 to 2.7 times as long, and a light one a little over half.
+
+One field that changes ten times a second beside 4 kB of other fields costs an observer 545 B/s, against 508 without
+them. In one sparse pair of `gateway_benchmark`, jemalloc's `thp:always` saved 18% of the gateway's time; it is not enabled.
+
+The roofline of a lone player's frame is about 250 cache lines, by count: 75 for the steps, 45 for the near set, and a
+quarter of a tile update's 540. With ten misses in flight at 100 ns, that is 2.5 µs. The busy machine took about 20.
 
 ## Failures and wrong guesses
 
@@ -57,6 +87,9 @@ MEASUREMENTS
 - **A viewpoint showed old bases.** A far object entered with its base of 200 ms earlier, when the viewer came
   close enough between two far updates. That state was saved, but not at the frame's index. The simulator and the
   checker accept this; the audit found it. A frame with a viewpoint now has all rows.
+- **A base out of range can be outdated.** The mirror keeps a removed root while a cell is unanswered. The former path
+  checked each entry into a view, but here the client decides that. The gateway now takes such a root out of the tile
+  before a viewpoint reaches it. The audit also saw such a root's last state sent at a later index, so it gets no more rows.
 - **Larger near rows exposed the window of a slow client.** At 1 kB/s it took a minute to drain, and a simulator
   test had passed only because its crowd needed fewer bytes. 2161bc21 shrinks the window earlier.
 - **The tests of congestion stopped congesting again,** because their changing names now travelled as patches of a few bytes.
