@@ -39,6 +39,7 @@ The [manual](../docs) describes the present.
 - [The authority state machine](state-machine.md)
 - [The cost of applying a movement row](apply-cost.md)
 - [Movement rows: motion blocks and implied steps](motion-blocks.md)
+- [Stable keys and packed columns for movement](stable-columns.md)
 - [What a slot costs the leader](leader-cost.md)
 - [What the feed costs the leader](feed-fan-out.md)
 - [Resuming the feed](feed-resumption.md)

@@ -16,3 +16,7 @@
   only in the leader's memory, and `record_grant` omitted `advanced_roots`. A new leader now takes the order of each partition's last steps from
   the replicated `StepHistory`, and a granted root stays ahead until its new partition has stepped. Each variant passed 100 takeovers.
 - **Cost.** One field between servers, and one copy of the latest steps per election.
+- **A lost or late grant.** `second_failure_adds_npc_step.js` later failed once on a saturated machine. `DoubleFailureStepTest` sweeps the
+  order and delay of two faults, and 10 of its 42 cases failed. If the leader failed 0.4 to 1.6 ms after the node, the new leader resent the grant
+  without `advanced_roots`; every replica now runs `StepTracker`. A successor that was more than four slots late never stepped the slot that the NPC
+  had to skip; such a root now omits its next step.
