@@ -35,6 +35,33 @@ for a mass login. The CPU rule reads the thread's own CPU time, so a machine tha
 The first areas were exact quantiles of the sessions' keys. In a test with two crowds, one session of the first crowd then stayed with
 the second, and the threads mirrored 36 cells instead of 24. A boundary now moves to the edge of a tile if that is near.
 
+## Measurements
+
+All runs had one gateway, the other servers and the bots on four CPUs of a busy machine, with `wss://`. The generator lagged
+too much for valid latencies, where that was checked.
+
+Three runs in which a second thread started had a view completeness of 0.995, 0.994 and 0.77, and a fourth had 0.99997. The guess was that
+each move loses a step. So 300 bots played for 18 s, and a patch forced a split into three threads after 10 s:
+
+| Run | Moves | View completeness | Longest stall, ms |
+|---|---|---|---|
+| Split | 152 | 1.00000 | 114 |
+| No split | 0 | 0.99080 | 362 |
+| Split | 152 | 0.99996 | 129 |
+
+So moves lost nearly nothing there, and the machine alone can lose 1%. Moves between saturated threads were not measured apart from that noise.
+
+The gateway's CPU µs per client and slot, with 400 bots and alternating runs at a load average above 100. The second row also has the layered
+views, the packed feed and the changes in [transport.md](transport.md), which these runs don't separate.
+
+| Version | User | Kernel | Sum |
+|---|---|---|---|
+| 574249b6, with two frame workers | 48.3, 51.9, 45.8 | 23.9, 32.6, 26.6 | 72.2, 84.5, 72.4 |
+| One thread | 44.7, 43.8, 42.7 | 23.4, 24.2, 20.8 | 68.1, 67.9, 63.5 |
+
+That misses the aim of 35 to 45 µs. A profile had 35% in the kernel, 17% in TLS with its prefetch, and 41% in the gateway's own code, where no
+function exceeded 2.3%. That flat profile suggests cache misses in each session's many small allocations; the machine has no counters to confirm it.
+
 ## Inputs during a long round
 
 A round returns to the event loop 3 ms and 0.3 ms before the step's deadline. Meanwhile only moves, actions and pings are handled; everything else is
@@ -48,6 +75,9 @@ The test has rounds of 60 ms, and a move 8 ms before each step. Two wrong guesse
 | Only rounds are suspended | Every seventh move missed its step. A lagging gateway sends a frame per 150 ms, so it also sends every client a heartbeat, which takes as long as a round. |
 | The heartbeats are suspended too | Several still missed it. Work that began just after a read was due computed its next read from the present time. |
 | **The next read is computed from the previous one** | None of 60 missed it. |
+
+A thread above 90% of a CPU also starts no second round for a late step. That was chosen by reasoning and not measured. The duration of the latest round was
+rejected as the criterion, because one preemption would then cost observers a step.
 
 ## Clients that flee to a full gateway
 
