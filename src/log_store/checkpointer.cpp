@@ -15,6 +15,9 @@ constexpr std::uint64_t static_byte_count_per_interval = 64U << 20U;
 // A spare segment grows in small steps, at a multiple of the log's rate.
 constexpr std::uint64_t spare_interval_byte_count = 64U << 10U;
 constexpr std::uint64_t spare_rate_factor = 2;
+// A record takes few bytes of the log, but long to replay. So the creation of this many starts a
+// checkpoint within the interval.
+constexpr std::size_t max_added_record_count = 250'000;
 constexpr int part_object_count = 32;
 
 std::uint64_t count_static_bytes(const Authority& authority) {
@@ -90,6 +93,14 @@ void Checkpointer::advance_checkpoint() {
     is_checkpoint_in_progress_ = true;
     buffer_.emplace();
   }
+  const std::size_t record_count =
+      authority_.get_store().get_dormant_table().get_records().get_pages().get_entry_count();
+  base_record_count_ = std::min(base_record_count_, record_count);
+  if (!is_checkpoint_in_progress_ && record_count - base_record_count_ >= max_added_record_count) {
+    is_checkpoint_in_progress_ = true;
+    buffer_.emplace();
+  }
+  if (buffer_) base_record_count_ = record_count;
   if (buffer_ && buffer_->copy_slice(authority_.get_store())) {
     unwritten_checkpoint_ = capture_state(buffer_->take_objects());
     buffer_.reset();
