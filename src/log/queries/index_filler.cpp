@@ -6,9 +6,9 @@
 namespace nimbara::shard {
 namespace {
 
-// A slice takes the leader, and its record each replica, about a millisecond.
-constexpr int max_slice_object_count = 1'024;
-constexpr int max_slice_id_count = 256;
+// Among 10 million records, a slice and its record take the leader about 2 ms.
+constexpr int max_slice_object_count = 512;
+constexpr int max_slice_id_count = 128;
 constexpr Duration slice_interval = 5ms;
 constexpr int max_unapplied_record_count = 4;
 

@@ -19,6 +19,20 @@ const STOCK_SCRIPT = `nimbara.define_action("stock", function(player, first)
   end
 end)`;
 
+const ADDED_INDEXES = `
+[types.listing.indexes.by_cost]
+fields = ["price"]`;
+const ADDED_SCRIPT = `nimbara.define_action("count_listings", function(_, min)
+  return #nimbara.query_index("listing", "by_cost", {min = min, max = min + 99, limit = 100})
+end)`;
+
+async function appendToFile(city, name, text) {
+  const countReloads = () => city.output.split("is in effect everywhere").length;
+  const reloadCount = countReloads();
+  fs.appendFileSync(path.join(city.directory, name), text);
+  await waitUntil(`${name} is loaded`, () => countReloads() > reloadCount);
+}
+
 async function listPages(player, name, values) {
   const pages = [await player.callAction(name, values)];
   while (pages.at(-1).next && pages.length < 3) pages.push(await player.callAction(name, { ...values, after: pages.at(-1).next }));
@@ -68,10 +82,7 @@ const cases = {
 
   async "sorts 10,000 listings, and sells one to one of two buyers"(logIn, city, killNode) {
     const [dealer, seller, ...buyers] = await Promise.all(["dealer", "seller", "west", "east"].map(logIn));
-    const countReloads = () => city.output.split("is in effect everywhere").length;
-    const reloadCount = countReloads();
-    fs.writeFileSync(path.join(city.directory, "scripts/stock.lua"), STOCK_SCRIPT);
-    await waitUntil("the script is loaded", () => countReloads() > reloadCount);
+    await appendToFile(city, "scripts/stock.lua", `${STOCK_SCRIPT} ${ADDED_SCRIPT}`);
     for (let first = 0; first < LISTING_COUNT; first += 500) await dealer.callAction("stock", first);
     await dealer.buyItem("Pawn shop", "bandage", 1);
     assert.equal(await dealer.getRefusal("auction", { item: "bandage", price: 1 }), "you have too many listings");
@@ -94,6 +105,15 @@ const cases = {
     assert.equal((await listPrices())[0], 101);
     await seller.logIn();
     await waitUntil("the seller is paid", () => seller.state.balance === 500 - 15 + 100);
+  },
+
+  async "fills an added index with the dormant listings"(logIn, city, killNode) {
+    const player = await logIn("reader");
+    await appendToFile(city, "world/records.toml", ADDED_INDEXES);
+    killNode();
+    const minimums = Array.from({ length: LISTING_COUNT / 100 }, (_, index) => 101 + 100 * index);
+    const counts = await Promise.all(minimums.map((min) => player.callAction("count_listings", min)));
+    assert.deepEqual(counts, minimums.map(() => 100));
   },
 };
 
