@@ -46,6 +46,7 @@ The [manual](../docs) describes the present.
 - [A feed from followers](hedged-feed.md)
 - [Taking the input relay and the feed off the apply thread](replica-stages.md)
 - [Dormant objects](dormant-objects.md)
+- [Records and indexes](records-and-indexes.md)
 - [Removing tombstones](tombstone-removal.md)
 - [Bounded work: messages, grants, snapshots and sizes](bounded-work.md)
 
