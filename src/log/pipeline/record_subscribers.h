@@ -31,17 +31,18 @@ class RecordSubscribers {
   // Calls component.handle_applied, with those of the record and the result that it takes.
   template <typename Component>
   void subscribe(RecordPhase phase, Component& component, RecordTypes types = {}) {
-    add_handler(phase, std::move(types), [&component](const auto& record, const auto& result) {
-      if constexpr (requires { component.handle_applied(record, result); }) {
-        component.handle_applied(record, result);
-      } else if constexpr (requires { component.handle_applied(record); }) {
-        component.handle_applied(record);
-      } else if constexpr (requires { component.handle_applied(result); }) {
-        component.handle_applied(result);
-      } else {
-        component.handle_applied();
-      }
-    });
+    add_handler(phase, std::move(types),
+                [&component](const proto::Record& record, const ApplyResult& result) {
+                  if constexpr (requires { component.handle_applied(record, result); }) {
+                    component.handle_applied(record, result);
+                  } else if constexpr (requires { component.handle_applied(record); }) {
+                    component.handle_applied(record);
+                  } else if constexpr (requires { component.handle_applied(result); }) {
+                    component.handle_applied(result);
+                  } else {
+                    component.handle_applied();
+                  }
+                });
   }
 
   // Call it for a rejected record too.

@@ -11,7 +11,6 @@ DistrictService::DistrictService(Environment& environment, const Authority& auth
                                  RecentEvents& events, const coordinator::Coordinator& coordinator)
     : environment_(environment),
       authority_(authority),
-      peers_(peers),
       sessions_(sessions),
       links_(environment, authority, peers, clock),
       definitions_(authority, log, links_, proposer),

@@ -52,7 +52,6 @@ class DistrictService {
 
   Environment& environment_;
   const Authority& authority_;
-  PeerTable& peers_;
   SessionTable& sessions_;
   ShardLinks links_;
   DefinitionSync definitions_;
