@@ -13,13 +13,16 @@ function(add_audit_test name)
                        FIXTURES_REQUIRED ${name})
 endfunction()
 
-add_test(NAME AuditTest.TimerDeadlines
-         COMMAND sh -c "../../scripts/install_node_modules.sh . && node --test timer_deadlines.test.js"
-         WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-add_test(NAME AuditTest.Fences
-         COMMAND sh -c "../../scripts/install_node_modules.sh . && node --test fences.test.js"
-         WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-set_tests_properties(AuditTest.TimerDeadlines AuditTest.Fences PROPERTIES LABELS audit)
+function(add_audit_unit_test name file)
+  add_test(NAME AuditTest.${name}
+           COMMAND sh -c "../../scripts/install_node_modules.sh . && node --test ${file}"
+           WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+  set_tests_properties(AuditTest.${name} PROPERTIES LABELS audit)
+endfunction()
+
+add_audit_unit_test(TimerDeadlines timer_deadlines.test.js)
+add_audit_unit_test(Fences fences.test.js)
+add_audit_unit_test(ViewDecoder view_decoder.test.js)
 
 # Sanitizers slow the servers about tenfold, so they can't follow the workload.
 if(NOT NIMBARA_SANITIZERS)

@@ -115,16 +115,17 @@ function getBase(tile, element) {
   return tile[element];
 }
 
-// Returns the new states, and adds the ids of the objects that leave `tile` to `departedIds`.
-function readTileUpdate(reader, tile, departedIds) {
+// Returns the new states. Appends an id to `departedIds` or `arrivedIds` for each element that an object loses or gets.
+function readTileUpdate(reader, tile, departedIds, arrivedIds) {
   const states = [];
-  for (const base of tile.splice(reader.uint32())) if (base) departedIds.add(base.id);
+  for (const base of tile.splice(reader.uint32())) if (base) departedIds.push(base.id);
   for (let editCount = reader.uint32(); editCount > 0; editCount--) {
     const header = reader.uint32();
     const [element, type] = [header >>> 2, header & 3];
-    if (type !== 2 && tile[element]) departedIds.add(tile[element].id);
+    if (type !== 2 && tile[element]) departedIds.push(tile[element].id);
     if (type === 0) tile[element] = undefined;
     else states.push((tile[element] = type === 1 ? readRecord(reader) : readRow(reader, getBase(tile, element))));
+    if (type === 1) arrivedIds.push(tile[element].id);
   }
   for (const [element, state] of readBlocks(reader, tile)) states.push((tile[element] = state));
   return states;
@@ -132,6 +133,7 @@ function readTileUpdate(reader, tile, departedIds) {
 
 export class ViewDecoder {
   #tiles = [];
+  #elementCounts = new Map(); // By id.
   #view = new Map(); // By id.
   #ownGroup = [];
   #viewpoint;
@@ -140,10 +142,11 @@ export class ViewDecoder {
   decodeFrame(frame) {
     if (frame.welcome) {
       this.#tiles = [];
+      this.#elementCounts.clear();
       this.#view.clear();
     }
     const previousViewpoint = this.#viewpoint;
-    const { states, leavingIds } = this.#readSections(createReader(Buffer.from(frame.view ?? "", "base64")));
+    const { states, leavingIds, duplicateIds } = this.#readSections(createReader(Buffer.from(frame.view ?? "", "base64")));
     const updates = [];
     const showState = (state) => {
       const shown = this.#view.get(state.id);
@@ -160,19 +163,24 @@ export class ViewDecoder {
       this.#view.forEach(showState);
       for (const base of this.#tiles.flat()) if (base && !this.#view.has(base.id)) showState(base);
     }
+    // An object with two elements enters a second time, which the checks report.
+    for (const id of duplicateIds) {
+      if (this.#view.has(id)) updates.push({ isEntry: true, state: this.#view.get(id) });
+    }
     return { updates, removals: [...leavingIds].filter((id) => !this.#isOwnMember(id) && this.#view.delete(id)) };
   }
 
   #readSections(reader) {
     const states = [];
-    const departedIds = new Set();
+    const departedIds = [];
+    const arrivedIds = [];
     const removedIds = [];
     while (hasBytes(reader)) {
       const header = reader.uint32();
       const [tile, type] = [(this.#tiles[header >>> 3] ??= []), header & 7];
       const section = readPart(reader);
       const readTier = () => ({ entry: section.uint32(), exit: section.uint32() });
-      if (type === 0) states.push(...readTileUpdate(section, tile, departedIds));
+      if (type === 0) states.push(...readTileUpdate(section, tile, departedIds, arrivedIds));
       while (type === 1 && hasBytes(section)) states.push(readRow(section, getBase(tile, section.uint32())));
       if (type === 2) states.push(readRecord(section));
       if (type === 3) removedIds.push(readId(section));
@@ -186,8 +194,18 @@ export class ViewDecoder {
         states.push((this.#ownGroup[index] = readRow(section, getBase(this.#ownGroup, index))));
       }
     }
-    for (const { id } of states) departedIds.delete(id);
-    return { states, leavingIds: new Set([...departedIds, ...removedIds]) };
+    const leavingIds = new Set(departedIds);
+    for (const { id } of states) leavingIds.delete(id);
+    for (const id of removedIds) leavingIds.add(id);
+    return { states, leavingIds, duplicateIds: this.#updateElementCounts(departedIds, arrivedIds) };
+  }
+
+  // Returns those of `arrivedIds` that now have several elements.
+  #updateElementCounts(departedIds, arrivedIds) {
+    const counts = this.#elementCounts;
+    for (const id of arrivedIds) counts.set(id, (counts.get(id) ?? 0) + 1);
+    for (const id of departedIds) counts.set(id, counts.get(id) - 1);
+    return arrivedIds.filter((id) => counts.get(id) > 1);
   }
 
   #isOwnMember(id) {
