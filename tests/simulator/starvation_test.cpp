@@ -1,4 +1,6 @@
 // A server that gets too little CPU time for its work gives its role to a peer that gets enough.
+#include <cmath>
+
 #include "tests/simulator/scripted_city.h"
 
 namespace nimbara {
@@ -166,11 +168,12 @@ TEST_P(CommonStarvationTest, TakeoversBecomeRareIfTheStarvationFollowsThePlayer)
     EXPECT_LE(replacements.back().size(), 2);
   }
   ASSERT_GE(replacements.size(), 3);
-  Duration hold = 2s;
-  for (std::size_t index = 1; index < replacements.size(); ++index, hold *= 3) {
-    // The two saves may have different latencies.
-    EXPECT_GE(to_seconds(replacements[index].front() - replacements[index - 1].front()),
-              to_seconds(hold - 50ms));
+  double hold_s = 2;
+  for (std::size_t index = 1; index < replacements.size(); ++index) {
+    const double gap_s = to_seconds(replacements[index].front() - replacements[index - 1].front());
+    EXPECT_GE(gap_s, hold_s - 0.05);  // The two saves may have different latencies.
+    // The next hold is three times as long, halved for each 20 s since the end of this one.
+    hold_s *= 3 * std::exp2(-std::max(gap_s - hold_s, 0.0) / 20);
   }
 }
 
