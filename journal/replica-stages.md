@@ -104,4 +104,5 @@ The third row suggested a lost slot, which the fourth did not confirm. The 280 m
 - Pausing stages in the random runs led to a [lost area event](bugs/events-at-transient-poses.md), whose cause was older than the stages.
 - The first test of a snapshot from several parts passed without the code that applies slices, because later upserts repaired the copy.
 - If all replicas are starved, a follower's lateness dips below 20 ms by chance, and causes a needless election. Requiring 2 s below that
-  limit, and 5 ms at first, left 1 failure in 40 seeds instead of 13. It was not kept, because it can delay the replacement of a starved leader.
+  limit, and 5 ms at first, left 1 failure in 40 seeds instead of 13. The cost is that a starved leader is replaced about 0.8 s later
+  if its followers have 5 to 20 ms of lateness, and stays while theirs keeps crossing 20 ms.

@@ -13,6 +13,9 @@ constexpr Duration comparison_interval = 100ms;
 constexpr Duration report_timeout = 500ms;
 // How long probes repeat a transfer, and the least time for which the status shows it.
 constexpr Duration announcement_duration = 3s;
+// If a voter became starved together with the leader, its tail still averages earlier samples.
+constexpr Duration full_tail_duration = 2s;
+constexpr Duration max_early_successor_lateness = max_successor_lateness / 4;
 constexpr std::size_t min_voter_count = 3;  // The followers need a link to each other.
 constexpr int smoothed_comparison_count = 50;
 constexpr int deviation_factor = 3;
@@ -42,9 +45,10 @@ void LeaderSelector::handle_cpu_wait(const std::string& address, Duration cpu_wa
   const auto voter = voters_.find(address);
   if (voter == voters_.end()) return;
   const Instant now = environment_.get_time();
+  if (!voter->second.starvation.has_recent_wait(now)) voter->second.first_wait_time = now;
   voter->second.starvation.record_cpu_wait(now, cpu_wait);
   if (address != node_.get_leader_address() || !voter->second.starvation.is_starved(now) ||
-      !has_unstarved_candidate(now)) {
+      !has_unstarved_candidate(now, now - voter->second.first_wait_time)) {
     return;
   }
   if (const Term term = node_.get_status().term; term != starved_term_) {
@@ -132,12 +136,17 @@ std::vector<LeaderSelector::Rating> LeaderSelector::rank_voters(Instant now) con
   return ratings;
 }
 
-// A voter without a rating has too few samples of its lateness.
-bool LeaderSelector::has_unstarved_candidate(Instant now) const {
+// A voter without a rating has too few samples of its lateness. The tail of a starved voter dips
+// below the limit by chance, so it must have stayed there.
+bool LeaderSelector::has_unstarved_candidate(Instant now, Duration starvation_duration) const {
+  const Duration max_lateness = starvation_duration < full_tail_duration
+                                    ? max_early_successor_lateness
+                                    : max_successor_lateness;
   return std::ranges::any_of(rank_voters(now), [&](const Rating& rating) {
     const Voter& voter = voters_.at(rating.address);
     return voter.report.is_candidate() && !voter.starvation.has_recent_wait(now) &&
-           1us * voter.report.lateness_us() <= max_successor_lateness;
+           1us * voter.report.lateness_us() <= max_lateness &&
+           now - voter.late_report_time >= full_tail_duration;
   });
 }
 
@@ -154,6 +163,8 @@ void LeaderSelector::compare_voters(const std::vector<Rating>& ratings, Instant 
     peer_delay = *best_delay_mean_ + deviation_factor * std::max(best_delay_deviation_, error);
   }
   for (auto& [address, voter] : voters_) {
+    if (1us * voter.report.lateness_us() > max_successor_lateness)
+      voter.late_report_time = voter.report_time;
     const auto rating = std::ranges::find(ratings, address, &Rating::address);
     const Duration delay = rating == ratings.end() ? peer_delay : rating->delay;
     voter.detector.compare_delays(now, delay, peer_delay);

@@ -35,6 +35,8 @@ class LeaderSelector {
     std::optional<proto::SlowMachine> description;  // While it is slow.
     Instant min_description_end_time;
     StarvationDetector starvation;
+    Instant late_report_time;  // Of the latest report above max_successor_lateness.
+    Instant first_wait_time;   // Of the waits that `starvation` still counts.
   };
   struct Rating {
     Duration delay{};
@@ -46,7 +48,7 @@ class LeaderSelector {
   void update_report(const raft::Status& status, LogIndex applied_index, Instant now);
   // Returns the voters with a current delay, fastest first.
   [[nodiscard]] std::vector<Rating> rank_voters(Instant now) const;
-  [[nodiscard]] bool has_unstarved_candidate(Instant now) const;
+  [[nodiscard]] bool has_unstarved_candidate(Instant now, Duration starvation_duration) const;
   void compare_voters(const std::vector<Rating>& ratings, Instant now);
   void transfer_leadership(const std::vector<Rating>& ratings, Term term, Instant now);
   void adopt_transfer(const proto::SlowLeaderTransfer& transfer, Instant now);
