@@ -1,5 +1,9 @@
 // A server that gets too little CPU time for its work gives its role to a peer that gets enough.
+#include <spdlog/sinks/ostream_sink.h>
+#include <spdlog/spdlog.h>
+
 #include <cmath>
+#include <sstream>
 
 #include "tests/simulator/scripted_city.h"
 
@@ -122,6 +126,26 @@ INSTANTIATE_TEST_SUITE_P(, StarvationTest,
                                          Starvation{"forty_percent", 0.4, 1'500ms}),
                          testing::PrintToStringParamName());
 
+// Replaces the default logger during its lifetime.
+class LogCapture {
+ public:
+  LogCapture() {
+    spdlog::set_default_logger(std::make_shared<spdlog::logger>(
+        "capture", std::make_shared<spdlog::sinks::ostream_sink_mt>(stream_)));
+  }
+  LogCapture(const LogCapture&) = delete;
+  LogCapture& operator=(const LogCapture&) = delete;
+  ~LogCapture() { spdlog::set_default_logger(previous_logger_); }
+
+  [[nodiscard]] bool contains_text(const std::string& text) const {
+    return stream_.view().find(text) != std::string_view::npos;
+  }
+
+ private:
+  std::ostringstream stream_;
+  std::shared_ptr<spdlog::logger> previous_logger_ = spdlog::default_logger();
+};
+
 class CommonStarvationTest : public StarvationTest {};
 
 TEST_P(CommonStarvationTest, LeaderStaysIfAllReplicasAreStarved) {
@@ -149,6 +173,7 @@ TEST_P(CommonStarvationTest, ElectionsBecomeRareIfTheStarvationFollowsTheLeaders
 }
 
 TEST_P(CommonStarvationTest, TakeoversBecomeRareIfTheStarvationFollowsThePlayer) {
+  LogCapture capture;
   const Instant start_time = get_time();
   for (SimulatedHost* node : city_.nodes) {
     starve_during_work(*node, [this, node] { return city_.find_owner(alice_) == node; });
@@ -157,16 +182,26 @@ TEST_P(CommonStarvationTest, TakeoversBecomeRareIfTheStarvationFollowsThePlayer)
 
   // During a handoff two nodes are starved, and are replaced together.
   std::vector<std::vector<Instant>> replacements;
+  int silent_node_count = 0;
   const auto& log = city_.get_log(ShardId{});
   for (const proto::DumpEntry& entry : log.get_dump()) {
     if (!entry.record().has_takeover()) continue;
     const Instant time = log.get_save_time(LogIndex{entry.index()});
     if (time < start_time) continue;
+    // A random stall may exceed the heartbeat timeout, to which no hold applies. The record has the
+    // same reason in both cases.
+    if (!capture.contains_text(fmt::format("session {} timed out: its node waits for a CPU",
+                                           entry.record().takeover().session()))) {
+      ++silent_node_count;
+      continue;
+    }
     if (replacements.empty() || time - replacements.back().front() > 1s)
       replacements.emplace_back();
     replacements.back().push_back(time);
     EXPECT_LE(replacements.back().size(), 2);
   }
+  EXPECT_LE(silent_node_count, 1);
+  EXPECT_FALSE(capture.contains_text("its node is busy"));
   ASSERT_GE(replacements.size(), 3);
   double hold_s = 2;
   for (std::size_t index = 1; index < replacements.size(); ++index) {
