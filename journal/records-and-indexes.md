@@ -60,6 +60,7 @@ Every query asks every shard. Keeping a type's records in one shard would avoid 
 |---|---|---|---|---|
 | 1 million, before the changes above | 35, 61 | 37, 86 | 256 | 5.7 |
 | 10 million | 36, 64 | 35, 66 | 1,736 | 36 |
+| 10 million, with the earlier checkpoints described below, at a load average of up to 150 | 38, 96 | 44, 102 | 1,723 | 12 |
 
 The guess was that loading the checkpoint, 3.9 s, would dominate a restart. But the checkpoint interval grows with the state, and a created record takes few bytes of the log,
 so the replica had a long log of creations to replay. It now also starts a checkpoint after 250,000 new records. A log that consists mostly of changes of records can still take longer.
