@@ -8,6 +8,7 @@ The [manual](../docs) describes the present.
 ## Goals and comparisons
 
 - [Prior art](prior-art.md)
+- [10,000 players on one shard](ten-thousand-players.md)
 - [The baseline, and the goals that it misses](baseline.md)
 - [Comparing with Colyseus and Valkey](peer-comparison.md)
 - [The starting point for the speed work](starting-figures.md)

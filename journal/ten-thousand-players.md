@@ -1,0 +1,42 @@
+# 10,000 players on one shard
+
+## Problem
+
+One shard must carry 10,000 players over TLS within 100 ms, at 1,500 µs of server CPU per player-second.
+[Layered streams](layered-streams.md), [gateway threads](gateway-threads.md), [stable columns](stable-columns.md) and
+[replica stages](replica-stages.md) were each measured at a reduced size on a busy machine. This entry has their full-size runs, on
+an otherwise idle machine with 32 AMD EPYC vCPUs. **The targets are missed.**
+
+## 3,000 players, in alternating runs
+
+`one_shard_3x.toml` ran with seeds 9211 to 9213. Commit 25088efa precedes the four redesigns, and b24d619a has them.
+Each commit ran its own generator. The older one has only full bots, and its window includes the first placement on the gateways.
+
+| Measure | 25088efa | b24d619a |
+|---|---|---|
+| Verdict | Pass, pass, pass | Fail, fail, pass |
+| Observer p99, ms | 90, 96, 72 | 102, 102, 97 |
+| Servers' cores | 7.76, 8.21, 7.67 | 6.10, 6.42, 6.51 |
+| Servers' µs per player-second | | 2,034, 2,138, 2,169 |
+| Of those, gateways; replicas; nodes | | 1,327-1,435; 336-352; 371-382 |
+| `commit` p99, ms | 8.9-15.0 | 6.9-7.5 |
+| `frame_round` p99, ms | 16-18 | 30-31 |
+| Mean downlink in the plaza, kB/s | 49-50 | 79-81 |
+| Gateway switches, with moves between threads | 3,065, 3,382, 2,192 | 3,843, 4,818, 7,017 |
+| Bots' cores; their lag p99, ms | 6.5-6.9; 0.4 | 4.4; 0.6 |
+
+The servers use 17% less CPU at the median, and **the latency is worse**. A round takes 14 ms longer. The probable cause is that one thread now
+sends the frames of about 500 clients, which several workers had shared.
+
+## Single runs before gateway threads
+
+These ran at fc33cb2d, with single-threaded gateways, and with `perf record` for 4 s.
+
+| Scenario; gateways | Observer p99, ms | µs per player-second: servers; gateways; bots | Also |
+|---|---|---|---|
+| `one_shard_3x`; 6 | 120 | 1,914; 1,257; 1,433 | `frame_round` p99 33 ms |
+| `plaza_5000`; 10 | 296, invalid | 2,424; 1,901; 2,594 | View completeness 0.962, `frame_round` p99 55 ms, 144 kB/s. The bots' decode lag was 406 ms. |
+| `one_shard_10x`; 16 | None | | The run ended after 186 s with an empty report. |
+
+At second 50 of the last run, libcrypto had 24% of all samples, against 2.3% with 3,000 players, and snapshot copies were among the top
+functions. That suggests repeated TLS handshakes and subscriptions. It was not traced.
