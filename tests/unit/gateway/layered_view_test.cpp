@@ -96,6 +96,33 @@ TEST_F(LayeredViewTest, OutdatedCopyOutOfRangeDoesNotEnterWithAViewpoint) {
   EXPECT_TRUE(player.updates[prop].empty());
 }
 
+TEST_F(LayeredViewTest, OutdatedCopyGetsNoNearRowAtAnyPhase) {
+  Player& player = log_in("ada");
+  const ObjectId traveller = log_in("bob").get_client().get_character();
+  log_host_.network_delay = {250ms, 250ms};
+  for (int phase = 0; phase < 8; ++phase) {
+    const ObjectId prop = get_log().add_object(proto::KIND_PROP, make_pose(5, 0));
+    cluster_.run_for(2s + phase * 50ms);
+    const std::size_t update_count = player.updates[prop].size();
+    ASSERT_GT(update_count, 0);
+    set_pose(traveller, make_pose(phase % 2 == 0 ? 2'000 : -2'000, 500 * phase - 2'000));
+    cluster_.run_for(200ms);
+    set_pose(prop, make_pose(6, 0));
+    while (get_log().get_object(prop).pose.position != make_pose(6, 0).position)
+      cluster_.run_for(1ms);
+    get_log().delete_object(prop);
+    get_log().broadcast_update({});
+    // The gateway reads the move and the removal before the round of their slot.
+    cluster_.run_for(245ms);
+    get_active_gateway(player).pause();
+    cluster_.run_for(10ms);
+    get_active_gateway(player).resume();
+    cluster_.run_for(2s);
+    EXPECT_EQ(player.updates[prop].size(), update_count) << "phase " << phase;
+    EXPECT_EQ(player.get_client().find_object(prop), nullptr);
+  }
+}
+
 TEST_F(LayeredViewTest, LastObjectOfADispersedCrowdStaysInView) {
   std::vector<ObjectId> ids(300);
   for (ObjectId& id : ids) id = get_log().add_object(proto::KIND_PROP, make_pose(5, 5, 1));

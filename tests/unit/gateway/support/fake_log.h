@@ -50,6 +50,8 @@ class FakeLog final : public Process {
   // Moves the group `ids` and seals it, in one record.
   FakeTransit teleport_group(const std::vector<ObjectId>& ids, const Pose& pose,
                              ShardId destination);
+  // Adds the changes since the previous update, without a step.
+  void broadcast_update(const proto::FeedUpdate& update);
   // Sends it to every gateway, as the answer to its reports.
   void send_directory(const proto::GatewayDirectory& directory);
   // Reports a new term, as a new leader would; subscriptions end.
@@ -86,7 +88,6 @@ class FakeLog final : public Process {
   void send_status(ConnectionId connection);
   void handle_subscribe(ConnectionId connection, const proto::Subscribe& subscribe);
   void handle_locate_request(ConnectionId connection, ObjectId id);
-  void broadcast_update(const proto::FeedUpdate& update);
   void apply_input(const proto::Input& input);
   void step_objects();
   void send_update(ConnectionId connection, proto::FeedUpdate update);
