@@ -119,6 +119,7 @@ TEST_F(StageTest, TransferredPlayerLinkLosesNoByteAndStillCountsAsAccepted) {
                                   .max_accepted_connection_count = 1});
   ScriptedProcess player(loop_, {.gateway_authority_file = certificate.chain_file});
   std::vector<std::string> messages;
+  messages.reserve(100);
   for (char byte = 0; byte < 100; ++byte) messages.emplace_back(60'000, byte);
   std::optional<ConnectionId> accepted;
   gateway.connect_callback = [&](ConnectionId connection) { accepted = connection; };

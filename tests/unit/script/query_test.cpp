@@ -34,6 +34,7 @@ class QueryTest : public RuntimeFixture {
       if (key && is_in_range(query, *key)) entries.push_back(make_index_entry(query, *key, object));
     }
     std::vector<const proto::IndexEntry*> pointers;
+    pointers.reserve(entries.size());
     for (const proto::IndexEntry& entry : entries) pointers.push_back(&entry);
     page_ = merge_pages(query, {}, pointers);
     return &page_;
