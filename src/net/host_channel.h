@@ -26,8 +26,8 @@ class HostChannel : public std::enable_shared_from_this<HostChannel> {
     });
   }
   // Makes the host's EventLoop::run throw `error`.
-  void report_failure(const std::exception_ptr& error) {
-    post_function([error] { std::rethrow_exception(error); });
+  void report_failure(std::exception_ptr error) {
+    post_function([error = std::move(error)] { std::rethrow_exception(error); });
   }
   // Later calls of the other methods do nothing.
   void close_channel() {

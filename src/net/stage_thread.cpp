@@ -42,11 +42,14 @@ Duration StageThread::get_cpu_time() const {
 
 void StageThread::run_loop() {
   ::pthread_setname_np(::pthread_self(), name_.substr(0, max_thread_name_byte_count).c_str());
+  std::exception_ptr failure;
   try {
     loop_->run();
   } catch (...) {
-    parent_->report_failure(std::current_exception());
+    failure = std::current_exception();
   }
+  // After the handler has ended, so that the parent's thread is the exception's only owner.
+  if (failure) parent_->report_failure(std::move(failure));
   is_finished_ = true;
   parent_->wake_host();
   completion_.set_value();
