@@ -2,6 +2,7 @@
 set_tests_properties(
   BenchCommandTest.SmokeScenarioViolatesNoSafetyPromise
   BenchCommandTest.HoldsSafetyPromisesAcrossDistrictBorder
+  BenchCommandTest.DividesBotsAmongProcessesUnderLowDescriptorLimit
   RehearsalTest.ChecksSmokeScenarioWithTwoSharesAndExternalFaults
   ScriptedTradeTest.HoldsSafetyPromisesAcrossABorderDuringKills
   PROPERTIES LABELS timing)
