@@ -40,3 +40,12 @@ These ran at fc33cb2d, with single-threaded gateways, and with `perf record` for
 
 At second 50 of the last run, libcrypto had 24% of all samples, against 2.3% with 3,000 players, and snapshot copies were among the top
 functions. That suggests repeated TLS handshakes and subscriptions. It was not traced.
+
+## The teleport backlog in the four-shard audit
+
+At c4f2e32c the audit failed P8 with waits of up to 6.1 s. The operator's teleports took 151 ms each on average, faults included, and arrived every
+175 ms. A backlog from one outage therefore lasted into the next faults.
+
+Commits 574249b6 and c4f2e32c then ran that audit side by side, once. During the faults, their operator's longest waits were 11.4 and 12.2 s, including the
+outages that the audit excuses. Other tests then saturated the machine, whose steal time was about 20%, and the waits reached 65 and 160 s.
+So the backlog predates the redesigns, but they may have made it worse under CPU starvation.
