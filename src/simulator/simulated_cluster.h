@@ -238,6 +238,12 @@ class SimulatedNetwork {
 class SimulatedCluster {
  public:
   explicit SimulatedCluster(std::uint64_t seed) : scheduler_(seed), network_(scheduler_) {}
+  // A process's destructor closes connections, which needs the hosts at their other ends.
+  ~SimulatedCluster() {
+    for (SimulatedHost& host : hosts_) {
+      if (host.is_running()) host.kill();
+    }
+  }
 
   // Others reach the host by dialling `address`, or "ws://" + address as a player.
   SimulatedHost& add_host(const std::string& address, Role role);
