@@ -49,3 +49,8 @@ At c4f2e32c the audit failed P8 with waits of up to 6.1 s. The operator's telepo
 Commits 574249b6 and c4f2e32c then ran that audit side by side, once. During the faults, their operator's longest waits were 11.4 and 12.2 s, including the
 outages that the audit excuses. Other tests then saturated the machine, whose steal time was about 20%, and the waits reached 65 and 160 s.
 So the backlog predates the redesigns, but they may have made it worse under CPU starvation.
+
+## On separate machines
+
+**Question.** At these costs, 10,000 players need 21 cores for the servers and 15 for the bots, so one 32-core machine can't show whether
+the collapse is the product's or the machine's. With enough CPUs for each role, what limits one shard, and does the city hold 150 ms?
