@@ -25,6 +25,9 @@ inline constexpr std::size_t message_priority_count = 5;
           parsed.ParseFromString(payload) && parsed.staff().command().has_revive();
       return is_revive ? PayloadPriority::health_change : PayloadPriority::staff;
     }
+    case proto::MessagePayload::kAccessSubscriptionFieldNumber:
+    case proto::MessagePayload::kAccessCopyFieldNumber:
+      return PayloadPriority::staff;
     case proto::MessagePayload::kHealthChangeFieldNumber:
       return PayloadPriority::health_change;
     case proto::MessagePayload::kScriptFieldNumber:

@@ -34,6 +34,14 @@ void move_cursor(const proto::LogCursor& cursor, std::map<std::string, LogIndex>
   cursors[cursor.reader()] = LogIndex{cursor.index()};
 }
 
+void change_player_slots(const proto::ChangePlayerSlots& change,
+                         SharedIdMap<std::uint64_t>& slots) {
+  for (const std::uint64_t character : change.released_characters())
+    slots.erase(ObjectId{character});
+  for (const proto::PlayerSlot& slot : change.granted_slots())
+    slots.put(ObjectId{slot.character()}, slot.ticket());
+}
+
 void pack_dormant_groups(const ApplyResult& result, ObjectStore& store) {
   std::vector<ObjectId> candidate_ids = result.granted_roots;
   for (const ApplyResult::Change& change : result.changes) {
@@ -123,6 +131,8 @@ void Authority::dispatch(const proto::Record& record, ApplyResult& result) {
       return GrantAssigner(state_, result).wake_group(ObjectId{record.wake().object()});
     case proto::Record::kClaimKey:
       return KeyRegistrar(state_, result).claim_key(record.claim_key());
+    case proto::Record::kChangePlayerSlots:
+      return change_player_slots(record.change_player_slots(), state_.metadata.player_slots);
     case proto::Record::kDecideKeyClaims:
       return KeyRegistrar(state_, result).decide_claims(record.decide_key_claims());
     case proto::Record::kChangeDefinition:

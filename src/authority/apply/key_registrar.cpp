@@ -29,7 +29,7 @@ void KeyRegistrar::claim_key(const proto::ClaimKey& claim) {
     throw_rejection(proto::VERDICT_KEY_TAKEN, "key '{}' is taken", claim.key());
   }
   Object* object =
-      claim.object() == 0 ? &register_character() : store_.find(ObjectId{claim.object()});
+      claim.object() == 0 ? &register_character(claim) : store_.find(ObjectId{claim.object()});
   if (object == nullptr && has_key_directory()) return claim_remote_key(claim);
   if (object == nullptr || (claim.object() != 0 && keys_.has_key(object->id) && !is_completion)) {
     throw_rejection(proto::VERDICT_INVALID_OPERATION, "object {} does not exist or has a key",
@@ -155,13 +155,19 @@ void KeyRegistrar::export_key(ObjectId id) {
   }
 }
 
-Object& KeyRegistrar::register_character() {
+Object& KeyRegistrar::register_character(const proto::ClaimKey& claim) {
   if (metadata_.last_counter == max_object_counter) {
     throw_rejection(proto::VERDICT_LIMIT_EXCEEDED, "all {} character ids are used",
                     max_object_counter);
   }
-  Object& character =
-      store_.put(make_registered_character(*metadata_.definition, ++metadata_.last_counter));
+  Object registered = make_registered_character(*metadata_.definition, metadata_.last_counter + 1);
+  auto data = std::make_shared<proto::ObjectData>(*registered.data);
+  data->mutable_public_state()->append(claim.public_state());
+  data->mutable_controller_state()->append(claim.controller_state());
+  check_section_sizes(registered.id, *data);
+  registered.data = std::move(data);
+  ++metadata_.last_counter;
+  Object& character = store_.put(std::move(registered));
   state_.indexes.update_keys(nullptr, &character);
   result_.changes.push_back({.id = character.id});
   return character;

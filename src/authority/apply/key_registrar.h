@@ -20,7 +20,7 @@ class KeyRegistrar : RecordApplier {
 
  private:
   void grant_if_free(const proto::KeyClaimNotice& notice);
-  Object& register_character();
+  Object& register_character(const proto::ClaimKey& claim);
   void claim_remote_key(const proto::ClaimKey& claim);
   [[nodiscard]] bool has_key_directory() const;
 };

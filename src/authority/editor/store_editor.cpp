@@ -221,6 +221,7 @@ void StoreEditor::change_login(const Operation::ChangeLogin& change) {
                      : touch_object(id));
   input.set_login_epoch(input.login_epoch() + 1);
   input.set_login_nonce(change.nonce());
+  input.set_ticket(std::max(input.ticket(), change.ticket()));
 }
 
 void StoreEditor::record_result(const Operation::RecordResult& record) {

@@ -40,6 +40,7 @@ struct ShardMetadata {
   std::map<LogIndex, std::int64_t> leader_starts;  // Wall times; see proto::LeaderStart.
   proto::LogLineage lineage;
   TransferState transfers;
+  SharedIdMap<std::uint64_t> player_slots;  // The ticket of each; see proto::PlayerSlot.
   std::vector<ObjectId> recovery_accounts;  // Oldest first; see proto::RecoverMessages.
   StepHistory steps;                        // From rules version 3.
 };

@@ -107,6 +107,11 @@ proto::ShardState AuthoritySnapshot::to_packed_proto() const {
   }
   if (metadata.lineage.leader_term() != 0) *state.mutable_lineage() = metadata.lineage;
   store_transfer_state(metadata.transfers, state);
+  for (const ObjectId character : metadata.player_slots.collect_sorted_ids()) {
+    proto::PlayerSlot& slot = *state.add_player_slots();
+    slot.set_character(to_number(character));
+    slot.set_ticket(*metadata.player_slots.find(character));
+  }
 
   std::vector<const Object*> sorted_objects;
   for (const Object& object : objects) {
@@ -168,6 +173,8 @@ AuthorityState load_authority_state(const proto::ShardState& state) {
   for (const std::uint64_t id : state.recovery_accounts()) {
     metadata.recovery_accounts.push_back(ObjectId{id});
   }
+  for (const proto::PlayerSlot& slot : state.player_slots())
+    metadata.player_slots.put(ObjectId{slot.character()}, slot.ticket());
   for (const proto::ClaimKey& claim : state.remote_keys()) {
     loaded.keys.put_key(claim.key(), ObjectId{claim.object()});
   }

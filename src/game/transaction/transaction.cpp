@@ -210,10 +210,11 @@ void Transaction::lend_group(ObjectId borrower, ShardId borrower_shard) {
   apply_operation(std::move(operation));
 }
 
-void Transaction::change_login(std::uint64_t nonce) {
+void Transaction::change_login(std::uint64_t nonce, std::uint64_t ticket) {
   proto::Operation operation;
   operation.mutable_change_login()->set_character(record_.actor());
   operation.mutable_change_login()->set_nonce(nonce);
+  operation.mutable_change_login()->set_ticket(ticket);
   apply_operation(std::move(operation));
 }
 

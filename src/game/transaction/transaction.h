@@ -121,7 +121,7 @@ class Transaction {
   void consume_message(MessageId id, bool is_refused);
   // Lends the group of the actor.
   void lend_group(ObjectId borrower, ShardId borrower_shard);
-  void change_login(std::uint64_t nonce);
+  void change_login(std::uint64_t nonce, std::uint64_t ticket = 0);
   void record_result(const proto::ActionResult& result, std::uint64_t acknowledged_sequence);
 
   [[nodiscard]] proto::Transaction& get_record() { return record_; }
