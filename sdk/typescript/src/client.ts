@@ -11,7 +11,7 @@ import { Emitter } from "./emitter.js";
 import type { Request } from "./gateway_connection.js";
 import { type ConnectionEvent, GatewayPair } from "./gateway_pair.js";
 import type { Location, LocationInput, Pose, VectorInput } from "./geometry.js";
-import { Movement } from "./movement.js";
+import { Movement, type Steering } from "./movement.js";
 import { fetchLevel, formatLevelUrl, type Level } from "./level.js";
 import { type Details, parseState, type WorldObject } from "./objects.js";
 import {
@@ -59,6 +59,8 @@ export interface ClientEvents {
   add: [object: WorldObject];
   /** The public state or the links have changed. Movement causes no such event. */
   change: [object: WorldObject, previous: Details];
+  /** The server has not followed the pose reports. Move the own body to `location`. */
+  correction: [location: Readonly<Location>];
   privateState: [state: PrivateState];
   inspection: [inspection: Inspection];
   result: [result: ActionResult];
@@ -159,6 +161,10 @@ export class Client extends Emitter<ClientEvents> {
     return this.#movement.location;
   }
 
+  get steering(): Steering {
+    return this.#movement.steering;
+  }
+
   get privateState(): PrivateState {
     return this.#privateState.state;
   }
@@ -203,6 +209,11 @@ export class Client extends Emitter<ClientEvents> {
     return this.#movement.getPose(object, now);
   }
 
+  /** Returns the tick, with a fraction, that getPose shows of an object that others steer. */
+  getDisplayedTick(object: WorldObject, now = performance.now()): number {
+    return this.#view.entries.get(object.id)?.track.sampleTick(now) ?? object.tick;
+  }
+
   /**
    * Calls `handleAdd` for each object in view, now and later. A function that it returns is called
    * when that object leaves the view. Returns a function that stops both.
@@ -242,10 +253,10 @@ export class Client extends Emitter<ClientEvents> {
     this.#movement.setVelocity(velocity, heading);
   }
 
-  /** For a game with its own physics. The server follows as far as speed and collision allow. */
-  reportPose(pose: LocationInput): void {
+  /** For a game with its own physics. Returns the move's sequence. A refusal causes `correction`. */
+  reportPose(pose: LocationInput): number {
     this.#getLogin();
-    this.#movement.reportPose(pose);
+    return this.#movement.reportPose(pose);
   }
 
   /**
@@ -367,7 +378,7 @@ export class Client extends Emitter<ClientEvents> {
       clearTimeout(this.#timer);
     }
     this.#login = { character, world };
-    this.#movement.applyFrame(frame, character, world, this.#clockRate, now);
+    const isCorrected = this.#movement.applyFrame(frame, character, world, this.#clockRate, now);
     if (frame.ownPose && this.#isService) {
       const { x, y, z, heading } = this.location;
       Object.assign(character, { x, y, z, heading });
@@ -387,6 +398,7 @@ export class Client extends Emitter<ClientEvents> {
     for (const object of changes.removed) this.emit("remove", object);
     for (const object of changes.added) this.emit("add", object);
     for (const [object, details] of changes.changed) this.emit("change", object, details);
+    if (isCorrected) this.emit("correction", this.location);
     if (isPrivateStateNew) this.emit("privateState", this.privateState);
     if (inspection) this.emit("inspection", inspection);
     for (const result of results) this.emit("result", result);

@@ -1,10 +1,12 @@
 export type { ActionBacklog, ActionMessage, ActionResult, ResultCode } from "./action_queue.js";
 export type { Actions, Goods, Reference } from "./actions.js";
 export { Client, type ClientEvents, type ClientOptions, type GameEvent } from "./client.js";
+export type { Box } from "./collision.js";
 export type { ConnectionEvent } from "./gateway_pair.js";
 export { getDistance, getTurn } from "./geometry.js";
 export type { Location, LocationInput, Pose, Rectangle, Vector3, VectorInput } from "./geometry.js";
 export type { Level } from "./level.js";
+export type { Steering } from "./movement.js";
 export type { Details, Item, WorldObject } from "./objects.js";
 export type { Inspection, OfferedItem, PrivateState, TradeOffer, TradeSide } from "./private_state.js";
 export { SessionEndedError, type SessionEndReason } from "./session_end.js";

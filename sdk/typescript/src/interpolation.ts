@@ -1,42 +1,95 @@
-// Smooths the saved poses of other objects. Each update starts a segment from the displayed pose
-// that lasts a little longer than the time until the next update, so the pose is continuous, never
-// overshoots, and needs no clock synchronization. Times are in ms.
-import { getDistance, getTurn, type Pose } from "./geometry.js";
+// The displayed pose of another object. docs/protocol.md defines the rules, which sdk/cpp shares.
+// Times are in ms.
+import { getDistance, getTurn, type Pose, type Vector3 } from "./geometry.js";
 
 export const MAX_DRIVING_SPEED = 60; // In m/s.
-const JITTER_ALLOWANCE = 50;
+const JITTER_ALLOWANCE = 100;
+const MIN_BLEND_DURATION = 100;
+const MAX_BLEND_DURATION = 250;
 const TELEPORT_MARGIN_M = 2;
 
+export interface SavedPose extends Pose {
+  tick: number;
+  /** Of the latest step, in m/s of game time. */
+  velocity: Vector3;
+}
+
+export interface UpdateTiming {
+  stepDuration: number;
+  midIntervalTicks: number;
+  farIntervalTicks: number;
+  clockRate: number;
+}
+
+function copyPose(from: Pose, to: Pose): void {
+  to.x = from.x;
+  to.y = from.y;
+  to.z = from.z;
+  to.heading = from.heading;
+}
+
 export class Track {
-  readonly #from: Pose = { x: 0, y: 0, z: 0, heading: 0 };
-  readonly #to: Pose = { x: 0, y: 0, z: 0, heading: 0 };
-  #startTime = 0;
-  #duration = 0;
+  readonly #saved: Pose = { x: 0, y: 0, z: 0, heading: 0 };
+  readonly #velocity: Vector3 = { x: 0, y: 0, z: 0 }; // In m/ms of real time.
+  readonly #error: Pose = { x: 0, y: 0, z: 0, heading: 0 }; // Displayed minus projected, at #arrivalTime.
+  #tick?: number;
+  #isMoving = false;
+  #arrivalTime = 0;
+  #interval = 0; // The expected time until the next update.
+  #stepDuration = 0;
 
   /** Writes the displayed pose to `pose`, and returns it. */
   samplePose(now: number, pose: Pose): Pose {
-    const from = this.#from;
-    const to = this.#to;
-    const elapsed = Math.max(0, now - this.#startTime);
-    const fraction = elapsed >= this.#duration ? 1 : elapsed / this.#duration;
-    pose.x = from.x + (to.x - from.x) * fraction;
-    pose.y = from.y + (to.y - from.y) * fraction;
-    pose.z = from.z + (to.z - from.z) * fraction;
-    pose.heading = to.heading - getTurn(from.heading, to.heading) * (1 - fraction);
+    const offset = this.#getTimeOffset(now);
+    const blendDuration = Math.min(MAX_BLEND_DURATION, Math.max(MIN_BLEND_DURATION, this.#interval));
+    const weight = Math.min(1, Math.max(0, 1 - (now - this.#arrivalTime) / blendDuration));
+    pose.x = this.#saved.x + this.#velocity.x * offset + this.#error.x * weight;
+    pose.y = this.#saved.y + this.#velocity.y * offset + this.#error.y * weight;
+    pose.z = this.#saved.z + this.#velocity.z * offset + this.#error.z * weight;
+    pose.heading = this.#saved.heading + this.#error.heading * weight;
     return pose;
   }
 
-  /** `interval` is the expected time until the next update, or 0 to display `target` at once. */
-  setTarget(target: Pose, now: number, interval: number): void {
-    const to = this.#to;
-    const maxDistance = (MAX_DRIVING_SPEED * interval) / 1000 + TELEPORT_MARGIN_M;
-    const isContinuous = interval > 0 && getDistance(to, target) <= maxDistance;
-    this.samplePose(now, this.#from);
-    to.x = target.x;
-    to.y = target.y;
-    to.z = target.z;
-    to.heading = target.heading;
-    this.#startTime = now;
-    this.#duration = isContinuous ? interval + JITTER_ALLOWANCE : 0;
+  sampleTick(now: number): number {
+    return (this.#tick ?? 0) + (this.#isMoving ? this.#getTimeOffset(now) / this.#stepDuration : 0);
+  }
+
+  addUpdate(saved: SavedPose, now: number, timing: UpdateTiming): void {
+    if (saved.tick === this.#tick) return; // Another gateway repeats the latest state.
+    const { stepDuration, clockRate } = timing;
+    const { x, y, z } = saved.velocity;
+    const tickGap = Math.max(1, saved.tick - (this.#tick ?? -Infinity));
+    // A slow clock skips ticks. A longer gap means that the object was at rest, or is new.
+    const maxTickGap = Math.max(1, timing.farIntervalTicks / clockRate);
+    const isPeriodic = tickGap <= maxTickGap;
+    const maxElapsed = Math.min(tickGap, maxTickGap) * stepDuration;
+    const distance = getDistance(this.#saved, saved);
+    const isContinuous = this.#tick !== undefined && distance <= (MAX_DRIVING_SPEED * maxElapsed) / 1000 + TELEPORT_MARGIN_M;
+    const speed = Math.sqrt(x * x + y * y + z * z);
+    // The mean speed limits a step that took two pose reports, or that a slow clock has stretched.
+    const hasMeanSpeed = isContinuous && isPeriodic && this.#isMoving && speed > 0;
+    const scale = hasMeanSpeed ? Math.min(1 / 1000, distance / maxElapsed / speed) : clockRate / 1000;
+
+    const error = this.samplePose(now, this.#error);
+    const velocity = this.#velocity;
+    velocity.x = x * scale;
+    velocity.y = y * scale;
+    velocity.z = z * scale;
+    if (!isContinuous) copyPose(saved, error);
+    error.x -= saved.x - velocity.x * stepDuration;
+    error.y -= saved.y - velocity.y * stepDuration;
+    error.z -= saved.z - velocity.z * stepDuration;
+    error.heading = getTurn(saved.heading, error.heading);
+    copyPose(saved, this.#saved);
+    this.#tick = saved.tick;
+    this.#isMoving = speed > 0;
+    this.#arrivalTime = now;
+    this.#interval = isPeriodic ? maxElapsed : (timing.midIntervalTicks * stepDuration) / clockRate;
+    this.#stepDuration = stepDuration;
+  }
+
+  // Returns the displayed time minus that of the saved pose.
+  #getTimeOffset(now: number): number {
+    return Math.min(Math.max(0, now - this.#arrivalTime), this.#interval + JITTER_ALLOWANCE) - this.#stepDuration;
   }
 }

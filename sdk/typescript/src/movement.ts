@@ -1,5 +1,6 @@
 // The own character's moves, and the displayed pose of every object.
-import { ObstacleFinder } from "./collision.js";
+import { type Box, ObstacleFinder } from "./collision.js";
+import { CorrectionDetector } from "./correction.js";
 import type { Request } from "./gateway_connection.js";
 import {
   decodeLocation,
@@ -26,17 +27,27 @@ const MILLIMETERS_PER_METER = 1000;
 // The server stops a character 100 steps after its last move.
 const REPEAT_STEP_COUNT = 20;
 
+/** What a game with its own physics must respect. */
+export interface Steering {
+  /** The own coupled group; empty while it does not follow this player's moves. */
+  readonly memberIds: ReadonlySet<ObjectId>;
+  /** In m/s of game time. */
+  readonly maxSpeed: number;
+  /** The buildings and closed doors within 1 s at `maxSpeed`. */
+  readonly obstacles: readonly Box[];
+}
+
 export class Movement {
   /** The own character's exact saved pose. */
   location: Location = { x: 0, y: 0, z: 0, heading: 0, instance: 0 };
+  steering: Steering = { memberIds: new Set(), maxSpeed: 0, obstacles: [] };
   readonly #view: View;
   readonly #sendRequest: (request: Request) => void;
   readonly #predictor = new Predictor();
   readonly #obstacleFinder = new ObstacleFinder();
+  readonly #correctionDetector = new CorrectionDetector();
   #character?: WorldObject;
   #stepDuration = 0;
-  // The own coupled group, while it follows the own moves.
-  #steeredIds = new Set<ObjectId>();
   #sequence = 0;
   #headingSequence = 0; // Of the latest move that chose a heading.
   #message?: MoveMessage;
@@ -86,17 +97,20 @@ export class Movement {
     return this.#sequence;
   }
 
-  reportPose(pose: LocationInput): void {
-    this.#repeatMove = () => this.reportPose(pose);
-    this.#sendMove(encodeLocation({ instance: this.location.instance, ...pose }));
+  reportPose(pose: LocationInput): number {
+    const location = { z: 0, heading: 0, instance: this.location.instance, ...pose };
+    this.#sendMove(encodeLocation(location));
+    this.#repeatMove = () => void this.reportPose(location);
+    this.#correctionDetector.addReport(this.#sequence, location);
     const sendTime = performance.now();
     const velocity = { x: 0, y: 0, z: 0 };
     this.#predictor.addMove({
       sequence: this.#sequence,
       sendTime,
       velocity,
-      heading: pose.heading ?? 0,
+      heading: location.heading,
     });
+    return this.#sequence;
   }
 
   resendMove(): void {
@@ -114,13 +128,14 @@ export class Movement {
     clearTimeout(this.#repeatTimer);
   }
 
+  /** Returns whether the frame corrects the reported pose. */
   applyFrame(
     frame: proto.Frame,
     character: WorldObject,
     world: World,
     clockRate: number,
     now: number,
-  ) {
+  ): boolean {
     this.#character = character;
     this.#isMoveReplaced ||= character.parent !== this.#parent;
     this.#parent = character.parent;
@@ -129,9 +144,9 @@ export class Movement {
     if (frame.ownPose) this.location = decodeLocation(frame.ownPose);
     const group = this.#collectGroup(character);
     const maxSpeed = getMaxSpeed(character, group);
-    this.#steeredIds = new Set(maxSpeed > 0 ? group.map(({ id }) => id) : []);
     const radius = (maxSpeed * PREDICTION_HORIZON) / 1000;
     const boxes = this.#obstacleFinder.collectBoxes(world, this.#view.doors, this.location, radius);
+    this.steering = { memberIds: new Set(maxSpeed > 0 ? group.map(({ id }) => id) : []), maxSpeed, obstacles: boxes };
     const surroundings: Surroundings = { world, boxes, maxSpeed, clockRate };
     const { tick, lastMoveSequence } = character;
     // A teleport has turned the character.
@@ -142,11 +157,15 @@ export class Movement {
     } else {
       this.#predictor.setSurroundings(surroundings, now);
     }
+    return this.#correctionDetector.detectCorrection(
+      { location: this.location, tick, lastMoveSequence },
+      world.levels.has(this.location.instance),
+    );
   }
 
   getPose(object: WorldObject, now: number): Pose {
     const character = this.#character;
-    if (character && this.#steeredIds.has(object.id)) {
+    if (character && this.steering.memberIds.has(object.id)) {
       const pose = this.#predictor.getPose(now);
       pose.x += object.x - character.x;
       pose.y += object.y - character.y;

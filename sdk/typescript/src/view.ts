@@ -1,6 +1,6 @@
 // The client's copy of the objects in view.
 import { FULL_TURN } from "./geometry.js";
-import { Track } from "./interpolation.js";
+import { Track, type UpdateTiming } from "./interpolation.js";
 import { decodeDetails, type Details, type WorldObject } from "./objects.js";
 import * as proto from "./protocol.js";
 import { createEmptyState, type EncodedDetails, type ObjectState } from "./rows.js";
@@ -45,18 +45,14 @@ export class View {
   // Absent since the last welcome. One that enters again keeps its identity.
   #formerEntries = new Map<ObjectId, ViewEntry>();
   #now = 0;
-  #stepDuration = 0;
-  #maxInterval = 0;
-  #restartInterval = 0;
+  #timing: UpdateTiming = { stepDuration: 0, midIntervalTicks: 1, farIntervalTicks: 1, clockRate: 1 };
 
   /** Throws if `frame` is malformed; the view is then partly updated. */
   applyFrame(frame: proto.Frame, world: World, clockRate: number, now: number): ViewChanges {
     const changes: ViewChanges = { added: [], removed: [], changed: [], updated: [] };
     const { midIntervalTicks = 1, farIntervalTicks = 1 } = world.definition.view ?? {};
     this.#now = now;
-    this.#stepDuration = world.stepDurationMs;
-    this.#maxInterval = (farIntervalTicks * world.stepDurationMs) / clockRate;
-    this.#restartInterval = (midIntervalTicks * world.stepDurationMs) / clockRate;
+    this.#timing = { stepDuration: world.stepDurationMs, midIntervalTicks, farIntervalTicks, clockRate };
     if (frame.welcome) {
       this.#formerEntries = new Map(this.entries);
       this.entries.clear();
@@ -100,7 +96,7 @@ export class View {
     if (isNew) changes.added.push(object);
     const hasNewDetails = applyDetails(entry, details, world, changes);
     if (shownEntry && tick === object.tick && !hasNewDetails) return;
-    const toSpeed = (units: number) => (units * 1000) / (VELOCITY_UNITS_PER_METER * this.#stepDuration);
+    const toSpeed = (units: number) => (units * 1000) / (VELOCITY_UNITS_PER_METER * this.#timing.stepDuration);
     object.x = state.x / UNITS_PER_METER;
     object.y = state.y / UNITS_PER_METER;
     object.z = state.z / UNITS_PER_METER;
@@ -108,16 +104,9 @@ export class View {
     object.velocity = { x: toSpeed(state.xVelocity), y: toSpeed(state.yVelocity), z: toSpeed(state.zVelocity) };
     object.lastMoveSequence = state.moveSequence;
     object.lastActionSequence = state.actionSequence;
-    track.setTarget(object, this.#now, isNew ? 0 : this.#getInterval(tick - object.tick));
     object.tick = tick;
+    track.addUpdate(object, this.#now, this.#timing);
     changes.updated.push(object);
-  }
-
-  // A moving object's next update is as far away as its last one; a slow clock skips ticks. A longer
-  // gap means that the object was at rest.
-  #getInterval(tickGap: number): number {
-    const interval = Math.max(1, tickGap) * this.#stepDuration;
-    return interval <= this.#maxInterval ? interval : this.#restartInterval;
   }
 }
 

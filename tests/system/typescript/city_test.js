@@ -141,6 +141,19 @@ const cases = {
     await waitUntil("the pose is saved", () => getDistance(client.location, target) < 0.001);
   },
 
+  async "corrects a reported pose that the server does not follow"() {
+    const client = await connectPlayer("speeder");
+    const corrections = [];
+    client.on("correction", (location) => corrections.push(location));
+    const target = { x: client.location.x, y: client.location.y - 3, z: 0 };
+    client.reportPose(target);
+    await waitUntil("the pose is saved", () => getDistance(client.location, target) < 0.001);
+    assert.deepEqual(corrections, []);
+    client.reportPose({ ...target, y: target.y - 100 });
+    await waitUntil("a correction has arrived", () => corrections.length > 0);
+    assert.deepEqual(corrections, [client.location]);
+  },
+
   async "fills in the defaults of custom fields"() {
     const client = await connectPlayer("reader");
     assert.deepEqual(client.self.fields, { job: "unemployed" });

@@ -78,10 +78,12 @@ for (const interval of [50, 200, 500]) {
     const random = new Random(interval);
     const track = new Track();
     const pose = { x: 0, y: 0, z: 0, heading: 0 };
+    const timing = { stepDuration: STEP_MS, midIntervalTicks: 4, farIntervalTicks: 10, clockRate: 1 };
+    const createUpdate = (x, index) => ({ ...pose, x, tick: (index * interval) / STEP_MS, velocity: { x: SPEED, y: 0, z: 0 } });
     let [updateCount, arrivalTime, previousX] = [0, 0, 0];
     for (let now = 0; now < 20 * interval; now += FRAME_MS) {
       if (now >= arrivalTime) {
-        track.setTarget({ ...pose, x: (SPEED * interval * updateCount) / 1000 }, now, interval);
+        track.addUpdate(createUpdate((SPEED * interval * updateCount) / 1000, updateCount), now, timing);
         arrivalTime = ++updateCount * interval + random.drawInteger(0, 20);
       }
       const speed = ((track.samplePose(now, pose).x - previousX) * 1000) / FRAME_MS;
@@ -89,7 +91,7 @@ for (const interval of [50, 200, 500]) {
       if (updateCount > 5)
         assert.ok(Math.abs(speed / SPEED - 1) < 0.25, `speed ${speed} at ${now} ms`);
     }
-    track.setTarget({ ...pose, x: 500 }, 20 * interval, interval);
+    track.addUpdate(createUpdate(500, 20), 20 * interval, timing);
     assert.equal(track.samplePose(20 * interval, pose).x, 500);
   });
 }
