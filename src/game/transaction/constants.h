@@ -12,7 +12,9 @@ inline constexpr std::uint32_t max_walking_speed_mm_per_s = 8'000;
 inline constexpr std::uint32_t max_driving_speed_mm_per_s = 60'000;
 inline constexpr double max_altitude_m = 1'000;
 // A closed door blocks a square of this side around its position, up to door_height_m above it.
+// PublicState.door_width_mm replaces the side that is across its heading.
 inline constexpr double door_width_m = 1;
+inline constexpr double max_door_width_m = 16;
 inline constexpr double door_height_m = 3;
 
 inline constexpr std::uint32_t default_seat_count = 4;
@@ -37,7 +39,10 @@ inline constexpr OfferLimit sender_offer_limit{8, 3'072};  // For one recipient.
 
 inline constexpr Duration chat_interval = 1s;
 inline constexpr int chat_burst_count = 5;
-inline constexpr Duration attack_interval = 500ms;
+inline constexpr Duration attack_interval = 500ms;  // Unless the weapon has its own.
+inline constexpr Duration max_attack_interval = 60s;
+inline constexpr Duration default_rewind_duration = 500ms;
+inline constexpr Duration max_rewind_duration = 1s;
 inline constexpr int attack_burst_count = 2;  // Absorbs the jitter of a client that keeps the rate.
 inline constexpr Duration respawn_delay = 30s;
 // A reported position that takes longer to reach at the speed limit is ignored.

@@ -34,6 +34,8 @@ Content::Content(proto::Content message) : message_(std::move(message)) {
   for (proto::TypeDefinition& type : *message_.mutable_types()) {
     sort_by_name(*type.mutable_fields());
     has_recent_transfers_ |= type.recent_transfer_count() > 0;
+    has_movement_limits_ |= type.max_speed_mm_per_s() > 0 || type.can_fly();
+    has_weapons_ |= type.public_state().weapon_damage() > 0;
   }
 }
 

@@ -24,10 +24,16 @@ class Content {
   [[nodiscard]] const proto::TypeDefinition* find_type(const Object& object) const;
   // Returns whether any type has a recent_transfer_count.
   [[nodiscard]] bool has_recent_transfers() const { return has_recent_transfers_; }
+  // Returns whether any type has a max_speed_mm_per_s or can_fly.
+  [[nodiscard]] bool has_movement_limits() const { return has_movement_limits_; }
+  // Returns whether any type has a weapon_damage.
+  [[nodiscard]] bool has_weapons() const { return has_weapons_; }
 
  private:
   proto::Content message_;
   bool has_recent_transfers_ = false;
+  bool has_movement_limits_ = false;
+  bool has_weapons_ = false;
 };
 
 // Returns PublicState.type_name, or character_type_name for a character.
