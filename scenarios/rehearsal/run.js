@@ -8,6 +8,7 @@ import { parseArgs } from "node:util";
 
 import { compareClocks } from "./clock.js";
 import { FileExchange, serveFiles } from "./file_exchange.js";
+import { Operations } from "./operations.js";
 import { runCommand, SupervisedServer } from "./processes.js";
 
 const usage = `usage: NIMBARA_REHEARSAL_SECRET=TEXT run.js SCENARIO DIRECTORY --host HOST
@@ -27,6 +28,7 @@ function parseOptions() {
     "executable",
     "seed",
     "faults",
+    "operations",
     ...hostOptions,
     ...Object.keys(numberDefaults),
   ];
@@ -45,6 +47,7 @@ function parseOptions() {
   const defaultExecutable = fileURLToPath(new URL("../../build/release/nimbara", import.meta.url));
   const options = {
     host: values.host,
+    operationsHost: values.operations,
     secret,
     directory: path.resolve(positionals[1]),
     executable: path.resolve(values.executable ?? defaultExecutable),
@@ -60,7 +63,8 @@ function parseOptions() {
     if (!(options[name] > 0))
       throw new Error(`--${name} is "${values[name]}", expected a positive number`);
   }
-  if (!hostOptions.some((name) => options[name].includes(options.host))) {
+  const hosts = [...hostOptions.flatMap((name) => options[name]), options.operationsHost];
+  if (!hosts.includes(options.host)) {
     throw new Error(`--host ${options.host} is in none of the lists of hosts`);
   }
   return options;
@@ -135,7 +139,7 @@ class Machine {
 
   // Returns the exit code: on the coordinator that of the check.
   async runRehearsal() {
-    const { host, bots } = this.options;
+    const { host, bots, operationsHost } = this.options;
     const isCoordinator = host === this.coordinator.host;
     if (isCoordinator) await this.prepareCity();
     // After a power loss, the script continues with the data on the disk.
@@ -148,6 +152,7 @@ class Machine {
       isCoordinator ? this.coordinateRun() : 0,
       ...this.servers.map((server) => server.host === host && this.runServer(server)),
       ...bots.map((botHost, index) => botHost === host && this.runBots(index)),
+      operationsHost === host && this.runOperations(),
     ]);
     return exitCode;
   }
@@ -224,6 +229,27 @@ class Machine {
     await this.exchange.uploadFile(`bots-${index}.history`);
   }
 
+  async runOperations() {
+    const { executable, host } = this.options;
+    const metricsPort = this.coordinator.port + 1 + this.servers.length;
+    await this.exchange.waitForFile("bots-0.start");
+    const operations = new Operations(
+      executable,
+      `${host}:${metricsPort}`,
+      this.options["restart-after-s"],
+    );
+    await this.exchange.waitForFile("operations.stop");
+    await this.publishText("operations.json", JSON.stringify(await operations.finishRun()));
+  }
+
+  // Returns the failures of the console and the backup. The servers must still run.
+  async finishOperations() {
+    if (!this.options.operationsHost) return [];
+    await this.publishText("operations.stop", "");
+    await this.exchange.waitForFile("operations.json");
+    return JSON.parse(fs.readFileSync("exchange/operations.json", "utf8"));
+  }
+
   async coordinateRun() {
     const shares = this.options.bots.map((_, index) => ({ name: `bots-${index}` }));
     // Returns the files' paths on the coordinator.
@@ -236,6 +262,7 @@ class Machine {
     const startTimeS = Date.now() / 1000 + this.options["setup-s"];
     for (const { name } of shares) await this.publishText(`${name}.start`, `${startTimeS}`);
     const histories = await collectFiles(shares, "history");
+    const operationsFailures = await this.finishOperations();
     await this.publishText("stop", "");
     for (const file of await collectFiles(this.servers, "exits"))
       process.stderr.write(fs.readFileSync(file));
@@ -246,7 +273,9 @@ class Machine {
       "--report=report.json",
       ...this.options.faultArguments,
     ];
-    return this.runStep("check", checkArguments, { expectedCodes: [0, 1] });
+    const exitCode = await this.runStep("check", checkArguments, { expectedCodes: [0, 1] });
+    for (const failure of operationsFailures) console.error(`operations failed: ${failure}`);
+    return operationsFailures.length > 0 ? 1 : exitCode;
   }
 }
 

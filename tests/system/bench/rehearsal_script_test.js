@@ -41,6 +41,7 @@ async function runMachine(host, secret = "secret") {
       `--gateways=${second}`,
       `--nodes=${third},${third}`,
       `--bots=${first},${second}`,
+      `--operations=${third}`,
       `--executable=${process.argv[2]}`,
       "--setup-s=15",
       "--timeout-s=120",
@@ -58,6 +59,9 @@ const exitCodes = await Promise.all([
 ]);
 const report = JSON.parse(fs.readFileSync(path.join(directory, `${first}-secret/report.json`)));
 assert.deepEqual(exitCodes, [report.verdict === "pass" ? 0 : 1, 0, 0, 2]);
+const operationsFile = path.join(directory, `${first}-secret/exchange/operations.json`);
+assert.deepEqual(JSON.parse(fs.readFileSync(operationsFile)), []);
+assert.notDeepEqual(fs.readdirSync(path.join(directory, `${third}-secret/backups`)), []);
 for (const promise of ["P2", "P3", "P7"]) assert.notEqual(report.promises[promise], "violated");
 assert.equal(Object.keys(report.processes).length, 6);
 assert.ok(report.metrics.client_to_node_move_p50_ms > 0);
