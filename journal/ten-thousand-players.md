@@ -54,3 +54,18 @@ So the backlog predates the redesigns, but they may have made it worse under CPU
 
 **Question.** At these costs, 10,000 players need 21 cores for the servers and 15 for the bots, so one 32-core machine can't show whether
 the collapse is the product's or the machine's. With enough CPUs for each role, what limits one shard, and does the city hold 150 ms?
+
+`one_shard_10x.toml` ran for 40 s with 10 gateways. The servers had 128 vCPUs, with roles in the order in which the machines came: 3 replicas and
+10 gateways of 8 vCPUs, and 12 nodes on 6 machines of 4. The bots had 10 machines of 8. The network is tunnelled through the machines' own cores.
+
+| Run | Commit; seed | Result |
+|---|---|---|
+| 1 | b6f8b341; 9501 | No load: the setup exceeded its 30 s by up to 54 s |
+| 2 | b6f8b341; 9502 | The load ran, but the check was stopped after 4 minutes, so there is no report |
+
+**The collapse is the product's.** During the logins of run 1, the leader's feed thread was saturated for 45 s. Clients log in at random gateways, so each of about
+65 gateway threads subscribed to much of the city, and subscribed again after each new area. The gateways changed their thread counts 84 times,
+and a gateway thread was declared slow 170 times.
+
+Under the load of run 2, the leader's feed thread used 0.83 of a core and its apply thread 0.77. The log had 5,000 entries per second from 83 partitions. The gateways used
+23 cores in 49 threads, which is 115 µs per client and slot, and steal took 0 to 3.9 of a gateway's 8 vCPUs.
