@@ -189,6 +189,11 @@ export class ViewDecoder {
         for (this.#ownGroup = []; hasBytes(section);) this.#ownGroup.push(readRecord(section));
         states.push(...this.#ownGroup);
       }
+      while (type === 7 && hasBytes(section)) {
+        const element = section.uint32();
+        this.#updateElementCounts([getBase(tile, element).id], []);
+        tile[element] = undefined;
+      }
       while (type === 6 && hasBytes(section)) {
         const index = section.uint32();
         states.push((this.#ownGroup[index] = readRow(section, getBase(this.#ownGroup, index))));
