@@ -63,8 +63,20 @@ bool ViewDecoder::apply_section(SectionType type, std::uint32_t tile_number, Var
       return apply_own_group(reader, changes);
     case SectionType::own_rows:
       return apply_own_rows(reader, changes);
+    case SectionType::detachment:
+      return apply_detachment(tile_number, reader);
   }
   return false;
+}
+
+bool ViewDecoder::apply_detachment(std::uint32_t tile_number, VarintReader& reader) {
+  while (reader.get_remaining_byte_count() > 0) {
+    const std::uint32_t element =
+        std::min<std::uint64_t>(reader.read_varint(), max_view_element_count);
+    if (reader.has_failed() || !table_.are_used(tile_number, {&element, 1})) return false;
+    table_.detach_element({tile_number, element});
+  }
+  return true;
 }
 
 bool ViewDecoder::apply_own_group(VarintReader& reader, ViewChanges& changes) {

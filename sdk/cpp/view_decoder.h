@@ -25,6 +25,7 @@ class ViewDecoder {
   // These return false for malformed input.
   [[nodiscard]] bool apply_section(SectionType type, std::uint32_t tile_number,
                                    VarintReader& reader, ViewChanges& changes);
+  [[nodiscard]] bool apply_detachment(std::uint32_t tile_number, VarintReader& reader);
   [[nodiscard]] bool apply_own_group(VarintReader& reader, ViewChanges& changes);
   [[nodiscard]] bool apply_own_rows(VarintReader& reader, ViewChanges& changes);
   [[nodiscard]] bool apply_tile_update(std::uint32_t tile_number, VarintReader& reader,

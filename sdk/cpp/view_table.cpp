@@ -115,16 +115,19 @@ bool ViewTable::resize_tile(std::uint32_t tile_number, std::uint64_t element_cou
 }
 
 void ViewTable::clear_element(ElementAddress address) {
+  if (const std::uint32_t index = detach_element(address); index != no_index) mark_leaving(index);
+}
+
+std::uint32_t ViewTable::detach_element(ElementAddress address) {
   const Element element = std::exchange(get_element(address), {});
-  if (element.storage == Storage::unused) return;
+  if (element.storage == Storage::unused) return no_index;
   std::uint32_t index = element.index;
   if (element.storage == Storage::separate_base) {
     index = separate_bases_[element.index].object_index;
     free_separate_base(element.index);
   }
-  if (index == no_index) return;
-  statuses_[index].address = {no_index};
-  mark_leaving(index);
+  if (index != no_index) statuses_[index].address = {no_index};
+  return index;
 }
 
 void ViewTable::set_element(ElementAddress address, ViewRecord record, ViewChanges& changes) {

@@ -46,8 +46,10 @@ class ViewTable {
   // These objects stay in the view at any distance, and without a tile.
   void set_own_ids(std::vector<ObjectId> ids);
   [[nodiscard]] bool resize_tile(std::uint32_t tile_number, std::uint64_t element_count);
-  // The next two need an element within its tile, and the three after them used ones.
+  // The next three need an element within its tile, and the three after them used ones.
   void clear_element(ElementAddress address);
+  // Like clear_element, but the object stays in the view. Returns its index, or UINT32_MAX.
+  std::uint32_t detach_element(ElementAddress address);
   void set_element(ElementAddress address, ViewRecord record, ViewChanges& changes);
   // In both, `rows` has one for each of `elements`.
   void apply_packed_rows(std::uint32_t tile_number, std::span<const std::uint32_t> elements,

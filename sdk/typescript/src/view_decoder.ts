@@ -4,7 +4,7 @@ import type { ObjectId } from "./values.js";
 
 const MAX_TILE_COUNT = 2 ** 18;
 const MAX_ELEMENT_COUNT = 2 ** 22;
-const Section = { TILE_UPDATE: 0, NEAR_ROWS: 1, RECORD: 2, REMOVAL: 3, VIEWPOINT: 4, OWN_GROUP: 5, OWN_ROWS: 6 };
+const Section = { TILE_UPDATE: 0, NEAR_ROWS: 1, RECORD: 2, REMOVAL: 3, VIEWPOINT: 4, OWN_GROUP: 5, OWN_ROWS: 6, DETACHMENT: 7 };
 const Edit = { REMOVAL: 0, RECORD: 1, ROW: 2 };
 
 /** The base of each element: its state at the latest tile update, whether or not it is in range. */
@@ -96,8 +96,13 @@ export class ViewDecoder {
           this.#showState((this.#ownGroup[index] = reader.readRow(getBase(this.#ownGroup, index))));
         }
         break;
-      default:
-        throw new Error(`view section type ${type} is unknown`);
+      case Section.DETACHMENT:
+        while (reader.hasBytes()) {
+          const element = reader.readNumber();
+          getBase(tile, element);
+          tile[element] = undefined;
+        }
+        break;
     }
   }
 

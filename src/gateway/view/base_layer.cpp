@@ -30,47 +30,23 @@ bool has_withheld_member(const WithheldObjects& withheld, const TileSnapshot& sn
          });
 }
 
-bool can_share_update(const FrameScope& scope, const TileSnapshot& base, const TileUpdate& update) {
-  return !has_withheld_member(scope.withheld, base) &&
-         !has_withheld_member(scope.withheld, *update.target) &&
-         std::ranges::all_of(scope.workspace.encoder.get_entry_samples(update),
-                             [&](ObjectIndex index) { return scope.can_enter_view(index); });
+// Returns a copy of `snapshot` without the members for which `is_omitted(member, element)` holds.
+template <typename Predicate>
+SnapshotPointer omit_members(const TileSnapshot& snapshot, Predicate is_omitted) {
+  const boost::intrusive_ptr list(new MemberList(*snapshot.member_list));
+  boost::intrusive_ptr result(new TileSnapshot(list, snapshot.states));
+  for (std::uint32_t element = 0; element < list->members.size(); ++element) {
+    TileMember& member = list->members[element];
+    if (member.id == ObjectId{} || !is_omitted(member, element)) continue;
+    member = {};
+    result->states[element] = {};
+  }
+  return result;
 }
 
-// Returns `shared_target` without the objects that the client must not get, and with the frozen
-// ones as they are in its base. `known_ids` has the objects that the client has in any tile.
-SnapshotPointer make_private_target(const FrameScope& scope, const ViewedTile& viewed,
-                                    const TileSnapshot& shared_target,
-                                    const HashSet<ObjectId>& known_ids) {
-  const boost::intrusive_ptr list(new MemberList(*shared_target.member_list));
-  boost::intrusive_ptr target(new TileSnapshot(list, shared_target.states));
-  std::vector<TileMember>& members = list->members;
-  std::vector<ElementState>& states = target->states;
-  for (std::size_t element = 0; element < members.size(); ++element) {
-    const ObjectId id = members[element].id;
-    if (id == ObjectId{}) continue;
-    if (scope.withheld.contains(id) ||
-        (!known_ids.contains(id) && !scope.can_enter_view(members[element].index))) {
-      members[element] = {};
-      states[element] = {};
-    }
-  }
-  const TileSnapshot& base = *viewed.base;
-  members.resize(std::max(members.size(), base.states.size()));
-  states.resize(members.size());
-  for (std::size_t element = 0; element < base.states.size(); ++element) {
-    if (!scope.withheld.is_frozen(base.get_members()[element].id)) continue;
-    // An object that has taken the element moves to the next unused one.
-    std::size_t unused = element;
-    while (unused < members.size() && members[unused].id != ObjectId{}) ++unused;
-    members.resize(std::max(members.size(), unused + 1));
-    states.resize(members.size());
-    members[unused] = TileMember(members[element]);
-    states[unused] = states[element];
-    members[element] = base.get_members()[element];
-    states[element] = base.states[element];
-  }
-  return target;
+bool can_all_entries_enter(const FrameScope& scope, const TileUpdate& update) {
+  return std::ranges::all_of(scope.workspace.encoder.get_entry_samples(update),
+                             [&](ObjectIndex index) { return scope.can_enter_view(index); });
 }
 
 }  // namespace
@@ -110,9 +86,10 @@ void BaseLayer::write_updates(const FrameScope& scope, const FramePlan& plan) {
   std::optional<HashSet<ObjectId>> known_ids;
   for (const std::uint32_t number : workspace.tile_numbers) {
     const auto& [tile, base] = tiles_[number];
+    if (has_withheld_member(scope.withheld, *base)) detach_frozen_objects(scope, number);
     workspace.updates[number] =
         workspace.encoder.encode_update(*tile, *base, choose_rows(scope, plan, tile->key));
-    if (known_ids || can_share_update(scope, *base, workspace.updates[number])) continue;
+    if (known_ids || can_all_entries_enter(scope, workspace.updates[number])) continue;
     visit_object_ids([&ids = known_ids.emplace()](ObjectId id) { ids.insert(id); });
   }
   near_tiles_.clear();
@@ -147,20 +124,6 @@ std::size_t BaseLayer::count_objects() const {
     if (viewed.tile != nullptr) object_count += viewed.tile->object_count;
   }
   return object_count;
-}
-
-std::optional<Vector3> BaseLayer::find_base_position(ObjectId id) const {
-  for (const auto& [tile, base] : tiles_) {
-    if (tile == nullptr) continue;
-    const std::span<const TileMember> members = base->get_members();
-    const auto member = std::ranges::find(members, id, &TileMember::id);
-    if (member == members.end()) continue;
-    const ElementState& state = base->states[member - members.begin()];
-    return Vector3{static_cast<std::int32_t>(state[x_field]),
-                   static_cast<std::int32_t>(state[y_field]),
-                   static_cast<std::int32_t>(state[z_field])};
-  }
-  return std::nullopt;
 }
 
 bool BaseLayer::has_object(ObjectId id) const {
@@ -217,7 +180,8 @@ void BaseLayer::add_tiles(const FrameScope& scope) {
   for (Tile* tile : tiles) add_tile(scope, *tile);
 }
 
-// An update without a target drops the tile. `known_ids` is present if any update is not shared.
+// An update without a target drops the tile. If any object must not enter, `known_ids` has the
+// objects that the client has.
 void BaseLayer::write_update(const FrameScope& scope, std::uint32_t number,
                              const std::optional<HashSet<ObjectId>>& known_ids) {
   ViewWorkspace& workspace = scope.workspace;
@@ -229,8 +193,12 @@ void BaseLayer::write_update(const FrameScope& scope, std::uint32_t number,
   if (!update.target) {
     append_tile_update(viewed.tile->key, *viewed.base, *workspace.encoder.get_empty_snapshot(),
                        output);
-  } else if (known_ids && !can_share_update(scope, *viewed.base, update)) {
-    update.target = make_private_target(scope, viewed, *update.target, *known_ids);
+  } else if (has_withheld_member(scope.withheld, *update.target) ||
+             (known_ids && !can_all_entries_enter(scope, update))) {
+    update.target = omit_members(*update.target, [&](const TileMember& member, std::uint32_t) {
+      return scope.withheld.contains(member.id) ||
+             (known_ids && !known_ids->contains(member.id) && !scope.can_enter_view(member.index));
+    });
     append_tile_update(viewed.tile->key, *viewed.base, *update.target, output);
   } else {
     output.append_range(workspace.encoder.get_buffer(), update.bytes);
@@ -247,6 +215,19 @@ void BaseLayer::write_update(const FrameScope& scope, std::uint32_t number,
   } else if (is_near_tile(scope, viewed.tile->key)) {
     near_tiles_.push_back({viewed.tile->key, number, viewed.tile});
   }
+}
+
+void BaseLayer::detach_frozen_objects(const FrameScope& scope, std::uint32_t number) {
+  ByteBuffer& output = scope.workspace.output;
+  const std::size_t start = begin_section(SectionType::detachment, number, output);
+  SnapshotPointer& base = tiles_[number].base;
+  base = omit_members(*base, [&](const TileMember& member, std::uint32_t element) {
+    if (!scope.withheld.is_frozen(member.id)) return false;
+    output.append_varint(element);
+    add_loose_object(member.id);
+    return true;
+  });
+  output.end_sized_part(start);
 }
 
 void BaseLayer::settle_loose_objects(const FrameScope& scope) {

@@ -69,8 +69,7 @@ class BaseLayer {
   }
   // Includes the objects that are in a tile of the view, but beyond its radius.
   [[nodiscard]] std::size_t count_objects() const;
-  // Both search every member. The position is in view units.
-  [[nodiscard]] std::optional<Vector3> find_base_position(ObjectId id) const;
+  // It searches every member.
   [[nodiscard]] bool has_object(ObjectId id) const;
 
   // For an object that gets a state outside its tile. The client keeps it until its removal
@@ -87,6 +86,8 @@ class BaseLayer {
   void add_tiles(const FrameScope& scope);
   void write_update(const FrameScope& scope, std::uint32_t number,
                     const std::optional<HashSet<ObjectId>>& known_ids);
+  // Takes the frozen objects out of the client's base, and makes them loose.
+  void detach_frozen_objects(const FrameScope& scope, std::uint32_t number);
   void settle_loose_objects(const FrameScope& scope);
 
   TileTable& table_;

@@ -22,14 +22,14 @@ void ClientView::write_frame(ViewWorkspace& workspace, FramePlan plan, const Obj
                              const Object& viewer, std::string& bytes) {
   FrameScope scope = make_scope(workspace, viewer);
   scope.character = workspace.world.get_store().get_index(character);
+  freeze_outdated_copies(scope);
   ++workspace.frame_number;
   workspace.output.truncate_bytes(0);
   // A former member may be out of range.
-  if (own_group_layer_.write_section(scope, base_layer_)) sent_center_.reset();
+  if (own_group_layer_.write_section(scope, base_layer_)) needs_viewpoint_ = true;
   add_urgent_updates(scope, plan);
   removed_ids_ = scope.withheld.removed_ids;
   if (plan.has_tile_updates) {
-    withhold_departed_roots(scope);
     if (is_viewpoint_due(scope, plan)) {
       // The client then shows bases that have come into range, so all must be present states.
       plan.mid_rows = plan.far_rows = RowSelection::all;
@@ -84,48 +84,38 @@ void ClientView::add_urgent_updates(const FrameScope& scope, FramePlan& plan) co
 }
 
 bool ClientView::is_viewpoint_due(const FrameScope& scope, const FramePlan& plan) const {
-  if (!sent_center_ || !origin_ || origin_->definition_version != policy_.definition_version)
+  if (needs_viewpoint_ || !origin_ || origin_->definition_version != policy_.definition_version)
     return true;
-  const double error = get_distance(*sent_center_, scope.center);
+  const double error = get_distance(sent_center_, scope.center);
   if (plan.far_rows != RowSelection::all) return error > max_viewpoint_error;
   return error > (origin_->center == scope.center ? 0 : max_viewpoint_error / 2);
 }
 
-void ClientView::withhold_departed_roots(FrameScope& scope) const {
-  if (!origin_) return;
-  MirroredWorld& world = scope.workspace.world;
+void ClientView::freeze_outdated_copies(FrameScope& scope) const {
+  const MergedStore& merged = scope.workspace.world.get_mirror().get_merged_store();
   for (const ObjectIndex index : scope.workspace.departed_roots) {
-    const Object& root = world.get_store().get_element(index);
+    const Object& root = merged.get_store().get_element(index);
     const Vector3 position = to_view_units(root.pose.position);
     const ViewPolicy::Tier& tier =
         (root.layers & proto::LAYER_COARSE) != 0 ? policy_.far : policy_.mid;
-    if (get_distance(position, scope.center) > tier.exit_radius + max_viewpoint_error ||
-        scope.can_enter_view(index) || scope.withheld.contains(root.id) ||
-        std::ranges::count(scope.own_group, index) > 0) {
-      continue;
-    }
-    const auto insert_root = [&](std::vector<ObjectId>& ids) {
-      ids.insert(std::ranges::lower_bound(ids, root.id), root.id);
-    };
-    const std::optional<Vector3> base_position = base_layer_.find_base_position(root.id);
-    if (!base_position) continue;
-    if (std::min(get_distance(position, origin_->center),
-                 get_distance(*base_position, origin_->center)) >
-        tier.exit_radius + max_viewpoint_error) {
-      insert_root(scope.withheld.removed_ids);
-    } else if (world.get_groups().find_group_number(index) == GroupTable::no_group) {
-      insert_root(scope.withheld.frozen_ids);
-    }
+    // The client shows no state beyond the exit radius of its viewpoint, which is one of these two.
+    const double distance =
+        std::min(get_distance(position, scope.center), get_distance(position, sent_center_));
+    if (distance > tier.exit_radius || scope.can_enter_view(index)) continue;
+    const bool has_departed_with_viewer =
+        merged.get_origin_key(index) == merged.get_origin_key(scope.viewer) &&
+        std::ranges::count(scope.own_group, index) > 0;
+    if (!has_departed_with_viewer) scope.withheld.freeze_object(root.id);
   }
 }
 
 void ClientView::write_viewpoint(const FrameScope& scope, bool is_first_frame) {
   Viewpoint viewpoint{scope.center, policy_.mid, policy_.far};
   sent_center_ = scope.center;
+  needs_viewpoint_ = is_first_frame;
   if (is_first_frame) {
     viewpoint.mid.entry_radius = viewpoint.mid.exit_radius;
     viewpoint.far.entry_radius = viewpoint.far.exit_radius;
-    sent_center_.reset();
   }
   ByteBuffer& output = scope.workspace.output;
   const std::size_t start = begin_section(SectionType::viewpoint, 0, output);

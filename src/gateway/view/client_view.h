@@ -33,8 +33,8 @@ class ClientView {
   // Adds the tile updates that can't wait for their slot.
   void add_urgent_updates(const FrameScope& scope, FramePlan& plan) const;
   [[nodiscard]] bool is_viewpoint_due(const FrameScope& scope, const FramePlan& plan) const;
-  // An outdated copy gets no row, and leaves its tile before a viewpoint brings it into range.
-  void withhold_departed_roots(FrameScope& scope) const;
+  // The mirror keeps a root without a source until it is located. Its state may precede the frame.
+  void freeze_outdated_copies(FrameScope& scope) const;
   void write_viewpoint(const FrameScope& scope, bool is_first_frame);
 
   const ViewPolicy& policy_;
@@ -43,7 +43,8 @@ class ClientView {
   BaseLayer base_layer_;
   ObjectIndex viewer_ = 0;  // Storage for the own group of a viewer without links.
   std::optional<UpdateOrigin> origin_;
-  std::optional<Vector3> sent_center_;  // Absent if the next tile updates need a viewpoint.
+  Vector3 sent_center_;
+  bool needs_viewpoint_ = true;  // With the next tile updates.
   float near_radius_ = 0;
   std::vector<ObjectId> removed_ids_;  // WithheldObjects::removed_ids of the previous frame.
 };

@@ -27,7 +27,8 @@ struct DividedLink {
 
 [[nodiscard]] std::vector<DividedLink> collect_divided_links(const MirroredWorld& world);
 
-// What one view does about the divided links. Both lists are ascending.
+// The objects of which a frame must show no state. They get no row and no record, and tile updates
+// leave them without a base, so that no viewpoint can make one enter. Both lists are ascending.
 struct WithheldObjects {
   [[nodiscard]] bool is_empty() const { return frozen_ids.empty() && removed_ids.empty(); }
   [[nodiscard]] bool is_frozen(ObjectId id) const {
@@ -35,6 +36,9 @@ struct WithheldObjects {
   }
   [[nodiscard]] bool contains(ObjectId id) const {
     return is_frozen(id) || std::ranges::binary_search(removed_ids, id);
+  }
+  void freeze_object(ObjectId id) {
+    if (!contains(id)) frozen_ids.insert(std::ranges::lower_bound(frozen_ids, id), id);
   }
 
   std::vector<ObjectId> frozen_ids;   // They keep the state that the client has, if it has any.

@@ -3,17 +3,6 @@
 #include "core/prefetch.h"
 
 namespace nimbara::gateway {
-namespace {
-
-// The mirror keeps a removed root while a cell is unanswered. Its state precedes the frame's index.
-bool is_outdated_copy(const FrameScope& scope, const Tile& tile, std::uint32_t element) {
-  const std::vector<ObjectIndex>& roots = scope.workspace.departed_roots;
-  if (roots.empty()) return false;
-  const ObjectIndex index = tile.get_members()[element].index;
-  return !scope.can_enter_view(index) && std::ranges::find(roots, index) != roots.end();
-}
-
-}  // namespace
 
 [[gnu::always_inline]] inline void NearWriter::open_tile(std::uint32_t number) {
   if (number == tile_number_) return;
@@ -57,7 +46,8 @@ void NearWriter::write_near_set(float& radius) {
           groups.find_group_number(tile->get_members()[object.element].index);
       if (number != own_number) write_group(number);
     } else if ((object.element != viewer.element || tile != viewer.tile) &&
-               !is_outdated_copy(scope_, *tile, object.element)) {
+               (scope_.withheld.is_empty() ||
+                !scope_.withheld.contains(tile->get_members()[object.element].id))) {
       open_tile(workspace_.tile_numbers[object.tile_index]);
       write_element(object.element);
     }

@@ -20,6 +20,7 @@ enum class SectionType : std::uint8_t {
   viewpoint,
   own_group,
   own_rows,
+  detachment,
 };
 inline constexpr std::uint32_t section_type_bit_count = 3;
 
