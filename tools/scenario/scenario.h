@@ -51,6 +51,7 @@ struct City {
   double height_m = 0;
   int tick_hz = 20;
   double interaction_radius_m = 10;
+  int level_triangle_count = 0;
 };
 
 struct DistrictArea {

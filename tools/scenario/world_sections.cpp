@@ -14,13 +14,14 @@ constexpr Bounds object_count_bounds{0, 10'000'000};
 constexpr Bounds length_bounds{0.01, 500'000};
 
 void read_city(const TableReader& root, City& city) {
-  const TableReader table =
-      root.get_table("city", {"width_m", "height_m", "tick_hz", "interaction_radius_m"});
+  const TableReader table = root.get_table(
+      "city", {"width_m", "height_m", "tick_hz", "interaction_radius_m", "level_triangle_count"});
   table.require_keys({"width_m", "height_m"});
   table.read("width_m", city.width_m, {10, length_bounds.max});
   table.read("height_m", city.height_m, {10, length_bounds.max});
   table.read("tick_hz", city.tick_hz, {1, 240});
   table.read("interaction_radius_m", city.interaction_radius_m, length_bounds);
+  table.read("level_triangle_count", city.level_triangle_count, {0, 1'000'000});
 }
 
 void read_districts(const TableReader& root, Scenario& scenario) {

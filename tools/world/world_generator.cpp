@@ -8,6 +8,7 @@
 #include "protocol/codec/conversions.h"
 #include "tools/scenario/object_counts.h"
 #include "tools/world/door_map.h"
+#include "tools/world/generated_level.h"
 #include "tools/world/npc_routes.h"
 #include "tools/world/offline_characters.h"
 #include "world/world.h"
@@ -55,6 +56,8 @@ class WorldGenerator {
       add_player("", index - 1, zones_.draw_point(std::nullopt, random_));
     }
     define_world(*result_.world.mutable_definition());
+    if (const int count = scenario_.city.level_triangle_count; count > 0)
+      add_level(generate_level(result_.world, count), result_.world);
     divide_city();
     add_offline_characters(scenario_, result_.world);
     return std::move(result_);
