@@ -1,1 +1,1 @@
-nimbara_add_tests(checker nimbara_checker nimbara_authority nimbara_game nimbara_launcher)
+nimbara_add_tests(checker nimbara_bench_world nimbara_checker nimbara_authority nimbara_game nimbara_launcher)

@@ -4,6 +4,7 @@
 #include "protocol/codec/partition_map.h"
 #include "tests/support/world_definition.h"
 #include "tests/unit/game/action_builders.h"
+#include "tools/world/generated_level.h"
 
 namespace nimbara::bench {
 namespace {
@@ -64,11 +65,12 @@ proto::CreateWorld make_world() {
 
 }  // namespace
 
-GameRun::GameRun() {
+GameRun::GameRun(const std::vector<level::Triangle>& level_triangles) {
   history.harness = {.initial_world = make_world(),
                      .load_start_time = get_step_time(0),
                      .load_end_time = get_step_time(400),
                      .drain_end_time = get_step_time(400)};
+  if (!level_triangles.empty()) add_level(level_triangles, history.harness.initial_world);
   *add_entry().mutable_record()->mutable_create_world() = history.harness.initial_world;
   add_entry().mutable_record()->mutable_open_session();
   proto::DumpEntry& entry = add_entry();

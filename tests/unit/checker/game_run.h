@@ -2,6 +2,7 @@
 #pragma once
 
 #include "game/actions/actions.h"
+#include "level/geometry.h"
 #include "tests/unit/checker/example_run.h"
 
 namespace nimbara::bench {
@@ -21,7 +22,7 @@ inline constexpr ObjectId inner_container_id{15};   // Behind the portal.
 
 class GameRun {
  public:
-  GameRun();
+  explicit GameRun(const std::vector<level::Triangle>& level_triangles = {});
 
   // Saves the action in the next slot. Its client sends it 20 ms earlier, and has the result 5 ms
   // later. With `refusal` the node answers with that code. The result stays valid.

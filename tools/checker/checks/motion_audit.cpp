@@ -124,9 +124,11 @@ double MotionAudit::get_commanded_speed_mps(ObjectNumber object,
   return speed_mps <= get_speed_limit_mps(details) + 0.002 ? speed_mps : 0;
 }
 
-// Returns whether the city's edge or a closed door can have shortened the step of the group.
+// Returns whether the city's edge, a level or a closed door can have shortened the step of the
+// group.
 bool MotionAudit::is_obstructed(ObjectNumber object, const VersionCursor& version,
                                 double commanded_length) const {
+  if (!timeline_.definition.levels().empty()) return true;
   const BatchNumber batch = version.get_batch_number();
   const Rectangle city = read_rectangle(timeline_.definition.bounds());
   const double reach = to_quanta(door_reach_m) + commanded_length;

@@ -73,6 +73,7 @@ struct SavedBatch {
 struct SavedDetails {
   bool is_present = false;  // False before creation, after deletion and inside a message.
   bool has_pose = false;
+  std::uint16_t placed_heading = 0;  // Of its latest pose apart from movement rows.
   std::uint32_t layers = 0;
   InstanceId instance{};
   ObjectId holder{};

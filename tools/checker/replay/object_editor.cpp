@@ -31,7 +31,7 @@ ObjectNumber ObjectEditor::load_object(const proto::Object& message) {
   object.position = read_vector(message.pose().position());
   if (details.has_kind(proto::KIND_DOOR)) state_.doors.add_door(id, object.position);
   object.velocity = read_vector(message.pose().velocity());
-  object.heading = message.pose().heading();
+  object.heading = details.placed_heading = message.pose().heading();
   object.last_move_sequence = message.last_move_sequence();
   object.motion_state = from_proto(message.motion_state());
   object.posture =

@@ -20,7 +20,10 @@ Obstruction ObstacleChecker::find_obstruction(ObjectId actor, ObjectId target) c
                           [&](const auto& building) { return line.crosses_building(building); })) {
     return Obstruction::certain;
   }
-  Obstruction obstruction = Obstruction::none;
+  // The checker does not state a level's rule of sight.
+  Obstruction obstruction = state_.movement_limits.has_level(find_snapshot(actor).details->instance)
+                                ? Obstruction::uncertain
+                                : Obstruction::none;
   for (const ObjectId door :
        state_.doors.find_doors(find_snapshot(actor).position, find_snapshot(target).position)) {
     obstruction = std::max(obstruction, judge_door(line, state_.timeline.find_object(door)));
@@ -102,8 +105,10 @@ Obstruction ObstacleChecker::judge_door(const SightLine& line, ObjectNumber numb
 void ObstacleChecker::check_climb(ObjectNumber number) {
   const double altitude_m = to_meters(state_.objects[number].position.z - 1);
   if (altitude_m < state_.shard->definition.flight_ceiling_m() ||
+      state_.movement_limits.has_level(state_.objects[number].instance) ||
       std::ranges::any_of(state_.collect_group(number), [&](ObjectNumber member) {
-        return state_.objects[member].details->is_npc();
+        return state_.objects[member].details->is_npc() ||
+               state_.movement_limits.can_fly(*state_.objects[member].details);
       })) {
     return;
   }

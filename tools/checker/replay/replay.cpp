@@ -65,6 +65,9 @@ void Replay::apply_record(const proto::DumpEntry& entry) {
     case proto::Record::kReleaseEntries:
       districts_.apply_release(record.release_entries());
       break;
+    case proto::Record::kStoreChunk:
+      state_.movement_limits.add_chunk(record.store_chunk().data());
+      break;
     case proto::Record::kChangeDefinition:
       return world_.change_definition(entry);
     case proto::Record::kCreateWorld:

@@ -10,6 +10,7 @@
 #include "tools/checker/evidence/decoded_record.h"
 #include "tools/checker/evidence/findings.h"
 #include "tools/checker/evidence/timeline.h"
+#include "tools/checker/replay/movement_limits.h"
 #include "tools/checker/rules/game_rules.h"
 
 namespace nimbara::bench {
@@ -40,11 +41,15 @@ struct ReplayedObject {
   bool can_move = false;
   bool has_links = false;
   bool is_door = false;
+  bool is_on_level = false;  // It is a character or a player vehicle there, and has no parent.
   InstanceId instance{};
   float max_step_squared = 0;
   ShardId shard{};  // in_transit from a seal until the import.
   MotionState motion_state;
   std::shared_ptr<const proto::Posture> posture;  // Null if it is zero.
+  // On a level: by how many quanta its steps up to excess_slot are ahead of its speed limit.
+  float excess_distance = 0;
+  std::uint32_t excess_slot = 0;
 };
 
 struct TouchedObject {
@@ -172,6 +177,7 @@ struct ReplayState {
   HugePageVector<ReplayedObject> objects;  // Indexed by ObjectNumber.
   std::vector<ReplayedShard> shards;
   DoorIndex doors;
+  MovementLimits movement_limits;
 
   // The current entry.
   ReplayedShard* shard = nullptr;

@@ -9,6 +9,10 @@ constexpr std::size_t prefetch_row_count = 16;
 constexpr std::int64_t momentum_clock_tolerance_us = 100'000;
 // Momentum lasts 2 s from the dismount, and a step that catches up has a slot before it.
 constexpr std::int64_t max_remaining_momentum_us = 3'000'000;
+// From docs/game.md and docs/levels.md.
+constexpr double max_fall_speed_mps = 50;
+constexpr float max_report_jitter_s = 0.25F;
+constexpr float allowance_rounding_fraction = 0.001F;  // Of the saved allowance, in each step.
 
 float get_squared_length(Vector3 vector) {
   const auto square = [](float value) { return value * value; };
@@ -72,8 +76,12 @@ std::uint64_t get_momentum_step_count(MotionState state) { return state.counters
   object.last_move_sequence += row.move_sequence_increase;
   object.move_batch = state_.batch_number;
   if (!state_.shard->area.contains(object.position)) result_.outside_objects.push_back(number);
-  if (get_squared_length(object.velocity) > object.max_step_squared) check_speed(number);
-  if (object.velocity.z > 0) obstacles_.check_climb(number);
+  if (object.is_on_level) {
+    check_level_step(number);
+  } else {
+    if (get_squared_length(object.velocity) > object.max_step_squared) check_speed(number);
+    if (object.velocity.z > 0) obstacles_.check_climb(number);
+  }
   if (object.has_links && object.velocity != Vector3{})
     result_.moved_group_members.push_back(number);
   if (object.touch_batch == state_.batch_number) return;  // VersionRecorder adds its version.
@@ -140,7 +148,18 @@ void RowChecker::check_speed(ObjectNumber number) {
   const ReplayedObject& object = state_.objects[number];
   proto::ServerState state;
   state.ParseFromString(object.details->data.server_state());
-  const float step_squared = get_squared_length(object.velocity);
+  // check_group_movement compares it with its steering root.
+  if (object.details->public_state.parent() != 0 &&
+      state_.movement_limits.has_level(object.instance))
+    return;
+  Vector3 step = object.velocity;
+  if (step.z < 0 && object.max_step_squared > state_.get_max_step_squared(0) &&
+      !object.details->is_npc() &&
+      get_squared_length({0, 0, step.z}) <= state_.get_max_step_squared(max_fall_speed_mps)) {
+    step.z = 0;
+  }
+  const float step_squared = get_squared_length(step);
+  if (step_squared <= object.max_step_squared) return;
   // Before rules version 3, momentum ends at a world time. The record's own time can be seconds
   // after the step, if an outage delayed it.
   const std::int64_t remaining_us =
@@ -157,7 +176,39 @@ void RowChecker::check_speed(ObjectNumber number) {
   state_.report({exact_replay}, "object {} moves at {:.2f} m/s; its limit is {:.2f} m/s",
                 state_.get_id(number),
                 to_meters(std::sqrt(step_squared)) * state_.timeline.definition.tick_hz(),
-                get_speed_limit_mps(*object.details));
+                state_.movement_limits.get_max_speed_mps(*object.details));
+}
+
+// Late pose reports may arrive together, so the speed limit applies to the sum of the steps.
+void RowChecker::check_level_step(ObjectNumber number) {
+  ReplayedObject& object = state_.objects[number];
+  float max_step_squared = object.max_step_squared;
+  if (const std::uint64_t step_count = get_momentum_step_count(object.motion_state);
+      step_count > 0) {
+    const double speed_mps = object.details->parse_server_state().momentum_mm_per_s() / 1000.0;
+    max_step_squared = std::max(max_step_squared, state_.get_max_step_squared(speed_mps));
+    result_.momentum_users.emplace_back(number, step_count);
+  }
+  const float max_step = std::sqrt(max_step_squared);
+  const float max_excess =
+      max_step * max_report_jitter_s * static_cast<float>(state_.timeline.definition.tick_hz());
+  const float refill = max_step + allowance_rounding_fraction * (max_excess + max_step);
+  const auto slot = static_cast<std::uint32_t>(state_.slot);
+  const auto idle_slot_count =
+      static_cast<std::int32_t>(slot - std::exchange(object.excess_slot, slot) - 1);
+  const float earlier_excess =
+      std::clamp(object.excess_distance - refill * static_cast<float>(std::max(idle_slot_count, 0)),
+                 0.0F, max_excess);
+  object.excess_distance =
+      earlier_excess + std::sqrt(get_squared_length({object.velocity.x, object.velocity.y, 0})) -
+      refill;
+  if (object.excess_distance > max_excess) {
+    state_.report({exact_replay}, "object {} is {:.2f} m ahead of its speed limit",
+                  state_.get_id(number), to_meters(object.excess_distance));
+  }
+  if (state_.movement_limits.crosses_level(object.instance, object.position - object.velocity,
+                                           object.position))
+    state_.report({exact_replay}, "object {} passes through the level", state_.get_id(number));
 }
 
 }  // namespace nimbara::bench

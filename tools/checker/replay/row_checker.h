@@ -37,6 +37,7 @@ class RowChecker {
   [[nodiscard]] bool extend_run(ObjectNumber number, const DecodedRow& row);
   void start_runs();
   void check_speed(ObjectNumber number);
+  void check_level_step(ObjectNumber number);
 
   ReplayState& state_;
   VersionRecorder& versions_;

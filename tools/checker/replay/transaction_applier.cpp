@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "tools/checker/replay/attack_checker.h"
+
 namespace nimbara::bench {
 
 using enum Promise;
@@ -28,6 +30,7 @@ void TransactionApplier::apply_transaction(const proto::Transaction& transaction
                     transaction.action(), transaction.actor());
     }
   }
+  check_attack(state_, transaction, effects);
   for (const proto::Operation& operation : transaction.operations()) {
     try {
       apply_operation(operation);
@@ -121,8 +124,11 @@ void TransactionApplier::update_pose(ObjectNumber number, const proto::Pose& pos
   ReplayedObject& object = state_.objects[number];
   const Vector3 position = read_vector(pose.position());
   const double distance_m = to_meters(get_distance(object.position, position));
+  const bool is_carried =
+      state_.action.has_mount() ||
+      (state_.action.has_grapple() && state_.movement_limits.has_level(object.details->instance));
   const double max_distance_m =
-      state_.action.has_mount() ? state_.shard->definition.interaction_radius_m() + 1 : 0;
+      is_carried ? state_.shard->definition.interaction_radius_m() + 1 : 0;
   if (state_.may_teleport || loans_.is_restored_pose(number, pose)) {
     state_.teleported_objects.insert(number);
   } else if (distance_m > max_distance_m ||
@@ -131,10 +137,11 @@ void TransactionApplier::update_pose(ObjectNumber number, const proto::Pose& pos
                   state_.get_id(number), distance_m);
   }
   object.position = position;
+  object.excess_distance = 0;
   if (object.details->has_kind(proto::KIND_DOOR))
     state_.doors.add_door(state_.get_id(number), position);
   object.velocity = read_vector(pose.velocity());
-  object.heading = pose.heading();
+  object.heading = object.details->placed_heading = pose.heading();
   object.details->has_pose = true;
   object.details->instance = InstanceId{pose.instance()};
 }

@@ -117,7 +117,12 @@ void VersionRecorder::refresh_cached_fields(ReplayedObject& object) const {
   object.can_move = details.is_present && details.has_pose;
   object.is_door = object.details->has_kind(proto::KIND_DOOR);
   object.has_links = !details.data.links().empty();
-  object.max_step_squared = state_.get_max_step_squared(get_speed_limit_mps(details));
+  object.max_step_squared =
+      state_.get_max_step_squared(state_.movement_limits.get_max_speed_mps(details));
+  object.is_on_level = state_.movement_limits.has_level(details.instance) &&
+                       details.public_state.parent() == 0 &&
+                       (details.has_kind(proto::KIND_PLAYER_CHARACTER) ||
+                        details.has_kind(proto::KIND_PLAYER_VEHICLE));
 }
 
 }  // namespace nimbara::bench

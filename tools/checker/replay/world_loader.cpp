@@ -49,6 +49,8 @@ void WorldLoader::create_world(const proto::CreateWorld& world) {
   }
   if (state_.shard->id == ShardId{})
     *expected.mutable_dormant_groups() = state_.expected_world.dormant_groups();
+  *expected.mutable_asset_chunks() = state_.expected_world.asset_chunks();
+  for (const std::string& chunk : expected.asset_chunks()) state_.movement_limits.add_chunk(chunk);
   if (world.SerializeAsString() != expected.SerializeAsString()) {
     state_.report({exact_replay}, "CreateWorld differs from the harness's initial world");
   }
@@ -101,6 +103,11 @@ void WorldLoader::install_definition(const proto::WorldDefinition& definition) {
       state_.shard->area = read_rectangle(district.area());
   }
   if (!state_.shard->content.ParseFromString(definition.content())) state_.shard->content.Clear();
+  if (state_.movement_limits.add_definition(definition, state_.shard->content)) {
+    for (ReplayedObject& object : state_.objects) {
+      if (object.can_move) versions_.refresh_cached_fields(object);
+    }
+  }
   state_.shard->has_action_hooks =
       std::ranges::any_of(state_.shard->content.scripts(), [](const proto::Script& script) {
         return script.source().find("before_action") != std::string::npos ||

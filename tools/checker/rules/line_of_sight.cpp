@@ -6,9 +6,17 @@ namespace nimbara::bench {
 namespace {
 
 constexpr int cell_shift = 17;  // 32 m.
-constexpr Vector3 door_min_offset{-quanta_per_meter / 2, -quanta_per_meter / 2, 0};
-constexpr Vector3 door_max_offset{quanta_per_meter / 2, quanta_per_meter / 2, 3 * quanta_per_meter};
+constexpr std::int32_t max_door_reach = 9 * quanta_per_meter;
 constexpr std::array axes{&Vector3::x, &Vector3::y, &Vector3::z};
+
+// Returns the corners of a closed door, relative to its position.
+std::pair<Vector3, Vector3> get_door_offsets(const SavedDetails& door) {
+  const bool is_facing_north_or_south = (door.placed_heading + 8'192) % 32'768 >= 16'384;
+  Vector3 corner{quanta_per_meter / 2, quanta_per_meter / 2, 3 * quanta_per_meter};
+  if (const std::uint32_t width_mm = door.public_state.door_width_mm(); width_mm != 0)
+    (is_facing_north_or_south ? corner.x : corner.y) = to_quanta(width_mm / 2'000.0);
+  return {{-corner.x, -corner.y, 0}, corner};
+}
 
 }  // namespace
 
@@ -20,10 +28,10 @@ std::set<ObjectId> DoorIndex::find_doors(Vector3 first, Vector3 second) const {
   const auto [min_x, max_x] = std::minmax(first.x, second.x);
   const auto [min_y, max_y] = std::minmax(first.y, second.y);
   std::set<ObjectId> doors;
-  for (int y = (min_y - quanta_per_meter) >> cell_shift;
-       y <= (max_y + quanta_per_meter) >> cell_shift; ++y) {
-    for (int x = (min_x - quanta_per_meter) >> cell_shift;
-         x <= (max_x + quanta_per_meter) >> cell_shift; ++x) {
+  for (int y = (min_y - max_door_reach) >> cell_shift; y <= (max_y + max_door_reach) >> cell_shift;
+       ++y) {
+    for (int x = (min_x - max_door_reach) >> cell_shift;
+         x <= (max_x + max_door_reach) >> cell_shift; ++x) {
       const auto cell = cells_.find(Cell{{}, x, y});
       if (cell != cells_.end()) doors.insert(cell->second.begin(), cell->second.end());
     }
@@ -34,6 +42,7 @@ std::set<ObjectId> DoorIndex::find_doors(Vector3 first, Vector3 second) const {
 SightLine::SightLine(const ObjectSnapshot& actor, const ObjectSnapshot& target)
     : instance_(actor.details->instance), start_(actor.position), end_(target.position) {
   if (!target.details->has_kind(proto::KIND_DOOR)) return;
+  const auto [door_min_offset, door_max_offset] = get_door_offsets(*target.details);
   for (const auto axis : axes) {
     end_.*axis = std::clamp(start_.*axis, end_.*axis + door_min_offset.*axis - 1,
                             end_.*axis + door_max_offset.*axis);
@@ -48,6 +57,7 @@ bool SightLine::crosses_building(const proto::Building& building) const {
 
 bool SightLine::crosses_closed_door(const ObjectSnapshot& door) const {
   const SavedDetails& details = *door.details;
+  const auto [door_min_offset, door_max_offset] = get_door_offsets(details);
   return details.is_visible() && details.instance == instance_ && !details.public_state.is_open() &&
          crosses_solid(door.position + door_min_offset, door.position + door_max_offset);
 }

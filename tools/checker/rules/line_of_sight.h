@@ -12,7 +12,7 @@ class DoorIndex {
  public:
   // Call it with each position that a door gets. Its earlier entries stay.
   void add_door(ObjectId door, Vector3 position);
-  // Returns at least the doors within 1 m of the rectangle that the two positions span.
+  // Returns at least the doors that can reach into the rectangle that the two positions span.
   [[nodiscard]] std::set<ObjectId> find_doors(Vector3 first, Vector3 second) const;
 
  private:

@@ -132,13 +132,21 @@ void judge_entry(ActionJudge& judge) {
 
 void judge_attack(ActionJudge& judge) {
   const ObjectId weapon{judge.action.attack().item()};
-  judge.require_remote_target();
+  const bool is_aimed = judge.action.attack().has_aim();
+  const bool has_target = !is_aimed || judge.target_id != ObjectId{};
+  if (has_target && !(judge.target.details->is_present && judge.target.details->is_npc()))
+    judge.require_remote_target();
+  judge.require(!is_aimed || read_vector(judge.action.attack().aim().direction()) != Vector3{},
+                RESULT_MALFORMED, "the aim has no direction");
   require_units(judge, weapon, 1, judge.actor_id);
   const std::uint32_t damage = judge.get_details(weapon).public_state.weapon_damage();
   judge.require(damage > 0, RESULT_WRONG_KIND, "the item is no weapon");
+  const Duration interval = 1ms * judge.get_details(weapon).public_state.attack_interval_ms();
   allow_rate_limit(judge, judge.actor.details->parse_server_state().attack_world_time_us(),
-                   attack_burst_duration);
-  judge.ruling.effects.add_damage(judge.target_id, damage);
+                   interval == 0ms
+                       ? attack_burst_duration
+                       : std::clamp(interval, attack_burst_duration / 2, attack_burst_duration));
+  if (has_target) judge.ruling.effects.add_damage(judge.target_id, damage);
 }
 
 void judge_treatment(ActionJudge& judge) {

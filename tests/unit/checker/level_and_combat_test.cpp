@@ -1,0 +1,65 @@
+#include <gmock/gmock.h>
+
+#include "tests/unit/checker/game_run.h"
+#include "tests/unit/game/action_builders.h"
+
+namespace nimbara::bench {
+namespace {
+
+using game::make_pose;
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// The actor, at [100, 100], takes `step_count` steps of `step`. A wall is 1 m north of it.
+std::vector<std::string> check_steps(const Pose& step, int step_count) {
+  std::vector<level::Triangle> wall;
+  level::append_box_triangles({make_pose(90, 101).position, make_pose(110, 101.1, 3).position},
+                              wall);
+  GameRun run(wall);
+  for (int index = 0; index < step_count; ++index) {
+    run.run_action(distant_id, {}, "dismount {}");
+    const MovementRow row{actor_id, Epoch{2}, index == 0 ? step.position : Vector3{}};
+    run.get_last_batch().mutable_header()->set_type(proto::BATCH_STEP);
+    run.get_last_batch().add_slices()->set_rows(encode_movement({&row, 1}));
+  }
+  return run.list_safety_violations();
+}
+
+TEST(LevelRulesTest, DetectsAStepThroughAWall) {
+  EXPECT_THAT(check_steps(make_pose(0, 0.35), 2), IsEmpty());
+  EXPECT_THAT(check_steps(make_pose(0, 0.35), 3), Contains(HasSubstr("passes through the level")));
+}
+
+TEST(LevelRulesTest, DetectsStepsThatExceedTheSpeedLimitByMoreThanTheJitter) {
+  EXPECT_THAT(check_steps(make_pose(0, -0.8), 5), IsEmpty());
+  EXPECT_THAT(check_steps(make_pose(0, -0.8), 6), Contains(HasSubstr("ahead of its speed limit")));
+}
+
+// The actor's pistol deals 10 within 10 m. The target's owner saves `damage`.
+std::vector<std::string> check_hit(ObjectId target, std::uint32_t damage) {
+  GameRun run;
+  std::uint64_t message_id = 0;
+  for (const proto::Operation& operation :
+       run.run_action(actor_id, target, "attack { item: 10 }").operations())
+    message_id = std::max(message_id, operation.send_message().id());
+  run.run_action(target, {}, "dismount {}");
+  proto::Transaction& transaction = *run.get_last_batch().add_transactions();
+  transaction.set_actor(to_number(target));
+  transaction.add_operations()->mutable_consume_message()->set_id(message_id);
+  proto::PublicState state;
+  state.set_damage(damage);
+  proto::Operation::Update& update = *transaction.add_operations()->mutable_update();
+  update.set_object(to_number(target));
+  update.set_public_state(state.SerializeAsString());
+  return run.list_safety_violations();
+}
+
+TEST(AttackRulesTest, DetectsOtherDamageAndAHitOutOfRange) {
+  EXPECT_THAT(check_hit(neighbor_id, 60), IsEmpty());
+  EXPECT_THAT(check_hit(neighbor_id, 70), Contains(HasSubstr("deals other damage")));
+  EXPECT_THAT(check_hit(distant_id, 10), Contains(HasSubstr("out of its range")));
+}
+
+}  // namespace
+}  // namespace nimbara::bench

@@ -1,0 +1,75 @@
+#include "tools/checker/replay/movement_limits.h"
+
+#include <algorithm>
+
+#include "level/collision_mesh.h"
+#include "level/level_codec.h"
+#include "tools/checker/rules/game_rules.h"
+
+namespace nimbara::bench {
+namespace {
+
+constexpr Vector3 center_offset{0, 0, quanta_per_meter * 4 / 5};
+// A longer step may have curved around a corner.
+constexpr double max_straight_step_length = 0.45 * quanta_per_meter;
+
+}  // namespace
+
+bool MovementLimits::add_definition(const proto::WorldDefinition& definition,
+                                    const proto::Content& content) {
+  for (const proto::Level& level : definition.levels()) {
+    auto& mesh = levels_[InstanceId{level.instance()}][level.collision().hash()];
+    if (mesh != nullptr) continue;
+    mesh = std::make_shared<const level::CollisionMesh>(
+        level::decode_triangles(assets::assemble_asset(level.collision(), chunks_)));
+  }
+  for (const proto::TypeDefinition& type : content.types()) {
+    if (type.kind() != proto::KIND_PLAYER_CHARACTER && type.kind() != proto::KIND_PLAYER_VEHICLE)
+      continue;
+    TypeLimits& limits = types_[type.name()];
+    limits.max_speed_mps = std::max(limits.max_speed_mps, type.max_speed_mm_per_s() / 1'000.0);
+    limits.has_default_speed |= type.max_speed_mm_per_s() == 0;
+    limits.can_fly |= type.can_fly();
+  }
+  return !levels_.empty() || !types_.empty();
+}
+
+const MovementLimits::TypeLimits* MovementLimits::find_type(const SavedDetails& details) const {
+  if (types_.empty()) return nullptr;
+  const auto entry = types_.find(details.has_kind(proto::KIND_PLAYER_CHARACTER)
+                                     ? "character"
+                                     : details.public_state.type_name());
+  return entry == types_.end() ? nullptr : &entry->second;
+}
+
+double MovementLimits::get_max_speed_mps(const SavedDetails& details) const {
+  const double default_speed_mps = get_speed_limit_mps(details);
+  const TypeLimits* type = find_type(details);
+  if (type == nullptr || details.public_state.parent() != 0) return default_speed_mps;
+  return std::max(type->max_speed_mps, type->has_default_speed ? default_speed_mps : 0);
+}
+
+bool MovementLimits::can_fly(const SavedDetails& details) const {
+  const TypeLimits* type = find_type(details);
+  return type != nullptr && type->can_fly;
+}
+
+// The step may also have gone over a ledge: first up, or first across.
+bool MovementLimits::crosses_level(InstanceId instance, Vector3 start, Vector3 end) const {
+  if (get_distance(start, {end.x, end.y, start.z}) > max_straight_step_length) return false;
+  return std::ranges::all_of(levels_.at(instance), [&](const auto& entry) {
+    const auto is_blocked = [&](Vector3 first, Vector3 second) {
+      return entry.second->cast_ray(first + center_offset, second + center_offset).has_value();
+    };
+    const auto is_detour_blocked = [&](Vector3 corner) {
+      return is_blocked(start, corner) || is_blocked(corner, end);
+    };
+    return is_blocked(start, end) && is_detour_blocked({start.x, start.y, end.z}) &&
+           is_detour_blocked({end.x, end.y, start.z}) &&
+           entry.second->cast_ray(start + center_offset, end + center_offset)
+                   .value_or(level::RayHit{})
+                   .fraction > 0;
+  });
+}
+
+}  // namespace nimbara::bench

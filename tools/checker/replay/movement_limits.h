@@ -1,0 +1,43 @@
+// The levels and the types' speed limits of every definition so far. A node may run an earlier
+// definition than the log, so a step violates a limit only if it violates it in all of them.
+#pragma once
+
+#include "assets/asset.h"
+#include "protocol/content.pb.h"
+#include "tools/checker/evidence/timeline.h"
+
+namespace nimbara::level {
+class CollisionMesh;
+}
+
+namespace nimbara::bench {
+
+class MovementLimits {
+ public:
+  void add_chunk(std::string_view bytes) { assets::insert_chunk(bytes, chunks_); }
+  // Returns whether any definition has a level or a limit.
+  bool add_definition(const proto::WorldDefinition& definition, const proto::Content& content);
+
+  [[nodiscard]] bool has_level(InstanceId instance) const { return levels_.contains(instance); }
+  // Without the momentum of a character that has dismounted.
+  [[nodiscard]] double get_max_speed_mps(const SavedDetails& details) const;
+  [[nodiscard]] bool can_fly(const SavedDetails& details) const;
+  // Returns whether the center of a body has passed a triangle in the step between two positions.
+  [[nodiscard]] bool crosses_level(InstanceId instance, Vector3 start, Vector3 end) const;
+
+ private:
+  struct TypeLimits {
+    double max_speed_mps = 0;
+    bool has_default_speed = false;
+    bool can_fly = false;
+  };
+
+  [[nodiscard]] const TypeLimits* find_type(const SavedDetails& details) const;
+
+  assets::ChunkMap chunks_;
+  // By the hash of their asset.
+  std::map<InstanceId, std::map<std::string, std::shared_ptr<const level::CollisionMesh>>> levels_;
+  std::map<std::string, TypeLimits> types_;
+};
+
+}  // namespace nimbara::bench
