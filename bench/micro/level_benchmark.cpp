@@ -61,14 +61,17 @@ void measure_collisions(const level::LoadedLevel& level, const std::vector<Vecto
   });
   for (const double speed_mps : {1.4, 8.0}) {
     print_cpu_time(fmt::format("capsule step at {} m/s", speed_mps), query_count, [&](int index) {
-      std::ignore =
-          physics::step_body(mesh, {positions[index]}, {make_offset(speed_mps / 20, index)}, 50ms);
+      std::ignore = physics::step_body(physics::LocalGeometry(mesh), {positions[index]},
+                                       {make_offset(speed_mps / 20, index)}, 50ms);
     });
   }
   print_cpu_time("pose report at 8 m/s", query_count, [&](int index) {
-    physics::ReportState state = physics::make_report_state(positions[index]);
-    physics::advance_report_state(mesh, 8, 50ms, state);
-    std::ignore = physics::validate_report(mesh, state.position + make_offset(0.4, index), state);
+    const physics::LocalGeometry geometry(mesh);
+    const physics::ReportLimits limits{8, 50ms};
+    physics::ReportState state = physics::make_report_state(geometry, limits, {positions[index]});
+    std::ignore =
+        physics::validate_report(geometry, limits, state.position + make_offset(0.4, index), state);
+    physics::advance_report_state(geometry, limits, {}, state);
   });
 }
 

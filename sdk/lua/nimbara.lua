@@ -48,8 +48,8 @@
 ---@field account string? The account name of a character.
 ---@field is_online boolean Of a character.
 ---@field is_frozen boolean A frozen object stops its group, and a frozen character can't act. Writable.
----@field health integer Of a character.
----@field max_health integer Of a character.
+---@field health integer Of a character or an NPC.
+---@field max_health integer Of a character or an NPC.
 ---@field channels string[] The channels that a character is a member of.
 ---@field zones string[] The zones with a handler that a character is in.
 
@@ -200,6 +200,32 @@ function nimbara.on_message_return(name, handler) end
 ---@param handler fun(object: Object, key: string, is_claimed: boolean)
 function nimbara.on_key_claim(handler) end
 
+---@class Hit
+---@field amount integer
+---@field health integer
+---@field attacker? Object
+---@field target Object
+---@field weapon? Object Only an attack has this field and the later ones.
+---@field weapon_type? string
+---@field is_aimed? boolean
+---@field position? Position The point of impact on the rewound body.
+
+---Runs when an attack hits. The handler may return another amount, or refuse.
+---@param handler fun(target: Object, hit: Hit): number?
+function nimbara.before_damage(handler) end
+
+---Runs after damage has left a character or an NPC without health.
+---@param handler fun(target: Object, hit: Hit)
+function nimbara.on_incapacitation(handler) end
+
+---@class MovementViolation
+---@field reason "too_fast"|"obstructed"|"too_high"
+---@field position Position The reported one.
+
+---Runs at most once per second while a level refuses a player's pose reports.
+---@param handler fun(player: Object, violation: MovementViolation)
+function nimbara.on_movement_violation(handler) end
+
 ---Edits the saved fields of an object whose version is below `version`. Each version needs one.
 ---@param type string
 ---@param version integer
@@ -298,7 +324,7 @@ function nimbara.set_route(npc, speed, waypoints) end
 ---@field distance number From the start of the ray, in metres.
 ---@field normal { x: number, y: number, z: number } Has length 1, and faces the start of the ray.
 
----Returns the first point of the level, of a building or of the plane z = 0 between two positions.
+---Returns the first point of the level, of a building or of the floor between two positions.
 ---Objects, doors included, don't stop the ray. An object's position is at its feet.
 ---@param start Object|Position
 ---@param target Object|Position At most 2,000 m away, in the same instance.
@@ -416,7 +442,7 @@ function nimbara.merge_stacks(source, destination) end
 ---@return boolean
 function nimbara.has_key(holder, lock_name) end
 
----@param character Object
+---@param character Object Or an NPC.
 ---@param amount integer Negative for damage.
 ---@param cause? Object
 function nimbara.change_health(character, amount, cause) end

@@ -3,7 +3,6 @@
 #include <glm/geometric.hpp>
 
 #include "physics/constants.h"
-#include "physics/local_geometry.h"
 
 namespace nimbara::physics {
 namespace {
@@ -13,7 +12,6 @@ constexpr double max_substep_length = 0.4 * body_radius;
 constexpr double max_push_length = 0.8 * body_radius;
 constexpr double push_margin = 2;  // Exceeds the rounding error of a position.
 constexpr int max_push_count = 5;
-constexpr std::int32_t support_radius = body_radius / 2;  // Bridges a crack in the ground.
 
 // Returns the horizontal push that gains `depth` along the unit vector `normal`.
 std::optional<Vector3> find_push(const glm::dvec3& normal, double depth) {
@@ -126,9 +124,8 @@ class BodyMover {
 
 }  // namespace
 
-Body step_body(const level::CollisionMesh& mesh, Body body, const MoveCommand& command,
+Body step_body(const LocalGeometry& geometry, Body body, const MoveCommand& command,
                Duration step_duration) {
-  const LocalGeometry geometry(mesh);
   BodyMover mover(geometry, body.position);
   if (command.is_jump && body.vertical_speed == 0 && mover.is_on_ground())
     body.vertical_speed = to_quanta(jump_speed_mps);
@@ -142,6 +139,19 @@ Body step_body(const level::CollisionMesh& mesh, Body body, const MoveCommand& c
   const bool is_in_flight = mover.move_vertically(
       static_cast<std::int32_t>(std::lround(duration_s * (body.vertical_speed + final_speed) / 2)));
   return {mover.get_position(), is_in_flight ? final_speed : 0};
+}
+
+Vector3 fly_body(const LocalGeometry& geometry, Vector3 position, Vector3 displacement) {
+  BodyMover mover(geometry, position);
+  mover.move_horizontally({displacement.x, displacement.y, 0}, /*follows_ground=*/false);
+  mover.move_vertically(displacement.z);
+  return mover.get_position();
+}
+
+Vector3 walk_body(const LocalGeometry& geometry, Vector3 position, Vector3 displacement) {
+  BodyMover mover(geometry, position);
+  mover.move_horizontally({displacement.x, displacement.y, 0}, /*follows_ground=*/true);
+  return mover.get_position();
 }
 
 }  // namespace nimbara::physics

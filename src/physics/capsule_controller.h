@@ -5,7 +5,7 @@
 #pragma once
 
 #include "core/time.h"
-#include "level/collision_mesh.h"
+#include "physics/local_geometry.h"
 
 namespace nimbara::physics {
 
@@ -23,7 +23,15 @@ struct MoveCommand {
 
 // The body slides along walls and down steep slopes. One that starts inside a surface can leave it.
 // The cost is linear in the distance, so the caller limits the displacement and the duration.
-[[nodiscard]] Body step_body(const level::CollisionMesh& mesh, Body body,
-                             const MoveCommand& command, Duration step_duration);
+[[nodiscard]] Body step_body(const LocalGeometry& geometry, Body body, const MoveCommand& command,
+                             Duration step_duration);
+
+// Returns where a body without gravity ends. It slides along walls too.
+[[nodiscard]] Vector3 fly_body(const LocalGeometry& geometry, Vector3 position,
+                               Vector3 displacement);
+
+// Returns where a body that stands on the ground ends, before any fall. displacement.z is ignored.
+[[nodiscard]] Vector3 walk_body(const LocalGeometry& geometry, Vector3 position,
+                                Vector3 displacement);
 
 }  // namespace nimbara::physics

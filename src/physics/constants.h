@@ -20,6 +20,8 @@ inline constexpr auto body_height =
     static_cast<std::int32_t>(level::agent_height_m * quanta_per_meter);
 inline constexpr Capsule body_capsule{step_height + body_radius, body_height - body_radius,
                                       body_radius};
+// Ground within this distance of its axis carries a body: across a crack, or beyond an edge.
+inline constexpr std::int32_t support_radius = body_radius;
 
 inline constexpr double gravity_mps2 = 9.81;
 inline constexpr double jump_speed_mps = 4.5;  // The apex is 1.03 m high.

@@ -14,8 +14,6 @@ using glm::dvec3;
 constexpr double cache_margin_m = 1.5;
 constexpr double max_bevel_width = 0.25 * quanta_per_meter;
 
-dvec3 to_vector(Vector3 offset) { return {offset.x, offset.y, offset.z}; }
-
 // Returns the shortest vector from the segment between `first` and `second` to the z axis between
 // `low` and `high`.
 dvec3 separate_edge(const dvec3& first, const dvec3& second, double low, double high) {
@@ -53,9 +51,11 @@ void LocalGeometry::cache_triangles(const level::Bounds& box) const {
   if (cached_box_.overlaps({box.min, box.min}) && cached_box_.overlaps({box.max, box.max})) return;
   cached_box_ = box.add_margin(to_quanta(cache_margin_m));
   triangles_.clear();
-  mesh_.visit_triangles(cached_box_, [&](const level::Triangle& triangle) {
+  const auto add_triangle = [&](const level::Triangle& triangle) {
     triangles_.emplace_back(level::Bounds{}, &triangle).first.include_triangle(triangle);
-  });
+  };
+  mesh_.visit_triangles(cached_box_, add_triangle);
+  std::ranges::for_each(obstacles_, add_triangle);
 }
 
 std::optional<level::RayHit> LocalGeometry::cast_ray(Vector3 start, Vector3 end) const {
@@ -73,13 +73,13 @@ std::optional<level::RayHit> LocalGeometry::cast_ray(Vector3 start, Vector3 end)
 
 std::optional<Ground> LocalGeometry::probe_ground(Vector3 feet, std::int32_t max_depth) const {
   static const double min_normal_z = std::cos(glm::radians(double{level::agent_max_slope_degrees}));
-  const Vector3 top{feet.x, feet.y, std::max(feet.z + to_quanta(level::agent_step_height_m), 0)};
-  const Vector3 bottom{feet.x, feet.y, std::max(feet.z - max_depth, 0)};
+  const Vector3 top{feet.x, feet.y, std::max(feet.z + step_height, floor_height_)};
+  const Vector3 bottom{feet.x, feet.y, std::max(feet.z - max_depth, floor_height_)};
   if (const std::optional<level::RayHit> hit = cast_ray(top, bottom)) {
     const auto [x, y, z] = hit->normal;
     return Ground{hit->position.z, {x, y, z}, z >= min_normal_z};
   }
-  if (bottom.z == 0) return Ground{0, {0, 0, 1}, true};
+  if (bottom.z == floor_height_) return Ground{floor_height_, {0, 0, 1}, true};
   return std::nullopt;
 }
 

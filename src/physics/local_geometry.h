@@ -2,6 +2,7 @@
 #pragma once
 
 #include <glm/vec3.hpp>
+#include <span>
 
 #include "level/collision_mesh.h"
 #include "physics/constants.h"
@@ -17,11 +18,14 @@ struct Ground {
 
 class LocalGeometry {
  public:
-  explicit LocalGeometry(const level::CollisionMesh& mesh) : mesh_(mesh) {}
+  // The plane z = floor_height and `obstacles` are solid too. It copies neither set of triangles.
+  explicit LocalGeometry(const level::CollisionMesh& mesh, std::int32_t floor_height = 0,
+                         std::span<const level::Triangle> obstacles = {})
+      : mesh_(mesh), floor_height_(floor_height), obstacles_(obstacles) {}
 
+  [[nodiscard]] std::int32_t get_floor_height() const { return floor_height_; }
   [[nodiscard]] std::optional<level::RayHit> cast_ray(Vector3 start, Vector3 end) const;
-  // Returns the highest surface from a step above `feet` to `max_depth` below them. The plane z = 0
-  // is one.
+  // Returns the highest surface from a step above `feet` to `max_depth` below them.
   [[nodiscard]] std::optional<Ground> find_ground(Vector3 feet, std::int32_t max_depth) const;
   // Like find_ground, but also tries eight points at `radius`, and prefers a walkable surface.
   [[nodiscard]] std::optional<Ground> find_support(Vector3 feet, std::int32_t max_depth,
@@ -35,10 +39,13 @@ class LocalGeometry {
   void cache_triangles(const level::Bounds& box) const;
 
   const level::CollisionMesh& mesh_;
+  std::int32_t floor_height_;
+  std::span<const level::Triangle> obstacles_;
   mutable level::Bounds cached_box_;
   mutable std::vector<std::pair<level::Bounds, const level::Triangle*>> triangles_;
 };
 
+[[nodiscard]] inline glm::dvec3 to_vector(Vector3 offset) { return {offset.x, offset.y, offset.z}; }
 // Rounds to quanta.
 [[nodiscard]] Vector3 to_displacement(const glm::dvec3& vector);
 

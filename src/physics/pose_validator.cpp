@@ -5,41 +5,65 @@
 
 #include "level/navmesh.h"
 #include "physics/constants.h"
-#include "physics/local_geometry.h"
 
 namespace nimbara::physics {
 namespace {
 
 // Reports may arrive this much later than their predecessors did.
 constexpr double max_jitter_s = 0.25;
-constexpr double max_jump_height_m =
-    jump_speed_mps * jump_speed_mps / (2 * gravity_mps2) + level::agent_step_height_m;
 // It fits inside any engine's capsule, also a crouching one, but through no gap below 20 cm.
 constexpr Capsule core_capsule{quanta_per_meter * 6 / 10, quanta_per_meter, 0.1 * quanta_per_meter};
-// An engine's capsule can rest on an edge that is beside its axis, or a stair above the next.
-constexpr std::int32_t support_radius = quanta_per_meter / 4;
+// How far an engine's feet may be above and below the ground that carries them.
 constexpr std::int32_t support_depth = quanta_per_meter * 3 / 10;
+constexpr std::int32_t max_sink_depth = quanta_per_meter / 5;
+// A surface whose normal has a lower z is a wall, which slows no fall.
+constexpr double min_contact_normal_z = 0.15;
 
-void allow_jump(ReportState& state, std::int32_t ground_height) {
-  state.max_height = ground_height + to_quanta(max_jump_height_m);
-  state.fall_speed = -to_quanta(jump_speed_mps + gravity_mps2 * max_jitter_s);
+double get_apex_height_m(double speed_mps) { return speed_mps * speed_mps / (2 * gravity_mps2); }
+
+// An earlier launch that is still faster stays in effect.
+void allow_launch(ReportState& state, std::int32_t ground_height, double speed_mps) {
+  const std::int32_t fall_speed = -to_quanta(speed_mps + gravity_mps2 * max_jitter_s);
+  const std::int32_t max_height =
+      ground_height + step_height + to_quanta(get_apex_height_m(speed_mps));
+  state.max_height =
+      state.fall_speed < fall_speed ? std::max(state.max_height, max_height) : max_height;
+  state.fall_speed = std::min(state.fall_speed, fall_speed);
+}
+
+// Both the reports and the slope must show the climb.
+double get_climb_speed_mps(const Ground& ground, const ReportLimits& limits, Vector3 displacement) {
+  const double length = get_distance({}, {displacement.x, displacement.y, 0});
+  const double slope_rise =
+      -(ground.normal.x * displacement.x + ground.normal.y * displacement.y) / ground.normal.z;
+  return to_meters(std::min({slope_rise, length, 1.0 * displacement.z})) /
+         std::max(to_seconds(limits.step_duration), to_meters(length) / limits.max_speed_mps);
 }
 
 // Returns whether the body's capsule touches something that it would approach by sinking.
 bool is_resting_on_edge(const LocalGeometry& geometry, Vector3 position) {
+  constexpr std::int32_t probe_depth = body_radius / 2;
   const auto measure_clearance = [&](std::int32_t depth) {
     const auto separation = geometry.find_overlap(body_capsule, position - Vector3{0, 0, depth});
     return separation ? glm::length(*separation) : body_capsule.radius;
   };
-  return measure_clearance(body_radius / 2) + 1 < measure_clearance(0);
+  return measure_clearance(probe_depth) + min_contact_normal_z * probe_depth < measure_clearance(0);
 }
 
-// The samples are closer than the core's diameter, so no triangle fits between two.
+// The samples are closer than the core's diameter, so no triangle fits between two. A core that a
+// teleport or a door has put into a surface may leave it on the side of its center.
 bool is_segment_free(const LocalGeometry& geometry, Vector3 start, Vector3 end) {
+  const Vector3 center{0, 0, (core_capsule.lower_height + core_capsule.upper_height) / 2};
+  bool is_leaving = geometry.find_overlap(core_capsule, start).has_value();
+  if (is_leaving &&
+      geometry.cast_ray(end + center, start + center).value_or(level::RayHit{1}).fraction < 1)
+    return false;
   const double sample_count = std::ceil(get_distance(start, end) / core_capsule.radius);
   for (int index = 1; index <= sample_count; ++index) {
     const Vector3 sample = level::interpolate_position(start, end, index / sample_count);
-    if (geometry.find_overlap(core_capsule, sample)) return false;
+    const bool has_overlap = geometry.find_overlap(core_capsule, sample).has_value();
+    if (has_overlap && !is_leaving) return false;
+    is_leaving = has_overlap;
   }
   return true;
 }
@@ -52,52 +76,108 @@ bool has_free_passage(const LocalGeometry& geometry, Vector3 start, Vector3 end)
          (is_segment_free(geometry, start, corner) && is_segment_free(geometry, corner, end));
 }
 
+Violation check_passage(const LocalGeometry& geometry, Vector3 start, std::int32_t max_height,
+                        Vector3 end) {
+  if (end.z > max_height) return Violation::too_high;
+  return has_free_passage(geometry, start, end) ? Violation::none : Violation::obstructed;
+}
+
+std::optional<Ground> find_walkable_support(const LocalGeometry& geometry, Vector3 position) {
+  const auto ground = geometry.find_support(position, support_depth, support_radius);
+  return ground && ground->is_walkable ? ground : std::nullopt;
+}
+
+// After late reports, the straight line may cut a crest, or stairs may exceed the height limit.
+// Sets that limit and returns true if a walk along the ground reaches `position`.
+bool try_walk(const LocalGeometry& geometry, Vector3 position, ReportState& state) {
+  const auto start_ground = find_walkable_support(geometry, state.position);
+  if (!start_ground) return false;
+  ReportState walked = state;
+  walked.position = walk_body(geometry, {state.position.x, state.position.y, start_ground->height},
+                              position - state.position);
+  const auto ground = find_walkable_support(geometry, walked.position);
+  if (!ground ||
+      get_distance(walked.position, {position.x, position.y, walked.position.z}) > 2 * body_radius)
+    return false;
+  allow_launch(walked, ground->height, jump_speed_mps);
+  if (check_passage(geometry, walked.position, walked.max_height, position) != Violation::none)
+    return false;
+  state = walked;
+  return true;
+}
+
 }  // namespace
 
-ReportState make_report_state(Vector3 position) {
-  ReportState state{position};
-  allow_jump(state, position.z);
+std::int32_t ReportLimits::get_max_allowance() const {
+  return to_quanta(max_speed_mps * (to_seconds(step_duration) + max_jitter_s));
+}
+
+ReportState make_report_state(const LocalGeometry& geometry, const ReportLimits& limits,
+                              const Body& body) {
+  const double apex_height_m = get_apex_height_m(to_meters(std::max(body.vertical_speed, 0)));
+  ReportState state{body.position, limits.get_max_allowance(),
+                    body.position.z + to_quanta(apex_height_m), -body.vertical_speed};
+  // A client learns only later that the server has placed it in the air.
+  if (body.vertical_speed == 0) state.fall_speed = -to_quanta(2 * gravity_mps2 * max_jitter_s);
+  if (const auto ground = find_walkable_support(geometry, body.position))
+    allow_launch(state, ground->height, jump_speed_mps);
   return state;
 }
 
-void advance_report_state(const level::CollisionMesh& mesh, double max_speed_mps,
-                          Duration step_duration, ReportState& state) {
-  const double duration_s = to_seconds(step_duration);
+Violation validate_report(const LocalGeometry& geometry, const ReportLimits& limits,
+                          Vector3 position, ReportState& state) {
+  const Vector3 offset = position - state.position;
+  const double distance =
+      get_distance({}, {offset.x, offset.y, limits.can_fly ? std::max(offset.z, 0) : 0});
+  if (position.z < geometry.get_floor_height()) return Violation::obstructed;
+  if (distance > state.distance_allowance ||
+      -offset.z > ReportLimits{max_fall_speed_mps, limits.step_duration}.get_max_allowance()) {
+    return Violation::too_fast;
+  }
+  if (geometry.cast_ray(position + Vector3{0, 0, step_height},
+                        position + Vector3{0, 0, max_sink_depth}))
+    return Violation::obstructed;
+  const Violation violation = check_passage(
+      geometry, state.position, limits.can_fly ? position.z : state.max_height, position);
+  if (violation != Violation::none && !try_walk(geometry, position, state)) return violation;
+  state.position = position;
+  state.distance_allowance -= static_cast<std::int32_t>(distance);
+  return Violation::none;
+}
+
+void advance_report_state(const LocalGeometry& geometry, const ReportLimits& limits,
+                          Vector3 vehicle_displacement, ReportState& state) {
+  const double duration_s = to_seconds(limits.step_duration);
   // The additional quanta cover the rounding of reported positions.
   state.distance_allowance =
-      std::min(state.distance_allowance + to_quanta(max_speed_mps * duration_s) + 2,
-               to_quanta(max_speed_mps * (duration_s + max_jitter_s)));
-  const LocalGeometry geometry(mesh);
+      std::min(state.distance_allowance + to_quanta(limits.max_speed_mps * duration_s) + 2,
+               limits.get_max_allowance());
+  if (limits.can_fly) {
+    state.max_height = state.position.z;
+    state.fall_speed = 0;
+    return;
+  }
+  const std::int32_t fall_speed = state.fall_speed;
+  state.fall_speed =
+      std::min(fall_speed + to_quanta(gravity_mps2 * duration_s), to_quanta(max_fall_speed_mps));
   const auto ground = geometry.find_support(state.position, support_depth, support_radius);
-  if (ground && ground->is_walkable) return allow_jump(state, ground->height);
-  if (ground || is_resting_on_edge(geometry, state.position)) {
+  if (ground && ground->is_walkable) {
+    return allow_launch(
+        state, ground->height,
+        std::max(jump_speed_mps, get_climb_speed_mps(*ground, limits, vehicle_displacement)));
+  }
+  if ((ground && ground->normal.z > min_contact_normal_z) ||
+      is_resting_on_edge(geometry, state.position)) {
     // Such a contact may slow a fall, but is no base for a jump.
     state.fall_speed = std::min(state.fall_speed, -to_quanta(gravity_mps2 * max_jitter_s));
     return;
   }
-  state.max_height -= static_cast<std::int32_t>(std::max(state.fall_speed, 0) * duration_s);
+  state.max_height -= static_cast<std::int32_t>(std::max(fall_speed, 0) * duration_s);
   // The limit lands as a body would, so a late report of the landing is still valid.
   if (const std::int32_t depth = state.position.z - state.max_height; depth > -support_depth) {
     if (const auto landing = geometry.find_ground(state.position, depth + support_depth))
       state.max_height = std::max(state.max_height, landing->height + support_depth);
   }
-  state.fall_speed = std::min(state.fall_speed + to_quanta(gravity_mps2 * duration_s),
-                              to_quanta(max_fall_speed_mps));
-}
-
-Violation validate_report(const level::CollisionMesh& mesh, Vector3 position, ReportState& state) {
-  const double distance = get_distance(state.position, {position.x, position.y, state.position.z});
-  if (position.z < 0) return Violation::obstructed;
-  if (distance > state.distance_allowance ||
-      state.position.z - position.z > to_quanta(max_fall_speed_mps * max_jitter_s)) {
-    return Violation::too_fast;
-  }
-  if (position.z > state.max_height) return Violation::too_high;
-  if (!has_free_passage(LocalGeometry(mesh), state.position, position))
-    return Violation::obstructed;
-  state.position = position;
-  state.distance_allowance -= static_cast<std::int32_t>(distance);
-  return Violation::none;
 }
 
 }  // namespace nimbara::physics

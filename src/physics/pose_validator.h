@@ -1,15 +1,24 @@
-// Decides whether a walking body can have reached a position that a game's own physics reports.
+// Decides whether a body can have reached a position that a game's own physics reports.
 //
 // It simulates nothing, since no two physics engines agree. It tracks limits that every honest
 // engine keeps: a distance per time, a free passage, and a height that sinks in the air.
 #pragma once
 
 #include "core/time.h"
-#include "level/collision_mesh.h"
+#include "physics/capsule_controller.h"
 
 namespace nimbara::physics {
 
 enum class Violation : std::uint8_t { none, too_fast, obstructed, too_high };
+
+struct ReportLimits {
+  double max_speed_mps = 0;  // Horizontal. With can_fly it includes the climb.
+  Duration step_duration{};
+  bool can_fly = false;
+
+  // Returns the distance of one step and of the tolerated jitter, in quanta.
+  [[nodiscard]] std::int32_t get_max_allowance() const;
+};
 
 // Everything that decides the next verdict. Lengths are in quanta.
 struct ReportState {
@@ -22,17 +31,19 @@ struct ReportState {
   bool operator==(const ReportState&) const = default;
 };
 
-// Returns the state of a body that stands at `position`, as after a login or a teleport.
-[[nodiscard]] ReportState make_report_state(Vector3 position);
-
-// Call it once for each step, whether or not a report has arrived. If max_height sinks below the
-// position, the body hovers, and the caller must move it by step_body.
-void advance_report_state(const level::CollisionMesh& mesh, double max_speed_mps,
-                          Duration step_duration, ReportState& state);
+// Returns the state of a body that the server has placed or moved so far.
+[[nodiscard]] ReportState make_report_state(const LocalGeometry& geometry,
+                                            const ReportLimits& limits, const Body& body);
 
 // Adopts `position` unless it is a violation, which leaves `state` unchanged. Call it at most once
 // for each step.
-[[nodiscard]] Violation validate_report(const level::CollisionMesh& mesh, Vector3 position,
-                                        ReportState& state);
+[[nodiscard]] Violation validate_report(const LocalGeometry& geometry, const ReportLimits& limits,
+                                        Vector3 position, ReportState& state);
+
+// Call it at the end of each step, whether or not a report has arrived. `vehicle_displacement` is
+// that of the step if the body can jump off a ramp, and otherwise 0. If max_height sinks below the
+// position, the body hovers, and the caller must move it by step_body.
+void advance_report_state(const LocalGeometry& geometry, const ReportLimits& limits,
+                          Vector3 vehicle_displacement, ReportState& state);
 
 }  // namespace nimbara::physics

@@ -172,6 +172,8 @@ std::optional<PlannedChange> make_change(const World& world, const proto::WorldD
   plan.has_remaining_placements = batches.size() > 1;
   if (!plan.created_keys.empty()) check_new_placement(plan.created_keys.front(), world, digests);
   proto::Content content = world.content;
+  content.set_max_door_width_mm(
+      std::max(content.max_door_width_mm(), current_content.max_door_width_mm()));
   if (plan.has_remaining_placements) content.set_final_version(current.version() + batches.size());
   for (const auto& [key, digest] : digests) {
     content.add_placement_keys(key);

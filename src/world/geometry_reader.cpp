@@ -48,6 +48,8 @@ void GeometryReader::add_instance(const std::string& name, std::uint32_t id) {
   instance_ids_.push_back(id);
 }
 
+void GeometryReader::allow_negative_heights() { min_height_ = -to_quanta(game::max_altitude_m); }
+
 std::uint32_t GeometryReader::read_instance(Section& section) const {
   return instance_ids_[section.read_choice("instance", "instance", instance_names_).value_or(0)];
 }
@@ -116,11 +118,11 @@ std::optional<proto::Vector3> GeometryReader::parse_position(Section& section, s
   }
   const Vector3 position{coordinates[0], coordinates[1],
                          coordinates.size() == 3 ? coordinates[2] : 0};
-  if (bounds_ && game::clamp_position(*bounds_, position) != position) {
+  if (bounds_ && game::clamp_position(*bounds_, min_height_, position) != position) {
     section.report(key,
-                   fmt::format("[{:g}, {:g}, {:g}] is outside {} or the altitudes 0 to {}",
+                   fmt::format("[{:g}, {:g}, {:g}] is outside {} or the altitudes {:g} to {}",
                                to_meters(position.x), to_meters(position.y), to_meters(position.z),
-                               describe_bounds(), game::max_altitude_m));
+                               describe_bounds(), to_meters(min_height_), game::max_altitude_m));
     return std::nullopt;
   }
   return to_proto(position);

@@ -13,6 +13,8 @@ class GeometryReader {
   // Until `bounds_m` is read, every coordinate is in bounds.
   void read_bounds(Section& section, proto::WorldDefinition& definition);
   void add_instance(const std::string& name, std::uint32_t id);
+  // From then on, positions may be below z = 0.
+  void allow_negative_heights();
   // From then on, read_outdoor_pose reports positions inside buildings.
   void set_buildings(const proto::WorldDefinition& definition) { terrain_.emplace(definition); }
 
@@ -32,6 +34,7 @@ class GeometryReader {
   [[nodiscard]] std::string describe_bounds() const;
 
   std::optional<Rectangle> bounds_;
+  std::int32_t min_height_ = 0;
   std::vector<std::string> instance_names_{"city"};
   std::vector<std::uint32_t> instance_ids_{0};
   std::optional<game::Terrain> terrain_;

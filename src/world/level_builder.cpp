@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "game/transaction/constants.h"
 #include "level/level_codec.h"
 #include "protocol/codec/conversions.h"
 #include "world/mistake.h"
@@ -80,6 +81,8 @@ assets::ChunkMap LevelBuilder::add_levels(World& world,
     level.set_instance(instance);
     *level.mutable_model() = imported.model;
     *level.mutable_collision() = imported.collision;
+    level.set_floor_height(
+        std::clamp(imported.collision_bounds.min.z, -to_quanta(game::max_altitude_m), 0));
     chunks.insert(imported.chunks.begin(), imported.chunks.end());
     if (!reference.has_navmesh) continue;
 

@@ -17,6 +17,7 @@ namespace {
 constexpr std::int64_t max_stack_size = 1'000'000'000;
 constexpr std::int64_t max_health = 1'000'000;
 constexpr double max_weapon_range_m = 1'000;
+constexpr std::int64_t min_attack_interval_ms = 50;
 constexpr std::size_t max_placement_byte_count = 4U << 20U;
 constexpr std::string_view record_kind_name = "record";
 constexpr int first_placed_kind = proto::KIND_NPC_PEDESTRIAN;
@@ -57,6 +58,18 @@ void read_item_properties(Section& section, proto::PublicState& state) {
   if (const auto range_m = section.read_number("weapon_range_m", {0, max_weapon_range_m})) {
     state.set_weapon_range_mm(to_thousandths(*range_m));
   }
+  state.set_attack_interval_ms(
+      section
+          .read_integer("attack_interval_ms",
+                        {min_attack_interval_ms, game::max_attack_interval / 1ms})
+          .value_or(state.attack_interval_ms()));
+}
+
+void read_movement_limits(Section& section, proto::TypeDefinition& type) {
+  constexpr Range<double> speed_range{0.1, game::max_driving_speed_mm_per_s / 1'000.0};
+  type.set_max_speed_mm_per_s(
+      to_thousandths(section.read_number("max_speed_mps", speed_range).value_or(0)));
+  type.set_can_fly(section.read_boolean("can_fly").value_or(false));
 }
 
 }  // namespace
@@ -94,6 +107,8 @@ proto::TypeDefinition ObjectReader::read_type(TypeSections& sections) {
     type.set_max_stack_size(
         section.read_integer("max_stack_size", {1, max_stack_size}).value_or(1));
   }
+  if (is_any_of(type.kind(), {proto::KIND_PLAYER_CHARACTER, proto::KIND_PLAYER_VEHICLE}))
+    read_movement_limits(section, type);
   read_properties(section, type.kind(), *type.mutable_public_state());
   for (Section& part : sections) read_field_definitions(part, type);
   for (Section& part : sections) {
@@ -140,7 +155,7 @@ Placement ObjectReader::read_placement(Section& section) {
   return placement;
 }
 
-proto::ObjectData ObjectReader::read_new_character(Section& section) const {
+proto::ObjectData ObjectReader::read_new_character(Section& section) {
   proto::TypeDefinition plain_type;
   plain_type.set_kind(proto::KIND_PLAYER_CHARACTER);
   plain_type.set_version(1);
@@ -158,8 +173,7 @@ const proto::TypeDefinition* ObjectReader::find_type(Section& section) const {
   return nullptr;
 }
 
-void ObjectReader::read_properties(Section& section, proto::Kind kind,
-                                   proto::PublicState& state) const {
+void ObjectReader::read_properties(Section& section, proto::Kind kind, proto::PublicState& state) {
   state.set_name(section.read_text("name", game::max_name_byte_count).value_or(state.name()));
   const bool is_portal = is_any_of(kind, {proto::KIND_DOOR, proto::KIND_PROP});
   const bool has_lock =
@@ -176,11 +190,15 @@ void ObjectReader::read_properties(Section& section, proto::Kind kind,
   }
   if (kind == proto::KIND_DOOR) {
     state.set_is_open(section.read_boolean("is_open").value_or(state.is_open()));
+    if (const auto width_m =
+            section.read_number("width_m", {game::door_width_m, game::max_door_width_m}))
+      state.set_door_width_mm(to_thousandths(*width_m));
+    max_door_width_mm_ = std::max(max_door_width_mm_, state.door_width_mm());
   } else if (kind == proto::KIND_PLAYER_VEHICLE) {
     state.set_seat_count(
         section.read_integer("seat_count", {1, game::max_seat_count})
             .value_or(state.seat_count() != 0 ? state.seat_count() : game::default_seat_count));
-  } else if (kind == proto::KIND_PLAYER_CHARACTER) {
+  } else if (kind == proto::KIND_PLAYER_CHARACTER || game::is_npc(kind)) {
     state.set_max_health(
         section.read_integer("max_health", {1, max_health}).value_or(state.max_health()));
   } else if (kind == proto::KIND_ITEM) {
@@ -211,7 +229,7 @@ void ObjectReader::read_route(Section& section, const proto::Object& npc,
 }
 
 void ObjectReader::read_state(Section& section, const proto::TypeDefinition& type,
-                              proto::Object& object) const {
+                              proto::Object& object) {
   StateSections state{.public_state = type.public_state()};
   state.public_state.set_type_name(type.name());
   read_properties(section, type.kind(), state.public_state);

@@ -62,12 +62,12 @@ std::optional<LevelReference> read_level(Section& parent) {
 }
 
 void read_height_range(Section& section, proto::Zone& zone) {
-  constexpr Range<double> range{0, game::max_altitude_m};
+  constexpr Range<double> range{-game::max_altitude_m, game::max_altitude_m};
   if (const auto min_z_m = section.read_number("min_z_m", range))
     zone.set_min_z(to_quanta(*min_z_m));
   if (const auto max_z_m = section.read_number("max_z_m", range))
     zone.set_max_z(to_quanta(*max_z_m));
-  if (zone.has_max_z() && zone.max_z() <= zone.min_z())
+  if (zone.has_min_z() && zone.has_max_z() && zone.max_z() <= zone.min_z())
     section.report("max_z_m", "expected a value above min_z_m");
 }
 
@@ -137,6 +137,9 @@ class WorldParser {
         root.read_number("interaction_radius_m", {0.1, 100}).value_or(10));
     definition.set_flight_ceiling_m(
         root.read_number("flight_ceiling_m", {0, game::max_altitude_m}).value_or(0));
+    if (const auto rewind_ms =
+            root.read_integer("max_rewind_ms", {0, game::max_rewind_duration / 1ms}))
+      world_.content.set_max_rewind_ms(*rewind_ms);
     world_.content.set_is_allowlist_required(
         root.read_boolean("is_allowlist_required").value_or(false));
     visit_settings("view", [&](Section& view) { read_view(view, *definition.mutable_view()); });
@@ -178,6 +181,7 @@ class WorldParser {
   }
 
   void read_geometry() {
+    if (!world_.levels.empty()) geometry_.allow_negative_heights();
     for (Section& root : roots_) {
       root.visit_array("buildings", [&](Section& section) { read_building(section); });
     }
@@ -221,6 +225,7 @@ class WorldParser {
       if (object_count <= max_placed_object_count) return;
       section.report("", fmt::format("the placements exceed {} objects", max_placed_object_count));
     });
+    world_.content.set_max_door_width_mm(reader.get_max_door_width_mm());
   }
 
   void read_former_key(Section& section, Placement& placement) {

@@ -29,7 +29,7 @@ constexpr const char* world_text = R"(
   bounds_m = [0, 0, 256, 256]
   spawn_points = [{ position_m = [10, 10] }]
   level.file = 'city.glb'
-  zones.first_deck = { area_m = [168, 40, 216, 72], min_z_m = 3, max_z_m = 6 }
+  zones.first_deck = { area_m = [168, 40, 216, 72], min_z_m = 3, max_z_m = 4.5 }
   types.character.fields.entry_count.type = 'integer'
   types.pistol = { kind = 'item', weapon_damage = 10, weapon_range_m = 50 }
   [placements]
@@ -394,10 +394,8 @@ TEST_P(LevelTest, FloorBlocksReachInspectionAndAttacksAndSeparatesZones) {
   run.teleport_player(1, 195, 50, 3.5);
   EXPECT_EQ(attack_victim(), 10U);
 
-  // A vertical move enters the zone too.
-  run.teleport_player(0, 191, 50, 6.5);
-  const SimulatedCity::Player& player = run.city.players[0];
-  player.host->post([&] { player.get_process().send_move({0, 0, -1'000}); });
+  // A fall enters the zone too.
+  run.teleport_player(0, 191, 50, 4.8);
   run.run_for(1s);
   EXPECT_EQ(count_zone_entries(), 2);
 }

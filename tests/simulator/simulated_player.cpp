@@ -16,6 +16,13 @@ void SimulatedPlayer::send_move(Vector3 velocity_mm_per_s) {
   recorder_.record_move({client_->send_move(velocity_mm_per_s, 0), now, now, velocity_mm_per_s});
 }
 
+std::uint64_t SimulatedPlayer::report_pose(const Pose& pose) {
+  const Instant now = environment_.get_time();
+  const std::uint64_t sequence = client_->report_pose(pose);
+  recorder_.record_move({sequence, now, now, {}});
+  return sequence;
+}
+
 std::uint64_t SimulatedPlayer::send_action(const proto::Action& action) {
   const std::uint64_t sequence = client_->send_action(action);
   const Instant now = environment_.get_time();

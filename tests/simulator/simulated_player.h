@@ -17,6 +17,8 @@ class SimulatedPlayer final : public Process, private ClientObserver {
   SimulatedPlayer(Environment& environment, ObjectId character, ClientOptions options);
 
   void send_move(Vector3 velocity_mm_per_s);
+  // Returns the move's sequence.
+  std::uint64_t report_pose(const Pose& pose);
   // Returns the action's sequence.
   std::uint64_t send_action(const proto::Action& action);
   void inspect(ObjectId holder) { client_->inspect(holder); }

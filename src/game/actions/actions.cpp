@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "game/actions/chat.h"
+#include "game/actions/combat.h"
 #include "game/actions/coupling.h"
 #include "game/actions/doors.h"
 #include "game/actions/health.h"
@@ -60,6 +61,11 @@ Signature get_signature(const Action& action) {
               Reach::remote,
               {}};
     case Action::kAttack:
+      if (action.target() == 0 && action.attack().has_aim())
+        return {TargetUse::none, Reach::remote, {}};
+      return {TargetUse::required,
+              Reach::remote,
+              {proto::KIND_PLAYER_CHARACTER, proto::KIND_NPC_PEDESTRIAN, proto::KIND_NPC_VEHICLE}};
     case Action::kRemotePay:
     case Action::kRemoteGive:
       return {TargetUse::required, Reach::remote, {proto::KIND_PLAYER_CHARACTER}};
@@ -139,7 +145,7 @@ void run_remote_rule(Transaction& transaction, const ParsedAction& parsed) {
     case Action::kRemoteGive:
       return send_item(transaction, target, action.remote_give());
     case Action::kAttack:
-      return attack_character(transaction, target, ObjectId{action.attack().item()});
+      return send_attack(transaction, target, action.attack());
     case Action::kStaff:
       return issue_command(transaction, action.staff(), target, kind);
     default:

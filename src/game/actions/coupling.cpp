@@ -7,6 +7,7 @@
 #include "game/actions/loans.h"
 #include "game/space/motion.h"
 #include "game/space/speed.h"
+#include "game/space/terrain.h"
 #include "game/transaction/objects.h"
 
 namespace nimbara::game {
@@ -135,6 +136,12 @@ void grapple(Transaction& transaction, const Object& target) {
     detach_object(transaction, target);
   }
   couple_objects(transaction, transaction.get_object(target.id), actor);
+  // A level stops only the steering root, so an offset would take the target through a wall.
+  if (find_level_definition(transaction.get_definition(), actor.pose.instance) == nullptr) return;
+  for (const ObjectId id : store.collect_group(transaction.get_actor())) {
+    if (store.get(id).pose.position != actor.pose.position)
+      reposition_root(transaction, id, actor.pose);
+  }
 }
 
 void release(Transaction& transaction) {

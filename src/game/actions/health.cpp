@@ -6,7 +6,6 @@
 #include "game/actions/privileged_actions.h"
 #include "game/items/stacks.h"
 #include "game/space/motion.h"
-#include "game/space/reach.h"
 #include "game/transaction/events.h"
 #include "game/transaction/objects.h"
 #include "game/transaction/rate_limit.h"
@@ -23,10 +22,19 @@ void start_respawn_delay(Transaction& transaction, const Object& character) {
 
 }  // namespace
 
-bool is_in_weapon_range(const Object& target, const proto::MessagePayload::HealthChange& change) {
-  const Pose origin = from_proto(change.origin());
-  return target.layers != 0 && target.pose.instance == origin.instance &&
-         1000 * to_meters(get_distance(origin.position, target.pose.position)) <= change.range_mm();
+bool has_health(proto::Kind kind) { return kind == proto::KIND_PLAYER_CHARACTER || is_npc(kind); }
+
+proto::Value describe_damage(const Object& target, std::int64_t amount, ObjectId attacker,
+                             const proto::Value& hit) {
+  proto::Value damage =
+      make_table_value({{"amount", make_integer_value(amount)},
+                        {"attacker", make_object_value(attacker)},
+                        {"health", make_integer_value(get_health(get_public_state(*target.data)))},
+                        {"target", make_object_value(target.id)}});
+  auto& fields = *damage.mutable_table()->mutable_fields();
+  fields.MergeFrom(hit.table().fields());
+  std::ranges::sort(fields, {}, &proto::Field::name);
+  return damage;
 }
 
 std::uint32_t get_max_health(const proto::PublicState& state) {
@@ -43,9 +51,9 @@ proto::ResultCode find_restraint(const proto::PublicState& state) {
 }
 
 void change_health(Transaction& transaction, ObjectId character, std::int64_t amount,
-                   ObjectId cause) {
+                   ObjectId cause, const proto::Value& hit) {
   const Object object = transaction.get_object(character);
-  require(get_kind(object) == proto::KIND_PLAYER_CHARACTER, proto::RESULT_WRONG_KIND);
+  require(has_health(get_kind(object)), proto::RESULT_WRONG_KIND);
   proto::PublicState state = get_public_state(*object.data);
   const std::int64_t max_health = get_max_health(state);
   const std::int64_t old_health = get_health(state);
@@ -53,46 +61,18 @@ void change_health(Transaction& transaction, ObjectId character, std::int64_t am
   if (health == old_health) return;
   state.set_damage(static_cast<std::uint32_t>(max_health - health));
   transaction.set_state(character, state);
-  if (health == 0) start_respawn_delay(transaction, object);
+  if (health == 0 && !is_npc(get_kind(object))) start_respawn_delay(transaction, object);
   if (health > old_health) return;
-  transaction.emit_event(make_event("damage", {{"amount", make_integer_value(old_health - health)},
-                                               {"attacker", make_object_value(cause)},
-                                               {"health", make_integer_value(health)},
-                                               {"target", make_object_value(character)}}));
+  proto::Event event;
+  event.set_name(damage_event_name);
+  event.set_payload(
+      describe_damage(transaction.get_object(character), old_health - health, cause, hit)
+          .SerializeAsString());
+  transaction.emit_event(std::move(event));
 }
 
 void restore_health(Transaction& transaction, ObjectId character) {
   change_health(transaction, character, std::numeric_limits<std::int64_t>::max(), character);
-}
-
-void receive_health_change(Transaction& transaction, ObjectId sender,
-                           const proto::MessagePayload::HealthChange& change) {
-  const Object target = transaction.get_actor();
-  require(!change.has_origin() || is_in_weapon_range(target, change), proto::RESULT_OUT_OF_RANGE);
-  if (change.has_origin()) require_line_of_sight(transaction, from_proto(change.origin()), target);
-  change_health(transaction, target.id, change.amount(), sender);
-}
-
-void attack_character(Transaction& transaction, ObjectId target, ObjectId weapon) {
-  const Object actor = transaction.get_actor();
-  require_units(transaction, weapon, 1, actor.id);
-  const proto::PublicState weapon_state = get_public_state(*transaction.get_object(weapon).data);
-  require(weapon_state.weapon_damage() > 0, proto::RESULT_WRONG_KIND);
-  proto::ServerState state = get_server_state(*actor.data);
-  state.set_attack_world_time_us(
-      consume_rate(transaction, state.attack_world_time_us(), attack_interval, attack_burst_count));
-  transaction.set_state(actor.id, state);
-
-  proto::MessagePayload payload;
-  proto::MessagePayload::HealthChange& change = *payload.mutable_health_change();
-  change.set_amount(-std::int64_t{weapon_state.weapon_damage()});
-  *change.mutable_origin() = to_proto(actor.pose);
-  const double default_range_mm =
-      std::clamp(1000 * transaction.get_definition().interaction_radius_m(), 0.0, 1e9);
-  change.set_range_mm(weapon_state.weapon_range_mm() != 0
-                          ? weapon_state.weapon_range_mm()
-                          : static_cast<std::uint32_t>(default_range_mm));
-  transaction.send_message(actor.id, target, 0, {}, payload);
 }
 
 void treat_character(Transaction& transaction, const Object& target, ObjectId item) {

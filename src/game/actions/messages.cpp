@@ -1,5 +1,6 @@
 #include "game/actions/messages.h"
 
+#include "game/actions/combat.h"
 #include "game/actions/health.h"
 #include "game/actions/staff.h"
 #include "game/transaction/objects.h"
@@ -8,9 +9,10 @@ namespace nimbara::game {
 namespace {
 
 void apply_payload(Transaction& transaction, const proto::Message& message,
-                   const proto::MessagePayload& payload) {
+                   const proto::MessagePayload& payload, std::span<const Vector3> path) {
   // The sender of a gift or an attack may not have learned the target's kind.
   require(message.is_returned() || payload.has_staff() || payload.has_script() ||
+              (payload.has_health_change() && has_health(get_kind(transaction.get_actor()))) ||
               get_kind(transaction.get_actor()) == proto::KIND_PLAYER_CHARACTER,
           proto::RESULT_WRONG_KIND);
   if (payload.has_staff() && message.is_returned()) {
@@ -20,20 +22,22 @@ void apply_payload(Transaction& transaction, const proto::Message& message,
   } else if (payload.has_staff()) {
     execute_command(transaction, payload.staff());
   } else if (payload.has_health_change() && !message.is_returned()) {
-    receive_health_change(transaction, ObjectId{message.sender()}, payload.health_change());
+    change_health(transaction, transaction.get_actor_id(), payload.health_change().amount(),
+                  ObjectId{message.sender()},
+                  require_hit(transaction, payload.health_change(), path));
   }
 }
 
 }  // namespace
 
-void receive_message(Transaction& transaction, MessageId id) {
+void receive_message(Transaction& transaction, MessageId id, std::span<const Vector3> path) {
   const std::shared_ptr<const proto::Message> message =
       transaction.get_store().get_messages().at(id);
   proto::MessagePayload payload;
   if (!payload.ParseFromString(message->payload())) payload.Clear();
   const proto::ResultCode code = transaction.attempt([&] {
     transaction.consume_message(id, /*is_refused=*/false);
-    apply_payload(transaction, *message, payload);
+    apply_payload(transaction, *message, payload, path);
   });
   transaction.get_record().set_result(code);
   if (code == proto::RESULT_OK) return;

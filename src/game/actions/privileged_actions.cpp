@@ -17,7 +17,8 @@ namespace {
 using CreateObject = proto::Action::CreateObject;
 
 // Returns the route without unknown fields.
-proto::Route validate_route(const Transaction& transaction, proto::Kind kind, proto::Route route) {
+proto::Route validate_route(const Transaction& transaction, proto::Kind kind, InstanceId instance,
+                            proto::Route route) {
   require(is_npc(kind), proto::RESULT_WRONG_KIND);
   const std::uint32_t max_speed =
       kind == proto::KIND_NPC_VEHICLE ? max_driving_speed_mm_per_s : max_walking_speed_mm_per_s;
@@ -27,7 +28,7 @@ proto::Route validate_route(const Transaction& transaction, proto::Kind kind, pr
                        "a route exceeds the limit of {} mm/s, {} degrees of weave or {} waypoints",
                        max_speed, max_weave_degrees, max_waypoint_count);
   for (const proto::Vector3& waypoint : route.waypoints()) {
-    require_in_bounds(transaction, from_proto(waypoint));
+    require_in_bounds(transaction, {instance, from_proto(waypoint)});
   }
   route.DiscardUnknownFields();
   return route;
@@ -47,9 +48,15 @@ proto::PublicState make_public_state(const Transaction& transaction, const Creat
                            state.lock_name().size() <= max_name_byte_count,
                        "an object exceeds the limit of {} seats, or of {} bytes for a name",
                        max_seat_count, max_name_byte_count);
+  require_within_limit(
+      state.door_width_mm() <= transaction.get_content().get_message().max_door_width_mm() &&
+          1ms * state.attack_interval_ms() <= max_attack_interval,
+      "door_width_mm {} exceeds the widest door of the world's files, or attack_interval_ms {} "
+      "exceeds {}",
+      state.door_width_mm(), state.attack_interval_ms(), max_attack_interval / 1ms);
   require_valid_amount(state.price());
   if (state.has_destination()) {
-    require_in_bounds(transaction, from_proto(state.destination().position()));
+    require_in_bounds(transaction, from_proto(state.destination()));
     require_instance(transaction, InstanceId{state.destination().instance()},
                      transaction.get_actor_id());
   }
@@ -80,17 +87,20 @@ proto::Object make_new_root(const Transaction& transaction, const CreateObject& 
   if (!has_position(kind)) return make_account(ObjectId{}, kind);
   Pose pose = from_proto(request.pose());
   pose.velocity = {};
-  require_in_bounds(transaction, pose.position);
+  require_in_bounds(transaction, pose);
   require_instance(transaction, pose.instance, transaction.get_actor_id());
   if (!request.has_route()) return make_root(kind, ObjectId{}, pose);
-  return make_npc(kind, ObjectId{}, pose, validate_route(transaction, kind, request.route()));
+  return make_npc(kind, ObjectId{}, pose,
+                  validate_route(transaction, kind, pose.instance, request.route()));
 }
 
 }  // namespace
 
-void require_in_bounds(const Transaction& transaction, Vector3 position) {
+void require_in_bounds(const Transaction& transaction, const Pose& pose) {
   const Rectangle bounds = from_proto(transaction.get_definition().bounds());
-  require(clamp_position(bounds, position) == position, proto::RESULT_OUT_OF_RANGE);
+  const std::int32_t floor_height = get_floor_height(transaction.get_definition(), pose.instance);
+  require(clamp_position(bounds, floor_height, pose.position) == pose.position,
+          proto::RESULT_OUT_OF_RANGE);
 }
 
 void require_instance(const Transaction& transaction, InstanceId instance, ObjectId occupant) {
@@ -108,23 +118,24 @@ void require_valid_amount(std::int64_t amount) {
 }
 
 void teleport(Transaction& transaction, const Object& target, const Pose& destination) {
-  require_in_bounds(transaction, destination.position);
+  require_in_bounds(transaction, destination);
   const Vector3 offset = destination.position - target.pose.position;
   for (const ObjectId id : transaction.get_store().collect_group(target)) {
     require_presence_capacity(transaction, transaction.get_object(id));
     Pose pose = transaction.get_object(id).pose;
     pose.instance = destination.instance;
     pose.position = pose.position + offset;
-    pose.position.z = std::max(pose.position.z, 0);
+    pose.position.z =
+        std::max(pose.position.z, get_floor_height(transaction.get_definition(), pose.instance));
     pose.heading = destination.heading;
-    require_in_bounds(transaction, pose.position);
+    require_in_bounds(transaction, pose);
     reposition_root(transaction, id, pose);
   }
 }
 
 void set_route(Transaction& transaction, const Object& npc, const proto::Route& route) {
   proto::ServerState state = get_server_state(*npc.data);
-  *state.mutable_route() = validate_route(transaction, get_kind(npc), route);
+  *state.mutable_route() = validate_route(transaction, get_kind(npc), npc.pose.instance, route);
   transaction.set_state(npc.id, state);
 }
 

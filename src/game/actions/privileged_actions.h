@@ -5,7 +5,7 @@
 
 namespace nimbara::game {
 
-void require_in_bounds(const Transaction& transaction, Vector3 position);
+void require_in_bounds(const Transaction& transaction, const Pose& pose);
 // Requires that the world defines `instance`, or that `occupant` is already in it.
 void require_instance(const Transaction& transaction, InstanceId instance, ObjectId occupant);
 // For a price or for cash that is created.

@@ -67,7 +67,7 @@ void validate_command(const Transaction& transaction, const Command& command, Ob
   if (command.has_announce()) require_text(command.announce().text(), max_chat_byte_count);
   if (command.has_ban()) require(command.ban().expiry_wall_time_us() > 0, proto::RESULT_MALFORMED);
   if (command.has_teleport()) {
-    require_in_bounds(transaction, from_proto(command.teleport().position()));
+    require_in_bounds(transaction, from_proto(command.teleport()));
     require_instance(transaction, InstanceId{command.teleport().instance()},
                      transaction.get_actor_id());
   }

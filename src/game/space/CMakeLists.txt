@@ -1,2 +1,2 @@
 nimbara_add_library(game_space nimbara_core nimbara_game_transaction nimbara_level
-  nimbara_objects nimbara_protocol)
+  nimbara_objects nimbara_physics nimbara_protocol glm::glm)

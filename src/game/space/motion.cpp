@@ -2,36 +2,18 @@
 
 #include <algorithm>
 
+#include "game/space/bit_field.h"
+#include "game/space/terrain.h"
 #include "game/transaction/objects.h"
 
 namespace nimbara::game {
 namespace {
 
-struct BitField {
-  unsigned shift = 0;
-  unsigned width = 0;
-
-  [[nodiscard]] constexpr std::uint32_t get_max_value() const { return (1U << width) - 1; }
-  [[nodiscard]] constexpr std::uint32_t read_value(std::uint64_t word) const {
-    return static_cast<std::uint32_t>(word >> shift) & get_max_value();
-  }
-  [[nodiscard]] constexpr std::uint64_t pack_value(std::uint32_t value) const {
-    return std::uint64_t{std::min(value, get_max_value())} << shift;
-  }
-  [[nodiscard]] constexpr std::int32_t read_signed_value(std::uint64_t word) const {
-    const std::uint32_t value = read_value(word);
-    return static_cast<std::int32_t>(value % 2 == 0 ? value / 2 : ~(value / 2));
-  }
-  [[nodiscard]] constexpr std::uint64_t pack_signed_value(std::int32_t value) const {
-    const std::uint32_t doubled = 2 * static_cast<std::uint32_t>(value);
-    return pack_value(value < 0 ? ~doubled : doubled);
-  }
-};
-
 constexpr BitField age_field{0, 7};
 constexpr BitField report_field{7, 1};
 constexpr BitField silence_field{8, 6};
 constexpr BitField momentum_field{14, 9};
+constexpr unsigned body_shift = 23;
 constexpr BitField x_field{0, 21};
 constexpr BitField y_field{21, 21};
 constexpr BitField z_field{42, 21};
@@ -45,9 +27,12 @@ CharacterMotion decode_motion(const Object& character) {
   const bool is_report = report_field.read_value(counters) != 0;
   const Vector3 vector{x_field.read_signed_value(offset), y_field.read_signed_value(offset),
                        z_field.read_signed_value(offset)};
-  return {is_report ? vector : vector + character.pose.velocity, is_report,
-          age_field.read_value(counters), momentum_field.read_value(counters),
-          silence_field.read_value(counters)};
+  return {is_report ? vector : vector + character.pose.velocity,
+          is_report,
+          age_field.read_value(counters),
+          momentum_field.read_value(counters),
+          silence_field.read_value(counters),
+          get_packed_body(character.motion_state)};
 }
 
 MotionState encode_motion(CharacterMotion motion, const Pose& pose) {
@@ -60,10 +45,15 @@ MotionState encode_motion(CharacterMotion motion, const Pose& pose) {
   return {age_field.pack_value(motion.move_age) |
               report_field.pack_value(motion.is_report ? 1 : 0) |
               silence_field.pack_value(motion.silent_second_count) |
-              momentum_field.pack_value(motion.momentum_step_count),
+              momentum_field.pack_value(motion.momentum_step_count) |
+              to_number(motion.body) << body_shift,
           x_field.pack_signed_value(vector.x) | y_field.pack_signed_value(vector.y) |
               z_field.pack_signed_value(vector.z)};
 }
+
+PackedBody get_packed_body(MotionState state) { return PackedBody{state.counters >> body_shift}; }
+
+MotionState encode_vehicle_motion(PackedBody body) { return {to_number(body) << body_shift}; }
 
 void leave_navmesh_path(Transaction& transaction, ObjectId id) {
   const Object root = transaction.get_object(id);
@@ -76,6 +66,13 @@ void leave_navmesh_path(Transaction& transaction, ObjectId id) {
 
 void reposition_root(Transaction& transaction, ObjectId id, const Pose& pose) {
   const Object root = transaction.get_object(id);
+  // The reports in flight name the former location.
+  const PackedBody body =
+      find_level_definition(transaction.get_definition(), pose.instance) != nullptr
+          ? encode_body({.violation_delay_s = 2})
+          : PackedBody{};
+  if (get_kind(root) == proto::KIND_PLAYER_VEHICLE)
+    return transaction.set_pose(id, pose, encode_vehicle_motion(body));
   if (get_kind(root) != proto::KIND_PLAYER_CHARACTER) {
     if (pose.instance != root.pose.instance || pose.position != root.pose.position)
       leave_navmesh_path(transaction, id);
@@ -83,6 +80,7 @@ void reposition_root(Transaction& transaction, ObjectId id, const Pose& pose) {
   }
   CharacterMotion motion = decode_motion(root);
   if (motion.is_report) motion.vector = {};
+  motion.body = body;
   transaction.set_pose(id, pose, encode_motion(motion, pose));
 }
 

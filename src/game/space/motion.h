@@ -1,10 +1,12 @@
 // What decides a character's next step. Object.motion_state saves it relative to the pose, so it
 // does not change while a player sends a move for each step, and that step fulfils the move.
 //
-//   counters  bits 0-6 move_age, 7 is_report, 8-13 silent_second_count, 14-22 momentum_step_count
+//   counters  bits 0-6 move_age, 7 is_report, 8-13 silent_second_count, 14-22 momentum_step_count,
+//             23-62 `body`, which a player vehicle has too
 //   offset    21 zigzag bits each for x, y and z: `vector`, minus pose.velocity unless is_report
 #pragma once
 
+#include "game/space/body_state.h"
 #include "game/transaction/transaction.h"
 
 namespace nimbara::game {
@@ -19,17 +21,20 @@ struct CharacterMotion {
   std::uint32_t momentum_step_count = 0;
   // Seconds of the world clock that have begun in the character's steps since its latest input.
   std::uint32_t silent_second_count = 0;
+  PackedBody body{};  // 0 in an instance without a level.
   bool operator==(const CharacterMotion&) const = default;
 };
 
 [[nodiscard]] CharacterMotion decode_motion(const Object& character);
 [[nodiscard]] MotionState encode_motion(CharacterMotion motion, const Pose& pose);
+[[nodiscard]] PackedBody get_packed_body(MotionState state);
+[[nodiscard]] MotionState encode_vehicle_motion(PackedBody body);
 
 // Makes the navmesh path of root `id`, if it has one, a plain route. No obstacle stops an NPC on
 // such a path, so call it when anything but its route moves the NPC.
 void leave_navmesh_path(Transaction& transaction, ObjectId id);
-// Sets the pose of a root. A character keeps its commanded velocity, and forgets a pose report. An
-// NPC whose position or instance changes leaves its navmesh path.
+// Sets the pose of a root. A character keeps its commanded velocity, and forgets a pose report and
+// a fall. An NPC whose position or instance changes leaves its navmesh path.
 void reposition_root(Transaction& transaction, ObjectId id, const Pose& pose);
 // The character keeps its velocity until its next move, and may move at `speed_mm_per_s`, both for
 // momentum_duration of game time.

@@ -1,6 +1,7 @@
 #include "game/space/obstacle_map.h"
 
 #include "game/space/level_sight.h"
+#include "level/collision_mesh.h"
 
 namespace nimbara::game {
 
@@ -9,7 +10,7 @@ void ObstacleMap::refresh_root(ObjectId id) {
   root == nullptr ? own_doors_.erase(id) : own_doors_.update_door(*root);
 }
 
-bool ObstacleMap::is_line_obstructed(const Pose& pose, Vector3 end) const {
+bool ObstacleMap::crosses_box(const Pose& pose, Vector3 end) const {
   const Vector3 line = end - pose.position;
   bool is_obstructed = false;
   const auto check_box = [&](ObjectId /*id*/, const Box& box) {
@@ -18,8 +19,28 @@ bool ObstacleMap::is_line_obstructed(const Pose& pose, Vector3 end) const {
   };
   terrain_.get_buildings().visit_boxes(pose, line, check_box);
   visit_doors(pose, line, check_box);
+  return is_obstructed;
+}
+
+bool ObstacleMap::is_inside_box(const Pose& pose) const {
+  bool is_inside = false;
+  const auto check_box = [&](ObjectId /*id*/, const Box& box) { is_inside |= box.contains({}); };
+  terrain_.get_buildings().visit_boxes(pose, {}, check_box);
+  visit_doors(pose, {}, check_box);
+  return is_inside;
+}
+
+bool ObstacleMap::is_ray_obstructed(const Pose& pose, Vector3 end) const {
   const level::LoadedLevel* level = terrain_.find_level(pose.instance);
-  return is_obstructed || (level != nullptr && is_sight_obstructed(*level, pose.position, end));
+  return crosses_box(pose, end) ||
+         (level != nullptr &&
+          (!level->collision || level->collision->cast_ray(pose.position, end)));
+}
+
+bool ObstacleMap::is_line_obstructed(const Pose& pose, Vector3 end) const {
+  const level::LoadedLevel* level = terrain_.find_level(pose.instance);
+  return crosses_box(pose, end) ||
+         (level != nullptr && is_sight_obstructed(*level, pose.position, end));
 }
 
 }  // namespace nimbara::game

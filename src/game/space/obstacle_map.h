@@ -28,8 +28,13 @@ class ObstacleMap {
   // Returns whether the line from `pose` to `end` crosses a box that contains neither of
   // them, or whether the level obstructs the sight between them.
   [[nodiscard]] bool is_line_obstructed(const Pose& pose, Vector3 end) const;
+  // Likewise, but it tests the line itself against the level.
+  [[nodiscard]] bool is_ray_obstructed(const Pose& pose, Vector3 end) const;
+  [[nodiscard]] bool is_inside_box(const Pose& pose) const;
 
  private:
+  [[nodiscard]] bool crosses_box(const Pose& pose, Vector3 end) const;
+
   const Terrain& terrain_;
   const ObstacleGrid& saved_doors_;
   const ObjectStore& store_;

@@ -42,10 +42,15 @@ Vector3 Box::find_nearest_point(Vector3 point) const {
 }
 
 // Like a building, a door includes its minimum faces, so no line fits between it and its wall.
-Box make_door_box(Vector3 position) {
-  const std::int32_t half_width = to_quanta(door_width_m / 2);
-  return {position - Vector3{half_width + 1, half_width + 1, 1},
-          position + Vector3{half_width, half_width, to_quanta(door_height_m)}};
+Box make_door_box(const Object& door) {
+  constexpr int quarter_turn = 16'384;
+  Vector3 half_size{to_quanta(door_width_m / 2), to_quanta(door_width_m / 2), 0};
+  if (const std::uint32_t width_mm = get_public_state(*door.data).door_width_mm(); width_mm != 0) {
+    const bool is_facing_along_x = (door.pose.heading + quarter_turn / 2) / quarter_turn % 2 == 0;
+    (is_facing_along_x ? half_size.y : half_size.x) = to_quanta(width_mm / 2'000.0);
+  }
+  return {door.pose.position - half_size - Vector3{1, 1, 1},
+          door.pose.position + half_size + Vector3{0, 0, to_quanta(door_height_m)}};
 }
 
 Vector3 clip_displacement(Vector3 displacement, std::span<const Box> boxes) {
@@ -85,7 +90,7 @@ void ObstacleGrid::update_door(const Object& object) {
     erase(object.id);
     return;
   }
-  put(object.id, object.pose.instance, make_door_box(object.pose.position));
+  put(object.id, object.pose.instance, make_door_box(object));
 }
 
 }  // namespace nimbara::game

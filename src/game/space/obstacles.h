@@ -21,7 +21,7 @@ struct Box {
   [[nodiscard]] Vector3 find_nearest_point(Vector3 point) const;
 };
 
-[[nodiscard]] Box make_door_box(Vector3 position);
+[[nodiscard]] Box make_door_box(const Object& door);
 
 struct BoxHit {
   double fraction = -std::numeric_limits<double>::infinity();  // Of the displacement.

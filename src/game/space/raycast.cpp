@@ -26,17 +26,20 @@ std::optional<level::RayHit> cast_ray(const Terrain& terrain, const Pose& start,
     normal.*hit->axis = line.*hit->axis > 0 ? -1 : 1;
     add_hit(hit->fraction, normal);
   });
-  if (start.position.z >= 0 && end.z < 0)
-    add_hit(static_cast<double>(start.position.z) / -line.z, {0, 0, 1});
+  if (const std::int32_t floor_height = terrain.get_floor_height(start.instance);
+      start.position.z >= floor_height && end.z < floor_height)
+    add_hit(static_cast<double>(start.position.z - floor_height) / -line.z, {0, 0, 1});
   return nearest_hit;
 }
 
 std::int32_t find_ground_height(const Terrain& terrain, const Pose& pose, std::size_t& test_count) {
+  const std::int32_t floor_height = terrain.get_floor_height(pose.instance);
   Pose start = pose;
-  start.position.z = std::clamp(pose.position.z, 0, to_quanta(max_altitude_m)) +
+  start.position.z = std::clamp(pose.position.z, floor_height, to_quanta(max_altitude_m)) +
                      to_quanta(level::agent_step_height_m);
-  const auto hit = cast_ray(terrain, start, {pose.position.x, pose.position.y, 0}, test_count);
-  return hit ? hit->position.z : 0;
+  const auto hit =
+      cast_ray(terrain, start, {pose.position.x, pose.position.y, floor_height}, test_count);
+  return hit ? hit->position.z : floor_height;
 }
 
 }  // namespace nimbara::game

@@ -1,4 +1,4 @@
-// Rays against everything static in an instance: its level, its buildings and the plane z = 0.
+// Rays against everything static in an instance: its level, its buildings and its floor plane.
 #pragma once
 
 #include "game/space/terrain.h"
@@ -12,7 +12,7 @@ namespace nimbara::game {
                                                     Vector3 end, std::size_t& test_count);
 
 // Returns the z coordinate of the highest surface below `pose`, or at most a step above it. The
-// result is at least 0.
+// result is at least the floor height.
 [[nodiscard]] std::int32_t find_ground_height(const Terrain& terrain, const Pose& pose,
                                               std::size_t& test_count);
 

@@ -12,7 +12,7 @@ void require_line_of_sight(const Transaction& transaction, const Pose& origin,
   Vector3 end = target.pose.position;
   if (get_kind(target) == proto::KIND_DOOR) {
     // The wall beside a door hides its center from most directions.
-    end = make_door_box(end).find_nearest_point(origin.position);
+    end = make_door_box(target).find_nearest_point(origin.position);
     // The top of the box may be above the next floor.
     if (obstacles->get_terrain().find_level(origin.instance) != nullptr)
       end.z = target.pose.position.z;

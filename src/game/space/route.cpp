@@ -68,10 +68,13 @@ void add_detour(const Object& npc, double step_length, proto::Route& route) {
   *route.add_waypoints() = to_proto(npc.pose.position + make_offset(detour_length, direction));
 }
 
-std::optional<Vector3> get_waypoint(const Rectangle& bounds, ObjectId id,
+std::optional<Vector3> get_waypoint(const Terrain& terrain, const Object& npc,
                                     const proto::Route& route) {
-  if (!route.waypoints().empty()) return clamp_position(bounds, from_proto(route.waypoints(0)));
-  if (has_wander_area(route)) return clamp_position(bounds, draw_waypoint(bounds, id, route));
+  if (!route.waypoints().empty())
+    return terrain.clamp_position(npc.pose.instance, from_proto(route.waypoints(0)));
+  if (has_wander_area(route))
+    return terrain.clamp_position(npc.pose.instance,
+                                  draw_waypoint(terrain.get_bounds(), npc.id, route));
   return std::nullopt;
 }
 
@@ -91,7 +94,7 @@ bool can_cut_corner(const Terrain& terrain, Pose pose, const proto::Route& route
   if (route.waypoints_size() < 2) return true;
   if (route.is_navmesh_path())
     return get_distance(pose.position, from_proto(route.waypoints(0))) <= max_navmesh_shortcut;
-  const Vector3 target = clamp_position(terrain.get_bounds(), from_proto(route.waypoints(1)));
+  const Vector3 target = terrain.clamp_position(pose.instance, from_proto(route.waypoints(1)));
   while (pose.position != target) {
     const Vector3 next = advance_toward(pose.position, target, max_leg_length);
     if (!terrain.is_path_clear(pose, next - pose.position)) return false;
@@ -174,7 +177,7 @@ Leg plan_leg(const Terrain& terrain, std::uint32_t tick_hz, const Object& npc,
   if (route.speed_mm_per_s() == 0) return {.heading = npc.pose.heading};
   const double step_length = std::max(1.0, get_step_length(route.speed_mm_per_s(), tick_hz));
   for (int attempt = 0; attempt < max_waypoint_attempt_count; ++attempt) {
-    const std::optional<Vector3> waypoint = get_waypoint(terrain.get_bounds(), npc.id, route);
+    const std::optional<Vector3> waypoint = get_waypoint(terrain, npc, route);
     if (!waypoint) return {.heading = npc.pose.heading, .has_route_changed = attempt > 0};
     // Only the end of a route, or a corner beside a building, is reached by a shorter step, so the
     // speed is constant elsewhere.

@@ -20,17 +20,31 @@ std::int32_t shorten_component(std::int32_t requested, std::int32_t allowed) {
 
 }  // namespace
 
-Vector3 clamp_position(const Rectangle& bounds, Vector3 position) {
+Vector3 clamp_position(const Rectangle& bounds, std::int32_t floor_height, Vector3 position) {
   constexpr auto max_altitude = static_cast<std::int32_t>(max_altitude_m * quanta_per_meter);
   return {clamp_coordinate(position.x, bounds.min_x, bounds.max_x),
           clamp_coordinate(position.y, bounds.min_y, bounds.max_y),
-          std::clamp(position.z, 0, max_altitude)};
+          std::clamp(position.z, std::min(floor_height, 0), max_altitude)};
+}
+
+const proto::Level* find_level_definition(const proto::WorldDefinition& definition,
+                                          InstanceId instance) {
+  const auto level =
+      std::ranges::find(definition.levels(), to_number(instance), &proto::Level::instance);
+  return level == definition.levels().end() ? nullptr : &*level;
+}
+
+std::int32_t get_floor_height(const proto::WorldDefinition& definition, InstanceId instance) {
+  const proto::Level* level = find_level_definition(definition, instance);
+  return level == nullptr ? 0 : level->floor_height();
 }
 
 Terrain::Terrain(const proto::WorldDefinition& definition, level::LevelSet levels)
     : bounds_(from_proto(definition.bounds())),
       flight_ceiling_(to_quanta(std::clamp(definition.flight_ceiling_m(), 0.0, max_altitude_m))),
       levels_(std::move(levels)) {
+  for (const proto::Level& level : definition.levels())
+    floor_heights_[InstanceId{level.instance()}] = level.floor_height();
   ObjectId id{};
   for (const proto::Building& building : definition.buildings()) {
     // A footprint includes its minimum edges, and a Box excludes all its faces.
@@ -50,8 +64,18 @@ const level::LoadedLevel* Terrain::find_level(InstanceId instance) const {
   return entry == levels_.end() ? nullptr : &entry->second;
 }
 
-Vector3 Terrain::clip_to_bounds(Vector3 position, Vector3 displacement) const {
-  const Vector3 allowed = clamp_position(bounds_, position + displacement) - position;
+std::int32_t Terrain::get_floor_height(InstanceId instance) const {
+  const auto entry = floor_heights_.find(instance);
+  return entry == floor_heights_.end() ? 0 : entry->second;
+}
+
+Vector3 Terrain::clamp_position(InstanceId instance, Vector3 position) const {
+  return game::clamp_position(bounds_, position.z < 0 ? get_floor_height(instance) : 0, position);
+}
+
+Vector3 Terrain::clip_to_bounds(const Pose& pose, Vector3 displacement) const {
+  const Vector3 allowed =
+      clamp_position(pose.instance, pose.position + displacement) - pose.position;
   return {shorten_component(displacement.x, allowed.x),
           shorten_component(displacement.y, allowed.y),
           shorten_component(displacement.z, allowed.z)};
@@ -65,7 +89,7 @@ Vector3 Terrain::clip_climb(Vector3 position, Vector3 displacement) const {
 bool Terrain::is_path_clear(const Pose& pose, Vector3 displacement) const {
   // The first condition implies the second, and is much cheaper.
   bool is_clear = (displacement.z == 0 && bounds_.contains(pose.position + displacement)) ||
-                  clip_to_bounds(pose.position, displacement) == displacement;
+                  clip_to_bounds(pose, displacement) == displacement;
   buildings_.visit_boxes(pose, displacement, [&](ObjectId /*id*/, const Box& box) {
     is_clear = is_clear && clip_displacement(displacement, {&box, 1}) == displacement;
   });

@@ -6,8 +6,15 @@
 
 namespace nimbara::game {
 
-// Returns the nearest position within `bounds`, between the ground and max_altitude_m.
-[[nodiscard]] Vector3 clamp_position(const Rectangle& bounds, Vector3 position);
+// Returns the nearest position within `bounds`, between `floor_height` and max_altitude_m.
+[[nodiscard]] Vector3 clamp_position(const Rectangle& bounds, std::int32_t floor_height,
+                                     Vector3 position);
+// Returns null if the instance has no level.
+[[nodiscard]] const proto::Level* find_level_definition(const proto::WorldDefinition& definition,
+                                                        InstanceId instance);
+// Returns the lowest z of the instance, which is 0 unless its level extends below that.
+[[nodiscard]] std::int32_t get_floor_height(const proto::WorldDefinition& definition,
+                                            InstanceId instance);
 
 class Terrain {
  public:
@@ -19,8 +26,10 @@ class Terrain {
 
   [[nodiscard]] const Rectangle& get_bounds() const { return bounds_; }
   [[nodiscard]] const ObstacleGrid& get_buildings() const { return buildings_; }
+  [[nodiscard]] std::int32_t get_floor_height(InstanceId instance) const;
+  [[nodiscard]] Vector3 clamp_position(InstanceId instance, Vector3 position) const;
   // Shortens the components of `displacement` that lead out of the bounds, or further out.
-  [[nodiscard]] Vector3 clip_to_bounds(Vector3 position, Vector3 displacement) const;
+  [[nodiscard]] Vector3 clip_to_bounds(const Pose& pose, Vector3 displacement) const;
   // Shortens a climb that leads above the world's flight ceiling, or further above it.
   [[nodiscard]] Vector3 clip_climb(Vector3 position, Vector3 displacement) const;
   // Returns whether the straight path stays within the bounds, and hits no building and no wall of
@@ -32,6 +41,7 @@ class Terrain {
   std::int32_t flight_ceiling_;
   ObstacleGrid buildings_;
   level::LevelSet levels_;
+  std::map<InstanceId, std::int32_t> floor_heights_;
 };
 
 }  // namespace nimbara::game

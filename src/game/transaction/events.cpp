@@ -36,6 +36,18 @@ proto::Value make_table_value(std::initializer_list<std::pair<const char*, proto
   return table;
 }
 
+proto::Value make_position_value(const Pose& pose) {
+  const auto make_length_value = [](std::int32_t quanta) {
+    proto::Value value;
+    value.set_number(to_meters(quanta));
+    return value;
+  };
+  return make_table_value({{"instance", make_integer_value(to_number(pose.instance))},
+                           {"x", make_length_value(pose.position.x)},
+                           {"y", make_length_value(pose.position.y)},
+                           {"z", make_length_value(pose.position.z)}});
+}
+
 proto::Event make_event(const char* name,
                         std::initializer_list<std::pair<const char*, proto::Value>> fields) {
   proto::Event event;

@@ -5,7 +5,7 @@
 #include <string>
 #include <utility>
 
-#include "core/ids.h"
+#include "core/geometry.h"
 #include "protocol/record.pb.h"
 #include "protocol/value.pb.h"
 
@@ -15,6 +15,8 @@ namespace nimbara::game {
 [[nodiscard]] proto::Value make_boolean_value(bool boolean);
 [[nodiscard]] proto::Value make_integer_value(std::int64_t integer);
 [[nodiscard]] proto::Value make_object_value(ObjectId id);
+// Returns a table with `instance`, and x, y and z in meters.
+[[nodiscard]] proto::Value make_position_value(const Pose& pose);
 // `fields` is ascending by name.
 [[nodiscard]] proto::Value make_table_value(
     std::initializer_list<std::pair<const char*, proto::Value>> fields);

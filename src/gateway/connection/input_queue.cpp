@@ -42,6 +42,7 @@ std::optional<std::string> InputQueue::add_move(const proto::ToGateway::Move& mo
   move_.clear_position();
   if (move.has_position()) *move_.mutable_position() = to_proto(from_proto(move.position()));
   move_.set_instance(move.instance());
+  move_.set_jump_sequence(std::min(move.jump_sequence(), move.sequence()));
   // Later moves repeat it, because one of them may supersede this one before it is saved.
   if (move.has_posture()) *move_.mutable_posture() = to_proto(from_proto(move.posture()));
   move_delivery_ = {};
@@ -104,6 +105,7 @@ void InputQueue::forward_move(const Object& character, Instant now, const InputW
       move_.sequence() < character.last_move_sequence ||
       (move_.sequence() == character.last_move_sequence && velocity == Vector3{});
   if (is_obsolete || !try_send(move_delivery_, move_limiter_, now)) return;
+  if (move_.jump_sequence() <= character.last_move_sequence) move_.clear_jump_sequence();
   append_packed_move(writer.character, writer.login_epoch, move_, *writer.batch.mutable_moves());
 }
 

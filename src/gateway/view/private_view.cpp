@@ -49,7 +49,7 @@ bool is_accessible(const Object& holder, const Object& character, double interac
 std::vector<Topic> list_inspection_topics(const Object& holder, const Pose& pose) {
   const auto [min_x, max_x] = std::minmax(pose.position.x, holder.pose.position.x);
   const auto [min_y, max_y] = std::minmax(pose.position.y, holder.pose.position.y);
-  const std::int32_t margin = to_quanta(game::door_width_m);
+  const std::int32_t margin = to_quanta(game::max_door_width_m / 2 + 1);
   const Cell first = get_cell({pose.instance, {min_x - margin, min_y - margin}}, fine_cell_shift);
   const Cell last = get_cell({pose.instance, {max_x + margin, max_y + margin}}, fine_cell_shift);
   std::vector<Topic> topics{{.holder = holder.id}};

@@ -7,9 +7,10 @@
 namespace nimbara {
 namespace {
 
-// Three varints have 64 bits, and nine have at most 33.
+// Four varints have 64 bits, and nine have at most 34.
 constexpr std::size_t max_move_byte_count =
-    3 * max_varint_byte_count + 9 * (max_varint_byte_count / 2) + max_packed_posture_byte_count;
+    4 * max_varint_byte_count + 9 * (max_varint_byte_count / 2) + max_packed_posture_byte_count;
+constexpr std::uint64_t jump_flag = std::uint64_t{1} << 33U;
 
 char* write_vector(const proto::Vector3& vector, char* output) {
   for (const std::int32_t value : {vector.x(), vector.y(), vector.z()}) {
@@ -32,9 +33,11 @@ void append_packed_move(ObjectId character, std::uint64_t login_epoch,
   static_assert(sizeof buffer < 0x80, "the byte count must be a varint of one byte");
   char* const byte_count = write_varint(to_number(character), buffer.data());
   char* end = write_varint(login_epoch, byte_count + 1);
-  end = write_varint(std::uint64_t{move.heading()} << 1U | (move.has_posture() ? 1U : 0U),
+  end = write_varint(std::uint64_t{move.heading()} << 1U | (move.has_posture() ? 1U : 0U) |
+                         (move.jump_sequence() != 0 ? jump_flag : 0),
                      write_varint(move.sequence(), end));
   end = write_vector(move.velocity_mm_per_s(), end);
+  if (move.jump_sequence() != 0) end = write_varint(move.jump_sequence(), end);
   if (move.has_posture()) end = write_posture(from_proto(move.posture()), end);
   if (move.has_position()) end = write_vector(move.position(), write_varint(move.instance(), end));
   *byte_count = static_cast<char>(end - byte_count - 1);
@@ -51,8 +54,9 @@ void visit_inputs(proto::Inputs inputs, const std::function<void(proto::Input&)>
     proto::Input::Move& move = *input.mutable_move();
     move.set_sequence(reader.read_varint());
     const std::uint64_t heading_and_flag = reader.read_varint();
-    move.set_heading(static_cast<std::uint32_t>(heading_and_flag >> 1U));
+    move.set_heading(static_cast<std::uint32_t>((heading_and_flag & ~jump_flag) >> 1U));
     read_vector(reader, *move.mutable_velocity_mm_per_s());
+    if ((heading_and_flag & jump_flag) != 0) move.set_jump_sequence(reader.read_varint());
     if ((heading_and_flag & 1U) != 0) *move.mutable_posture() = to_proto(read_posture(reader));
     if (reader.get_remaining_byte_count() > 0) {
       move.set_instance(static_cast<std::uint32_t>(reader.read_varint()));

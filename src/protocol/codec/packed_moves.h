@@ -1,7 +1,8 @@
 // The format of Inputs.moves, which the leader routes without decoding. Each move is a sequence of
 // varints:
 //   character, the byte count of the rest,
-//   login_epoch, sequence, heading << 1 | has_posture, velocity x, y, z (zigzag),
+//   login_epoch, sequence, has_jump << 33 | heading << 1 | has_posture, velocity x, y, z (zigzag),
+//   jump_sequence, if any,
 //   the posture of protocol/codec/posture.h, if any,
 //   and for a pose report: instance, position x, y, z (zigzag).
 #pragma once

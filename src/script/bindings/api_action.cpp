@@ -46,6 +46,14 @@ void push_message(lua_State* state, const Message& message) {
   if (const auto* pose = dynamic_cast<const proto::Pose*>(&message)) {
     return push_position(state, from_proto(*pose));
   }
+  if (const auto* vector = dynamic_cast<const proto::Vector3*>(&message)) {
+    push_position(state, {.position = from_proto(*vector)});
+    for (const char* name : {"heading", "instance"}) {
+      lua_pushnil(state);
+      lua_setfield(state, -2, name);
+    }
+    return;
+  }
   lua_newtable(state);
   for (int index = 0; index < message.GetDescriptor()->field_count(); ++index) {
     const FieldDescriptor* field = message.GetDescriptor()->field(index);

@@ -124,8 +124,7 @@ Path search_path(lua_State* state, Invocation& invocation, const Pose& start, in
       level->path_finder->find_path(start.position, destination, node_budget);
   charge_query(state, result.test_count, result.search_node_count);
   if (result.corners.size() > game::max_waypoint_count) result = {level::PathStatus::too_long};
-  for (Vector3& corner : result.corners)
-    corner = game::clamp_position(terrain.get_bounds(), corner);
+  for (Vector3& corner : result.corners) corner = terrain.clamp_position(start.instance, corner);
   return {std::move(result.corners), get_failure_name(result.status)};
 }
 

@@ -117,7 +117,7 @@ ObjectId read_character(Invocation& invocation, int index) {
 
 int change_health(lua_State* state, Invocation& invocation) {
   constexpr lua_Integer max_change = std::numeric_limits<std::uint32_t>::max();
-  const ObjectId character = read_character(invocation, 1);
+  const ObjectId character = invocation.read_object(1).id;
   const lua_Integer amount = std::clamp(luaL_checkinteger(state, 2), -max_change, max_change);
   const ObjectId cause = lua_isnoneornil(state, 3) ? ObjectId{} : read_object_id(state, 3);
   game::change_health(invocation.get_transaction(), character, amount, cause);

@@ -38,7 +38,7 @@ void push_fields(lua_State* state, ObjectId id) {
 // Both return false for a name that is not theirs.
 bool push_public_property(lua_State* state, const Object& object, std::string_view name) {
   const proto::PublicState public_state = game::get_public_state(*object.data);
-  const bool is_character = game::get_kind(object) == proto::KIND_PLAYER_CHARACTER;
+  const bool has_health = game::has_health(game::get_kind(object));
   if (name == "name") {
     push_string(state, public_state.name());
   } else if (name == "price") {
@@ -57,9 +57,9 @@ bool push_public_property(lua_State* state, const Object& object, std::string_vi
   } else if (name == "lock_name") {
     push_string(state, public_state.lock_name());
   } else if (name == "health") {
-    lua_pushinteger(state, is_character ? game::get_health(public_state) : 0);
+    lua_pushinteger(state, has_health ? game::get_health(public_state) : 0);
   } else if (name == "max_health") {
-    lua_pushinteger(state, is_character ? game::get_max_health(public_state) : 0);
+    lua_pushinteger(state, has_health ? game::get_max_health(public_state) : 0);
   } else {
     return false;
   }

@@ -23,6 +23,9 @@ constexpr std::pair<const char*, HandlerType> functions[] = {
     {"on_message_return", HandlerType::message_return},
     {"on_key_claim", HandlerType::key_claim},
     {"define_migration", HandlerType::migration},
+    {"before_damage", HandlerType::before_damage},
+    {"on_incapacitation", HandlerType::incapacitation},
+    {"on_movement_violation", HandlerType::movement_violation},
 };
 
 // Returns an error message, or "" if `name` suits a handler of that type.
@@ -100,8 +103,8 @@ int HandlerTable::register_handler(lua_State* state) {
   auto& table = *static_cast<HandlerTable*>(lua_touserdata(state, lua_upvalueindex(1)));
   const auto& content = *static_cast<game::Content*>(lua_touserdata(state, lua_upvalueindex(2)));
   const auto type = static_cast<HandlerType>(lua_tointeger(state, lua_upvalueindex(3)));
-  const bool has_name =
-      type != HandlerType::login && type != HandlerType::logout && type != HandlerType::key_claim;
+  const bool has_name = type != HandlerType::login && type != HandlerType::logout &&
+                        type != HandlerType::key_claim && type <= HandlerType::migration;
   const std::string name = has_name ? read_name(state, 1) : "";
   if (const std::string error = check_name(content, type, name); !error.empty()) {
     raise_error(state, error);

@@ -27,6 +27,9 @@ enum class HandlerType : std::uint8_t {
   message_return,
   key_claim,
   migration,
+  before_damage,
+  incapacitation,
+  movement_violation,
 };
 
 // Returns a text such as "on_timer('expire')".

@@ -87,6 +87,17 @@ class Runtime {
   // game::needs_migration holds for it.
   [[nodiscard]] Outcome run_migration(game::Transaction& transaction, ObjectId id);
 
+  [[nodiscard]] bool has_damage_hook() const;
+  // Like game::receive_message for an attack, but before_damage decides about a hit.
+  [[nodiscard]] Outcome run_attack(game::Transaction& transaction, Host& host,
+                                   const proto::Message& message,
+                                   const proto::MessagePayload::HealthChange& attack,
+                                   std::span<const Vector3> path);
+  // Both run no handler. They save a call in its subject, for retry_call, if a script handles it.
+  void queue_call(game::Transaction& transaction, HandlerType type, ObjectId subject,
+                  const proto::Value& argument) const;
+  void queue_incapacitations(game::Transaction& transaction) const;
+
  private:
   using Body = std::function<void(lua_State*, Invocation&, proto::ActionResult&)>;
 

@@ -117,7 +117,9 @@ Outcome Runtime::retry_call(game::Transaction& transaction, Host& host, ObjectId
   const Call call = state.failed_calls(index);
   state.mutable_failed_calls()->DeleteSubrange(index, 1);
   // A later reload may restore the handler. No other call may wait for that.
-  if (handlers_.find(get_handler_type(call), call.name()).empty()) {
+  const bool is_notification = get_handler_type(call) == HandlerType::incapacitation ||
+                               get_handler_type(call) == HandlerType::movement_violation;
+  if (!is_notification && handlers_.find(get_handler_type(call), call.name()).empty()) {
     if (get_handler_type(call) != HandlerType::create) return {.is_postponed = true};
     state.clear_is_initialized();
   }

@@ -38,7 +38,7 @@ Rectangle make_line_area(Vector3 start, Vector3 end, std::int32_t margin) {
 
 // Returns an area with the center of every door that can block the line. It reaches further ahead
 // than a door does, so that a walker stops where it can still turn in any other direction.
-Rectangle make_door_area(Vector3 start, Vector3 end) {
+Rectangle make_door_area(Vector3 start, Vector3 end, std::int32_t wide_door_margin) {
   const Vector3 line = end - start;
   const std::int32_t half_width = to_quanta(game::door_width_m / 2);
   const auto get_margin = [&](std::int32_t advance, bool is_along_axis) {
@@ -48,7 +48,7 @@ Rectangle make_door_area(Vector3 start, Vector3 end) {
   };
   const bool is_along_x = line.y == 0 && line.z == 0;
   const bool is_along_y = line.x == 0 && line.z == 0;
-  const Rectangle box = make_line_area(start, end, 0);
+  const Rectangle box = make_line_area(start, end, wide_door_margin);
   return {box.min_x - get_margin(-line.x, is_along_x), box.min_y - get_margin(-line.y, is_along_y),
           box.max_x + get_margin(line.x, is_along_x), box.max_y + get_margin(line.y, is_along_y)};
 }
@@ -68,6 +68,10 @@ void GhostFeed::set_districts(const proto::WorldDefinition& definition) {
   ghosts_.enable_merging();
 }
 
+void GhostFeed::set_max_door_width(std::uint32_t width_mm) {
+  wide_door_margin_ = std::max(0, to_quanta((width_mm / 1'000.0 - game::door_width_m) / 2));
+}
+
 // The margin dials a neighbour long before a step needs its doors.
 void GhostFeed::request_doors(const Pose& pose, Instant now) {
   request_door_topics(pose.instance, make_line_area(pose.position, pose.position, prefetch_radius),
@@ -77,7 +81,7 @@ void GhostFeed::request_doors(const Pose& pose, Instant now) {
 // A door is always in the shard of its district, so no other shard has one in `area`.
 bool GhostFeed::load_doors(const Pose& pose, Vector3 end) {
   const Instant now = environment_.get_time();
-  const Rectangle area = make_door_area(pose.position, end);
+  const Rectangle area = make_door_area(pose.position, end, wide_door_margin_);
   if (request_door_topics(pose.instance, area, /*shard_margin=*/0, now)) return true;
   request_doors(pose, now);
   send_requests();

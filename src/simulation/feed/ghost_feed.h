@@ -22,6 +22,7 @@ class GhostFeed final : private MirrorObserver, private MergedStore::Listener {
 
   // Call it for each new definition.
   void set_districts(const proto::WorldDefinition& definition);
+  void set_max_door_width(std::uint32_t width_mm);
 
   // Keeps the doors around `pose` subscribed for some seconds.
   void request_doors(const Pose& pose, Instant now);
@@ -106,6 +107,7 @@ class GhostFeed final : private MirrorObserver, private MergedStore::Listener {
   Instant poll_time_;
   Instant forget_time_;
   game::ObstacleGrid doors_;
+  std::int32_t wide_door_margin_ = 0;  // How much further than a default door the widest extends.
 };
 
 }  // namespace nimbara::simulation

@@ -2,9 +2,8 @@
 
 #include <algorithm>
 
-#include "game/actions/health.h"
+#include "game/space/shot.h"
 #include "objects/message_priority.h"
-#include "protocol/codec/conversions.h"
 #include "simulation/feed/ghost_feed.h"
 
 namespace nimbara::simulation {
@@ -22,10 +21,13 @@ bool AttackQueue::defer_message(const proto::Message& message) {
     return false;
   }
   const Object& target = writer_.get_store().get(ObjectId{message.target()});
-  if (!change.has_origin() || !game::is_in_weapon_range(target, change) ||
-      context_.ghost_feed.load_doors(target.pose, from_proto(change.origin().position()))) {
-    return false;
-  }
+  if (!change.has_origin() || message.is_returned()) return false;
+  const game::Shot shot =
+      game::trace_shot(change, target, writer_.get_pose_history().get_path(target),
+                       context_.definition.tick_hz(), /*obstacles=*/nullptr);
+  if (shot.code != proto::RESULT_OK) return false;
+  if (context_.ghost_feed.load_doors({target.pose.instance, shot.impact}, shot.muzzle))
+    return script_messages_.queue_attack(message);
   messages_.push_back(message);
   return true;
 }
@@ -33,6 +35,7 @@ bool AttackQueue::defer_message(const proto::Message& message) {
 // A revive undoes all earlier damage, so it need not wait for it. It would otherwise either delay
 // later damage or undo that too.
 void AttackQueue::discard_attacks(ObjectId target) {
+  std::ranges::move(script_messages_.take_attacks(target), std::back_inserter(messages_));
   for (proto::Message& attack : take_messages()) {
     if (ObjectId{attack.target()} != target) {
       messages_.push_back(std::move(attack));

@@ -1,16 +1,17 @@
-// The attacks that wait until the node has loaded the doors in their line of fire.
+// The attacks that wait until the node has loaded the doors in their line of fire, or for
+// before_damage.
 #pragma once
 
 #include <vector>
 
-#include "simulation/writer/partition_writer.h"
+#include "simulation/scripts/message_source.h"
 
 namespace nimbara::simulation {
 
 class AttackQueue {
  public:
-  AttackQueue(SessionContext& context, PartitionWriter& writer)
-      : context_(context), writer_(writer) {}
+  AttackQueue(SessionContext& context, PartitionWriter& writer, MessageSource& script_messages)
+      : context_(context), writer_(writer), script_messages_(script_messages) {}
 
   // Returns true, and keeps the message, if it is such an attack. The target is in the store.
   bool defer_message(const proto::Message& message);
@@ -21,6 +22,7 @@ class AttackQueue {
 
   SessionContext& context_;
   PartitionWriter& writer_;
+  MessageSource& script_messages_;
   std::vector<proto::Message> messages_;  // In the order of their delivery.
 };
 

@@ -1,2 +1,3 @@
 nimbara_add_library(simulation_movement nimbara_game_actions nimbara_game_space
-  nimbara_game_transaction nimbara_protocol nimbara_simulation_feed nimbara_simulation_handoff)
+  nimbara_game_transaction nimbara_protocol nimbara_simulation_feed nimbara_simulation_handoff
+  nimbara_physics nimbara_simulation_writer)

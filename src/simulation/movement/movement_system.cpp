@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "game/actions/health.h"
 #include "game/actions/loans.h"
 #include "game/actions/login.h"
 #include "game/actions/presence_queue.h"
@@ -10,6 +11,7 @@
 #include "protocol/codec/conversions.h"
 #include "protocol/codec/packed_moves.h"
 #include "simulation/feed/ghost_feed.h"
+#include "simulation/movement/violation_reporter.h"
 
 namespace nimbara::simulation {
 namespace {
@@ -35,6 +37,20 @@ Vector3 get_move_vector(const proto::Input::Move& move, const Pose& pose, std::u
   return is_plausible ? position - pose.position : Vector3{};
 }
 
+// `move` is the one that the step takes, if any. A report from another instance precedes a
+// teleport.
+game::BodyCommand make_body_command(const Object& driver, const game::CharacterMotion& motion,
+                                    const proto::Input::Move* move) {
+  using enum game::BodyCommand::Type;
+  if (move != nullptr && move->has_position()) {
+    if (InstanceId{move->instance()} != driver.pose.instance) return {};
+    return {report, from_proto(move->position()) - driver.pose.position};
+  }
+  if (move == nullptr && (motion.is_report || motion.vector == Vector3{})) return {};
+  return {velocity, motion.vector,
+          move != nullptr && move->jump_sequence() > driver.last_move_sequence};
+}
+
 }  // namespace
 
 MovementSystem::MovementSystem(SessionContext& context, PartitionWriter& writer,
@@ -54,19 +70,23 @@ void MovementSystem::adopt_root(const Object& root, Slot covered_slot, bool is_a
 void MovementSystem::refresh_root(const Object& root) {
   get_state(root).discard_plan();
   if (!root.has_pose) return;
-  get_state(root).is_stopped = game::get_public_state(*root.data).is_frozen() ||
+  const proto::PublicState public_state = game::get_public_state(*root.data);
+  get_state(root).is_stopped = public_state.is_frozen() ||
                                (root.is_lent() && game::is_stopped_by_loan(*root.data)) ||
                                game::has_full_presence_queue(root);
   const proto::Kind kind = game::get_kind(root);
   if (game::is_npc(kind)) {
+    get_state(root).is_stopped |= game::get_health(public_state) == 0;
     add_npc(root);
-  } else if (kind != proto::KIND_PLAYER_CHARACTER && root.pose.velocity != Vector3{}) {
+  } else if ((kind != proto::KIND_PLAYER_CHARACTER && root.pose.velocity != Vector3{}) ||
+             (kind == proto::KIND_PLAYER_VEHICLE && has_level(root))) {
     driverless_ids_.push_back(root.id);
   }
 }
 
 void MovementSystem::release_root(ObjectId id) {
   writer_.get_obstacles().refresh_root(id);
+  writer_.get_pose_history().release_root(id);
   suspended_ids_.erase(id);
 }
 
@@ -90,7 +110,7 @@ Slot MovementSystem::get_covered_slot(const Object& root) {
 }
 
 void MovementSystem::step_early(Slot slot) {
-  start_pass(proto::BATCH_EARLY_STEP);
+  start_pass(proto::BATCH_EARLY_STEP, slot);
   late_npcs_ = {};
   writer_.send_early_batch(slot, [&](Tick tick) {
     step_npcs(npcs_, slot, tick);
@@ -100,8 +120,8 @@ void MovementSystem::step_early(Slot slot) {
 }
 
 void MovementSystem::step_all(Slot previous_slot, Slot slot) {
-  start_pass(proto::BATCH_STEP);
-  previous_slot_ = previous_slot;
+  start_pass(proto::BATCH_STEP, slot);
+  start_step(previous_slot, slot);
   step_npcs(early_slot_ ? late_npcs_ : npcs_, slot, std::nullopt);
   early_slot_.reset();
   for (auto& [id, controller] : controllers_) {
@@ -109,9 +129,12 @@ void MovementSystem::step_all(Slot previous_slot, Slot slot) {
     if (character.layers != 0) {
       step_group(character, slot);
     } else if (!game::is_logged_out(character)) {
-      save_motion(character, controller, game::decode_motion(character), slot);
+      save_motion(character, controller, game::decode_motion(character));
     }
   }
+  std::ranges::sort(driverless_ids_);
+  driverless_ids_.erase(std::unique(driverless_ids_.begin(), driverless_ids_.end()),
+                        driverless_ids_.end());
   for (const ObjectId id : std::exchange(driverless_ids_, {})) {
     const Object* root = store_.find(id);
     if (root == nullptr) continue;
@@ -122,8 +145,8 @@ void MovementSystem::step_all(Slot previous_slot, Slot slot) {
 }
 
 void MovementSystem::step_roots(std::span<const ObjectId> root_ids, Slot slot) {
-  start_pass(proto::BATCH_CATCH_UP);
-  previous_slot_ = Slot{to_number(slot) - 1};
+  start_pass(proto::BATCH_CATCH_UP, slot);
+  start_step(Slot{to_number(slot) - 1}, slot);
   for (const ObjectId id : root_ids) {
     const Object& root = store_.get(id);
     if (root.layers != 0) step_group(root, slot);
@@ -137,12 +160,26 @@ MovementSystem::RootState& MovementSystem::get_state(const Object& root) {
   return states_[index];
 }
 
-void MovementSystem::start_pass(proto::BatchType type) {
+void MovementSystem::start_pass(proto::BatchType type, Slot slot) {
+  slot_ = slot;
   encoder_.start_step(type, to_number(context_.outbox.get_last_sequence()));
   ++pass_;
-  const std::uint64_t version = context_.definition.version();
+  // The levels of a definition take effect later than its buildings, with its scripts.
+  const std::uint64_t version =
+      context_.definition.version() + context_.scripts.get_definition_version();
   if (std::exchange(definition_version_, version) == version) return;
   for (RootState& state : states_) state.discard_plan();
+  if (context_.definition.levels().empty()) return;
+  for (const Object& object : store_.get_elements()) {
+    if (object.id != ObjectId{} && game::get_kind(object) == proto::KIND_PLAYER_VEHICLE)
+      driverless_ids_.push_back(object.id);
+  }
+}
+
+// Skipped slots count as at most one second, so a stall logs nobody out.
+void MovementSystem::start_step(Slot previous_slot, Slot slot) {
+  const std::uint64_t tick_hz = context_.definition.tick_hz();
+  has_second_begun_ = to_number(slot) / tick_hz != to_number(previous_slot) / tick_hz;
 }
 
 void MovementSystem::add_npc(const Object& npc) {
@@ -162,6 +199,7 @@ void MovementSystem::add_npc(const Object& npc) {
                                                                     ObjectIndex index) {
   const game::Leg leg = game::weave_along(context_.terrain, npc, courses_[index]);
   if (leg.step_count == 0) return false;
+  writer_.get_pose_history().record_turn(npc, slot_);
   Pose& pose = npc.pose;
   encoder_.add_row(index, {npc.id, npc.epoch}, pose);
   // It repeats an unchanged heading, because a column with every row needs no row indexes.
@@ -235,14 +273,26 @@ bool MovementSystem::step_group(const Object& member, Slot slot) {
     return false;
   }
 
+  if (motion->body_step && motion->body_step->violation != physics::Violation::none) {
+    report_violation(
+        context_, writer_, steering.driver, motion->body_step->violation,
+        controllers_.at(steering.driver).unapplied_move.value_or(proto::Input{}).move());
+  }
   for (const ObjectId id : members_) {
     if (const auto entry = controllers_.find(id); entry != controllers_.end()) {
-      move_character(store_.get(id), entry->second, *motion, id == steering.driver, slot);
+      move_character(store_.get(id), entry->second, *motion, steering);
     } else {
       move_member(store_.get(id), *motion);
     }
   }
-  return motion->has_route_ended;
+  if (!motion->body_step) return motion->has_route_ended;
+  Object& body = store_.get(steering.root);
+  get_state(body).is_resting = motion->is_resting;
+  if (game::get_kind(body) == proto::KIND_PLAYER_VEHICLE) {
+    save_motion_state(body, game::encode_vehicle_motion(motion->body_step->body));
+    if (!motion->is_resting && steering.driver == ObjectId{}) driverless_ids_.push_back(body.id);
+  }
+  return false;
 }
 
 bool MovementSystem::load_doors(Vector3 displacement) {
@@ -278,30 +328,96 @@ std::optional<MovementSystem::Motion> MovementSystem::steer_group(const game::St
 
 std::optional<MovementSystem::Motion> MovementSystem::steer_by_command(
     const game::Steering& steering) {
-  const auto entry = controllers_.find(steering.driver);
-  if (entry == controllers_.end() || entry->second.is_restrained) return Motion{};
-  const Controller& controller = entry->second;
-  const Object& driver = store_.get(steering.driver);
-  const game::CharacterMotion command = get_motion(driver, controller);
-  std::uint32_t max_speed = game::max_driving_speed_mm_per_s;
-  if (steering.root == steering.driver) {
-    max_speed = std::clamp(command.momentum_step_count > 0 ? controller.momentum_mm_per_s : 0,
-                           game::max_walking_speed_mm_per_s, max_speed);
+  const Object& root = store_.get(steering.root);
+  SpeedLimit limit = get_speed_limit(root);
+  Motion motion;
+  if (const auto entry = controllers_.find(steering.driver);
+      entry != controllers_.end() && !entry->second.is_restrained) {
+    const Controller& controller = entry->second;
+    const bool is_walking = steering.root == steering.driver;
+    motion.driver_command = get_motion(is_walking ? root : store_.get(steering.driver), controller);
+    if (is_walking && motion.driver_command->momentum_step_count > 0) {
+      limit.max_speed_mm_per_s = std::clamp(controller.momentum_mm_per_s, limit.max_speed_mm_per_s,
+                                            game::max_driving_speed_mm_per_s);
+    }
+    if (const auto& input = controller.unapplied_move;
+        input && input->move().heading() != unchanged_heading) {
+      motion.heading = input->move().heading();
+    }
   }
-  Motion motion{.driver_command = command};
-  if (const auto& input = controller.unapplied_move;
-      input && input->move().heading() != unchanged_heading) {
-    motion.heading = input->move().heading();
+  const bool has_body = has_level(root) && (steering.root == steering.driver ||
+                                            game::get_kind(root) == proto::KIND_PLAYER_VEHICLE);
+  return has_body ? steer_on_level(steering, motion, limit) : steer_among_boxes(motion, limit);
+}
+
+MovementSystem::SpeedLimit MovementSystem::get_speed_limit(const Object& root) const {
+  const bool is_vehicle = game::get_kind(root) != proto::KIND_PLAYER_CHARACTER;
+  SpeedLimit limit{is_vehicle ? game::max_driving_speed_mm_per_s
+                              : game::max_walking_speed_mm_per_s};
+  if (!context_.content.has_movement_limits()) return limit;
+  const proto::TypeDefinition* type = context_.content.find_type(root);
+  if (type == nullptr) return limit;
+  if (type->max_speed_mm_per_s() != 0)
+    limit.max_speed_mm_per_s =
+        std::min(type->max_speed_mm_per_s(), game::max_driving_speed_mm_per_s);
+  limit.can_fly = type->can_fly();
+  return limit;
+}
+
+std::optional<MovementSystem::Motion> MovementSystem::steer_among_boxes(Motion motion,
+                                                                        SpeedLimit limit) {
+  if (!motion.driver_command) return motion;
+  const std::uint32_t tick_hz = context_.definition.tick_hz();
+  Vector3 vector = motion.driver_command->vector;
+  if (vector.z > 0 && !limit.can_fly) {
+    for (const ObjectId id : members_)
+      vector = context_.terrain.clip_climb(store_.get(id).pose.position, vector);
   }
-  Vector3 vector = command.vector;
-  for (const ObjectId id : members_) {
-    vector = context_.terrain.clip_climb(store_.get(id).pose.position, vector);
+  Vector3 fall;  // It does not count toward the speed limit.
+  if (motion.driver_command->is_report) {
+    fall.z = std::clamp(vector.z, -to_quanta(physics::max_fall_speed_mps / tick_hz), 0);
+    vector.z = std::max(vector.z, 0);
+    if (!is_report_plausible(get_distance({}, vector), limit.max_speed_mm_per_s)) return motion;
   }
-  if (command.is_report && !is_report_plausible(get_distance({}, vector), max_speed)) return motion;
   const Vector3 displacement =
-      game::limit_length(vector, game::get_step_length(max_speed, context_.definition.tick_hz()));
+      fall + game::limit_length(vector, game::get_step_length(limit.max_speed_mm_per_s, tick_hz));
   if (!load_doors(displacement)) return std::nullopt;
   motion.displacement = clip_motion(displacement, /*is_blocked_by_doors=*/true);
+  return motion;
+}
+
+std::optional<MovementSystem::Motion> MovementSystem::steer_on_level(const game::Steering& steering,
+                                                                     Motion motion,
+                                                                     SpeedLimit limit) {
+  using enum game::BodyCommand::Type;
+  const Object& root = store_.get(steering.root);
+  game::BodyCommand command;
+  if (motion.driver_command) {
+    const auto& input = controllers_.at(steering.driver).unapplied_move;
+    command = make_body_command(store_.get(steering.driver), *motion.driver_command,
+                                input ? &input->move() : nullptr);
+  }
+  motion.is_resting = command.type == none && get_state(root).is_resting;
+  if (motion.is_resting) return motion;
+  command.limits = {limit.max_speed_mm_per_s / 1'000.0, context_.step_duration,
+                    limit.can_fly && motion.driver_command};
+  command.has_second_begun = has_second_begun_;
+  if (command.type == velocity) {
+    if (!limit.can_fly) command.vector.z = 0;
+    command.vector = game::limit_length(
+        command.vector,
+        game::get_step_length(limit.max_speed_mm_per_s, context_.definition.tick_hz()));
+  }
+  // Even a body that only stands may do so on a door.
+  const Vector3 reach = game::limit_length({command.vector.x, command.vector.y, 0},
+                                           command.limits.get_max_allowance());
+  if (!load_doors(reach == Vector3{} ? Vector3{0, 0, -1} : reach)) return std::nullopt;
+  const game::BodyStep step = game::step_level_body(writer_.get_obstacles(), root, command);
+  motion.displacement = step.displacement;
+  motion.body_step = step;
+  motion.is_resting = command.type == none && step.displacement == Vector3{} &&
+                      step.body == game::PackedBody{} &&
+                      game::get_packed_body(root.motion_state) == game::PackedBody{};
   return motion;
 }
 
@@ -336,7 +452,7 @@ Vector3 MovementSystem::clip_motion(Vector3 displacement, bool is_blocked_by_doo
   const auto add_box = [&](ObjectId /*id*/, const game::Box& box) { boxes_.push_back(box); };
   for (const ObjectId id : members_) {
     const Pose& pose = store_.get(id).pose;
-    displacement = context_.terrain.clip_to_bounds(pose.position, displacement);
+    displacement = context_.terrain.clip_to_bounds(pose, displacement);
     context_.terrain.get_buildings().visit_boxes(pose, displacement, add_box);
     if (is_blocked_by_doors) writer_.get_obstacles().visit_doors(pose, displacement, add_box);
   }
@@ -352,6 +468,7 @@ void MovementSystem::move_member(Object& member, const Motion& motion,
   if (posture != member.posture) row.posture = posture;
   const bool stays_still = motion.displacement == Vector3{} && member.pose.velocity == Vector3{};
   if (stays_still && !row.heading && row.move_sequence_increase == 0 && !row.posture) return;
+  if (row.velocity_change != Vector3{}) writer_.get_pose_history().record_turn(member, slot_);
   encoder_.add_row(store_.get_index(member), {member.id, member.epoch}, member.pose);
   encoder_.set_changes(store_.get_index(member), row);
   apply_movement(row, member.tick, member);
@@ -359,7 +476,8 @@ void MovementSystem::move_member(Object& member, const Motion& motion,
 }
 
 void MovementSystem::move_character(Object& character, Controller& controller, const Motion& motion,
-                                    bool is_driver, Slot slot) {
+                                    const game::Steering& steering) {
+  const bool is_driver = character.id == steering.driver;
   game::CharacterMotion command = is_driver && motion.driver_command
                                       ? *motion.driver_command
                                       : get_motion(character, controller);
@@ -369,27 +487,36 @@ void MovementSystem::move_character(Object& character, Controller& controller, c
   move_member(character, motion, move ? move->move().sequence() - character.last_move_sequence : 0,
               posture);
   if (command.is_report)
-    command.vector = is_driver ? command.vector - motion.displacement : Vector3{};
+    command.vector =
+        is_driver && !has_level(character) ? command.vector - motion.displacement : Vector3{};
+  if (character.id == steering.root) {
+    if (motion.body_step) command.body = motion.body_step->body;
+  } else if (command.body != game::PackedBody{}) {
+    // It can't continue an earlier jump from where the group has taken it.
+    game::BodyState body = game::decode_body(command.body);
+    body.end_climb();
+    command.body = game::encode_body(body);
+  }
   // move_age stays 0 while each step has a new move.
   if (!move) ++command.move_age;
   if (command.move_age + 1 >= game::move_timeout_step_count) command.vector = {};
   if (command.momentum_step_count > 0) --command.momentum_step_count;
-  save_motion(character, controller, command, slot);
+  save_motion(character, controller, command);
 }
 
-// Skipped slots count as at most one second, so a stall logs nobody out.
 void MovementSystem::save_motion(Object& character, Controller& controller,
-                                 game::CharacterMotion motion, Slot slot) {
-  const std::uint64_t tick_hz = context_.definition.tick_hz();
+                                 game::CharacterMotion motion) {
   if (std::exchange(controller.has_new_input, false)) {
     motion.silent_second_count = 0;
-  } else if (to_number(slot) / tick_hz != to_number(previous_slot_) / tick_hz) {
+  } else if (has_second_begun_) {
     ++motion.silent_second_count;
   }
-  const MotionState state = game::encode_motion(motion, character.pose);
-  if (std::exchange(character.motion_state, state) != state) {
-    motion_rows_.push_back({character.id, character.epoch, state});
-  }
+  save_motion_state(character, game::encode_motion(motion, character.pose));
+}
+
+void MovementSystem::save_motion_state(Object& root, MotionState state) {
+  if (std::exchange(root.motion_state, state) != state)
+    motion_rows_.push_back({root.id, root.epoch, state});
 }
 
 void MovementSystem::write_rows() {

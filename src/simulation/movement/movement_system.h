@@ -4,8 +4,10 @@
 #include <set>
 
 #include "game/actions/coupling.h"
+#include "game/space/level_body.h"
 #include "game/space/motion.h"
 #include "game/space/route.h"
+#include "game/transaction/constants.h"
 #include "protocol/codec/step_encoder.h"
 #include "simulation/handoff/handoff_planner.h"
 #include "simulation/movement/index_set.h"
@@ -51,6 +53,7 @@ class MovementSystem {
     bool is_weaving = false;      // A free NPC whose element of courses_ matches its route.
     bool is_stopped = false;      // Frozen, or stopped by a loan or a full presence queue.
     bool is_advanced = false;     // From adopt_root until it has omitted that step.
+    bool is_resting = false;      // On a level, a step without a command changes nothing.
     std::uint64_t last_pass = 0;  // The latest call of step_all or step_roots that visited it.
     ObjectId npc_id{};  // Of the latest add_npc. Another object may have its index by now.
     Slot covered_slot{};
@@ -59,17 +62,25 @@ class MovementSystem {
     void discard_plan() {
       leg_step_count = 0;
       is_weaving = false;
+      is_resting = false;
     }
+  };
+  struct SpeedLimit {
+    std::uint32_t max_speed_mm_per_s = game::max_walking_speed_mm_per_s;
+    bool can_fly = false;
   };
   struct Motion {
     Vector3 displacement;
     std::optional<std::uint16_t> heading;
     bool has_route_ended = false;
     std::optional<game::CharacterMotion> driver_command;  // From get_motion, if it has steered.
+    std::optional<game::BodyStep> body_step;              // Of the steering root, on a level.
+    bool is_resting = false;
   };
 
   [[nodiscard]] RootState& get_state(const Object& root);
-  void start_pass(proto::BatchType type);
+  void start_pass(proto::BatchType type, Slot slot);
+  void start_step(Slot previous_slot, Slot slot);
   void add_npc(const Object& npc);
   void continue_leg(Object& npc, ObjectIndex index);
   // Returns false if the step needs the whole route.
@@ -87,14 +98,22 @@ class MovementSystem {
   // Both return nothing if the step must wait for doors.
   [[nodiscard]] std::optional<Motion> steer_group(const game::Steering& steering);
   [[nodiscard]] std::optional<Motion> steer_by_command(const game::Steering& steering);
+  [[nodiscard]] SpeedLimit get_speed_limit(const Object& root) const;
+  // Both complete `motion`, which has the driver's command, if any.
+  [[nodiscard]] std::optional<Motion> steer_among_boxes(Motion motion, SpeedLimit limit);
+  [[nodiscard]] std::optional<Motion> steer_on_level(const game::Steering& steering, Motion motion,
+                                                     SpeedLimit limit);
+  [[nodiscard]] bool has_level(const Object& root) const {
+    return context_.terrain.find_level(root.pose.instance) != nullptr;
+  }
   [[nodiscard]] Motion steer_by_route(ObjectId npc_id);
   [[nodiscard]] Vector3 clip_motion(Vector3 displacement, bool is_blocked_by_doors);
   void move_member(Object& member, const Motion& motion, std::uint64_t move_sequence_increase = 0,
                    const std::optional<Posture>& posture = {});
   void move_character(Object& character, Controller& controller, const Motion& motion,
-                      bool is_driver, Slot slot);
-  void save_motion(Object& character, Controller& controller, game::CharacterMotion motion,
-                   Slot slot);
+                      const game::Steering& steering);
+  void save_motion(Object& character, Controller& controller, game::CharacterMotion motion);
+  void save_motion_state(Object& root, MotionState state);
   void write_rows();
 
   SessionContext& context_;
@@ -107,14 +126,15 @@ class MovementSystem {
 
   std::uint64_t pass_ = 0;
   std::uint64_t definition_version_ = 0;  // That the legs were planned for.
-  Slot previous_slot_{};                  // Of the step before the running one.
-  std::optional<Slot> early_slot_;        // From step_early until the next step_all.
-  std::vector<RootState> states_;         // By ObjectIndex.
-  std::vector<game::Course> courses_;     // By ObjectIndex; empty until an NPC weaves.
-  IndexSet npcs_;       // Those with a route. The next step drops outdated indexes.
+  Slot slot_{};                           // Of the running step.
+  bool has_second_begun_ = false;      // On the world clock, since the step before the running one.
+  std::optional<Slot> early_slot_;     // From step_early until the next step_all.
+  std::vector<RootState> states_;      // By ObjectIndex.
+  std::vector<game::Course> courses_;  // By ObjectIndex; empty until an NPC weaves.
+  IndexSet npcs_;                      // Those with a route. The next step drops outdated indexes.
   IndexSet late_npcs_;  // Those that the latest step_early omitted, or that were added since.
   std::set<ObjectId> suspended_ids_;
-  std::vector<ObjectId> driverless_ids_;  // Roots that may need a row that stops them.
+  std::vector<ObjectId> driverless_ids_;  // Roots that may need a row that stops them, or may fall.
 
   // Buffers for the group that step_group is moving.
   std::vector<ObjectId> members_;

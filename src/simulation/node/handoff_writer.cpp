@@ -1,6 +1,7 @@
 #include "simulation/node/handoff_writer.h"
 
 #include "core/planted_bugs.h"
+#include "game/transaction/objects.h"
 
 namespace nimbara::simulation {
 namespace {
@@ -16,6 +17,16 @@ void add_group(const ObjectStore& store, const PlannedHandoff& planned, proto::H
     fence.set_object(to_number(id));
     fence.set_epoch(to_number(store.get(id).epoch));
   }
+}
+
+void save_recent_path(PartitionWriter& writer, ObjectId id) {
+  const Object& root = writer.get_store().get(id);
+  std::optional<proto::RecentPath> path = writer.get_pose_history().export_path(root);
+  if (!path || writer.is_locked(root)) return;
+  proto::ServerState state = game::get_server_state(*root.data);
+  *state.mutable_recent_path() = std::move(*path);
+  writer.run_transaction(id, "recent_path",
+                         [&](game::Transaction& transaction) { transaction.set_state(id, state); });
 }
 
 }  // namespace
@@ -47,6 +58,7 @@ std::map<Slot, proto::Handoff> HandoffWriter::prepare_handoffs(
     for (const ObjectId id : planned.members) {
       scripts_.get_timers().save_timers(id);
       inputs_.save_wait(id);
+      save_recent_path(writer_, id);
       loans_.return_loans(id);
     }
     const Slot slot = get_covered_slot(planned);

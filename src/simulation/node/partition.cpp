@@ -64,8 +64,9 @@ std::vector<Pose> Partition::collect_player_poses() {
 void Partition::handle_scripts() {
   scripts_.handle_reload();
   for (const Object& object : store_.get_elements()) {
-    if (object.id != ObjectId{} && object.is_root())
-      refresh_scripts(object, CreationGate::Cause::reload);
+    if (object.id == ObjectId{} || !object.is_root()) continue;
+    refresh_scripts(object, CreationGate::Cause::reload);
+    writer_.get_pose_history().adopt_root(object);
   }
 }
 

@@ -79,7 +79,7 @@ class Partition {
   LoanSystem loans_{context_, writer_, inputs_, scripts_};
   HandoffPlanner planner_{context_, id_, writer_, inputs_, scripts_};
   MovementSystem movement_{context_, writer_, inputs_.get_controllers(), planner_};
-  AttackQueue attacks_{context_, writer_};
+  AttackQueue attacks_{context_, writer_, scripts_.get_messages()};
   StepScheduler scheduler_;
   HandoffWriter handoffs_{context_.outbox, writer_,   inputs_,   scripts_,
                           loans_,          movement_, scheduler_};

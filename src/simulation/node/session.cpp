@@ -13,6 +13,7 @@ Session::Session(Environment& environment, LogLink& link, const WorldClock& cloc
                .outbox = Outbox(link, SessionId{attached.session()})},
       ghost_feed_(ghost_feed),
       levels_(levels) {
+  ghost_feed_.set_max_door_width(context_.content.get_message().max_door_width_mm());
   ghost_feed.set_districts(attached.definition());
   start_level_load();
 }
@@ -160,6 +161,7 @@ void Session::finish_script_load() {
   std::optional<game::Content> content = context_.scripts.finish_load(context_.environment);
   if (!content) return;
   context_.content = std::move(*content);
+  ghost_feed_.set_max_door_width(context_.content.get_message().max_door_width_mm());
   for (auto& [id, partition] : partitions_) partition.handle_scripts();
 }
 

@@ -46,10 +46,32 @@ bool MessageSource::queue_message(const proto::Message& message) {
   if (message_keys_.contains(key)) return true;
   if (message.is_recovered() || !parse_payload(message).has_script()) return false;
   if (context_.outbox.is_consumed(key)) return true;
-  message_keys_.insert(key);
+  add_message(message);
+  return true;
+}
+
+bool MessageSource::queue_attack(const proto::Message& message) {
+  if (get_runtime() == nullptr || !get_runtime()->has_damage_hook()) return false;
+  add_message(message);
+  return true;
+}
+
+std::vector<proto::Message> MessageSource::take_attacks(ObjectId target) {
+  std::vector<proto::Message> attacks;
+  std::deque<proto::Message> queue = std::move(messages_[target]);
+  messages_.erase(target);
+  for (proto::Message& message : queue) {
+    message_keys_.erase(get_key(message));
+    parse_payload(message).has_health_change() ? attacks.push_back(std::move(message))
+                                               : add_message(message);
+  }
+  return attacks;
+}
+
+void MessageSource::add_message(const proto::Message& message) {
+  message_keys_.insert(get_key(message));
   messages_[ObjectId{message.target()}].push_back(message);
   due_ids_.insert(ObjectId{message.target()});
-  return true;
 }
 
 Progress MessageSource::run_next_message(ObjectId id) {
@@ -88,7 +110,11 @@ JobResult MessageSource::run_message(const proto::Message& message) {
     return JobResult::completed;
   }
   const auto handler = [&](game::Transaction& transaction, script::Host& host) {
-    return get_runtime()->run_message(transaction, host, message, parse_payload(message).script());
+    const proto::MessagePayload payload = parse_payload(message);
+    if (!payload.has_health_change())
+      return get_runtime()->run_message(transaction, host, message, payload.script());
+    return get_runtime()->run_attack(transaction, host, message, payload.health_change(),
+                                     writer_.get_pose_history().get_path(transaction.get_actor()));
   };
   return jobs_.run_background_handler(ObjectId{message.target()}, handler, [&](const auto& rule) {
     return writer_.consume_message(message, rule);

@@ -25,6 +25,7 @@ void PartitionWriter::adopt_object(Object object) {
   highest_tick_ = std::max(highest_tick_, object.tick);
   const Object& adopted = store_.put(std::move(object));
   key_claims_.track_object(adopted);
+  pose_history_.adopt_root(adopted);
   if (adopted.has_pose) obstacles_.refresh_root(adopted.id);
   if (adopted.layers != 0 && !context_.definition.districts().empty())
     index_pending_links(adopted.id);
@@ -87,7 +88,8 @@ void PartitionWriter::receive_message(const proto::Message& message) {
   const MessageKey key{MessageId{message.id()}, message.is_returned()};
   if (context_.outbox.is_consumed(key)) return;
   const auto rule = [&](game::Transaction& transaction) {
-    game::receive_message(transaction, key.first);
+    game::receive_message(transaction, key.first,
+                          pose_history_.get_path(store_.get(transaction.get_actor_id())));
   };
   if (!consume_message(message, rule)) refuse_message(message);
 }
@@ -201,6 +203,8 @@ game::Transaction PartitionWriter::begin_transaction(ObjectId actor, const char*
 }
 
 void PartitionWriter::add_derived_changes(game::Transaction& transaction) {
+  if (const script::Runtime* runtime = context_.scripts.get_runtime())
+    runtime->queue_incapacitations(transaction);
   if (context_.content.has_recent_transfers()) {
     game::record_recent_transfers(
         transaction, to_microseconds(context_.environment.get_wall_time().time_since_epoch()));
@@ -311,6 +315,7 @@ void PartitionWriter::note_changed_root(const StoreEditor::TouchedObject& touche
   changed_roots_.push_back(
       {touched.id, after != nullptr && (after->pose.position != object->pose.position ||
                                         after->pose.instance != object->pose.instance)});
+  if (changed_roots_.back().is_repositioned) pose_history_.restart_root(*after);
   if (unsent_roots_.insert(touched.id).second && touched.before) {
     proto::Fence& fence = *batch_.add_fences();
     fence.set_object(to_number(touched.id));

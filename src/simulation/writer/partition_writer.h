@@ -9,6 +9,7 @@
 #include "simulation/writer/creation_gate.h"
 #include "simulation/writer/key_claim_tracker.h"
 #include "simulation/writer/loan_table.h"
+#include "simulation/writer/pose_history.h"
 #include "simulation/writer/session_context.h"
 
 namespace nimbara::simulation {
@@ -34,6 +35,7 @@ class PartitionWriter {
   [[nodiscard]] const ObjectStore& get_store() const { return store_; }
   [[nodiscard]] KeyClaimTracker& get_key_claims() { return key_claims_; }
   [[nodiscard]] game::ObstacleMap& get_obstacles() { return obstacles_; }
+  [[nodiscard]] PoseHistory& get_pose_history() { return pose_history_; }
   [[nodiscard]] CreationGate& get_creation_gate() { return creation_gate_; }
   [[nodiscard]] const CreationGate& get_creation_gate() const { return creation_gate_; }
   void adopt_object(Object object);
@@ -133,6 +135,7 @@ class PartitionWriter {
   ObjectStore store_;
   game::ObstacleMap obstacles_{context_.terrain, context_.saved_doors, store_};
   KeyClaimTracker key_claims_{store_};
+  PoseHistory pose_history_{context_};
   Tick highest_tick_{};
   Tick early_tick_{};  // Of the latest BATCH_EARLY_STEP. The next batch may share it.
   std::uint32_t clock_rate_permille_ = 1000;

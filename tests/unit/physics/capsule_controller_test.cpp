@@ -11,7 +11,7 @@ class CapsuleControllerTest : public PhysicsFixture {
     const MoveCommand command{make_position(east_mps * step_s, north_mps * step_s, 0), is_jump};
     int airborne_step_count = 0;
     for (Duration elapsed{}; elapsed < duration; elapsed += step_duration) {
-      body_ = step_body(get_mesh(), body_, command, step_duration);
+      body_ = step_body(get_geometry(), body_, command, step_duration);
       airborne_step_count += body_.vertical_speed != 0;
       max_height_m_ = std::max(max_height_m_, get_height_m());
     }

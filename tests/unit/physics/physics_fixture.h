@@ -39,6 +39,7 @@ class PhysicsFixture : public testing::Test {
   }
 
   const level::CollisionMesh& get_mesh() { return mesh_ ? *mesh_ : mesh_.emplace(triangles_); }
+  LocalGeometry get_geometry() { return LocalGeometry(get_mesh()); }
 
   double draw_number(double min, double max) {
     return std::uniform_real_distribution<double>(min, max)(random_);
@@ -74,7 +75,7 @@ class PhysicsFixture : public testing::Test {
           make_position(length_m * std::cos(angle), length_m * std::sin(angle), 0);
     }
     command_.is_jump = random_() % 25 == 0;
-    body_ = step_body(get_mesh(), body_, command_, step_duration);
+    body_ = step_body(get_geometry(), body_, command_, step_duration);
   }
 
   std::vector<level::Triangle> triangles_;

@@ -7,22 +7,26 @@ namespace {
 
 class PoseValidatorTest : public PhysicsFixture {
  protected:
-  void skip_step() { advance_report_state(get_mesh(), max_speed_mps, step_duration, state_); }
+  void restart_at(Vector3 position) {
+    state_ = make_report_state(get_geometry(), limits_, {position});
+  }
+  void skip_step() { advance_report_state(get_geometry(), limits_, {}, state_); }
 
   Violation report_position(Vector3 position) {
     skip_step();
     const ReportState previous_state = state_;
-    const Violation violation = validate_report(get_mesh(), position, state_);
+    const Violation violation = validate_report(get_geometry(), limits_, position, state_);
     EXPECT_TRUE(violation == Violation::none ? state_.position == position
                                              : state_ == previous_state);
     return violation;
   }
 
-  ReportState state_ = make_report_state(make_position(0, 0, 10));
+  ReportLimits limits_{max_speed_mps, step_duration};
+  ReportState state_{make_position(0, 0, 10), 0, to_quanta(10)};
 };
 
 TEST_F(PoseValidatorTest, AcceptsAFreeFallToTheGround) {
-  state_ = make_report_state(make_position(0, 0, 40));
+  restart_at(make_position(0, 0, 40));
   for (int step = 0; step < 100; ++step) {
     const double time_s = step * to_seconds(step_duration);
     ASSERT_EQ(report_position(make_position(0, 0, std::max(0.0, 40 - 4.905 * time_s * time_s))),
@@ -36,7 +40,7 @@ TEST_F(PoseValidatorTest, CorrectsAtMostOneIn10000HonestReports) {
     int violation_count = 0;
     for (std::uint32_t seed = 1; seed <= 100; ++seed) {
       build_random_level(seed);
-      state_ = make_report_state(body_.position);
+      restart_at(body_.position);
       for (int step = 0; step < 500; ++step) {
         take_random_step();
         if (static_cast<int>(random_() % 100) < loss_percent) {
@@ -81,7 +85,7 @@ TEST_F(PoseValidatorTest, NoSequenceOfReportsClimbsAWallOrASteepSlope) {
   for (const double top_x_m : {1, 11}) {
     triangles_.clear();
     add_profile({{-50, 10}, {1, 10}, {top_x_m, 30}});
-    state_ = make_report_state(make_position(0, 0, 10));
+    restart_at(make_position(0, 0, 10));
     for (int step = 0; step < 2'000; ++step) {
       report_position(state_.position +
                       make_position(draw_number(-0.1, 0.3), 0, draw_number(-0.3, 0.6)));

@@ -1,4 +1,4 @@
-nimbara_add_tests(simulation nimbara_authority nimbara_simulation nimbara_test_support nimbara_world)
+nimbara_add_tests(simulation nimbara_authority nimbara_bench_world nimbara_simulation nimbara_test_support nimbara_world)
 
 add_executable(step_benchmark benchmark/step_benchmark.cpp)
 target_link_libraries(step_benchmark PRIVATE nimbara_simulation)

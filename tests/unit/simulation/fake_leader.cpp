@@ -26,6 +26,14 @@ void FakeLeader::handle_message(ConnectionId connection, std::string_view bytes)
     peer.feed_request = message.subscribe().request();
     send_doors(connection, peer);
   }
+  if (message.has_chunk_request()) {
+    proto::FromReplica reply;
+    const std::string& hash = message.chunk_request().hash();
+    reply.mutable_chunk_reply()->set_hash(hash);
+    reply.mutable_chunk_reply()->set_data(
+        *authority_.get_metadata().asset_chunks.at(assets::decode_hash(hash)));
+    environment_.send(connection, reply.SerializeAsString());
+  }
   if (peer.session == SessionId{}) return;
   if (message.has_heartbeat()) handle_heartbeat(peer, message.heartbeat());
   if (message.has_target_request()) handle_target_request(peer.session, message.target_request());

@@ -4,6 +4,7 @@
 
 #include "protocol/codec/partition_map.h"
 #include "simulation/node/simulation_node.h"
+#include "tools/world/generated_level.h"
 
 namespace nimbara::simulation {
 
@@ -21,6 +22,11 @@ ObjectId NodeFixture::add_object(proto::Object object) {
 
 ObjectId NodeFixture::add_character(double x_m, double y_m) {
   return add_object(game::make_character({}, make_pose(x_m, y_m), 100));
+}
+
+void NodeFixture::add_level(const std::vector<level::Triangle>& triangles) {
+  bench::add_level(triangles, world_);
+  *definition_.mutable_levels() = world_.definition().levels();
 }
 
 void NodeFixture::start_node(SimulatedHost& host) {
@@ -153,9 +159,10 @@ void NodeFixture::report_pose(ObjectId character, const Pose& pose) {
   send_input(input);
 }
 
-void NodeFixture::send_move(ObjectId character, Vector3 velocity_mm_per_s) {
+void NodeFixture::send_move(ObjectId character, Vector3 velocity_mm_per_s, bool is_jump) {
   proto::Input input = make_move_input(character);
   *input.mutable_move()->mutable_velocity_mm_per_s() = to_proto(velocity_mm_per_s);
+  if (is_jump) input.mutable_move()->set_jump_sequence(last_move_sequence_);
   send_input(input);
 }
 

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "level/geometry.h"
 #include "simulator/simulated_cluster.h"
 #include "tests/unit/game/action_builders.h"
 #include "tests/unit/simulation/fake_leader.h"
@@ -30,6 +31,7 @@ class NodeFixture : public testing::Test {
   // Before start_cluster. Each replaces the object's id with the next one, and returns that.
   ObjectId add_object(proto::Object object);
   ObjectId add_character(double x_m, double y_m);
+  void add_level(const std::vector<level::Triangle>& triangles);
   // Starts the processes, installs the map and logs in every character.
   void start_cluster();
   static void start_node(SimulatedHost& host);
@@ -53,7 +55,7 @@ class NodeFixture : public testing::Test {
   [[nodiscard]] proto::Input make_action_input(ObjectId actor, std::uint64_t sequence,
                                                const proto::Action& action) const;
   void send_input(const proto::Input& input);
-  void send_move(ObjectId character, Vector3 velocity_mm_per_s);
+  void send_move(ObjectId character, Vector3 velocity_mm_per_s, bool is_jump = false);
   void report_pose(ObjectId character, const Pose& pose);
   // Sends the actor's next action once, and waits for its saved result.
   proto::ResultCode run_action(ObjectId actor, const proto::Action& action);

@@ -119,7 +119,8 @@ INSTANTIATE_TEST_SUITE_P(Changes, OwnerChangeTest,
 // Seeded moves, reports and actions among obstacles. Every input is sent in the middle of its slot.
 class SeededRun final : public OwnerChangeFixture {
  public:
-  explicit SeededRun(std::uint64_t seed) : OwnerChangeFixture(seed), random_(seed) {
+  SeededRun(std::uint64_t seed, bool has_level) : OwnerChangeFixture(seed), random_(seed) {
+    if (has_level) add_level(draw_level());
     *definition_.mutable_bounds() =
         to_proto(Rectangle{to_quanta(440), to_quanta(70), to_quanta(500), to_quanta(130)});
     *definition_.mutable_spawn_points(0) = to_proto(make_pose(450, 80));
@@ -162,6 +163,20 @@ class SeededRun final : public OwnerChangeFixture {
   }
   ObjectId draw_id(const std::vector<ObjectId>& ids) { return ids[random_() % ids.size()]; }
 
+  // Platforms and slopes above a pit.
+  std::vector<level::Triangle> draw_level() {
+    std::vector<level::Triangle> triangles;
+    level::append_box_triangles({make_pose(488, 97, -6).position, make_pose(502, 103, 0).position},
+                                triangles);
+    for (int index = 0; index < 12; ++index) {
+      const Vector3 corner = make_pose(490, 100, -1).position + draw_vector(to_quanta(10));
+      level::append_box_triangles({corner, corner + make_pose(3, 3, 0.5).position}, triangles);
+      triangles.push_back(
+          {corner, corner + draw_vector(to_quanta(12)), corner + draw_vector(to_quanta(12))});
+    }
+    return triangles;
+  }
+
   proto::Route draw_route() {
     proto::Route route;
     route.set_speed_mm_per_s(draw_integer(500, 9000));
@@ -198,6 +213,14 @@ class SeededRun final : public OwnerChangeFixture {
       report_pose(actor, {.position = position, .heading = static_cast<std::uint16_t>(random_())});
     } else if (choice < 7) {
       send_input(make_action_input(actor, get_last_action_sequence(actor) + 1, draw_action()));
+    } else if (definition_.levels().empty()) {
+      return;
+    } else if (choice < 9) {
+      send_move(actor, draw_vector(4'000), /*is_jump=*/true);
+    } else {
+      const Vector3 offset =
+          draw_vector(to_quanta(2)) + Vector3{0, 0, draw_integer(0, to_quanta(1))};
+      report_pose(actor, {.position = get_object(actor).pose.position + offset});
     }
   }
 
@@ -223,15 +246,18 @@ class SeededRun final : public OwnerChangeFixture {
   std::vector<ObjectId> npcs_;
 };
 
-class OwnerIndependenceTest : public testing::TestWithParam<std::uint64_t> {};
+class OwnerIndependenceTest : public testing::TestWithParam<std::uint64_t> {
+ protected:
+  static void compare_runs(bool has_level);
+};
 
 // The owner changes in every third slot, at a phase that depends on the seed. The last slots have
 // no inputs, so that every move times out.
-TEST_P(OwnerIndependenceTest, EveryStepHasTheSameStateWithAndWithoutOwnerChanges) {
+void OwnerIndependenceTest::compare_runs(bool has_level) {
   constexpr std::uint64_t input_slot_count = 400;
   constexpr std::uint64_t slot_count = input_slot_count + game::move_timeout_step_count + 10;
-  SeededRun undisturbed(GetParam());
-  SeededRun disturbed(GetParam());
+  SeededRun undisturbed(GetParam(), has_level);
+  SeededRun disturbed(GetParam(), has_level);
   std::mt19937_64 random(GetParam());
   for (std::uint64_t slot = 0; slot < slot_count; ++slot) {
     OwnerChange change = random() % 2 == 0 ? OwnerChange::handoff : OwnerChange::takeover;
@@ -243,6 +269,14 @@ TEST_P(OwnerIndependenceTest, EveryStepHasTheSameStateWithAndWithoutOwnerChanges
     }
   }
   EXPECT_GE(to_number(disturbed.get_epoch()), slot_count / 3);
+}
+
+TEST_P(OwnerIndependenceTest, EveryStepHasTheSameStateWithAndWithoutOwnerChanges) {
+  compare_runs(/*has_level=*/false);
+}
+
+TEST_P(OwnerIndependenceTest, EveryStepOnALevelHasTheSameStateWithAndWithoutOwnerChanges) {
+  compare_runs(/*has_level=*/true);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, OwnerIndependenceTest, testing::Range<std::uint64_t>(1, 13));

@@ -1,0 +1,131 @@
+#include "game/space/level_body.h"
+
+#include "game/space/body_state.h"
+#include "game/transaction/objects.h"
+
+namespace nimbara::game {
+namespace {
+
+using enum BodyCommand::Type;
+
+// Returns the faces of the buildings and closed doors within `reach`. A box that contains the body
+// is omitted, so that it traps nobody.
+std::vector<level::Triangle> collect_box_triangles(const ObstacleMap& obstacles, const Pose& pose,
+                                                   std::int32_t reach) {
+  const Vector3 corner = pose.position - Vector3{reach, reach, 0};
+  const Vector3 diagonal{2 * reach, 2 * reach, 0};
+  std::vector<level::Triangle> triangles;
+  const auto add_box = [&](ObjectId /*id*/, const Box& box) {
+    if (std::min(box.max.x, box.max.y) >= 0 && std::max(box.min.x, box.min.y) <= 2 * reach &&
+        !box.contains({reach, reach, physics::body_capsule.lower_height})) {
+      level::append_box_triangles({corner + box.min, corner + box.max}, triangles);
+    }
+  };
+  obstacles.get_terrain().get_buildings().visit_boxes({pose.instance, corner}, diagonal, add_box);
+  obstacles.visit_doors({pose.instance, corner}, diagonal, add_box);
+  return triangles;
+}
+
+class BodyStepper {
+ public:
+  BodyStepper(const Terrain& terrain, const physics::LocalGeometry& geometry, const Object& root,
+              const BodyCommand& command)
+      : terrain_(terrain), geometry_(geometry), root_(root), command_(command) {}
+
+  BodyStep take_step() && {
+    const bool is_reported = state_.mode != BodyMode::simulated;
+    const bool has_timed_out = state_.mode == BodyMode::overdue && command_.has_second_begun;
+    if (command_.type == report || (command_.type == none && is_reported && !has_timed_out)) {
+      follow_reports();
+    } else {
+      if (is_reported) state_.end_climb();
+      simulate_body(command_.type == velocity ? command_.vector : Vector3{});
+    }
+    if (command_.has_second_begun && state_.violation_delay_s > 0) --state_.violation_delay_s;
+    if (state_.violation_delay_s > 0) violation_ = physics::Violation::none;
+    if (violation_ != physics::Violation::none) state_.violation_delay_s = 1;
+    // A push out of a wall may have crossed the bounds.
+    const Vector3 displacement =
+        terrain_.clip_to_bounds(root_.pose, position_ - root_.pose.position);
+    return {displacement, encode_body(state_), violation_};
+  }
+
+ private:
+  void simulate_body(Vector3 displacement) {
+    const physics::ReportLimits& limits = command_.limits;
+    displacement = terrain_.clip_to_bounds(root_.pose, displacement);
+    // Only the unused speed restores the allowance, so alternating the modes gains no distance.
+    const double step_length = to_quanta(limits.max_speed_mps * to_seconds(limits.step_duration));
+    if (command_.type != report) {
+      state_.spent_allowance -=
+          std::max(0.0, step_length - get_distance({}, displacement)) / limits.get_max_allowance();
+    }
+    const physics::Body body =
+        limits.can_fly ? physics::Body{physics::fly_body(geometry_, position_, displacement)}
+                       : physics::step_body(geometry_, {position_, state_.vertical_speed},
+                                            {displacement, command_.is_jump}, limits.step_duration);
+    position_ = body.position;
+    state_.mode = BodyMode::simulated;
+    state_.vertical_speed = body.vertical_speed;
+    state_.height_margin = 0;
+  }
+
+  void follow_reports() {
+    const physics::ReportLimits& limits = command_.limits;
+    physics::ReportState tracker =
+        state_.mode == BodyMode::simulated
+            ? physics::make_report_state(geometry_, limits, {position_, state_.vertical_speed})
+            : physics::ReportState{position_, 0, state_.get_max_height(position_.z),
+                                   -state_.vertical_speed};
+    const double max_allowance = limits.get_max_allowance();
+    tracker.distance_allowance =
+        static_cast<std::int32_t>(std::lround(max_allowance * (1 - state_.spent_allowance)));
+    if (command_.type == report) {
+      state_.mode = BodyMode::reported;
+      violation_ =
+          terrain_.clip_to_bounds(root_.pose, command_.vector) != command_.vector
+              ? physics::Violation::obstructed
+              : physics::validate_report(geometry_, limits, position_ + command_.vector, tracker);
+    } else if (command_.has_second_begun) {
+      state_.mode = BodyMode::overdue;
+    }
+    const bool is_vehicle = get_kind(root_) == proto::KIND_PLAYER_VEHICLE;
+    physics::advance_report_state(geometry_, limits,
+                                  is_vehicle ? tracker.position - position_ : Vector3{}, tracker);
+    position_ = tracker.position;
+    state_.spent_allowance = 1 - tracker.distance_allowance / max_allowance;
+    state_.vertical_speed = -tracker.fall_speed;
+    if (tracker.max_height < position_.z) return simulate_body({});
+    state_.set_max_height(position_.z, tracker.max_height);
+  }
+
+  const Terrain& terrain_;
+  const physics::LocalGeometry& geometry_;
+  const Object& root_;
+  const BodyCommand& command_;
+  Vector3 position_ = root_.pose.position;
+  BodyState state_ = decode_body(get_packed_body(root_.motion_state));
+  physics::Violation violation_ = physics::Violation::none;
+};
+
+}  // namespace
+
+BodyStep step_level_body(const ObstacleMap& obstacles, const Object& root,
+                         const BodyCommand& command) {
+  const Terrain& terrain = obstacles.get_terrain();
+  const auto& mesh = terrain.find_level(root.pose.instance)->collision;
+  if (mesh == nullptr) return {.body = get_packed_body(root.motion_state)};
+  // A slide can turn the whole displacement, and a fall, in any direction.
+  const double fall_length =
+      std::abs(decode_body(get_packed_body(root.motion_state)).vertical_speed) *
+      to_seconds(command.limits.step_duration);
+  const double length =
+      std::min<double>(get_distance({}, command.vector), command.limits.get_max_allowance());
+  const std::vector<level::Triangle> triangles = collect_box_triangles(
+      obstacles, root.pose, static_cast<std::int32_t>(length + fall_length) + quanta_per_meter);
+  const physics::LocalGeometry geometry(*mesh, terrain.get_floor_height(root.pose.instance),
+                                        triangles);
+  return BodyStepper(terrain, geometry, root, command).take_step();
+}
+
+}  // namespace nimbara::game

@@ -1,0 +1,36 @@
+// The step of a character or a player vehicle in an instance with a level. The server either moves
+// the body itself, or validates the poses that its player's game reports.
+#pragma once
+
+#include "game/space/motion.h"
+#include "game/space/obstacle_map.h"
+#include "physics/pose_validator.h"
+
+namespace nimbara::game {
+
+struct BodyCommand {
+  enum class Type : std::uint8_t {
+    none,      // The latest move has no effect any more, or nobody steers.
+    velocity,  // `vector` is the displacement, within the speed limit.
+    report,    // `vector` is the offset to a new reported position.
+  };
+
+  Type type = Type::none;
+  Vector3 vector;
+  bool is_jump = false;
+  physics::ReportLimits limits;
+  bool has_second_begun = false;  // On the world clock, since the previous step.
+};
+
+struct BodyStep {
+  Vector3 displacement;
+  PackedBody body{};
+  // Of a refused report, at most once in each second, and not for 1 to 2 s after a teleport.
+  physics::Violation violation = physics::Violation::none;
+};
+
+// Requires that the instance of `root` has a level. While that is not loaded, nothing moves.
+[[nodiscard]] BodyStep step_level_body(const ObstacleMap& obstacles, const Object& root,
+                                       const BodyCommand& command);
+
+}  // namespace nimbara::game

@@ -1,0 +1,217 @@
+// Moves and pose reports through a node, on a level and under the limits of types.
+#include "tests/unit/simulation/script_fixture.h"
+
+namespace nimbara::simulation {
+namespace {
+
+constexpr Duration step_duration = 50ms;
+
+class LevelMovementTest : public ScriptFixture {
+ protected:
+  // Eastwards from alice_ at x = 485 m: a street, a ramp from 490 m across the partitions' border,
+  // a deck at z = 4 m from 510 m, and a wall at 530 m. West of 480 m is a pit that is 30 m deep.
+  void start_on_level(const std::string& content_text = "") {
+    std::vector<level::Triangle> triangles;
+    const auto add_box = [&](const Pose& min, const Pose& max) {
+      level::append_box_triangles({min.position, max.position}, triangles);
+    };
+    add_box(make_pose(480, 0, -30), make_pose(1'000, 200, 0));
+    add_box(make_pose(510, 90, 3.8), make_pose(560, 110, 4));
+    add_box(make_pose(530, 90, 4), make_pose(530.1, 110, 12));
+    triangles.push_back({make_pose(490, 100).position, make_pose(510, 90, 4).position,
+                         make_pose(510, 110, 4).position});
+    add_level(triangles);
+    start_with_content(content_text);
+  }
+
+  void start_with_content(const std::string& text) {
+    definition_.set_content(script::parse_text<proto::Content>(text).SerializeAsString());
+    start_cluster();
+    cluster_.run_for(500ms);
+  }
+
+  [[nodiscard]] double get_z_m(ObjectId id) const {
+    return to_meters(get_object(id).pose.position.z);
+  }
+
+  void move_for(Duration duration, Vector3 velocity_mm_per_s) {
+    send_move(alice_, velocity_mm_per_s);
+    cluster_.run_for(duration);
+    send_move(alice_, {});
+    cluster_.run_for(2 * step_duration);
+  }
+
+  // Returns whether the step that takes the report adopts it.
+  bool try_report(double x_m, double z_m) {
+    report_pose(alice_, make_pose(x_m, 100, z_m));
+    EXPECT_TRUE(cluster_.run_until(
+        [&] { return get_object(alice_).last_move_sequence == last_move_sequence_; }, 1s));
+    return get_object(alice_).pose.position == make_pose(x_m, 100, z_m).position;
+  }
+
+  ObjectId add_car(double z_m = 0) {
+    proto::Object car = game::make_player_vehicle({}, make_pose(485, 100, z_m));
+    car.mutable_data()->set_public_state(
+        script::parse_text<proto::PublicState>("type_name: 'car' seat_count: 2")
+            .SerializeAsString());
+    return add_object(car);
+  }
+};
+
+TEST_F(LevelMovementTest, VehicleFallsToTheStreetClimbsTheRampAndStopsAtTheWall) {
+  const ObjectId car = add_car(/*z_m=*/5);
+  start_on_level();
+  cluster_.run_for(1s);
+  EXPECT_EQ(get_object(car).pose, make_pose(485, 100));
+  ASSERT_EQ(run_action(alice_, make_action(car, "mount {}")), proto::RESULT_OK);
+  move_for(2s, {60'000, 0, 60'000});
+  EXPECT_NEAR(get_x_m(car), 529.75, 0.01);
+  EXPECT_EQ(get_z_m(car), 4);
+  EXPECT_EQ(get_object(alice_).pose.position, get_object(car).pose.position);
+}
+
+TEST_F(LevelMovementTest, RepeatedMoveJumpsOnce) {
+  start_on_level();
+  double max_z_m = 0;
+  for (int step = 0; step < 30; ++step) {
+    last_move_sequence_ = 0;
+    send_move(alice_, {}, /*is_jump=*/true);
+    cluster_.run_for(step_duration);
+    max_z_m = std::max(max_z_m, get_z_m(alice_));
+  }
+  EXPECT_NEAR(max_z_m, 1.03, 0.02);
+  EXPECT_EQ(get_z_m(alice_), 0);
+}
+
+TEST_F(LevelMovementTest, WalkerFallsBelowZeroAndCanBeTeleportedThere) {
+  start_on_level();
+  move_for(4s, {-5'000, 0, 0});
+  EXPECT_EQ(get_z_m(alice_), -30);
+  EXPECT_EQ(run_action(alice_, game::make_teleport_action({}, make_pose(100, 100, -30))),
+            proto::RESULT_OK);
+  EXPECT_EQ(run_action(alice_, game::make_teleport_action({}, make_pose(100, 100, -31))),
+            proto::RESULT_OUT_OF_RANGE);
+}
+
+TEST_F(LevelMovementTest, ReportedFallIsAdoptedAndCompletesWhenTheReportsStop) {
+  start_on_level();
+  for (int step = 0; step < 50; ++step) {
+    const double fall_s = std::max(0, step - 20) / 20.0;
+    ASSERT_TRUE(try_report(485 - step / 4.0, -4.905 * fall_s * fall_s)) << step;
+  }
+  cluster_.run_for(3s);
+  EXPECT_EQ(get_z_m(alice_), -30);
+}
+
+TEST_F(LevelMovementTest, HoveringReportsFallAndReachTheScriptOncePerSecond) {
+  start_on_level(R"(scripts { name: 'main.lua' source:
+      'nimbara.on_movement_violation(function(player, violation) '
+      '  nimbara.emit_event(violation.reason .. "_" .. math.floor(violation.position.z)) end)' })");
+  for (int step = 0; step < 20; ++step) ASSERT_TRUE(try_report(485 - step / 4.0, 0));
+  for (int step = 0; step < 80; ++step) try_report(479, 1);
+  EXPECT_NEAR(get_z_m(alice_), -30, 0.31);
+  EXPECT_THAT(
+      collect_event_names(),
+      testing::Contains("too_high_1").Times(testing::AllOf(testing::Ge(3), testing::Le(5))));
+}
+
+TEST_F(LevelMovementTest, BodyJustAboveTheGroundSettlesAndThenWritesNothing) {
+  start_on_level();
+  ASSERT_TRUE(try_report(485, 0.25));
+  cluster_.run_for(2500ms);
+  EXPECT_EQ(get_object(alice_).pose, make_pose(485, 100));
+  EXPECT_EQ(get_object(alice_).motion_state.counters >> 14U, 0U);
+}
+
+TEST_F(LevelMovementTest, ReportsFromBeforeATeleportAreNoViolation) {
+  start_on_level();
+  ASSERT_EQ(run_action(alice_, game::make_teleport_action({}, make_pose(520, 100, 4))),
+            proto::RESULT_OK);
+  for (int step = 0; step < 10; ++step) EXPECT_FALSE(try_report(485, 0));
+  EXPECT_THAT(collect_event_names(), testing::IsEmpty());
+}
+
+TEST_F(LevelMovementTest, AlternatingMovesAndReportsGainsNoSpeed) {
+  start_on_level();
+  ASSERT_EQ(run_action(alice_, game::make_teleport_action({}, make_pose(600, 100))),
+            proto::RESULT_OK);
+  const Instant start_time = leader_host_.get_time();
+  for (int index = 0; index < 50; ++index) {
+    try_report(get_x_m(alice_) + 2, 0);
+    send_move(alice_, {8'000, 0, 0});
+    cluster_.run_for(step_duration);
+  }
+  EXPECT_NEAR(get_x_m(alice_) - 600, 8 * to_seconds(leader_host_.get_time() - start_time), 2.5);
+}
+
+TEST_F(LevelMovementTest, ReportedVehicleJumpsOffTheRampWithItsClimbRate) {
+  const ObjectId car = add_car();
+  start_on_level();
+  ASSERT_EQ(run_action(alice_, make_action(car, "mount {}")), proto::RESULT_OK);
+  for (int step = 0; step < 18; ++step) {
+    const double x_m = 485 + 2.5 * step;
+    const double flight_s = std::max(0.0, x_m - 510) / 50;
+    ASSERT_TRUE(try_report(x_m, std::max(0.0, x_m - 490) / 5 - 4.905 * flight_s * flight_s)) << x_m;
+  }
+  EXPECT_GT(get_z_m(car), 6.8);
+}
+
+TEST_F(LevelMovementTest, GrappledCharacterDoesNotPassAWallAheadOfItsCarrier) {
+  const ObjectId carol = add_character(488, 100);
+  start_on_level();
+  ASSERT_EQ(run_action(alice_, make_action(carol, "grapple {}")), proto::RESULT_OK);
+  for (int count = 0; count < 2; ++count) move_for(4s, {8'000, 0, 0});
+  EXPECT_NEAR(get_x_m(carol), 529.75, 0.01);
+}
+
+TEST_F(LevelMovementTest, WideDoorAndBuildingBlockMovesAndReportsOnALevel) {
+  proto::Object door = game::make_door({}, make_pose(488, 103));
+  door.mutable_data()->set_public_state(
+      script::parse_text<proto::PublicState>("door_width_mm: 8000").SerializeAsString());
+  const ObjectId gate = add_object(door);
+  game::add_building(definition_, make_pose(482.5, 90), make_pose(483, 110, 5));
+  start_on_level("max_door_width_mm: 8000");
+  move_for(1s, {-8'000, 0, 0});
+  EXPECT_NEAR(get_x_m(alice_), 483.25, 0.01);
+  EXPECT_FALSE(try_report(482, 0));
+  move_for(1s, {8'000, 0, 0});
+  EXPECT_NEAR(get_x_m(alice_), 487.25, 0.01);
+  EXPECT_FALSE(try_report(489, 0));
+  ASSERT_EQ(run_action(alice_, make_action(gate, "toggle_door {}")), proto::RESULT_OK);
+  EXPECT_TRUE(try_report(489, 0));
+}
+
+TEST_F(LevelMovementTest, FlyingVehicleHoversUntilItsDriverLeaves) {
+  const ObjectId car = add_car();
+  start_on_level(
+      "types { name: 'car' kind: KIND_PLAYER_VEHICLE can_fly: true max_speed_mm_per_s: 10000 }");
+  ASSERT_EQ(run_action(alice_, make_action(car, "mount {}")), proto::RESULT_OK);
+  move_for(1s, {0, 0, 60'000});
+  cluster_.run_for(3s);
+  EXPECT_EQ(get_z_m(car), 10);
+  EXPECT_TRUE(try_report(485, 12));
+  EXPECT_FALSE(try_report(485, 20));
+  ASSERT_EQ(run_action(alice_, make_action({}, "dismount {}")), proto::RESULT_OK);
+  cluster_.run_for(3s);
+  EXPECT_NEAR(get_z_m(car), 0, 0.3);
+  EXPECT_EQ(get_z_m(alice_), 0);
+}
+
+TEST_F(LevelMovementTest, TypeSetsSpeedAndFlightWithoutALevel) {
+  start_with_content(
+      "types { name: 'character' kind: KIND_PLAYER_CHARACTER can_fly: true max_speed_mm_per_s: "
+      "20000 }");
+  move_for(1s, {0, 0, 60'000});
+  EXPECT_EQ(get_z_m(alice_), 20);
+}
+
+TEST_F(LevelMovementTest, ReportedFallExceedsTheSpeedLimitWithoutALevel) {
+  start_cluster();
+  ASSERT_EQ(run_action(alice_, game::make_teleport_action({}, make_pose(485, 100, 40))),
+            proto::RESULT_OK);
+  for (int step = 0; step < 60; ++step)
+    ASSERT_TRUE(try_report(485, std::max(0.0, 40 - 4.905 * step * step / 400))) << step;
+}
+
+}  // namespace
+}  // namespace nimbara::simulation
