@@ -104,6 +104,18 @@ const nimbara_update* nimbara_poll(nimbara_client* client) {
   });
 }
 
+int nimbara_get_displayed_pose(nimbara_client* client, uint64_t object, nimbara_pose* pose,
+                               double* slot) {
+  return catch_errors([&] {
+    const auto displayed = require_login(client).get_displayed_pose(nimbara::ObjectId{object});
+    if (!displayed) throw std::runtime_error(fmt::format("object {} is not in view", object));
+    *require_pointer(pose, "pose") =
+        nimbara::sdk::convert_pose(displayed->position, displayed->heading);
+    if (slot != nullptr) *slot = displayed->slot;
+    return 1;
+  });
+}
+
 uint64_t nimbara_send_move(nimbara_client* client, double x, double y, double z, double heading) {
   return catch_errors([&] {
     return require_login(client).send_move(

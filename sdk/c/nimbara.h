@@ -55,7 +55,9 @@ enum nimbara_event_type {
   NIMBARA_EVENT_RESULT = 8,
   NIMBARA_EVENT_GAME = 9,      /* object: the actor; name; channel; text: the payload, a Value. */
   NIMBARA_EVENT_GAME_GAP = 10, /* Game events may have been lost. */
-  NIMBARA_EVENT_WORLD = 11     /* text: {definition, content}, at the login and on each change. */
+  NIMBARA_EVENT_WORLD = 11,    /* text: {definition, content}, at the login and on each change. */
+  /* The server has not followed nimbara_report_pose. Move the body to the update's `player`. */
+  NIMBARA_EVENT_CORRECTION = 12
 };
 
 typedef struct nimbara_event {
@@ -90,6 +92,11 @@ void nimbara_destroy_client(nimbara_client* client);
 /* Sends the queued inputs and reads what has arrived. Call it every frame, and at least every
  * 500 ms. NULL on failure. */
 const nimbara_update* nimbara_poll(nimbara_client* client);
+
+/* Writes the interpolated or extrapolated pose at which to draw `object` now, and unless `slot` is
+ * NULL, the slot that the pose shows. Returns 0 unless the object is in view. */
+int nimbara_get_displayed_pose(nimbara_client* client, uint64_t object, nimbara_pose* pose,
+                               double* slot);
 
 /* The next five return 0 on failure, also unless the client is logged in. */
 /* Sets the velocity in m/s until the next move. Returns the move's sequence. */

@@ -24,12 +24,12 @@ std::string format_bytes(const std::string& bytes) {
   return message.ParseFromString(bytes) ? format_json(message) : "{}";
 }
 
+}  // namespace
+
 nimbara_pose convert_pose(Vector3 position, std::uint16_t heading) {
   return {to_meters(position.x), to_meters(position.y), to_meters(position.z),
           heading * std::numbers::pi / 32'768};
 }
-
-}  // namespace
 
 std::vector<std::string_view> ItemFormatter::format_items(const std::vector<HeldItem>& items) {
   auto former_texts = std::exchange(texts_, {});
@@ -96,6 +96,10 @@ void UpdateCollector::handle_definition(const proto::WorldDefinition& definition
   add_event({.type = NIMBARA_EVENT_WORLD},
             fmt::format(R"({{"definition":{},"content":{}}})", format_json(geometry),
                         format_bytes<proto::Content>(definition.content())));
+}
+
+void UpdateCollector::handle_correction(const Pose& /*pose*/) {
+  add_event({.type = NIMBARA_EVENT_CORRECTION});
 }
 
 void UpdateCollector::handle_result(const proto::ActionResult& result) {

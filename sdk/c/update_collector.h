@@ -9,6 +9,8 @@
 
 namespace nimbara::sdk {
 
+[[nodiscard]] nimbara_pose convert_pose(Vector3 position, std::uint16_t heading);
+
 // Converts each revision of an item to JSON once, although large contents arrive in many frames.
 class ItemFormatter {
  public:
@@ -28,6 +30,7 @@ class UpdateCollector final : public ClientObserver {
 
   void handle_frame(const ViewFrame& frame) override;
   void handle_definition(const proto::WorldDefinition& definition) override;
+  void handle_correction(const Pose& pose) override;
   void handle_result(const proto::ActionResult& result) override;
   void handle_private_state(const PrivateState& state) override;
   void handle_inspection(const Inspection& inspection) override;

@@ -6,8 +6,10 @@
 #include "core/check.h"
 #include "core/limits.h"
 #include "core/prefetch.h"
+#include "correction.h"
 #include "game/transaction/constants.h"
 #include "gateway_pair.h"
+#include "interpolation.h"
 #include "protocol/codec/conversions.h"
 #include "view_decoder.h"
 
@@ -205,6 +207,11 @@ class Client::Session final : private sdk::GatewayPair::Listener {
     }
     const bool has_definition_changed = apply_definition(frame);
     const bool has_inspection_changed = apply_private_state_and_inspection(frame);
+    if (interpolator_.has_tracks()) {
+      interpolator_.apply_changes(changes.removals, changes.updates, environment_.get_time(),
+                                  get_update_timing());
+    }
+    const bool is_corrected = detect_correction();
     const std::vector<const proto::ActionResult*> results = accept_results(frame);
     if (is_login || !results.empty()) {
       send_new_actions();
@@ -223,6 +230,7 @@ class Client::Session final : private sdk::GatewayPair::Listener {
     observer_.handle_frame({LogIndex{frame.index()}, Slot{frame.slot()}, frame.has_welcome(),
                             changes.removals, changes.updates, positions_,
                             changes.discarded_objects});
+    if (is_corrected) observer_.handle_correction(private_state_.pose);
     if (frame.has_private_change()) observer_.handle_private_state(private_state_);
     if (has_inspection_changed) observer_.handle_inspection(inspection_);
     if (frame.has_event_gap()) observer_.handle_event_gap();
@@ -248,6 +256,22 @@ class Client::Session final : private sdk::GatewayPair::Listener {
     return std::nullopt;
   }
 
+  [[nodiscard]] sdk::UpdateTiming get_update_timing() const {
+    return {slot_, 1.0 / std::max(1U, definition_.tick_hz()),
+            static_cast<double>(definition_.view().mid_interval_ticks()),
+            static_cast<double>(definition_.view().far_interval_ticks()),
+            clock_rate_ > 0 ? clock_rate_ : 1};
+  }
+
+  bool detect_correction() {
+    const PrivateState& state = private_state_;
+    const bool has_level = correction_detector_.has_reports() &&
+                           std::ranges::count(definition_.levels(), to_number(state.pose.instance),
+                                              &proto::Level::instance) > 0;
+    return correction_detector_.detect_correction(
+        {state.pose, state.tick, state.last_move_sequence}, has_level);
+  }
+
   // Returns whether the definition changed.
   bool apply_definition(const proto::Frame& frame) {
     if (!frame.has_definition() && !frame.has_welcome()) return false;
@@ -259,6 +283,7 @@ class Client::Session final : private sdk::GatewayPair::Listener {
   }
 
   void apply_private_state(const proto::Frame& frame) {
+    slot_ = Slot{frame.slot()};
     clock_rate_ = frame.clock_rate_permille() / 1000.0;
     if (frame.has_own_pose()) private_state_.pose = from_proto(frame.own_pose());
     if (const ViewObject* character = view_.find_object(character_)) {
@@ -343,8 +368,11 @@ class Client::Session final : private sdk::GatewayPair::Listener {
   PrivateState private_state_;
   bool is_inventory_reset_pending_ = false;  // From a welcome until the next private_change.
   double clock_rate_ = 1;
+  Slot slot_{};
   std::vector<ShardPosition> positions_;  // Of the latest frame.
 
+  sdk::Interpolator interpolator_;
+  sdk::CorrectionDetector correction_detector_;
   std::uint64_t move_sequence_ = 0;
   // A serialized Move, or empty. A Protobuf object would keep heap blocks until the next move,
   // which would free them with a cache miss each.
@@ -380,7 +408,9 @@ std::uint64_t Client::report_pose(const Pose& pose) {
   *move.mutable_position() = to_proto(pose.position);
   move.set_instance(to_number(pose.instance));
   move.set_heading(pose.heading);
-  return session_->send_new_move(std::move(move));
+  const std::uint64_t sequence = session_->send_new_move(std::move(move));
+  session_->correction_detector_.add_report(sequence, pose);
+  return sequence;
 }
 
 std::uint64_t Client::send_action(const proto::Action& action) {
@@ -441,6 +471,13 @@ std::string Client::get_standby_address() const {
 std::span<const ViewObject> Client::get_view() const { return session_->view_.get_objects(); }
 
 const ViewObject* Client::find_object(ObjectId id) const { return session_->view_.find_object(id); }
+
+std::optional<DisplayedPose> Client::get_displayed_pose(ObjectId id) const {
+  const ViewObject* object = find_object(id);
+  if (object == nullptr) return std::nullopt;
+  return session_->interpolator_.sample_pose(*object, session_->environment_.get_time(),
+                                             session_->get_update_timing());
+}
 
 const PrivateState& Client::get_private_state() const { return session_->private_state_; }
 

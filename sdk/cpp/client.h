@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -33,6 +34,8 @@ class ClientObserver {
   virtual void handle_frame(const ViewFrame& /*frame*/) {}
   // At the login, and when the world's files have changed. It precedes that frame's handle_frame.
   virtual void handle_definition(const proto::WorldDefinition& /*definition*/) {}
+  // The server has not followed report_pose. The game must move its body to the saved `pose`.
+  virtual void handle_correction(const Pose& /*pose*/) {}
   // Once for each action of this client or its backlog, in sequence order.
   virtual void handle_result(const proto::ActionResult& /*result*/) {}
   // The balance, inventory or trade offers changed. The own pose changes with handle_frame.
@@ -90,6 +93,9 @@ class Client final : public Process {
   // The objects in view, in no order, the own character included. Valid until the next message.
   [[nodiscard]] std::span<const ViewObject> get_view() const;
   [[nodiscard]] const ViewObject* find_object(ObjectId id) const;
+  // Interpolates or extrapolates an object to the present; empty unless it is in view. The first
+  // call for an object returns its saved pose.
+  [[nodiscard]] std::optional<DisplayedPose> get_displayed_pose(ObjectId id) const;
   [[nodiscard]] const PrivateState& get_private_state() const;
   [[nodiscard]] const Inspection& get_inspection() const;
   // Steps per slot of the character's partition: 1 unless it is overloaded.

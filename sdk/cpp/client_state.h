@@ -44,6 +44,13 @@ struct ObjectUpdate : ObjectState {
   Tick previous_tick{};          // Of the object before this update; 0 for an entry.
 };
 
+// Where to draw an object.
+struct DisplayedPose {
+  Vector3 position;
+  std::uint16_t heading = 0;
+  double slot = 0;  // The slot that the pose shows, with a fraction.
+};
+
 struct ShardPosition {
   ShardId shard{};
   LogIndex index{};

@@ -209,9 +209,9 @@ export class Client extends Emitter<ClientEvents> {
     return this.#movement.getPose(object, now);
   }
 
-  /** Returns the tick, with a fraction, that getPose shows of an object that others steer. */
-  getDisplayedTick(object: WorldObject, now = performance.now()): number {
-    return this.#view.entries.get(object.id)?.track.sampleTick(now) ?? object.tick;
+  /** Returns the slot, with a fraction, that getPose shows of an object that others steer. */
+  getDisplayedSlot(object: WorldObject, now = performance.now()): number | undefined {
+    return this.#view.entries.get(object.id)?.track.sampleSlot(now);
   }
 
   /**

@@ -10,6 +10,7 @@ export interface SavedLocation {
   location: Location;
   tick: number;
   lastMoveSequence: number;
+  isMoving: boolean;
 }
 
 export class CorrectionDetector {
@@ -26,6 +27,7 @@ export class CorrectionDetector {
     const previous = this.#previous;
     if (previous && saved.tick <= previous.tick) return false;
     this.#previous = saved;
+    if (previous && saved.isMoving && getDistance(previous.location, saved.location) === 0) return false; // An action took this tick.
     this.#reports = this.#reports.filter(({ sequence }) => sequence >= saved.lastMoveSequence);
     const [report] = this.#reports;
     if (!previous || report?.sequence !== saved.lastMoveSequence) return false;

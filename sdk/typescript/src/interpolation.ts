@@ -9,12 +9,13 @@ const MAX_BLEND_DURATION = 250;
 const TELEPORT_MARGIN_M = 2;
 
 export interface SavedPose extends Pose {
-  tick: number;
   /** Of the latest step, in m/s of game time. */
   velocity: Vector3;
 }
 
 export interface UpdateTiming {
+  /** Of the frame. Ticks measure no time, because actions take ticks too. */
+  slot: number;
   stepDuration: number;
   midIntervalTicks: number;
   farIntervalTicks: number;
@@ -32,7 +33,7 @@ export class Track {
   readonly #saved: Pose = { x: 0, y: 0, z: 0, heading: 0 };
   readonly #velocity: Vector3 = { x: 0, y: 0, z: 0 }; // In m/ms of real time.
   readonly #error: Pose = { x: 0, y: 0, z: 0, heading: 0 }; // Displayed minus projected, at #arrivalTime.
-  #tick?: number;
+  #slot?: number;
   #isMoving = false;
   #arrivalTime = 0;
   #interval = 0; // The expected time until the next update.
@@ -50,22 +51,23 @@ export class Track {
     return pose;
   }
 
-  sampleTick(now: number): number {
-    return (this.#tick ?? 0) + (this.#isMoving ? this.#getTimeOffset(now) / this.#stepDuration : 0);
+  sampleSlot(now: number): number {
+    return (this.#slot ?? 0) + (this.#isMoving ? this.#getTimeOffset(now) / this.#stepDuration : 0);
   }
 
   addUpdate(saved: SavedPose, now: number, timing: UpdateTiming): void {
-    if (saved.tick === this.#tick) return; // Another gateway repeats the latest state.
-    const { stepDuration, clockRate } = timing;
+    const { slot, stepDuration, clockRate } = timing;
     const { x, y, z } = saved.velocity;
-    const tickGap = Math.max(1, saved.tick - (this.#tick ?? -Infinity));
-    // A slow clock skips ticks. A longer gap means that the object was at rest, or is new.
-    const maxTickGap = Math.max(1, timing.farIntervalTicks / clockRate);
-    const isPeriodic = tickGap <= maxTickGap;
-    const maxElapsed = Math.min(tickGap, maxTickGap) * stepDuration;
-    const distance = getDistance(this.#saved, saved);
-    const isContinuous = this.#tick !== undefined && distance <= (MAX_DRIVING_SPEED * maxElapsed) / 1000 + TELEPORT_MARGIN_M;
     const speed = Math.sqrt(x * x + y * y + z * z);
+    const distance = getDistance(this.#saved, saved);
+    // An action or another gateway repeats the pose.
+    if (this.#slot !== undefined && distance === 0 && saved.heading === this.#saved.heading && speed > 0 === this.#isMoving) return;
+    const slotGap = Math.max(1, slot - (this.#slot ?? -Infinity));
+    // A slow clock skips slots. A longer gap means that the object was at rest, or is new.
+    const maxSlotGap = Math.max(1, timing.farIntervalTicks / clockRate);
+    const isPeriodic = slotGap <= maxSlotGap;
+    const maxElapsed = Math.min(slotGap, maxSlotGap) * stepDuration;
+    const isContinuous = this.#slot !== undefined && distance <= (MAX_DRIVING_SPEED * maxElapsed) / 1000 + TELEPORT_MARGIN_M;
     // The mean speed limits a step that took two pose reports, or that a slow clock has stretched.
     const hasMeanSpeed = isContinuous && isPeriodic && this.#isMoving && speed > 0;
     const scale = hasMeanSpeed ? Math.min(1 / 1000, distance / maxElapsed / speed) : clockRate / 1000;
@@ -81,7 +83,7 @@ export class Track {
     error.z -= saved.z - velocity.z * stepDuration;
     error.heading = getTurn(saved.heading, error.heading);
     copyPose(saved, this.#saved);
-    this.#tick = saved.tick;
+    this.#slot = slot;
     this.#isMoving = speed > 0;
     this.#arrivalTime = now;
     this.#interval = isPeriodic ? maxElapsed : (timing.midIntervalTicks * stepDuration) / clockRate;

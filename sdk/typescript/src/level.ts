@@ -1,4 +1,5 @@
 // The glTF models of a world, which gateways serve over HTTP.
+import { QUANTA_PER_METER } from "./geometry.js";
 import type * as proto from "./protocol.js";
 
 const MAX_ATTEMPT_COUNT = 30;
@@ -9,12 +10,15 @@ export interface Level {
   /** The SHA-256 hash of the file, in hexadecimal. */
   hash: string;
   byteCount: number;
+  /** No position of the instance is below this z, which is at most 0. */
+  floorHeight: number;
 }
 
-export function decodeLevel({ model }: proto.Level): Level {
+export function decodeLevel({ model, floorHeight }: proto.Level): Level {
   return {
     hash: Array.from(model?.hash ?? [], (byte) => byte.toString(16).padStart(2, "0")).join(""),
     byteCount: Number(model?.byteCount ?? 0),
+    floorHeight: floorHeight / QUANTA_PER_METER,
   };
 }
 

@@ -148,17 +148,17 @@ export class Movement {
     const boxes = this.#obstacleFinder.collectBoxes(world, this.#view.doors, this.location, radius);
     this.steering = { memberIds: new Set(maxSpeed > 0 ? group.map(({ id }) => id) : []), maxSpeed, obstacles: boxes };
     const surroundings: Surroundings = { world, boxes, maxSpeed, clockRate };
-    const { tick, lastMoveSequence } = character;
+    const { tick, lastMoveSequence, velocity } = character;
     // A teleport has turned the character.
     this.#isMoveReplaced ||= maxSpeed > 0 && lastMoveSequence === this.#sequence && this.location.heading !== formerHeading &&
       encodeHeading(this.location.heading) !== this.#message?.heading;
     if (frame.ownPose) {
-      this.#predictor.reconcile({ pose: this.location, tick, lastMoveSequence }, surroundings, now);
+      this.#predictor.reconcile({ pose: this.location, slot: Number(frame.slot), lastMoveSequence }, surroundings, now);
     } else {
       this.#predictor.setSurroundings(surroundings, now);
     }
     return this.#correctionDetector.detectCorrection(
-      { location: this.location, tick, lastMoveSequence },
+      { location: this.location, tick, lastMoveSequence, isMoving: Math.hypot(velocity.x, velocity.y, velocity.z) > 0 },
       world.levels.has(this.location.instance),
     );
   }

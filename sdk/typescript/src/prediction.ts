@@ -13,7 +13,7 @@ export interface Move {
 
 export interface SavedState {
   pose: Pose;
-  tick: number;
+  slot: number;
   lastMoveSequence: number;
 }
 
@@ -34,7 +34,7 @@ const TELEPORT_MARGIN_M = 2;
 export class Predictor {
   #moves: Move[] = []; // The latest saved one, then those that are not saved.
   #savedSequence = 0;
-  #tickOffset = Infinity; // A tick shows the moves up to the local time tick * step + offset.
+  #slotOffset = Infinity; // A slot shows the moves up to the local time slot * step + offset.
   #surroundings?: Surroundings;
   #position: Vector3 = { x: 0, y: 0, z: 0 };
   #heading = 0;
@@ -61,7 +61,7 @@ export class Predictor {
     const savedMove = this.#moves[savedIndex];
     if (savedMove && savedMove.sequence > this.#savedSequence) {
       this.#updateOffset(
-        savedMove.sendTime + step / surroundings.clockRate - saved.tick * step,
+        savedMove.sendTime + step / surroundings.clockRate - saved.slot * step,
         step,
       );
       this.#moves.splice(0, savedIndex);
@@ -72,7 +72,7 @@ export class Predictor {
     this.#heading = saved.pose.heading;
     this.#movingDuration = 0;
     // Until the first move is saved, every move is still ahead.
-    const savedTime = this.#tickOffset === Infinity ? 0 : saved.tick * step + this.#tickOffset;
+    const savedTime = this.#slotOffset === Infinity ? 0 : saved.slot * step + this.#slotOffset;
     this.#time = Math.max(now - PREDICTION_HORIZON, Math.min(now, savedTime));
     this.#advanceTo(now);
 
@@ -99,11 +99,11 @@ export class Predictor {
     };
   }
 
-  // The phase of a move within its step is noise; a change of the latency or of the ticks is not.
+  // The phase of a move within its step is noise; a change of the latency or of the slots is not.
   #updateOffset(sample: number, step: number): void {
-    const error = sample - this.#tickOffset;
-    if (Math.abs(error) > MAX_OFFSET_ERROR_STEP_COUNT * step) this.#tickOffset = sample;
-    else this.#tickOffset += OFFSET_SMOOTHING_FACTOR * error;
+    const error = sample - this.#slotOffset;
+    if (Math.abs(error) > MAX_OFFSET_ERROR_STEP_COUNT * step) this.#slotOffset = sample;
+    else this.#slotOffset += OFFSET_SMOOTHING_FACTOR * error;
   }
 
   #advanceTo(now: number): void {

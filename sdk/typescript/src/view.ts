@@ -45,14 +45,14 @@ export class View {
   // Absent since the last welcome. One that enters again keeps its identity.
   #formerEntries = new Map<ObjectId, ViewEntry>();
   #now = 0;
-  #timing: UpdateTiming = { stepDuration: 0, midIntervalTicks: 1, farIntervalTicks: 1, clockRate: 1 };
+  #timing: UpdateTiming = { slot: 0, stepDuration: 0, midIntervalTicks: 1, farIntervalTicks: 1, clockRate: 1 };
 
   /** Throws if `frame` is malformed; the view is then partly updated. */
   applyFrame(frame: proto.Frame, world: World, clockRate: number, now: number): ViewChanges {
     const changes: ViewChanges = { added: [], removed: [], changed: [], updated: [] };
     const { midIntervalTicks = 1, farIntervalTicks = 1 } = world.definition.view ?? {};
     this.#now = now;
-    this.#timing = { stepDuration: world.stepDurationMs, midIntervalTicks, farIntervalTicks, clockRate };
+    this.#timing = { slot: Number(frame.slot), stepDuration: world.stepDurationMs, midIntervalTicks, farIntervalTicks, clockRate };
     if (frame.welcome) {
       this.#formerEntries = new Map(this.entries);
       this.entries.clear();

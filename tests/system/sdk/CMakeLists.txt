@@ -18,3 +18,12 @@ add_test(NAME SdkTest.ValuesSurviveARoundTrip
                  $<TARGET_FILE:cpp_echo_client> $<TARGET_FILE:c_echo_client>)
 set_tests_properties(SdkTest.ValuesSurviveARoundTrip PROPERTIES LABELS sdk TIMEOUT 900 PROCESSORS 2
                      ENVIRONMENT NIMBARA_EXECUTABLE=$<TARGET_FILE:nimbara>)
+
+add_executable(c_motion_client motion/c_motion_client.cpp)
+target_link_libraries(c_motion_client PRIVATE nimbara_c)
+target_include_directories(c_motion_client PRIVATE ${CMAKE_SOURCE_DIR})
+add_dependencies(sdk_tests c_motion_client)
+add_test(NAME SdkTest.CorrectsAndInterpolates
+         COMMAND node ${CMAKE_CURRENT_SOURCE_DIR}/motion/c_motion_test.js $<TARGET_FILE:c_motion_client>)
+set_tests_properties(SdkTest.CorrectsAndInterpolates PROPERTIES LABELS sdk TIMEOUT 900 PROCESSORS 2
+                     ENVIRONMENT NIMBARA_EXECUTABLE=$<TARGET_FILE:nimbara>)

@@ -21,9 +21,9 @@ function simulateWalk({ oneWayDelay, clockRate = 1, wallX = Infinity, outageTime
     heading: 0,
   });
   const moves = [createMove(1, 100, SPEED), createMove(2, 2100, 0)];
-  const createState = (x, tick, lastMoveSequence) => ({
+  const createState = (x, slot, lastMoveSequence) => ({
     pose: { x, y: 0, z: 0, heading: 0 },
-    tick,
+    slot,
     lastMoveSequence,
   });
   const predictor = new Predictor();
@@ -79,11 +79,12 @@ for (const interval of [50, 200, 500]) {
     const track = new Track();
     const pose = { x: 0, y: 0, z: 0, heading: 0 };
     const timing = { stepDuration: STEP_MS, midIntervalTicks: 4, farIntervalTicks: 10, clockRate: 1 };
-    const createUpdate = (x, index) => ({ ...pose, x, tick: (index * interval) / STEP_MS, velocity: { x: SPEED, y: 0, z: 0 } });
+    const addUpdate = (x, index, now) =>
+      track.addUpdate({ ...pose, x, velocity: { x: SPEED, y: 0, z: 0 } }, now, { ...timing, slot: (index * interval) / STEP_MS });
     let [updateCount, arrivalTime, previousX] = [0, 0, 0];
     for (let now = 0; now < 20 * interval; now += FRAME_MS) {
       if (now >= arrivalTime) {
-        track.addUpdate(createUpdate((SPEED * interval * updateCount) / 1000, updateCount), now, timing);
+        addUpdate((SPEED * interval * updateCount) / 1000, updateCount, now);
         arrivalTime = ++updateCount * interval + random.drawInteger(0, 20);
       }
       const speed = ((track.samplePose(now, pose).x - previousX) * 1000) / FRAME_MS;
@@ -91,7 +92,7 @@ for (const interval of [50, 200, 500]) {
       if (updateCount > 5)
         assert.ok(Math.abs(speed / SPEED - 1) < 0.25, `speed ${speed} at ${now} ms`);
     }
-    track.addUpdate(createUpdate(500, 20), 20 * interval, timing);
+    addUpdate(500, 20, 20 * interval);
     assert.equal(track.samplePose(20 * interval, pose).x, 500);
   });
 }

@@ -10,7 +10,7 @@ const parseVector = ([x, y, z]) => ({ x, y, z });
 const parsePose = (pose) => ({
   ...parseVector(pose.position),
   heading: ((pose.heading_degrees ?? 0) * Math.PI) / 180,
-  tick: pose.tick,
+  slot: pose.slot,
 });
 const parseLocation = ({ x, instance = 0 }) => ({ x, y: 0, z: 0, heading: 0, instance });
 
@@ -20,10 +20,10 @@ for (const { name, clock_rate: clockRate = 1, steps } of readCases("interpolatio
     const track = new Track();
     for (const { at_ms: now, saved, expected } of steps) {
       if (saved) {
-        track.addUpdate({ ...parsePose(saved), velocity: parseVector(saved.velocity) }, now, timing);
+        track.addUpdate({ ...parsePose(saved), velocity: parseVector(saved.velocity) }, now, { ...timing, slot: saved.slot });
         continue;
       }
-      const displayed = track.samplePose(now, { tick: track.sampleTick(now) });
+      const displayed = track.samplePose(now, { slot: track.sampleSlot(now) });
       for (const [key, value] of Object.entries(parsePose(expected))) {
         assert.ok(Math.abs(displayed[key] - value) < 1e-6, `${key} is ${displayed[key]}, not ${value}, at ${now} ms`);
       }
@@ -35,7 +35,7 @@ for (const { name, has_level: hasLevel, steps } of readCases("correction")) {
   test(name, () => {
     const detector = new CorrectionDetector();
     const detectCorrection = (saved) =>
-      detector.detectCorrection({ location: parseLocation(saved), tick: saved.tick, lastMoveSequence: saved.sequence }, hasLevel);
+      detector.detectCorrection({ location: parseLocation(saved), tick: saved.tick, lastMoveSequence: saved.sequence, isMoving: saved.is_moving }, hasLevel);
     assert.equal(detectCorrection({ tick: 1, sequence: 0, x: 0 }), false);
     for (const step of steps) {
       if (step.report) detector.addReport(step.report.sequence, parseLocation(step.report));
