@@ -88,6 +88,7 @@ struct GatewayArguments {
   GatewayLimits limits;
   net::DownloadLimits download_limits;
   std::size_t thread_count = std::min(count_usable_cpus(), max_gateway_thread_count);
+  std::size_t sessions_per_thread = GatewayOptions{}.sessions_per_thread;
 };
 
 void run_log(const LogArguments& arguments);

@@ -175,7 +175,8 @@ void run_gateway(const GatewayArguments& arguments) {
           .advertised_address = advertised_address,
           .name = net::is_wildcard(address) ? make_process_name() : net::format_address(address),
           .level_catalog = level_catalog,
-          .max_thread_count = arguments.thread_count});
+          .max_thread_count = arguments.thread_count,
+          .sessions_per_thread = arguments.sessions_per_thread});
 }
 
 }  // namespace nimbara::cli
