@@ -12,6 +12,7 @@ constexpr std::size_t min_row_byte_count = 3;  // An estimate, for reserving mem
 std::optional<std::string> ViewDecoder::apply_frame(const proto::Frame& frame,
                                                     ViewChanges& changes) {
   std::vector<ViewObject> previous_objects;
+  packed_row_count_ = 0;
   if (frame.has_welcome()) {
     previous_objects = table_.clear_table();
     own_group_.clear();
@@ -169,7 +170,10 @@ bool ViewDecoder::apply_packed_rows(std::uint32_t tile_number, std::uint32_t ele
       elements.push_back(element);
     });
   }
-  if (!table_.are_used(tile_number, elements)) return false;
+  // A packed row may take one bit, so the limit of a message's size does not bound the memory.
+  packed_row_count_ += rows.size();
+  if (packed_row_count_ > max_view_element_count || !table_.are_used(tile_number, elements))
+    return false;
   table_.apply_packed_rows(tile_number, elements, rows, changes);
   return true;
 }

@@ -40,6 +40,7 @@ class ViewDecoder {
   bool decodes_only_own_group_;
   std::vector<ViewRecord> own_group_;
   ViewTable table_;
+  std::size_t packed_row_count_ = 0;  // Of the frame that is being decoded.
 };
 
 }  // namespace nimbara::sdk

@@ -32,6 +32,7 @@ export class ViewDecoder {
   #viewpoint = { x: 0, y: 0, z: 0, mid: { entry: 0, exit: 0 }, far: { entry: 0, exit: 0 } };
   // Of the frame that is being decoded.
   #states: ObjectState[] = [];
+  #packedRowCount = 0; // One may take a bit, so the limit of a message's size does not bound the memory.
   #hasNewViewpoint = false;
   readonly #leavingIds = new Set<ObjectId>();
   readonly #enteredIds = new Set<ObjectId>(); // They have entered a tile, and may leave another.
@@ -39,6 +40,7 @@ export class ViewDecoder {
   /** Throws if `view` is malformed. */
   decodeFrame(view: Uint8Array): DecodedChanges {
     this.#states = [];
+    this.#packedRowCount = 0;
     for (const reader = new RowReader(view); reader.hasBytes();) {
       const header = reader.readNumber();
       const section = reader.readPart();
@@ -116,6 +118,7 @@ export class ViewDecoder {
     for (let first = 0; reader.hasBytes(); first += BLOCK_ELEMENT_COUNT) {
       if (first >= tile.length) throw new Error(`a block starts at element ${first} of ${tile.length}`);
       for (const [offset, changes] of reader.readBlock()) {
+        if (++this.#packedRowCount > MAX_ELEMENT_COUNT) throw new Error(`a frame has more than ${MAX_ELEMENT_COUNT} packed rows`);
         this.#showState((tile[first + offset] = applyChanges(getBase(tile, first + offset), changes)));
       }
     }
