@@ -63,11 +63,13 @@ function runScenario(argument, { executable, seed }) {
   if (run.error) throw run.error;
   fs.writeFileSync(`${outputPrefix}.log`, run.stderr + run.stdout);
   const reportText = fs.existsSync(reportFile) ? fs.readFileSync(reportFile, "utf8") : "";
-  const summary = reportText
-    ? formatSummary(JSON.parse(reportText))
+  const report = JSON.parse(reportText || "{}");
+  const hasMetrics = Object.keys(report.metrics ?? {}).length > 0;
+  const summary = hasMetrics
+    ? formatSummary(report)
     : `no report (${run.signal ?? run.status}): ${run.stderr.trim().split("\n").at(-1)}`;
   console.log(`${name} ${Math.round((Date.now() - startTimeMs) / 1000)}s ${summary}`);
-  return reportText !== "";
+  return hasMetrics;
 }
 
 const { values, positionals } = parseArgs({

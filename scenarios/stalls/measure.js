@@ -123,7 +123,8 @@ function runScenario(executable, scenarioFile, reportFile, logFile) {
   });
   fs.closeSync(log);
   if (error) throw error;
-  return fs.readFileSync(reportFile, "utf8");
+  const text = fs.readFileSync(reportFile, "utf8");
+  return text && Object.keys(JSON.parse(text).metrics).length > 0 ? text : "";
 }
 
 // Prints the rows of a scenario file or a report. Returns whether its verdict is pass.

@@ -41,6 +41,7 @@ Report check_outcome(const Scenario& scenario, const RunOutcome& outcome,
   report.metrics["server_crash_count"] = static_cast<double>(outcome.crashes.size());
   if (!outcome.crashes.empty()) {
     report.verdict = RunVerdict::fail;
+    report.errors = outcome.crashes;
     report.criteria.push_back({.level = "required",
                                .metric = "server_crash_count",
                                .value = outcome.crashes.size(),
@@ -59,17 +60,22 @@ int run_bench(const BenchOptions& options) {
   const fs::path report_file = options.report_file.empty() && !options.output_directory.empty()
                                    ? options.output_directory / "report.json"
                                    : options.report_file;
-  check_output_file(report_file);
+  write_error_report("the run has not finished, or its process was killed", report_file);
 
   print_progress("setup", fmt::format("scenario {}, seed {}", scenario.name, scenario.seed));
-  const fs::path executable = fs::canonical(options.executable);
-  const ClusterDirectory directory(run_directory.get_path() / "cluster");
-  const RunOutcome outcome =
-      run_on_cluster(workload, executable, options.initial_executable, directory);
-  if (!options.output_directory.empty()) {
-    save_history(outcome.history, options.output_directory / "history.bin");
+  try {
+    const fs::path executable = fs::canonical(options.executable);
+    const ClusterDirectory directory(run_directory.get_path() / "cluster");
+    const RunOutcome outcome =
+        run_on_cluster(workload, executable, options.initial_executable, directory);
+    if (!options.output_directory.empty()) {
+      save_history(outcome.history, options.output_directory / "history.bin");
+    }
+    return output_report(check_outcome(scenario, outcome, executable, directory), report_file);
+  } catch (const std::exception& error) {
+    write_error_report(error.what(), report_file);
+    throw;
   }
-  return output_report(check_outcome(scenario, outcome, executable, directory), report_file);
 }
 
 }  // namespace nimbara::bench

@@ -13,6 +13,7 @@ namespace nimbara::bench {
 namespace {
 
 constexpr Duration setup_poll_interval = 100ms;
+constexpr Duration setup_progress_interval = 5s;
 constexpr Duration status_timeout = 500ms;
 constexpr Duration final_read_timeout = 5s;
 // A world may be too small to give every node an area. The setup then continues once the map has
@@ -122,12 +123,17 @@ std::vector<proto::Status> ClusterMonitor::fetch_final_reads() {
 }
 
 void ClusterMonitor::wait_during_setup(const std::function<std::string()>& get_obstacle) {
+  Instant progress_time = Instant::clock::now() + setup_progress_interval;
   for (std::string obstacle = get_obstacle(); !obstacle.empty(); obstacle = get_obstacle()) {
     throw_if_interrupted();
     check_setup_();
     if (Instant::clock::now() > setup_deadline_) {
       throw std::runtime_error(fmt::format("setup exceeded setup_timeout_s = {}: {}",
                                            workload_.get_scenario().run.setup_timeout_s, obstacle));
+    }
+    if (Instant::clock::now() >= progress_time) {
+      progress_time += setup_progress_interval;
+      print_progress("setup", obstacle);
     }
     std::this_thread::sleep_for(setup_poll_interval);
   }
@@ -159,12 +165,16 @@ void ClusterMonitor::wait_for_bots(const std::function<FleetStatus()>& get_fleet
   wait_during_setup([&]() -> std::string {
     const FleetStatus fleet = get_fleet_status();
     if (fleet.ready_count == fleet.bot_count) return "";
-    return fmt::format("of {} bots, {} are online and {} are ready, with their group boarded",
-                       fleet.bot_count, fleet.online_count, fleet.ready_count);
+    return fmt::format(
+        "of {} bots, {} are online and {} are ready, with their group boarded; {} connections have "
+        "opened or closed",
+        fleet.bot_count, fleet.online_count, fleet.ready_count, fleet.connection_change_count);
   });
   if (workload_.get_scenario().run.has_light_bots) wait_for_stable_connections(get_fleet_status);
   refresh_status();
-  print_progress("setup", fmt::format("{} bots are ready", get_fleet_status().bot_count));
+  const FleetStatus fleet = get_fleet_status();
+  print_progress("setup", fmt::format("{} bots are ready; {} connections have opened or closed",
+                                      fleet.bot_count, fleet.connection_change_count));
 }
 
 }  // namespace nimbara::bench

@@ -38,6 +38,11 @@ void add_stage_metrics(const proto::Status& status, Report& report) {
 
 void check_output_file(const std::filesystem::path& path) { write_file(path, "", std::ios::app); }
 
+void write_error_report(const std::string& error, const std::filesystem::path& report_file) {
+  write_file(report_file, format_json({.verdict = RunVerdict::fail, .errors = {error}}),
+             std::ios::trunc);
+}
+
 Report check_run_with_progress(const Scenario& scenario, const History& history,
                                std::vector<DumpStream> dumps) {
   Instant next_print_time;

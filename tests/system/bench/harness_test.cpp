@@ -182,6 +182,19 @@ TEST(BenchCommandTest, SmokeScenarioViolatesNoSafetyPromise) {
   EXPECT_EQ(report.at("metrics").at("server_crash_count"), 0);
 }
 
+TEST(BenchCommandTest, ReportNamesTheCauseOfAFailedSetup) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path report_file = directory.get_path() / "report.json";
+  EXPECT_THROW(std::ignore = run_bench({.scenario_file = SCENARIO_DIRECTORY "/smoke.toml",
+                                        .report_file = report_file,
+                                        .executable = "/bin/false"}),
+               std::runtime_error);
+  const nlohmann::json report = nlohmann::json::parse(std::ifstream(report_file));
+  EXPECT_EQ(report.at("verdict"), "fail");
+  EXPECT_THAT(report.at("errors").at(0).get<std::string>(),
+              testing::HasSubstr("exited with code 1"));
+}
+
 TEST(BenchCommandTest, HoldsSafetyPromisesAcrossDistrictBorder) {
   const TemporaryDirectory directory;
   const std::filesystem::path report_file = directory.get_path() / "report.json";

@@ -98,6 +98,7 @@ std::vector<std::string> list_violations(const Report& report) {
 
 std::string format_json(const Report& report) {
   Json root{{"verdict", get_verdict_name(report.verdict)},
+            {"errors", report.errors},
             {"promises", Json::object()},
             {"metrics", add_values(Json::object(), report.metrics)},
             {"criteria", Json::array()},

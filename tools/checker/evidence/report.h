@@ -42,6 +42,7 @@ struct FaultResult {
 
 struct Report {
   RunVerdict verdict = RunVerdict::inconclusive;
+  std::vector<std::string> errors;  // Crashes of servers, and what ended the run early.
   std::array<PromiseResult, promise_count> promises;  // Element 0 is P1.
   MetricValues metrics;
   std::map<std::string, MetricValues> action_classes;
