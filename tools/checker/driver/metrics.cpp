@@ -413,10 +413,14 @@ void Metrics::summarize_run(Report& report) const {
     }
   }
   double& switch_count = report.metrics["gateway_switch_count"];
+  double& load_switch_count = report.metrics["gateway_switch_count_during_load"];
   double& skipped_count = report.metrics["skipped_action_count"];
   for (const ClientHistory& client : context_.history.clients) {
-    switch_count += static_cast<double>(std::ranges::count(
-        client.connection_events, ConnectionEventType::gateway_switched, &ConnectionEvent::type));
+    for (const ConnectionEvent& event : client.connection_events) {
+      if (event.type != ConnectionEventType::gateway_switched) continue;
+      ++switch_count;
+      if (event.time >= context_.history.harness.load_start_time) ++load_switch_count;
+    }
     skipped_count += static_cast<double>(client.skipped_action_count);
   }
   summarize_action_classes(report);
