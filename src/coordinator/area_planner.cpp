@@ -7,9 +7,8 @@
 namespace nimbara::coordinator {
 namespace {
 
-// Of two gateways, each must be ready to mirror the whole district.
-constexpr std::size_t min_gateway_count = 3;
 constexpr double min_mean_session_count = 16;
+constexpr double min_mean_character_count = 32;
 // The views of a single crowd share their cells, so areas would move its clients for nothing.
 constexpr std::size_t min_tile_count = 16;
 // The areas change when one exceeds this multiple of the mean, plus the margin.
@@ -52,11 +51,9 @@ void divide_keys(const TileSessionCounts& session_counts, double mean,
 }  // namespace
 
 void plan_areas(const TileSessionCounts& session_counts, std::vector<std::uint64_t>& starts) {
-  const bool is_divisible = starts.size() >= min_gateway_count;
-  double mean = 0;
-  for (const auto& [tile, count] : session_counts) {
-    if (is_divisible) mean += count / static_cast<double>(starts.size());
-  }
+  const bool is_divisible = starts.size() >= min_area_count;
+  const double mean =
+      is_divisible ? count_sessions(session_counts) / static_cast<double>(starts.size()) : 0;
   const bool is_divided = is_divisible && starts[0] != 0 &&
                           std::ranges::adjacent_find(starts, std::greater_equal{}) == starts.end();
   if (is_divided && count_largest_area(session_counts, starts) <=
@@ -68,6 +65,22 @@ void plan_areas(const TileSessionCounts& session_counts, std::vector<std::uint64
   } else {
     std::ranges::fill(starts, 0);
   }
+}
+
+void predict_areas(const TileSessionCounts& session_counts,
+                   const TileSessionCounts& character_counts, std::vector<std::uint64_t>& starts) {
+  const auto area_count = static_cast<double>(starts.size());
+  if (std::ranges::count(starts, 0) > 0 &&
+      count_sessions(session_counts) < min_mean_session_count * area_count &&
+      count_sessions(character_counts) >= min_mean_character_count * area_count) {
+    plan_areas(character_counts, starts);
+  }
+}
+
+double count_sessions(const TileSessionCounts& session_counts) {
+  double total_count = 0;
+  for (const auto& [tile, count] : session_counts) total_count += count;
+  return total_count;
 }
 
 }  // namespace nimbara::coordinator

@@ -30,4 +30,14 @@ bool KeyIndex::erase_key(ObjectId owner) {
   return true;
 }
 
+std::vector<ObjectId> KeyIndex::sample_owners(std::string_view prefix, std::size_t max_count,
+                                              std::size_t max_visit_count) const {
+  std::vector<ObjectId> owners;
+  for (const auto& [key, owner] : owners_) {
+    if (owners.size() == max_count || max_visit_count-- == 0) break;
+    if (key.starts_with(prefix)) owners.push_back(owner);
+  }
+  return owners;
+}
+
 }  // namespace nimbara

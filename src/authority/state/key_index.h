@@ -3,6 +3,7 @@
 
 #include <set>
 #include <string>
+#include <vector>
 
 #include "core/containers.h"
 #include "core/ids.h"
@@ -26,6 +27,10 @@ class KeyIndex {
   }
   [[nodiscard]] bool has_key(ObjectId owner) const { return keys_.contains(owner); }
   [[nodiscard]] const std::string& get_key(ObjectId owner) const { return keys_.at(owner); }
+  // Returns up to `max_count` owners whose keys start with `prefix`, out of the first
+  // `max_visit_count` keys in hash order. Replicas may return different samples.
+  [[nodiscard]] std::vector<ObjectId> sample_owners(std::string_view prefix, std::size_t max_count,
+                                                    std::size_t max_visit_count) const;
 
  private:
   HashMap<std::string, ObjectId> owners_;

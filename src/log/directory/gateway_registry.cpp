@@ -13,10 +13,14 @@ namespace {
 constexpr Duration plan_interval = 500ms;
 // A new leader waits for every gateway's report, so that no client moves because of it.
 constexpr Duration first_plan_delay = 1'500ms;
+constexpr Duration sample_interval = 5ms;
 constexpr Duration report_timeout = 3s;
 constexpr Duration min_area_lifetime = 5s;  // Clients need this long to follow a change.
 // The sessions of a failed gateway count twice until its report expires.
 constexpr Duration imbalance_tolerance = report_timeout + 2 * plan_interval;
+// While the sessions grow by this factor per imbalance_tolerance, an imbalance may be only the
+// order of the logins.
+constexpr double max_steady_growth = 1.25;
 
 }  // namespace
 
@@ -54,7 +58,7 @@ void GatewayRegistry::handle_report(ConnectionId connection, const std::string& 
 Instant GatewayRegistry::poll(Instant now) {
   slow_gateways_.compare_gateways(now);
   if (gateways_.empty()) return Instant::max();
-  if (now < plan_time_) return plan_time_;
+  if (now < plan_time_) return std::min(plan_time_, sample_characters(now));
   // The reports may be waiting for a leader that was paused.
   const bool was_paused = now - std::exchange(plan_time_, now + plan_interval) > plan_interval;
   if (was_paused) {
@@ -66,6 +70,22 @@ Instant GatewayRegistry::poll(Instant now) {
   assign_areas(now);
   send_directory();
   return plan_time_;
+}
+
+// A new leader of a divided city needs no sample, because the reports have the areas.
+Instant GatewayRegistry::sample_characters(Instant now) {
+  if (gateways_.size() < coordinator::min_area_count || characters_.is_complete())
+    return Instant::max();
+  const auto has_area = [](const auto& entry) {
+    const auto& starts = entry.second.area_starts;
+    return !starts.empty() && starts.begin()->second != 0;
+  };
+  if (now >= sample_time_) {
+    const bool is_needed = !std::ranges::all_of(gateways_, has_area);
+    if (is_needed) characters_.advance_sample();
+    sample_time_ = now + (is_needed ? sample_interval : plan_interval);
+  }
+  return sample_time_;
 }
 
 void GatewayRegistry::assign_districts() {
@@ -119,8 +139,15 @@ void GatewayRegistry::assign_areas(Instant now) {
   for (auto& [shard, starts] : district_starts) {
     const std::vector<std::uint64_t> previous_starts = starts;
     coordinator::plan_areas(session_counts[shard], starts);
-    Instant& change_time = area_times_.try_emplace(shard, now + imbalance_tolerance).first->second;
-    if (starts == previous_starts) change_time = std::max(change_time, now + imbalance_tolerance);
+    if (ShardId{shard} == directory_shard)
+      coordinator::predict_areas(session_counts[shard], characters_.get_counts(), starts);
+    auto& [change_time, former_count] =
+        area_schedules_.try_emplace(shard, AreaSchedule{now + imbalance_tolerance}).first->second;
+    const double session_count = coordinator::count_sessions(session_counts[shard]);
+    if (starts == previous_starts || session_count > max_steady_growth * former_count) {
+      change_time = std::max(change_time, now + imbalance_tolerance);
+      former_count = session_count;
+    }
     // A gateway without an area gets no clients, so it does not wait.
     const bool is_complete = std::ranges::count(previous_starts, 0) == 0;
     if (starts == previous_starts || (is_complete && now < change_time)) continue;

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "authority/apply/authority.h"
+#include "log/directory/character_sampler.h"
 #include "log/directory/slow_gateways.h"
 #include "log/peers/peer_table.h"
 #include "protocol/gateway_directory.pb.h"
@@ -32,6 +33,13 @@ class GatewayRegistry {
     bool has_directory = false;
   };
 
+  struct AreaSchedule {
+    Instant change_time;       // The earliest time at which an imbalance changes the areas.
+    double session_count = 0;  // When change_time was last postponed.
+  };
+
+  // Returns the time of the next call.
+  [[nodiscard]] Instant sample_characters(Instant now);
   void assign_districts();
   void assign_areas(Instant now);
   void send_directory();
@@ -41,7 +49,9 @@ class GatewayRegistry {
   std::map<std::string, Gateway> gateways_;  // By address.
   std::string directory_;                    // The latest serialized GatewayDirectory.
   Instant plan_time_;
-  std::map<std::uint32_t, Instant> area_times_;  // By district: of the next change of its areas.
+  std::map<std::uint32_t, AreaSchedule> area_schedules_;  // By district.
+  CharacterSampler characters_{authority_};
+  Instant sample_time_;
   SlowGateways slow_gateways_;
 };
 
