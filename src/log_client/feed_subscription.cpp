@@ -42,7 +42,8 @@ proto::Topic to_proto(const Topic& topic) {
 void FeedSubscription::add_topic(const Topic& topic) {
   TopicState& state = topics_[topic];
   if (state.reference_count++ != 0) return;
-  if (state.request == 0 && !is_holder_topic(topic)) last_cell_request_ = last_request_ + 1;
+  if (state.request == 0 && !is_holder_topic(topic))
+    last_cell_request_ = cell_requests_.emplace_back(last_request_ + 1);
   changed_topics_.insert(topic);
   ++topic_count_;
 }
@@ -170,6 +171,8 @@ bool FeedSubscription::accept_update(const proto::FeedUpdate& update) {
   world_time_us_ =
       update.has_world_time_us() ? std::optional(update.world_time_us()) : std::nullopt;
   answered_request_ = update.request();
+  while (!cell_requests_.empty() && cell_requests_.front() <= answered_request_)
+    cell_requests_.pop_front();
   if (update.has_imported_groups()) imported_groups_ = update.imported_groups();
   while (!unanswered_removals_.empty() &&
          unanswered_removals_.front().removing_request <= answered_request_) {

@@ -51,6 +51,8 @@ class FeedSubscription {
   [[nodiscard]] bool is_topic_ready(const Topic& topic) const;
   // Returns whether a cell topic was added after the request that the latest update answers.
   [[nodiscard]] bool has_unanswered_cell() const { return answered_request_ < last_cell_request_; }
+  // An estimate of the snapshots that the leader has yet to send.
+  [[nodiscard]] std::size_t count_unanswered_cells() const { return cell_requests_.size(); }
 
   // Call it on each leader change. The feed continues after the latest accepted update, or with a
   // new snapshot, whose index is lower only after a forced recovery.
@@ -95,7 +97,8 @@ class FeedSubscription {
   std::set<Topic> changed_topics_;
   std::size_t topic_count_ = 0;
   std::uint64_t last_request_ = 0;
-  std::uint64_t last_cell_request_ = 0;  // The latest one that adds a cell; it may be unsent.
+  std::uint64_t last_cell_request_ = 0;      // The latest one that adds a cell; it may be unsent.
+  std::deque<std::uint64_t> cell_requests_;  // One element per unanswered addition of a cell.
   bool is_answer_requested_ = false;
   std::uint64_t reset_request_ = 0;
   std::uint64_t synchronizing_request_ = 0;  // The last one of the latest resubscribe.

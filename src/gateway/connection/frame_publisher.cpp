@@ -9,6 +9,9 @@ constexpr Duration member_transit_timeout = 1s;
 constexpr Duration divided_group_timeout = 300ms;
 // The service must be able to act while its target's shard is down.
 constexpr Duration spectated_target_timeout = 3s;
+// A login waits while its thread has this many unanswered cells. That bounds the snapshots which
+// the leader encodes ahead of any gateway's next update; see journal/mass-login.md.
+constexpr std::size_t max_unanswered_cell_count = 64;
 
 bool has_content(const proto::Frame& frame) {
   return !frame.view().empty() || frame.has_welcome() || frame.has_own_pose() ||
@@ -33,6 +36,10 @@ FramePublisher::FramePublisher(GatewayContext& context, PlayerChannel& channel,
       spectator_(context.feeds.world) {}
 
 void FramePublisher::follow_character(const Object& character) {
+  if (!has_subscribed() && !is_resumed_) {
+    const ShardFeed& feed = context_.feeds.links.open_feed(lookup_.get_shard());
+    if (feed.subscription.count_unanswered_cells() >= max_unanswered_cell_count) return;
+  }
   const Object& viewpoint = can_spectate_ ? spectator_.follow_target(character) : character;
   // The first call precedes the login's request, and follows any backlog of the character's feed.
   if (std::exchange(viewpoint_, &viewpoint) == nullptr && !is_resumed_)

@@ -38,8 +38,10 @@ class FramePublisher {
   // Returns whether the mirror has enough of `character` for a login or a resumption.
   [[nodiscard]] bool can_send_welcome(const Object& character) const;
   void allow_incomplete_inventory() { allows_incomplete_inventory_ = true; }
-  // Subscribes to the view of `character`, or closes the channel if that is refused.
+  // Subscribes to the view of `character`, or closes the channel if that is refused. A login's
+  // first subscription waits while the feed has a backlog of snapshots.
   void follow_character(const Object& character);
+  [[nodiscard]] bool has_subscribed() const { return viewpoint_ != nullptr; }
   // Returns whether the mirror has everything for the first frame.
   [[nodiscard]] bool can_start_view(Instant now);
   // Sets what the first frame tells about the session.

@@ -56,7 +56,7 @@ std::optional<std::uint64_t> PlayerSession::update_area_key() {
 bool PlayerSession::can_migrate() {
   const Object* character = lookup_.find_character();
   if (character == nullptr || login_.is_logging_out()) return false;
-  if (!is_thread_confirmed_) return true;
+  if (!is_thread_confirmed_ || !frames_.has_subscribed()) return true;
   const FrameSummary& summary = channel_.get_frame_summary();
   const ShardFeed* feed = context_.feeds.links.find_feed(get_shard());
   return frames_.is_established() && (!inspection_ || summary.has_inspection_ended()) &&
@@ -197,7 +197,7 @@ void PlayerSession::advance_login(Instant now) {
   const Object* character = lookup_.find_character();
   if (character == nullptr || try_redirect() || !is_thread_confirmed_) return;
   frames_.follow_character(*character);
-  if (!frames_.can_send_welcome(*character)) return;
+  if (!frames_.has_subscribed() || !frames_.can_send_welcome(*character)) return;
   if (login_.try_complete_login(*character)) {
     channel_.record_login(character->data->input().login_epoch());
     // An earlier connection has logged in, and the events since then went there.

@@ -104,11 +104,12 @@ bool ConnectionRouter::try_move_session(PlayerConnection& connection) {
 }
 
 bool ConnectionRouter::try_move_connection(PlayerConnection& connection, std::size_t thread_index) {
-  if (thread_index == context_.thread_index || thread_index >= plan_->threads.size() ||
-      !plan_->threads[thread_index].accepts_connections) {
-    return false;
-  }
-  const std::shared_ptr<ThreadMailbox> mailbox = plan_->threads[thread_index].mailbox.lock();
+  if (thread_index == context_.thread_index || thread_index >= plan_->threads.size()) return false;
+  const ThreadPlan::Thread& thread = plan_->threads[thread_index];
+  const PlayerSession* session = connection.find_session();
+  const bool is_login = session != nullptr && !session->get_proof();
+  if (!(is_login ? thread.accepts_logins : thread.accepts_connections)) return false;
+  const std::shared_ptr<ThreadMailbox> mailbox = thread.mailbox.lock();
   if (!mailbox) return false;
   const ConnectionId id = connection.get_channel().get_connection();
   auto state = std::make_unique<ConnectionMigration>(connection.start_migration());

@@ -140,9 +140,13 @@ void ThreadCoordinator::send_plan(Instant now) {
     const ThreadReport& report = thread.report;
     const bool is_running =
         thread.state == ThreadState::serving || thread.state == ThreadState::draining;
-    const bool is_healthy = now - report.time <= GatewayTiming::max_routing_report_age &&
-                            report.health.unready_reason.empty() && !report.health.is_lagging;
-    plan->threads.push_back({thread.mailbox, is_running && is_healthy, report.session_count});
+    const bool is_ready = is_running &&
+                          now - report.time <= GatewayTiming::max_routing_report_age &&
+                          report.health.unready_reason.empty();
+    plan->threads.push_back({.mailbox = thread.mailbox,
+                             .accepts_connections = is_ready && !report.health.is_lagging,
+                             .accepts_logins = is_ready,
+                             .session_count = report.session_count});
     plan->load.add_report(report.load);
   }
   for (const Thread& thread : threads_) {

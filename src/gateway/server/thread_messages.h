@@ -49,6 +49,8 @@ struct ThreadPlan {
   struct Thread {
     std::weak_ptr<ThreadMailbox> mailbox;  // Weak, because a mailbox holds plans.
     bool accepts_connections = false;
+    // Also while it lags: a login on another thread would cost the log a second set of snapshots.
+    bool accepts_logins = false;
     std::size_t session_count = 0;
   };
 
