@@ -7,6 +7,7 @@ import {
   type ActionResult,
 } from "./action_queue.js";
 import { type Actions, createActions, getId, type Reference } from "./actions.js";
+import { makeShot, type Ray } from "./combat.js";
 import { Emitter } from "./emitter.js";
 import type { Request } from "./gateway_connection.js";
 import { type ConnectionEvent, GatewayPair } from "./gateway_pair.js";
@@ -251,6 +252,17 @@ export class Client extends Emitter<ClientEvents> {
   move(velocity: VectorInput, heading?: number): void {
     this.#getLogin();
     this.#movement.setVelocity(velocity, heading);
+  }
+
+  /** Jumps with the latest `move`, if the character or its vehicle stands on a level. */
+  jump(): void {
+    this.#getLogin();
+    this.#movement.requestJump();
+  }
+
+  /** Attacks what `ray` hits on this player's screen. The result does not tell whether the hit has counted. */
+  shoot(weapon: Reference, ray: Ray): Promise<ActionResult> {
+    return this.sendAction(makeShot(this, weapon, ray));
   }
 
   /** For a game with its own physics. Returns the move's sequence. A refusal causes `correction`. */

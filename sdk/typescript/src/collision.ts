@@ -9,10 +9,16 @@ export interface Box {
   max: Vector3;
 }
 
+export interface HeightRange {
+  min: number;
+  max: number;
+}
+
 const AXES = ["x", "y", "z"] as const;
 const QUANTUM = 1 / QUANTA_PER_METER;
 const MAX_SLIDE_COUNT = 4;
 const DOOR_HALF_WIDTH = 0.5;
+const MAX_ALTITUDE = 1000;
 const DOOR_HEIGHT = 3;
 const CACHE_RADIUS = 128;
 
@@ -34,11 +40,14 @@ export class ObstacleFinder {
     const boxes = this.#getBuildings(world, center).filter((box) => isNear(box, center, radius));
     // A door's position in the view is rounded. With the margin, a point that the server has stopped
     // at the exact face is never inside the box, where the box would be ignored.
-    const half = DOOR_HALF_WIDTH - 1 / 64;
-    for (const { x, y, z, isOpen } of doors) {
+    const margin = 1 / 64;
+    for (const { x, y, z, heading, isOpen, doorWidth = 2 * DOOR_HALF_WIDTH } of doors) {
+      const isFacingAlongX = Math.round((2 * heading) / Math.PI + 1e-6) % 2 === 0;
+      const halfX = (isFacingAlongX ? DOOR_HALF_WIDTH : doorWidth / 2) - margin;
+      const halfY = (isFacingAlongX ? doorWidth / 2 : DOOR_HALF_WIDTH) - margin;
       const box = {
-        min: { x: x - half, y: y - half, z: z - QUANTUM },
-        max: { x: x + half, y: y + half, z: z + DOOR_HEIGHT },
+        min: { x: x - halfX, y: y - halfY, z: z - QUANTUM },
+        max: { x: x + halfX, y: y + halfY, z: z + DOOR_HEIGHT },
       };
       if (!isOpen && isNear(box, center, radius)) boxes.push(box);
     }
@@ -84,14 +93,21 @@ function findHit(from: Vector3, to: Vector3, { min, max }: Box) {
   return entry.fraction >= 0 && entry.fraction < exitFraction ? entry : undefined;
 }
 
+/** Returns the heights that moves can reach. Only the server knows the ground of a level. */
+export function getHeightRange(world: World, location: Location, canFly: boolean): HeightRange {
+  const level = world.levels.get(location.instance);
+  if (canFly) return { min: level?.floorHeight ?? 0, max: MAX_ALTITUDE };
+  return level ? { min: location.z, max: location.z } : { min: 0, max: world.flightCeiling };
+}
+
 /** Returns the end of the path from `from` toward `target`. A box that contains `from` is ignored. */
-export function clipPath(from: Vector3, target: Vector3, boxes: Box[], world: World): Vector3 {
+export function clipPath(from: Vector3, target: Vector3, boxes: Box[], world: World, heights?: HeightRange): Vector3 {
   const { bounds, flightCeiling = 0 } = world;
   const clamp = (value: number, min: number, max: number) => Math.max(min, Math.min(value, max));
   const to = {
     x: clamp(target.x, bounds.minX, bounds.maxX - QUANTUM),
     y: clamp(target.y, bounds.minY, bounds.maxY - QUANTUM),
-    z: clamp(target.z, 0, Math.max(from.z, flightCeiling)),
+    z: clamp(target.z, heights?.min ?? 0, Math.max(from.z, heights?.max ?? flightCeiling)),
   };
   for (let slideCount = 0; slideCount < MAX_SLIDE_COUNT; ++slideCount) {
     let firstHit;

@@ -2,6 +2,7 @@ export type { ActionBacklog, ActionMessage, ActionResult, ResultCode } from "./a
 export type { Actions, Goods, Reference } from "./actions.js";
 export { Client, type ClientEvents, type ClientOptions, type GameEvent } from "./client.js";
 export type { Box } from "./collision.js";
+export type { Ray } from "./combat.js";
 export type { ConnectionEvent } from "./gateway_pair.js";
 export { getDistance, getTurn } from "./geometry.js";
 export type { Location, LocationInput, Pose, Rectangle, Vector3, VectorInput } from "./geometry.js";

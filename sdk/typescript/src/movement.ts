@@ -1,5 +1,5 @@
 // The own character's moves, and the displayed pose of every object.
-import { type Box, ObstacleFinder } from "./collision.js";
+import { type Box, getHeightRange, ObstacleFinder } from "./collision.js";
 import { CorrectionDetector } from "./correction.js";
 import type { Request } from "./gateway_connection.js";
 import {
@@ -33,6 +33,7 @@ export interface Steering {
   readonly memberIds: ReadonlySet<ObjectId>;
   /** In m/s of game time. */
   readonly maxSpeed: number;
+  readonly canFly: boolean;
   /** The buildings and closed doors within 1 s at `maxSpeed`. */
   readonly obstacles: readonly Box[];
 }
@@ -40,7 +41,7 @@ export interface Steering {
 export class Movement {
   /** The own character's exact saved pose. */
   location: Location = { x: 0, y: 0, z: 0, heading: 0, instance: 0 };
-  steering: Steering = { memberIds: new Set(), maxSpeed: 0, obstacles: [] };
+  steering: Steering = { memberIds: new Set(), maxSpeed: 0, canFly: false, obstacles: [] };
   readonly #view: View;
   readonly #sendRequest: (request: Request) => void;
   readonly #predictor = new Predictor();
@@ -50,6 +51,7 @@ export class Movement {
   #stepDuration = 0;
   #sequence = 0;
   #headingSequence = 0; // Of the latest move that chose a heading.
+  #jumpSequence = 0; // Of the latest move that requested a jump.
   #message?: MoveMessage;
   #repeatTimer?: ReturnType<typeof setTimeout>;
   #repeatMove = () => this.setVelocity({ x: 0, y: 0 }, undefined);
@@ -97,6 +99,11 @@ export class Movement {
     return this.#sequence;
   }
 
+  requestJump(): void {
+    this.#jumpSequence = this.#sequence + 1;
+    this.#repeatMove();
+  }
+
   reportPose(pose: LocationInput): number {
     const location = { z: 0, heading: 0, instance: this.location.instance, ...pose };
     this.#sendMove(encodeLocation(location));
@@ -115,11 +122,12 @@ export class Movement {
 
   resendMove(): void {
     if (!this.#message) return;
+    const jumpSequence = BigInt(this.#jumpSequence > (this.#character?.lastMoveSequence ?? 0) ? this.#jumpSequence : 0);
     // The displayed heading may precede a teleport. A move can replace an unsaved one, and then carries its heading.
     const keepsHeading = this.#headingSequence < this.#sequence && this.#headingSequence <= (this.#character?.lastMoveSequence ?? 0);
     this.#sendRequest({
       case: "move",
-      value: { ...this.#message, keepsHeading, sequence: BigInt(this.#sequence) },
+      value: { ...this.#message, keepsHeading, jumpSequence, sequence: BigInt(this.#sequence) },
     });
   }
 
@@ -143,11 +151,11 @@ export class Movement {
     const formerHeading = this.location.heading;
     if (frame.ownPose) this.location = decodeLocation(frame.ownPose);
     const group = this.#collectGroup(character);
-    const maxSpeed = getMaxSpeed(character, group);
+    const { maxSpeed, canFly } = getMovementLimits(character, group, world);
     const radius = (maxSpeed * PREDICTION_HORIZON) / 1000;
     const boxes = this.#obstacleFinder.collectBoxes(world, this.#view.doors, this.location, radius);
-    this.steering = { memberIds: new Set(maxSpeed > 0 ? group.map(({ id }) => id) : []), maxSpeed, obstacles: boxes };
-    const surroundings: Surroundings = { world, boxes, maxSpeed, clockRate };
+    this.steering = { memberIds: new Set(maxSpeed > 0 ? group.map(({ id }) => id) : []), maxSpeed, canFly, obstacles: boxes };
+    const surroundings: Surroundings = { world, boxes, maxSpeed, clockRate, heights: getHeightRange(world, this.location, canFly) };
     const { tick, lastMoveSequence, velocity } = character;
     // A teleport has turned the character.
     this.#isMoveReplaced ||= maxSpeed > 0 && lastMoveSequence === this.#sequence && this.location.heading !== formerHeading &&
@@ -197,11 +205,13 @@ export class Movement {
   }
 }
 
-// Returns 0 unless `group` follows the moves of `character`.
-function getMaxSpeed(character: WorldObject, group: WorldObject[]): number {
-  if (character.health === 0 || group.some(({ isFrozen }) => isFrozen)) return 0;
+// The speed is 0 unless `group` follows the moves of `character`.
+function getMovementLimits(character: WorldObject, group: WorldObject[], world: World): Pick<Steering, "maxSpeed" | "canFly"> {
+  const immobile = { maxSpeed: 0, canFly: false };
+  if (character.health === 0 || group.some(({ isFrozen }) => isFrozen)) return immobile;
   const root = group.find(({ parent }) => parent === undefined);
-  if (root === character) return MAX_WALKING_SPEED;
   const driver = root?.riders.find((id) => group.some((member) => member.id === id && member.health > 0));
-  return driver === character.id ? MAX_DRIVING_SPEED : 0;
+  if (!root || (root !== character && driver !== character.id)) return immobile;
+  const type = world.types.get(root.typeName);
+  return { maxSpeed: type?.maxSpeed ?? (root === character ? MAX_WALKING_SPEED : MAX_DRIVING_SPEED), canFly: type?.canFly ?? false };
 }

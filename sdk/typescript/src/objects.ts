@@ -5,6 +5,8 @@ import * as proto from "./protocol.js";
 import { decodeFields, type Fields, type ObjectId } from "./values.js";
 import { CHARACTER_TYPE_NAME, type Kind, type World } from "./world.js";
 
+const DEFAULT_ATTACK_INTERVAL_MS = 500;
+const DEFAULT_DOOR_WIDTH = 1;
 const DEFAULT_MAX_HEALTH = 100;
 
 /** The public state of an object or an item. */
@@ -32,6 +34,8 @@ export interface Details {
   isFrozen: boolean;
   weaponDamage: number;
   weaponRange: number;
+  attackIntervalMs: number;
+  doorWidth: number;
   healing: number;
 }
 
@@ -101,6 +105,8 @@ export function decodeDetails(
     isFrozen: state.isFrozen,
     weaponDamage: state.weaponDamage,
     weaponRange: state.weaponRangeMm / 1000 || world.interactionRadius,
+    attackIntervalMs: state.attackIntervalMs || DEFAULT_ATTACK_INTERVAL_MS,
+    doorWidth: state.doorWidthMm / 1000 || DEFAULT_DOOR_WIDTH,
     healing: state.healing,
   };
 }

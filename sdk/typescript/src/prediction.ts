@@ -1,6 +1,6 @@
 // Predicts the own character's pose. Each saved pose restarts the prediction: the moves since the
 // local time that it corresponds to are replayed, and the difference fades out. Times are in ms.
-import { type Box, clipPath } from "./collision.js";
+import { type Box, clipPath, type HeightRange } from "./collision.js";
 import { getDistance, type Pose, type Vector3 } from "./geometry.js";
 import type { World } from "./world.js";
 
@@ -22,6 +22,7 @@ export interface Surroundings {
   boxes: Box[];
   maxSpeed: number; // In m/s.
   clockRate: number;
+  heights?: HeightRange;
 }
 
 /** The longest movement that is displayed without a saved pose. */
@@ -131,7 +132,7 @@ export class Predictor {
         y: from.y + velocity.y * factor,
         z: from.z + velocity.z * factor,
       };
-      this.#position = clipPath(from, target, boxes, world);
+      this.#position = clipPath(from, target, boxes, world, surroundings.heights);
       if (getDistance(from, this.#position) === 0) return;
       this.#movingDuration += slice;
     }

@@ -27,6 +27,9 @@ export interface ObjectType {
   name: string;
   kind: Kind;
   maxStackSize: number;
+  /** In m/s, if the type replaces its kind's limit. */
+  maxSpeed: number | undefined;
+  canFly: boolean;
   publicDefaults: Fields;
   controllerDefaults: Fields;
 }
@@ -68,6 +71,8 @@ function decodeType(type: proto.TypeDefinition): ObjectType {
     name: type.name,
     kind: decodeKind(type.kind),
     maxStackSize: Number(type.maxStackSize) || 1,
+    maxSpeed: type.maxSpeedMmPerS / 1000 || undefined,
+    canFly: type.canFly,
     publicDefaults: collectDefaults(PUBLIC),
     controllerDefaults: collectDefaults(CONTROLLER),
   };
