@@ -214,3 +214,46 @@ thresholds, the faults and the load, not from the scenario.
 A step at a border waits for the neighbour's doors, so 4b0bbb8 excused such a move, and also any move during a
 stopped loan. A review narrowed both. A stopped group still acknowledges its moves, which a test now shows. And
 a grant long before the outage is no excuse, since the node had the time to load the doors.
+
+## After the redesigns of views, gateways, movement and replicas
+
+A model that wrote none of that code checked b6f8b341 from the clients' side, on four CPUs of a busy machine. The main audit has no queries and
+starts no second gateway thread, so the [client audit](../tests/client_audit/README.md) was added, with the gateway's option `--sessions-per-thread`.
+Two earlier checkers, which are not in this repository, were adapted. "Ledger" follows every asset, handler, event, ban and staff command of 200
+players through two restores. "Mobility" has 40 players that teleport, couple, inspect and log in again. Each of their 16 faults kills, terminates, pauses or
+partitions a node, a leader or a gateway, wipes or reverts a disk, or kills every process.
+
+| Checker | Shards | Gateway threads | Faults | Actions | Longest wait, s | Also |
+|---|---|---|---|---|---|---|
+| Ledger | 1 | 1 | 16 | 17,378 | 1.5 | |
+| Ledger | 4 | 1 | 16 | 10,694 | 4.5 | |
+| Ledger | 1 | Up to 4 | 16 | 14,277 | 4.3 | |
+| Mobility | 4 | 1 | 16 | 7,206 | 2.9 | |
+| Mobility | 4 | Up to 4 | 16 | 7,210 | 2.2 | |
+| Client audit | 4 | Up to 4 | 15 | 16,128 | 6.2 | 11,852 pages, 330 moves between threads, no restore |
+| Client audit | 1 | Up to 4 | 15 | 16,667 | 4.1 | 12,291 pages, 389 moves |
+| Client audit | 4 | Up to 4 | 5 | 7,095 | 3.0 | 5,068 pages, 162 moves |
+
+**No run lost data or gave a wrong answer.** The ledger checker detected its 21 corruptions of the record, and the client audit its 22. The mobility
+checker's corruptions were not run. These reports were examined:
+
+| Report | Verdict |
+|---|---|
+| In both mobility runs, a first frame lacked nearby objects while a shard had no quorum. | `gateways.md` allows that for a silent shard. |
+| One action waited 6.2 s. | Its client read nothing for 2.1 s of them, and then switched after 4.1 s, which matches the silence limit of a slow link. The check now subtracts a client's own stall. |
+| A ninth run waited up to 17 s, and over 5 s before any fault. | It shared its four CPUs with the four-shard ledger run. Its answers were right. |
+| Inspections differed from their holders during outages. | The checker ignored `isComplete`. With that flag, later runs had no such report. |
+| Returns got `CONFIRMATION_REQUIRED`. | The checker predates that documented answer. |
+| The one-shard client audit had 30 event gaps, and the others none. | All followed pauses, partitions or delays, and the contract allows them. Whether each was necessary is unknown. |
+
+Movement columns were checked only through the clients: agreement by tick, rising ticks, speed and final positions. No checkpoint was compared with a replay.
+
+Four commits that changed tests were reviewed:
+
+| Commit | Verdict |
+|---|---|
+| 14d6286c, the limit of rows per frame | Removed without need: 16 bytes yield 64 rows, and a frame may have 256 MiB. Both libraries have a limit and a test again. |
+| 14d6286c, a second element for one object | Needed within a frame, since tiles come in any order. The libraries also accept one that outlasts the frame, but they show objects by id, and the main audit's decoder reports it. |
+| 65701954 | It raises the load of an expected failure. No test asserts that the former load of 3 ms now passes. |
+| 20f4b68c | Each loop still runs until its trigger has hit two or three times, and each sleep became its condition. |
+| c189999c | It exempts at most one takeover, for a heartbeat timeout, and adds a check. |
