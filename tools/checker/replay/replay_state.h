@@ -50,6 +50,7 @@ struct ReplayedObject {
   // On a level: by how many quanta its steps up to excess_slot are ahead of its speed limit.
   float excess_distance = 0;
   std::uint32_t excess_slot = 0;
+  std::uint32_t excess_term = 0;
 };
 
 struct TouchedObject {
