@@ -112,7 +112,7 @@ void mount(Transaction& transaction, const Object& vehicle) {
   proto::PublicState state = get_public_state(*vehicle.data);
   require(static_cast<std::uint32_t>(state.riders_size()) < state.seat_count(),
           proto::RESULT_NO_FREE_SEAT);
-  reposition_root(transaction, rider.id, vehicle.pose);  // First, so that the link widens no group.
+  pull_root(transaction, rider.id, vehicle.pose);  // First, so that the link widens no group.
   couple_objects(transaction, rider, vehicle);
   state.add_riders(to_number(rider.id));
   transaction.set_state(vehicle.id, state);
@@ -139,8 +139,7 @@ void grapple(Transaction& transaction, const Object& target) {
   // A level stops only the steering root, so an offset would take the target through a wall.
   if (find_level_definition(transaction.get_definition(), actor.pose.instance) == nullptr) return;
   for (const ObjectId id : store.collect_group(transaction.get_actor())) {
-    if (store.get(id).pose.position != actor.pose.position)
-      reposition_root(transaction, id, actor.pose);
+    if (store.get(id).pose.position != actor.pose.position) pull_root(transaction, id, actor.pose);
   }
 }
 

@@ -24,7 +24,9 @@ void log_in(Transaction& transaction, std::uint64_t nonce, bool is_service) {
   transaction.change_login(nonce);
   if (character.is_lent()) return;  // It is online already.
   // Even an unchanged pose: the log needs it for area events if `on_login` teleports.
-  transaction.set_pose(character.id, character.pose, encode_motion({}, character.pose));
+  transaction.set_pose(
+      character.id, character.pose,
+      encode_motion({.body = get_packed_body(character.motion_state)}, character.pose));
   set_guest_name(transaction, character);
   if (!is_service) return transaction.set_layers(character.id, online_character_layers);
   proto::ControllerState state = get_controller_state(*character.data);
@@ -38,7 +40,8 @@ void log_out(Transaction& transaction) {
   remove_couplings(transaction, id);
   Pose pose = transaction.get_actor().pose;
   pose.velocity = {};
-  transaction.set_pose(id, pose, {});
+  transaction.set_pose(id, pose,
+                       encode_body_motion(get_packed_body(transaction.get_actor().motion_state)));
   transaction.set_layers(id, proto::LAYER_NONE);
   transaction.change_login(0);
 }

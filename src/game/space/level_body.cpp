@@ -26,6 +26,17 @@ std::vector<level::Triangle> collect_box_triangles(const ObstacleMap& obstacles,
   return triangles;
 }
 
+bool is_above_door(const ObstacleMap& obstacles, const Pose& pose) {
+  constexpr Vector3 reach{quanta_per_meter, quanta_per_meter, 0};
+  bool is_above = false;
+  obstacles.visit_doors(
+      {pose.instance, pose.position - reach}, reach + reach, [&](ObjectId /*id*/, const Box& box) {
+        is_above |= std::abs(box.max.z) < quanta_per_meter &&
+                    get_distance(box.find_nearest_point(reach), reach) < quanta_per_meter;
+      });
+  return is_above;
+}
+
 class BodyStepper {
  public:
   BodyStepper(const Terrain& terrain, const physics::LocalGeometry& geometry, const Object& root,
@@ -125,7 +136,9 @@ BodyStep step_level_body(const ObstacleMap& obstacles, const Object& root,
       obstacles, root.pose, static_cast<std::int32_t>(length + fall_length) + quanta_per_meter);
   const physics::LocalGeometry geometry(*mesh, terrain.get_floor_height(root.pose.instance),
                                         triangles);
-  return BodyStepper(terrain, geometry, root, command).take_step();
+  BodyStep step = BodyStepper(terrain, geometry, root, command).take_step();
+  step.is_above_door = !triangles.empty() && is_above_door(obstacles, root.pose);
+  return step;
 }
 
 }  // namespace nimbara::game

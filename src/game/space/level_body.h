@@ -27,6 +27,7 @@ struct BodyStep {
   PackedBody body{};
   // Of a refused report, at most once in each second, and not for 1 to 2 s after a teleport.
   physics::Violation violation = physics::Violation::none;
+  bool is_above_door = false;  // So it may lose its ground at any time.
 };
 
 // Requires that the instance of `root` has a level. While that is not loaded, nothing moves.

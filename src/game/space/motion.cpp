@@ -20,6 +20,27 @@ constexpr BitField z_field{42, 21};
 static_assert(move_timeout_step_count <= age_field.get_max_value());
 static_assert(input_timeout / 1s < silence_field.get_max_value());
 
+void set_root_pose(Transaction& transaction, ObjectId id, const Pose& pose,
+                   std::int32_t vertical_speed) {
+  const Object root = transaction.get_object(id);
+  // The reports in flight name the former location.
+  const PackedBody body =
+      find_level_definition(transaction.get_definition(), pose.instance) != nullptr
+          ? encode_body({.vertical_speed = vertical_speed, .violation_delay_s = 2})
+          : PackedBody{};
+  if (get_kind(root) == proto::KIND_PLAYER_VEHICLE)
+    return transaction.set_pose(id, pose, encode_body_motion(body));
+  if (get_kind(root) != proto::KIND_PLAYER_CHARACTER) {
+    if (pose.instance != root.pose.instance || pose.position != root.pose.position)
+      leave_navmesh_path(transaction, id);
+    return transaction.set_pose(id, pose, root.motion_state);
+  }
+  CharacterMotion motion = decode_motion(root);
+  if (motion.is_report) motion.vector = {};
+  motion.body = body;
+  transaction.set_pose(id, pose, encode_motion(motion, pose));
+}
+
 }  // namespace
 
 CharacterMotion decode_motion(const Object& character) {
@@ -53,7 +74,7 @@ MotionState encode_motion(CharacterMotion motion, const Pose& pose) {
 
 PackedBody get_packed_body(MotionState state) { return PackedBody{state.counters >> body_shift}; }
 
-MotionState encode_vehicle_motion(PackedBody body) { return {to_number(body) << body_shift}; }
+MotionState encode_body_motion(PackedBody body) { return {to_number(body) << body_shift}; }
 
 void leave_navmesh_path(Transaction& transaction, ObjectId id) {
   const Object root = transaction.get_object(id);
@@ -65,23 +86,14 @@ void leave_navmesh_path(Transaction& transaction, ObjectId id) {
 }
 
 void reposition_root(Transaction& transaction, ObjectId id, const Pose& pose) {
-  const Object root = transaction.get_object(id);
-  // The reports in flight name the former location.
-  const PackedBody body =
-      find_level_definition(transaction.get_definition(), pose.instance) != nullptr
-          ? encode_body({.violation_delay_s = 2})
-          : PackedBody{};
-  if (get_kind(root) == proto::KIND_PLAYER_VEHICLE)
-    return transaction.set_pose(id, pose, encode_vehicle_motion(body));
-  if (get_kind(root) != proto::KIND_PLAYER_CHARACTER) {
-    if (pose.instance != root.pose.instance || pose.position != root.pose.position)
-      leave_navmesh_path(transaction, id);
-    return transaction.set_pose(id, pose, root.motion_state);
-  }
-  CharacterMotion motion = decode_motion(root);
-  if (motion.is_report) motion.vector = {};
-  motion.body = body;
-  transaction.set_pose(id, pose, encode_motion(motion, pose));
+  set_root_pose(transaction, id, pose, /*vertical_speed=*/0);
+}
+
+void pull_root(Transaction& transaction, ObjectId id, const Pose& pose) {
+  // At a speed of 0, the next report would get the delay that follows a teleport.
+  constexpr std::int32_t max_vertical_speed = -quanta_per_meter / 10;
+  const BodyState body = decode_body(get_packed_body(transaction.get_object(id).motion_state));
+  set_root_pose(transaction, id, pose, std::min(body.vertical_speed, max_vertical_speed));
 }
 
 void start_momentum(Transaction& transaction, ObjectId character, std::uint32_t speed_mm_per_s) {
@@ -97,7 +109,8 @@ void start_momentum(Transaction& transaction, ObjectId character, std::uint32_t 
       .vector = object.pose.velocity,
       .move_age = move_timeout_step_count - std::min(step_count + 1, move_timeout_step_count),
       .momentum_step_count = speed_mm_per_s > max_walking_speed_mm_per_s ? step_count : 0,
-      .silent_second_count = decode_motion(object).silent_second_count};
+      .silent_second_count = decode_motion(object).silent_second_count,
+      .body = get_packed_body(object.motion_state)};
   transaction.set_pose(character, object.pose, encode_motion(motion, object.pose));
 }
 

@@ -28,7 +28,7 @@ struct CharacterMotion {
 [[nodiscard]] CharacterMotion decode_motion(const Object& character);
 [[nodiscard]] MotionState encode_motion(CharacterMotion motion, const Pose& pose);
 [[nodiscard]] PackedBody get_packed_body(MotionState state);
-[[nodiscard]] MotionState encode_vehicle_motion(PackedBody body);
+[[nodiscard]] MotionState encode_body_motion(PackedBody body);  // Without a move.
 
 // Makes the navmesh path of root `id`, if it has one, a plain route. No obstacle stops an NPC on
 // such a path, so call it when anything but its route moves the NPC.
@@ -36,6 +36,8 @@ void leave_navmesh_path(Transaction& transaction, ObjectId id);
 // Sets the pose of a root. A character keeps its commanded velocity, and forgets a pose report and
 // a fall. An NPC whose position or instance changes leaves its navmesh path.
 void reposition_root(Transaction& transaction, ObjectId id, const Pose& pose);
+// Like reposition_root, for an action that players can repeat at will. The root keeps its fall.
+void pull_root(Transaction& transaction, ObjectId id, const Pose& pose);
 // The character keeps its velocity until its next move, and may move at `speed_mm_per_s`, both for
 // momentum_duration of game time.
 void start_momentum(Transaction& transaction, ObjectId character, std::uint32_t speed_mm_per_s);

@@ -17,7 +17,7 @@ using physics::to_vector;
 constexpr double meter = quanta_per_meter;
 // A client may display a target this far ahead of a saved pose, and deviate from that by a distance
 // plus a time at the target's speed.
-constexpr double max_extrapolation_s = 0.3;
+constexpr double max_extrapolation_s = 0.6;
 constexpr double max_display_error = 0.25 * meter;
 constexpr double max_display_error_s = 0.1;
 // The heights above the feet between which a shot starts and ends.

@@ -139,7 +139,7 @@ void MovementSystem::step_all(Slot previous_slot, Slot slot) {
     const Object* root = store_.find(id);
     if (root == nullptr) continue;
     step_group(*root, slot);
-    if (get_state(*root).covered_slot >= slot) driverless_ids_.push_back(id);
+    if (get_state(*root).covered_slot >= slot || is_suspended(*root)) driverless_ids_.push_back(id);
   }
   write_rows();
 }
@@ -289,7 +289,7 @@ bool MovementSystem::step_group(const Object& member, Slot slot) {
   Object& body = store_.get(steering.root);
   get_state(body).is_resting = motion->is_resting;
   if (game::get_kind(body) == proto::KIND_PLAYER_VEHICLE) {
-    save_motion_state(body, game::encode_vehicle_motion(motion->body_step->body));
+    save_motion_state(body, game::encode_body_motion(motion->body_step->body));
     if (!motion->is_resting && steering.driver == ObjectId{}) driverless_ids_.push_back(body.id);
   }
   return false;
@@ -416,7 +416,7 @@ std::optional<MovementSystem::Motion> MovementSystem::steer_on_level(const game:
   motion.displacement = step.displacement;
   motion.body_step = step;
   motion.is_resting = command.type == none && step.displacement == Vector3{} &&
-                      step.body == game::PackedBody{} &&
+                      !step.is_above_door && step.body == game::PackedBody{} &&
                       game::get_packed_body(root.motion_state) == game::PackedBody{};
   return motion;
 }

@@ -164,6 +164,45 @@ TEST_F(LevelMovementTest, GrappledCharacterDoesNotPassAWallAheadOfItsCarrier) {
   EXPECT_NEAR(get_x_m(carol), 529.75, 0.01);
 }
 
+TEST_F(LevelMovementTest, NeitherLoginsNorGrapplesSlowAFall) {
+  const ObjectId carol = add_character(486, 100);
+  start_on_level();
+  for (const auto& [id, y_m] : {std::pair{alice_, 100}, {carol, 101}, {bob_, 150}})
+    ASSERT_EQ(run_action(id, game::make_teleport_action({}, make_pose(485, y_m, 10))),
+              proto::RESULT_OK);
+  for (int count = 0; count < 20; ++count) {
+    const auto [carrier, target] =
+        count % 2 == 0 ? std::pair{alice_, carol} : std::pair{carol, alice_};
+    ASSERT_EQ(run_action(carrier, make_action(target, "grapple {}")), proto::RESULT_OK);
+    ASSERT_EQ(run_action(carrier, make_action({}, "release {}")), proto::RESULT_OK);
+    log_in(bob_);
+    for (const ObjectId id : {target, bob_})
+      report_pose(id, {.position = get_object(id).pose.position + make_pose(0, 0.25).position});
+    cluster_.run_for(2 * step_duration);
+  }
+  for (const ObjectId id : {alice_, carol, bob_}) EXPECT_LE(get_z_m(id), 0.3) << to_number(id);
+}
+
+TEST_F(LevelMovementTest, BodyOnADoorFallsWhenThatOpens) {
+  const ObjectId door = add_object(game::make_door({}, make_pose(485, 100)));
+  const ObjectId car = add_car(/*z_m=*/4);
+  start_on_level();
+  cluster_.run_for(2s);
+  EXPECT_EQ(get_z_m(car), 3);
+  ASSERT_EQ(run_action(alice_, make_action(door, "toggle_door {}")), proto::RESULT_OK);
+  cluster_.run_for(2s);
+  EXPECT_EQ(get_z_m(car), 0);
+}
+
+TEST_F(LevelMovementTest, FallOfAVehicleContinuesAfterALongWaitForDoors) {
+  const ObjectId car = add_object(game::make_player_vehicle({}, make_pose(900, 900)));
+  start_on_level();
+  west_host_.network_delay = {300ms, 300ms};
+  take_over_east();
+  cluster_.run_for(5s);
+  EXPECT_EQ(get_z_m(car), -30);
+}
+
 TEST_F(LevelMovementTest, WideDoorAndBuildingBlockMovesAndReportsOnALevel) {
   proto::Object door = game::make_door({}, make_pose(488, 103));
   door.mutable_data()->set_public_state(
