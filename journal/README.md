@@ -113,6 +113,8 @@ The [manual](../docs) describes the present.
 - [Baking a navmesh](level-navigation.md)
 - [Storing and distributing levels](level-storage.md)
 - [The geometry library](level-geometry-library.md)
+- [Movement on a level](level-movement.md)
+- [Rewinding the target of an attack](rewound-attacks.md)
 - [`apply` has a completion point](edit-completion.md)
 - [Saved fields across edits](field-history.md)
 - [Script sandbox](script-sandbox.md)

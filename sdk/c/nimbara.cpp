@@ -6,6 +6,7 @@
 #include <array>
 #include <numbers>
 
+#include "combat.h"
 #include "socket_client.h"
 #include "update_collector.h"
 
@@ -65,6 +66,12 @@ std::uint16_t encode_heading(double heading) {
   if (!std::isfinite(heading)) throw std::runtime_error("the heading is not finite");
   const double turns = std::fmod(heading / (2 * std::numbers::pi), 1);
   return static_cast<std::uint16_t>(std::lround(turns * 65'536));
+}
+
+std::uint64_t queue_action(Client& client, const proto::Action& action) {
+  const std::uint64_t sequence = client.send_action(action);
+  if (sequence == 0) throw std::runtime_error("too many actions have no result yet");
+  return sequence;
 }
 
 proto::Action parse_action(const char* json) {
@@ -136,10 +143,28 @@ uint64_t nimbara_report_pose(nimbara_client* client, const nimbara_pose* pose, u
 
 uint64_t nimbara_send_action(nimbara_client* client, const char* action_json) {
   return catch_errors([&] {
-    const std::uint64_t sequence = require_login(client).send_action(
-        nimbara::parse_action(require_pointer(action_json, "action_json")));
-    if (sequence == 0) throw std::runtime_error("too many actions have no result yet");
-    return sequence;
+    nimbara::Client& session = require_login(client);
+    return nimbara::queue_action(
+        session, nimbara::parse_action(require_pointer(action_json, "action_json")));
+  });
+}
+
+uint64_t nimbara_send_jump(nimbara_client* client) {
+  return catch_errors([&] { return require_login(client).send_jump(); });
+}
+
+uint64_t nimbara_shoot(nimbara_client* client, uint64_t weapon, const nimbara_ray* ray) {
+  return catch_errors([&] {
+    constexpr double direction_unit_count = 1U << 24U;
+    const auto [x, y, z, east, north, up] = *require_pointer(ray, "ray");
+    const double length = std::hypot(east, north, up);
+    if (length == 0) throw std::runtime_error("the direction of the ray has no length");
+    nimbara::Client& session = require_login(client);
+    return nimbara::queue_action(
+        session,
+        nimbara::make_shot(session, nimbara::ObjectId{weapon},
+                           nimbara::encode_vector(x, y, z, nimbara::quanta_per_meter),
+                           nimbara::encode_vector(east, north, up, direction_unit_count / length)));
   });
 }
 

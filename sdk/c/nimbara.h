@@ -25,6 +25,11 @@ typedef struct nimbara_velocity {
   double x, y, z; /* In m/s of game time. */
 } nimbara_velocity;
 
+typedef struct nimbara_ray {
+  double x, y, z;                               /* The eye or the muzzle. */
+  double direction_x, direction_y, direction_z; /* Of any length but 0. */
+} nimbara_ray;
+
 typedef struct nimbara_object {
   uint64_t id;
   uint64_t tick;
@@ -109,6 +114,12 @@ uint64_t nimbara_send_action(nimbara_client* client, const char* action_json);
 int nimbara_inspect(nimbara_client* client, uint64_t holder);
 /* NIMBARA_EVENT_SESSION_ENDED follows. */
 int nimbara_logout(nimbara_client* client);
+
+/* The next two return a sequence, or 0 like the previous five. */
+/* Jumps on a level, with a copy of the latest move. */
+uint64_t nimbara_send_jump(nimbara_client* client);
+/* Attacks the nearest character or NPC that `ray` hits at its displayed pose, if any. */
+uint64_t nimbara_shoot(nimbara_client* client, uint64_t weapon, const nimbara_ray* ray);
 
 #ifdef __cplusplus
 }

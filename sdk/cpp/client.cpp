@@ -111,6 +111,7 @@ class Client::Session final : private sdk::GatewayPair::Listener {
   std::uint64_t send_new_move(proto::ToGateway::Move move) {
     check_login();
     move.set_sequence(++move_sequence_);
+    move.set_jump_sequence(jump_sequence_ > private_state_.last_move_sequence ? jump_sequence_ : 0);
     latest_move_.resize(move.ByteSizeLong());
     move.SerializeWithCachedSizesToArray(latest_move_.data());
     transmit_move(std::move(move));
@@ -374,6 +375,7 @@ class Client::Session final : private sdk::GatewayPair::Listener {
   sdk::Interpolator interpolator_;
   sdk::CorrectionDetector correction_detector_;
   std::uint64_t move_sequence_ = 0;
+  std::uint64_t jump_sequence_ = 0;  // Of the latest move that has requested a jump.
   // A serialized Move, or empty. A Protobuf object would keep heap blocks until the next move,
   // which would free them with a cache miss each.
   boost::container::small_vector<std::uint8_t, 64> latest_move_;
@@ -400,6 +402,15 @@ std::uint64_t Client::send_move(Vector3 velocity_mm_per_s, std::uint16_t heading
   proto::ToGateway::Move move;
   *move.mutable_velocity_mm_per_s() = to_proto(velocity_mm_per_s);
   move.set_heading(heading);
+  return session_->send_new_move(std::move(move));
+}
+
+std::uint64_t Client::send_jump() {
+  session_->check_login();
+  proto::ToGateway::Move move;
+  move.ParseFromArray(session_->latest_move_.data(),
+                      static_cast<int>(session_->latest_move_.size()));
+  session_->jump_sequence_ = session_->move_sequence_ + 1;
   return session_->send_new_move(std::move(move));
 }
 

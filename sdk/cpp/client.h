@@ -70,6 +70,8 @@ class Client final : public Process {
   // Follows the contents of a shop, container or vehicle in range; replaces the previous holder.
   // ObjectId{} stops. The answer and each later change go to handle_inspection.
   void inspect(ObjectId holder);
+  // Jumps on a level, with a copy of the latest move. Returns its sequence. Requires is_logged_in.
+  std::uint64_t send_jump();
   // Ends the session once the logout is saved, or after a timeout.
   void logout();
   // Closes the connections without a logout, as a crash of the player's machine would.

@@ -28,6 +28,10 @@ TEST(CInterfaceTest, RefusesInputsBeforeTheLogin) {
   const std::unique_ptr<nimbara_client, void (*)(nimbara_client*)> client(
       nimbara_create_client(&gateway, 1, "token"), nimbara_destroy_client);
   ASSERT_NE(client, nullptr) << nimbara_get_last_error();
+  const nimbara_ray ray{};
+  EXPECT_EQ(nimbara_shoot(client.get(), 1, &ray), 0U);
+  EXPECT_THAT(nimbara_get_last_error(), HasSubstr("has no length"));
+  EXPECT_EQ(nimbara_send_jump(client.get()), 0U);
   EXPECT_EQ(nimbara_send_move(client.get(), 1, 0, 0, 0), 0U);
   EXPECT_EQ(nimbara_send_action(client.get(), "{}"), 0U);
   EXPECT_EQ(nimbara_inspect(client.get(), 1), 0);

@@ -1,0 +1,27 @@
+# Rewinding the target of an attack
+
+**Problem.** An attack hit wherever its target was when the message arrived, and had no direction. No script saw whether it had hit, so a kill feed
+credited an attacker behind a wall.
+
+| What names the moment that the shooter saw? | Consequence |
+|---|---|
+| A tick with a fraction | Ticks are not times: each action batch takes one. A client also extrapolates, and gets only every 4th or 10th step of a distant target, so it displays positions that no tick has. |
+| The displayed position (kept) | It works with any interpolation. The server rewinds to the nearest saved position. |
+
+The displayed position decides only whether the aim was good, which an aimbot fakes anyway. Range and cover apply to the saved bodies.
+
+| Who has the earlier poses? | Consequence |
+|---|---|
+| The shooter's gateway | It would keep a history of every mirrored object, on its hottest path. |
+| The target's owner (kept) | It records a keyframe only when a velocity changes, and only in a world with a weapon type. The steps precede the damage in its session, so they are saved first. |
+
+A handoff saves the path in the server section. For an NPC on a straight leg it saves nothing, because a rebalancing would otherwise add thousands of transactions; the
+new owner extends the velocity backwards. A takeover loses the path.
+
+In 40 simulated runs at a round trip of 150 ms, 53,100 of 53,105 hits on screen counted.
+
+`before_damage` runs in the transaction that consumes the attack. `on_incapacitation` is a kept call, because a script's `change_health` can cause it in the middle of
+another handler. A message to oneself was rejected: after an error it returns, and waits for an `on_message_return` that nobody has.
+
+The rate limit ignored a saved time that was too far ahead for the current interval. With an interval for each weapon, a pistol would have cleared the delay of a
+rocket launcher, so the bound is the longest interval of any type.
